@@ -1,0 +1,76 @@
+// The network as protocol logic sees it: unary calls between named nodes. A request may be lost,
+// delayed, duplicated or reordered. Handlers and callbacks run on the node's EventLoop.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <utility>
+
+#include "base/error.h"
+
+namespace heddle {
+
+enum Role : uint32_t { kClientRole = 1, kWorkerRole = 2, kCoordinatorRole = 4, kStorageRole = 8 };
+
+// An RPC with Protobuf request and response types.
+template <typename RequestType, typename ResponseType>
+struct Method {
+  using Request = RequestType;
+  using Response = ResponseType;
+  const char* path;        // The gRPC path, such as "/heddle.v1.Storage/PutChunk".
+  uint32_t allowed_roles;  // The Role bits that may call it.
+};
+
+class Transport {
+ public:
+  using Handler = std::function<void(std::string request, Callback<std::string> respond)>;
+
+  virtual ~Transport() = default;
+
+  // Calls `on_response` exactly once and never before returning; with kUnavailable on a timeout.
+  virtual void send_request(const std::string& node_name, const std::string& path,
+                            std::string request, int64_t timeout_ms,
+                            Callback<std::string> on_response) = 0;
+
+  // An Error that `handler` throws becomes the response.
+  virtual void register_handler(const std::string& path, uint32_t allowed_roles,
+                                Handler handler) = 0;
+};
+
+template <typename Message>
+Result<Message> parse_message(const std::string& bytes) {
+  Message message;
+  if (message.ParseFromString(bytes)) return message;
+  return Error(ErrorCode::kCorruptData, "cannot parse a message of type " + message.GetTypeName());
+}
+
+template <typename MethodType>
+void call_method(Transport& transport, const std::string& node_name, const MethodType& method,
+                 const typename MethodType::Request& request, int64_t timeout_ms,
+                 Callback<typename MethodType::Response> on_response) {
+  transport.send_request(
+      node_name, method.path, request.SerializeAsString(), timeout_ms,
+      [on_response = std::move(on_response)](Result<std::string> bytes) {
+        if (!bytes.is_ok()) return on_response(bytes.get_error());
+        on_response(parse_message<typename MethodType::Response>(bytes.get_value()));
+      });
+}
+
+template <typename MethodType>
+void serve_method(
+    Transport& transport, const MethodType& method,
+    std::function<void(typename MethodType::Request, Callback<typename MethodType::Response>)>
+        handler) {
+  transport.register_handler(
+      method.path, method.allowed_roles,
+      [handler = std::move(handler)](const std::string& bytes, Callback<std::string> respond) {
+        handler(std::move(parse_message<typename MethodType::Request>(bytes).get_value()),
+                [respond = std::move(respond)](Result<typename MethodType::Response> response) {
+                  if (!response.is_ok()) return respond(response.get_error());
+                  respond(response.get_value().SerializeAsString());
+                });
+      });
+}
+
+}  // namespace heddle

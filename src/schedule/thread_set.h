@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+
+namespace heddle {
+
+using ThreadId = uint32_t;
+
+// A schedule may create this many threads, main included.
+inline constexpr ThreadId kMaxThreadCount = 255;
+// Not a thread: forcing it makes a weak compare-exchange fail spuriously.
+inline constexpr ThreadId kSpuriousFailureChoice = 255;
+
+// A set of thread numbers from 0 to 255. Iteration is in ascending order.
+struct ThreadSet {
+  static constexpr ThreadId kEnd = 256;
+
+  struct Iterator {
+    const ThreadSet* set;
+    ThreadId thread;
+    ThreadId operator*() const { return thread; }
+    void operator++() { thread = set->find_first(thread + 1); }
+    bool operator==(const Iterator&) const = default;
+  };
+
+  std::array<uint64_t, 4> words{};
+
+  void insert(ThreadId thread) { words[thread / 64] |= uint64_t{1} << (thread % 64); }
+  void erase(ThreadId thread) { words[thread / 64] &= ~(uint64_t{1} << (thread % 64)); }
+  bool contains(ThreadId thread) const { return ((words[thread / 64] >> (thread % 64)) & 1) != 0; }
+  bool empty() const { return (words[0] | words[1] | words[2] | words[3]) == 0; }
+
+  uint32_t size() const {
+    uint32_t count = 0;
+    for (uint64_t word : words) count += std::popcount(word);
+    return count;
+  }
+
+  // Returns the lowest member that is at least `minimum`, or kEnd.
+  ThreadId find_first(ThreadId minimum = 0) const {
+    for (; minimum < kEnd; minimum = (minimum | 63) + 1) {
+      const uint64_t word = words[minimum / 64] >> (minimum % 64);
+      if (word != 0) return minimum + std::countr_zero(word);
+    }
+    return kEnd;
+  }
+
+  Iterator begin() const { return {this, find_first()}; }
+  Iterator end() const { return {this, kEnd}; }
+
+  friend ThreadSet operator|(ThreadSet left, const ThreadSet& right) {
+    for (size_t index = 0; index < 4; ++index) left.words[index] |= right.words[index];
+    return left;
+  }
+  friend ThreadSet operator-(ThreadSet left, const ThreadSet& right) {
+    for (size_t index = 0; index < 4; ++index) left.words[index] &= ~right.words[index];
+    return left;
+  }
+  friend ThreadSet operator&(const ThreadSet& left, const ThreadSet& right) {
+    return left - (left - right);
+  }
+  friend bool operator==(const ThreadSet& left, const ThreadSet& right) {
+    return ((left - right) | (right - left)).empty();
+  }
+};
+
+}  // namespace heddle
