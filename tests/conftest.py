@@ -1,0 +1,24 @@
+"""Fixtures of the end-to-end tests."""
+
+import pytest
+
+from support.client import Client
+from support.compiler import compile_program
+
+
+@pytest.fixture
+def client(tmp_path):
+    """A client of one machine with an empty data directory."""
+    return Client("--data-dir", tmp_path / "data")
+
+
+@pytest.fixture(scope="session")
+def counter_program():
+    """`counter T K` creates T threads that each do K fetch_add operations, and joins them."""
+    return compile_program("fixtures/counter.c")
+
+
+@pytest.fixture(scope="session")
+def lost_update_program():
+    """A program with an assertion that fails after one preemption."""
+    return compile_program("buggy/atomics/lost_update.c")

@@ -1,0 +1,66 @@
+"""Compiles test programs with heddle-cc and heddle-c++, and caches them in the build directory."""
+
+import fcntl
+import hashlib
+import os
+import subprocess
+from pathlib import Path
+
+from support.paths import BINARY_DIRECTORY, BUILD_DIRECTORY, PROGRAMS_DIRECTORY
+
+COMPILER_VARIABLES = {
+    "gcc": {"HEDDLE_CC": "gcc", "HEDDLE_CXX": "g++"},
+    "clang": {"HEDDLE_CC": "clang", "HEDDLE_CXX": "clang++"},
+}
+COMPILERS = tuple(COMPILER_VARIABLES)
+CACHE_DIRECTORY = BUILD_DIRECTORY / "test-programs"
+INCLUDE_DIRECTORY = PROGRAMS_DIRECTORY / "include"
+
+
+def compile_program(*inputs, compiler="gcc", flags=("-O1",), output_name=None, instrument=True):
+    """Compiles and links `inputs` and returns the path of the output, which callers must not edit.
+
+    `inputs` are sources, objects or libraries; a relative path starts at tests/programs. `flags`
+    follow them on the command line, so they may hold -c, -shared or -l options. With
+    `instrument=False`, the compiler runs without Heddle's wrapper.
+    """
+    paths = [PROGRAMS_DIRECTORY / path for path in inputs]
+    is_cpp = any(path.suffix == ".cpp" for path in paths)
+    variables = COMPILER_VARIABLES[compiler]
+    wrapper = BINARY_DIRECTORY / ("heddle-c++" if is_cpp else "heddle-cc")
+    driver = wrapper if instrument else variables["HEDDLE_CXX" if is_cpp else "HEDDLE_CC"]
+    language_flags = ["-std=c++20"] if is_cpp else ["-std=gnu11", "-D_GNU_SOURCE"]
+    command = [driver, *language_flags, "-g", "-pthread", f"-I{INCLUDE_DIRECTORY}", *paths, *flags]
+
+    digest = hashlib.sha256(repr((command, compiler)).encode())
+    header_directories = {INCLUDE_DIRECTORY, *(path.parent for path in paths)}
+    headers = sorted(header for directory in header_directories for header in directory.glob("*.h"))
+    for path in [wrapper, *paths, *headers]:
+        digest.update(path.read_bytes())
+    output = CACHE_DIRECTORY / digest.hexdigest()[:16] / (output_name or paths[0].stem)
+
+    output.parent.mkdir(parents=True, exist_ok=True)
+    with open(output.parent / "lock", "w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not output.exists():
+            partial_output = output.parent / "partial"
+            result = subprocess.run(
+                [*command, "-o", partial_output],
+                env=os.environ | variables,
+                capture_output=True,
+                text=True,
+            )
+            assert result.returncode == 0, f"{command} failed:\n{result.stderr}"
+            partial_output.rename(output)
+    return output
+
+
+def compile_text(text, file_name="program.c", **options):
+    """Compiles the source `text` as `file_name`. `options` are those of compile_program."""
+    digest = hashlib.sha256(text.encode()).hexdigest()[:16]
+    source = CACHE_DIRECTORY / f"source-{digest}" / file_name
+    source.parent.mkdir(parents=True, exist_ok=True)
+    partial_source = source.with_suffix(f".{os.getpid()}")
+    partial_source.write_text(text)
+    partial_source.rename(source)
+    return compile_program(source, **options)
