@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "explorer/executor.h"
+#include "program/program.h"
+
+namespace heddle {
+
+enum class ExecutorKind { kAuto, kReplay };
+
+// Returns an executor that starts its test processes on first use. It creates a subdirectory of
+// `work_directory` and removes it on destruction. The program's files must exist until then.
+std::unique_ptr<Executor> create_executor(const Program& program, ExecutorKind kind,
+                                          const std::filesystem::path& work_directory);
+
+// Throws kUnavailable, naming the missing CPU or kernel feature, if this machine cannot run tests.
+void check_machine_support();
+
+}  // namespace heddle

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+
+namespace heddle {
+
+// One function activation in a stack, inlined or not. Unknown parts are empty or 0.
+struct Frame {
+  std::string function;
+  std::string file;
+  int line = 0;
+  std::string module;      // The file name of the executable or library.
+  bool is_system = false;  // In a system header, a system library or the runtime.
+};
+
+}  // namespace heddle
