@@ -1,0 +1,54 @@
+"""Heddle's schedules equal the independent enumerator's on seeded random programs."""
+
+import functools
+import os
+from collections import Counter
+
+import pytest
+
+from support.client import write_suite
+from support.compiler import COMPILERS, compile_text
+from support.random_programs import format_c_source, make_random_case
+
+BATCH_SIZE = 26
+BATCH_COUNT = int(os.environ.get("HEDDLE_RANDOM_BATCH_COUNT", "8"))
+
+
+@functools.cache
+def make_batch(batch_index):
+    seeds = range(batch_index * BATCH_SIZE, (batch_index + 1) * BATCH_SIZE)
+    return {f"seed_{seed}": make_random_case(seed) for seed in seeds}
+
+
+def test_programs_cover_every_core_outcome():
+    program_counts = Counter(
+        outcome
+        for batch_index in range(BATCH_COUNT)
+        for case in make_batch(batch_index).values()
+        for outcome in {outcome for _, _, outcome in case.schedules}
+    )
+    for outcome in ("pass", "assertion", "crash", "exit_code", "deadlock"):
+        assert program_counts[outcome] >= 10
+
+
+@pytest.mark.parametrize("batch_index", range(BATCH_COUNT))
+def test_schedules_equal_enumerator(client, tmp_path, batch_index):
+    cases = make_batch(batch_index)
+    binary = compile_text(
+        format_c_source([case.program for case in cases.values()]),
+        compiler=COMPILERS[batch_index % 2],
+        flags=[f"-O{batch_index // 2 % 4}"],
+    )
+    programs = [
+        {"name": name, "command": [binary, index], "bound": case.bound}
+        | ({} if case.max_switches is None else {"max_switches": case.max_switches})
+        for index, (name, case) in enumerate(cases.items())
+    ]
+    suite = write_suite(tmp_path / "suite.toml", programs)
+    run = client.explore_suite(suite, ["--executor", "auto"])
+    reference_run = client.explore_suite(suite, ["--executor", "replay"])
+
+    assert run.report["status"] == "complete"
+    for name, case in cases.items():
+        assert run.list_schedules(name) == case.schedules, f"{name}: {case.program}"
+        assert run.list_records(name) == reference_run.list_records(name), name
