@@ -1,0 +1,58 @@
+// A storage node's disk: an ordered key-value store.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace heddle {
+
+struct DiskMutation {
+  enum class Kind : uint8_t { kPut, kDelete, kDeleteRange };
+
+  Kind kind = Kind::kPut;
+  std::string key;
+  std::string value;  // For kDeleteRange, the exclusive end key.
+};
+
+struct DiskUsage {
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;  // What new data may still occupy.
+};
+
+// Thread-safe; calls block. A failure throws kCorruptData if the stored data is damaged, and
+// kUnavailable otherwise.
+class Disk {
+ public:
+  // Returns false to end the scan. It must not call the disk.
+  using ScanVisitor = std::function<bool(std::string_view key, std::string_view value)>;
+
+  virtual ~Disk() = default;
+
+  // Opens the store, creating it if necessary; reopens it if it is open.
+  virtual void open_store() = 0;
+  // Replaces a damaged store with an empty, open one.
+  virtual void reset_store() = 0;
+
+  virtual std::optional<std::string> read_value(const std::string& key) = 0;
+  // Visits the keys from `begin_key` up to, but not including, `end_key`, in order.
+  virtual void scan_range(const std::string& begin_key, const std::string& end_key,
+                          const ScanVisitor& visit) = 0;
+
+  // Applies `mutations` atomically. They are durable only after sync_writes.
+  virtual void write_batch(const std::vector<DiskMutation>& mutations) = 0;
+  virtual void sync_writes() = 0;
+
+  // Releases the space of the deleted keys in a range.
+  virtual void compact_range(const std::string& begin_key, const std::string& end_key) = 0;
+  virtual DiskUsage get_usage() = 0;
+};
+
+// A RocksDB database under `directory`. Nothing is accessed before open_store.
+std::shared_ptr<Disk> make_rocksdb_disk(const std::string& directory);
+
+}  // namespace heddle

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "ledger/disk.h"
+
+namespace heddle {
+
+// An in-memory Disk with fault injection, for tests and simulations.
+class MemoryDisk : public Disk {
+ public:
+  using Contents = std::map<std::string, std::string>;
+
+  void open_store() override;
+  void reset_store() override;
+  std::optional<std::string> read_value(const std::string& key) override;
+  void scan_range(const std::string& begin_key, const std::string& end_key,
+                  const ScanVisitor& visit) override;
+  void write_batch(const std::vector<DiskMutation>& mutations) override;
+  void sync_writes() override;
+  void compact_range(const std::string& begin_key, const std::string& end_key) override;
+  DiskUsage get_usage() override;
+
+  // A power loss.
+  void drop_unsynced_writes();
+  Contents get_synced_contents();
+  // Rolls the disk back to `contents`, or wipes it if `contents` is empty.
+  void restore_contents(Contents contents);
+  void set_capacity(uint64_t capacity_bytes);
+  // Makes every access throw kCorruptData until reset_store.
+  void corrupt_store();
+  // Makes every access throw kUnavailable.
+  void set_failing(bool is_failing);
+
+ private:
+  // Locks the disk, or throws the injected fault.
+  std::unique_lock<std::mutex> begin_access();
+
+  std::mutex mutex_;
+  Contents contents_;
+  Contents synced_contents_;
+  std::vector<DiskMutation> unsynced_mutations_;
+  uint64_t capacity_bytes_ = uint64_t{1} << 40;
+  bool is_corrupt_ = false;
+  bool is_failing_ = false;
+};
+
+}  // namespace heddle

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace heddle {
+
+struct StorageStatus {
+  std::string node_name;
+  bool is_reachable = false;
+  bool is_serving = false;    // It takes writes.
+  bool is_caught_up = false;  // It holds everything that it acknowledged before its last start.
+  std::string error;          // Why it is unreachable, or its last disk failure.
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;
+  uint64_t object_count = 0;                     // Chunks and artifact blocks.
+  std::map<std::string, uint64_t> bytes_by_run;  // A shared artifact counts for each of its runs.
+};
+
+}  // namespace heddle
