@@ -14,12 +14,8 @@ namespace heddle {
 
 inline constexpr uint64_t kMaxArtifactBytes = uint64_t{1} << 30;
 
-// The name of a chunk or an artifact block: the 32 bytes of its SHA-256 hash.
+// The name of a chunk, an artifact or a block of one: compute_content_hash of its bytes.
 using ObjectId = std::string;
-ObjectId compute_object_id(std::string_view bytes);
-
-// The hexadecimal ID that put_artifact returns for `bytes`.
-std::string compute_artifact_id(std::string_view bytes);
 
 struct LedgerClientOptions {
   std::vector<std::string> storage_node_names;  // In the same order as on the storage nodes.

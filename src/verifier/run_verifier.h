@@ -31,6 +31,9 @@ enum class ListingKind : uint8_t { kSchedules, kUnexplored };
 struct ListingRequest {
   ListingKind kind = ListingKind::kSchedules;
   uint32_t program_index = 0;
+  // Writes one JSON object per line, with `program_name` and, for a schedule, its whole record.
+  bool is_json = false;
+  std::string program_name;
   // From RunResult::chunk_set_ids; needs no refresh. If empty, the refreshed chunks are listed.
   std::string chunk_set_id;
   // Receives whole output lines in key order, off the loop, one call at a time. It may block.
