@@ -1,0 +1,1 @@
+heddle_add_component(metadata SOURCES memory_metadata_store.cpp)
