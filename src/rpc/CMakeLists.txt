@@ -1,0 +1,6 @@
+pkg_check_modules(grpc REQUIRED IMPORTED_TARGET grpc++)
+
+heddle_add_component(rpc
+  SOURCES grpc_client.cpp grpc_server.cpp handler_table.cpp in_process_transport.cpp
+  LIBRARIES heddle_base)
+target_link_libraries(heddle_rpc PRIVATE PkgConfig::grpc)

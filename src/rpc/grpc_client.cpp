@@ -1,0 +1,214 @@
+#include "rpc/grpc_client.h"
+
+#include <fmt/core.h>
+#include <grpcpp/create_channel.h>
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/security/credentials.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "rpc/grpc_support.h"
+
+namespace heddle {
+namespace {
+
+grpc::ChannelArguments make_channel_arguments(const std::string& node_name) {
+  grpc::ChannelArguments arguments;
+  // The certificate must name the node, whatever address or proxy leads to it.
+  arguments.SetSslTargetNameOverride(node_name);
+  arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 5'000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 10'000);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 1'000);
+  // Despite its name, this is the timeout of one connection attempt, handshake included.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 8'000);
+  arguments.SetInt(GRPC_ARG_DNS_MIN_TIME_BETWEEN_RESOLUTIONS_MS, 1'000);
+  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  return arguments;
+}
+
+std::shared_ptr<grpc::ChannelCredentials> make_channel_credentials(
+    const std::optional<TlsIdentity>& identity) {
+  if (!identity) return grpc::InsecureChannelCredentials();
+  return grpc::SslCredentials(
+      {identity->authority_certificate, identity->private_key, identity->certificate});
+}
+
+struct UnaryCall {
+  grpc::ClientContext context;
+  std::unique_ptr<grpc::GenericClientAsyncResponseReader> reader;
+  grpc::ByteBuffer response;
+  grpc::Status status;
+};
+
+}  // namespace
+
+struct GrpcClient::State : std::enable_shared_from_this<State> {
+  explicit State(EventLoop& loop) : loop(loop) {}
+
+  grpc::GenericStub& get_stub(const std::string& node_name) {
+    if (!stubs.contains(node_name)) {
+      stubs.emplace(node_name, grpc::CreateCustomChannel(addresses.at(node_name), credentials,
+                                                         make_channel_arguments(node_name)));
+    }
+    return stubs.at(node_name);
+  }
+
+  void begin_call(grpc::ClientContext& context) {
+    for (const auto& [name, value] : headers) context.AddMetadata(name, value);
+    const std::lock_guard lock(mutex);
+    active_calls.insert(&context);
+  }
+
+  void end_call(grpc::ClientContext& context) {
+    const std::lock_guard lock(mutex);
+    active_calls.erase(&context);
+    call_ended.notify_one();
+  }
+
+  // Runs `task` on the loop, unless the client has been destroyed by then.
+  void post_callback(EventLoop::Task task) {
+    loop.post_task(0, [state = weak_from_this(), task = std::move(task)] {
+      if (!state.expired()) task();
+    });
+  }
+
+  void post_result(Callback<std::string> on_response, Result<std::string> result) {
+    post_callback([on_response = std::move(on_response), result = std::move(result)]() mutable {
+      on_response(std::move(result));
+    });
+  }
+
+  Result<std::string> take_result(const std::string& node_name, UnaryCall& call) const {
+    if (call.status.ok()) return drain_byte_buffer(call.response);
+    for (const auto& [error_code, status_code] : kStatusCodes) {
+      if (call.status.error_code() == status_code) {
+        return Error(error_code, call.status.error_message());
+      }
+    }
+    return Error(ErrorCode::kUnavailable,
+                 fmt::format("{} at {}: {}", node_name, addresses.at(node_name),
+                             call.status.error_message()));
+  }
+
+  EventLoop& loop;
+  NodeAddresses addresses;
+  Headers headers;
+  std::shared_ptr<grpc::ChannelCredentials> credentials;
+  grpc::CompletionQueue queue;
+  std::map<std::string, grpc::GenericStub> stubs;
+  std::thread polling_thread;
+
+  std::mutex mutex;
+  std::condition_variable call_ended;
+  std::set<grpc::ClientContext*> active_calls;
+};
+
+struct GrpcClient::Stream : std::enable_shared_from_this<Stream> {
+  // Returns the tag of an operation after which `next_step` runs, or the stream ends on a failure.
+  void* make_step_tag(void (Stream::*next_step)()) {
+    return make_completion_tag([self = shared_from_this(), next_step](bool is_ok) {
+      std::invoke(is_ok ? next_step : &Stream::finish_stream, self);
+    });
+  }
+
+  void write_request() { call->Write(request, make_step_tag(&Stream::read_message)); }
+  void read_message() { call->Read(&response, make_step_tag(&Stream::deliver_message)); }
+
+  void deliver_message() {
+    state->post_callback([self = shared_from_this(), message = drain_byte_buffer(response)] {
+      if (!self->on_message || self->on_message(message)) return;
+      self->on_message = nullptr;
+      self->context.TryCancel();
+    });
+    read_message();
+  }
+
+  void finish_stream() {
+    call->Finish(&status, make_completion_tag([self = shared_from_this()](bool) {
+      self->state->post_callback(std::move(self->on_end));
+      self->state->end_call(self->context);
+    }));
+  }
+
+  State* state = nullptr;
+  MessageHandler on_message;
+  EventLoop::Task on_end;
+  grpc::ClientContext context;
+  std::unique_ptr<grpc::GenericClientAsyncReaderWriter> call;
+  grpc::ByteBuffer request;
+  grpc::ByteBuffer response;
+  grpc::Status status;
+};
+
+GrpcClient::GrpcClient(EventLoop& loop, NodeAddresses addresses,
+                       const std::optional<TlsIdentity>& identity, Headers headers)
+    : state_(std::make_shared<State>(loop)) {
+  redirect_grpc_log();
+  state_->addresses = std::move(addresses);
+  state_->headers = std::move(headers);
+  state_->credentials = make_channel_credentials(identity);
+  state_->polling_thread = std::thread(poll_completions, std::ref(state_->queue));
+}
+
+GrpcClient::~GrpcClient() {
+  {
+    std::unique_lock lock(state_->mutex);
+    for (grpc::ClientContext* context : state_->active_calls) context->TryCancel();
+    state_->call_ended.wait(lock, [&] { return state_->active_calls.empty(); });
+  }
+  state_->queue.Shutdown();
+  state_->polling_thread.join();
+}
+
+void GrpcClient::send_request(const std::string& node_name, const std::string& path,
+                              const std::string& request, int64_t timeout_ms,
+                              Callback<std::string> on_response) {
+  if (!state_->addresses.contains(node_name)) {
+    return state_->post_result(
+        std::move(on_response),
+        Error(ErrorCode::kUnavailable, "the cluster file has no address for node " + node_name));
+  }
+  if (request.size() > kMaxMessageBytes) {
+    return state_->post_result(std::move(on_response),
+                               Error(ErrorCode::kInvalidInput,
+                                     fmt::format("the request to {} has {} bytes; the limit is {}",
+                                                 path, request.size(), kMaxMessageBytes)));
+  }
+  const auto call = std::make_shared<UnaryCall>();
+  call->context.set_deadline(gpr_time_from_millis(timeout_ms, GPR_TIMESPAN));
+  state_->begin_call(call->context);
+  call->reader = state_->get_stub(node_name).PrepareUnaryCall(
+      &call->context, path, make_byte_buffer(request), &state_->queue);
+  call->reader->StartCall();
+  void* tag = make_completion_tag(
+      [state = state_.get(), call, node_name, on_response = std::move(on_response)](bool) mutable {
+        state->post_result(std::move(on_response), state->take_result(node_name, *call));
+        state->end_call(call->context);
+      });
+  call->reader->Finish(&call->response, &call->status, tag);
+}
+
+void GrpcClient::read_stream(const std::string& node_name, const std::string& path,
+                             const std::string& request, MessageHandler on_message,
+                             EventLoop::Task on_end) {
+  const auto stream = std::make_shared<Stream>();
+  stream->state = state_.get();
+  stream->on_message = std::move(on_message);
+  stream->on_end = std::move(on_end);
+  stream->request = make_byte_buffer(request);
+  grpc::GenericStub& stub = state_->get_stub(node_name);
+  state_->begin_call(stream->context);
+  stream->call = stub.PrepareCall(&stream->context, path, &state_->queue);
+  stream->call->StartCall(stream->make_step_tag(&Stream::write_request));
+}
+
+}  // namespace heddle

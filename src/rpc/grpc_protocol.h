@@ -1,0 +1,23 @@
+// What both ends of a gRPC connection agree on.
+#pragma once
+
+#include <string>
+
+namespace heddle {
+
+// Sent with every call. A server refuses any other version, so increase it with each change that
+// an older node would misread.
+inline constexpr char kProtocolVersionHeader[] = "heddle-protocol-version";
+inline constexpr char kRpcProtocolVersion[] = "1";
+
+inline constexpr int kMaxMessageBytes = 64 << 20;
+
+// One end of a mutual TLS connection, in PEM format. The common name of a certificate is its role,
+// and a server's certificate has its node name as a DNS name.
+struct TlsIdentity {
+  std::string authority_certificate;
+  std::string certificate;
+  std::string private_key;
+};
+
+}  // namespace heddle

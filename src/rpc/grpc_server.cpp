@@ -1,0 +1,235 @@
+#include "rpc/grpc_server.h"
+
+#include <fmt/core.h>
+#include <grpc/grpc_security_constants.h>
+#include <grpcpp/generic/async_generic_service.h>
+#include <grpcpp/security/server_credentials.h>
+#include <grpcpp/server.h>
+#include <grpcpp/server_builder.h>
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "base/metrics.h"
+#include "rpc/grpc_support.h"
+
+namespace heddle {
+namespace {
+
+// gRPC limits trailers to 8 KiB, and percent-encodes the message in them.
+constexpr size_t kMaxErrorMessageBytes = 2'000;
+
+struct PendingLoad {
+  std::atomic<size_t> call_count = 0;
+  std::atomic<size_t> request_bytes = 0;
+};
+
+struct IncomingCall {
+  explicit IncomingCall(PendingLoad& load) : load(load) { ++load.call_count; }
+  ~IncomingCall() {
+    --load.call_count;
+    load.request_bytes -= request_bytes;
+  }
+
+  PendingLoad& load;
+  grpc::GenericServerContext context;
+  grpc::GenericServerAsyncReaderWriter stream{&context};
+  grpc::ByteBuffer request;
+  size_t request_bytes = 0;
+  int64_t start_time_ms = 0;
+};
+
+std::shared_ptr<grpc::ServerCredentials> make_server_credentials(
+    const std::optional<TlsIdentity>& identity) {
+  if (!identity) return grpc::InsecureServerCredentials();
+  grpc::SslServerCredentialsOptions options(
+      GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  options.pem_root_certs = identity->authority_certificate;
+  options.pem_key_cert_pairs = {{identity->private_key, identity->certificate}};
+  return grpc::SslServerCredentials(options);
+}
+
+// Returns 0 if the certificate names no role.
+uint32_t get_certificate_role(const grpc::ServerContext& context) {
+  const auto names = context.auth_context()->FindPropertyValues(GRPC_X509_CN_PROPERTY_NAME);
+  if (names.size() != 1) return 0;
+  for (const Role role : {kClientRole, kWorkerRole, kCoordinatorRole, kStorageRole}) {
+    if (get_role_name(role) == std::string_view(names[0].data(), names[0].size())) return role;
+  }
+  return 0;
+}
+
+std::string get_protocol_version(const grpc::ServerContext& context) {
+  const auto header = context.client_metadata().find(kProtocolVersionHeader);
+  if (header == context.client_metadata().end()) return "none";
+  return {header->second.data(), header->second.size()};
+}
+
+grpc::Status make_status(const Error& error) {
+  const std::string message = std::string(error.what()).substr(0, kMaxErrorMessageBytes);
+  for (const auto& [error_code, status_code] : kStatusCodes) {
+    if (error.get_code() == error_code) return {status_code, message};
+  }
+  return {grpc::UNAVAILABLE, message};
+}
+
+}  // namespace
+
+struct GrpcServer::State : std::enable_shared_from_this<State> {
+  using Call = std::shared_ptr<IncomingCall>;
+
+  // Answers one call at most once, and cancels it if the handler drops its callback. Lives on the
+  // loop.
+  struct Responder {
+    Responder(std::weak_ptr<State> state, uint64_t call_id)
+        : state(std::move(state)), call_id(call_id) {}
+    ~Responder() {
+      if (const auto self = state.lock()) self->take_call(call_id);
+    }
+    void send_response(Result<std::string> response) const {
+      if (const auto self = state.lock()) self->send_response(call_id, std::move(response));
+    }
+
+    std::weak_ptr<State> state;
+    uint64_t call_id;
+  };
+
+  State(EventLoop& loop, const HandlerTable& handlers) : loop(loop), handlers(handlers) {}
+
+  // Returns the tag of an operation after whose success `next_step` runs on the polling thread.
+  void* make_step_tag(void (State::*next_step)(const Call&), const Call& call) {
+    return make_completion_tag([this, next_step, call](bool is_ok) {
+      const std::lock_guard lock(mutex);
+      if (is_ok && !is_stopping) (this->*next_step)(call);
+    });
+  }
+
+  void accept_call() {
+    const auto call = std::make_shared<IncomingCall>(load);
+    service.RequestCall(&call->context, &call->stream, queue.get(), queue.get(),
+                        make_step_tag(&State::read_request, call));
+  }
+
+  void read_request(const Call& call) {
+    accept_call();
+    call->start_time_ms = loop.get_monotonic_time_ms();
+    const std::string version = get_protocol_version(call->context);
+    if (version != kRpcProtocolVersion) {
+      return send_error(call, Error(ErrorCode::kPermissionDenied,
+                                    fmt::format("the caller uses protocol version {} and the node "
+                                                "version {}; install the same Heddle on both",
+                                                version, kRpcProtocolVersion)));
+    }
+    if (load.call_count > kMaxPendingCallCount || load.request_bytes > kMaxPendingRequestBytes) {
+      return send_error(
+          call, Error(ErrorCode::kUnavailable, "the node has too many pending calls; retry later"));
+    }
+    call->stream.Read(&call->request, make_step_tag(&State::post_request, call));
+  }
+
+  void post_request(const Call& call) {
+    std::string request = drain_byte_buffer(call->request);
+    call->request_bytes = request.size();
+    load.request_bytes += request.size();
+    unanswered_calls.emplace(++last_call_id, call);
+    const uint32_t role = uses_tls ? get_certificate_role(call->context) : uint32_t{kClientRole};
+    auto responder = std::make_shared<Responder>(weak_from_this(), last_call_id);
+    loop.post_task(0, [state = weak_from_this(), path = call->context.method(), role,
+                       request = std::move(request), responder = std::move(responder)]() mutable {
+      if (const auto self = state.lock()) {
+        self->handlers.dispatch_request(path, role, std::move(request),
+                                        std::bind_front(&Responder::send_response, responder));
+      }
+    });
+  }
+
+  // Returns null if the call has been answered.
+  Call take_call(uint64_t call_id) {
+    const std::lock_guard lock(mutex);
+    const auto entry = unanswered_calls.extract(call_id);
+    return entry ? entry.mapped() : nullptr;
+  }
+
+  void send_response(uint64_t call_id, Result<std::string> response) {
+    const Call call = take_call(call_id);
+    if (!call) return;
+    const int64_t elapsed_ms = loop.get_monotonic_time_ms() - call->start_time_ms;
+    latency.observe_seconds(static_cast<double>(elapsed_ms) / 1000);
+    if (!response.is_ok()) return send_error(call, response.get_error());
+    if (response.get_value().size() > kMaxMessageBytes) {
+      return send_error(call, Error(ErrorCode::kInternal,
+                                    fmt::format("the response of {} exceeds the limit of {} bytes",
+                                                call->context.method(), kMaxMessageBytes)));
+    }
+    call->stream.WriteAndFinish(make_byte_buffer(response.get_value()), {}, grpc::Status::OK,
+                                make_completion_tag([call](bool) {}));
+  }
+
+  void send_error(const Call& call, const Error& error) const {
+    error_count.add_value();
+    call->stream.Finish(make_status(error), make_completion_tag([call](bool) {}));
+  }
+
+  EventLoop& loop;
+  const HandlerTable& handlers;
+  bool uses_tls = false;
+  int port = 0;
+  PendingLoad load;
+  grpc::AsyncGenericService service;
+  std::unique_ptr<grpc::ServerCompletionQueue> queue;
+  std::unique_ptr<grpc::Server> server;
+  std::thread polling_thread;
+
+  std::mutex mutex;
+  bool is_stopping = false;  // No operation may start on a queue that is shut down.
+  // Handlers hold only IDs, because Server::Shutdown waits until every call is destroyed.
+  std::map<uint64_t, Call> unanswered_calls;
+  uint64_t last_call_id = 0;
+
+  LatencyHistogram latency{"heddle_rpc_duration_seconds",
+                           "Time to answer a call, long polls included."};
+  Counter error_count{"heddle_rpc_errors_total", "Calls answered with an error."};
+};
+
+GrpcServer::GrpcServer(EventLoop& loop, const HandlerTable& handlers,
+                       const std::string& listen_address,
+                       const std::optional<TlsIdentity>& identity)
+    : state_(std::make_shared<State>(loop, handlers)) {
+  redirect_grpc_log();
+  state_->uses_tls = identity.has_value();
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort(listen_address, make_server_credentials(identity), &state_->port);
+  builder.RegisterAsyncGenericService(&state_->service);
+  builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  state_->queue = builder.AddCompletionQueue();
+  state_->server = builder.BuildAndStart();
+  if (!state_->server) {
+    throw Error(ErrorCode::kUnavailable,
+                "cannot listen on " + listen_address +
+                    "; check that the address belongs to this host and that the port is free");
+  }
+  state_->accept_call();
+  state_->polling_thread = std::thread(poll_completions, std::ref(*state_->queue));
+}
+
+GrpcServer::~GrpcServer() {
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->is_stopping = true;
+    state_->unanswered_calls.clear();
+  }
+  state_->server->Shutdown(gpr_time_0(GPR_CLOCK_MONOTONIC));
+  state_->queue->Shutdown();
+  state_->polling_thread.join();
+}
+
+int GrpcServer::get_port() const { return state_->port; }
+
+}  // namespace heddle

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "rpc/grpc_client.h"
+#include "rpc/handler_table.h"
+
+namespace heddle {
+
+// The Transport between processes. To receive calls, pass get_handlers() to a GrpcServer.
+class GrpcTransport final : public Transport {
+ public:
+  GrpcTransport(EventLoop& loop, NodeAddresses addresses,
+                const std::optional<TlsIdentity>& identity)
+      : client_(loop, std::move(addresses), identity,
+                {{kProtocolVersionHeader, kRpcProtocolVersion}}) {}
+
+  void send_request(const std::string& node_name, const std::string& path, std::string request,
+                    int64_t timeout_ms, Callback<std::string> on_response) override {
+    client_.send_request(node_name, path, request, timeout_ms, std::move(on_response));
+  }
+
+  void register_handler(const std::string& path, uint32_t allowed_roles, Handler handler) override {
+    handlers_.register_handler(path, allowed_roles, std::move(handler));
+  }
+
+  const HandlerTable& get_handlers() const { return handlers_; }
+
+ private:
+  GrpcClient client_;
+  HandlerTable handlers_;
+};
+
+}  // namespace heddle
