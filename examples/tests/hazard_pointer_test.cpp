@@ -1,5 +1,8 @@
 // After a volume is formatted, a writer keeps replacing a cache of its hot blocks while readers
 // verify the cached blocks. A cache must stay allocated while a reader protects it.
+#include <sys/mman.h>
+
+#include <array>
 #include <memory>
 #include <vector>
 
@@ -10,29 +13,34 @@ using namespace replication;
 
 namespace {
 
-constexpr size_t kBlockKib = 4;
+constexpr size_t kBlockBytes = 4096;
 constexpr size_t kCachedBlockCount = 4;
 
-struct Block {
+struct alignas(kBlockBytes) Block {
+  std::array<uint8_t, kBlockBytes> data;
+};
+
+struct Volume {
+  std::unique_ptr<Block[]> blocks;
+  std::vector<uint32_t> checksums;
+};
+
+struct CachedBlock {
   size_t number = 0;
   Bytes data;
 };
 
-struct Volume {
-  std::vector<Block> blocks;
-  std::vector<uint32_t> checksums;
-};
-
 struct BlockCache {
   size_t generation = 0;
-  std::vector<Block> blocks;
+  std::vector<CachedBlock> blocks;
 };
 
 Volume format_volume(size_t block_count) {
-  Volume volume;
+  Volume volume{std::make_unique_for_overwrite<Block[]>(block_count)};
+  madvise(volume.blocks.get(), block_count * kBlockBytes, MADV_HUGEPAGE);
   for (size_t number = 0; number < block_count; ++number) {
-    volume.blocks.push_back({number, generate_payload(number, kBlockKib)});
-    volume.checksums.push_back(compute_crc32c(volume.blocks.back().data));
+    fill_payload(volume.blocks[number].data, number);
+    volume.checksums.push_back(compute_crc32c(volume.blocks[number].data));
   }
   return volume;
 }
@@ -40,8 +48,11 @@ Volume format_volume(size_t block_count) {
 std::unique_ptr<BlockCache> load_cache(const Volume& volume, size_t generation) {
   auto cache = std::make_unique<BlockCache>();
   cache->generation = generation;
-  for (size_t index = 0; index < std::min(kCachedBlockCount, volume.blocks.size()); ++index) {
-    cache->blocks.push_back(volume.blocks[generate_key(generation, index) % volume.blocks.size()]);
+  const size_t block_count = volume.checksums.size();
+  for (size_t index = 0; index < std::min(kCachedBlockCount, block_count); ++index) {
+    const size_t number = generate_key(generation, index) % block_count;
+    const auto& data = volume.blocks[number].data;
+    cache->blocks.push_back({number, Bytes(data.begin(), data.end())});
   }
   return cache;
 }
@@ -77,7 +88,7 @@ int main(int argc, char** argv) {
       const BlockCache& cache = current_cache.protect_value(reader);
       assert(cache.generation >= last_generation);
       last_generation = cache.generation;
-      for (const Block& block : cache.blocks) {
+      for (const CachedBlock& block : cache.blocks) {
         assert(compute_crc32c(block.data) == volume.checksums[block.number]);
       }
       current_cache.release_value(reader);
