@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "worker/worker_environment.h"
+
+namespace heddle {
+
+// The environment of a real worker: sandboxed test processes, and the subdirectories spool,
+// artifacts and work of `data_directory`, which no other worker may use.
+std::shared_ptr<WorkerEnvironment> make_system_environment(
+    const std::filesystem::path& data_directory);
+
+}  // namespace heddle
