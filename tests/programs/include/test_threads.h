@@ -1,11 +1,14 @@
-// Thread creation for the C test programs.
+// Thread creation for the test programs.
 #pragma once
 
 #include <assert.h>
 #include <pthread.h>
-#include <stdatomic.h>
 #include <stdbool.h>
 #include <stdlib.h>
+
+#ifndef __cplusplus
+#include <stdatomic.h>
+#endif
 
 typedef void (*ThreadFunction)(void);
 
@@ -32,4 +35,8 @@ static inline void run_thread_list(const ThreadFunction* functions) {
   for (int index = 0; index < count; ++index) join_thread(threads[index]);
 }
 
-#define RUN_THREADS(...) run_thread_list((const ThreadFunction[]){__VA_ARGS__, NULL})
+#define RUN_THREADS(...)                                    \
+  do {                                                      \
+    const ThreadFunction functions[] = {__VA_ARGS__, NULL}; \
+    run_thread_list(functions);                             \
+  } while (0)

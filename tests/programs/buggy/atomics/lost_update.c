@@ -1,7 +1,7 @@
 // An increment made of a load and a store loses an update.
 // outcomes: pass assertion
 // minimum_preemptions: 1
-// schedule_count: 3 9 20
+// schedule_counts: 3 9 20
 #include "test_threads.h"
 
 static int counter;

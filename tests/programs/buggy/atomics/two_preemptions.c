@@ -1,0 +1,17 @@
+// The reader fails only if it observes two intermediate values.
+// outcomes: pass assertion
+// minimum_preemptions: 2
+#include "test_threads.h"
+
+static atomic_int value;
+
+static void write_values(void) {
+  value = 1;
+  value = 2;
+}
+
+static void read_values(void) {
+  assert(!(value == 1 && value == 2));  // finding
+}
+
+int main(void) { RUN_THREADS(write_values, read_values); }

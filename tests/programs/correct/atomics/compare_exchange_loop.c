@@ -1,0 +1,16 @@
+// A weak compare-exchange loop loses no update, also when it fails spuriously.
+// settings: max_spurious_events = 1
+#include "test_threads.h"
+
+static atomic_int counter;
+
+static void increment_counter(void) {
+  int value = counter;
+  while (!atomic_compare_exchange_weak(&counter, &value, value + 1)) {
+  }
+}
+
+int main(void) {
+  RUN_THREADS(increment_counter, increment_counter);
+  assert(counter == 2);
+}

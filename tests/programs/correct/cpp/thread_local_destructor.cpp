@@ -1,0 +1,19 @@
+// Destructors of thread_local objects are scheduled, and end before the join.
+// schedule_counts: 3 5 7
+#include <atomic>
+#include <cassert>
+
+#include "test_threads.h"
+
+std::atomic<int> destroyed_count;
+
+struct Resource {
+  ~Resource() { ++destroyed_count; }
+};
+
+void use_resource() { thread_local Resource resource; }
+
+int main() {
+  RUN_THREADS(use_resource, use_resource);
+  assert(destroyed_count == 2);
+}

@@ -1,0 +1,15 @@
+// tmpfile works in the sandbox.
+#include <stdio.h>
+
+#include "test_threads.h"
+
+static void use_file(void) {
+  FILE* file = tmpfile();
+  assert(file != NULL);
+  fputc('x', file);
+  rewind(file);
+  assert(fgetc(file) == 'x');
+  fclose(file);
+}
+
+int main(void) { RUN_THREADS(use_file, use_file); }

@@ -1,0 +1,14 @@
+// Concurrency Kit's loads and stores are plain moves in inline assembly, and can lose an update.
+// cause: ck_pr_|increment_counter
+#include <ck_pr.h>
+
+#include "test_threads.h"
+
+static int counter;
+
+static void increment_counter(void) { ck_pr_store_int(&counter, ck_pr_load_int(&counter) + 1); }
+
+int main(void) {
+  RUN_THREADS(increment_counter, increment_counter);
+  assert(counter == 2);
+}

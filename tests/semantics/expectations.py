@@ -1,0 +1,69 @@
+"""Reads the expectations in the comments of a test program. tests/programs/README.md lists them."""
+
+import os
+import re
+import tomllib
+import zlib
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from support.compiler import COMPILERS, compile_program
+from support.paths import PROGRAMS_DIRECTORY
+
+KEYS = {
+    "bound",
+    "cause",
+    "flags",
+    "minimum_preemptions",
+    "outcomes",
+    "results",
+    "schedule_counts",
+    "settings",
+    "status",
+}
+
+
+@dataclass
+class ProgramCase:
+    source: Path
+    compiler: str
+    optimization_level: int
+
+    def __post_init__(self):
+        self.text = self.source.read_text()
+        self.values = dict(re.findall(r"^// ([a-z_]+): (.*)$", self.text, re.MULTILINE))
+        assert self.values.keys() <= KEYS, f"{self.source}: unknown {self.values.keys() - KEYS}"
+        self.bound = int(self.values.get("bound", 2))
+
+    def get_integers(self, key):
+        return [int(word) for word in self.values[key].split()]
+
+    def list_finding_locations(self):
+        lines = enumerate(self.text.splitlines(), start=1)
+        return [f"{self.source.name}:{number}" for number, line in lines if "// finding" in line]
+
+    def make_suite_entry(self):
+        """Compiles the program and returns its [[program]] table."""
+        flags = [f"-O{self.optimization_level}", *self.values.get("flags", "").split()]
+        binary = compile_program(self.source, compiler=self.compiler, flags=flags)
+        entry = {"name": self.source.stem, "command": [binary], "bound": self.bound}
+        return entry | tomllib.loads(self.values.get("settings", ""))
+
+
+def parametrize_programs(directory_name):
+    """Passes `case` for each program below tests/programs/`directory_name` and each compiler.
+
+    The program's name selects one of -O0 to -O3, unless HEDDLE_ALL_OPTIMIZATION_LEVELS is set.
+    """
+    directory = PROGRAMS_DIRECTORY / directory_name
+    parameters = []
+    for source in sorted(directory.rglob("*.c*")):
+        name = source.relative_to(directory).with_suffix("")
+        for index, compiler in enumerate(COMPILERS):
+            levels = [(zlib.crc32(source.name.encode()) + 2 * index) % 4]
+            for level in range(4) if "HEDDLE_ALL_OPTIMIZATION_LEVELS" in os.environ else levels:
+                case = ProgramCase(source, compiler, level)
+                parameters.append(pytest.param(case, id=f"{name}-{compiler}-O{level}"))
+    return pytest.mark.parametrize("case", parameters)

@@ -1,0 +1,67 @@
+"""Each program in tests/programs gets its expected verdict from both compilers and executors."""
+
+import re
+
+from semantics.expectations import parametrize_programs
+from support.client import write_suite
+from support.executors import collect_exit_codes, explore_with_both_executors
+
+
+def check_coverage(case, program):
+    assert program["status"] == case.values.get("status", "complete"), program
+    if program["status"] == "complete":
+        assert program["completed_bound"] == case.bound
+    if "schedule_counts" in case.values:
+        assert program["schedule_counts_by_preemptions"] == case.get_integers("schedule_counts")
+
+
+@parametrize_programs("correct")
+def test_correct_program(client, tmp_path, case):
+    entry = case.make_suite_entry()
+    if "results" in case.values:
+        # The only findings are then the exit codes that carry the results.
+        run = explore_with_both_executors(client, tmp_path, entry | {"env": {"REPORT_RESULT": "1"}})
+        check_coverage(case, run.get_program())
+        assert collect_exit_codes(run) == set(case.get_integers("results"))
+    else:
+        run = explore_with_both_executors(client, tmp_path, entry)
+        assert run.get_program()["bugs"] == []
+        check_coverage(case, run.get_program())
+        assert run.exit_code == 0
+
+
+@parametrize_programs("buggy")
+def test_buggy_program(client, tmp_path, case):
+    run = explore_with_both_executors(client, tmp_path, case.make_suite_entry())
+    bugs = run.get_program()["bugs"]
+    check_coverage(case, run.get_program())
+    outcomes = {schedule.outcome for schedule in run.list_schedules()}
+    assert outcomes == set(case.values["outcomes"].split()), bugs
+    assert run.exit_code == 1
+
+    if "minimum_preemptions" in case.values:
+        assert min(bug["preemption_count"] for bug in bugs) == int(case.values["minimum_preemptions"])
+    if expected_locations := set(case.list_finding_locations()):
+        text = " ".join(f"{bug['location']} {bug['message']}" for bug in bugs)
+        assert set(re.findall(rf"{case.source.name}:\d+", text)) == expected_locations, bugs
+    client.run_command("replay", "--prefix", bugs[0]["prefix"], run.run_id, exit_codes=(1,))
+
+
+@parametrize_programs("refused")
+def test_refused_program(client, tmp_path, case):
+    suite = write_suite(tmp_path / "suite.toml", [case.make_suite_entry()])
+    for executor in ("auto", "replay"):
+        result = client.run_command("run", "--executor", executor, suite, exit_codes=(2, 3))
+        assert re.search(case.values["cause"], result.stdout + result.stderr)
+
+
+@parametrize_programs("nondeterministic")
+def test_nondeterministic_program(client, tmp_path, case):
+    suite = write_suite(tmp_path / "suite.toml", [case.make_suite_entry()])
+    for executor in ("auto", "replay"):
+        run = client.explore_suite(suite, ["--executor", executor])
+        assert (run.exit_code, run.report["status"]) == (3, "incomplete")
+        diverged = {divergence["prefix"] for divergence in run.get_program()["divergences"]}
+        assert diverged
+        assert diverged <= {prefix for prefix, state in run.list_unexplored() if state == "diverged"}
+        assert diverged.isdisjoint(schedule.prefix for schedule in run.list_schedules())

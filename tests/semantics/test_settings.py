@@ -1,0 +1,104 @@
+"""The effect of settings on verdicts, and what the report says about them."""
+
+import json
+
+import pytest
+
+from support.compiler import compile_program, compile_text
+from support.executors import explore_with_both_executors
+
+
+@pytest.mark.parametrize("source", ["buggy/races/relaxed_store.c", "buggy/memory/read_after_free.c"])
+def test_race_check_does_not_change_tree(client, source):
+    binary = compile_program(source)
+    checked_run = client.explore_program(binary)
+    run = client.explore_program(binary, options=["--no-race-check"])
+    assert (checked_run.exit_code, run.exit_code) == (1, 0)
+    assert run.get_program()["race_check"] is False
+    expected = [schedule._replace(outcome="pass") for schedule in checked_run.list_schedules()]
+    assert run.list_schedules() == expected
+
+
+@pytest.mark.parametrize(
+    ("rule", "is_suppressed"),
+    [
+        ("race:produce_payload", True),
+        ("race:^consume_*$", True),
+        ("race:relaxed_store.c", True),
+        ("race:another_function", False),
+        ("deadlock:produce_payload", False),
+    ],
+)
+def test_suppression_rule(client, tmp_path, rule, is_suppressed):
+    (tmp_path / "suppressions.txt").write_text(f"# Known races\n{rule}\n")
+    binary = compile_program("buggy/races/relaxed_store.c")
+    entry = {"command": [binary], "suppressions": "suppressions.txt"}
+    run = explore_with_both_executors(client, tmp_path, entry)
+    assert run.exit_code == (0 if is_suppressed else 1)
+    assert (rule in client.run_command("report", run.run_id).stdout) == is_suppressed
+
+
+def test_suppressed_race_does_not_hide_another(client, tmp_path):
+    (tmp_path / "suppressions.txt").write_text("race:update_statistics\n")
+    binary = compile_program("fixtures/races_in_shared_function.c")
+    entry = {"command": [binary], "suppressions": "suppressions.txt"}
+    run = explore_with_both_executors(client, tmp_path, entry)
+    assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["data_race"]
+
+
+def test_spurious_events_are_off_by_default_and_named_when_on(client, tmp_path):
+    binary = compile_program("buggy/waits/wait_without_loop.c")
+    assert client.explore_program(binary).exit_code == 0
+    entry = {"command": [binary], "max_spurious_events": 1}
+    run = explore_with_both_executors(client, tmp_path, entry)
+    assert "spurious" in client.run_command("report", run.run_id).stdout
+
+
+def test_report_says_whether_fairness_excluded_a_choice(client, counter_program):
+    run = client.explore_program(compile_program("correct/spinning/exponential_backoff.c"))
+    assert run.get_program()["fairness_excluded_choice"] is True
+    run = client.explore_program(counter_program, 2, 2)
+    assert run.get_program()["fairness_excluded_choice"] is False
+
+
+def test_each_schedule_sees_unmodified_input_file(client, tmp_path):
+    (tmp_path / "input.txt").write_text("a")
+    binary = compile_text("""
+        #include <stdio.h>
+        #include "test_threads.h"
+        static void do_nothing(void) {}
+        int main(void) {
+          RUN_THREADS(do_nothing, do_nothing);
+          FILE* file = fopen("input.txt", "r+");
+          assert(file != NULL && fgetc(file) == 'a' && fgetc(file) == EOF);
+          assert(fputc('b', file) == 'b' && fclose(file) == 0);
+        }""")
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary], "files": ["input.txt"]})
+    assert run.exit_code == 0
+    assert run.get_program()["schedule_count"] > 1
+    assert (tmp_path / "input.txt").read_text() == "a"
+
+
+def test_report_keeps_end_of_failing_output(client):
+    binary = compile_text(r"""
+        #include <stdio.h>
+        int main(void) {
+          for (int index = 0; index < 500000; ++index) printf("line %d\n", index);
+          return 1;
+        }""")
+    report = json.dumps(client.explore_program(binary).report)
+    assert "line 499999" in report
+    assert len(report) < 100_000
+
+
+def test_exceeding_memory_limit_is_not_an_outcome(client, tmp_path):
+    binary = compile_text("""
+        #include <stdlib.h>
+        #include <string.h>
+        void* volatile block;
+        int main(void) {
+          for (int index = 0; index < 128; ++index) block = memset(malloc(1 << 20), 1, 1 << 20);
+        }""")
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary], "memory_limit_mib": 64})
+    assert (run.exit_code, run.get_program()["bugs"]) == (3, [])
+    assert run.list_unexplored() == [("root", "blocked")]
