@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "executor/frame.h"
+#include "program/frame.h"
 #include "program/program.h"
 #include "schedule/record.h"
 

@@ -28,8 +28,8 @@ struct Manifest {
   std::map<std::string, std::string> environment;
   ScheduleSettings settings;
   std::vector<std::string> suppressions;  // Rules such as "race:Queue::get_size".
-  // The functions with invisible atomic instructions that the user's allow list matched. Reports
-  // list them, since their interleavings are not explored.
+  // The functions with invisible atomic operations that the user's allow list matched, and the
+  // libraries without instrumentation. Reports list them, since they contain no switch points.
   std::vector<std::string> uninstrumented_functions;
 
   bool operator==(const Manifest&) const = default;
