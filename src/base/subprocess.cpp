@@ -66,6 +66,11 @@ pid_t spawn_process(const ProcessOptions& options) {
   return process_id;
 }
 
+void execute_program(const std::vector<std::string>& command) {
+  execvp(command.at(0).c_str(), make_pointer_array(command).data());
+  throw_system_error("run " + command[0]);
+}
+
 int wait_for_process(pid_t process_id) {
   int status = 0;
   if (TEMP_FAILURE_RETRY(waitpid(process_id, &status, 0)) < 0) {

@@ -23,6 +23,9 @@ struct ProcessOptions {
 // Starts a child with default signal dispositions and an empty signal mask. Throws Error.
 pid_t spawn_process(const ProcessOptions& options);
 
+// Replaces this process by `command`, as execvp(3). Throws Error if that fails.
+[[noreturn]] void execute_program(const std::vector<std::string>& command);
+
 // Reaps a child. Returns its exit code, or 128 plus the number of the signal that ended it.
 int wait_for_process(pid_t process_id);
 
