@@ -43,9 +43,10 @@ class RangeSummarizer {
 
  private:
   void add_sample(const EncodedRecord& record) {
-    if (range_.contains(make_sample_key(sample_index_++)) && record.is_explored()) {
-      tally_builder_.count_record(record);
-    }
+    const Prefix key = make_sample_key(sample_index_++);
+    if (!range_.contains(key)) return;
+    if (record.is_explored()) tally_builder_.count_record(record);
+    if (record.has_flag(kBlockedFlag)) summary_.blocked_prefixes.push_back(key);
   }
 
   bool is_visited_by_next_pass(const EncodedRecord& record) const {

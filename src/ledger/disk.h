@@ -19,11 +19,6 @@ struct DiskMutation {
   std::string value;  // For kDeleteRange, the exclusive end key.
 };
 
-struct DiskUsage {
-  uint64_t used_bytes = 0;
-  uint64_t available_bytes = 0;  // What new data may still occupy.
-};
-
 // Thread-safe; calls block. A failure throws kCorruptData if the stored data is damaged, and
 // kUnavailable otherwise.
 class Disk {
@@ -49,7 +44,9 @@ class Disk {
 
   // Releases the space of the deleted keys in a range.
   virtual void compact_range(const std::string& begin_key, const std::string& end_key) = 0;
-  virtual DiskUsage get_usage() = 0;
+  virtual uint64_t get_used_bytes() = 0;
+  // What new data may still occupy. It excludes a reserve for deletions and compactions.
+  virtual uint64_t get_available_bytes() = 0;
 };
 
 // A RocksDB database under `directory`. Nothing is accessed before open_store.

@@ -20,7 +20,8 @@ class MemoryDisk : public Disk {
   void write_batch(const std::vector<DiskMutation>& mutations) override;
   void sync_writes() override;
   void compact_range(const std::string& begin_key, const std::string& end_key) override;
-  DiskUsage get_usage() override;
+  uint64_t get_used_bytes() override;
+  uint64_t get_available_bytes() override;
 
   // A power loss.
   void drop_unsynced_writes();
@@ -41,7 +42,7 @@ class MemoryDisk : public Disk {
   Contents contents_;
   Contents synced_contents_;
   std::vector<DiskMutation> unsynced_mutations_;
-  uint64_t capacity_bytes_ = uint64_t{1} << 40;
+  std::optional<uint64_t> capacity_bytes_;
   bool is_corrupt_ = false;
   bool is_failing_ = false;
 };

@@ -1,0 +1,106 @@
+// Helpers for objects whose methods continue in callbacks on an EventLoop.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "base/error.h"
+#include "base/event_loop.h"
+
+namespace heddle {
+
+// Cancels the callbacks that were bound to it when it is destroyed. Make it a member of the object
+// whose `this` the callbacks capture.
+class TaskScope {
+ public:
+  explicit TaskScope(EventLoop& loop) : loop_(loop) {}
+  TaskScope(const TaskScope&) = delete;
+  TaskScope& operator=(const TaskScope&) = delete;
+
+  EventLoop& get_loop() const { return loop_; }
+
+  template <typename Function>
+  auto bind_callback(Function function) const {
+    return [token = std::weak_ptr(token_), function = std::move(function)](auto&&... args) mutable {
+      if (!token.expired()) function(std::forward<decltype(args)>(args)...);
+    };
+  }
+
+  void post_task(int64_t delay_ms, EventLoop::Task task) const {
+    loop_.post_task(delay_ms, bind_callback(std::move(task)));
+  }
+
+  // Runs `work` off the loop and passes its value or exception to `on_result`. `work` can outlive
+  // the scope, so it must own what it uses.
+  template <typename Value = std::monostate>
+  void run_blocking_task(std::function<Value()> work, Callback<Value> on_result) const {
+    auto result = std::make_shared<std::optional<Result<Value>>>();
+    loop_.run_blocking_task(
+        [result, work = std::move(work)] {
+          try {
+            result->emplace(work());
+          } catch (const Error& error) {
+            result->emplace(error);
+          } catch (const std::exception& error) {
+            result->emplace(Error(ErrorCode::kUnavailable, error.what()));
+          }
+        },
+        bind_callback(
+            [result, on_result = std::move(on_result)] { on_result(std::move(**result)); }));
+  }
+
+ private:
+  EventLoop& loop_;
+  std::shared_ptr<bool> token_ = std::make_shared<bool>();
+};
+
+// Starts asynchronous operations in order, at most `max_running_count` at a time. An operation
+// never starts before add_operation returns. Destruction drops those that have not started.
+class OperationQueue {
+ public:
+  // The operation must call `release` once, when it has finished.
+  using Operation = std::function<void(EventLoop::Task release)>;
+
+  OperationQueue(EventLoop& loop, size_t max_running_count)
+      : scope_(loop), free_slot_count_(max_running_count) {}
+
+  size_t get_waiting_count() const { return waiting_.size(); }
+
+  void add_operation(Operation operation) {
+    waiting_.push_back(std::move(operation));
+    start_operation();
+  }
+
+ private:
+  void start_operation() {
+    if (free_slot_count_ == 0 || waiting_.empty()) return;
+    --free_slot_count_;
+    scope_.post_task(0, [this, operation = std::move(waiting_.front())] {
+      operation(scope_.bind_callback([this] {
+        ++free_slot_count_;
+        start_operation();
+      }));
+    });
+    waiting_.pop_front();
+  }
+
+  TaskScope scope_;
+  size_t free_slot_count_;
+  std::deque<Operation> waiting_;
+};
+
+// Returns a callback to be called `count` times, at least once. `on_done` receives the first error
+// at once, or success after the last call.
+inline Callback<> join_callbacks(size_t count, Callback<> on_done) {
+  auto state = std::make_shared<std::pair<size_t, Callback<>>>(count, std::move(on_done));
+  return [state](Result<> result) {
+    auto& [remaining_count, callback] = *state;
+    if (remaining_count == 0) return;
+    remaining_count = result.is_ok() ? remaining_count - 1 : 0;
+    if (remaining_count == 0) std::exchange(callback, nullptr)(std::move(result));
+  };
+}
+
+}  // namespace heddle

@@ -1,0 +1,154 @@
+#include "ledger/chunk_feed.h"
+
+#include "ledger/storage_methods.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxConcurrentWriteBacks = 32;
+
+}  // namespace
+
+ChunkFeed::ChunkFeed(LedgerClient& ledger, std::string run_id)
+    : ledger_(ledger),
+      replicas_(ledger.get_replicas()),
+      run_id_(std::move(run_id)),
+      listings_(replicas_.get_node_count()),
+      epochs_(listings_.size(), Epoch(listings_.size())),
+      errors_(listings_.size()),
+      scope_(ledger.get_loop()) {}
+
+void ChunkFeed::refresh_entries(Callback<bool> on_done) {
+  on_listed_ = std::move(on_done);
+  retry_count_ = 0;
+  deadline_ms_ = replicas_.get_time_ms() + replicas_.timeout_ms;
+  start_round();
+}
+
+void ChunkFeed::start_round() {
+  ++round_number_;
+  for (size_t node = 0; node < listings_.size(); ++node) {
+    listings_[node].state = ListingState::kRunning;
+    if (!listings_[node].has_pending_request) request_page(node);
+  }
+}
+
+void ChunkFeed::request_page(size_t node) {
+  v1::ListEntriesRequest request;
+  request.set_run_id(run_id_);
+  request.set_incarnation(epochs_[node][node]);
+  request.set_after_sequence(listings_[node].cursor);
+  listings_[node].has_pending_request = true;
+  const auto on_page = [this, node, round = round_number_](Result<v1::ListEntriesResponse> page) {
+    NodeListing& listing = listings_[node];
+    listing.has_pending_request = false;
+    if (page.is_ok() && std::cmp_not_equal(page.get_value().epoch_size(), listings_.size())) {
+      page =
+          Error(ErrorCode::kInvalidInput,
+                replicas_.node_names[node] +
+                    " has another number of storage nodes; use the same cluster file on all nodes");
+    }
+    if (page.is_ok()) add_page(node, page.get_value());
+    errors_[node] = page.is_ok() ? "" : page.get_error().what();
+    if (!on_listed_) return;
+    if (!page.is_ok()) {
+      if (is_permanent_error(page.get_error())) {
+        return std::exchange(on_listed_, nullptr)(page.get_error());
+      }
+      listing.state = ListingState::kFailed;
+    } else if (round != round_number_ || !page.get_value().is_end()) {
+      // A request of an earlier round may predate a chunk that this refresh must include.
+      return request_page(node);
+    } else {
+      listing.state = page.get_value().is_caught_up() ? ListingState::kFinishedCaughtUp
+                                                      : ListingState::kFinished;
+    }
+    evaluate_round();
+  };
+  call_method(replicas_.transport, replicas_.node_names[node], storage_methods::kListChunks,
+              request, replicas_.timeout_ms / 2, scope_.bind_callback(on_page));
+}
+
+void ChunkFeed::add_page(size_t node, v1::ListEntriesResponse& page) {
+  if (page.epoch(static_cast<int>(node)) != epochs_[node][node]) {
+    // A new incarnation may have lost what the previous one listed.
+    for (auto& [id, chunk] : minority_chunks_) chunk.holders &= ~(1U << node);
+  }
+  epochs_[node].assign(page.epoch().begin(), page.epoch().end());
+  listings_[node].cursor = page.last_sequence();
+  for (v1::LedgerEntry& entry : *page.mutable_entries()) {
+    if (delivered_ids_.contains(entry.id())) continue;
+    MinorityChunk& chunk = minority_chunks_[entry.id()];
+    chunk.holders |= 1U << node;
+    chunk.summary = std::move(*entry.mutable_summary());
+    if (contains_quorum(epochs_, chunk.holders)) deliver_chunk(entry.id());
+  }
+}
+
+void ChunkFeed::evaluate_round() {
+  const auto count_nodes = [this](ListingState state) -> size_t {
+    return std::ranges::count(listings_, state, &NodeListing::state);
+  };
+  const size_t majority_count = get_majority_count(listings_.size());
+  const size_t caught_up_count = count_nodes(ListingState::kFinishedCaughtUp);
+  if (caught_up_count < majority_count && count_nodes(ListingState::kRunning) > 0) return;
+  if (caught_up_count + count_nodes(ListingState::kFinished) >= majority_count) {
+    NodeMask listed_nodes = 0;
+    for (size_t node = 0; node < listings_.size(); ++node) {
+      if (listings_[node].state >= ListingState::kFinished) listed_nodes |= 1U << node;
+    }
+    return write_back_chunks(listed_nodes, caught_up_count >= majority_count);
+  }
+  if (replicas_.get_time_ms() >= deadline_ms_) {
+    return std::exchange(on_listed_, nullptr)(replicas_.make_quorum_error("read from", errors_));
+  }
+  scope_.post_task(replicas_.choose_retry_delay_ms(retry_count_++), [this] { start_round(); });
+}
+
+void ChunkFeed::write_back_chunks(NodeMask listed_nodes, bool is_caught_up) {
+  std::vector<ObjectId> ids;
+  for (const auto& [id, chunk] : minority_chunks_) {
+    if ((chunk.holders & listed_nodes) != 0) ids.push_back(id);
+  }
+  const Callback<> on_chunk = join_callbacks(
+      ids.size() + 1,
+      [is_caught_up, on_done = std::exchange(on_listed_, nullptr)](const Result<>& result) {
+        result.is_ok() ? on_done(is_caught_up) : on_done(result.get_error());
+      });
+  // This drops what a failed refresh left waiting.
+  write_backs_.emplace(scope_.get_loop(), kMaxConcurrentWriteBacks);
+  for (const ObjectId& id : ids) {
+    write_backs_->add_operation([this, id, on_chunk](const EventLoop::Task& release) {
+      write_back_chunk(id, [release, on_chunk](const Result<>& result) {
+        release();
+        on_chunk(result);
+      });
+    });
+  }
+  on_chunk(std::monostate());
+}
+
+void ChunkFeed::write_back_chunk(const ObjectId& id, const Callback<>& on_done) {
+  if (delivered_ids_.contains(id)) return on_done(std::monostate());
+  const auto on_written = [this, id, on_done](const Result<>& result) {
+    if (result.is_ok()) deliver_chunk(id);
+    on_done(result);
+  };
+  ledger_.get_chunk(run_id_, id, scope_.bind_callback([=, this](Result<std::string> bytes) {
+    if (bytes.is_ok()) {
+      return ledger_.put_chunk(std::move(bytes.get_value()), scope_.bind_callback(on_written));
+    }
+    // A chunk that a caught-up majority lacks has not been acknowledged.
+    if (bytes.get_error().get_code() == ErrorCode::kNotFound) return on_done(std::monostate());
+    on_done(bytes.get_error());
+  }));
+}
+
+void ChunkFeed::deliver_chunk(const ObjectId& id) {
+  auto chunk = minority_chunks_.extract(id);
+  if (!chunk) return;
+  delivered_ids_.insert(id);
+  new_entries_.push_back({std::move(chunk.key()), std::move(chunk.mapped().summary)});
+}
+
+}  // namespace heddle

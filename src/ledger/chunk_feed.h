@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
+
+#include "ledger/replica_set.h"
+
+namespace heddle {
+
+namespace v1 {
+class ListEntriesResponse;
+}
+
+struct ChunkEntry {
+  ObjectId id;
+  std::string summary;  // An encoded ChunkSummary.
+};
+
+// Delivers each chunk of one run once, and only when it is on a majority.
+class ChunkFeed {
+ public:
+  ChunkFeed(LedgerClient& ledger, std::string run_id);
+
+  // Lists a majority of the nodes to their end, and writes the chunks that only some of them have
+  // back to a majority. The value tells whether that majority was caught up. One call at a time.
+  void refresh_entries(Callback<bool> on_done);
+
+  // The chunks that are on a majority and that the caller has not yet removed.
+  std::deque<ChunkEntry>& get_new_entries() { return new_entries_; }
+
+ private:
+  enum class ListingState : uint8_t { kRunning, kFailed, kFinished, kFinishedCaughtUp };
+
+  struct NodeListing {
+    uint64_t cursor = 0;
+    bool has_pending_request = false;
+    ListingState state = ListingState::kRunning;  // In the current round.
+  };
+
+  struct MinorityChunk {
+    NodeMask holders = 0;
+    std::string summary;
+  };
+
+  void start_round();
+  void request_page(size_t node);
+  void add_page(size_t node, v1::ListEntriesResponse& page);
+  void evaluate_round();
+  void write_back_chunks(NodeMask listed_nodes, bool is_caught_up);
+  void write_back_chunk(const ObjectId& id, const Callback<>& on_done);
+  void deliver_chunk(const ObjectId& id);
+
+  LedgerClient& ledger_;
+  ReplicaSet& replicas_;
+  const std::string run_id_;
+  std::vector<NodeListing> listings_;
+  std::vector<Epoch> epochs_;  // Of each node's last page.
+  std::vector<std::string> errors_;
+
+  std::unordered_map<ObjectId, MinorityChunk> minority_chunks_;
+  std::unordered_set<ObjectId> delivered_ids_;
+  std::deque<ChunkEntry> new_entries_;
+
+  Callback<bool> on_listed_;  // Set while a refresh is listing.
+  uint64_t round_number_ = 0;
+  uint32_t retry_count_ = 0;
+  int64_t deadline_ms_ = 0;
+  std::optional<OperationQueue> write_backs_;
+  TaskScope scope_;
+};
+
+}  // namespace heddle

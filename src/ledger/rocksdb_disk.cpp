@@ -1,0 +1,162 @@
+#include <fmt/core.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+
+#include <filesystem>
+#include <mutex>
+#include <shared_mutex>
+
+#include "base/error.h"
+#include "ledger/disk.h"
+
+namespace heddle {
+namespace {
+
+rocksdb::Options make_database_options() {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  // Objects are immutable and already compressed. In blob files, compactions do not rewrite them.
+  options.enable_blob_files = true;
+  options.min_blob_size = 2048;
+  options.enable_blob_garbage_collection = true;
+  options.blob_garbage_collection_age_cutoff = 0;
+  options.compression = rocksdb::kLZ4Compression;
+  options.write_buffer_size = size_t{32} << 20;
+  options.max_write_buffer_number = 4;
+  // These shorten opening, which `heddle run` waits for.
+  options.max_file_opening_threads = 1;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 4;
+  options.allow_fallocate = false;
+  options.max_open_files = 256;
+  rocksdb::BlockBasedTableOptions table_options;
+  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  return options;
+}
+
+class RocksDbDisk final : public Disk {
+ public:
+  explicit RocksDbDisk(const std::filesystem::path& directory)
+      : path_(directory / "store"), damaged_path_(directory / "store.damaged") {}
+
+  void open_store() override {
+    const std::unique_lock lock(mutex_);
+    database_.reset();
+    open_database();
+  }
+
+  // The damaged files stay available for inspection until the next reset.
+  void reset_store() override {
+    const std::unique_lock lock(mutex_);
+    database_.reset();
+    if (std::filesystem::exists(path_)) {
+      std::filesystem::remove_all(damaged_path_);
+      std::filesystem::rename(path_, damaged_path_);
+    }
+    open_database();
+  }
+
+  std::optional<std::string> read_value(const std::string& key) override {
+    const auto lock = begin_access();
+    std::string value;
+    const rocksdb::Status status = database_->Get({}, key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    check_status(status, "read");
+    return value;
+  }
+
+  void scan_range(const std::string& begin_key, const std::string& end_key,
+                  const ScanVisitor& visit) override {
+    const auto lock = begin_access();
+    const rocksdb::Slice upper_bound(end_key);
+    rocksdb::ReadOptions options;
+    options.iterate_upper_bound = &upper_bound;
+    const std::unique_ptr<rocksdb::Iterator> entry(database_->NewIterator(options));
+    entry->Seek(begin_key);
+    while (entry->Valid() && visit(entry->key().ToStringView(), entry->value().ToStringView())) {
+      entry->Next();
+    }
+    check_status(entry->status(), "scan");
+  }
+
+  void write_batch(const std::vector<DiskMutation>& mutations) override {
+    rocksdb::WriteBatch batch;
+    for (const auto& [kind, key, value] : mutations) {
+      check_status(kind == DiskMutation::Kind::kPut      ? batch.Put(key, value)
+                   : kind == DiskMutation::Kind::kDelete ? batch.Delete(key)
+                                                         : batch.DeleteRange(key, value),
+                   "write");
+    }
+    const auto lock = begin_access();
+    check_status(database_->Write({}, &batch), "write");
+  }
+
+  void sync_writes() override {
+    const auto lock = begin_access();
+    check_status(database_->SyncWAL(), "sync");
+  }
+
+  void compact_range(const std::string& begin_key, const std::string& end_key) override {
+    const auto lock = begin_access();
+    const rocksdb::Slice begin(begin_key);
+    const rocksdb::Slice end(end_key);
+    rocksdb::CompactRangeOptions options;
+    options.exclusive_manual_compaction = false;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+    check_status(database_->CompactRange(options, &begin, &end), "compact");
+  }
+
+  uint64_t get_used_bytes() override {
+    std::vector<rocksdb::Env::FileAttributes> files;
+    check_status(rocksdb::Env::Default()->GetChildrenFileAttributes(path_, &files), "measure");
+    uint64_t byte_count = 0;
+    for (const auto& file : files) byte_count += file.size_bytes;
+    return byte_count;
+  }
+
+  uint64_t get_available_bytes() override {
+    const std::filesystem::space_info space = std::filesystem::space(path_);
+    const uint64_t reserve_bytes = std::min<uint64_t>(uint64_t{256} << 20, space.capacity / 8);
+    return space.available - std::min<uint64_t>(space.available, reserve_bytes);
+  }
+
+ private:
+  void open_database() {
+    std::filesystem::create_directories(path_);
+    rocksdb::DB* database = nullptr;
+    check_status(rocksdb::DB::Open(make_database_options(), path_, &database), "open");
+    database_.reset(database);
+  }
+
+  std::shared_lock<std::shared_mutex> begin_access() {
+    std::shared_lock lock(mutex_);
+    if (!database_) {
+      throw Error(ErrorCode::kUnavailable, fmt::format("store {} is not open", path_.string()));
+    }
+    return lock;
+  }
+
+  void check_status(const rocksdb::Status& status, const char* action) const {
+    if (status.ok()) return;
+    const bool is_damaged = status.IsCorruption() || status.IsPathNotFound();
+    throw Error(is_damaged ? ErrorCode::kCorruptData : ErrorCode::kUnavailable,
+                fmt::format("cannot {} store {}: {}", action, path_.string(), status.ToString()));
+  }
+
+  const std::filesystem::path path_;
+  const std::filesystem::path damaged_path_;
+  std::shared_mutex mutex_;  // Held exclusively while database_ is replaced.
+  std::unique_ptr<rocksdb::DB> database_;
+};
+
+}  // namespace
+
+std::shared_ptr<Disk> make_rocksdb_disk(const std::string& directory) {
+  return std::make_shared<RocksDbDisk>(directory);
+}
+
+}  // namespace heddle
