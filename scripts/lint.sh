@@ -1,0 +1,28 @@
+#!/bin/bash
+# Checks formatting and runs the linters. Needs a build: scripts/build.sh all unit_tests.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# Usage: check_files EXTENSION_PATTERN COMMAND...
+check_files() {
+  find . \( -path './build*' -o -name '.?*' \) -prune -o \
+    -type f -regextype posix-extended -regex ".*\.($1)" -print0 | xargs -0 "${@:2}"
+}
+
+check_files 'c|cpp|h|proto' clang-format --dry-run --Werror
+check_files sh shellcheck .ci/run
+/usr/bin/python3 -m mypy .
+
+# Debian 12 has no ruff package.
+PATH=$PWD/build/tools/bin:$PATH
+if ! command -v ruff >/dev/null && command -v micromamba >/dev/null; then
+  micromamba create --yes --quiet --prefix "$PWD/build/tools" --channel conda-forge ruff
+fi
+if command -v ruff >/dev/null; then
+  ruff check
+  ruff format --check
+else
+  echo "lint.sh: skipping ruff; install ruff or micromamba to run it" >&2
+fi
+
+/usr/bin/python3 scripts/run_clang_tidy.py build
