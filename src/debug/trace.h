@@ -34,6 +34,7 @@ struct TraceSite {
 struct TraceFinding {
   Finding finding;
   std::vector<TraceSite> sites;
+  std::string summary;  // The message without its description of the sites.
 };
 
 struct Trace {

@@ -1,0 +1,44 @@
+"""Makes gdb stop in the program's own code at each forced switch and at the failure."""
+
+import gdb  # type: ignore
+
+STOP_REASONS = {
+    "heddle_on_forced_switch": "forced switch",
+    "heddle_on_failure": "failure",
+    "testing::internal::AssertHelper::operator=": "GoogleTest failure",
+}
+
+
+def is_user_frame(frame: gdb.Frame) -> bool:
+    """Return whether `frame` has source code outside the runtime and the standard libraries."""
+    symbol_table = frame.find_sal().symtab
+    if symbol_table is None or "/include/c++/" in symbol_table.fullname():
+        return False
+    library = gdb.solib_name(frame.pc()) or ""
+    return not any(name in library for name in ("libheddle_runtime.", "/libc.", "/libstdc++."))
+
+
+def report_stop(event: gdb.StopEvent) -> None:
+    """Select and print the innermost user frame if `event` is a stop in STOP_REASONS."""
+    if not isinstance(event, gdb.BreakpointEvent):
+        return
+    reason = STOP_REASONS.get(event.breakpoints[0].location or "")
+    if reason is None:
+        return
+    gdb.write(f"heddle: {reason} in gdb thread {gdb.selected_thread().num}\n")
+    frame = gdb.newest_frame()
+    while frame is not None and not is_user_frame(frame):
+        frame = frame.older()
+    if frame is not None:
+        frame.select()
+    gdb.execute("frame")
+
+
+for function in STOP_REASONS:
+    try:
+        gdb.decode_line(function)
+    except gdb.error:
+        continue  # The program does not use GoogleTest.
+    gdb.Breakpoint(function).silent = True
+gdb.events.stop.connect(report_stop)
+gdb.execute("handle SIGSYS nostop noprint pass", to_string=True)

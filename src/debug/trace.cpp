@@ -1,0 +1,133 @@
+#include "debug/trace.h"
+
+#include <fmt/core.h>
+
+#include <array>
+
+#include "base/error.h"
+#include "executor/factory.h"
+#include "executor/record_builder.h"
+#include "executor/step_history.h"
+#include "executor/test_process.h"
+
+namespace heddle {
+namespace {
+
+using control::OperationKind;
+
+std::string describe_address(uint64_t address, Symbolizer& symbolizer) {
+  if (address == 0) return "";
+  const std::string name = symbolizer.find_symbol_name(address);
+  return name.empty() ? fmt::format("{:#x}", address) : name;
+}
+
+std::string describe_number(uint64_t value, Symbolizer& symbolizer) {
+  const auto signed_value = static_cast<int64_t>(value);
+  if (signed_value >= INT32_MIN && signed_value <= UINT32_MAX) return std::to_string(signed_value);
+  const std::string name = symbolizer.find_symbol_name(value);
+  return name.empty() ? fmt::format("{:#x}", value) : "&" + name;
+}
+
+std::string describe_step_object(const control::Step& step, Symbolizer& symbolizer) {
+  const bool names_thread = step.operation == OperationKind::kThreadCreate ||
+                            step.operation == OperationKind::kThreadJoin ||
+                            step.operation == OperationKind::kWakeupChoice;
+  return names_thread ? fmt::format("thread {}", step.object)
+                      : describe_address(step.object, symbolizer);
+}
+
+std::string describe_step_value(const control::Step& step, Symbolizer& symbolizer) {
+  std::string value = describe_number(step.value, symbolizer);
+  if (!is_atomic_operation(step.operation)) return step.value == 0 ? "" : value;
+  if (step.operation == OperationKind::kAtomicLoad) return value;
+  std::string stored_value = describe_number(step.stored_value, symbolizer);
+  if (step.operation == OperationKind::kAtomicStore) return stored_value;
+  return value + (step.value == step.stored_value ? ", unchanged" : " -> " + stored_value);
+}
+
+TraceStep resolve_step(const control::Step& step, const control::Stack& stack,
+                       Symbolizer& symbolizer) {
+  static constexpr std::array kMemoryOrderNames = {"relaxed", "consume", "acquire",
+                                                   "release", "acq_rel", "seq_cst"};
+  const bool has_order =
+      is_atomic_operation(step.operation) && step.memory_order < kMemoryOrderNames.size();
+  const std::vector<Frame> frames = symbolizer.resolve_stack(stack);
+  const std::string location = format_location(frames);
+  return {.thread = step.thread,
+          .operation = get_operation_name(step.operation),
+          .object = describe_step_object(step, symbolizer),
+          .value = describe_step_value(step, symbolizer),
+          .memory_order = has_order ? kMemoryOrderNames[step.memory_order] : "",
+          .location = location,
+          .function = location.empty() ? "" : find_user_frame(frames)->function,
+          .is_forced = step.is_forced,
+          .is_preemption = step.is_preemption};
+}
+
+// Adds the sites of the first raw finding behind `finding`.
+TraceFinding expand_finding(const Finding& finding, const control::ScheduleResult& result,
+                            RecordBuilder& builder, Symbolizer& symbolizer) {
+  TraceFinding expanded{finding};
+  for (const control::RawFinding& raw : result.findings) {
+    const ResolvedFinding& resolved = builder.resolve_finding(raw);
+    if (resolved.finding != finding || !resolved.suppression.empty()) continue;
+    for (const control::FindingSite& site : raw.sites) {
+      std::vector<Frame> stack = symbolizer.resolve_stack(site.stack);
+      std::erase_if(stack, [](const Frame& frame) { return frame.module == kRuntimeLibraryName; });
+      expanded.sites.push_back({site.thread, site.description,
+                                describe_address(site.object, symbolizer), std::move(stack)});
+    }
+    expanded.summary = raw.message;
+    break;
+  }
+  return expanded;
+}
+
+}  // namespace
+
+Trace capture_trace(const Program& program, const Prefix& prefix,
+                    std::optional<uint64_t> expected_fingerprint) {
+  check_machine_support();
+  const ProgramImage image(program, std::filesystem::temp_directory_path());
+  TestProcess process(image, control::Mode::kReplay);
+  Symbolizer symbolizer(image, process.get_modules());
+  RecordBuilder builder(symbolizer, program.manifest.suppressions);
+
+  control::ScheduleResult first = process.run_schedule(prefix, control::TraceDetail::kSteps);
+  const Record first_record = builder.build_record(prefix, first);
+  if (first_record.blocked_cause) {
+    throw Error(ErrorCode::kInvalidInput,
+                fmt::format("{} cannot be replayed: {}", program.manifest.executable.name,
+                            *first_record.blocked_cause));
+  }
+  StepHistory history;
+  history.add_steps(prefix, std::move(first.steps));
+
+  control::ScheduleResult result =
+      process.run_schedule(prefix, control::TraceDetail::kStepsAndStacks);
+  Trace trace{.record = builder.build_record(prefix, result), .output = result.output};
+  result.step_stacks.resize(result.steps.size());
+  for (size_t index = 0; index < result.steps.size(); ++index) {
+    trace.steps.push_back(resolve_step(result.steps[index], result.step_stacks[index], symbolizer));
+  }
+
+  if (const auto mismatch = history.find_mismatch(prefix, result.steps)) {
+    const std::string location =
+        mismatch->index < trace.steps.size() ? trace.steps[mismatch->index].location : "";
+    trace.record =
+        make_diverged_record(prefix, describe_mismatch(*mismatch, result.steps, location));
+  } else if (trace.record != first_record) {
+    trace.record = make_diverged_record(prefix, describe_mismatch(first_record, trace.record));
+  } else if (!trace.record.divergence && expected_fingerprint &&
+             expected_fingerprint != trace.record.fingerprint) {
+    trace.record = make_diverged_record(
+        prefix, {std::nullopt, fmt::format("the stored fingerprint {:016x}", *expected_fingerprint),
+                 fmt::format("fingerprint {:016x}", trace.record.fingerprint)});
+  }
+  for (const Finding& finding : trace.record.findings) {
+    trace.findings.push_back(expand_finding(finding, result, builder, symbolizer));
+  }
+  return trace;
+}
+
+}  // namespace heddle

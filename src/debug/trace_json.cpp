@@ -1,0 +1,81 @@
+#include <nlohmann/json.hpp>
+
+#include "debug/trace_summary.h"
+#include "schedule/outcome.h"
+
+namespace heddle {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kTraceFormatVersion = 1;
+
+Json convert_step(size_t index, const TraceStep& step) {
+  return {{"index", index},
+          {"thread", step.thread},
+          {"operation", step.operation},
+          {"object", step.object},
+          {"value", step.value},
+          {"memory_order", step.memory_order},
+          {"location", step.location},
+          {"function", step.function},
+          {"is_forced", step.is_forced},
+          {"is_preemption", step.is_preemption}};
+}
+
+Json convert_site(const TraceSite& site) {
+  Json stack = Json::array();
+  for (const Frame& frame : site.stack) {
+    stack.push_back({{"function", frame.function},
+                     {"file", frame.file},
+                     {"line", frame.line},
+                     {"module", frame.module}});
+  }
+  return {{"thread", site.thread},
+          {"description", site.description},
+          {"object", site.object},
+          {"stack", std::move(stack)}};
+}
+
+Json convert_finding(const TraceFinding& entry) {
+  Json sites = Json::array();
+  for (const TraceSite& site : entry.sites) sites.push_back(convert_site(site));
+  return {{"kind", get_outcome_name(entry.finding.kind)},
+          {"location", entry.finding.location},
+          {"message", entry.finding.message},
+          {"sites", std::move(sites)}};
+}
+
+Json convert_divergence(const std::optional<Divergence>& divergence) {
+  if (!divergence) return nullptr;
+  return {{"step", divergence->step ? Json(*divergence->step) : Json(nullptr)},
+          {"expected", divergence->expected},
+          {"actual", divergence->actual}};
+}
+
+}  // namespace
+
+std::string format_trace_json(const Trace& trace, bool fold_steps) {
+  const std::vector<StepDisplay> display = choose_step_display(trace, fold_steps);
+  Json steps = Json::array();
+  for (size_t index = 0; index < trace.steps.size(); ++index) {
+    if (display[index] != StepDisplay::kShown) continue;
+    steps.push_back(convert_step(index, trace.steps[index]));
+  }
+  Json findings = Json::array();
+  for (const TraceFinding& finding : trace.findings) findings.push_back(convert_finding(finding));
+
+  const Json document = {{"format_version", kTraceFormatVersion},
+                         {"prefix", format_prefix(trace.record.prefix)},
+                         {"outcome", get_trace_outcome_name(trace)},
+                         {"preemption_count", trace.record.preemption_count},
+                         {"thread_count", count_trace_threads(trace)},
+                         {"step_count", trace.steps.size()},
+                         {"steps", std::move(steps)},
+                         {"findings", std::move(findings)},
+                         {"divergence", convert_divergence(trace.record.divergence)},
+                         {"output", trace.output}};
+  return document.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
+}
+
+}  // namespace heddle

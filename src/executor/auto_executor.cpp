@@ -1,0 +1,156 @@
+#include "executor/auto_executor.h"
+
+#include <algorithm>
+#include <chrono>
+#include <tuple>
+
+#include "base/error.h"
+#include "base/log.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxLoggedCauseBytes = 200;
+
+// Replay decides all other cases, so that both executors give the same records.
+bool has_memoized_record(const control::ScheduleResult& result) {
+  return result.summary.status == control::ScheduleStatus::kExecuted ||
+         result.summary.status == control::ScheduleStatus::kDiverged;
+}
+
+}  // namespace
+
+AutoExecutor::AutoExecutor(const ProgramImage& image)
+    : replay_(image), memoizer_(image, control::Mode::kMemoize) {}
+
+std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> prefixes,
+                                                       uint32_t time_budget_ms) {
+  using Clock = std::chrono::steady_clock;
+  if (!select_memoization()) return replay_.execute_schedules(prefixes, time_budget_ms);
+  if (prefixes.front().empty()) return {replay_.get_root_execution()};
+
+  prefixes = prefixes.first(isolated_count_ > 0 ? 1 : std::min(prefixes.size(), max_batch_size_));
+  control::BatchRequest request{{prefixes.begin(), prefixes.end()}, time_budget_ms};
+  std::vector<control::ScheduleResult> results = run_memoized_batch(request);
+
+  // The replays have a time budget of their own, since stopping discards memoized results.
+  const auto deadline = Clock::now() + std::chrono::milliseconds(time_budget_ms);
+  const size_t sampled_index = costs_.is_check_due() ? random_() % results.size() : SIZE_MAX;
+  std::vector<Execution> executions;
+  executions.reserve(results.size());
+  for (size_t index = 0; index < results.size() && state_ == State::kMemoizing; ++index) {
+    try {
+      if (has_memoized_record(results[index])) {
+        executions.push_back(finish_memoized_schedule(std::move(request.prefixes[index]),
+                                                      results[index], index == sampled_index));
+      } else if (index == 0 || Clock::now() < deadline) {
+        executions.push_back(std::move(replay_.execute_schedules({&prefixes[index], 1}, 0)[0]));
+        last_fallback_cause_ = results[index].detail.substr(0, kMaxLoggedCauseBytes);
+        ++costs_.fallback_count;
+      } else {
+        break;
+      }
+    } catch (const Error&) {
+      // A failure throws only for the first prefix, so the caller knows which schedule failed.
+      if (index == 0) throw;
+      break;
+    }
+  }
+  if (executions.size() < results.size() || executions.size() == max_batch_size_) {
+    max_batch_size_ = 2 * executions.size();
+  }
+  return executions;
+}
+
+Execution AutoExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
+  if (select_memoization()) {
+    control::ScheduleResult result =
+        std::move(run_memoized_batch(replay_.make_sample_request(seed, depth)).front());
+    if (result.summary.status == control::ScheduleStatus::kExecuted) {
+      return finish_memoized_schedule(result.sampled_prefix, result, costs_.is_check_due());
+    }
+    ++costs_.fallback_count;
+  }
+  return replay_.sample_schedule(seed, depth);
+}
+
+// Returns whether to use the memoizer for the next request.
+bool AutoExecutor::select_memoization() {
+  if (state_ == State::kUnchecked) check_root();
+  if (state_ != State::kMemoizing) return false;
+  costs_.memoizing_cpu_seconds = memoizer_.get_cpu_seconds();
+  costs_.replay_cpu_seconds = replay_.get_mean_schedule_cpu_seconds();
+  if (costs_.is_replay_faster()) switch_to_replay("replay is faster");
+  return state_ == State::kMemoizing;
+}
+
+// A new memoizer runs the root in full, which is the root's second run in a fresh process. If it
+// cannot, or if the records differ, the replay executor makes that second run.
+void AutoExecutor::check_root() {
+  const Record expected = replay_.get_root_execution().record;
+  control::ScheduleResult result = std::move(run_memoized_batch({{Prefix{}}}).front());
+  if (result.summary.status != control::ScheduleStatus::kExecuted) {
+    if (replay_.confirm_root().record.divergence) return switch_to_replay("the root diverged");
+  } else if (replay_.get_record_builder().build_record({}, result) != expected) {
+    return switch_to_replay("the memoized root differs from the replayed root");
+  }
+  state_ = State::kMemoizing;
+}
+
+void AutoExecutor::switch_to_replay(std::string_view reason) {
+  log_info("switching to the replay executor", {{"reason", reason},
+                                                {"memoized_count", costs_.memoized_count},
+                                                {"fallback_count", costs_.fallback_count},
+                                                {"fallback_cause", last_fallback_cause_}});
+  state_ = State::kReplaying;
+  memoizer_.stop_process();
+}
+
+// If the memoizer fails, returns one result that asks for a replay.
+std::vector<control::ScheduleResult> AutoExecutor::run_memoized_batch(
+    const control::BatchRequest& request) {
+  if (isolated_count_ > 0) --isolated_count_;
+  try {
+    return memoizer_.run_batch(request);
+  } catch (const Error& error) {
+    isolated_count_ = request.prefixes.size() - 1;
+    return {{.summary = {.status = control::ScheduleStatus::kNeedsReplay}, .detail = error.what()}};
+  }
+}
+
+Execution AutoExecutor::finish_memoized_schedule(Prefix prefix, control::ScheduleResult& result,
+                                                 bool is_sampled) {
+  ++costs_.memoized_count;
+  if (is_sampled) ++costs_.check_count;
+  Record record = replay_.get_record_builder().build_record(std::move(prefix), result);
+  const auto is_example = [&](const Finding& finding) { return is_best_example(record, finding); };
+  if (!is_sampled && !record.divergence && std::ranges::none_of(record.findings, is_example)) {
+    return {.record = std::move(record), .is_reused = result.summary.is_reused};
+  }
+
+  Execution execution = replay_.confirm_record(record);
+  if (execution.record.divergence) switch_to_replay("a schedule diverged");
+  for (const Finding& finding : record.findings) {
+    if (!is_example(finding)) continue;
+    best_examples_[{finding.kind, finding.location}] = {record.preemption_count, record.prefix};
+  }
+  execution.is_reused = result.summary.is_reused;
+  return execution;
+}
+
+bool AutoExecutor::is_best_example(const Record& record, const Finding& finding) const {
+  const auto best = best_examples_.find(std::tie(finding.kind, finding.location));
+  return best == best_examples_.end() ||
+         std::tie(record.preemption_count, record.prefix) <= best->second;
+}
+
+double AutoExecutor::get_cpu_seconds() const {
+  return replay_.get_cpu_seconds() + memoizer_.get_cpu_seconds();
+}
+
+void AutoExecutor::cancel_execution() {
+  replay_.cancel_execution();
+  memoizer_.cancel_execution();
+}
+
+}  // namespace heddle

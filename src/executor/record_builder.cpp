@@ -1,0 +1,142 @@
+#include "executor/record_builder.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+#include "base/text.h"
+#include "control/wire.h"
+#include "program/suppressions.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxCachedFindingCount = 4096;
+constexpr size_t kMaxRecordFindingCount = 64;
+constexpr size_t kMaxRecordTextBytes = 2000;
+
+// Records hold bounded, valid UTF-8, whatever the program put into its messages.
+std::string make_record_text(std::string_view text) {
+  return escape_terminal_lines(text.substr(0, kMaxRecordTextBytes)) +
+         (text.size() > kMaxRecordTextBytes ? "..." : "");
+}
+
+bool is_memory_finding(const control::RawFinding& raw) {
+  return raw.kind == Outcome::kDataRace || raw.kind == Outcome::kUseAfterFree;
+}
+
+bool is_join_site(const control::FindingSite& site) {
+  return site.description.starts_with(
+      control::get_operation_name(control::OperationKind::kThreadJoin));
+}
+
+// Whether the site at `index` is a part of the location that groups `raw` with other findings. A
+// thread that joins a blocked thread is not a cause, and would split one deadlock into many groups.
+bool is_grouping_site(const control::RawFinding& raw, size_t index) {
+  if (is_memory_finding(raw)) return index < 2;
+  if (raw.kind != Outcome::kDeadlock && raw.kind != Outcome::kHang) return index == 0;
+  return !is_join_site(raw.sites[index]) || std::ranges::all_of(raw.sites, is_join_site);
+}
+
+}  // namespace
+
+Record make_diverged_record(Prefix prefix, Divergence divergence) {
+  return {.prefix = std::move(prefix),
+          .divergence = Divergence{divergence.step, make_record_text(divergence.expected),
+                                   make_record_text(divergence.actual)}};
+}
+
+std::string RecordBuilder::find_suppression(const control::RawFinding& raw) {
+  if (!is_memory_finding(raw)) return "";
+  for (const std::string& rule : suppressions_) {
+    for (size_t index = 0; index < raw.sites.size() && is_grouping_site(raw, index); ++index) {
+      const control::FindingSite& site = raw.sites[index];
+      const std::string variable = symbolizer_.find_symbol_name(site.object);
+      if (matches_suppression(rule, symbolizer_.resolve_stack(site.stack),
+                              variable.substr(0, variable.rfind('+')))) {
+        return make_record_text(rule);
+      }
+    }
+  }
+  return "";
+}
+
+ResolvedFinding RecordBuilder::symbolize_finding(const control::RawFinding& raw) {
+  std::string message = raw.message;
+  std::set<std::string> locations;
+  for (size_t index = 0; index < raw.sites.size(); ++index) {
+    if (!is_grouping_site(raw, index)) continue;
+    const control::FindingSite& site = raw.sites[index];
+    const std::string location = format_location(symbolizer_.resolve_stack(site.stack));
+    if (!location.empty()) locations.insert(location);
+    if (raw.sites.size() == 1) continue;
+
+    message +=
+        fmt::format("{}thread {}: {}", message.empty() ? "" : "; ", site.thread, site.description);
+    const std::string variable = symbolizer_.find_symbol_name(site.object);
+    if (!variable.empty()) message += fmt::format(" ({})", variable);
+    if (!location.empty()) message += " at " + location;
+  }
+  if (!raw.location.empty()) locations = {raw.location.substr(raw.location.rfind('/') + 1)};
+
+  std::string location;
+  for (const std::string& part : locations) location += (location.empty() ? "" : ", ") + part;
+  return {{raw.kind, make_record_text(location), make_record_text(message)}, find_suppression(raw)};
+}
+
+const ResolvedFinding& RecordBuilder::resolve_finding(const control::RawFinding& raw) {
+  control::Encoder encoder;
+  encoder(const_cast<control::RawFinding&>(raw));
+  const auto entry = findings_by_encoding_.find(encoder.bytes);
+  if (entry != findings_by_encoding_.end()) return entry->second;
+  if (findings_by_encoding_.size() == kMaxCachedFindingCount) findings_by_encoding_.clear();
+  return findings_by_encoding_.emplace(std::move(encoder.bytes), symbolize_finding(raw))
+      .first->second;
+}
+
+Record RecordBuilder::build_record(Prefix prefix, control::ScheduleResult& result) {
+  const control::ScheduleSummary& summary = result.summary;
+  if (summary.status == control::ScheduleStatus::kDiverged) {
+    const auto forced =
+        std::ranges::lower_bound(prefix, summary.step_count, {}, &ForcedSwitch::step);
+    const std::string expected =
+        forced == prefix.end()
+            ? "all forced switches"
+            : fmt::format("a forced switch to thread {} at step {}", forced->thread, forced->step);
+    return make_diverged_record(std::move(prefix), {summary.step_count, expected, result.detail});
+  }
+  if (summary.status == control::ScheduleStatus::kRefused) {
+    return {.prefix = std::move(prefix), .blocked_cause = make_record_text(result.detail)};
+  }
+  if (summary.status != control::ScheduleStatus::kExecuted) {
+    throw Error(ErrorCode::kUnavailable,
+                fmt::format("schedule {} could not run: {}", format_prefix(prefix),
+                            make_record_text(result.detail)));
+  }
+
+  Record record{.prefix = std::move(prefix),
+                .preemption_count = summary.preemption_count,
+                .fingerprint = summary.fingerprint,
+                .switch_points = std::move(result.switch_points),
+                .reached_step_limit = summary.reached_step_limit,
+                .fairness_excluded_choice = summary.fairness_excluded_choice};
+  std::set<std::string> matched_rules;
+  for (const control::RawFinding& raw : result.findings) {
+    const ResolvedFinding& resolved = resolve_finding(raw);
+    const auto is_same_bug = [&](const Finding& other) {
+      return other.kind == resolved.finding.kind && other.location == resolved.finding.location;
+    };
+    if (!resolved.suppression.empty()) {
+      matched_rules.insert(resolved.suppression);
+    } else if (record.findings.size() < kMaxRecordFindingCount &&
+               std::ranges::none_of(record.findings, is_same_bug)) {
+      record.findings.push_back(resolved.finding);
+    }
+  }
+  record.matched_suppressions.assign(matched_rules.begin(), matched_rules.end());
+  return record;
+}
+
+}  // namespace heddle

@@ -1,0 +1,49 @@
+// The steps of recent schedules, for checking that a replay repeats what it shares with them.
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "control/messages.h"
+
+namespace heddle {
+
+struct StepMismatch {
+  uint32_t index = 0;
+  std::optional<control::Step> expected;  // Unset if the earlier schedule had ended.
+};
+
+class StepHistory {
+ public:
+  explicit StepHistory(size_t max_bytes = size_t{32} << 20) : max_bytes_(max_bytes) {}
+
+  // Compares `steps` with an earlier run of `prefix`, else with the nearest ancestor in the history
+  // up to the forced switch that leaves it.
+  std::optional<StepMismatch> find_mismatch(const Prefix& prefix,
+                                            const std::vector<control::Step>& steps);
+
+  // Evicts the least recently used schedules. find_mismatch uses all ancestors of its prefix.
+  void add_steps(const Prefix& prefix, std::vector<control::Step> steps);
+
+ private:
+  struct Entry {
+    std::vector<control::Step> steps;
+    std::list<Prefix>::iterator use_position;
+  };
+
+  size_t max_bytes_;
+  size_t used_bytes_ = 0;
+  std::map<Prefix, Entry> entries_;
+  std::list<Prefix> use_order_;  // Least recent first.
+};
+
+// Describes `mismatch` between an earlier run and `steps`. `location` may be empty.
+Divergence describe_mismatch(const StepMismatch& mismatch, const std::vector<control::Step>& steps,
+                             const std::string& location);
+
+// Describes two different records of one prefix.
+Divergence describe_mismatch(const Record& expected, const Record& actual);
+
+}  // namespace heddle

@@ -1,0 +1,193 @@
+#include "executor/test_process.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "control/wire.h"
+#include "executor/response_validation.h"
+#include "sandbox/process_activity.h"
+
+namespace heddle {
+namespace {
+
+constexpr int kScratchDescriptor = 202;
+
+// A process that is idle for this many consecutive intervals is blocked or stopped. Several short
+// intervals, unlike one long one, do not expire when the whole machine is paused.
+constexpr int kActivityIntervalSeconds = 5;
+constexpr int kMaxIdleIntervalCount = 4;
+
+// Makes glibc select the same string and math functions, and probe the same library directories, on
+// all x86-64-v3 CPUs. Without POPCNT it does not name Intel's platform "haswell". With rseq the
+// kernel would write the CPU number into thread-local storage.
+constexpr const char* kGlibcTunables =
+    "glibc.cpu.hwcaps=-AVX512F,-AVX512CD,-AVX512BW,-AVX512DQ,-AVX512VL,-AVX512ER,-AVX512PF,-RTM,"
+    "-FMA4,-ERMS,-POPCNT,-SHSTK,-IBT,-Prefer_No_VZEROUPPER,-Prefer_ERMS,-Prefer_FSRM,-Slow_SSE4_2,"
+    "AVX_Fast_Unaligned_Load,Fast_Unaligned_Load,Fast_Unaligned_Copy"
+    ":glibc.cpu.x86_data_cache_size=0x8000:glibc.cpu.x86_shared_cache_size=0x1000000"
+    ":glibc.cpu.x86_non_temporal_threshold=0xc00000:glibc.pthread.rseq=0";
+
+// Returns false if `process_group` stays idle while `socket` has no data.
+bool wait_until_readable(int socket, pid_t process_group) {
+  pollfd source{socket, POLLIN};
+  uint64_t cpu_ticks = 0;
+  for (int idle_count = 0; idle_count < kMaxIdleIntervalCount;) {
+    const int ready_count = poll(&source, 1, kActivityIntervalSeconds * 1000);
+    if (ready_count > 0) return true;
+    if (ready_count < 0) continue;
+    const ProcessActivity activity = measure_group_activity(process_group);
+    idle_count = activity.is_busy || activity.cpu_ticks != cpu_ticks ? 0 : idle_count + 1;
+    cpu_ticks = activity.cpu_ticks;
+  }
+  return false;
+}
+
+// Bounds the wait for a process that stops in the middle of a message.
+void set_transfer_timeouts(int socket) {
+  const timeval timeout{.tv_sec = 120};
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
+    if (setsockopt(socket, SOL_SOCKET, option, &timeout, sizeof timeout) != 0) {
+      throw_system_error("set the control socket's timeout");
+    }
+  }
+}
+
+}  // namespace
+
+TestProcess::TestProcess(const ProgramImage& image, control::Mode mode)
+    : image_(image), mode_(mode), scratch_(image) {}
+
+SandboxOptions TestProcess::make_sandbox_options() const {
+  const Manifest& manifest = image_.get_manifest();
+  SandboxOptions options{.command = manifest.arguments,
+                         .readable_paths = image_.get_readable_paths(),
+                         .writable_directory = scratch_.get_root(),
+                         .working_directory = scratch_.get_working_directory(),
+                         .permits_debugger = mode_ == control::Mode::kDebug};
+  options.command.insert(options.command.begin(),
+                         fmt::format("{}{}", kImagePath, image_.get_executable_name()));
+
+  std::map<std::string, std::string> variables = manifest.environment;
+  for (const char* name : {"HOME", "TMPDIR", "TEST_TMPDIR"}) {
+    variables.emplace(name, fmt::format("/proc/self/fd/{}", kScratchDescriptor));
+  }
+  variables[control::kControlVariable] = "1";
+  variables["GLIBC_TUNABLES"] = kGlibcTunables;
+  variables["LD_BIND_NOW"] = "1";
+  variables["LD_LIBRARY_PATH"] = fmt::format("{}lib", kImagePath);
+  for (const auto& [name, value] : variables) {
+    options.environment.push_back(fmt::format("{}={}", name, value));
+  }
+  return options;
+}
+
+void TestProcess::receive_or_fail(auto& message) {
+  if (mode_ != control::Mode::kDebug &&
+      !wait_until_readable(socket_.get(), process_->get_process_id())) {
+    fail_process("was stopped or blocked in a system call");
+  }
+  if (!control::receive_message(socket_.get(), message)) fail_process("ended without a response");
+}
+
+pid_t TestProcess::start_process() {
+  scratch_.reset_content();
+  is_scratch_modified_ = false;
+  is_configured_ = false;
+
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    throw_system_error("create the control socket");
+  }
+  socket_.reset(sockets[0]);
+  {
+    const FileDescriptor child_socket(sockets[1]);
+    if (mode_ != control::Mode::kDebug) set_transfer_timeouts(socket_.get());
+    const FileDescriptor null_device = open_file("/dev/null", O_RDWR);
+    const FileDescriptor image = open_file(image_.get_directory(), O_PATH);
+    const FileDescriptor scratch = open_file(scratch_.get_working_directory(), O_RDONLY);
+    SandboxOptions options = make_sandbox_options();
+    options.descriptors = {
+        {STDIN_FILENO, null_device.get()},  {STDOUT_FILENO, null_device.get()},
+        {STDERR_FILENO, null_device.get()}, {control::kControlDescriptor, child_socket.get()},
+        {kImageDescriptor, image.get()},    {kScratchDescriptor, scratch.get()}};
+
+    const std::lock_guard lock(mutex_);
+    if (is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");
+    process_ = std::make_unique<SandboxedProcess>(options);
+  }
+
+  control::Hello hello;
+  receive_or_fail(hello);
+  if (hello.protocol_version != control::kProtocolVersion ||
+      hello.semantics_version != kSemanticsVersion) {
+    stop_process();
+    throw Error(ErrorCode::kUnavailable,
+                fmt::format("the program's runtime has protocol version {} and semantics version "
+                            "{}, expected {} and {}; rebuild it with this release of Heddle",
+                            hello.protocol_version, hello.semantics_version,
+                            control::kProtocolVersion, kSemanticsVersion));
+  }
+  return process_->get_process_id();
+}
+
+std::vector<control::ScheduleResult> TestProcess::run_batch(const control::BatchRequest& request) {
+  const ScheduleSettings& settings = image_.get_manifest().settings;
+  if (!process_) start_process();
+  if (is_scratch_modified_) scratch_.reset_content();
+  is_scratch_modified_ = false;
+
+  is_configured_ = is_configured_ ||
+                   control::send_message(socket_.get(), control::Configuration{mode_, settings});
+  if (!is_configured_ || !control::send_message(socket_.get(), request)) {
+    fail_process("did not accept a request");
+  }
+  control::BatchResponse response;
+  receive_or_fail(response);
+  if (!is_valid_response(request, response)) fail_process("sent an invalid response");
+
+  if (!response.modules.empty()) modules_ = std::move(response.modules);
+  current_cpu_seconds_ =
+      std::max(current_cpu_seconds_, static_cast<double>(response.cpu_time_us) / 1e6);
+  for (control::ScheduleResult& result : response.results) {
+    is_scratch_modified_ = is_scratch_modified_ || result.summary.modified_files;
+    if (result.output.size() > settings.max_output_bytes) {
+      result.output.erase(0, result.output.size() - settings.max_output_bytes);
+    }
+  }
+  return std::move(response.results);
+}
+
+control::ScheduleResult TestProcess::run_schedule(const Prefix& prefix,
+                                                  control::TraceDetail trace_detail) {
+  return std::move(run_batch({.prefixes = {prefix}, .trace_detail = trace_detail}).front());
+}
+
+ProcessExit TestProcess::reap_process() {
+  process_->kill_process();
+  const ProcessExit exit = process_->wait_for_exit();
+  previous_cpu_seconds_ += std::max(std::exchange(current_cpu_seconds_, 0), exit.cpu_seconds);
+  const std::lock_guard lock(mutex_);
+  process_.reset();
+  return exit;
+}
+
+void TestProcess::stop_process() {
+  if (process_) reap_process();
+}
+
+void TestProcess::fail_process(std::string_view cause) {
+  throw Error(ErrorCode::kUnavailable,
+              fmt::format("the test process {} (exit code {})", cause, reap_process().exit_code));
+}
+
+void TestProcess::cancel_execution() {
+  const std::lock_guard lock(mutex_);
+  is_cancelled_ = true;
+  if (process_) process_->kill_process();
+}
+
+}  // namespace heddle
