@@ -1,0 +1,157 @@
+// The view of one run, for the HTML report and the dashboard. A report is format_run_view_json.
+
+const STATUS_COLORS = { complete: "success", running: "accent", incomplete: "warning", sampled: "muted" };
+// Higher preemption counts share the last column.
+const MAX_PREEMPTION_COLUMN_COUNT = 5;
+
+function createStatusBadge(status, isSample) {
+  const text = isSample && status !== "running" ? "sampled" : status;
+  return createBadge(text, STATUS_COLORS[text]);
+}
+
+function createBugBadge(bugCount) {
+  return bugCount > 0 && createBadge(formatQuantity(bugCount, "bug"), "failure");
+}
+
+function sumValues(values) {
+  return values.reduce((sum, value) => sum + value, 0);
+}
+
+function countSchedules(program) {
+  return program.schedule_count + program.sample_count;
+}
+
+function createMetrics({ programs, statistics, status, sample }) {
+  const sumPrograms = (getValue) => sumValues(programs.map(getValue));
+  const bugCount = sumPrograms((program) => program.bugs.length);
+  const completeCount = programs.filter((program) => program.status === "complete").length;
+  const remainingSeconds = statistics.estimated_remaining_seconds;
+  const timeMetrics = status === "running"
+    ? [["Schedules per second", formatCount(statistics.schedules_per_second)],
+      ["Estimated finish in", remainingSeconds === null ? "\u2013" : formatDuration(remainingSeconds)]]
+    : [["Wall time", formatDuration(statistics.wall_seconds)],
+      ["CPU time", formatDuration(sumPrograms((program) => program.statistics.cpu_seconds))]];
+  const metrics = [
+    [sample ? "Schedules sampled" : "Schedules explored", formatCount(sumPrograms(countSchedules))],
+    ["Programs complete", `${completeCount} of ${programs.length}`],
+    ["Bugs", formatCount(bugCount), bugCount > 0 ? "failure" : ""],
+    ...timeMetrics,
+  ];
+  return createElement("div", { class: "metrics" }, metrics.map(([label, value, color = ""]) =>
+    createElement("div", { class: "card" },
+      createElement("span", { class: "muted" }, label), createElement("strong", { class: color }, value))));
+}
+
+// The schedules with `firstCount` to `lastCount` preemptions. Only the pass of the bound has an
+// estimated size, so an earlier pass has an empty bar until it is covered.
+function createPassProgress(program, firstCount, lastCount) {
+  if (firstCount > program.bound) return null;
+  const count = sumValues(program.schedule_counts_by_preemptions.slice(firstCount, lastCount + 1));
+  const isCovered = (program.completed_bound ?? -1) >= Math.min(lastCount, program.bound);
+  const estimatedTotal = lastCount >= program.bound && program.statistics.estimate?.schedule_count;
+  const remainingCount = Math.max(1, estimatedTotal - program.schedule_count);
+  const value = isCovered ? 1 : estimatedTotal ? Math.min(0.98, count / (count + remainingCount)) : 0;
+  return createElement("div", { class: `progress ${isCovered ? "success" : STATUS_COLORS[program.status]}` },
+    formatCount(count), isCovered && " \u2713", createElement("progress", { value }));
+}
+
+function createProgramTable({ programs, sample }) {
+  const maxBound = Math.max(...programs.map((program) => program.bound));
+  const columnCount = sample ? 0 : Math.min(maxBound + 1, MAX_PREEMPTION_COLUMN_COUNT);
+  const passes = Array.from({ length: columnCount }, (_, count) =>
+    [count, count === columnCount - 1 ? maxBound : count]);
+  const passHeadings = passes.map(([first, last]) =>
+    first === last ? formatQuantity(first, "preemption") : `${first} to ${last} preemptions`);
+  return createTable(["Program", "Status", "Limits", ...passHeadings, "Schedules", "Unexplored", "Bugs"],
+    programs.map((program) => [
+      createName(program.name),
+      createStatusBadge(program.status, sample),
+      !sample && `bound ${program.bound}${program.max_switches === null ? "" : `, max_switches ${program.max_switches}`}`,
+      ...passes.map(([first, last]) => createPassProgress(program, first, last)),
+      formatCount(countSchedules(program)),
+      !sample && program.status !== "running" && formatCount(program.unexplored_prefix_count),
+      createBugBadge(program.bugs.length),
+    ]));
+}
+
+// Lists each distinct note once, with the programs that it applies to.
+function createProgramNotes(programs) {
+  const namesByNote = new Map();
+  for (const program of programs) {
+    for (const note of [program.model, ...program.notes]) {
+      if (!namesByNote.has(note)) namesByNote.set(note, []);
+      namesByNote.get(note).push(program.name);
+    }
+  }
+  return createElement("ul", { class: "muted" }, [...namesByNote].map(([note, names]) =>
+    createElement("li", {}, note, names.length < programs.length && ` (${names.join(", ")})`)));
+}
+
+function createRunSummary(report) {
+  const bugCount = sumValues(report.programs.map((program) => program.bugs.length));
+  return createElement("div", { class: "stack" },
+    createElement("div", {},
+      createElement("div", { class: "row" },
+        createElement("h1", {}, createElement("bdi", {}, report.statistics.label || "Run")),
+        createCode(report.run_id), createStatusBadge(report.status, report.sample), createBugBadge(bugCount)),
+      [report.summary, ...report.notes].map((line) => createElement("p", { class: "muted" }, line))),
+    createMetrics(report),
+    createThroughputChart(report.throughput));
+}
+
+class RunView {
+  #summary = createElement("div", { class: "stack" });
+  #bugs = createElement("div", { class: "stack", id: "bugs" });
+  #programs = createElement("div", { class: "stack", id: "programs" });
+  #bugCardsByKey = new Map();
+  #loadTrace;
+
+  // `loadTrace(programName, prefix)` resolves to a trace. Without it, the report's own are shown.
+  constructor(loadTrace) {
+    this.#loadTrace = loadTrace;
+    document.querySelector("main").replaceChildren(this.#summary, this.#bugs, this.#programs);
+  }
+
+  // Cards of bugs that are already shown stay in the document, with their selection and scrolling.
+  showReport(report) {
+    document.title = `Heddle: ${report.run_id}`;
+    this.#summary.replaceChildren(createRunSummary(report));
+    this.#programs.replaceChildren(
+      createCard("Programs", createProgramTable(report), createProgramNotes(report.programs)));
+    const previousCards = this.#bugCardsByKey;
+    this.#bugCardsByKey = new Map();
+    for (const program of report.programs) {
+      for (const bug of program.bugs) {
+        const key = JSON.stringify([program.name, bug.kind, bug.location, bug.prefix]);
+        const card = previousCards.get(key) ?? this.#bugs.appendChild(this.#createBugCard(program, bug));
+        card.querySelector(".bug-count").textContent =
+          `${formatQuantity(bug.preemption_count, "preemption")}; found in ${formatQuantity(bug.schedule_count, "schedule")}`;
+        previousCards.delete(key);
+        this.#bugCardsByKey.set(key, card);
+      }
+    }
+    for (const card of previousCards.values()) card.remove();
+  }
+
+  #createBugCard(program, bug) {
+    return createElement("section", { class: "card bug" },
+      createElement("div", { class: "row" },
+        createBadge(bug.kind, "failure"), createElement("h3", {}, createName(program.name)),
+        createCode(bug.location), createElement("span", { class: "muted bug-count" })),
+      createElement("p", { class: "message" }, bug.message),
+      createElement("pre", { class: "command" }, bug.replay_command),
+      this.#loadTrace ? this.#createTracePlaceholder(program, bug) : bug.trace && createTraceView(bug.trace),
+      bug.output && createDetails("Output", createElement("pre", { class: "output" }, bug.output)));
+  }
+
+  // Loading a trace runs the program, so it waits until the placeholder is visible.
+  #createTracePlaceholder(program, bug) {
+    const placeholder = createElement("p", { class: "muted" }, "Replaying\u2026");
+    new IntersectionObserver(async (entries, observer) => {
+      if (!entries.some((entry) => entry.isIntersecting)) return;
+      observer.disconnect();
+      placeholder.replaceWith(createTraceView(await this.#loadTrace(program.name, bug.prefix)));
+    }).observe(placeholder);
+    return placeholder;
+  }
+}

@@ -1,0 +1,87 @@
+// Draws a trace (the JSON of `heddle replay`) with a row per thread and a column per step.
+
+const TIMELINE_LABEL_WIDTH = 76;
+const TIMELINE_ROW_HEIGHT = 24;
+const TIMELINE_WIDTH = 980;
+const MIN_LABELED_COLUMN_WIDTH = 18;
+
+function describeStep(step) {
+  const parts = [step.operation, step.object, step.value, step.memory_order, step.location];
+  return `step ${step.index}: ${parts.filter(Boolean).join("  ")}`;
+}
+
+function createTimeline(trace) {
+  const { steps } = trace;
+  const threads = [...new Set(steps.map((step) => step.thread))].sort((left, right) => left - right);
+  const columnWidth = Math.min(56, Math.max(10, TIMELINE_WIDTH / steps.length));
+  const hasLabels = columnWidth >= MIN_LABELED_COLUMN_WIDTH;
+  const getX = (column) => TIMELINE_LABEL_WIDTH + (column + 0.5) * columnWidth;
+  const getY = (thread) => 28 + threads.indexOf(thread) * TIMELINE_ROW_HEIGHT;
+  const labelY = 24 + threads.length * TIMELINE_ROW_HEIGHT;
+  const width = getX(steps.length) + 20;
+  // A data race or a use after free does not end its schedule.
+  const endsInFailure = !["pass", "data_race", "use_after_free"].includes(trace.outcome);
+
+  const rows = threads.map((thread) => [
+    createSvgElement("text", { x: 0, y: getY(thread) + 4 }, thread ? `thread ${thread}` : "main"),
+    createSvgElement("path", { class: "grid", d: `M${TIMELINE_LABEL_WIDTH} ${getY(thread)}H${width}` }),
+  ]);
+  const edges = steps.slice(1).map((step, column) => {
+    const previous = steps[column];
+    const middleX = getX(column + 0.5);
+    const kind = step.is_preemption ? "warning" : step.thread === previous.thread ? "accent" : "switch";
+    const folding = step.index > previous.index + 1 ? "folded" : "";
+    const d = `M${getX(column)} ${getY(previous.thread)}H${middleX}V${getY(step.thread)}H${getX(column + 1)}`;
+    const label = { class: "warning preemption", x: middleX, y: 11, "text-anchor": "middle" };
+    return [
+      createSvgElement("path", { class: `line ${kind} ${folding}`, d }),
+      step.is_preemption && createSvgElement("text", label, `\u25bc ${step.index}:${step.thread}`),
+    ];
+  });
+  const markers = steps.map((step, column) => {
+    const isFailure = endsInFailure && column === steps.length - 1;
+    const color = isFailure ? "failure" : "accent";
+    const circle = { class: color, cx: getX(column), cy: getY(step.thread), r: isFailure ? 6 : 4 };
+    const label = { transform: `translate(${getX(column) + 3} ${labelY}) rotate(-35)`, "text-anchor": "end" };
+    return [
+      createSvgElement("circle", circle, createSvgElement("title", {}, describeStep(step))),
+      hasLabels && createSvgElement("text", label, step.operation),
+    ];
+  });
+  const height = labelY + (hasLabels ? 64 : 0);
+  const attributes = { class: "timeline", width, height, role: "img", "aria-label": "Interleaving" };
+  return createElement("div", { class: "scroll" }, createSvgElement("svg", attributes, rows, edges, markers));
+}
+
+function createStepTable(steps) {
+  return createTable(
+    ["Step", "Thread", "Switch", "Operation", "Object", "Value", "Memory order", "Location"],
+    steps.map((step) => [
+      String(step.index),
+      String(step.thread),
+      step.is_preemption ? createBadge("preemption", "warning") : step.is_forced && "free",
+      ...[step.operation, step.object, step.value, step.memory_order, step.location].map(createCode),
+    ]));
+}
+
+function formatSite(site) {
+  const frames = site.stack.map((frame) =>
+    `    ${frame.function}  ${frame.file ? `${frame.file}:${frame.line}` : frame.module}`);
+  return [`thread ${site.thread}: ${site.description} ${site.object}`, ...frames].join("\n");
+}
+
+// `trace` is {error} if the schedule could not be replayed.
+function createTraceView(trace) {
+  if (trace.error) return createElement("p", { class: "warning" }, `No timeline: ${trace.error}`);
+  const sites = trace.findings.flatMap((finding) => finding.sites);
+  const { divergence } = trace;
+  return createElement("div", { class: "trace" },
+    divergence && createElement("p", { class: "warning" },
+      `The replay diverged: expected ${divergence.expected}; actual ${divergence.actual}`),
+    trace.steps.length > 0 && [
+      createTimeline(trace),
+      createDetails(`Steps (${formatCount(trace.steps.length)} of ${formatCount(trace.step_count)}; \u25bc marks a preemption)`,
+        createStepTable(trace.steps)),
+    ],
+    sites.length > 0 && createDetails("Stacks", createElement("pre", {}, sites.map(formatSite).join("\n\n"))));
+}

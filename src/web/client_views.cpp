@@ -1,0 +1,102 @@
+#include "web/client_views.h"
+
+#include <unistd.h>
+
+#include <future>
+#include <map>
+#include <mutex>
+#include <thread>
+#include <tuple>
+
+#include "base/file.h"
+#include "debug/trace.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxCachedTraceCount = 256;
+
+// `fetch_program` downloads the program into the directory that it is given.
+std::string capture_trace_json(
+    const std::function<Program(const std::filesystem::path&)>& fetch_program,
+    const Prefix& prefix) {
+  const TemporaryDirectory directory;
+  return format_trace_json(capture_trace(fetch_program(directory.get_path()), prefix),
+                           /*fold_steps=*/true);
+}
+
+// Gives other threads blocking access to a Client, whose loop runs on the main thread.
+class BlockingClient {
+ public:
+  BlockingClient(EventLoop& loop, Client& client) : loop_(loop), client_(client) {}
+
+  template <typename Value>
+  Value call_method(auto method, auto... arguments) {
+    const auto promise = std::make_shared<std::promise<Result<Value>>>();
+    std::future<Result<Value>> future = promise->get_future();
+    loop_.post_task(0, [=, this] {
+      (client_.*method)(arguments...,
+                        [promise](Result<Value> result) { promise->set_value(std::move(result)); });
+    });
+    return std::move(future.get().get_value());
+  }
+
+  // Replays one schedule at a time.
+  std::string get_trace_json(const std::string& run_id, const std::string& program_name,
+                             const Prefix& prefix) {
+    const std::lock_guard lock(trace_mutex_);
+    const std::tuple key(run_id, program_name, prefix);
+    if (const auto entry = traces_.find(key); entry != traces_.end()) return entry->second;
+    if (traces_.size() == kMaxCachedTraceCount) traces_.clear();
+    const auto fetch_program = [&](const std::filesystem::path& directory) {
+      return call_method<Program>(&Client::fetch_program, run_id, program_name, directory);
+    };
+    return traces_.emplace(key, capture_trace_json(fetch_program, prefix)).first->second;
+  }
+
+ private:
+  EventLoop& loop_;
+  Client& client_;
+  std::mutex trace_mutex_;
+  std::map<std::tuple<std::string, std::string, Prefix>, std::string> traces_;
+};
+
+DashboardBackend make_backend(const std::shared_ptr<BlockingClient>& client) {
+  return {
+      .list_runs = [=] { return client->call_method<std::vector<RunInfo>>(&Client::list_runs); },
+      .get_status =
+          [=](const std::string& run_id) {
+            return client->call_method<RunReport>(&Client::get_status, run_id);
+          },
+      .get_cluster_status =
+          [=] { return client->call_method<ClusterStatus>(&Client::get_cluster_status); },
+      .get_trace_json = std::bind_front(&BlockingClient::get_trace_json, client)};
+}
+
+}  // namespace
+
+TraceProvider make_trace_provider(SystemEventLoop& loop, Client& client, std::string run_id) {
+  return [&, run_id = std::move(run_id)](const std::string& program_name, const Prefix& prefix) {
+    const auto fetch_program = [&](const std::filesystem::path& directory) {
+      return await_result<Program>(loop, [&](Callback<Program> on_program) {
+        client.fetch_program(run_id, program_name, directory, std::move(on_program));
+      });
+    };
+    return capture_trace_json(fetch_program, prefix);
+  };
+}
+
+void serve_dashboard(SystemEventLoop& loop, Client& client, const DashboardOptions& options) {
+  const auto server = std::make_shared<DashboardServer>(
+      make_backend(std::make_shared<BlockingClient>(loop, client)), options);
+  write_descriptor(STDOUT_FILENO, "standard output", server->get_url() + "\n");
+  bool is_stopped = false;
+  std::thread([server, &loop, &is_stopped] {
+    server->serve_requests();
+    loop.post_task(0, [&is_stopped] { is_stopped = true; });
+  }).detach();
+  loop.run_until([&] { return is_stopped; });
+  throw Error(ErrorCode::kUnavailable, "cannot accept connections on " + options.listen_address);
+}
+
+}  // namespace heddle
