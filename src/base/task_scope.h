@@ -91,16 +91,38 @@ class OperationQueue {
   std::deque<Operation> waiting_;
 };
 
-// Returns a callback to be called `count` times, at least once. `on_done` receives the first error
-// at once, or success after the last call.
+// Returns a callback to be called `count` times, at least once. After the last call, `on_done`
+// receives the first error, or success.
 inline Callback<> join_callbacks(size_t count, Callback<> on_done) {
-  auto state = std::make_shared<std::pair<size_t, Callback<>>>(count, std::move(on_done));
-  return [state](Result<> result) {
-    auto& [remaining_count, callback] = *state;
-    if (remaining_count == 0) return;
-    remaining_count = result.is_ok() ? remaining_count - 1 : 0;
-    if (remaining_count == 0) std::exchange(callback, nullptr)(std::move(result));
+  struct State {
+    size_t remaining_count;
+    Callback<> on_done;
+    Result<> result = std::monostate();
   };
+  return [state = std::make_shared<State>(State{count, std::move(on_done)})](Result<> result) {
+    if (state->result.is_ok()) state->result = std::move(result);
+    if (--state->remaining_count == 0) std::exchange(state->on_done, nullptr)(state->result);
+  };
+}
+
+// Runs operation(index, on_finished) in `queue` for each index below `count`. After a failure, the
+// operations that have not started are skipped. `on_done` runs when none is running.
+inline void run_operations(OperationQueue& queue, size_t count,
+                           const std::function<void(size_t, Callback<>)>& operation,
+                           Callback<> on_done) {
+  if (count == 0) return on_done(std::monostate());
+  const auto has_failed = std::make_shared<bool>();
+  const Callback<> on_finished = join_callbacks(count, std::move(on_done));
+  for (size_t index = 0; index < count; ++index) {
+    queue.add_operation([=](const EventLoop::Task& release) {
+      const Callback<> finish = [=](const Result<>& result) {
+        release();
+        *has_failed = *has_failed || !result.is_ok();
+        on_finished(result);
+      };
+      *has_failed ? finish(std::monostate()) : operation(index, finish);
+    });
+  }
 }
 
 }  // namespace heddle

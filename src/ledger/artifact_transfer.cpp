@@ -45,23 +45,6 @@ void put_block(ReplicaSet& replicas, const std::string& run_id, ObjectKind kind,
   write_to_quorum(replicas, std::move(request), std::move(on_done));
 }
 
-// Runs transfer(index, on_done) in `queue` for each block. After a failure the rest are skipped.
-void transfer_blocks(OperationQueue& queue, size_t block_count,
-                     const std::function<void(size_t, Callback<>)>& transfer, Callback<> on_done) {
-  const auto has_failed = std::make_shared<bool>();
-  const Callback<> on_block = join_callbacks(block_count, std::move(on_done));
-  for (size_t index = 0; index < block_count; ++index) {
-    queue.add_operation([=](const EventLoop::Task& release) {
-      if (*has_failed) return release();
-      transfer(index, [=](const Result<>& result) {
-        release();
-        *has_failed = *has_failed || !result.is_ok();
-        on_block(result);
-      });
-    });
-  }
-}
-
 void download_blocks(ReplicaSet& replicas, const std::shared_ptr<const ArtifactLayout>& layout,
                      const Callback<std::string>& on_bytes) {
   const auto blocks = std::make_shared<std::vector<std::string>>(layout->block_ids.size());
@@ -81,11 +64,11 @@ void download_blocks(ReplicaSet& replicas, const std::shared_ptr<const ArtifactL
                   "the blocks of an artifact do not match its ID");
     return bytes;
   };
-  transfer_blocks(replicas.block_downloads, blocks->size(), download_block,
-                  [&replicas, join_blocks, on_bytes](const Result<>& result) {
-                    if (!result.is_ok()) return on_bytes(result.get_error());
-                    replicas.scope.run_blocking_task<std::string>(join_blocks, on_bytes);
-                  });
+  run_operations(replicas.block_downloads, blocks->size(), download_block,
+                 [&replicas, join_blocks, on_bytes](const Result<>& result) {
+                   if (!result.is_ok()) return on_bytes(result.get_error());
+                   replicas.scope.run_blocking_task<std::string>(join_blocks, on_bytes);
+                 });
 }
 
 }  // namespace
@@ -107,11 +90,11 @@ void LedgerClient::put_artifact(const std::string& run_id, std::string bytes,
       put_block(*replicas_, run_id, ObjectKind::kBlockIndex, layout->artifact_id,
                 encode_block_index(layout->artifact_id, layout->block_ids), std::move(on_done));
     };
-    transfer_blocks(replicas_->block_uploads, block_count + (block_count > 1 ? 1 : 0), upload_block,
-                    [layout, on_artifact_id](const Result<>& upload) {
-                      if (!upload.is_ok()) return on_artifact_id(upload.get_error());
-                      on_artifact_id(layout->artifact_id);
-                    });
+    run_operations(replicas_->block_uploads, block_count + (block_count > 1 ? 1 : 0), upload_block,
+                   [layout, on_artifact_id](const Result<>& upload) {
+                     if (!upload.is_ok()) return on_artifact_id(upload.get_error());
+                     on_artifact_id(layout->artifact_id);
+                   });
   };
   replicas_->scope.run_blocking_task<ArtifactLayout>([content] { return compute_layout(*content); },
                                                      upload_blocks);

@@ -16,6 +16,7 @@ ChunkFeed::ChunkFeed(LedgerClient& ledger, std::string run_id)
       listings_(replicas_.get_node_count()),
       epochs_(listings_.size(), Epoch(listings_.size())),
       errors_(listings_.size()),
+      write_backs_(ledger.get_loop(), kMaxConcurrentWriteBacks),
       scope_(ledger.get_loop()) {}
 
 void ChunkFeed::refresh_entries(Callback<bool> on_done) {
@@ -106,26 +107,18 @@ void ChunkFeed::evaluate_round() {
 }
 
 void ChunkFeed::write_back_chunks(NodeMask listed_nodes, bool is_caught_up) {
-  std::vector<ObjectId> ids;
+  const auto ids = std::make_shared<std::vector<ObjectId>>();
   for (const auto& [id, chunk] : minority_chunks_) {
-    if ((chunk.holders & listed_nodes) != 0) ids.push_back(id);
+    if ((chunk.holders & listed_nodes) != 0) ids->push_back(id);
   }
-  const Callback<> on_chunk = join_callbacks(
-      ids.size() + 1,
+  run_operations(
+      write_backs_, ids->size(),
+      [this, ids](size_t index, const Callback<>& on_done) {
+        write_back_chunk((*ids)[index], on_done);
+      },
       [is_caught_up, on_done = std::exchange(on_listed_, nullptr)](const Result<>& result) {
         result.is_ok() ? on_done(is_caught_up) : on_done(result.get_error());
       });
-  // This drops what a failed refresh left waiting.
-  write_backs_.emplace(scope_.get_loop(), kMaxConcurrentWriteBacks);
-  for (const ObjectId& id : ids) {
-    write_backs_->add_operation([this, id, on_chunk](const EventLoop::Task& release) {
-      write_back_chunk(id, [release, on_chunk](const Result<>& result) {
-        release();
-        on_chunk(result);
-      });
-    });
-  }
-  on_chunk(std::monostate());
 }
 
 void ChunkFeed::write_back_chunk(const ObjectId& id, const Callback<>& on_done) {

@@ -68,7 +68,7 @@ class ChunkFeed {
   uint64_t round_number_ = 0;
   uint32_t retry_count_ = 0;
   int64_t deadline_ms_ = 0;
-  std::optional<OperationQueue> write_backs_;
+  OperationQueue write_backs_;
   TaskScope scope_;
 };
 

@@ -166,9 +166,11 @@ class StorageNode::Service {
       set_epoch(response);
       respond(std::move(response));
     };
+    // A full disk can stall recovery, so a recovering node takes deletions.
+    LocalReplica& replica = write.object ? get_serving_replica() : get_open_replica();
     std::vector<StoreWrite> writes;
     writes.push_back(std::move(write));
-    get_serving_replica().write_objects(std::move(writes), on_status);
+    replica.write_objects(std::move(writes), on_status);
   }
 
   template <bool kIsChunk>

@@ -76,7 +76,11 @@ bool RangeSet::contains(const Prefix& key) const {
   return found != ends_by_begin_.end() && found->first <= key;
 }
 
-bool RangeSet::contains(const KeyRange& range) const { return get_gaps(range).empty(); }
+bool RangeSet::contains(const KeyRange& range) const {
+  const auto found = find_range(range.begin);
+  return range.empty() || (found != ends_by_begin_.end() && found->first <= range.begin &&
+                           range.end <= found->second);
+}
 
 std::vector<KeyRange> RangeSet::get_ranges(const KeyRange& range) const {
   std::vector<KeyRange> ranges;

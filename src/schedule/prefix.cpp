@@ -42,15 +42,23 @@ ForcedSwitch parse_forced_switch(std::string_view text, std::string_view pair) {
 
 }  // namespace
 
-std::string format_prefix(const Prefix& prefix) {
-  if (prefix.empty()) return "root";
-  std::string text;
+void append_prefix(const Prefix& prefix, std::string& text) {
+  if (prefix.empty()) text += "root";
   for (const ForcedSwitch& forced : prefix) {
-    if (!text.empty()) text += ',';
-    text += std::to_string(forced.step);
-    text += ':';
-    text += std::to_string(forced.thread);
+    constexpr size_t kMaxDigitCount = 10;
+    std::array<char, 2 * kMaxDigitCount + 2> buffer;
+    char* end = buffer.data();
+    if (&forced != prefix.data()) *end++ = ',';
+    end = std::to_chars(end, end + kMaxDigitCount, forced.step).ptr;
+    *end++ = ':';
+    end = std::to_chars(end, end + kMaxDigitCount, forced.thread).ptr;
+    text.append(buffer.data(), end - buffer.data());
   }
+}
+
+std::string format_prefix(const Prefix& prefix) {
+  std::string text;
+  append_prefix(prefix, text);
   return text;
 }
 

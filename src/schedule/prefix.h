@@ -28,6 +28,9 @@ using Prefix = std::vector<ForcedSwitch>;
 // Returns "root" or a list such as "7:2,11:1".
 std::string format_prefix(const Prefix& prefix);
 
+// Appends format_prefix(prefix) to `text`.
+void append_prefix(const Prefix& prefix, std::string& text);
+
 // The inverse of format_prefix. Throws kInvalidInput with the cause.
 Prefix parse_prefix(std::string_view text);
 

@@ -61,8 +61,9 @@ class ChildCursor {
 
   bool is_valid() const { return !spans_.empty(); }
 
-  // These three require is_valid().
+  // These four require is_valid().
   ForcedSwitch get_switch() const { return current_; }
+  const SwitchPointSpan& get_span() const { return spans_.back(); }
   bool is_preemption() const { return spans_.back().is_preemption; }
   void advance_cursor();
 
