@@ -4,12 +4,40 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <type_traits>
 #include <utility>
 
 #include "base/error.h"
 #include "base/event_loop.h"
 
 namespace heddle {
+
+// Returns the value of `function`, or its exception as an Error.
+template <typename Value = std::monostate>
+Result<Value> capture_result(auto&& function) {
+  try {
+    if constexpr (std::is_void_v<decltype(function())>) {
+      function();
+      return Value{};
+    } else {
+      return Value(function());
+    }
+  } catch (const Error& error) {
+    return error;
+  } catch (const std::exception& error) {  // Such as bad_alloc or filesystem_error.
+    return Error(ErrorCode::kUnavailable, error.what());
+  }
+}
+
+// Returns a callback that passes a value to `on_value`, and an error to `on_error`.
+template <typename Value = std::monostate, typename FinalValue>
+Callback<Value> chain_callback(Callback<FinalValue> on_error,
+                               std::type_identity_t<std::function<void(Value)>> on_value) {
+  return [on_error = std::move(on_error), on_value = std::move(on_value)](Result<Value> result) {
+    if (!result.is_ok()) return on_error(result.get_error());
+    on_value(std::move(result.get_value()));
+  };
+}
 
 // Cancels the callbacks that were bound to it when it is destroyed. Make it a member of the object
 // whose `this` the callbacks capture.
@@ -20,6 +48,7 @@ class TaskScope {
   TaskScope& operator=(const TaskScope&) = delete;
 
   EventLoop& get_loop() const { return loop_; }
+  int64_t get_time_ms() const { return loop_.get_monotonic_time_ms(); }
 
   template <typename Function>
   auto bind_callback(Function function) const {
@@ -32,20 +61,21 @@ class TaskScope {
     loop_.post_task(delay_ms, bind_callback(std::move(task)));
   }
 
+  // Runs `task` after a random delay between half of `max_delay_ms` and all of it.
+  void post_jittered_task(int64_t max_delay_ms, EventLoop::Task task) const {
+    const auto jitter_ms = static_cast<int64_t>(loop_.generate_random_number() %
+                                                static_cast<uint64_t>(max_delay_ms / 2 + 1));
+    post_task(max_delay_ms - jitter_ms, std::move(task));
+  }
+
   // Runs `work` off the loop and passes its value or exception to `on_result`. `work` can outlive
   // the scope, so it must own what it uses.
   template <typename Value = std::monostate>
-  void run_blocking_task(std::function<Value()> work, Callback<Value> on_result) const {
+  void run_blocking_task(auto work, std::type_identity_t<Callback<Value>> on_result) const {
     auto result = std::make_shared<std::optional<Result<Value>>>();
     loop_.run_blocking_task(
-        [result, work = std::move(work)] {
-          try {
-            result->emplace(work());
-          } catch (const Error& error) {
-            result->emplace(error);
-          } catch (const std::exception& error) {
-            result->emplace(Error(ErrorCode::kUnavailable, error.what()));
-          }
+        [result, work = std::move(work)]() mutable {
+          result->emplace(capture_result<Value>(work));
         },
         bind_callback(
             [result, on_result = std::move(on_result)] { on_result(std::move(**result)); }));

@@ -1,0 +1,75 @@
+#include "explorer/estimator.h"
+
+#include <gtest/gtest.h>
+
+#include "support/synthetic_executor.h"
+
+namespace heddle {
+namespace {
+
+// Estimates with the default budget on a virtual clock, at 50 ms per schedule.
+TreeEstimate estimate_program(const SyntheticProgram& program, const TreeLimits& limits,
+                              uint64_t seed = 0) {
+  int64_t time_us = 0;
+  SyntheticExecutor executor(program, [&](const Prefix&) { time_us += 50'000; });
+  TreeEstimate estimate =
+      estimate_tree(executor, limits, {.seed = seed, .get_time_us = [&] { return time_us; }});
+  EXPECT_LT(time_us, 10'000'000);
+  return estimate;
+}
+
+// Returns how many of 100 seeds give an estimate within a factor of 2.
+int count_accurate_estimates(const SyntheticProgram& program, const TreeLimits& limits) {
+  const auto true_count = static_cast<double>(enumerate_synthetic_records(program, limits).size());
+  int accurate_count = 0;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    const double ratio =
+        estimate_program(program, limits, seed).get_schedule_count(limits) / true_count;
+    accurate_count += ratio > 0.5 && ratio < 2;
+  }
+  return accurate_count;
+}
+
+TEST(EstimatorTest, IsExactPerBoundOnASmallTree) {
+  const TreeEstimate estimate = estimate_program({.thread_count = 2, .operation_count = 2}, {2});
+  EXPECT_TRUE(estimate.is_exact);
+  EXPECT_EQ(estimate.get_schedule_count({0}), 3);
+  EXPECT_EQ(estimate.get_schedule_count({1}), 12);
+  EXPECT_EQ(estimate.get_schedule_count({2}), 32);
+}
+
+TEST(EstimatorTest, IsAccurateWithALimitedPrefixLength) {
+  EXPECT_GE(count_accurate_estimates({.thread_count = 8, .operation_count = 5}, {2, 2}), 90);
+}
+
+TEST(EstimatorTest, IsAccurateOnFactorialTrees) {
+  EXPECT_GE(count_accurate_estimates({.thread_count = 7, .operation_count = 1}, {0}), 90);
+  EXPECT_GE(count_accurate_estimates({.thread_count = 5, .operation_count = 2}, {2}), 90);
+}
+
+TEST(EstimatorTest, IsAccurateOnSkewedTrees) {
+  EXPECT_GE(count_accurate_estimates({.operation_count = 1, .slow_path_operation_count = 60}, {2}),
+            90);
+  EXPECT_GE(count_accurate_estimates(
+                {.thread_count = 4, .operation_count = 0, .operation_count_spread = 12}, {2}),
+            90);
+}
+
+TEST(EstimatorTest, ReportsALowerBoundIfNoProbeReachesALeaf) {
+  const TreeEstimate estimate = estimate_program({.thread_count = 200}, {6});
+  EXPECT_TRUE(estimate.is_lower_bound);
+  EXPECT_GT(estimate.get_schedule_count({6}), 1e20);
+}
+
+TEST(EstimatorTest, SuggestsLimitsThatFitTheAvailableTime) {
+  const TreeLimits limits{2};
+  const TreeEstimate estimate = estimate_program({.thread_count = 8, .operation_count = 5}, limits);
+  // With max_switches = 2, the tree has 24,277 schedules, which take 1,214 s.
+  EXPECT_EQ(find_fitting_limits(estimate, limits, 3'600), (TreeLimits{2, 2}));
+  EXPECT_EQ(find_fitting_limits(estimate, limits, 30), (TreeLimits{1, 1}));
+  EXPECT_EQ(find_fitting_limits(estimate, limits, 1e30), limits);
+  EXPECT_EQ(find_fitting_limits(estimate, limits, 0.01), std::nullopt);
+}
+
+}  // namespace
+}  // namespace heddle
