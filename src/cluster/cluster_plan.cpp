@@ -69,10 +69,13 @@ NodeConfig make_local_node(NodeRole role, size_t index, std::set<std::string>& u
   if (role == NodeRole::kWorker) {
     node.job_count = 1;
   } else {
-    node.address = allocate_loopback_address(used_addresses);
+    node.address = node.listen_address = allocate_loopback_address(used_addresses);
   }
-  (role == NodeRole::kEtcd ? node.peer_address : node.metrics_listen_address) =
-      allocate_loopback_address(used_addresses);
+  if (role == NodeRole::kEtcd) {
+    node.peer_address = node.peer_listen_address = allocate_loopback_address(used_addresses);
+  } else {
+    node.metrics_listen_address = allocate_loopback_address(used_addresses);
+  }
   return node;
 }
 

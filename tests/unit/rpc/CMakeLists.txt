@@ -1,0 +1,1 @@
+heddle_add_unit_test(rpc SOURCES transport_test.cpp LIBRARIES heddle_cluster_config)

@@ -1,0 +1,1 @@
+heddle_add_unit_test(suite SOURCES suite_test.cpp LIBRARIES heddle_suite)
