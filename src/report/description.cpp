@@ -32,11 +32,6 @@ std::string summarize_samples(const RunInfo& run, uint64_t sample_count, uint64_
                      format_quantity(sample_count, "random schedule"), format_bug_count(bug_count));
 }
 
-std::string describe_oversized_tree(const std::optional<TreeLimits>& fitting_limits) {
-  return "This tree is too large to finish in time; " +
-         (fitting_limits ? describe_limits(*fitting_limits) + " would fit." : "reduce the test.");
-}
-
 void append_unexplored_notes(const ProgramResult& result, std::vector<std::string>& notes) {
   if (result.divergence_count > 0) {
     notes.push_back(fmt::format("The program is nondeterministic: {} diverged.",
@@ -66,6 +61,11 @@ std::string format_quantity(uint64_t count, std::string_view noun) {
 std::string describe_limits(const TreeLimits& limits) {
   if (!limits.max_switches) return fmt::format("bound {}", limits.bound);
   return fmt::format("bound {}, max_switches {}", limits.bound, *limits.max_switches);
+}
+
+std::string describe_oversized_tree(const std::optional<TreeLimits>& fitting_limits) {
+  return "This tree is too large to finish in time; " +
+         (fitting_limits ? describe_limits(*fitting_limits) + " would fit." : "reduce the test.");
 }
 
 std::string describe_run_limits(const RunInfo& run) {

@@ -19,6 +19,9 @@ std::string describe_limits(const TreeLimits& limits);
 // Names each distinct pair of limits, so that "complete" never hides a max_switches.
 std::string describe_run_limits(const RunInfo& run);
 
+// One sentence that says which limits would finish in time.
+std::string describe_oversized_tree(const std::optional<TreeLimits>& fitting_limits);
+
 // One line with the status, its limits and the totals.
 std::string summarize_run(const RunReport& report);
 std::string summarize_program(const RunReport& report, size_t program_index);
