@@ -56,8 +56,13 @@ struct BatchRequest {
   uint32_t time_budget_ms = 0;
   TraceDetail trace_detail = TraceDetail::kNone;
   SampleParameters sample;
+  // Mode::kDebug detects races and uses after free only near these addresses: the objects of the
+  // findings that Mode::kReplay reports for the schedule.
+  std::vector<uint64_t> watched_addresses;
 
-  void visit_fields(auto& visit) { visit(prefixes, time_budget_ms, trace_detail, sample); }
+  void visit_fields(auto& visit) {
+    visit(prefixes, time_budget_ms, trace_detail, sample, watched_addresses);
+  }
 };
 
 // Addresses inside instructions (return addresses minus 1), innermost frame first.
@@ -101,6 +106,9 @@ enum class ScheduleStatus : uint8_t {
   kRefused,      // The program used something that is not modelled; `detail` names it.
   kFailed,       // An infrastructure failure, described by `detail`.
   kNeedsReplay,  // Mode::kMemoize cannot give the exact result; `detail` says why.
+  // Locating a race takes a second run, and the first has modified files. Reset the scratch
+  // directory and send the prefix again. This does not repeat indefinitely.
+  kNeedsRerun,
 };
 
 struct ScheduleSummary {

@@ -1,0 +1,19 @@
+# The options that instrument a program for Heddle. heddle-cc and the CMake package both use them.
+# {lib} stands for the directory of libheddle_runtime.so. They follow the user's own options.
+
+set(HEDDLE_COMMON_COMPILE_OPTIONS -g -fno-lto -U_FORTIFY_SOURCE)
+
+# The specs file passes -fsanitize=thread to the compiler proper only, so libtsan is not linked.
+set(HEDDLE_GNU_COMPILE_OPTIONS
+  -specs={lib}/heddle/gcc/instrument.specs -isystem{lib}/heddle/gcc -includeheddle_builtins.h
+  -fno-builtin-memcmp -fno-builtin-mempcpy -fno-builtin-bzero -fno-builtin-strcpy
+  -fno-builtin-stpcpy -fno-builtin-strncpy -fno-builtin-strcat)
+
+# Clang does not instrument vector accesses of more than 16 bytes.
+set(HEDDLE_Clang_COMPILE_OPTIONS
+  -fsanitize=thread -fno-sanitize-link-runtime -fno-sanitize-thread-func-entry-exit
+  -fno-vectorize -fno-slp-vectorize -mcx16 -Qunused-arguments)
+
+# The runtime must precede every other library, so that its functions replace theirs.
+set(HEDDLE_LINK_OPTIONS
+  -Wl,--push-state,--no-as-needed {lib}/libheddle_runtime.so -Wl,--pop-state,-z,now)

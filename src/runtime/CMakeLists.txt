@@ -1,0 +1,24 @@
+# The library that heddle-cc links into programs under test.
+
+file(GLOB_RECURSE runtime_sources CONFIGURE_DEPENDS *.cpp *.S)
+add_library(heddle_runtime SHARED ${runtime_sources})
+set_target_properties(heddle_runtime PROPERTIES
+  CXX_VISIBILITY_PRESET hidden
+  VISIBILITY_INLINES_HIDDEN ON
+  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+target_compile_options(heddle_runtime PRIVATE
+  -march=x86-64-v3 -mtune=generic -fno-stack-protector -fcf-protection=none -fno-plt
+  $<$<COMPILE_LANGUAGE:CXX>:-fno-threadsafe-statics -fno-rtti>)
+target_compile_definitions(heddle_runtime PRIVATE NDEBUG)
+target_link_libraries(heddle_runtime PRIVATE heddle_options Zydis)
+target_link_options(heddle_runtime PRIVATE
+  -static-libstdc++
+  LINKER:--exclude-libs=ALL,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
+  LINKER:-Bsymbolic-functions,-znow,-zinitfirst,-zdefs
+  # The runtime's std::random_device replaces the one in libstdc++.a.
+  LINKER:--allow-multiple-definition,--gc-sections)
+
+set_source_files_properties(access/touch_page.cpp memo/prepare_page.cpp PROPERTIES
+  COMPILE_OPTIONS -mgeneral-regs-only SKIP_UNITY_BUILD_INCLUSION ON)
+set_source_files_properties(guest/strings.cpp PROPERTIES
+  COMPILE_OPTIONS -fno-builtin SKIP_UNITY_BUILD_INCLUSION ON)

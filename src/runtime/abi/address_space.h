@@ -1,0 +1,87 @@
+// The address space of a test process. Every address is fixed, so it is the same on every machine.
+//
+// The guest is the program under test, its libraries and runtime/guest. The host is the rest of the
+// runtime. Guest memory is everything from kGuestBegin up. No page is written by both.
+#pragma once
+
+#include <cstdint>
+
+#include "runtime/abi/layout.h"
+#include "schedule/thread_set.h"
+
+namespace heddle::runtime {
+
+inline constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+inline constexpr uint64_t kGibibyte = uint64_t{1} << 30;
+inline constexpr uint64_t kPageSize = 4096;
+inline constexpr uint64_t kLineSize = 64;
+inline constexpr uint64_t kLinesPerPage = kPageSize / kLineSize;
+
+struct AddressRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+
+  constexpr uint64_t size() const { return end - begin; }
+  constexpr bool contains(uint64_t address) const { return address - begin < size(); }
+};
+
+inline constexpr uint64_t kGuestBegin = 0x5000'0000'0000;
+inline constexpr AddressRange kGuestMemory{kGuestBegin, 0x8000'0000'0000};
+
+// Below 2 GiB, so that machine code can use absolute addresses.
+inline constexpr AddressRange kHelperStack{HEDDLE_HELPER_STACK_TOP - kMebibyte,
+                                           HEDDLE_HELPER_STACK_TOP};
+inline constexpr AddressRange kTranslatorData{kHelperStack.end, kHelperStack.end + 2 * kMebibyte};
+inline constexpr AddressRange kCodeCache{kTranslatorData.end, 0x7f00'0000};
+
+// The flag of a guest address's page is at address / kPageSize, the flag of its line at
+// address / kLineSize, and its marks at address - kShadowDistance, which is also %gs:address.
+inline constexpr uint64_t kShadowDistance = 0x4000'0000'0000;
+inline constexpr AddressRange kPageFlags{kGuestBegin / kPageSize, kGuestMemory.end / kPageSize};
+inline constexpr AddressRange kLineFlags{kGuestBegin / kLineSize, kGuestMemory.end / kLineSize};
+inline constexpr AddressRange kShadow{kGuestBegin - kShadowDistance,
+                                      kGuestMemory.end - kShadowDistance};
+inline constexpr AddressRange kHostMemory{0x0400'0000'0000, 0x0c00'0000'0000};
+
+// Each thread has one slot in each of these regions.
+struct ThreadRegion {
+  uint64_t begin;
+  uint64_t slot_size;
+
+  constexpr AddressRange get_slot(ThreadId thread) const {
+    return {begin + thread * slot_size, begin + (thread + 1) * slot_size};
+  }
+  constexpr AddressRange get_range() const { return {begin, begin + kMaxThreadCount * slot_size}; }
+};
+
+inline constexpr ThreadRegion kThreadAreas{0x6000'0000'0000, 128 * kMebibyte};
+inline constexpr ThreadRegion kHeaps{0x6100'0000'0000, 32 * kGibibyte};
+inline constexpr ThreadRegion kHugePageHeaps{0x6a00'0000'0000, 32 * kGibibyte};
+
+// A thread area holds, from low to high: a guard, the stack, static TLS and the thread descriptor.
+constexpr AddressRange get_stack_range(ThreadId thread) {
+  const uint64_t begin = kThreadAreas.get_slot(thread).begin + 31 * kMebibyte;
+  // The offset spreads the threads' top frames over the cache sets.
+  return {begin, begin + 64 * kMebibyte - thread % 8 * 256};
+}
+
+// The %fs base of a thread other than main.
+constexpr uint64_t get_thread_pointer(ThreadId thread) {
+  return kThreadAreas.get_slot(thread).end - 16 * kPageSize;
+}
+
+constexpr uint64_t align_up(uint64_t value, uint64_t alignment) {
+  return (value + alignment - 1) & ~(alignment - 1);
+}
+
+template <typename Type = uint8_t>
+Type* to_pointer(uint64_t address) {
+  return reinterpret_cast<Type*>(address);  // NOLINT(performance-no-int-to-ptr)
+}
+
+template <typename Type>
+uint64_t to_address(Type* pointer) {
+  return reinterpret_cast<uint64_t>(pointer);
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,178 @@
+// The instrumentation's access callbacks, and the calls of helpers within a segment.
+#include "runtime/abi/macros.inc"
+
+.section .data.rel.ro, "aw"
+.balign 8
+internal heddle_access_callbacks
+
+.text
+
+// Defines the callback for accesses of `size` bytes. `load` and `register` have that width.
+.macro access_callback kind, mark, size, load, loaded, register
+  .pushsection .data.rel.ro, "aw"
+  .quad .L\kind\size
+  .long \size, \mark
+  .popsection
+  .balign 32
+  .cfi_startproc
+.L\kind\size:
+  exported __tsan_\kind\size
+  exported __tsan_unaligned_\kind\size
+  decq HEDDLE_ACCESS_BUDGET
+  js .Laccess_limit
+  .if \size < 8
+    mov $(\mark * (0x01010101 >> (32 - 8 * \size))), %r10d
+  .else
+    movabs $(\mark * 0x0101010101010101), %r10
+  .endif
+  \load %gs:(%rdi), %\loaded
+  .if \size == 16
+    and %gs:8(%rdi), %r11
+  .endif
+  andn %r10, %r11, %r11
+  jz 1f
+  or %\register, %gs:(%rdi)
+  .if \size == 16
+    or %r10, %gs:8(%rdi)
+  .endif
+  mov %rdi, %r10
+  shr $6, %r10
+  movb $1, (%r10)
+  shr $6, %r10
+  mov $(\mark << 8 | \size), %r11d
+  cmpb $0, (%r10)
+  je .Lfirst_access_to_page
+  xor %r11d, %r11d
+1:
+  xor %r10d, %r10d
+  ret
+  .cfi_endproc
+.endm
+
+.macro access_callbacks kind, mark
+  access_callback \kind, \mark, 1, movzbl, r11d, r10b
+  access_callback \kind, \mark, 2, movzwl, r11d, r10w
+  access_callback \kind, \mark, 4, movl, r11d, r10d
+  access_callback \kind, \mark, 8, movq, r11, r10
+  access_callback \kind, \mark, 16, movq, r11, r10
+.endm
+
+internal heddle_callbacks_begin
+  access_callbacks read, HEDDLE_MARK_CHECKED_READ
+  access_callbacks write, HEDDLE_MARK_CHECKED_WRITE
+
+.Lfirst_access_to_page:
+  mov %r10, HEDDLE_HELPER_ARGUMENT
+  call_on_helper_stack heddle_run_touch_page
+  cmpb $0, (%r10)  // The flag of a watched page stays clear.
+  jne heddle_callback_return
+  call_on_helper_stack .Lrun_watched_access
+internal heddle_callback_return
+  xor %r10d, %r10d
+  xor %r11d, %r11d
+  ret
+
+.Laccess_limit:
+  mov (%rsp), %rdi
+  call_on_helper_stack heddle_on_access_limit
+
+// heddle_touch_page uses no vector register.
+internal heddle_run_touch_page
+  push_scratch_registers
+  mov HEDDLE_HELPER_ARGUMENT, %rdi
+  call heddle_touch_page
+  pop_scratch_registers
+  ret
+
+// Calls function(ScratchRegisters*) and preserves the flags and all registers.
+.macro call_preserving_all function
+  pushfq
+  push_scratch_registers
+  store_callee_saved HEDDLE_HELPER_CONTEXT
+  mov %rsp, %rbx
+  sub $4096, %rsp
+  and $-64, %rsp
+  .irp offset, 0, 8, 16, 24, 32, 40, 48, 56
+    movq $0, 512 + \offset(%rsp)  // The XSAVE header.
+  .endr
+  mov $0xe6, %eax  // SSE, AVX and AVX-512 state.
+  xor %edx, %edx
+  xsave (%rsp)
+  cld
+  movb $0, heddle_is_in_guest(%rip)
+  mov %rbx, %rdi
+  call \function
+  movb $1, heddle_is_in_guest(%rip)
+  mov $0xe6, %eax
+  xor %edx, %edx
+  xrstor (%rsp)
+  mov %rbx, %rsp
+  mov HEDDLE_HELPER_CONTEXT, %rbx
+  pop_scratch_registers
+  popfq
+  ret
+.endm
+
+.Lrun_watched_access:
+  call_preserving_all heddle_on_watched_access
+
+internal heddle_run_translator_exit
+  call_preserving_all heddle_on_translator_exit
+
+// Calls the helper in rax with the guest's arguments.
+internal heddle_helper_entry
+  call_on_helper_stack heddle_run_helper
+internal heddle_helper_return
+  ret
+
+internal heddle_run_helper
+  store_callee_saved HEDDLE_HELPER_CONTEXT
+  movb $0, heddle_is_in_guest(%rip)
+  push %rax
+  call *%rax
+  pop %rdx
+  xor %edx, %edx
+  clear_scratch_registers
+  movb $1, heddle_is_in_guest(%rip)
+  ret
+
+// The body of a function that runs `helper` for the guest and `host_instruction` for the host.
+.macro helper_call helper, host_instruction:vararg
+  .cfi_startproc
+  bt $46, %rsp  // Only guest stacks are at 2^46 or above.
+  jnc 1f
+  lea \helper(%rip), %rax
+  jmp heddle_helper_entry
+1:
+  \host_instruction
+  .cfi_endproc
+.endm
+
+exported memcpy
+exported memmove
+  helper_call heddle_on_memmove, jmp *heddle_libc_memmove(%rip)
+exported memset
+  helper_call heddle_on_memset, jmp *heddle_libc_memset(%rip)
+exported memcmp
+exported bcmp
+  helper_call heddle_on_memcmp, jmp *heddle_libc_memcmp(%rip)
+exported __tsan_read_range
+internal heddle_check_read
+  helper_call heddle_on_check_read, ret
+exported __tsan_write_range
+internal heddle_check_write
+  helper_call heddle_on_check_write, ret
+internal heddle_mark_allocated
+  helper_call heddle_on_mark_allocated, ret
+internal heddle_mark_freed
+  helper_call heddle_on_mark_freed, ret
+internal heddle_write_output
+  helper_call heddle_on_write_output, ret
+
+.bss
+.balign 8
+.irp name, memmove, memset, memcmp
+  internal heddle_libc_\name
+  .zero 8
+.endr
+.weak heddle_on_translator_exit

@@ -1,0 +1,24 @@
+// Constants that assembly code shares with C++. abi/address_space.h describes the regions.
+#pragma once
+
+#define HEDDLE_CONTROL_BLOCK 0x70000000
+#define HEDDLE_HELPER_STACK_TOP 0x70200000
+
+// The fields of ControlBlock.
+#define HEDDLE_CONTEXT (HEDDLE_CONTROL_BLOCK + 0)
+#define HEDDLE_HELPER_CONTEXT (HEDDLE_CONTROL_BLOCK + 72)
+#define HEDDLE_REQUEST (HEDDLE_CONTROL_BLOCK + 144)
+#define HEDDLE_HOST_STACK_POINTER (HEDDLE_CONTROL_BLOCK + 192)
+#define HEDDLE_JUMP_TARGET (HEDDLE_CONTROL_BLOCK + 200)
+#define HEDDLE_ACCESS_BUDGET (HEDDLE_CONTROL_BLOCK + 208)
+#define HEDDLE_HELPER_ARGUMENT (HEDDLE_CONTROL_BLOCK + 216)
+
+// The fields of Context.
+#define HEDDLE_CONTEXT_RSP 48
+#define HEDDLE_CONTEXT_RIP 56
+#define HEDDLE_CONTEXT_MXCSR 64
+#define HEDDLE_CONTEXT_X87_CONTROL 68
+
+// The marks of access/marks.h that the instrumentation callbacks set.
+#define HEDDLE_MARK_CHECKED_READ 0x04
+#define HEDDLE_MARK_CHECKED_WRITE 0x20

@@ -1,0 +1,69 @@
+// What a guest thread asks of the host. A request ends the thread's current segment.
+#pragma once
+
+#include <cstdint>
+
+#include "control/operation_kind.h"
+
+namespace heddle::runtime {
+
+using control::OperationKind;
+using Word = unsigned __int128;
+
+// Requests that are not visible operations. The host answers them within the current step.
+enum class Service : uint8_t {
+  kNone,           // The request is the visible operation `operation`.
+  kEndThread,      // Returns only if no other thread is left.
+  kFence,          // With `order`.
+  kAcquire,        // A happens-before edge from `object`. Returns `value`.
+  kRelease,        // A happens-before edge to `object`. Returns `value`.
+  kReturnValue,    // Returns `value`.
+  kReportChange,   // The guest has changed the atomic at `object`.
+  kReadClock,      // Returns the virtual time in nanoseconds.
+  kAllocatePages,  // The `value` bytes at `object` are in use again.
+  kFreePages,      // The `value` bytes at `object` are freed.
+  kDoubleFree,     // Of `object`.
+  kSystemCall,     // `object` points to a SystemCall.
+
+  // These end the schedule.
+  kAssertion,    // `object` is the expression, `value` the file and `operand` the line.
+  kCrash,        // `object` is the message or null, `value` the signal and `operand` the address.
+  kHang,         // `object` is the message and `value` an instruction address.
+  kRefuse,       // `object` names what is not modelled.
+  kNeedsReplay,  // `object` names what the memoizing executor cannot do.
+};
+
+enum class WaitMode : uint8_t {
+  kBlock,
+  kTry,    // Returns EBUSY instead of blocking.
+  kTimed,  // May return ETIMEDOUT. `operand` is the deadline in virtual nanoseconds.
+};
+
+struct RequestHeader {
+  OperationKind operation{};
+  Service service = Service::kNone;
+  uint8_t size = 0;  // The bytes of state at `object`, which the host reads and writes.
+  uint8_t order = 0;
+  uint8_t failure_order = 0;
+  WaitMode wait_mode = WaitMode::kBlock;
+  bool is_silent = false;  // The operation is a step only if it would block.
+  uint8_t padding = 0;
+};
+
+struct Request {
+  RequestHeader header;
+  uint64_t object = 0;
+  Word value = 0;
+  Word operand = 0;  // The expected value of a compare-exchange, or a deadline.
+};
+
+struct SystemCall {
+  uint64_t number;
+  uint64_t arguments[6];
+};
+
+// The states of a pthread_once_t and of a static initializer's guard.
+inline constexpr uint32_t kOnceDone = 1;
+inline constexpr uint32_t kOnceRunning = 0x100;
+
+}  // namespace heddle::runtime

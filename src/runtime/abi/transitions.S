@@ -1,0 +1,173 @@
+// Context switches and system calls. abi/transitions.h has the contracts.
+#include "runtime/abi/macros.inc"
+
+.bss
+internal heddle_is_in_guest
+  .zero 8
+
+.text
+
+internal heddle_call_host
+  .cfi_startproc
+  pop %r11
+  .cfi_def_cfa_offset 0
+  .cfi_register rip, r11
+internal heddle_leave_guest
+  mov %rdi, HEDDLE_REQUEST + 0
+  mov %rsi, HEDDLE_REQUEST + 8
+  mov %rdx, HEDDLE_REQUEST + 16
+  mov %rcx, HEDDLE_REQUEST + 24
+  mov %r8, HEDDLE_REQUEST + 32
+  mov %r9, HEDDLE_REQUEST + 40
+  store_callee_saved HEDDLE_CONTEXT
+  mov %rsp, HEDDLE_CONTEXT + HEDDLE_CONTEXT_RSP
+  mov %r11, HEDDLE_CONTEXT + HEDDLE_CONTEXT_RIP
+  stmxcsr HEDDLE_CONTEXT + HEDDLE_CONTEXT_MXCSR
+  movl $0, HEDDLE_CONTEXT + HEDDLE_CONTEXT_X87_CONTROL
+  fnstcw HEDDLE_CONTEXT + HEDDLE_CONTEXT_X87_CONTROL
+  .cfi_endproc
+internal heddle_abandon_segment
+  movb $0, heddle_is_in_guest(%rip)
+  mov HEDDLE_HOST_STACK_POINTER, %rsp
+  .irp register, r15, r14, r13, r12, rbp, rbx
+    pop %\register
+  .endr
+  ret
+
+internal heddle_enter_guest
+  .irp register, rbx, rbp, r12, r13, r14, r15
+    push %\register
+  .endr
+  mov %rsp, HEDDLE_HOST_STACK_POINTER
+  mov %rdi, HEDDLE_JUMP_TARGET
+  // The x87 exception flags are not part of a context, so no segment may see another's.
+  fnstsw %ax
+  test %al, %al
+  jz 1f
+  fnclex
+1:
+  mov %rsi, %rax
+  ldmxcsr HEDDLE_CONTEXT + HEDDLE_CONTEXT_MXCSR
+  fldcw HEDDLE_CONTEXT + HEDDLE_CONTEXT_X87_CONTROL
+  mov HEDDLE_CONTEXT + 0, %rbx
+  mov HEDDLE_CONTEXT + 8, %rbp
+  mov HEDDLE_CONTEXT + 16, %r12
+  mov HEDDLE_CONTEXT + 24, %r13
+  mov HEDDLE_CONTEXT + 32, %r14
+  mov HEDDLE_CONTEXT + 40, %r15
+  mov HEDDLE_CONTEXT + HEDDLE_CONTEXT_RSP, %rsp
+  clear_scratch_registers
+  movb $1, heddle_is_in_guest(%rip)
+  jmp *HEDDLE_JUMP_TARGET
+
+// Builds the frame that heddle_abandon_segment pops, with host_main as its return address.
+internal heddle_start_host
+  mov %rdi, -16(%rsi)
+  sub $64, %rsi
+  mov %rsi, HEDDLE_HOST_STACK_POINTER
+  jmp heddle_call_host
+
+  .cfi_startproc
+  .cfi_undefined rip
+  nop  // Unwinders look up the address before a context's rip.
+internal heddle_thread_entry
+  lea heddle_run_thread(%rip), %rdi
+  mov %rsp, %rsi
+internal heddle_switch_stack
+  mov %rsi, %rsp
+  .irp register, ebx, ebp, r12d, r13d, r14d, r15d
+    xor %\register, %\register
+  .endr
+  xchg %rax, %rdi
+  call *%rax
+  ud2
+  .cfi_endproc
+
+// Defines DWARF register `number` as saved at `offset` from rbx.
+.macro cfi_saved_in_context number, offset
+  .cfi_escape 0x10, \number, 2, 0x73, \offset
+.endm
+
+// The outer frame is a signal frame, which permits its caller to be on another stack. The caller of
+// a signal frame is looked up at its exact address, so that is given as rip - 1.
+internal heddle_call_below_context
+  .cfi_startproc
+  .cfi_signal_frame
+  push %rbx
+  mov %rdx, %rbx
+  .cfi_escape 0x0f, 3, 0x73, HEDDLE_CONTEXT_RSP, 0x06
+  .cfi_escape 0x16, 16, 5, 0x73, HEDDLE_CONTEXT_RIP, 0x06, 0x31, 0x1c
+  cfi_saved_in_context 3, 0
+  cfi_saved_in_context 6, 8
+  cfi_saved_in_context 12, 16
+  cfi_saved_in_context 13, 24
+  cfi_saved_in_context 14, 32
+  cfi_saved_in_context 15, 40
+  call *%rsi
+  pop %rbx
+  ret
+  .cfi_endproc
+
+internal heddle_copy_or_fail
+  mov %rdx, %rcx
+internal heddle_copy_instruction
+  rep movsb
+  mov $1, %eax
+  ret
+internal heddle_copy_failure
+  xor %eax, %eax
+  ret
+
+// Guest code that replaces a syscall instruction. rcx is the address of the next instruction.
+// The frame holds a SystemCall, then the vector registers.
+internal heddle_system_call_entry
+  .cfi_startproc
+  lea -128(%rsp), %rsp  // The red zone.
+  push %rcx
+  push %rbp
+  mov %rsp, %rbp
+  .cfi_def_cfa rbp, 144
+  .cfi_offset rip, -136
+  .cfi_offset rbp, -144
+  and $-16, %rsp
+  sub $264, %rsp
+  .irp register, r9, r8, r10, rdx, rsi, rdi, rax
+    push %\register
+  .endr
+  .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+    movaps %xmm\index, 64 + 16 * \index(%rsp)
+  .endr
+  mov %rsp, %rdi
+  call heddle_emulate_system_call
+  .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+    movaps 64 + 16 * \index(%rsp), %xmm\index
+  .endr
+  .irp register, rcx, rdi, rsi, rdx, r10, r8, r9
+    pop %\register
+  .endr
+  xor %r11d, %r11d
+  leave
+  pop %rcx
+  lea 128(%rsp), %rsp
+  jmp *%rcx
+  .cfi_endproc
+
+// The kernel executes the system calls in this range even while heddle_is_in_guest is set.
+internal heddle_exempt_begin
+internal heddle_run_system_call
+  .cfi_startproc
+  mov 0(%rdi), %rax
+  mov 16(%rdi), %rsi
+  mov 24(%rdi), %rdx
+  mov 32(%rdi), %r10
+  mov 40(%rdi), %r8
+  mov 48(%rdi), %r9
+  mov 8(%rdi), %rdi
+  syscall
+  ret
+  .cfi_endproc
+internal heddle_signal_return
+  mov $15, %rax  // rt_sigreturn
+  syscall
+  ud2
+internal heddle_exempt_end

@@ -1,0 +1,105 @@
+// Transfers of control between guest and host, implemented in transitions.S and callbacks.S.
+//
+// Every transfer leaves the guest's registers and stack in a defined state that does not depend on
+// the host. Native and translated execution are therefore equal bit for bit, dead values included.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "runtime/abi/address_space.h"
+#include "runtime/abi/request.h"
+
+namespace heddle::runtime {
+
+// The registers that survive a call.
+struct Context {
+  uint64_t rbx = 0, rbp = 0, r12 = 0, r13 = 0, r14 = 0, r15 = 0, rsp = 0, rip = 0;
+  uint32_t mxcsr = 0x1f80;
+  uint32_t x87_control = 0x37f;
+
+  bool operator==(const Context&) const = default;
+};
+
+struct ControlBlock {
+  Context context;         // Loaded when a segment starts and stored when it ends.
+  Context helper_context;  // The guest's, while a helper runs on kHelperStack.
+  Request request;
+  uint64_t host_stack_pointer;
+  uint64_t jump_target;
+  int64_t access_budget;  // The instrumented accesses that the segment may still make.
+  uint64_t helper_argument;
+  uint64_t thread_pointer;  // The current %fs base.
+};
+
+static_assert(offsetof(Context, rsp) == HEDDLE_CONTEXT_RSP);
+static_assert(offsetof(Context, x87_control) == HEDDLE_CONTEXT_X87_CONTROL);
+static_assert(HEDDLE_CONTROL_BLOCK + offsetof(ControlBlock, request) == HEDDLE_REQUEST);
+static_assert(HEDDLE_CONTROL_BLOCK + offsetof(ControlBlock, helper_argument) ==
+              HEDDLE_HELPER_ARGUMENT);
+
+inline ControlBlock& get_control_block() { return *to_pointer<ControlBlock>(HEDDLE_CONTROL_BLOCK); }
+
+// The caller-saved registers, as a preserving helper call pushes them.
+struct ScratchRegisters {
+  uint64_t r11, r10, r9, r8, rdi, rsi, rdx, rcx, rax;
+};
+
+// An instrumentation callback. It clears r10 and r11 and preserves all other registers.
+struct AccessCallback {
+  uint64_t address;
+  uint32_t size;
+  uint32_t mark;
+};
+
+#pragma GCC visibility push(hidden)
+extern "C" {
+
+// Guest: makes a request and returns the reply.
+Word heddle_call_host(RequestHeader header, uint64_t object, Word value, Word operand);
+// Host: runs `code` with ControlBlock::context and `reply` until the guest's next request.
+void heddle_enter_guest(uint64_t code, Word reply);
+// Helper or signal handler: returns from heddle_enter_guest without storing a context or request.
+[[noreturn]] void heddle_abandon_segment();
+// Stores the caller as ControlBlock::context and calls `host_main` on another stack.
+void heddle_start_host(void (*host_main)(), uint64_t stack_top);
+// Calls `function` on another stack, as the outermost frame.
+[[noreturn]] void heddle_switch_stack(void (*function)(), uint64_t stack_top);
+// Calls function(argument) so that unwinders and debuggers see `context` as the caller.
+void heddle_call_below_context(void* argument, void (*function)(void*), const Context* context);
+// Returns false if the copy faults. Uses no vector register.
+bool heddle_copy_or_fail(void* destination, const void* source, size_t size);
+// Bypasses the interception of system calls and does not touch errno.
+int64_t heddle_run_system_call(const SystemCall* call);
+
+// Guest: calls of helpers, which do not end the segment.
+void heddle_check_read(const void* address, size_t size);
+void heddle_check_write(const void* address, size_t size);
+void heddle_mark_allocated(const void* address, size_t size);
+void heddle_mark_freed(const void* address, size_t size);
+void heddle_write_output(const void* address, size_t size);
+
+// Labels that the translator and the signal handlers refer to.
+extern const char heddle_leave_guest[], heddle_thread_entry[], heddle_system_call_entry[],
+    heddle_helper_entry[], heddle_helper_return[], heddle_run_helper[], heddle_run_touch_page[],
+    heddle_run_translator_exit[], heddle_copy_instruction[], heddle_copy_failure[],
+    heddle_signal_return[], heddle_exempt_begin[], heddle_exempt_end[], heddle_callbacks_begin[],
+    heddle_callback_return[];
+extern const AccessCallback heddle_access_callbacks[10];
+
+// Nonzero while guest code runs. The kernel then turns system calls into SIGSYS.
+extern volatile uint8_t heddle_is_in_guest;
+
+// libc's functions, which serve the calls that the host makes.
+extern void *heddle_libc_memmove, *heddle_libc_memset, *heddle_libc_memcmp;
+}
+#pragma GCC visibility pop
+
+// Ends the current segment from a helper or signal handler, as if the guest had made the request.
+[[noreturn]] inline void abandon_segment(Service service, const char* text, Word value = 0,
+                                         Word operand = 0) {
+  get_control_block().request = {{.service = service}, to_address(text), value, operand};
+  heddle_abandon_segment();
+}
+
+}  // namespace heddle::runtime

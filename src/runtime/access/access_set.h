@@ -1,0 +1,71 @@
+// The memory accesses of one segment, as sets of bytes per page.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "runtime/abi/address_space.h"
+
+namespace heddle::runtime {
+
+inline constexpr uint64_t kAllBits = ~uint64_t{0};
+
+// Calls visit(index) for each set bit, lowest first.
+inline void for_each_bit(uint64_t bits, auto visit) {
+  for (; bits != 0; bits &= bits - 1) visit(static_cast<uint64_t>(std::countr_zero(bits)));
+}
+
+// A set of bytes of one page.
+struct ByteSet {
+  uint64_t lines = 0;
+  const uint64_t* masks = nullptr;  // One per member of `lines`; null if all those lines are full.
+
+  uint64_t get_mask(uint64_t line) const {
+    return masks == nullptr ? kAllBits : masks[std::popcount(lines & ~(kAllBits << line))];
+  }
+  uint64_t count_masks() const { return masks == nullptr ? 0 : std::popcount(lines); }
+  bool is_whole_page() const { return lines == kAllBits && masks == nullptr; }
+
+  bool intersects(const ByteSet& other) const {
+    uint64_t common = 0;
+    for_each_bit(lines & other.lines,
+                 [&](uint64_t line) { common |= get_mask(line) & other.get_mask(line); });
+    return common != 0;
+  }
+
+  bool contains(const ByteSet& other) const {
+    uint64_t missing = other.lines & ~lines;
+    if (missing != 0 || masks == nullptr) return missing == 0;
+    for_each_bit(other.lines,
+                 [&](uint64_t line) { missing |= other.get_mask(line) & ~get_mask(line); });
+    return missing == 0;
+  }
+};
+
+enum class AccessKind : uint8_t {
+  kRead,
+  kWrite,
+  kAtomicRead,
+  kAtomicWrite,
+  kAllocate,
+  kFree,
+  kUseAfterFree,  // Known without any history: a double free, or a use within the freeing segment.
+};
+
+constexpr bool are_conflicting(AccessKind left, AccessKind right) {
+  using enum AccessKind;
+  const auto is_atomic = [](AccessKind kind) {
+    return kind == kAtomicRead || kind == kAtomicWrite;
+  };
+  const auto is_read = [](AccessKind kind) { return kind == kRead || kind == kAtomicRead; };
+  return !(is_atomic(left) && is_atomic(right)) && !(is_read(left) && is_read(right));
+}
+
+// For one page, a segment's kAllocate comes before its reads and writes, and its kFree after them.
+struct PageAccess {
+  uint64_t page : 56;
+  AccessKind kind : 8;
+  ByteSet bytes;
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,24 @@
+// Compiled with -mgeneral-regs-only: it runs between two instructions of the guest.
+
+#include "runtime/access/marks.h"
+
+namespace heddle::runtime {
+
+PageTracker* page_tracker = nullptr;
+
+extern "C" void heddle_touch_page(uint64_t page) {
+  PageTracker& tracker = *page_tracker;
+  bool is_watched = false;
+  for (uint64_t listed_page = page; listed_page <= page + 1; ++listed_page) {
+    PageTracker::PageStatus& status = tracker.statuses[listed_page];
+    is_watched |= status.is_watched;
+    if (status.is_listed) continue;
+    status.is_listed = true;
+    TouchedPage& touched = tracker.touched_pages[tracker.touched_page_count++];
+    touched = {listed_page, nullptr};
+    if (tracker.prepare_page != nullptr) tracker.prepare_page(touched);
+  }
+  get_page_flag(page) = is_watched ? 0 : 1;
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,47 @@
+// Detection of data races and use after free in one schedule: the filter on every access, and the
+// reporter on the watched pages.
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "runtime/detect/race_filter.h"
+#include "runtime/detect/race_reporter.h"
+
+namespace heddle::runtime {
+
+class Detector {
+ public:
+  using Accessor = RaceFilter::Accessor;
+
+  Detector(UndoLog& undo_log, const HappensBefore& happens_before)
+      : undo_log_(undo_log), filter_(undo_log, happens_before), reporter_(happens_before) {}
+
+  // The accesses of a finished segment.
+  void add_segment(const Accessor& accessor, std::span<const PageAccess> accesses);
+  // An access of the running segment that may touch a watched page.
+  void add_watched_access(const Accessor& accessor, AccessKind kind, AddressRange range,
+                          const Context& context);
+
+  // Accesses that the host makes for a request at `context`.
+  void add_atomic_access(const Accessor& accessor, AccessKind kind, AddressRange range,
+                         const Context& context);
+  // `kind` is kAllocate or kFree for whole pages, or kUseAfterFree for a double free.
+  void add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
+                      const Context& context);
+
+  // If there are any, the findings are incomplete: run the schedule again with them watched.
+  const std::set<uint64_t>& get_unwatched_suspect_pages() const { return suspect_pages_; }
+  void clear_suspect_pages() { suspect_pages_.clear(); }
+  const std::vector<control::RawFinding>& get_findings() const { return reporter_.get_findings(); }
+
+ private:
+  void filter_access(const Accessor& accessor, const PageAccess& access);
+
+  UndoLog& undo_log_;
+  RaceFilter filter_;
+  RaceReporter reporter_;
+  std::set<uint64_t> suspect_pages_;
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,62 @@
+// The happens-before relation of the C++20 memory model, as vector clocks.
+#pragma once
+
+#include <array>
+
+#include "runtime/support/undo_log.h"
+
+namespace heddle::runtime {
+
+// Immutable, so a copy shares the values.
+struct VectorClock {
+  const uint32_t* values = nullptr;
+  uint64_t size = 0;  // A multiple of 8.
+
+  uint32_t get_time(ThreadId thread) const { return thread < size ? values[thread] : 0; }
+};
+
+// Nothing is recorded before the second thread starts, whose creation orders all that came before.
+class HappensBefore {
+ public:
+  explicit HappensBefore(UndoLog& undo_log) : undo_log_(undo_log) {}
+
+  void create_thread(ThreadId parent, ThreadId child);
+
+  // The time with which an access that `thread` makes now is recorded.
+  uint32_t get_time(ThreadId thread) const { return threads_[thread].time; }
+
+  // Returns whether the access of `earlier_thread` at `time` happens before `thread`'s next one.
+  bool is_ordered(ThreadId earlier_thread, uint32_t time, ThreadId thread) const {
+    return earlier_thread == thread || time <= threads_[thread].clock.get_time(earlier_thread);
+  }
+
+  void acquire_clock(ThreadId thread, const VectorClock& object);
+  void release_clock(ThreadId thread, VectorClock& object);
+
+  // `order` is a std::memory_order.
+  void apply_fence(ThreadId thread, int order);
+  void apply_atomic_read(ThreadId thread, const VectorClock& object, int order);
+  // A read-modify-write continues the object's release sequences, and a store ends them. Returns
+  // the time with which the write is recorded.
+  uint32_t apply_atomic_write(ThreadId thread, VectorClock& object, int order,
+                              bool is_read_modify_write);
+
+ private:
+  struct ThreadClocks {
+    VectorClock clock;  // Its own component may be older than `time`.
+    uint64_t time = 1;
+    VectorClock release_fence;    // What its last release fence published.
+    VectorClock pending_acquire;  // What its next acquire fence acquires.
+  };
+
+  VectorClock join_clocks(const VectorClock& left, const VectorClock& right);
+  void merge_clock(VectorClock& target, const VectorClock& source);
+  // Returns the clock of everything that `thread` has done, and advances its time.
+  VectorClock publish_clock(ThreadId thread);
+
+  UndoLog& undo_log_;
+  bool is_concurrent_ = false;
+  std::array<ThreadClocks, kMaxThreadCount> threads_;
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,66 @@
+// Finds the pages on which a schedule may have a data race or a use after free, from the access
+// sets of its segments. It misses none, but knows no source location; the RaceReporter supplies
+// those when the schedule runs again with these pages watched.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "runtime/access/access_set.h"
+#include "runtime/detect/happens_before.h"
+
+namespace heddle::runtime {
+
+class RaceFilter {
+ public:
+  struct Accessor {
+    ThreadId thread;
+    uint32_t time;
+    bool is_alone;  // No other thread is left, so no later access can race with this one.
+  };
+
+  RaceFilter(UndoLog& undo_log, const HappensBefore& happens_before)
+      : undo_log_(undo_log), happens_before_(happens_before) {}
+
+  // Returns whether the access is suspect. Its masks must outlive the schedule.
+  bool add_access(const Accessor& accessor, const PageAccess& access);
+
+ private:
+  static constexpr size_t kRecordedKindCount = 4;  // kRead to kAtomicWrite.
+
+  struct HistoryEntry {
+    ByteSet bytes;
+    uint64_t time;
+    const HistoryEntry* older;
+  };
+
+  // The accesses of one kind by one thread to one page.
+  struct History {
+    struct Entries {
+      uint64_t lines;
+      const HistoryEntry* newest;
+    } entries;
+    ThreadId thread;
+    AccessKind kind;
+    History* next;
+  };
+
+  // A bit per 16 bytes.
+  using FreedBits = std::array<uint64_t, 4>;
+
+  struct PageRecord {
+    std::array<uint64_t, kRecordedKindCount> lines;  // Per kind, over all threads.
+    History* histories;
+    const FreedBits* freed;  // Null if nothing is freed.
+  };
+
+  void set_freed(PageRecord& record, const ByteSet& bytes, bool is_freed);
+  bool has_conflict(const PageRecord& record, ThreadId thread, const PageAccess& access) const;
+  void append_entry(PageRecord& record, const Accessor& accessor, const PageAccess& access);
+
+  UndoLog& undo_log_;
+  const HappensBefore& happens_before_;
+  PageTable<PageRecord> records_;
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,104 @@
+#include "runtime/detect/race_reporter.h"
+
+#include <dlfcn.h>
+
+#include <algorithm>
+
+#include "runtime/access/marks.h"
+#include "runtime/guest/state.h"
+
+extern "C" const char __ehdr_start[], __etext[];  // The bounds of the runtime's code.
+
+namespace heddle::runtime {
+
+RaceReporter::RaceReporter(const HappensBefore& happens_before) : happens_before_(happens_before) {
+  // Concurrent use of the standard streams is not a data race ([iostream.objects.overview]).
+  constexpr uint64_t kStreamSize = 272;
+  for (const char* symbol : {"_ZSt4cout", "_ZSt4cerr", "_ZSt4clog"}) {
+    const uint64_t address = to_address(dlsym(RTLD_DEFAULT, symbol));
+    standard_streams_.push_back({address, address + kStreamSize});
+  }
+}
+
+void RaceReporter::add_access(const Access& access, const Context& context) {
+  WordAccess current{access.thread, access.time, stacks_.intern_stack(context),
+                     access.kind,   0,           access.range.size()};
+  // The system libraries order their own frees by atomics that are not instrumented.
+  const bool is_checked =
+      access.kind != AccessKind::kAllocate &&
+      (access.kind != AccessKind::kFree || !is_called_by_system_library(current.stack_index));
+  for (uint64_t begin = access.range.begin; begin < access.range.end;) {
+    if (!page_tracker->statuses[begin / kPageSize].is_watched) {
+      begin = align_up(begin + 1, kPageSize);
+      continue;
+    }
+    const uint64_t word_address = begin / 8 * 8;
+    const uint64_t end = std::min(access.range.end, word_address + 8);
+    current.byte_mask = ((1U << (end - begin)) - 1) << (begin - word_address);
+    if (is_checked) check_word(word_address, current);
+    record_word(word_address, current);
+    begin = end;
+  }
+}
+
+void RaceReporter::check_word(uint64_t word_address, const WordAccess& current) {
+  for (const AddressRange& stream : standard_streams_) {
+    if (stream.contains(word_address)) return;
+  }
+  for (const WordAccess& earlier : words_[word_address]) {
+    const uint8_t common_bytes = earlier.byte_mask & current.byte_mask;
+    const bool is_after_free = earlier.kind == AccessKind::kFree;
+    const bool is_race = are_conflicting(earlier.kind, current.kind) &&
+                         !happens_before_.is_ordered(earlier.thread, earlier.time, current.thread);
+    if (common_bytes == 0 || !(is_after_free || is_race) || findings_.size() == kMaxFindingCount ||
+        !reported_stack_pairs_.emplace(current.stack_index, earlier.stack_index).second) {
+      continue;
+    }
+    const uint64_t address = word_address + std::countr_zero(common_bytes);
+    const bool is_double_free = current.kind == AccessKind::kUseAfterFree;
+    findings_.push_back(
+        {.kind = is_after_free ? Outcome::kUseAfterFree : Outcome::kDataRace,
+         .message = is_double_free  ? "double free"
+                    : is_after_free ? "use after free"
+                                    : "data race",
+         .sites = {describe_access(current, address), describe_access(earlier, address)}});
+  }
+}
+
+void RaceReporter::record_word(uint64_t word_address, const WordAccess& current) {
+  if (current.kind == AccessKind::kUseAfterFree) return;
+  std::vector<WordAccess>& accesses = words_[word_address];
+  if (current.kind == AccessKind::kAllocate || current.kind == AccessKind::kFree) accesses.clear();
+  const bool is_freed = !accesses.empty() && accesses.front().kind == AccessKind::kFree;
+  if (current.kind == AccessKind::kAllocate || is_freed) return;
+  for (WordAccess& earlier : accesses) {
+    if ((current.kind == earlier.kind || current.kind == AccessKind::kWrite) &&
+        happens_before_.is_ordered(earlier.thread, earlier.time, current.thread)) {
+      earlier.byte_mask &= ~current.byte_mask;
+    }
+  }
+  std::erase_if(accesses, [](const WordAccess& earlier) { return earlier.byte_mask == 0; });
+  accesses.push_back(current);
+}
+
+control::FindingSite RaceReporter::describe_access(const WordAccess& access,
+                                                   uint64_t address) const {
+  static constexpr std::array kNames = {"read", "write", "atomic read", "atomic write"};
+  const auto kind = static_cast<size_t>(access.kind);
+  std::string description = "free";
+  if (kind < kNames.size()) {
+    description = std::string(kNames[kind]) + " of " + std::to_string(access.access_size) +
+                  (access.access_size == 1 ? " byte" : " bytes");
+  }
+  return {access.thread, description, address, stacks_.get_stack(access.stack_index)};
+}
+
+bool RaceReporter::is_called_by_system_library(uint32_t stack_index) const {
+  const AddressRange runtime_code{to_address(__ehdr_start), to_address(__etext)};
+  for (uint64_t address : stacks_.get_stack(stack_index)) {
+    if (!runtime_code.contains(address)) return is_in_system_library(address);
+  }
+  return false;
+}
+
+}  // namespace heddle::runtime

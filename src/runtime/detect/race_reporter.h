@@ -1,0 +1,59 @@
+// Checks each access to the watched pages, and reports data races and uses after free with the
+// stacks of both sides. Its findings are the same for any watched set that includes the pages that
+// the RaceFilter suspects.
+#pragma once
+
+#include <set>
+#include <unordered_map>
+#include <vector>
+
+#include "runtime/access/access_set.h"
+#include "runtime/detect/happens_before.h"
+#include "runtime/detect/stack_table.h"
+
+namespace heddle::runtime {
+
+class RaceReporter {
+ public:
+  // With more distinct findings, suppressions could hide the ones that were dropped.
+  static constexpr size_t kMaxFindingCount = 16'384;
+
+  struct Access {
+    ThreadId thread;
+    uint32_t time;
+    AccessKind kind;
+    AddressRange range;
+  };
+
+  explicit RaceReporter(const HappensBefore& happens_before);
+
+  // Ignores the parts of the range that are not watched.
+  void add_access(const Access& access, const Context& context);
+
+  const std::vector<control::RawFinding>& get_findings() const { return findings_; }
+
+ private:
+  // An access to some bytes of one aligned 8-byte word.
+  struct WordAccess {
+    ThreadId thread;
+    uint32_t time;
+    uint32_t stack_index;
+    AccessKind kind;
+    uint8_t byte_mask;
+    uint64_t access_size;
+  };
+
+  void check_word(uint64_t word_address, const WordAccess& current);
+  void record_word(uint64_t word_address, const WordAccess& current);
+  control::FindingSite describe_access(const WordAccess& access, uint64_t address) const;
+  bool is_called_by_system_library(uint32_t stack_index) const;
+
+  const HappensBefore& happens_before_;
+  std::vector<AddressRange> standard_streams_;
+  StackTable stacks_;
+  std::unordered_map<uint64_t, std::vector<WordAccess>> words_;
+  std::set<std::pair<uint32_t, uint32_t>> reported_stack_pairs_;
+  std::vector<control::RawFinding> findings_;
+};
+
+}  // namespace heddle::runtime

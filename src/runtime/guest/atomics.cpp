@@ -1,0 +1,169 @@
+// The atomic operations of the compilers' sanitizer interface and of libatomic.
+
+#include <cstring>
+
+#include "runtime/guest/host_calls.h"
+
+namespace heddle::runtime {
+namespace {
+
+using enum OperationKind;
+
+// Compilers put flags above the low byte of a memory order. Inlining leaves the entry points
+// without a frame, whose unused bytes would delay spin detection.
+[[gnu::always_inline]] inline Word call_atomic(OperationKind operation, const volatile void* object,
+                                               size_t size, Word value, int order,
+                                               Word expected = 0, int failure_order = 0) {
+  return heddle_call_host({.operation = operation,
+                           .size = static_cast<uint8_t>(size),
+                           .order = static_cast<uint8_t>(order),
+                           .failure_order = static_cast<uint8_t>(failure_order)},
+                          to_address(object), value, expected);
+}
+
+template <typename Type>
+bool compare_exchange(volatile Type* object, Type* expected, Type desired, int order,
+                      int failure_order) {
+  const Type expected_value = *expected;
+  const auto actual = static_cast<Type>(call_atomic(kAtomicCompareExchange, object, sizeof(Type),
+                                                    desired, order, expected_value, failure_order));
+  if (actual != expected_value) *expected = actual;
+  return actual == expected_value;
+}
+
+template <typename Type>
+bool compare_exchange_weak(volatile Type* object, Type* expected, Type desired, int order,
+                           int failure_order) {
+  if (guest_configuration.settings.max_spurious_events != 0 &&
+      call_operation(OperationKind::kSpuriousFailureChoice, object, 0) != 0) {
+    *expected = static_cast<Type>(call_atomic(kAtomicLoad, object, sizeof(Type), 0, failure_order));
+    return false;
+  }
+  return compare_exchange(object, expected, desired, order, failure_order);
+}
+
+bool is_word_size(size_t size) { return size <= sizeof(Word) && std::has_single_bit(size); }
+
+Word load_word(const void* source, size_t size) {
+  Word word = 0;
+  std::memcpy(&word, source, size);
+  return word;
+}
+
+}  // namespace
+
+// The entry points return a Word, of which the caller reads its own width, to permit a tail call.
+#define HEDDLE_ATOMIC_UPDATE(bits, Type, name, operation)                                         \
+  HEDDLE_EXPORT Word __tsan_atomic##bits##_##name(volatile void* object, Type value, int order) { \
+    return call_atomic(operation, object, sizeof(Type), value, order);                            \
+  }
+
+// NOLINTBEGIN(bugprone-macro-parentheses): Type is a type name.
+#define HEDDLE_ATOMICS(bits, Type)                                                             \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, store, kAtomicStore)                                        \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, exchange, kAtomicExchange)                                  \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_add, kAtomicAdd)                                      \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_sub, kAtomicSubtract)                                 \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_and, kAtomicAnd)                                      \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_or, kAtomicOr)                                        \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_xor, kAtomicXor)                                      \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_nand, kAtomicNand)                                    \
+  HEDDLE_EXPORT Word __tsan_atomic##bits##_load(const volatile void* object, int order) {      \
+    return call_atomic(kAtomicLoad, object, sizeof(Type), 0, order);                           \
+  }                                                                                            \
+  HEDDLE_EXPORT Word __tsan_atomic##bits##_compare_exchange_val(                               \
+      volatile void* object, Type expected, Type desired, int order, int failure_order) {      \
+    return call_atomic(kAtomicCompareExchange, object, sizeof(Type), desired, order, expected, \
+                       failure_order);                                                         \
+  }                                                                                            \
+  HEDDLE_EXPORT int __tsan_atomic##bits##_compare_exchange_strong(                             \
+      volatile Type* object, Type* expected, Type desired, int order, int failure_order) {     \
+    return compare_exchange(object, expected, desired, order, failure_order);                  \
+  }                                                                                            \
+  HEDDLE_EXPORT int __tsan_atomic##bits##_compare_exchange_weak(                               \
+      volatile Type* object, Type* expected, Type desired, int order, int failure_order) {     \
+    return compare_exchange_weak(object, expected, desired, order, failure_order);             \
+  }
+// NOLINTEND(bugprone-macro-parentheses)
+
+HEDDLE_ATOMICS(8, uint8_t)
+HEDDLE_ATOMICS(16, uint16_t)
+HEDDLE_ATOMICS(32, uint32_t)
+HEDDLE_ATOMICS(64, uint64_t)
+HEDDLE_ATOMICS(128, Word)
+
+HEDDLE_EXPORT void __tsan_atomic_thread_fence(int order) {
+  heddle_call_host({.service = Service::kFence, .order = static_cast<uint8_t>(order)}, 0, 0, 0);
+}
+
+HEDDLE_EXPORT void __tsan_atomic_signal_fence(int /*order*/) {}
+
+// libatomic's functions for objects of any size. The names are reserved for built-in functions.
+HEDDLE_EXPORT void load_atomic_object(size_t size, void* object, void* result,
+                                      int order) asm("__atomic_load");
+HEDDLE_EXPORT void store_atomic_object(size_t size, void* object, void* value,
+                                       int order) asm("__atomic_store");
+HEDDLE_EXPORT void exchange_atomic_object(size_t size, void* object, void* value, void* result,
+                                          int order) asm("__atomic_exchange");
+HEDDLE_EXPORT bool compare_exchange_atomic_object(
+    size_t size, void* object, void* expected, void* desired, int order,
+    int failure_order) asm("__atomic_compare_exchange");
+
+// For an object that is not a word, the step is a load or a read-modify-write of its first byte
+// that changes nothing. The guest accesses the object in the same step, and reports a change.
+namespace {
+
+void begin_object_update(void* object, int order) { call_atomic(kAtomicOr, object, 1, 0, order); }
+
+void finish_object_update(void* object, const void* value, size_t size) {
+  copy_unchecked(object, value, size);
+  call_service(Service::kReportChange, object);
+}
+
+}  // namespace
+
+void load_atomic_object(size_t size, void* object, void* result, int order) {
+  const Word word = call_atomic(kAtomicLoad, object, is_word_size(size) ? size : 1, 0, order);
+  copy_unchecked(result, is_word_size(size) ? &word : object, size);
+}
+
+void store_atomic_object(size_t size, void* object, void* value, int order) {
+  if (is_word_size(size)) {
+    call_atomic(kAtomicStore, object, size, load_word(value, size), order);
+    return;
+  }
+  begin_object_update(object, order);
+  finish_object_update(object, value, size);
+}
+
+void exchange_atomic_object(size_t size, void* object, void* value, void* result, int order) {
+  if (is_word_size(size)) {
+    const Word word = call_atomic(kAtomicExchange, object, size, load_word(value, size), order);
+    copy_unchecked(result, &word, size);
+    return;
+  }
+  begin_object_update(object, order);
+  void* previous = __builtin_alloca(size);  // `value` and `result` may be the same buffer.
+  copy_unchecked(previous, object, size);
+  finish_object_update(object, value, size);
+  copy_unchecked(result, previous, size);
+}
+
+bool compare_exchange_atomic_object(size_t size, void* object, void* expected, void* desired,
+                                    int order, int failure_order) {
+  void* actual = __builtin_alloca(size);
+  if (is_word_size(size)) {
+    const Word word = call_atomic(kAtomicCompareExchange, object, size, load_word(desired, size),
+                                  order, load_word(expected, size), failure_order);
+    copy_unchecked(actual, &word, size);
+  } else {
+    begin_object_update(object, order);
+    copy_unchecked(actual, object, size);
+  }
+  const bool is_equal = std::memcmp(actual, expected, size) == 0;
+  if (!is_equal) copy_unchecked(expected, actual, size);
+  if (is_equal && !is_word_size(size)) finish_object_update(object, desired, size);
+  return is_equal;
+}
+
+}  // namespace heddle::runtime

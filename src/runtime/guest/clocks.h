@@ -1,0 +1,18 @@
+// Virtual time as the guest sees it. All clocks advance together, from fixed starting values.
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+
+namespace heddle::runtime {
+
+// A deadline this far ahead (73 years), such as time_point::max(), never expires.
+inline constexpr uint64_t kNeverNs = uint64_t{1} << 61;
+
+// Returns the virtual time at which `clock` shows `time`, clamped to [0, kNeverNs].
+uint64_t to_virtual_time(clockid_t clock, timespec time);
+
+// Returns the CLOCK_MONOTONIC time that is `duration` from now.
+timespec get_time_after(const timespec& duration);
+
+}  // namespace heddle::runtime

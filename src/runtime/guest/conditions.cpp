@@ -1,0 +1,60 @@
+// Condition variables.
+
+#include "runtime/guest/host_calls.h"
+
+namespace heddle::runtime {
+namespace {
+
+// glibc's pthread_cond_init sets this bit of the __wrefs field for CLOCK_MONOTONIC.
+constexpr unsigned kMonotonicConditionFlag = 2;
+
+// A wait is two steps: joining the waiters and unlocking, then resuming and locking. A thread that
+// was signalled resumes only when the mutex is free, so its lock operation adds no step.
+int wait_for_condition(pthread_cond_t* condition, pthread_mutex_t* mutex, Wait wait) {
+  const auto call_mutex_silently = [mutex](OperationKind operation) {
+    return static_cast<int>(
+        heddle_call_host({.operation = operation, .size = kStateSize, .is_silent = true},
+                         to_address(mutex), get_mutex_type(*mutex), 0));
+  };
+  call_operation(OperationKind::kConditionWait, condition, kStateSize);
+  if (call_mutex_silently(OperationKind::kMutexUnlock) != 0) {
+    end_schedule(Service::kCrash, "wait on a condition variable without holding the mutex");
+  }
+  const int error =
+      call_operation(OperationKind::kConditionResume, condition, 0, to_address(mutex), wait);
+  call_mutex_silently(OperationKind::kMutexLock);
+  return error;
+}
+
+int signal_condition(pthread_cond_t* condition, uint32_t waiter_count) {
+  call_operation(OperationKind::kConditionSignal, condition, kStateSize, waiter_count);
+  return 0;
+}
+
+}  // namespace
+
+HEDDLE_EXPORT int pthread_cond_wait(pthread_cond_t* condition, pthread_mutex_t* mutex) {
+  return wait_for_condition(condition, mutex, {});
+}
+
+HEDDLE_EXPORT int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
+                                         clockid_t clock, const timespec* deadline) {
+  return wait_for_condition(condition, mutex, wait_until(clock, deadline));
+}
+
+HEDDLE_EXPORT int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
+                                         const timespec* deadline) {
+  const bool is_monotonic = (condition->__data.__wrefs & kMonotonicConditionFlag) != 0;
+  return wait_for_condition(condition, mutex,
+                            wait_until(is_monotonic ? CLOCK_MONOTONIC : CLOCK_REALTIME, deadline));
+}
+
+HEDDLE_EXPORT int pthread_cond_signal(pthread_cond_t* condition) noexcept {
+  return signal_condition(condition, 1);
+}
+
+HEDDLE_EXPORT int pthread_cond_broadcast(pthread_cond_t* condition) noexcept {
+  return signal_condition(condition, kMaxThreadCount);
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,64 @@
+// How guest code makes requests.
+#pragma once
+
+#include <cerrno>
+#include <ctime>
+
+#include "runtime/abi/transitions.h"
+#include "runtime/guest/clocks.h"
+#include "runtime/guest/state.h"
+
+namespace heddle::runtime {
+
+// Locks, semaphores, barriers and futexes keep their state in their first 32 bits.
+inline constexpr uint8_t kStateSize = 4;
+
+inline Word call_service(Service service, const volatile void* object = nullptr, Word value = 0,
+                         Word operand = 0) {
+  return heddle_call_host({.service = service}, to_address(object), value, operand);
+}
+
+[[noreturn]] inline void end_schedule(Service service, const char* text, Word value = 0,
+                                      Word operand = 0) {
+  call_service(service, text, value, operand);
+  __builtin_trap();
+}
+
+// How long an operation may block.
+struct Wait {
+  WaitMode mode = WaitMode::kBlock;
+  uint64_t deadline_ns = 0;
+};
+
+inline constexpr Wait kNoWait{WaitMode::kTry};
+
+inline Wait wait_until(clockid_t clock, const timespec* deadline) {
+  if (deadline == nullptr) return {};
+  const uint64_t deadline_ns = to_virtual_time(clock, *deadline);
+  return deadline_ns >= kNeverNs ? Wait{} : Wait{WaitMode::kTimed, deadline_ns};
+}
+
+// Makes a visible operation on `state_size` bytes at `object`.
+inline int call_operation(OperationKind operation, const volatile void* object, uint8_t state_size,
+                          Word value = 0, Wait wait = {}) {
+  return static_cast<int>(
+      heddle_call_host({.operation = operation, .size = state_size, .wait_mode = wait.mode},
+                       to_address(object), value, wait.deadline_ns));
+}
+
+// The `value` of a mutex operation: PTHREAD_MUTEX_NORMAL, RECURSIVE, ERRORCHECK or ADAPTIVE_NP.
+inline int get_mutex_type(const pthread_mutex_t& mutex) { return mutex.__data.__kind & 3; }
+
+// A copy that the race detector does not see.
+inline void copy_unchecked(void* destination, const void* source, size_t size) {
+  asm volatile("rep movsb" : "+D"(destination), "+S"(source), "+c"(size) : : "memory");
+}
+
+// Converts an error number to the convention of -1 and errno.
+inline int report_through_errno(int error_number) {
+  if (error_number == 0) return 0;
+  errno = error_number;
+  return -1;
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,56 @@
+// pthread_once and the guards of static initializers. Those of the system libraries add no step.
+
+#include "runtime/guest/host_calls.h"
+
+namespace heddle::runtime {
+namespace {
+
+// Returns whether the caller must run the initializer. kOnceDone is final, so reading it is no
+// step.
+bool enter_once(const void* state) {
+  const bool is_silent =
+      *static_cast<const uint32_t*>(state) == kOnceDone || is_in_system_library(to_address(state));
+  return heddle_call_host(
+             {.operation = OperationKind::kOnceEnter, .size = kStateSize, .is_silent = is_silent},
+             to_address(state), 0, 0) != 0;
+}
+
+void leave_once(const void* state, uint32_t new_state) {
+  heddle_call_host({.operation = OperationKind::kOnceLeave,
+                    .size = kStateSize,
+                    .is_silent = is_in_system_library(to_address(state))},
+                   to_address(state), new_state, 0);
+}
+
+// Lets another thread run the initializer if this one throws.
+struct OnceGuard {
+  const void* state;
+  uint32_t new_state = 0;
+
+  ~OnceGuard() { leave_once(state, new_state); }
+};
+
+}  // namespace
+
+HEDDLE_EXPORT int pthread_once(pthread_once_t* state, void (*initializer)()) {
+  if (!kGuestMemory.contains(to_address(__builtin_frame_address(0)))) {
+    // libgcc's unwinder, called by the host. Its first call precedes the program's start.
+    if (*state != kOnceDone) {
+      initializer();
+      *state = kOnceDone;
+    }
+  } else if (enter_once(state)) {
+    OnceGuard guard{state};
+    initializer();
+    guard.new_state = kOnceDone;
+  }
+  return 0;
+}
+
+HEDDLE_EXPORT int __cxa_guard_acquire(int64_t* guard) { return enter_once(guard) ? 1 : 0; }
+
+HEDDLE_EXPORT void __cxa_guard_release(int64_t* guard) noexcept { leave_once(guard, kOnceDone); }
+
+HEDDLE_EXPORT void __cxa_guard_abort(int64_t* guard) noexcept { leave_once(guard, 0); }
+
+}  // namespace heddle::runtime

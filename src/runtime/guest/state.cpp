@@ -1,0 +1,46 @@
+#include "runtime/guest/state.h"
+
+#include <dlfcn.h>
+
+#include <algorithm>
+
+#include "runtime/support/modules.h"
+
+namespace heddle::runtime {
+namespace {
+
+template <typename Pointer>
+void resolve_function(Pointer& pointer, const char* name) {
+  pointer = reinterpret_cast<Pointer>(dlsym(RTLD_NEXT, name));
+}
+
+}  // namespace
+
+constinit GuestConfiguration guest_configuration{};
+constinit GuestProcess guest_process{};
+constinit thread_local ThreadId current_thread_id = 0;
+
+void resolve_libc_functions() {
+  resolve_function(heddle_libc_memmove, "memmove");
+  resolve_function(heddle_libc_memset, "memset");
+  resolve_function(heddle_libc_memcmp, "memcmp");
+  LibcFunctions& libc = guest_configuration.libc;
+  resolve_function(libc.strlen, "strlen");
+  resolve_function(libc.strnlen, "strnlen");
+  resolve_function(libc.memchr, "memchr");
+  resolve_function(libc.sysconf, "sysconf");
+  resolve_function(libc.clock_gettime, "clock_gettime");
+  resolve_function(libc.pthread_exit, "pthread_exit");
+  resolve_function(libc.start_main, "__libc_start_main");
+}
+
+void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
+  guest_configuration.settings = settings;
+  guest_configuration.is_sandboxed = is_sandboxed;
+  guest_configuration.main_thread = pthread_self();
+  std::vector<AddressRange> libraries = list_system_library_ranges();
+  libraries.resize(guest_configuration.system_libraries.size());
+  std::ranges::copy(libraries, guest_configuration.system_libraries.begin());
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,112 @@
+// The state of the runtime's guest half. It lives in guest memory, so snapshots include it. State
+// that a thread changes often is per thread: a shared counter would make segments depend on the
+// order in which threads ran.
+#pragma once
+
+#include <pthread.h>
+
+#include <array>
+#include <climits>
+#include <cstdint>
+
+#include "runtime/abi/transitions.h"
+#include "runtime/support/size_class.h"
+#include "schedule/settings.h"
+
+// Marks a function that replaces the one in libc, libstdc++, libatomic or libtsan.
+#define HEDDLE_EXPORT extern "C" __attribute__((visibility("default")))
+
+namespace heddle::runtime {
+
+inline constexpr int kVirtualProcessId = 1000;
+inline constexpr int kVirtualCpuCount = 8;
+
+struct BlockHeader;
+using FreeLists = std::array<BlockHeader*, kSizeClassCount>;
+
+struct ThreadHeap {
+  uint64_t used_bytes;
+  uint64_t used_huge_page_bytes;
+  uint64_t cached_large_bytes;
+  FreeLists free_lists;
+};
+
+struct KeyValue {
+  void* value;
+  uint64_t generation;
+};
+
+struct GuestThread {
+  ThreadId id;
+  bool is_detached;
+  void* (*routine)(void*);
+  void* argument;
+  void* result;
+  uint64_t random_counter;
+  std::array<char, 16> name;
+  ThreadHeap heap;
+  uint32_t key_limit;  // Keys from here up have no value.
+  std::array<KeyValue, PTHREAD_KEYS_MAX> key_values;
+};
+
+struct ThreadKey {
+  void (*destructor)(void*);
+  uint64_t generation;  // Odd while the key exists.
+};
+
+// libc's versions of the functions that the runtime wraps.
+struct LibcFunctions {
+  size_t (*strlen)(const char*);
+  size_t (*strnlen)(const char*, size_t);
+  void* (*memchr)(const void*, int, size_t);
+  long (*sysconf)(int);
+  int (*clock_gettime)(clockid_t, timespec*);
+  void (*pthread_exit)(void*);
+  int (*start_main)(int (*)(int, char**, char**), int, char**, void*, void*, void*, void*);
+};
+
+// Constant once the program runs.
+struct alignas(kPageSize) GuestConfiguration {
+  LibcFunctions libc;
+  ScheduleSettings settings;
+  bool is_sandboxed;
+  pthread_t main_thread;
+  std::array<AddressRange, 8> system_libraries;
+};
+
+struct alignas(kPageSize) GuestProcess {
+  std::array<bool, 3> is_stream_redirected;
+  uint64_t handled_signals;
+  FreeLists shared_free_lists;
+  std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
+
+  // The arguments of __libc_start_main.
+  int (*main)(int, char**, char**);
+  int argument_count;
+  char** arguments;
+  void* loader_finalizer;
+};
+
+extern GuestConfiguration guest_configuration;
+extern GuestProcess guest_process;
+extern constinit thread_local ThreadId current_thread_id;
+
+// A GuestThread follows the page of glibc's thread descriptor.
+inline GuestThread& get_guest_thread(ThreadId thread = current_thread_id) {
+  static_assert(sizeof(GuestThread) < 14 * kPageSize);
+  return *to_pointer<GuestThread>(get_thread_pointer(thread) + kPageSize);
+}
+
+inline bool is_in_system_library(uint64_t address) {
+  for (const AddressRange& range : guest_configuration.system_libraries) {
+    if (range.contains(address)) return true;
+  }
+  return false;
+}
+
+// Must be the runtime's first call: the host's memcpy and strlen depend on it.
+void resolve_libc_functions();
+
+void configure_guest(const ScheduleSettings& settings, bool is_sandboxed);
+
+}  // namespace heddle::runtime

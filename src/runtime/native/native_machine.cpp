@@ -1,0 +1,52 @@
+#include "runtime/native/native_machine.h"
+
+#include "runtime/native/segment.h"
+#include "runtime/native/system_call_policy.h"
+
+namespace heddle::runtime {
+namespace {
+
+// Unmapping happens before mapping, which may reuse the addresses. No guest object is here.
+constexpr uint64_t kAddressSpaceObject = kMaxThreadCount;
+
+}  // namespace
+
+const SegmentResult& NativeMachine::run_segment(ThreadId thread, const Context& context,
+                                                Word reply) {
+  result_ = execute_segment(thread, context, reply, context.rip, collector_);
+  if (mapped_thread_count_ > 1) collector_.retain_masks();
+  if (result_.request.header.service == Service::kSystemCall) handle_system_call();
+  return result_;
+}
+
+// Executes the call, and replaces the request by one that returns the call's result.
+void NativeMachine::handle_system_call() {
+  const SystemCall call = *to_pointer<SystemCall>(result_.request.object);
+  const SystemCallResult result = execute_system_call(call);
+  has_modified_files_ |= result.modifies_files;
+  has_shared_memory_ |= result.shares_memory;
+  result_.has_shared_write = true;  // To the kernel's state.
+  Service service = Service::kReturnValue;
+  if (call.number == SYS_munmap) service = Service::kRelease;
+  if (call.number == SYS_mmap || call.number == SYS_mremap) service = Service::kAcquire;
+  result_.request = {
+      {.service = service}, kAddressSpaceObject, static_cast<uint64_t>(result.value)};
+  if (result.refusal != nullptr) {
+    result_.request = {{.service = Service::kRefuse}, to_address(result.refusal)};
+  }
+}
+
+bool NativeMachine::read_word(uint64_t address, uint32_t size, Word& value) {
+  value = 0;
+  return kGuestMemory.contains(address) && heddle_copy_or_fail(&value, to_pointer(address), size);
+}
+
+bool NativeMachine::write_word(uint64_t address, uint32_t size, Word value) {
+  return heddle_copy_or_fail(to_pointer(address), &value, size);
+}
+
+void NativeMachine::prepare_thread(ThreadId thread) {
+  if (thread == mapped_thread_count_) map_thread_area(mapped_thread_count_++);
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,30 @@
+// The Machine of the replay executor: the program's own code runs on its own memory.
+#pragma once
+
+#include "runtime/access/collector.h"
+#include "runtime/primitives/machine.h"
+
+namespace heddle::runtime {
+
+class NativeMachine : public Machine {
+ public:
+  const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
+  bool read_word(uint64_t address, uint32_t size, Word& value) override;
+  bool write_word(uint64_t address, uint32_t size, Word value) override;
+  void load_memory(AddressRange /*range*/) override {}
+  void prepare_thread(ThreadId thread) override;
+
+  bool has_modified_files() const { return has_modified_files_; }
+  bool has_shared_memory() const { return has_shared_memory_; }
+
+ private:
+  void handle_system_call();
+
+  AccessCollector collector_;
+  SegmentResult result_;
+  ThreadId mapped_thread_count_ = 1;
+  bool has_modified_files_ = false;
+  bool has_shared_memory_ = false;
+};
+
+}  // namespace heddle::runtime

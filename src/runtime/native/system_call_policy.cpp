@@ -1,0 +1,166 @@
+#include "runtime/native/system_call_policy.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <initializer_list>
+
+#include "runtime/support/system.h"
+
+namespace heddle::runtime {
+namespace {
+
+constexpr uint64_t kReadingCalls[] = {SYS_read,
+                                      SYS_readv,
+                                      SYS_pread64,
+                                      SYS_preadv,
+                                      SYS_preadv2,
+                                      SYS_open,
+                                      SYS_openat,
+                                      SYS_close,
+                                      SYS_lseek,
+                                      SYS_stat,
+                                      SYS_lstat,
+                                      SYS_fstat,
+                                      SYS_newfstatat,
+                                      SYS_statx,
+                                      SYS_statfs,
+                                      SYS_fstatfs,
+                                      SYS_access,
+                                      SYS_faccessat,
+                                      SYS_faccessat2,
+                                      SYS_readlink,
+                                      SYS_readlinkat,
+                                      SYS_getdents64,
+                                      SYS_getcwd,
+                                      SYS_chdir,
+                                      SYS_fchdir,
+                                      SYS_dup,
+                                      SYS_dup2,
+                                      SYS_dup3,
+                                      SYS_fcntl,
+                                      SYS_flock,
+                                      SYS_ioctl,
+                                      SYS_umask,
+                                      SYS_fadvise64,
+                                      SYS_memfd_create,
+                                      SYS_mmap,
+                                      SYS_munmap,
+                                      SYS_mremap,
+                                      SYS_mprotect,
+                                      SYS_madvise,
+                                      SYS_brk,
+                                      SYS_getuid,
+                                      SYS_geteuid,
+                                      SYS_getgid,
+                                      SYS_getegid,
+                                      SYS_getrlimit,
+                                      SYS_prlimit64,
+                                      SYS_sysinfo,
+                                      SYS_clock_getres,
+                                      SYS_sched_get_priority_min,
+                                      SYS_sched_get_priority_max};
+
+constexpr uint64_t kWritingCalls[] = {
+    SYS_write,     SYS_writev,    SYS_pwrite64,  SYS_pwritev,  SYS_pwritev2,        SYS_creat,
+    SYS_truncate,  SYS_ftruncate, SYS_fallocate, SYS_sendfile, SYS_copy_file_range, SYS_mkdir,
+    SYS_mkdirat,   SYS_rmdir,     SYS_unlink,    SYS_unlinkat, SYS_rename,          SYS_renameat,
+    SYS_renameat2, SYS_link,      SYS_linkat,    SYS_symlink,  SYS_symlinkat,       SYS_chmod,
+    SYS_fchmod,    SYS_fchmodat,  SYS_utimensat};
+
+// They affect only durability, residency or the process's name, and succeed without effect.
+constexpr uint64_t kIgnoredCalls[] = {
+    SYS_fsync, SYS_fdatasync, SYS_sync_file_range, SYS_sync,       SYS_syncfs, SYS_msync,
+    SYS_mlock, SYS_munlock,   SYS_mlockall,        SYS_munlockall, SYS_prctl};
+
+struct RefusedCall {
+  uint64_t number;
+  const char* name;
+};
+
+constexpr RefusedCall kRefusedCalls[] = {
+    {SYS_clone, "fork or clone"},
+    {SYS_clone3, "a new process (fork, posix_spawn, system or popen)"},
+    {SYS_fork, "fork"},
+    {SYS_vfork, "vfork"},
+    {SYS_execve, "execve"},
+    {SYS_pipe, "pipe"},
+    {SYS_pipe2, "pipe"},
+    {SYS_socket, "socket"},
+    {SYS_socketpair, "socketpair"},
+    {SYS_eventfd2, "eventfd"},
+    {SYS_epoll_create, "epoll_create"},
+    {SYS_epoll_create1, "epoll_create1"},
+    {SYS_poll, "poll"},
+    {SYS_ppoll, "ppoll"},
+    {SYS_select, "select"},
+    {SYS_pselect6, "select"},
+    {SYS_mknodat, "mkfifo"},
+    {SYS_alarm, "alarm"},
+    {SYS_setitimer, "setitimer"},
+    {SYS_timer_create, "timer_create"},
+    {SYS_timerfd_create, "timerfd_create"},
+    {SYS_pause, "pause"},
+    {SYS_rt_sigsuspend, "sigsuspend"},
+    {SYS_rt_sigtimedwait, "sigwait"},
+    {SYS_signalfd4, "signalfd"},
+    {SYS_membarrier, "membarrier"},
+    {SYS_shmget, "shmget"},
+    {SYS_semget, "semget"},
+    {SYS_io_setup, "io_setup"},
+    {SYS_io_uring_setup, "io_uring_setup"}};
+
+bool is_call_in(const auto& numbers, uint64_t number) {
+  return std::ranges::find(numbers, number) != std::end(numbers);
+}
+
+const char* get_call_name(uint64_t number) {
+  for (const RefusedCall& call : kRefusedCalls) {
+    if (call.number == number) return call.name;
+  }
+  // The schedule ends here, and the process with it.
+  return (new std::string("system call " + std::to_string(number)))->c_str();
+}
+
+// Returns whether the call was one that waits for a file lock.
+bool make_lock_nonblocking(SystemCall& call) {
+  uint64_t& command = call.arguments[1];
+  const uint64_t original = command;
+  if (call.number == SYS_flock) command |= LOCK_NB;
+  if (call.number == SYS_fcntl && command == F_SETLKW) command = F_SETLK;
+  if (call.number == SYS_fcntl && command == F_OFD_SETLKW) command = F_OFD_SETLK;
+  return command != original;
+}
+
+}  // namespace
+
+SystemCallResult execute_system_call(SystemCall call) {
+  if (is_call_in(kIgnoredCalls, call.number)) return {};
+  SystemCallResult result{.modifies_files = is_call_in(kWritingCalls, call.number)};
+  if (!result.modifies_files && !is_call_in(kReadingCalls, call.number)) {
+    return {.refusal = get_call_name(call.number)};
+  }
+  if (call.number == SYS_open || call.number == SYS_openat) {
+    const uint64_t flags = call.arguments[call.number == SYS_open ? 1 : 2];
+    result.modifies_files = (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != O_RDONLY;
+  }
+  const bool is_lock_wait = make_lock_nonblocking(call);
+  result.value = heddle_run_system_call(&call);
+  if (is_lock_wait && (result.value == -EAGAIN || result.value == -EACCES)) {
+    result.refusal = "blocking on a file lock (flock or fcntl)";
+  }
+  // A shortage on this machine must not become the schedule's outcome.
+  for (int error_number : {ENOSPC, EDQUOT, EIO, ENFILE}) {
+    if (result.value == -error_number) exit_with_error("the scratch directory's disk has failed");
+  }
+  if (call.number == SYS_mmap && result.value >= 0) {
+    result.shares_memory = (call.arguments[3] & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED;
+    if (!kGuestMemory.contains(result.value)) result.refusal = "mmap at a low address";
+  }
+  return result;
+}
+
+}  // namespace heddle::runtime

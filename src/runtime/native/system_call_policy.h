@@ -1,0 +1,18 @@
+// Decides about the system calls that the guest half does not model. Calls on files and memory are
+// executed. All others are refused: they could block, or synchronize threads or processes unseen.
+#pragma once
+
+#include "runtime/abi/request.h"
+
+namespace heddle::runtime {
+
+struct SystemCallResult {
+  int64_t value = 0;
+  const char* refusal = nullptr;  // If set, names the call.
+  bool modifies_files = false;
+  bool shares_memory = false;  // Guest memory may now have aliases, or be a file's content.
+};
+
+SystemCallResult execute_system_call(SystemCall call);
+
+}  // namespace heddle::runtime

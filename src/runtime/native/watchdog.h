@@ -1,0 +1,22 @@
+// The limits that cannot be counted deterministically: CPU time without progress, and memory.
+#pragma once
+
+#include <cstdint>
+
+namespace heddle::runtime {
+
+// Call once, before any fork: the processes share the confirmed locations of hangs.
+void create_watchdog();
+// Starts the CPU timer of this process, which raises SIGPROF.
+void start_watchdog();
+// Called when a segment starts.
+void reset_watchdog();
+// Called for SIGPROF while guest code runs at `instruction`. May abandon the segment.
+void check_watchdog(uint64_t instruction);
+
+// Ends the segment as a hang in a loop that consists of one jump.
+[[noreturn]] void report_empty_loop(uint64_t instruction);
+// Returns the start of the empty loop that guest address `instruction` is part of, or 0.
+uint64_t find_empty_loop(uint64_t instruction);
+
+}  // namespace heddle::runtime

@@ -1,0 +1,53 @@
+// The semantics of the visible operations, with one file per primitive.
+#pragma once
+
+#include "runtime/primitives/sync_state.h"
+
+namespace heddle::runtime {
+
+// One pending or executing operation.
+struct Operation {
+  SyncState& sync;
+  ThreadId thread;
+  const Request& request;
+  SyncObject& object;
+  // The request.header.size bytes at request.object. The scheduler reads them and writes them back.
+  Word state = 0;
+  // How the detector records the access to those bytes.
+  AccessKind access_kind = AccessKind::kAtomicRead;
+  uint32_t access_time = sync.happens_before.get_time(thread);
+
+  void acquire_object() const { sync.happens_before.acquire_clock(thread, object.clock); }
+  void release_object() const { sync.happens_before.release_clock(thread, object.clock); }
+};
+
+struct Primitive {
+  Word (*execute)(Operation&);         // Returns the reply.
+  bool (*is_ready)(const Operation&);  // Null if the operation never blocks.
+};
+
+const Primitive& get_primitive(OperationKind kind);
+
+extern const Primitive kCreatePrimitive, kStartPrimitive, kJoinPrimitive, kSleepPrimitive,
+    kAtomicPrimitive, kMutexLockPrimitive, kMutexUnlockPrimitive, kReadLockPrimitive,
+    kWriteLockPrimitive, kReadWriteUnlockPrimitive, kConditionWaitPrimitive,
+    kConditionResumePrimitive, kFutexWaitPrimitive, kWakePrimitive, kResumePrimitive,
+    kSemaphoreWaitPrimitive, kSemaphorePostPrimitive, kBarrierArrivePrimitive, kOnceEnterPrimitive,
+    kOnceLeavePrimitive;
+
+// The state of a mutex or a read-write lock.
+struct LockState {
+  uint16_t owner;  // 0, or 1 + the number of the thread that holds it exclusively.
+  uint16_t count;  // The owner's additional locks, or the readers.
+
+  static LockState decode(Word state) {
+    return std::bit_cast<LockState>(static_cast<uint32_t>(state));
+  }
+  Word encode() const { return std::bit_cast<uint32_t>(*this); }
+  bool is_held_by(ThreadId thread) const { return owner == thread + 1; }
+};
+
+// Moves `threads` from the waiters of `object` to the woken threads.
+void wake_threads(SyncState& sync, SyncObject& object, ThreadSet threads);
+
+}  // namespace heddle::runtime

@@ -1,0 +1,62 @@
+// Read-write locks. As with glibc's default, a waiting writer does not block readers.
+
+#include <cerrno>
+
+#include "runtime/primitives/primitive.h"
+
+namespace heddle::runtime {
+namespace {
+
+// A writer that locks again gets EDEADLK, or EBUSY from a try operation.
+bool is_relock_error(const Operation& operation) {
+  return LockState::decode(operation.state).is_held_by(operation.thread) &&
+         operation.request.header.wait_mode != WaitMode::kTry;
+}
+
+bool can_lock_shared(const Operation& operation) {
+  return LockState::decode(operation.state).owner == 0 || is_relock_error(operation);
+}
+
+bool can_lock_exclusive(const Operation& operation) {
+  return operation.state == 0 || is_relock_error(operation);
+}
+
+Word lock_shared(Operation& operation) {
+  if (is_relock_error(operation)) return EDEADLK;
+  LockState lock = LockState::decode(operation.state);
+  if (++lock.count == 0) return EAGAIN;
+  operation.state = lock.encode();
+  operation.acquire_object();
+  return 0;
+}
+
+Word lock_exclusive(Operation& operation) {
+  if (is_relock_error(operation)) return EDEADLK;
+  operation.state = LockState{static_cast<uint16_t>(operation.thread + 1), 0}.encode();
+  operation.acquire_object();
+  operation.sync.happens_before.acquire_clock(operation.thread, operation.object.shared_clock);
+  return 0;
+}
+
+Word unlock_read_write_lock(Operation& operation) {
+  LockState lock = LockState::decode(operation.state);
+  if (lock.is_held_by(operation.thread)) {
+    lock.owner = 0;
+    operation.release_object();
+  } else if (lock.count != 0) {
+    --lock.count;
+    operation.sync.happens_before.release_clock(operation.thread, operation.object.shared_clock);
+  } else {
+    return EPERM;
+  }
+  operation.state = lock.encode();
+  return 0;
+}
+
+}  // namespace
+
+const Primitive kReadLockPrimitive{lock_shared, can_lock_shared};
+const Primitive kWriteLockPrimitive{lock_exclusive, can_lock_exclusive};
+const Primitive kReadWriteUnlockPrimitive{unlock_read_write_lock};
+
+}  // namespace heddle::runtime

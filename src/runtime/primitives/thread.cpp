@@ -1,0 +1,40 @@
+// Thread creation, start, join and sleep.
+
+#include "runtime/primitives/primitive.h"
+
+namespace heddle::runtime {
+namespace {
+
+Word create_thread(Operation& operation) {
+  SyncState& sync = operation.sync;
+  const ThreadId child = sync.undo_log.modify(sync.thread_count)++;
+  sync.undo_log.modify(sync.unfinished_threads).insert(child);
+  if (sync.race_check) sync.happens_before.create_thread(operation.thread, child);
+  sync.machine.prepare_thread(child);
+  return child;
+}
+
+Word start_thread(Operation& operation) { return operation.thread; }
+
+bool has_thread_finished(const Operation& operation) {
+  return !operation.sync.unfinished_threads.contains(operation.request.object);
+}
+
+Word finish_join(Operation& operation) {
+  operation.acquire_object();
+  return 0;
+}
+
+Word advance_time(Operation& operation) {
+  operation.sync.clock.sleep(operation.request.value, operation.request.operand);
+  return 0;
+}
+
+}  // namespace
+
+const Primitive kCreatePrimitive{create_thread};
+const Primitive kStartPrimitive{start_thread};
+const Primitive kJoinPrimitive{finish_join, has_thread_finished};
+const Primitive kSleepPrimitive{advance_time};
+
+}  // namespace heddle::runtime

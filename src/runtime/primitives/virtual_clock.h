@@ -1,0 +1,50 @@
+// Virtual time advances by sleeps, timeouts and readings. A reading takes 1 us at first. So that
+// loops that wait for a deadline end, it grows to 1 ms after 1,000 readings, and it doubles with
+// each reading while nothing else changes.
+#pragma once
+
+#include <algorithm>
+
+#include "runtime/support/undo_log.h"
+
+namespace heddle::runtime {
+
+class VirtualClock {
+ public:
+  explicit VirtualClock(UndoLog& undo_log) : undo_log_(undo_log) {}
+
+  uint64_t read_time_ns() {
+    State& state = undo_log_.modify(state_);
+    const int64_t busy_exponent = std::clamp<int64_t>((++state.reading_count - 1000) / 16, 0, 10);
+    const int64_t idle_exponent =
+        std::min<int64_t>(++state.idle_reading_count - kIdleThreshold, 26);
+    return state.time_ns += uint64_t{1000} << std::max(busy_exponent, idle_exponent);
+  }
+
+  void sleep(uint64_t duration_ns, uint64_t deadline_ns) {
+    constexpr uint64_t kMaxTimeNs = uint64_t{1} << 62;
+    const uint64_t time_ns = std::max(state_.time_ns + duration_ns, deadline_ns);
+    undo_log_.modify(state_.time_ns) = std::max(state_.time_ns, std::min(time_ns, kMaxTimeNs));
+  }
+
+  void note_change() {
+    if (state_.idle_reading_count != 0) undo_log_.modify(state_.idle_reading_count) = 0;
+  }
+
+  // Whether the program does nothing but wait for time to pass.
+  bool is_polled() const { return state_.idle_reading_count > kIdleThreshold; }
+
+ private:
+  static constexpr int64_t kIdleThreshold = 8;
+
+  struct State {
+    uint64_t time_ns;
+    int64_t reading_count;
+    int64_t idle_reading_count;
+  };
+
+  UndoLog& undo_log_;
+  State state_{};
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,105 @@
+#include "runtime/scheduler/schedule_driver.h"
+
+#include "runtime/scheduler/ending.h"
+#include "runtime/scheduler/pct_sampler.h"
+
+namespace heddle::runtime {
+namespace {
+
+using control::ScheduleResult;
+using control::TraceDetail;
+
+void execute_traced_step(Scheduler& scheduler, ThreadId thread, TraceDetail trace_detail,
+                         ScheduleResult& result) {
+  if (trace_detail == TraceDetail::kStepsAndStacks) {
+    const ThreadId running =
+        thread == kSpuriousFailureChoice ? scheduler.get_progress().previous_thread : thread;
+    result.step_stacks.push_back(get_thread_stack(scheduler, running));
+  }
+  const control::Step step = scheduler.execute_step(thread);
+  if (trace_detail != TraceDetail::kNone) result.steps.push_back(step);
+}
+
+void add_switch_point(std::vector<SwitchPointSpan>& spans, uint32_t step, const Choice& choice) {
+  ThreadSet alternatives = choice.enabled;
+  alternatives.erase(choice.default_thread);
+  if (alternatives.empty()) return;
+  if (!spans.empty()) {
+    SwitchPointSpan& last = spans.back();
+    if (last.first_step + last.step_count == step && last.alternatives == alternatives &&
+        last.is_preemption == choice.is_preemptive) {
+      ++last.step_count;
+      return;
+    }
+  }
+  spans.push_back({step, 1, alternatives, choice.is_preemptive});
+}
+
+// Returns why `thread` cannot be forced, or an empty string.
+std::string check_forced_thread(const Choice& choice, ThreadId thread) {
+  const bool is_enabled = thread < ThreadSet::kEnd && choice.enabled.contains(thread);
+  if (is_enabled && thread != choice.default_thread) return "";
+  return "thread " + std::to_string(thread) +
+         (is_enabled ? " is the default choice" : " is not enabled");
+}
+
+}  // namespace
+
+bool run_sequential_steps(Scheduler& scheduler, TraceDetail trace_detail, ScheduleResult& result) {
+  const auto is_sequential = [&] {
+    const OperationKind next = scheduler.get_thread(0).request.header.operation;
+    return scheduler.get_sync_state().thread_count == 1 &&
+           next != OperationKind::kSpuriousFailureChoice;
+  };
+  while (is_sequential() && scheduler.prepare_step() != nullptr) {
+    execute_traced_step(scheduler, 0, trace_detail, result);
+  }
+  return !scheduler.has_ended();
+}
+
+void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
+                     const control::BatchRequest& request, StepObserver& observer,
+                     ScheduleResult& result) {
+  const Scheduler::Progress& progress = scheduler.get_progress();
+  std::optional<PctSampler> sampler;
+  if (request.sample.depth != 0) sampler.emplace(request.sample, progress.step_count);
+  auto next_switch = prefix.begin() + progress.forced_switch_count;
+
+  while (true) {
+    observer.begin_step();
+    const Choice* choice = scheduler.prepare_step();
+    if (choice == nullptr) break;
+    const uint32_t step = progress.step_count;
+    ThreadId thread = sampler ? sampler->choose_thread(step, *choice) : choice->default_thread;
+    if (thread != choice->default_thread) {
+      result.sampled_prefix.push_back({step, thread});
+      result.switch_points.clear();
+    } else if (next_switch == prefix.end()) {
+      add_switch_point(result.switch_points, step, *choice);
+    } else if (next_switch->step <= step) {
+      thread = next_switch->thread;
+      result.detail = next_switch->step < step ? "the step is not a switch point"
+                                               : check_forced_thread(*choice, thread);
+      if (!result.detail.empty()) break;
+      ++next_switch;
+      observer.force_switch(thread);
+    }
+    execute_traced_step(scheduler, thread, request.trace_detail, result);
+  }
+
+  control::ScheduleSummary& summary = result.summary;
+  summary.fingerprint = progress.fingerprint;
+  summary.step_count = progress.step_count;
+  summary.preemption_count = progress.preemption_count;
+  summary.fairness_excluded_choice = progress.fairness_excluded_choice;
+  if (scheduler.has_ended()) describe_ending(scheduler, result);
+  if (next_switch != prefix.end() && summary.status == control::ScheduleStatus::kExecuted) {
+    if (result.detail.empty()) {
+      result.detail = "the schedule ends after " + std::to_string(progress.step_count) + " steps";
+    }
+    summary.status = control::ScheduleStatus::kDiverged;
+    summary.step_count = next_switch->step;
+  }
+}
+
+}  // namespace heddle::runtime

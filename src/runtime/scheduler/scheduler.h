@@ -1,0 +1,114 @@
+// The rules of docs/semantics.md: which threads are enabled, and what a step does. All executors
+// share this class and differ only in their Machine.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "control/messages.h"
+#include "runtime/detect/detector.h"
+#include "runtime/scheduler/fairness.h"
+#include "runtime/scheduler/spin_detector.h"
+
+namespace heddle::runtime {
+
+// The possibilities for one step.
+struct Choice {
+  ThreadSet enabled;
+  ThreadId default_thread = 0;
+  bool is_preemptive = false;  // Whether any other thread would be a preemption.
+};
+
+class Scheduler {
+ public:
+  // A thread between two steps.
+  struct SuspendedThread {
+    Request request;
+    Context context;
+    SyncObject* object;
+  };
+
+  struct Progress {
+    uint64_t fingerprint;
+    uint64_t step_limit;
+    uint32_t step_count;
+    uint32_t forced_switch_count;
+    uint32_t preemption_count;
+    ThreadId previous_thread;
+    uint32_t spurious_event_count;
+    bool fairness_excluded_choice;
+    bool wrote_since_lock;  // Whether a shared write followed the last lock operation.
+  };
+
+  enum class Ending {
+    kRequest,  // The request of the previous thread: a process exit, or a service that ends it.
+    kNoEnabledThread,
+    kStepLimit,
+  };
+
+  Scheduler(Machine& machine, UndoLog& undo_log, const ScheduleSettings& settings);
+
+  // Runs main from `context` to its first visible operation.
+  void start_main(const Context& context);
+
+  // Call these two alternately, until prepare_step returns null.
+  const Choice* prepare_step();
+  control::Step execute_step(ThreadId thread);
+
+  // After a rollback of the undo log to a position before a call of prepare_step.
+  void resume_after_rollback();
+
+  // For a helper that the running segment has called.
+  void report_watched_access(AccessKind kind, AddressRange range, const Context& context);
+
+  bool has_ended() const { return ending_.has_value(); }
+  Ending get_ending() const { return *ending_; }
+  const Progress& get_progress() const { return progress_; }
+  const SyncState& get_sync_state() const { return sync_; }
+  const SuspendedThread& get_thread(ThreadId thread) const { return threads_[thread]; }
+  const ThreadSet& get_spinning_threads() const { return spins_.get_spinning_threads(); }
+  const Detector& get_detector() const { return detector_; }
+  const ScheduleSettings& get_settings() const { return settings_; }
+
+ private:
+  // The unfinished threads that are not spinning, by what their next operation would do.
+  struct Candidates {
+    ThreadSet ready;
+    ThreadSet timing_out;
+    ThreadSet waking_spuriously;
+  };
+
+  // In scheduler_choices.cpp.
+  Candidates list_candidates();
+  bool is_ready(ThreadId thread);
+  ThreadId find_earliest_deadline(const ThreadSet& threads) const;
+
+  // In scheduler.cpp.
+  void choose_waiter(ThreadId waiter);
+  Word execute_operation(ThreadId thread, control::Step* step);
+  Word interrupt_wait(Operation& operation);
+  void note_step(const Operation& operation, Word old_state, Word reply);
+  void add_thread(ThreadId parent, ThreadId child);
+  void run_thread(ThreadId thread, Word reply);
+  void suspend_thread(ThreadId thread);
+  void end_schedule(ThreadId thread, const Request& request);
+  Detector::Accessor get_accessor(ThreadId thread) const;
+
+  // In scheduler_services.cpp. Returns nothing if the thread does not continue.
+  std::optional<Word> execute_service(ThreadId thread);
+
+  const ScheduleSettings settings_;
+  UndoLog& undo_log_;
+  SyncState sync_;
+  Detector detector_{undo_log_, sync_.happens_before};
+  Fairness fairness_{undo_log_};
+  SpinDetector spins_{sync_};
+
+  Progress progress_{};
+  ThreadSet blocking_threads_;  // Those whose next operation may block.
+  std::array<SuspendedThread, kMaxThreadCount> threads_{};
+  Choice choice_;
+  std::optional<Ending> ending_;
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,85 @@
+// Which threads may run the next step.
+
+#include "runtime/scheduler/scheduler.h"
+
+namespace heddle::runtime {
+
+const Choice* Scheduler::prepare_step() {
+  if (!ending_ && progress_.step_count >= progress_.step_limit) ending_ = Ending::kStepLimit;
+  if (ending_) return nullptr;
+  undo_log_.modify(progress_);
+  const ThreadId previous = progress_.previous_thread;
+
+  if (sync_.pending_wakeup.count != 0) {
+    const ThreadSet& waiters = sync_.pending_wakeup.object->waiters;
+    return &(choice_ = {waiters, waiters.find_first()});
+  }
+  if (threads_[previous].request.header.operation == OperationKind::kSpuriousFailureChoice) {
+    choice_ = {.default_thread = previous};
+    choice_.enabled.insert(previous);
+    choice_.enabled.insert(kSpuriousFailureChoice);
+    return &choice_;
+  }
+
+  Candidates candidates = list_candidates();
+  while (candidates.ready.empty() && candidates.timing_out.empty()) {
+    if (!spins_.start_confirmation()) {
+      ending_ = Ending::kNoEnabledThread;
+      return nullptr;
+    }
+    candidates = list_candidates();
+  }
+  const ThreadSet enabled = candidates.ready | candidates.timing_out;
+  const ThreadSet schedulable = fairness_.select_schedulable(previous, enabled);
+  progress_.fairness_excluded_choice |= schedulable != enabled;
+
+  // A timeout is the default only if nothing else can run, and a spurious wakeup never is.
+  const ThreadSet ready = candidates.ready & schedulable;
+  choice_ = {schedulable | candidates.waking_spuriously, previous, ready.contains(previous)};
+  if (!choice_.is_preemptive) {
+    choice_.default_thread =
+        ready.empty() ? find_earliest_deadline(schedulable) : ready.find_first();
+  }
+  return &choice_;
+}
+
+Scheduler::Candidates Scheduler::list_candidates() {
+  Candidates candidates{sync_.unfinished_threads - spins_.get_spinning_threads()};
+  const ThreadSet blocking = candidates.ready & blocking_threads_;
+  for (ThreadId thread : blocking) {
+    if (is_ready(thread)) continue;
+    candidates.ready.erase(thread);
+    if (sync_.woken_threads.contains(thread)) continue;
+    const RequestHeader& header = threads_[thread].request.header;
+    if (header.wait_mode == WaitMode::kTimed) {
+      candidates.timing_out.insert(thread);
+    } else if (progress_.spurious_event_count < settings_.max_spurious_events &&
+               (header.operation == OperationKind::kConditionResume ||
+                header.operation == OperationKind::kFutexResume)) {
+      candidates.waking_spuriously.insert(thread);
+    }
+  }
+  return candidates;
+}
+
+bool Scheduler::is_ready(ThreadId thread) {
+  const Request& request = threads_[thread].request;
+  const Primitive& primitive = get_primitive(request.header.operation);
+  if (primitive.is_ready == nullptr) return true;
+  Operation operation{sync_, thread, request, *threads_[thread].object};
+  // An operation on an invalid address is enabled, and crashes.
+  const bool is_valid =
+      request.header.size == 0 ||
+      sync_.machine.read_word(request.object, request.header.size, operation.state);
+  return !is_valid || primitive.is_ready(operation);
+}
+
+ThreadId Scheduler::find_earliest_deadline(const ThreadSet& threads) const {
+  ThreadId earliest = threads.find_first();
+  for (ThreadId thread : threads) {
+    if (threads_[thread].request.operand < threads_[earliest].request.operand) earliest = thread;
+  }
+  return earliest;
+}
+
+}  // namespace heddle::runtime

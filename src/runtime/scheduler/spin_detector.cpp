@@ -1,0 +1,157 @@
+#include "runtime/scheduler/spin_detector.h"
+
+#include <algorithm>
+
+namespace heddle::runtime {
+namespace {
+
+// The rest of a larger stack is hashed only once this part repeats.
+constexpr uint64_t kStackTopBytes = 1024;
+
+uint64_t hash_guest_memory(Machine& machine, AddressRange range, uint64_t seed) {
+  machine.load_memory(range);
+  const std::array hashes{hash_bytes(to_pointer(range.begin), range.size()), seed};
+  return hash_bytes(&hashes, sizeof hashes) | 1;
+}
+
+}  // namespace
+
+SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, const Context& context,
+                                                 const Request& request) {
+  UndoLog& undo_log = sync_.undo_log;
+  ThreadHistory& history = histories_[thread];
+  const Verdict verdict = find_loop(thread, context, request);
+  if (history.confirmation_steps_left != 0) {
+    if (verdict == Verdict::kRunning) {
+      undo_log.modify(history.confirmation_steps_left) = 0;
+      undo_log.modify(sets_.confirmed) = {};
+      return Verdict::kLeftLoop;
+    }
+    if (--undo_log.modify(history.confirmation_steps_left) != 0) return Verdict::kRunning;
+    undo_log.modify(sets_.confirmed).insert(thread);
+  }
+  if (verdict == Verdict::kRunning) return verdict;
+
+  undo_log.modify(sets_).spinning.insert(thread);
+  sets_.without_objects.insert(thread);
+  for (uint64_t number = history.loop_begin; number < history.end; ++number) {
+    if (history.visits[number % kMaxLoopLength].size != 0) sets_.without_objects.erase(thread);
+  }
+  return verdict;
+}
+
+SpinDetector::Verdict SpinDetector::find_loop(ThreadId thread, const Context& context,
+                                              const Request& request) {
+  ThreadHistory& history = histories_[thread];
+  // The extent of another stack, such as a coroutine's, is unknown.
+  const AddressRange stack{context.rsp, get_stack_range(thread).end};
+  if (!get_stack_range(thread).contains(context.rsp)) {
+    note_side_effect(thread);
+    return Verdict::kRunning;
+  }
+  const uint64_t hash = hash_guest_memory(
+      sync_.machine, {stack.begin, std::min(stack.end, stack.begin + kStackTopBytes)},
+      hash_bytes(&context, sizeof context, hash_bytes(&request, sizeof request)));
+  sync_.undo_log.modify(history.hashes[history.end % kMaxLoopLength]) = hash;
+  uint64_t& full_hash =
+      sync_.undo_log.modify(history.visits[history.end % kMaxLoopLength].full_hash);
+  full_hash = stack.size() <= kStackTopBytes ? hash : 0;
+
+  for (uint64_t number = history.end; number-- > history.begin;) {
+    if (history.hashes[number % kMaxLoopLength] != hash) continue;
+    if (full_hash == 0) full_hash = hash_guest_memory(sync_.machine, stack, hash);
+    if (history.visits[number % kMaxLoopLength].full_hash == full_hash) {
+      return check_loop(thread, number);
+    }
+  }
+  return Verdict::kRunning;
+}
+
+SpinDetector::Verdict SpinDetector::check_loop(ThreadId thread, uint64_t loop_begin) {
+  ThreadHistory& history = histories_[thread];
+  const auto get_visit = [&](uint64_t number) -> const Visit& {
+    return history.visits[number % kMaxLoopLength];
+  };
+  // No other thread changed these objects, or the visits would have been dropped.
+  Verdict verdict = Verdict::kSpinning;
+  for (uint64_t number = loop_begin; number < history.end; ++number) {
+    const Visit& visit = get_visit(number);
+    if (visit.is_changed == 0) continue;
+    verdict = Verdict::kSpinningWithChanges;
+    uint64_t first = loop_begin;
+    while (get_visit(first).address != visit.address || get_visit(first).size != visit.size) {
+      ++first;
+    }
+    Word state = 0;
+    sync_.machine.read_word(visit.address, visit.size, state);
+    if (state != std::bit_cast<Word>(get_visit(first).old_state)) return Verdict::kRunning;
+  }
+  sync_.undo_log.modify(history.loop_begin) = loop_begin;
+  return verdict;
+}
+
+void SpinDetector::note_step(const Operation& operation, Word old_state) {
+  UndoLog& undo_log = sync_.undo_log;
+  ThreadHistory& history = histories_[operation.thread];
+  Visit& visit = undo_log.modify(history.visits[history.end % kMaxLoopLength]);
+  visit = {visit.full_hash, operation.request.object,
+           std::bit_cast<std::array<uint64_t, 2>>(old_state), operation.request.header.size,
+           operation.state != old_state};
+  if (++undo_log.modify(history.end) - history.begin == kMaxLoopLength) {
+    ++undo_log.modify(history.begin);
+  }
+  if (visit.size != 0 && !operation.object.observers.contains(operation.thread)) {
+    undo_log.modify(operation.object.observers).insert(operation.thread);
+  }
+}
+
+void SpinDetector::note_change(ThreadId thread, uint64_t address, SyncObject& object) {
+  ThreadSet observers = object.observers;
+  observers.erase(thread);
+  if (observers.empty()) return;
+  sync_.undo_log.modify(object.observers) = object.observers - observers;
+  for (ThreadId observer : observers) {
+    // Drop its visits up to the last one of this object.
+    ThreadHistory& history = histories_[observer];
+    uint64_t begin = history.end;
+    while (begin > history.begin &&
+           history.visits[(begin - 1) % kMaxLoopLength].address != address) {
+      --begin;
+    }
+    if (begin == history.begin) continue;
+    sync_.undo_log.modify(history.begin) = begin;
+    if (sets_.spinning.contains(observer) && begin > history.loop_begin) enable_thread(observer);
+  }
+}
+
+void SpinDetector::note_side_effect(ThreadId thread) {
+  ThreadHistory& history = histories_[thread];
+  if (history.begin != history.end) sync_.undo_log.modify(history.begin) = history.end;
+}
+
+void SpinDetector::note_shared_write(ThreadId thread) {
+  note_side_effect(thread);
+  if (sets_.spinning.empty()) return;
+  const ThreadSet pollers = sets_.without_objects;
+  for (ThreadId poller : pollers) {
+    note_side_effect(poller);
+    enable_thread(poller);
+  }
+}
+
+bool SpinDetector::start_confirmation() {
+  const ThreadId thread = (sets_.spinning - sets_.confirmed).find_first();
+  if (thread == ThreadSet::kEnd) return false;
+  enable_thread(thread);
+  sync_.undo_log.modify(histories_[thread].confirmation_steps_left) = 4 * kMaxLoopLength;
+  return true;
+}
+
+void SpinDetector::enable_thread(ThreadId thread) {
+  ThreadSets& sets = sync_.undo_log.modify(sets_);
+  sets.spinning.erase(thread);
+  sets.confirmed.erase(thread);
+  sets.without_objects.erase(thread);
+}
+
+}  // namespace heddle::runtime

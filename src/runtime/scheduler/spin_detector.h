@@ -1,0 +1,81 @@
+// A thread spins if it arrives at an operation with the registers and stack that it had there
+// before, while the objects that it used in between have their old values again and it wrote
+// nothing else. Another iteration would do the same, so the thread is disabled until another thread
+// changes one of those objects.
+//
+// State inside uninstrumented code is not seen. So before the schedule is called a hang, each
+// spinning thread runs alone for a while, to confirm that it does not leave its loop.
+#pragma once
+
+#include <array>
+
+#include "runtime/primitives/primitive.h"
+
+namespace heddle::runtime {
+
+class SpinDetector {
+ public:
+  enum class Verdict {
+    kRunning,
+    kSpinning,
+    kSpinningWithChanges,  // Each iteration changes an object and restores it, as locking does.
+    kLeftLoop,             // It was disabled as spinning, but has left its loop unaided.
+  };
+
+  explicit SpinDetector(SyncState& sync) : sync_(sync) {}
+
+  // `thread` has reached its next visible operation.
+  Verdict note_arrival(ThreadId thread, const Context& context, const Request& request);
+  // The operation of the last arrival has been executed, on an object that held `old_state`.
+  void note_step(const Operation& operation, Word old_state);
+  // `thread` has changed the object at `address`.
+  void note_change(ThreadId thread, uint64_t address, SyncObject& object);
+  // `thread` has done something that an iteration of a spin cannot do.
+  void note_side_effect(ThreadId thread);
+  // As above, and it may end loops that poll plain memory.
+  void note_shared_write(ThreadId thread);
+
+  // Enables one spinning thread that is not confirmed. Returns false if there is none.
+  bool start_confirmation();
+
+  const ThreadSet& get_spinning_threads() const { return sets_.spinning; }
+
+ private:
+  static constexpr uint64_t kMaxLoopLength = 256;
+
+  struct Visit {
+    uint64_t full_hash;  // Of the whole stack, or 0 if that was not computed.
+    uint64_t address;
+    std::array<uint64_t, 2> old_state;
+    uint32_t size;
+    uint32_t is_changed;
+  };
+
+  // The visits since the thread's last side effect are numbered from `begin` to `end`, which is the
+  // pending one. Visit N is at index N % kMaxLoopLength.
+  struct ThreadHistory {
+    uint64_t begin;
+    uint64_t end;
+    uint64_t loop_begin;  // While it spins.
+    uint64_t confirmation_steps_left;
+    std::array<uint64_t, kMaxLoopLength> hashes;  // Of the registers and the top of the stack.
+    std::array<Visit, kMaxLoopLength> visits;
+  };
+
+  struct ThreadSets {
+    ThreadSet spinning;
+    ThreadSet confirmed;
+    ThreadSet without_objects;  // Spinning threads whose loop only yields or sleeps.
+  };
+
+  Verdict find_loop(ThreadId thread, const Context& context, const Request& request);
+  Verdict check_loop(ThreadId thread, uint64_t loop_begin);
+  void enable_thread(ThreadId thread);
+
+  SyncState& sync_;
+  ThreadSets sets_;
+  ThreadHistory* const histories_ = reinterpret_cast<ThreadHistory*>(
+      reserve_host_memory(kMaxThreadCount * sizeof(ThreadHistory)));
+};
+
+}  // namespace heddle::runtime

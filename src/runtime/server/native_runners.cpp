@@ -1,0 +1,179 @@
+// The runners that execute the program's own code from its start.
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <utility>
+
+#include "control/wire.h"
+#include "runtime/guest/state.h"
+#include "runtime/native/debug_machine.h"
+#include "runtime/native/helpers.h"
+#include "runtime/native/signals.h"
+#include "runtime/native/watchdog.h"
+#include "runtime/scheduler/schedule_driver.h"
+#include "runtime/server/schedule_runner.h"
+#include "runtime/support/debugger_hooks.h"
+
+namespace heddle::runtime {
+namespace {
+
+template <typename MachineType>
+class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
+ public:
+  explicit SingleScheduleRunner(const Context& start) : start_(start) {}
+
+  void run_schedule(const Prefix& prefix, const control::BatchRequest& request,
+                    control::ScheduleResult& result) override {
+    attach_helpers(scheduler_, result.output);
+    intercept_system_calls();
+    scheduler_.start_main(start_);
+    run_sequential_steps(scheduler_, request.trace_detail, result);
+    finish_schedule(scheduler_, prefix, request, *this, result);
+    capture_unflushed_output();
+    result.summary.modified_files = machine_.has_modified_files();
+  }
+
+  const Detector& get_detector() const { return scheduler_.get_detector(); }
+
+ protected:
+  const Context start_;
+  MachineType machine_;
+  UndoLog undo_log_;
+  Scheduler scheduler_{machine_, undo_log_, guest_configuration.settings};
+};
+
+class DebugRunner final : public SingleScheduleRunner<DebugMachine> {
+ public:
+  using SingleScheduleRunner::SingleScheduleRunner;
+
+  void run_schedule(const Prefix& prefix, const control::BatchRequest& request,
+                    control::ScheduleResult& result) override {
+    for (uint64_t address : request.watched_addresses) {
+      if (kGuestMemory.contains(address)) {
+        page_tracker->statuses[address / kPageSize].is_watched = true;
+      }
+    }
+    SingleScheduleRunner::run_schedule(prefix, request, result);
+    if (result.findings.size() > get_detector().get_findings().size()) {
+      stop_in_thread(result.findings.front().sites.front().thread, heddle_on_failure);
+    }
+  }
+
+  void force_switch(ThreadId thread) override {
+    if (thread == kSpuriousFailureChoice) thread = scheduler_.get_progress().previous_thread;
+    stop_in_thread(thread, heddle_on_forced_switch);
+  }
+
+ private:
+  void stop_in_thread(ThreadId thread, void (*hook)(void*)) {
+    machine_.call_hook(thread, scheduler_.get_thread(thread).context, hook);
+  }
+};
+
+// Runs each schedule in a child process. Pages stay watched from one schedule to the next, so a
+// recurring race rarely needs a second run.
+class ReplayRunner final : public ScheduleRunner {
+ public:
+  explicit ReplayRunner(const Context& start) : child_runner_(start) {}
+
+  void run_schedule(const Prefix& prefix, const control::BatchRequest& request,
+                    control::ScheduleResult& result) override {
+    bool is_rerun = std::exchange(pending_rerun_, std::nullopt) == prefix;
+    if (!is_rerun && watched_pages_.size() > kMaxRetainedPageCount) set_watched_pages({});
+    while (true) {
+      ChildReport report = run_child(prefix, request);
+      result = std::move(report.result);
+      if (report.suspect_pages.empty()) return;
+      if (is_rerun) {
+        result.summary.status = control::ScheduleStatus::kDiverged;
+        result.detail = "two runs of the schedule access different memory";
+        return;
+      }
+      std::vector<uint64_t>& pages = report.suspect_pages;
+      pages.insert(pages.end(), watched_pages_.begin(), watched_pages_.end());
+      set_watched_pages(std::move(pages));
+      if (result.summary.modified_files) {
+        result.summary.status = control::ScheduleStatus::kNeedsRerun;
+        pending_rerun_ = prefix;
+        return;
+      }
+      is_rerun = true;
+    }
+  }
+
+ private:
+  static constexpr size_t kMaxRetainedPageCount = 256;
+
+  struct ChildReport {
+    control::ScheduleResult result;
+    std::vector<uint64_t> suspect_pages;
+
+    void visit_fields(auto& visit) { visit(result, suspect_pages); }
+  };
+
+  void set_watched_pages(std::vector<uint64_t> pages) {
+    for (uint64_t page : watched_pages_) page_tracker->statuses[page].is_watched = false;
+    watched_pages_ = std::move(pages);
+    for (uint64_t page : watched_pages_) page_tracker->statuses[page].is_watched = true;
+  }
+
+  ChildReport run_child(const Prefix& prefix, const control::BatchRequest& request) {
+    int sockets[2] = {-1, -1};
+    int64_t child = call_kernel(SYS_socketpair, AF_UNIX, SOCK_STREAM, 0, &sockets);
+    if (child == 0) child = call_kernel(SYS_clone, SIGCHLD, 0);
+    if (child == 0) {
+      // The child's socket replaces the control socket, which the program must not reach.
+      call_kernel(SYS_dup2, sockets[1], control::kControlDescriptor);
+      for (int socket : sockets) call_kernel(SYS_close, socket);
+      report_to_parent(prefix, request);
+    }
+    call_kernel(SYS_close, sockets[1]);
+    ChildReport report;
+    const bool has_report = child > 0 && control::receive_message(sockets[0], report);
+    call_kernel(SYS_close, sockets[0]);
+    int status = 0;
+    if (child > 0) call_kernel(SYS_wait4, child, &status, 0, 0);
+    if (has_report) return report;
+    report = {{{.status = control::ScheduleStatus::kFailed, .modified_files = true}}};
+    if (child < 0) {
+      report.result.detail = "cannot start a process: error number " + std::to_string(-child);
+    } else if (WIFSIGNALED(status)) {
+      report.result.detail = "the process was killed by signal " + std::to_string(WTERMSIG(status));
+    } else {
+      report.result.detail = "the runtime failed, or the disk of the scratch directory is full";
+    }
+    return report;
+  }
+
+  [[noreturn]] void report_to_parent(const Prefix& prefix, const control::BatchRequest& request) {
+    call_kernel(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+    start_watchdog();
+    ChildReport report;
+    child_runner_.run_schedule(prefix, request, report.result);
+    const std::set<uint64_t>& pages = child_runner_.get_detector().get_unwatched_suspect_pages();
+    report.suspect_pages.assign(pages.begin(), pages.end());
+    exit_process(control::send_message(control::kControlDescriptor, report) ? 0 : 1);
+  }
+
+  SingleScheduleRunner<NativeMachine> child_runner_;
+  std::vector<uint64_t> watched_pages_;
+  std::optional<Prefix> pending_rerun_;
+};
+
+}  // namespace
+
+std::unique_ptr<ScheduleRunner> create_replay_runner(const Context& start) {
+  return std::make_unique<ReplayRunner>(start);
+}
+
+std::unique_ptr<ScheduleRunner> create_native_runner(const Context& start) {
+  return std::make_unique<SingleScheduleRunner<NativeMachine>>(start);
+}
+
+std::unique_ptr<ScheduleRunner> create_debug_runner(const Context& start) {
+  return std::make_unique<DebugRunner>(start);
+}
+
+}  // namespace heddle::runtime

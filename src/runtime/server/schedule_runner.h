@@ -1,0 +1,26 @@
+// One way of running the schedules that an executor requests.
+#pragma once
+
+#include <memory>
+
+#include "control/messages.h"
+#include "runtime/abi/transitions.h"
+
+namespace heddle::runtime {
+
+class ScheduleRunner {
+ public:
+  virtual ~ScheduleRunner() = default;
+  // `result` is in its default state.
+  virtual void run_schedule(const Prefix& prefix, const control::BatchRequest& request,
+                            control::ScheduleResult& result) = 0;
+};
+
+// `start` is the context in which the program starts.
+std::unique_ptr<ScheduleRunner> create_replay_runner(const Context& start);
+std::unique_ptr<ScheduleRunner> create_memoizing_runner(const Context& start);
+// These two run one schedule only, in this process.
+std::unique_ptr<ScheduleRunner> create_native_runner(const Context& start);
+std::unique_ptr<ScheduleRunner> create_debug_runner(const Context& start);
+
+}  // namespace heddle::runtime

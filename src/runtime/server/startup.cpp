@@ -1,0 +1,120 @@
+// The runtime's entry point. It runs before every other constructor, suspends the dynamic loader as
+// the guest's main thread, and serves the executor's requests.
+
+#include <sys/resource.h>
+
+#include <csignal>
+#include <ctime>
+
+#include "control/wire.h"
+#include "runtime/access/marks.h"
+#include "runtime/guest/state.h"
+#include "runtime/native/signals.h"
+#include "runtime/native/watchdog.h"
+#include "runtime/server/schedule_runner.h"
+#include "runtime/support/modules.h"
+#include "runtime/support/unwinder.h"
+
+namespace heddle::runtime {
+namespace {
+
+using control::kControlDescriptor;
+
+constexpr uint64_t kHostStackSize = 8 * kMebibyte;
+
+char** initial_environment = nullptr;
+
+bool is_controlled_by_executor() {
+  const std::string assignment = std::string(control::kControlVariable) + "=";
+  for (char** entry = initial_environment; *entry != nullptr; ++entry) {
+    if (std::string_view(*entry).starts_with(assignment)) return true;
+  }
+  return false;
+}
+
+uint64_t get_monotonic_time_us() {
+  timespec time{};
+  guest_configuration.libc.clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1'000'000 + time.tv_nsec / 1000;
+}
+
+uint64_t get_cpu_time_us() {
+  uint64_t total_us = 0;
+  for (int scope : {RUSAGE_SELF, RUSAGE_CHILDREN}) {
+    rusage usage{};
+    call_kernel(SYS_getrusage, scope, &usage);
+    for (const timeval& time : {usage.ru_utime, usage.ru_stime}) {
+      total_us += time.tv_sec * 1'000'000 + time.tv_usec;
+    }
+  }
+  return total_us;
+}
+
+[[noreturn]] void run_standalone(const Context& start) {
+  configure_guest({.max_step_accesses = UINT64_MAX, .max_steps = UINT32_MAX, .race_check = false},
+                  false);
+  control::ScheduleResult result;
+  create_native_runner(start)->run_schedule({}, {}, result);
+  if (!result.detail.empty()) exit_with_error(result.detail.c_str());
+  const Request& last_request = get_control_block().request;
+  if (result.findings.empty() || result.findings.front().kind == Outcome::kExitCode) {
+    exit_process(result.findings.empty() ? 0 : static_cast<int>(last_request.value));
+  }
+  const control::RawFinding& finding = result.findings.front();
+  print_error((finding.location.empty() ? "heddle runtime" : finding.location) + ": " +
+              finding.message + "\n");
+  call_kernel(SYS_kill, call_kernel(SYS_getpid), SIGABRT);
+  exit_process(1);
+}
+
+std::unique_ptr<ScheduleRunner> create_runner(control::Mode mode, const Context& start) {
+  if (mode == control::Mode::kMemoize) return create_memoizing_runner(start);
+  return mode == control::Mode::kDebug ? create_debug_runner(start) : create_replay_runner(start);
+}
+
+[[noreturn]] void serve_executor(const Context& start) {
+  control::Configuration configuration;
+  if (!control::send_message(kControlDescriptor, control::Hello{}) ||
+      !control::receive_message(kControlDescriptor, configuration)) {
+    exit_with_error("HEDDLE_CONTROL is set, but no executor answers");
+  }
+  configure_guest(configuration.settings, true);
+  const std::unique_ptr<ScheduleRunner> runner = create_runner(configuration.mode, start);
+  control::BatchResponse response{.modules = list_modules()};
+  for (control::BatchRequest request; control::receive_message(kControlDescriptor, request);) {
+    const uint64_t deadline_us = get_monotonic_time_us() + uint64_t{1000} * request.time_budget_ms;
+    for (const Prefix& prefix : request.prefixes) {
+      control::ScheduleResult& result = response.results.emplace_back();
+      runner->run_schedule(prefix, request, result);
+      if (result.summary.modified_files || get_monotonic_time_us() >= deadline_us) break;
+    }
+    response.cpu_time_us = get_cpu_time_us();
+    if (!control::send_message(kControlDescriptor, response)) break;
+    response.modules.clear();
+    response.results.clear();
+  }
+  exit_process(0);
+}
+
+[[noreturn]] void run_host() {
+  const Context start = get_control_block().context;
+  page_tracker = new PageTracker;
+  map_thread_area(0);
+  install_signal_handlers();
+  create_watchdog();
+  // The unwinder initializes a table in guest memory on its first call.
+  unwind_stack(start);
+  if (is_controlled_by_executor()) serve_executor(start);
+  run_standalone(start);
+}
+
+[[gnu::constructor(101)]] void start_runtime(int /*argument_count*/, char** /*arguments*/,
+                                             char** environment) {
+  resolve_libc_functions();
+  map_address_space();
+  initial_environment = environment;
+  heddle_start_host(run_host, to_address(reserve_host_memory(kHostStackSize)) + kHostStackSize);
+}
+
+}  // namespace
+}  // namespace heddle::runtime

@@ -1,0 +1,10 @@
+// The host's operator new. It is private to the runtime and shares nothing with the guest's malloc.
+#pragma once
+
+#include <cstdint>
+
+namespace heddle::runtime {
+
+uint64_t get_host_allocated_bytes();
+
+}  // namespace heddle::runtime

@@ -1,0 +1,19 @@
+// The ELF objects that are loaded into the process.
+#pragma once
+
+#include <vector>
+
+#include "control/messages.h"
+#include "runtime/abi/address_space.h"
+
+namespace heddle::runtime {
+
+std::vector<control::Module> list_modules();
+
+// The C and C++ runtime libraries. Their internal synchronization is not part of a schedule.
+std::vector<AddressRange> list_system_library_ranges();
+
+// Code and data that cannot change. The vDSO is left out, since it reads the real time.
+std::vector<AddressRange> list_constant_ranges();
+
+}  // namespace heddle::runtime
