@@ -13,13 +13,10 @@
 #include "debug/trace.h"
 #include "executor/factory.h"
 #include "executor/test_process.h"
+#include "gdb_stops.h"
 
 namespace heddle {
 namespace {
-
-constexpr std::string_view kStopScript =
-#include "gdb_stops.inc"
-    ;
 
 // gdb writes to `ready_pipe` once its breakpoints are set.
 pid_t start_gdb(const ProgramImage& image, pid_t process_id, int ready_pipe,

@@ -16,6 +16,7 @@ namespace {
 
 constexpr uint64_t kWordBytes = sizeof(uint64_t);
 constexpr uint64_t kPageBytes = 4096;
+constexpr uint64_t kMaxLoaderBytes = 1 << 20;
 constexpr int kSystemCallStop = SIGTRAP | 0x80;
 constexpr uint64_t kRandomSeedWord = 0x9e37'79b9'7f4a'7c15;
 constexpr uint64_t kSegmentBaseCapability = 1U << 1;  // HWCAP2_FSGSBASE
@@ -87,11 +88,10 @@ void pin_address_layout(pid_t process_id) {
   ptrace(PTRACE_SETOPTIONS, process_id, nullptr, long{PTRACE_O_TRACESYSGOOD});
   const uint64_t loader_address = rewrite_initial_stack(process_id);
 
-  // The loader has the highest address of all code.
   uint64_t next_address = kLibraryBaseAddress;
   user_regs_struct registers{};
-  while (loader_address != 0 && run_to_system_call(process_id, registers) &&
-         registers.rip >= loader_address) {
+  while (run_to_system_call(process_id, registers) &&
+         registers.rip - loader_address < kMaxLoaderBytes) {
     const bool needs_address = registers.orig_rax == SYS_mmap && registers.rdi == 0;
     if (needs_address) {
       registers.rdi = next_address;

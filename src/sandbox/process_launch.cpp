@@ -5,6 +5,7 @@
 #include <linux/capability.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <linux/securebits.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
@@ -85,7 +86,10 @@ struct Launch {
     check_result(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "set no_new_privs");
     __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
     std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
-    check_result(syscall(SYS_capset, &header, capabilities.data()), "drop capabilities");
+    // Without SECBIT_NOROOT, execve counts as a privilege gain for root and restores randomization.
+    if (geteuid() != 0 || prctl(PR_SET_SECUREBITS, SECBIT_NOROOT) == 0) {
+      check_result(syscall(SYS_capset, &header, capabilities.data()), "drop capabilities");
+    }
     check_result(syscall(SYS_landlock_restrict_self, ruleset.get(), 0), "apply Landlock rules");
     // The descriptor table is still shared, so the listener appears in the parent.
     listener = check_result(

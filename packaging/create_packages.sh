@@ -1,0 +1,82 @@
+#!/bin/bash
+# Packages a finished build. Both packages hold etcd and every shared library except glibc.
+# Usage: packaging/create_packages.sh BUILD_DIRECTORY OUTPUT_DIRECTORY
+set -euo pipefail
+umask 022
+
+source_directory=$(realpath "$(dirname "$0")/..")
+build_directory=$1
+output_directory=$2
+version=$(sed -n 's/^CMAKE_PROJECT_VERSION:STATIC=//p' "$build_directory/CMakeCache.txt")
+staging_directory=$(mktemp -d)
+trap 'rm -rf "$staging_directory"' EXIT
+prefix=$staging_directory/heddle-$version
+
+# Prints the Debian package that owns the file $1, which dpkg may list with or without /usr.
+find_owning_package() {
+  local path
+  path=$(realpath "$1")
+  dpkg-query --search "*${path#/usr}" | sed -n '1s/:.*//p'
+}
+
+# Copies the system file $1 into the directory $2, with its license, unless it is a part of glibc.
+bundle_file() {
+  local package
+  package=$(find_owning_package "$1")
+  [[ $package != libc6 ]] || return 0
+  install -D -t "$2" "$1"
+  install -D -m 644 "/usr/share/doc/$package/copyright" "$prefix/share/licenses/$package"
+}
+
+stage_prefix() {
+  install -D --strip -t "$prefix/bin" "$build_directory"/bin/{heddle,heddle-cc,heddle-c++}
+  install -D -m 644 -t "$prefix/lib" "$build_directory/lib/libheddle_runtime.so"
+  cp -r "$build_directory"/lib/{cmake,heddle} "$prefix/lib"
+  mkdir -p "$prefix/share/doc"
+  cp -r "$source_directory"/{README.md,docs} "$prefix/share/doc"
+
+  bundle_file /usr/bin/etcd "$prefix/libexec/heddle"
+  ldd "$prefix"/bin/* | awk '$2 == "=>" { print $3 }' | sort -u | while read -r library; do
+    bundle_file "$library" "$prefix/lib/heddle/bundled"
+  done
+  # DT_RPATH, unlike DT_RUNPATH, also applies to the dependencies of the bundled libraries.
+  patchelf --force-rpath --set-rpath "\$ORIGIN/../lib/heddle/bundled" "$prefix"/bin/*
+  chmod -R u=rwX,go=rX "$prefix"
+}
+
+create_tarball() {
+  tar --create --use-compress-program 'gzip -3' --owner=0 --group=0 --sort=name \
+    --directory "$staging_directory" "heddle-$version" >"$1"
+}
+
+create_debian_package() {
+  local root=$staging_directory/debian
+  mkdir -p "$root"/{DEBIAN,usr/bin,usr/lib/cmake,usr/share/doc}
+  mv "$prefix" "$root/usr/lib/heddle"
+  ln --symbolic --relative "$root"/usr/lib/heddle/bin/* "$root/usr/bin"
+  ln --symbolic --relative "$root/usr/lib/heddle/lib/cmake/Heddle" "$root/usr/lib/cmake"
+  ln --symbolic --relative "$root/usr/lib/heddle/share/doc" "$root/usr/share/doc/heddle"
+  cat >"$root/DEBIAN/control" <<CONTROL
+Package: heddle
+Version: $version
+Architecture: amd64
+Maintainer: The Heddle project
+Installed-Size: $(du -sk "$root/usr" | cut -f1)
+Depends: libc6 (>= $(getconf GNU_LIBC_VERSION | cut -d' ' -f2)), libgcc-s1, libstdc++6
+Suggests: g++, cmake, gdb
+Section: devel
+Priority: optional
+Description: systematic concurrency testing for C and C++
+ Heddle runs every thread interleaving of an unmodified test, up to a
+ preemption bound, on one machine or on a cluster.
+CONTROL
+  dpkg-deb --root-owner-group -Zzstd -z3 --build "$root" "$1" >/dev/null
+}
+
+tarball=$output_directory/heddle-$version-linux-x86_64.tar.gz
+debian_package=$output_directory/heddle_${version}_amd64.deb
+mkdir -p "$output_directory"
+stage_prefix
+create_tarball "$tarball"
+create_debian_package "$debian_package"
+printf '%s\n' "$tarball" "$debian_package"

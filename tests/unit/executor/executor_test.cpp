@@ -1,0 +1,199 @@
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "base/error.h"
+#include "base/file.h"
+#include "base/hash.h"
+#include "executor/factory.h"
+#include "executor/memoization_policy.h"
+#include "executor/step_history.h"
+#include "program/elf_file.h"
+#include "program/shared_libraries.h"
+
+namespace heddle {
+namespace {
+
+const std::vector<Prefix> kPrefixes = {{}, {{6, 1}}, {{5, 1}}, {{4, 1}}};
+constexpr size_t kFaultIndex = 2;
+constexpr uint32_t kTimeBudgetMs = 600'000;
+
+Program make_scripted_program(const std::string& fault) {
+  Program program{{.arguments = {fault}}};
+  const auto add_file = [&](const std::string& name, const std::filesystem::path& path) {
+    ProgramFile file{name, compute_content_hash(read_file(path))};
+    program.paths_by_hash[file.hash] = path;
+    return file;
+  };
+  program.manifest.executable = add_file("scripted_runtime", RUNTIME_PATH);
+  for (const SharedLibrary& library :
+       list_shared_libraries({RUNTIME_PATH, ElfFile(RUNTIME_PATH).get_interpreter(), "."})) {
+    program.manifest.libraries.push_back(add_file(library.name, library.path));
+  }
+  return program;
+}
+
+class ExecutorTest : public testing::TestWithParam<ExecutorKind> {
+ protected:
+  void start_executor(const std::string& fault) {
+    executor_ = create_executor(make_scripted_program(fault), GetParam(), directory_.get_path());
+  }
+
+  void execute_all(const std::string& fault, std::span<const Prefix> prefixes = kPrefixes) {
+    start_executor(fault);
+    while (executions_.size() < prefixes.size()) {
+      const auto batch =
+          executor_->execute_schedules(prefixes.subspan(executions_.size()), kTimeBudgetMs);
+      executions_.insert(executions_.end(), batch.begin(), batch.end());
+    }
+  }
+
+  // Returns a letter per execution: diverged, blocked, memoized or replayed.
+  std::string summarize_executions() const {
+    std::string summary;
+    for (const auto& [record, output, is_reused] : executions_) {
+      summary += record.divergence ? 'd' : record.blocked_cause ? 'b' : is_reused ? 'm' : 'r';
+    }
+    return summary;
+  }
+
+  void expect_recovery_from_failure(const std::string& fault) {
+    EXPECT_THROW(execute_all(fault), Error);
+    EXPECT_LE(executions_.size(), kFaultIndex);
+    EXPECT_EQ(executor_->execute_schedules({&kPrefixes.back(), 1}, 0).at(0).record,
+              Record{kPrefixes.back()});
+  }
+
+  TemporaryDirectory directory_;
+  std::unique_ptr<Executor> executor_;
+  std::vector<Execution> executions_;
+};
+
+class ReplayExecutorTest : public ExecutorTest {};
+class AutoExecutorTest : public ExecutorTest {};
+
+INSTANTIATE_TEST_SUITE_P(Both, ExecutorTest,
+                         testing::Values(ExecutorKind::kAuto, ExecutorKind::kReplay));
+INSTANTIATE_TEST_SUITE_P(Replay, ReplayExecutorTest, testing::Values(ExecutorKind::kReplay));
+INSTANTIATE_TEST_SUITE_P(Auto, AutoExecutorTest, testing::Values(ExecutorKind::kAuto));
+
+TEST_P(ExecutorTest, BugHasPortableTextAndOutput) {
+  execute_all("assertion");
+  const std::vector<Finding> expected = {{Outcome::kAssertion, "queue.c:12", "size \\xff== 2"}};
+  EXPECT_EQ(executions_[kFaultIndex].record.findings, expected);
+  EXPECT_EQ(executions_[kFaultIndex].output, "size is 1");
+}
+
+TEST_P(ExecutorTest, NondeterministicRootDivergesAtTheFirstDifferingStep) {
+  execute_all("nondeterministic_root", std::vector<Prefix>(2));
+  ASSERT_EQ(summarize_executions(), "dd");
+  EXPECT_EQ(executions_[0].record.divergence->step, 2U);
+}
+
+TEST_P(ExecutorTest, RefusalBecomesABlockedRecord) {
+  execute_all("refused");
+  EXPECT_EQ(executions_[kFaultIndex].record.blocked_cause, "fork is not supported");
+}
+
+TEST_P(ExecutorTest, EachScheduleGetsACleanDirectory) {
+  execute_all("creates_file");
+  for (const Execution& execution : executions_) {
+    EXPECT_EQ(execution.record, Record{execution.record.prefix});
+  }
+  executor_.reset();
+  EXPECT_TRUE(std::filesystem::is_empty(directory_.get_path()));
+}
+
+TEST_P(ExecutorTest, ReportedFailureIsNoRecord) { expect_recovery_from_failure("failed"); }
+TEST_P(ExecutorTest, ProcessDeathIsNoRecord) { expect_recovery_from_failure("dies"); }
+TEST_P(ExecutorTest, InvalidResponseIsNoRecord) { expect_recovery_from_failure("invalid_span"); }
+
+TEST_P(ExecutorTest, CancellationEndsTheCurrentAndLaterCalls) {
+  start_executor("blocks");
+  executor_->execute_schedules({&kPrefixes.front(), 1}, 0);
+  const std::jthread canceller([&] { executor_->cancel_execution(); });
+  EXPECT_THROW(executor_->execute_schedules({&kPrefixes[kFaultIndex], 1}, 0), Error);
+  EXPECT_THROW(executor_->execute_schedules({&kPrefixes.front(), 1}, 0), Error);
+}
+
+TEST_P(ExecutorTest, RefusesAFileThatChangedAfterLoading) {
+  Program program = make_scripted_program("none");
+  const std::filesystem::path copy = directory_.get_path() / "copy";
+  write_file_atomically(copy, read_file(RUNTIME_PATH) + "changed");
+  program.paths_by_hash[program.manifest.executable.hash] = copy;
+  executor_ = create_executor(program, GetParam(), directory_.get_path());
+  EXPECT_THROW(executor_->execute_schedules(kPrefixes, 0), Error);
+}
+
+TEST_P(ReplayExecutorTest, ChildMustRepeatItsParentBeforeTheSwitch) {
+  execute_all("differs_from_parent");
+  ASSERT_EQ(summarize_executions(), "rrdr");
+  EXPECT_EQ(executions_[kFaultIndex].record.divergence->step, 4U);
+}
+
+TEST_P(ReplayExecutorTest, ChildMayDifferFromTheSwitchOn) {
+  execute_all("differs_after_switch");
+  EXPECT_EQ(summarize_executions(), "rrrr");
+}
+
+TEST_P(AutoExecutorTest, ReplaysOnlyTheScheduleThatNeedsIt) {
+  execute_all("needs_replay");
+  EXPECT_EQ(summarize_executions(), "rmrm");
+}
+
+TEST_P(AutoExecutorTest, RestartsADeadMemoizer) {
+  execute_all("memoizer_dies");
+  EXPECT_EQ(summarize_executions(), "rrrm");
+}
+
+TEST_P(AutoExecutorTest, DiscardsAMemoizerWithADifferentRoot) {
+  execute_all("inexact_memoizer");
+  EXPECT_EQ(summarize_executions(), "rrrr");
+}
+
+TEST_P(AutoExecutorTest, BugThatDoesNotReplayIsADivergence) {
+  execute_all("memoized_assertion");
+  EXPECT_EQ(summarize_executions(), "rmdr");
+}
+
+TEST_P(AutoExecutorTest, StopsMemoizingWhenAllSchedulesNeedReplay) {
+  execute_all("always_needs_replay", std::vector<Prefix>(36, kPrefixes.back()));
+  const auto later =
+      executor_->execute_schedules(std::vector<Prefix>(4, kPrefixes.back()), kTimeBudgetMs);
+  EXPECT_FALSE(later.at(3).is_reused);
+}
+
+TEST(MemoizationCostsTest, ReplayWinsOnlyAfterTheWarmUp) {
+  MemoizationCosts costs{
+      .memoized_count = 10, .memoizing_cpu_seconds = 2, .replay_cpu_seconds = 0.1};
+  EXPECT_FALSE(costs.is_replay_faster());
+  costs.memoized_count = 100;
+  costs.memoizing_cpu_seconds = 20;
+  EXPECT_TRUE(costs.is_replay_faster());
+  costs.memoized_count = 1000;
+  EXPECT_FALSE(costs.is_replay_faster());
+}
+
+TEST(MemoizationCostsTest, ChecksTakeTwoPercentOfTheCpuTime) {
+  MemoizationCosts costs{.memoizing_cpu_seconds = 101, .replay_cpu_seconds = 0.1};
+  while (costs.is_check_due()) ++costs.check_count;
+  EXPECT_EQ(costs.check_count, 20U);
+}
+
+TEST(StepHistoryTest, EvictsLeavesBeforeAncestors) {
+  const std::vector<control::Step> steps(100);
+  std::vector<control::Step> other_steps = steps;
+  other_steps[95].value = 1;
+  StepHistory history(4 * steps.size() * sizeof(control::Step));
+  history.add_steps({}, steps);
+  for (uint32_t step = 90; step > 10; --step) {
+    EXPECT_FALSE(history.find_mismatch({{step, 1}}, steps));
+    history.add_steps({{step, 1}}, steps);
+  }
+  EXPECT_FALSE(history.find_mismatch({{90, 1}}, other_steps));
+  EXPECT_TRUE(history.find_mismatch({{11, 1}}, other_steps));
+  EXPECT_EQ(history.find_mismatch({{99, 1}}, other_steps).value().index, 95U);
+}
+
+}  // namespace
+}  // namespace heddle

@@ -1,0 +1,72 @@
+// `scripted_runtime FAULT` speaks the control protocol for a program of ten steps, and shows FAULT
+// on the schedule 5:1. Replayed results have is_reused unset; memoized results have it set.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "control/messages.h"
+#include "control/wire.h"
+
+namespace {
+
+using namespace heddle;
+using namespace heddle::control;
+
+constexpr uint32_t kStepCount = 10;
+
+ScheduleResult make_result(const Prefix& prefix, bool is_memoized, const std::string& fault) {
+  static uint64_t run_count = 0;
+  ++run_count;
+  ScheduleResult result{.summary = {.step_count = kStepCount, .is_reused = is_memoized}};
+  if (!is_memoized) result.steps.resize(kStepCount);
+  const auto change_step = [&](uint32_t index, uint64_t value) {
+    result.summary.fingerprint = value;
+    if (!is_memoized) result.steps[index].value = value;
+  };
+
+  if (fault == "nondeterministic_root") change_step(2, run_count * 2 + is_memoized);
+  if (fault == "inexact_memoizer" && is_memoized) change_step(2, 1);
+  if (fault == "always_needs_replay" && is_memoized && run_count < 40) {
+    result.summary.status = ScheduleStatus::kNeedsReplay;
+  }
+  if (fault == "creates_file") {
+    result.summary.modified_files = true;
+    if (open("output", O_CREAT | O_EXCL | O_WRONLY, 0644) < 0) change_step(0, 1);
+  }
+  if (prefix != Prefix{{5, 1}}) return result;
+
+  if (fault == "differs_from_parent") change_step(4, 1);
+  if (fault == "differs_after_switch") change_step(5, 1);
+  if (fault == "refused") result = {{.status = ScheduleStatus::kRefused}, "fork is not supported"};
+  if (fault == "failed") result = {{.status = ScheduleStatus::kFailed}, "out of memory"};
+  if (fault == "needs_replay" && is_memoized) result.summary.status = ScheduleStatus::kNeedsReplay;
+  if (fault == "invalid_span") result.switch_points = {{.first_step = 2, .step_count = 1}};
+  if (fault == "dies" || (fault == "memoizer_dies" && is_memoized)) std::abort();
+  if (fault == "blocks") pause();
+  if (fault == "assertion" || (fault == "memoized_assertion" && is_memoized)) {
+    result.findings = {{Outcome::kAssertion, "size \xff== 2", "/build/queue.c:12"}};
+    if (!is_memoized) result.output = "size is 1";
+  }
+  return result;
+}
+
+}  // namespace
+
+int main(int, char** arguments) {
+  Configuration configuration;
+  send_message(kControlDescriptor, Hello{});
+  receive_message(kControlDescriptor, configuration);
+  const bool is_memoized = configuration.mode == Mode::kMemoize;
+
+  BatchResponse response;
+  for (BatchRequest request; receive_message(kControlDescriptor, request);) {
+    response.results.clear();
+    for (const Prefix& prefix : request.prefixes) {
+      response.results.push_back(make_result(prefix, is_memoized, arguments[1]));
+      response.cpu_time_us += is_memoized ? 1 : 1'000'000;
+      if (response.results.back().summary.modified_files) break;
+    }
+    send_message(kControlDescriptor, response);
+  }
+}

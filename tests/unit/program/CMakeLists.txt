@@ -1,0 +1,1 @@
+heddle_add_unit_test(program SOURCES program_test.cpp LIBRARIES heddle_program)

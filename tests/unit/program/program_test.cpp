@@ -1,0 +1,129 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "program/instruction_scan.h"
+#include "program/manifest.h"
+#include "program/suppressions.h"
+
+namespace heddle {
+namespace {
+
+using namespace std::string_view_literals;
+
+Manifest make_manifest() {
+  const std::string hash = compute_content_hash("content");
+  return {.executable = {"queue test", hash},
+          .libraries = {{"libc.so.6", hash}},
+          .input_files = {{"../data/segment.bin", hash}},
+          .arguments = {"--threads", "\xff"},
+          .environment = {{"LOG_LEVEL", "error"}},
+          .suppressions = {"race:get_size"},
+          .uninstrumented_functions = {"count in libstats.so"}};
+}
+
+TEST(ManifestTest, EveryFieldRoundTripsAndChangesTheIdentity) {
+  const std::vector<void (*)(Manifest&)> changes = {
+      [](Manifest&) {},
+      [](Manifest& manifest) { manifest.executable.hash = compute_content_hash("other"); },
+      [](Manifest& manifest) { manifest.libraries[0].hash = compute_content_hash("other"); },
+      [](Manifest& manifest) { manifest.input_files[0].name = "other"; },
+      [](Manifest& manifest) { manifest.arguments.emplace_back(); },
+      [](Manifest& manifest) { manifest.environment["LOG_LEVEL"] = "info"; },
+      [](Manifest& manifest) { manifest.suppressions.clear(); },
+      [](Manifest& manifest) { manifest.uninstrumented_functions.clear(); },
+      [](Manifest& manifest) { ++manifest.settings.max_step_accesses; },
+      [](Manifest& manifest) { ++manifest.settings.max_steps; },
+      [](Manifest& manifest) { ++manifest.settings.step_cpu_limit_ms; },
+      [](Manifest& manifest) { ++manifest.settings.memory_limit_mib; },
+      [](Manifest& manifest) { ++manifest.settings.max_output_bytes; },
+      [](Manifest& manifest) { ++manifest.settings.max_spurious_events; },
+      [](Manifest& manifest) { manifest.settings.race_check = false; }};
+  std::set<std::string> identities;
+  for (const auto change_field : changes) {
+    Manifest manifest = make_manifest();
+    change_field(manifest);
+    EXPECT_EQ(decode_manifest(encode_manifest(manifest)), manifest);
+    identities.insert(compute_program_identity(manifest));
+  }
+  EXPECT_EQ(identities.size(), changes.size());
+}
+
+TEST(ManifestTest, ListsEachHashOnce) { EXPECT_EQ(list_file_hashes(make_manifest()).size(), 1U); }
+
+TEST(ManifestTest, RejectsNamesThatLeaveTheirDirectory) {
+  for (const char* name : {"", ".", "..", "/absolute", "a/../../b", "a/"}) {
+    Manifest manifest = make_manifest();
+    manifest.input_files[0].name = name;
+    EXPECT_THROW(decode_manifest(encode_manifest(manifest)), Error) << name;
+  }
+  Manifest manifest = make_manifest();
+  manifest.libraries[0].name = "../libc.so.6";
+  EXPECT_THROW(decode_manifest(encode_manifest(manifest)), Error);
+  manifest = make_manifest();
+  manifest.executable.hash = "../other";
+  EXPECT_THROW(decode_manifest(encode_manifest(manifest)), Error);
+}
+
+TEST(ManifestTest, RejectsMalformedBytesAndOtherVersions) {
+  EXPECT_THROW(decode_manifest("\xff\xff"), Error);
+  const std::string format_version_99 = "\x08\x63";
+  EXPECT_THROW(decode_manifest(encode_manifest(make_manifest()) + format_version_99), Error);
+}
+
+TEST(InstructionScanTest, FindsLockPrefixesAndMemoryExchanges) {
+  const auto code =
+      "\x90"                  // nop
+      "\xf0\x0f\xc1\x07"      // lock xadd [rdi], eax
+      "\x48\x87\x07"          // xchg [rdi], rax
+      "\xf0\x83\x0c\x24\x01"  // lock or dword [rsp], 1
+      "\xf0\x83\x0f\x00"sv;   // lock or dword [rdi], 0
+  const std::vector<AtomicInstruction> expected = {
+      {1, "lock xadd"}, {5, "xchg"}, {8, "lock or"}, {13, "lock or"}};
+  EXPECT_EQ(find_atomic_instructions(code), expected);
+}
+
+TEST(InstructionScanTest, IgnoresFencesRegisterExchangesAndImmediates) {
+  const auto code =
+      "\xf0\x48\x83\x0c\x24\x00"  // lock or qword [rsp], 0
+      "\xf0\x83\x44\x24\xc0\x00"  // lock add dword [rsp - 64], 0
+      "\x87\xd1"                  // xchg ecx, edx
+      "\x91"                      // xchg ecx, eax
+      "\xb8\xf0\x0f\xc1\x07"      // mov eax, 0x07c10ff0
+      "\xf0"sv;                   // A truncated instruction.
+  EXPECT_TRUE(find_atomic_instructions(code).empty());
+}
+
+TEST(SuppressionTest, PatternsFollowThreadSanitizer) {
+  EXPECT_TRUE(matches_pattern("Queue", "void Queue::push(int)"));
+  EXPECT_TRUE(matches_pattern("^void*push*)$", "void Queue::push(int)"));
+  EXPECT_TRUE(matches_pattern("operator[]", "Ring::operator[](int)"));
+  EXPECT_FALSE(matches_pattern("^Queue", "void Queue::push(int)"));
+  EXPECT_FALSE(matches_pattern("push$", "void Queue::push(int)"));
+  EXPECT_FALSE(matches_pattern("p?sh", "push"));
+  EXPECT_FALSE(matches_pattern("*", ""));
+}
+
+TEST(SuppressionTest, RulesMatchFunctionsFilesModulesAndVariables) {
+  const std::vector<Frame> stack = {{"copy", "src/buffer.h", 3, "libbuffer.so"}, {"push"}};
+  for (const char* rule :
+       {"race:push", "race:buffer.h", "race:libbuffer", "race:^total$", "race_top:copy"}) {
+    EXPECT_TRUE(matches_suppression(rule, stack, "total")) << rule;
+  }
+  for (const char* rule : {"race:pop", "race_top:push", "deadlock:push"}) {
+    EXPECT_FALSE(matches_suppression(rule, stack, "total")) << rule;
+  }
+}
+
+TEST(SuppressionTest, ParsesCommentsAndWindowsText) {
+  const std::vector<std::string> expected = {"mutex:lock", "race:get size"};
+  EXPECT_EQ(parse_suppressions("\xef\xbb\xbf# known\r\n\r\n  race:get size \r\nmutex:lock", "file"),
+            expected);
+  EXPECT_THROW(parse_suppressions("leak:allocate", "file"), Error);
+  EXPECT_THROW(parse_suppressions("race:", "file"), Error);
+}
+
+}  // namespace
+}  // namespace heddle
