@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "schedule/settings.h"
 #include "schedule/tree.h"
 
@@ -83,9 +84,11 @@ struct RunSeal {
   uint64_t schedule_count = 0;  // Explored or sampled.
   uint64_t bug_count = 0;
   uint64_t divergence_count = 0;
+  uint64_t chunk_count = 0;
 
   void visit_fields(auto& visit) {
-    visit(result_id, finish_unix_time_ms, is_complete, schedule_count, bug_count, divergence_count);
+    visit(result_id, finish_unix_time_ms, is_complete, schedule_count, bug_count, divergence_count,
+          chunk_count);
   }
 };
 
@@ -126,6 +129,12 @@ void validate_run(const RunInfo& run);
 // Returns the index of the program `name`; an empty `name` selects the only program. Throws
 // kInvalidInput with the valid names.
 uint32_t find_program_index(const RunInfo& run, const std::string& name);
+
+// The limits of each program, for RunVerifier.
+std::vector<TreeLimits> list_tree_limits(const RunInfo& run);
+
+// The error for an answer that depends on the absence of chunks, without a caught-up majority.
+Error make_catch_up_error();
 
 // The versioned binary form. decode_run throws kCorruptData.
 std::string encode_run(const RunInfo& run);

@@ -1,0 +1,3 @@
+heddle_add_component(client
+  SOURCES client.cpp cluster_connection.cpp node_queries.cpp program_transfer.cpp report_queries.cpp
+  LIBRARIES heddle_ledger heddle_program heddle_proto heddle_run heddle_verifier)

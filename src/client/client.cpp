@@ -1,0 +1,63 @@
+// The Client methods that list and change runs.
+#include "client/client.h"
+
+#include <algorithm>
+
+#include "client/cluster_connection.h"
+
+namespace heddle {
+namespace {
+
+v1::ChangeRunRequest make_change_request(const std::string& run_id) {
+  v1::ChangeRunRequest request;
+  request.set_run_id(run_id);
+  return request;
+}
+
+}  // namespace
+
+Client::Client(EventLoop& loop, Transport& transport, ClientOptions options)
+    : connection_(std::make_unique<ClusterConnection>(loop, transport, std::move(options))) {}
+
+Client::~Client() = default;
+
+void Client::cancel_run(const std::string& run_id, Callback<> on_done) {
+  connection_->send_command(kCancelRunMethod, make_change_request(run_id), std::move(on_done));
+}
+
+void Client::resume_run(const std::string& run_id, ResumeOptions options, Callback<> on_done) {
+  v1::ChangeRunRequest request = make_change_request(run_id);
+  request.set_request_id(connection_->scope.get_loop().generate_random_number() | 1);
+  if (options.bound) request.set_bound(*options.bound);
+  if (options.deadline_ms) request.set_deadline_ms(*options.deadline_ms);
+  if (options.max_slots) request.set_max_slots(*options.max_slots);
+  connection_->send_command(kResumeRunMethod, request, std::move(on_done));
+}
+
+// The query tells an unknown run from one that an attempt with a lost response has deleted.
+void Client::delete_run(const std::string& run_id, Callback<> on_done) {
+  const auto on_removal = [on_done](const Result<>& removed) {
+    const bool is_absent =
+        !removed.is_ok() && removed.get_error().get_code() == ErrorCode::kNotFound;
+    on_done(is_absent ? std::monostate{} : removed);
+  };
+  connection_->query_run(
+      run_id, 0, false, chain_callback<RunReport>(on_done, [=, this](const RunReport&) {
+        connection_->send_command(kRemoveRunMethod, make_change_request(run_id), on_removal);
+      }));
+}
+
+void Client::list_runs(Callback<std::vector<RunInfo>> on_runs) {
+  connection_->call_coordinator(
+      kListRunsMethod, {}, [on_runs](Result<v1::ListRunsResponse> response) {
+        on_runs(capture_result<std::vector<RunInfo>>([&] {
+          std::vector<RunInfo> runs;
+          for (const std::string& bytes : response.get_value().runs())
+            runs.push_back(decode_run(bytes));
+          std::ranges::sort(runs, std::greater(), &RunInfo::submit_unix_time_ms);
+          return runs;
+        }));
+      });
+}
+
+}  // namespace heddle

@@ -1,0 +1,142 @@
+#include "coordinator/housekeeper.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace heddle {
+namespace {
+
+constexpr int64_t kAuditIntervalMs = 1'000;
+// A coordinator that becomes the leader audits the uploads of this period.
+constexpr int64_t kUploadMemoryMs = 600'000;
+constexpr int64_t kRetentionIntervalMs = 60'000;
+constexpr int64_t kFirstRetentionDelayMs = 1'000;
+constexpr size_t kMaxRetainedRunCount = 5'000;  // Bounds the size of the metadata store.
+
+}  // namespace
+
+Housekeeper::Housekeeper(LedgerClient& ledger, Catalog& catalog, const Membership& membership,
+                         RetentionPolicy retention)
+    : ledger_(ledger),
+      catalog_(catalog),
+      membership_(membership),
+      retention_(retention),
+      scope_(ledger.get_loop()) {
+  scope_.post_task(kAuditIntervalMs, [this] { start_next_audit(); });
+  scope_.post_task(kFirstRetentionDelayMs, [this] { apply_retention(); });
+}
+
+void Housekeeper::record_upload(const std::string& run_id) {
+  if (!catalog_.is_loaded() || catalog_.find_run(run_id) != nullptr) {
+    upload_times_ms_[run_id] = scope_.get_time_ms();
+  }
+}
+
+void Housekeeper::start_next_audit() {
+  scope_.post_task(kAuditIntervalMs, [this] { start_next_audit(); });
+  std::erase_if(upload_times_ms_, [&](const auto& entry) {
+    return scope_.get_time_ms() - entry.second > kUploadMemoryMs;
+  });
+  if (audit_verifier_ || !membership_.is_leader()) return;
+  for (const auto& upload : upload_times_ms_) {
+    const RunInfo* run = catalog_.find_run(upload.first);
+    if (run == nullptr || run->phase != RunPhase::kSealed) continue;
+    forget_uploads(run->run_id);
+    return audit_run(*run,
+                     scope_.bind_callback([this, run_id = run->run_id](const Result<>& audited) {
+                       if (!audited.is_ok()) record_upload(run_id);
+                       scope_.post_task(0, [this] { audit_verifier_.reset(); });
+                     }));
+  }
+}
+
+void Housekeeper::audit_run(const RunInfo& run, const Callback<>& on_done) {
+  const auto on_result = [this, run_id = run.run_id, on_done](const RunResult& result) {
+    uint64_t chunk_count = 0;
+    uint64_t divergence_count = 0;
+    for (const ProgramResult& program : result.programs) {
+      chunk_count += program.statistics.chunk_count;
+      divergence_count += program.divergence_count;
+    }
+    if (divergence_count == 0) return on_done(std::monostate{});
+    const auto reopen_run = [chunk_count](RunInfo& current) {
+      if (current.phase != RunPhase::kSealed || current.seal.chunk_count == chunk_count)
+        return false;
+      log_warning("reopening a run after a late chunk", {{"run", current.run_id}});
+      current.phase = RunPhase::kStopping;
+      ++current.generation;
+      return true;
+    };
+    catalog_.update_run(run_id, reopen_run, on_done);
+  };
+  audit_verifier_ = std::make_unique<RunVerifier>(ledger_, run.run_id, list_tree_limits(run));
+  audit_verifier_->refresh_chunks(
+      chain_callback<bool>(on_done, [this, on_result, on_done](bool is_current) {
+        if (!is_current) return on_done(make_catch_up_error());
+        audit_verifier_->build_live_result(chain_callback<RunResult>(on_done, on_result));
+      }));
+}
+
+void Housekeeper::delete_run(const std::string& run_id, Callback<> on_done) {
+  const auto mark_run = [](RunInfo& run) {
+    if (!run.is_sealed()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "run " + run.run_id + " is running; stop it with `heddle cancel` first");
+    }
+    return std::exchange(run.phase, RunPhase::kDeleting) != RunPhase::kDeleting;
+  };
+  const auto erase_run = [this, run_id, on_done](std::monostate) {
+    catalog_.erase_run(run_id, on_done);
+  };
+  catalog_.update_run(run_id, mark_run, chain_callback(on_done, [=, this](std::monostate) {
+                        log_info("deleting a run", {{"run", run_id}});
+                        ledger_.delete_run(run_id, chain_callback(on_done, erase_run));
+                      }));
+}
+
+void Housekeeper::apply_retention() {
+  scope_.post_task(kRetentionIntervalMs, [this] { apply_retention(); });
+  if (!membership_.is_leader() || !membership_.is_member()) return;
+  ledger_.get_storage_status([this](Result<std::vector<StorageStatus>> storage_nodes) {
+    for (const std::string& run_id : list_expired_runs(storage_nodes.get_value())) {
+      delete_run(run_id, [](const Result<>&) {});  // The next interval retries a failure.
+    }
+  });
+}
+
+std::vector<std::string> Housekeeper::list_expired_runs(
+    const std::vector<StorageStatus>& storage_nodes) const {
+  std::map<std::string, uint64_t> bytes_by_run;
+  for (const StorageStatus& node : storage_nodes) {
+    for (const auto& [run_id, bytes] : node.bytes_by_run) {
+      bytes_by_run[run_id] = std::max(bytes_by_run[run_id], bytes);
+    }
+  }
+  std::vector<std::string> expired_ids;
+  std::multimap<int64_t, std::string> sealed_ids_by_age;
+  uint64_t total_bytes = 0;
+  for (const auto& [run_id, entry] : catalog_.get_runs()) {
+    if (entry.run.phase == RunPhase::kDeleting) {
+      expired_ids.push_back(run_id);
+    } else if (entry.run.is_sealed()) {
+      sealed_ids_by_age.emplace(
+          scope_.get_loop().get_unix_time_ms() - entry.run.seal.finish_unix_time_ms, run_id);
+    } else {
+      total_bytes += bytes_by_run[run_id];
+    }
+  }
+  size_t newer_count = 0;
+  for (const auto& [age_ms, run_id] : sealed_ids_by_age) {
+    total_bytes += bytes_by_run[run_id];
+    const bool is_too_old = retention_.max_age_ms > 0 && age_ms > retention_.max_age_ms;
+    const bool is_over_budget = retention_.max_stored_bytes > 0 && newer_count > 0 &&
+                                total_bytes > retention_.max_stored_bytes;
+    if (is_too_old || is_over_budget || newer_count >= kMaxRetainedRunCount)
+      expired_ids.push_back(run_id);
+    ++newer_count;
+  }
+  return expired_ids;
+}
+
+}  // namespace heddle

@@ -1,0 +1,50 @@
+// Decides which program each slot works on. It is a pure function.
+//
+// Runs share the slots in proportion to their priorities. Within a run, every program gets one
+// slot, and the rest follow the remaining work, so that programs finish together and few executors
+// start. A busy slot moves only to correct a large imbalance, because that discards a warm
+// executor.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+namespace heddle {
+
+struct PlacementRun {
+  uint32_t priority = 1;
+  uint32_t max_slots = 0;  // 0 for no limit.
+  // With fewer slots than programs, a program yields its only slot after this much service more
+  // than twice a waiting one's. The doubling makes the number of cold starts logarithmic.
+  int64_t time_slice_ms = 30'000;
+};
+
+struct PlacementProgram {
+  size_t run_index = 0;
+  uint64_t demand = 0;  // The number of slots that it can keep busy.
+  std::optional<double> remaining_core_ms;
+  int64_t service_core_ms = 0;
+  std::set<std::string> excluded_workers;
+};
+
+struct PlacementSlot {
+  std::string_view worker_name;
+  std::optional<size_t> program_index;
+  bool is_idle = false;
+  bool is_warm = false;
+  bool is_movable = true;
+};
+
+struct PlacementProblem {
+  std::vector<PlacementRun> runs;
+  std::vector<PlacementProgram> programs;
+  std::vector<PlacementSlot> slots;
+};
+
+// Changes the program_index of the slots that are to move.
+void place_slots(PlacementProblem& problem, bool allow_preemption);
+
+}  // namespace heddle

@@ -1,0 +1,285 @@
+#include "coordinator/scheduler.h"
+
+#include <algorithm>
+
+#include "coordinator/placement.h"
+#include "coordinator/range_planner.h"
+#include "run/run_report.h"
+
+namespace heddle {
+namespace {
+
+constexpr int64_t kPeriodicRoundIntervalMs = 250;
+// A round costs about 1 us per slot or program, so this spacing bounds its share of the CPU time.
+constexpr int64_t kRoundItemsPerMs = 100;
+// The shortest piece grows with the cluster, which bounds the rate of grants.
+constexpr int64_t kMinPieceMs = 5;
+constexpr int64_t kMaxGrantsPerMs = 4;
+constexpr int64_t kFirstEstimateDelayMs = 3'000;
+constexpr int64_t kMaxEstimateBudgetMs = 6'000;
+
+bool is_exploring(const ActiveRun& run) { return run.get_info().phase == RunPhase::kExploring; }
+
+PlacementRun describe_run(const RunInfo& run, uint32_t slot_count) {
+  PlacementRun description{run.options.priority, run.options.max_slots};
+  if (run.options.deadline_ms) {  // Every program is to get a turn in the first half of the time.
+    description.time_slice_ms =
+        std::min(description.time_slice_ms,
+                 *run.options.deadline_ms * slot_count / std::ssize(run.programs) / 2);
+  }
+  return description;
+}
+
+PlacementProgram describe_program(const ProgramSurvey& survey, size_t run_index,
+                                  const RoundContext& context) {
+  const ProgramState& program = *survey.program;
+  PlacementProgram description{.run_index = run_index,
+                               .demand = program.busy_slot_count,
+                               .service_core_ms = program.service_core_ms,
+                               .excluded_workers = survey.failing_workers};
+  if (const auto work = program.estimate_remaining_work())
+    description.remaining_core_ms = work->core_ms;
+
+  uint64_t retry_count = 0;
+  for (const PassSurvey& pass : survey.open_passes) {
+    description.demand +=
+        pass.count_spare_pieces(std::max(context.min_piece_ms, survey.startup_ms));
+    retry_count += std::ranges::count_if(pass.free_ranges, &FreeRange::is_retry);
+  }
+  const bool has_only_retries = retry_count > 0 && retry_count == description.demand;
+  const bool has_later_pass =
+      survey.open_passes.empty() || survey.open_passes.back().pass + 1 < program.passes.size();
+  if (!has_only_retries) {
+    // Idle slots stay while the demand is about to grow.
+    if (survey.awaits_estimate ||
+        (has_later_pass && !program.is_finished && description.demand == 0)) {
+      description.demand = std::max<uint64_t>(description.demand, survey.slots.size());
+    }
+    return description;
+  }
+  // Only a slot of a worker that has not tried the first blocked range is of use.
+  const PassSurvey& pass = *std::ranges::find_if(
+      survey.open_passes, [](const PassSurvey& open) { return !open.free_ranges.empty(); });
+  for (const auto& [name, attempts] : program.passes[pass.pass].attempts_by_worker) {
+    if (attempts.contains(pass.free_ranges.front().range))
+      description.excluded_workers.insert(name);
+  }
+  return description;
+}
+
+void assign_slot(const SlotHandle& slot, const v1::AssignCommand& assignment, int64_t now_ms) {
+  if (!slot.worker->accepts_commands() ||
+      is_same_program(slot.get_report().program(), assignment.program())) {
+    return;
+  }
+  v1::HeartbeatResponse commands;
+  (*commands.add_assignments() = assignment).set_slot_index(slot.slot_index);
+  slot.worker->add_commands(commands, now_ms);
+}
+
+// Probes the tree on one slot, at geometrically growing intervals, unless the leases show that the
+// program finishes in time.
+void request_estimate(const ActiveRun& run, const ProgramSurvey& survey, int64_t now_ms) {
+  ProgramState& program = *survey.program;
+  const double available_core_ms =
+      static_cast<double>(program.busy_slot_count) *
+      static_cast<double>(run.get_time_left_ms().value_or(kDefaultFinishHorizonMs));
+  const double elapsed_core_ms = static_cast<double>(program.service_core_ms);
+  if (run.get_info().options.sample ||
+      program.active_time_ms <
+          std::max(kFirstEstimateDelayMs, 4 * program.last_estimate_active_time_ms) ||
+      program.leased_remaining_ms.value_or(available_core_ms) <
+          std::min(available_core_ms / 2, 30 * elapsed_core_ms)) {
+    return;
+  }
+  const auto slot = std::ranges::find_if(survey.slots, [](const SlotHandle& candidate) {
+    return candidate.get_report().is_warm() && candidate.worker->accepts_commands();
+  });
+  if (slot == survey.slots.end()) return;
+  v1::HeartbeatResponse commands;
+  v1::EstimateCommand& command = *commands.add_estimates();
+  command.set_slot_index(slot->slot_index);
+  command.set_time_budget_ms(std::min(program.active_time_ms / 10, kMaxEstimateBudgetMs));
+  slot->worker->add_commands(commands, now_ms);
+  program.last_estimate_active_time_ms = program.active_time_ms;
+}
+
+}  // namespace
+
+ProgramState* find_program(const ActiveRunMap& runs, const v1::ProgramReference& reference) {
+  const auto run = runs.find(reference.run_id());
+  if (run == runs.end() || run->second->get_info().generation != reference.generation() ||
+      reference.program_index() >= run->second->get_programs().size()) {
+    return nullptr;
+  }
+  return &run->second->get_programs()[reference.program_index()];
+}
+
+Scheduler::Scheduler(EventLoop& loop, const CoordinatorOptions& options, const Catalog& catalog,
+                     Membership& membership, WorkerRegistry& workers, const ActiveRunMap& runs)
+    : options_(options),
+      catalog_(catalog),
+      membership_(membership),
+      workers_(workers),
+      runs_(runs),
+      scope_(loop) {
+  scope_.post_task(kPeriodicRoundIntervalMs, [this] { run_periodic_round(); });
+}
+
+void Scheduler::request_round() {
+  if (std::exchange(is_round_scheduled_, true)) return;
+  scope_.post_task(std::max<int64_t>(0, next_round_time_ms_ - scope_.get_time_ms()), [this] {
+    is_round_scheduled_ = false;
+    run_round(false);
+  });
+}
+
+void Scheduler::run_periodic_round() {
+  run_round(true);
+  uint64_t busy_slot_count = 0;
+  for (const auto& [run_id, run] : runs_) {
+    for (ProgramState& program : run->get_programs()) {
+      busy_slot_count += program.busy_slot_count;
+      program.service_core_ms += kPeriodicRoundIntervalMs * program.busy_slot_count;
+      if (program.busy_slot_count > 0) program.active_time_ms += kPeriodicRoundIntervalMs;
+    }
+  }
+  slot_gauge_.set_value(slot_count_);
+  busy_slot_gauge_.set_value(static_cast<double>(busy_slot_count));
+  run_gauge_.set_value(static_cast<double>(runs_.size()));
+  scope_.post_task(kPeriodicRoundIntervalMs, [this] { run_periodic_round(); });
+}
+
+void Scheduler::run_round(bool is_periodic) {
+  const RoundContext context = update_workers();
+  const RunSurveyMap surveys = survey_runs(context);
+  const bool is_leader = membership_.is_leader() && catalog_.is_loaded();
+  int64_t item_count = slot_count_;
+  for (const auto& [run_id, run_survey] : surveys) {
+    ActiveRun& run = *run_survey.run;
+    for (const ProgramSurvey& survey : run_survey.programs) {
+      if (survey.open_passes.empty()) continue;
+      ++item_count;
+      const size_t grant_count = plan_grants_and_splits(survey, context);
+      grant_count_ += grant_count;
+      grant_counter_.add_value(static_cast<double>(grant_count));
+      if (is_periodic) plan_truncations(survey, context);
+      if (is_periodic && is_leader) request_estimate(run, survey, context.now_ms);
+      if (survey.awaits_refresh) run.request_refresh();
+    }
+    if (is_leader) run.advance_lifecycle(run_survey.has_live_lease);
+  }
+  if (is_leader) assign_programs(surveys, context, is_periodic);
+  workers_.send_responses(membership_.is_member());
+  next_round_time_ms_ = context.now_ms + item_count / kRoundItemsPerMs;
+}
+
+RoundContext Scheduler::update_workers() {
+  constexpr int64_t kRecentWorkerMs = 60'000;
+  RoundContext context{scope_.get_loop(), membership_, scope_.get_time_ms(),
+                       options_.lease_timeout_ms};
+  const bool is_member = membership_.is_member();
+  bool has_live_worker = false;
+  slot_count_ = 0;
+  has_spare_slot_ = false;
+  for (auto& [name, worker] : workers_.get_workers()) {
+    worker.is_live = worker.get_silence_ms(context.now_ms) <= options_.lease_timeout_ms;
+    worker.is_drained = catalog_.get_drained_workers().contains(name);
+    // Without its metadata lease this coordinator may be stale, and yields to any that has one.
+    worker.is_commandable = is_member || !worker.get_heartbeat().has_member_coordinator();
+    has_live_worker |= worker.is_live;
+    if (worker.accepts_work()) {
+      slot_count_ += worker.get_heartbeat().slots_size();
+      has_spare_slot_ |= std::ranges::any_of(worker.get_heartbeat().slots(), is_spare_slot);
+    }
+    if (!worker.is_drained && worker.get_silence_ms(context.now_ms) < kRecentWorkerMs) {
+      context.recent_worker_names.push_back(name);
+    }
+  }
+  context.min_piece_ms = std::max(kMinPieceMs, slot_count_ / kMaxGrantsPerMs);
+  membership_.set_eligible(has_live_worker && std::ranges::none_of(runs_, [](const auto& entry) {
+                             return entry.second->is_recovering() ||
+                                    entry.second->get_storage_uptime_ms() == 0;
+                           }));
+  return context;
+}
+
+Scheduler::RunSurveyMap Scheduler::survey_runs(const RoundContext& context) {
+  RunSurveyMap surveys;
+  for (const auto& [run_id, run] : runs_) {
+    RunSurvey& survey = surveys[run_id] = {run.get()};
+    for (ProgramState& program : run->get_programs()) survey.programs.push_back({&program});
+  }
+  for (auto& [name, worker] : workers_.get_workers()) {
+    const v1::HeartbeatRequest& heartbeat = worker.get_heartbeat();
+    for (int index = 0; worker.accepts_work() && index < heartbeat.slots_size(); ++index) {
+      const v1::ProgramReference& reference = heartbeat.slots(index).program();
+      if (find_program(runs_, reference) == nullptr) continue;
+      surveys.at(reference.run_id())
+          .programs[reference.program_index()]
+          .slots.push_back({&worker, static_cast<uint32_t>(index)});
+    }
+    for (const auto& [lease_id, lease] : worker.get_leases()) {
+      const v1::ProgramReference& reference = lease.report.program();
+      const ProgramState* program = find_program(runs_, reference);
+      if (program == nullptr || lease.report.pass() >= program->passes.size()) continue;
+      RunSurvey& survey = surveys.at(reference.run_id());
+      // If storage is down for everyone, another worker would do no better.
+      const bool is_expired =
+          !worker.is_live || (heartbeat.is_upload_stalled() &&
+                              survey.run->get_storage_uptime_ms() > options_.lease_timeout_ms);
+      survey.has_live_lease |= !is_expired;
+      survey.programs[reference.program_index()].leases.push_back({&worker, &lease, is_expired});
+    }
+  }
+  for (auto& [run_id, survey] : surveys) {
+    if (!is_exploring(*survey.run) || !survey.run->is_schedulable()) continue;
+    for (ProgramSurvey& program : survey.programs) survey_program(program, context);
+  }
+  return surveys;
+}
+
+void Scheduler::assign_programs(const RunSurveyMap& surveys, const RoundContext& context,
+                                bool allow_preemption) {
+  PlacementProblem problem;
+  std::vector<const ProgramState*> programs;
+  std::map<const ProgramState*, size_t> program_indexes;
+  for (const auto& [run_id, run_survey] : surveys) {
+    if (!is_exploring(*run_survey.run)) continue;
+    for (const ProgramSurvey& survey : run_survey.programs) {
+      if (survey.program->is_finished) continue;
+      program_indexes[survey.program] = programs.size();
+      programs.push_back(survey.program);
+      problem.programs.push_back(describe_program(survey, problem.runs.size(), context));
+    }
+    problem.runs.push_back(describe_run(run_survey.run->get_info(), slot_count_));
+  }
+
+  const v1::AssignCommand no_assignment;
+  std::vector<SlotHandle> slots;
+  for (auto& [name, worker] : workers_.get_workers()) {
+    for (int index = 0; index < worker.get_heartbeat().slots_size(); ++index) {
+      const SlotHandle slot{&worker, static_cast<uint32_t>(index)};
+      const v1::SlotReport& report = slot.get_report();
+      const auto current = program_indexes.find(find_program(runs_, report.program()));
+      const bool is_assigned = current != program_indexes.end();
+      if (worker.accepts_work()) {
+        slots.push_back(slot);
+        problem.slots.push_back({name, is_assigned ? std::optional(current->second) : std::nullopt,
+                                 report.is_idle(), is_assigned && report.is_warm(),
+                                 worker.accepts_commands()});
+      } else if (worker.is_drained || !is_assigned) {
+        assign_slot(slot, no_assignment, context.now_ms);
+      }
+    }
+  }
+
+  place_slots(problem, allow_preemption);
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const std::optional<size_t> target = problem.slots[index].program_index;
+    assign_slot(slots[index], target ? programs[*target]->get_assignment() : no_assignment,
+                context.now_ms);
+  }
+}
+
+}  // namespace heddle

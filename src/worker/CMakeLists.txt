@@ -1,0 +1,8 @@
+heddle_add_component(worker
+  SOURCES artifact_cache.cpp coordinator_link.cpp execution_slot.cpp range_execution.cpp spool.cpp
+          worker.cpp
+  LIBRARIES heddle_chunk heddle_explorer heddle_ledger heddle_program heddle_proto heddle_run)
+
+heddle_add_component(system_environment
+  SOURCES system_environment.cpp
+  LIBRARIES heddle_base heddle_executor heddle_program)

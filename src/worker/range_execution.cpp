@@ -1,0 +1,222 @@
+#include "worker/range_execution.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/log.h"
+#include "base/task_scope.h"
+#include "explorer/sample_walk.h"
+#include "explorer/tree_walk.h"
+
+namespace heddle {
+namespace {
+
+constexpr int64_t kSliceTimeUs = 20'000;
+// Long enough to amortize a call; a split discards at most this much work per tree level.
+constexpr double kBatchTimeUs = 2'000;
+constexpr double kMaxBatchSize = 512;
+constexpr double kRateDecayTimeUs = 500'000;
+constexpr uint32_t kMaxAttemptsPerSchedule = 2;
+// A smaller piece would cost more in ancestor replays than it contains.
+constexpr double kMinPieceScheduleCount = 3;
+
+std::unique_ptr<RangeWalk> make_walk(const v1::AssignCommand& assignment, const ChunkScope& scope,
+                                     const KeyRange& range) {
+  if (scope.kind == ChunkKind::kSample) {
+    return std::make_unique<SampleWalk>(assignment.sample_seed(), assignment.sample_depth(), range);
+  }
+  return std::make_unique<TreeWalk>(scope.pass, scope.max_switches, range);
+}
+
+ChunkScope make_chunk_scope(const v1::AssignCommand& assignment, uint32_t pass) {
+  ChunkScope scope{assignment.program().run_id(), assignment.program().program_index(), pass};
+  if (assignment.has_max_switches()) scope.max_switches = assignment.max_switches();
+  if (assignment.has_sample_depth()) scope.kind = ChunkKind::kSample;
+  return scope;
+}
+
+}  // namespace
+
+void ExecutorSession::record_batch(size_t schedule_count, int64_t duration_us) {
+  if (!startup_time_us) {
+    startup_time_us = duration_us;
+    return;
+  }
+  const auto time_us = static_cast<double>(std::max<int64_t>(duration_us, 1));
+  const double decay = std::exp(-std::min(time_us / kRateDecayTimeUs, 0.2));
+  recent_time_us = recent_time_us * decay + time_us;
+  recent_schedule_count = recent_schedule_count * decay + static_cast<double>(schedule_count);
+}
+
+double ExecutorSession::get_schedule_time_us() const {
+  return recent_schedule_count == 0 ? 0 : recent_time_us / recent_schedule_count;
+}
+
+uint64_t ExecutorSession::get_cpu_time_us() const {
+  return environment->get_thread_cpu_time_us() +
+         (executor ? static_cast<uint64_t>(executor->get_cpu_seconds() * 1e6) : 0);
+}
+
+RangeExecution::RangeExecution(const v1::AssignCommand& assignment, const v1::LeaseReport& lease,
+                               const WorkerOptions& options)
+    : lease_(lease),
+      is_sampling_(assignment.has_sample_depth()),
+      begin_key_(decode_key(lease.range().begin())),
+      walk_(make_walk(assignment, make_chunk_scope(assignment, lease.pass()),
+                      decode_range(lease.range()))),
+      builder_(make_chunk_scope(assignment, lease.pass()), begin_key_),
+      chunk_begin_key_(begin_key_),
+      chunk_interval_ms_(options.min_chunk_interval_ms),
+      max_chunk_interval_ms_(options.max_chunk_interval_ms) {}
+
+SliceResult RangeExecution::run_slice(ExecutorSession& session) {
+  const int64_t start_time_us = session.environment->get_monotonic_time_us();
+  const uint64_t start_cpu_time_us = session.get_cpu_time_us();
+  std::unique_lock lock(mutex_);
+  const uint64_t start_count = lease_.executed_count();
+  int64_t elapsed_us = 0;
+  while (!walk_->is_finished() && !builder_.is_full() && elapsed_us < kSliceTimeUs) {
+    run_batch(session, lock);
+    elapsed_us = session.environment->get_monotonic_time_us() - start_time_us;
+  }
+  chunk_statistics_.busy_time_us += elapsed_us;
+  chunk_statistics_.cpu_time_us +=
+      std::max(session.get_cpu_time_us(), start_cpu_time_us) - start_cpu_time_us;
+
+  const KeyRange remaining = walk_->get_remaining_range();
+  SliceResult result{{}, lease_.executed_count() - start_count, remaining.empty()};
+  const bool is_due =
+      std::cmp_greater_equal(chunk_statistics_.busy_time_us, chunk_interval_ms_ * 1000);
+  if (remaining.begin > chunk_begin_key_ &&
+      (result.is_finished || is_due || has_new_bug_ || builder_.is_full())) {
+    result.chunk = builder_.finish_chunk(remaining.begin, std::exchange(chunk_statistics_, {}));
+    chunk_begin_key_ = remaining.begin;
+    has_new_bug_ = false;
+    if (is_due) chunk_interval_ms_ = std::min(2 * chunk_interval_ms_, max_chunk_interval_ms_);
+  } else if (builder_.is_full() && !result.is_finished) {
+    run_batch(session, lock);  // The seek's ancestors alone have filled the chunk.
+  }
+  return result;
+}
+
+void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::mutex>& lock) {
+  size_t batch_size = 1;
+  if (unbatched_call_count_ > 0) {
+    --unbatched_call_count_;
+  } else if (session.get_schedule_time_us() > 0) {
+    batch_size = static_cast<size_t>(
+        std::clamp(kBatchTimeUs / session.get_schedule_time_us(), 1.0, kMaxBatchSize));
+  }
+  const int64_t start_time_us = session.environment->get_monotonic_time_us();
+  walk_->plan_batch(batch_size);
+  lock.unlock();
+  auto executions = capture_result<std::vector<Execution>>([&] {
+    if (!session.executor) throw Error(ErrorCode::kUnavailable, session.creation_error);
+    return walk_->execute_batch(*session.executor, kSliceTimeUs / 1000);
+  });
+  lock.lock();
+
+  if (executions.is_ok()) {
+    const size_t executed_count = executions.get_value().size();
+    accept_executions(session, std::move(executions.get_value()));
+    session.record_batch(executed_count,
+                         session.environment->get_monotonic_time_us() - start_time_us);
+    schedule_time_us_ = session.get_schedule_time_us();
+    lease_.set_executed_count(lease_.executed_count() + executed_count);
+    lease_.set_startup_ms(*session.startup_time_us / 1000);
+    return;
+  }
+  unbatched_call_count_ = std::max(unbatched_call_count_, batch_size);
+  if (batch_size > 1 || ++failed_attempt_count_ < kMaxAttemptsPerSchedule) return;
+  if (walk_->is_finished()) return;  // The failure is the cancellation of a revoked lease.
+
+  const std::string cause = executions.get_error().what();
+  if (lease_.blocked_count() == 0) {
+    log_warning("cannot run a schedule", {{"run", lease_.program().run_id()}, {"cause", cause}});
+  }
+  lease_.set_blocked_count(lease_.blocked_count() + 1);
+  accept_executions(session, {Execution{.record = {.blocked_cause = cause}}});
+  if (lease_.blocked_count() == kMaxBlockedPerLease) walk_->shrink_range({});
+}
+
+void RangeExecution::accept_executions(ExecutorSession& session,
+                                       std::vector<Execution> executions) {
+  failed_attempt_count_ = 0;
+  walk_->accept_executions(std::move(executions), [&](const Execution& execution) {
+    const Record& record = execution.record;
+    builder_.add_record(record, execution.output, execution.is_reused);
+    if (!is_sampling_ && (record.preemption_count < lease_.pass() || record.prefix < begin_key_)) {
+      ++chunk_statistics_.ancestor_replay_count;
+      return;
+    }
+    for (const Finding& finding : record.findings) {
+      has_new_bug_ |= session.seen_bugs.emplace(finding.kind, finding.location).second;
+    }
+  });
+}
+
+int64_t RangeExecution::estimate_duration_ms(double schedule_count) const {
+  return static_cast<int64_t>(
+      std::min<double>(schedule_count * schedule_time_us_ / 1000, kMaxRangeEstimate));
+}
+
+v1::LeaseReport RangeExecution::build_report_locked() const {
+  v1::LeaseReport report = lease_;
+  const KeyRange remaining = walk_->get_remaining_range();
+  report.set_cursor(encode_key(remaining.begin));
+  report.mutable_range()->set_end(encode_key(remaining.end));
+  if (remaining.empty()) report.set_remaining_ms(0);
+
+  const std::vector<RangePiece> pieces = walk_->propose_pieces(2);
+  if (pieces.empty() || schedule_time_us_ == 0) return report;
+  double remaining_count = 0;
+  for (const RangePiece& piece : pieces) remaining_count += piece.estimated_count;
+  remaining_count = std::min<double>(remaining_count, kMaxRangeEstimate);
+  report.set_has_estimate(true);
+  report.set_remaining_count(static_cast<uint64_t>(remaining_count));
+  report.set_remaining_ms(estimate_duration_ms(remaining_count));
+  if (pieces.size() > 1) {
+    report.set_max_piece_count(static_cast<uint32_t>(
+        std::min<double>(remaining_count / kMinPieceScheduleCount, kMaxSplitPieceCount)));
+  }
+  return report;
+}
+
+v1::LeaseReport RangeExecution::build_report() const {
+  const std::lock_guard lock(mutex_);
+  return build_report_locked();
+}
+
+bool RangeExecution::is_finished() const {
+  const std::lock_guard lock(mutex_);
+  return walk_->is_finished();
+}
+
+v1::ReleasedPieces RangeExecution::split_range(const v1::SplitCommand& command) {
+  const std::lock_guard lock(mutex_);
+  const v1::LeaseReport report = build_report_locked();
+  const auto piece_count =
+      std::min<int64_t>({command.piece_count(), report.max_piece_count(),
+                         report.remaining_ms() / std::max<int64_t>(command.min_piece_ms(), 1)});
+  v1::ReleasedPieces released;
+  if (piece_count < 2) return released;
+
+  const std::vector<RangePiece> pieces = walk_->propose_pieces(piece_count);
+  walk_->shrink_range(pieces.front().range.end);
+  *released.mutable_program() = lease_.program();
+  released.set_pass(lease_.pass());
+  for (const RangePiece& piece : std::span(pieces).subspan(1)) {
+    released.add_begin_keys(encode_key(piece.range.begin));
+    released.add_durations_ms(estimate_duration_ms(piece.estimated_count));
+  }
+  return released;
+}
+
+void RangeExecution::truncate_range(const KeyRange& excluded_range) {
+  const std::lock_guard lock(mutex_);
+  if (walk_->get_remaining_range().begin < excluded_range.end) {
+    walk_->shrink_range(excluded_range.begin);
+  }
+}
+
+}  // namespace heddle

@@ -1,0 +1,84 @@
+#include "worker/system_environment.h"
+
+#include <ctime>
+
+#include "base/file.h"
+#include "executor/factory.h"
+#include "explorer/estimator.h"
+
+namespace heddle {
+namespace {
+
+class DirectoryStore final : public FileStore {
+ public:
+  DirectoryStore(std::filesystem::path directory, mode_t file_mode)
+      : directory_(std::move(directory)), file_mode_(file_mode) {
+    std::filesystem::create_directories(directory_);
+  }
+
+  const std::filesystem::path& get_directory() const { return directory_; }
+
+  std::map<std::string, uint64_t> list_file_sizes() override {
+    std::map<std::string, uint64_t> sizes;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+      std::error_code error;  // Another thread may remove the file meanwhile.
+      const uint64_t size = entry.file_size(error);
+      if (!error) sizes.emplace(entry.path().filename(), size);
+    }
+    return sizes;
+  }
+  std::string read_file(const std::string& name) override {
+    return heddle::read_file(directory_ / name);
+  }
+  void write_file(const std::string& name, std::string_view bytes) override {
+    write_file_atomically(directory_ / name, bytes, file_mode_);
+  }
+  void remove_file(const std::string& name) override { std::filesystem::remove(directory_ / name); }
+
+ private:
+  std::filesystem::path directory_;
+  mode_t file_mode_;
+};
+
+class SystemEnvironment final : public WorkerEnvironment {
+ public:
+  explicit SystemEnvironment(const std::filesystem::path& data_directory)
+      : spool_(data_directory / "spool", 0600),
+        artifacts_(data_directory / "artifacts", 0500),
+        work_directory_(data_directory / "work") {
+    std::error_code ignored_error;  // Leftovers of a crash only waste space.
+    std::filesystem::remove_all(work_directory_, ignored_error);
+    std::filesystem::create_directories(work_directory_);
+  }
+
+  FileStore& get_spool_store() override { return spool_; }
+  FileStore& get_artifact_store() override { return artifacts_; }
+
+  std::unique_ptr<Executor> create_executor(const Manifest& manifest,
+                                            bool use_replay_executor) override {
+    return heddle::create_executor(
+        locate_program(manifest, artifacts_.get_directory()),
+        use_replay_executor ? ExecutorKind::kReplay : ExecutorKind::kAuto, work_directory_);
+  }
+
+  uint64_t get_thread_cpu_time_us() override {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return time.tv_sec * 1'000'000 + time.tv_nsec / 1'000;
+  }
+  int64_t get_monotonic_time_us() override { return get_steady_time_us(); }
+
+ private:
+  DirectoryStore spool_;
+  DirectoryStore artifacts_;
+  std::filesystem::path work_directory_;
+};
+
+}  // namespace
+
+std::shared_ptr<WorkerEnvironment> make_system_environment(
+    const std::filesystem::path& data_directory) {
+  return std::make_shared<SystemEnvironment>(std::filesystem::absolute(data_directory));
+}
+
+}  // namespace heddle
