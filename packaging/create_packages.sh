@@ -1,5 +1,5 @@
 #!/bin/bash
-# Packages a finished build. Both packages hold etcd and every shared library except glibc.
+# Packages a finished build. Both packages hold etcd and all libraries but glibc and libgcc.
 # Usage: packaging/create_packages.sh BUILD_DIRECTORY OUTPUT_DIRECTORY
 set -euo pipefail
 umask 022
@@ -19,13 +19,22 @@ find_owning_package() {
   dpkg-query --search "*${path#/usr}" | sed -n '1s/:.*//p'
 }
 
-# Copies the system file $1 into the directory $2, with its license, unless it is a part of glibc.
+# Copies the system file $1 into the directory $2, with its license, unless every system has it.
 bundle_file() {
   local package
   package=$(find_owning_package "$1")
-  [[ $package != libc6 ]] || return 0
+  [[ $package != libc6 && $package != libgcc-s1 ]] || return 0
   install -D -t "$2" "$1"
   install -D -m 644 "/usr/share/doc/$package/copyright" "$prefix/share/licenses/$package"
+}
+
+# Copies the libraries of the remaining arguments into lib/heddle/$1 and makes them search there.
+bundle_libraries() {
+  ldd "${@:2}" | awk '$2 == "=>" { print $3 }' | sort -u | while read -r library; do
+    bundle_file "$library" "$prefix/lib/heddle/$1"
+  done
+  # DT_RPATH, unlike DT_RUNPATH, also applies to the dependencies of the bundled libraries.
+  patchelf --force-rpath --set-rpath "\$ORIGIN/../lib/heddle/$1" "${@:2}"
 }
 
 stage_prefix() {
@@ -36,11 +45,8 @@ stage_prefix() {
   cp -r "$source_directory"/{README.md,docs} "$prefix/share/doc"
 
   bundle_file /usr/bin/etcd "$prefix/libexec/heddle"
-  ldd "$prefix"/bin/* | awk '$2 == "=>" { print $3 }' | sort -u | while read -r library; do
-    bundle_file "$library" "$prefix/lib/heddle/bundled"
-  done
-  # DT_RPATH, unlike DT_RUNPATH, also applies to the dependencies of the bundled libraries.
-  patchelf --force-rpath --set-rpath "\$ORIGIN/../lib/heddle/bundled" "$prefix"/bin/*
+  bundle_libraries service "$prefix"/bin/*
+  bundle_libraries runtime "$prefix/lib/libheddle_runtime.so"
   chmod -R u=rwX,go=rX "$prefix"
 }
 
@@ -62,7 +68,7 @@ Version: $version
 Architecture: amd64
 Maintainer: The Heddle project
 Installed-Size: $(du -sk "$root/usr" | cut -f1)
-Depends: libc6 (>= $(getconf GNU_LIBC_VERSION | cut -d' ' -f2)), libgcc-s1, libstdc++6
+Depends: libc6 (>= $(getconf GNU_LIBC_VERSION | cut -d' ' -f2)), libgcc-s1
 Suggests: g++, cmake, gdb
 Section: devel
 Priority: optional

@@ -12,11 +12,26 @@
 #include "base/subprocess.h"
 #include "debug/trace.h"
 #include "executor/factory.h"
+#include "executor/record_builder.h"
 #include "executor/test_process.h"
 #include "gdb_stops.h"
 
 namespace heddle {
 namespace {
+
+// Returns the addresses of the schedule's unsuppressed races and uses after free.
+std::vector<uint64_t> find_watched_addresses(const ProgramImage& image, const Prefix& prefix) {
+  TestProcess process(image, control::Mode::kReplay);
+  Symbolizer symbolizer(image, process.get_modules());
+  RecordBuilder builder(symbolizer, image.get_manifest().suppressions);
+  const control::ScheduleResult result = process.run_schedule(prefix, control::TraceDetail::kNone);
+  std::vector<uint64_t> addresses;
+  for (const control::RawFinding& finding : result.findings) {
+    if (!builder.resolve_finding(finding).suppression.empty()) continue;
+    for (const control::FindingSite& site : finding.sites) addresses.push_back(site.object);
+  }
+  return addresses;
+}
 
 // gdb writes to `ready_pipe` once its breakpoints are set.
 pid_t start_gdb(const ProgramImage& image, pid_t process_id, int ready_pipe,
@@ -49,6 +64,8 @@ void debug_schedule(const Program& program, const Prefix& prefix,
                     const std::vector<std::string>& gdb_arguments) {
   check_machine_support();
   const ProgramImage image(program, std::filesystem::temp_directory_path());
+  const control::BatchRequest request{.prefixes = {prefix},
+                                      .watched_addresses = find_watched_addresses(image, prefix)};
   TestProcess process(image, control::Mode::kDebug);
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) throw_system_error("create a pipe");
@@ -60,7 +77,7 @@ void debug_schedule(const Program& program, const Prefix& prefix,
     char byte = 0;
     if (TEMP_FAILURE_RETRY(read(ready_reader.get(), &byte, 1)) != 1) return;
     try {
-      process.run_schedule(prefix, control::TraceDetail::kNone);
+      process.run_batch(request);
       process.close_connection();
     } catch (const Error&) {
       // The user ended the process or left gdb before the end of the schedule.

@@ -37,7 +37,7 @@ bool are_valid_switch_points(const Prefix& prefix, const control::ScheduleResult
 
 bool is_valid_result(const Prefix& prefix, const control::ScheduleResult& result) {
   const control::ScheduleSummary& summary = result.summary;
-  return summary.status <= control::ScheduleStatus::kNeedsReplay &&
+  return summary.status <= control::ScheduleStatus::kNeedsRerun &&
          are_valid_booleans(summary.reached_step_limit, summary.fairness_excluded_choice,
                             summary.is_reused, summary.modified_files) &&
          std::ranges::all_of(result.steps, is_valid_step) &&

@@ -135,6 +135,17 @@ pid_t TestProcess::start_process() {
 }
 
 std::vector<control::ScheduleResult> TestProcess::run_batch(const control::BatchRequest& request) {
+  std::vector<control::ScheduleResult> results = exchange_batch(request);
+  if (results.back().summary.status == control::ScheduleStatus::kNeedsRerun) {
+    control::BatchRequest rerun = request;
+    rerun.prefixes = {request.prefixes[results.size() - 1]};
+    results.back() = std::move(exchange_batch(rerun).front());
+  }
+  return results;
+}
+
+std::vector<control::ScheduleResult> TestProcess::exchange_batch(
+    const control::BatchRequest& request) {
   const ScheduleSettings& settings = image_.get_manifest().settings;
   if (!process_) start_process();
   if (is_scratch_modified_) scratch_.reset_content();

@@ -38,6 +38,7 @@ class TestProcess {
 
  private:
   SandboxOptions make_sandbox_options() const;
+  std::vector<control::ScheduleResult> exchange_batch(const control::BatchRequest& request);
   void receive_or_fail(auto& message);
   ProcessExit reap_process();
   [[noreturn]] void fail_process(std::string_view cause);

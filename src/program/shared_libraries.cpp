@@ -54,7 +54,8 @@ bool is_system_library(std::string_view name) {
       {kLoaderName, kRuntimeLibraryName, "libatomic.so.1", "libc.so.6", "libdl.so.2",
        "libgcc_s.so.1", "libm.so.6", "libmvec.so.1", "libpthread.so.0", "librt.so.1",
        "libstdc++.so.6"});
-  return std::ranges::find(kNames, name) != kNames.end();
+  const bool serves_runtime = name.starts_with("libZydis.so") || name.starts_with("libZycore.so");
+  return serves_runtime || std::ranges::find(kNames, name) != kNames.end();
 }
 
 }  // namespace heddle
