@@ -4,11 +4,6 @@
 #include "chunk/chunk.h"
 
 namespace heddle {
-namespace {
-
-constexpr size_t kObjectIdLength = 64;
-
-}  // namespace
 
 // The index starts with a hash that binds the block IDs to the artifact ID.
 std::string encode_block_index(const ObjectId& artifact_id,

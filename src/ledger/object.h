@@ -10,6 +10,7 @@
 
 namespace heddle {
 
+inline constexpr size_t kObjectIdLength = 64;
 inline constexpr size_t kBlockBytes = size_t{1} << 20;
 
 // The values are stored.

@@ -35,8 +35,10 @@ std::string make_marker_key(const std::string& run_id, ObjectKind kind, const Ob
   return make_run_key(run_id, kind == ObjectKind::kChunk ? kChunkMarkerTag : kReferenceTag, id);
 }
 
+std::string format_sequence(uint64_t sequence) { return fmt::format("{:016x}", sequence); }
+
 std::string make_log_key(const std::string& run_id, uint64_t sequence) {
-  return make_run_key(run_id, kLogTag, fmt::format("{:016x}", sequence));
+  return make_run_key(run_id, kLogTag, format_sequence(sequence));
 }
 
 // A stored object is its kind in one byte, then its content.
@@ -169,8 +171,10 @@ WriteStatus ObjectStore::add_object(const StoreWrite& write, Transaction& transa
   }
 
   const bool is_chunk = kind == ObjectKind::kChunk;
+  // Chunk keys ascend with the sequence number, so compactions rarely rewrite old chunks.
+  const std::string sequence = format_sequence(last_sequence_ + 1);
   const std::string object_key =
-      is_chunk ? make_run_key(write.run_id, kChunkTag, object.id()) : "b" + object.id();
+      is_chunk ? make_run_key(write.run_id, kChunkTag, sequence + object.id()) : "b" + object.id();
   uint64_t size_bytes = object.content().size() + write.summary.size();
   if (is_chunk || get_reference_count(object.id(), transaction) == 0) {
     if (!object.has_content()) return WriteStatus::kNeedsContent;
@@ -190,7 +194,7 @@ WriteStatus ObjectStore::add_object(const StoreWrite& write, Transaction& transa
   run.set_stored_bytes(run.stored_bytes() + size_bytes);
   run.set_digest(run.digest() + std::stoull(object.id().substr(0, 16), nullptr, 16));
   transaction.marker_keys.insert(marker_key);
-  transaction.mutations.push_back({.key = marker_key});
+  transaction.mutations.push_back({.key = marker_key, .value = sequence});
   transaction.mutations.push_back(
       {.key = make_log_key(write.run_id, last_sequence_),
        .value = encode_fields(last_sequence_, kind, object.id(), write.summary)});
@@ -217,12 +221,19 @@ bool ObjectStore::has_object(const std::string& run_id, ObjectKind kind, const O
   return disk_->read_value(make_marker_key(run_id, kind, id)).has_value();
 }
 
+std::optional<std::string> ObjectStore::read_chunk(const std::string& run_id,
+                                                   const ObjectId& id) const {
+  const auto sequence = disk_->read_value(make_marker_key(run_id, ObjectKind::kChunk, id));
+  if (!sequence) return std::nullopt;
+  return disk_->read_value(make_run_key(run_id, kChunkTag, *sequence + id));
+}
+
 v1::GetObjectsResponse ObjectStore::read_objects(const v1::GetObjectsRequest& request) const {
   v1::GetObjectsResponse response;
   size_t byte_count = 0;
   for (const ObjectId& id : request.ids()) {
-    const std::optional<std::string> value = disk_->read_value(
-        request.run_id().empty() ? "b" + id : make_run_key(request.run_id(), kChunkTag, id));
+    const std::optional<std::string> value =
+        request.run_id().empty() ? disk_->read_value("b" + id) : read_chunk(request.run_id(), id);
     if (!value) break;
     *response.add_objects() = decode_stored_object(id, *value);
     if ((byte_count += value->size()) >= kPageBytes) break;
@@ -271,7 +282,7 @@ std::string ObjectStore::scrub_objects(const std::string& cursor) const {
     byte_count += key.size() + value.size();
     const std::string_view name = key.starts_with('d') ? key.substr(key.find('/') + 1) : key;
     if (name.starts_with('b') || name.starts_with(kChunkTag)) {
-      decode_stored_object(ObjectId(name.substr(1)), value);
+      decode_stored_object(ObjectId(name.substr(name.size() - kObjectIdLength)), value);
     }
     return true;
   });

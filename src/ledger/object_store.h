@@ -68,6 +68,7 @@ class ObjectStore {
  private:
   struct Transaction;
 
+  std::optional<std::string> read_chunk(const std::string& run_id, const ObjectId& id) const;
   WriteStatus add_object(const StoreWrite& write, Transaction& transaction);
   void delete_run(const std::string& run_id, Transaction& transaction);
   uint64_t& get_reference_count(const ObjectId& id, Transaction& transaction) const;

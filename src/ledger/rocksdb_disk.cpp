@@ -16,11 +16,9 @@ namespace {
 rocksdb::Options make_database_options() {
   rocksdb::Options options;
   options.create_if_missing = true;
-  // Objects are immutable and already compressed. In blob files, compactions do not rewrite them.
-  options.enable_blob_files = true;
-  options.min_blob_size = 2048;
-  options.enable_blob_garbage_collection = true;
-  options.blob_garbage_collection_age_cutoff = 0;
+  options.max_background_jobs = 4;
+  options.max_bytes_for_level_base = size_t{128} << 20;
+  options.target_file_size_base = size_t{32} << 20;
   options.compression = rocksdb::kLZ4Compression;
   options.write_buffer_size = size_t{32} << 20;
   options.max_write_buffer_number = 4;

@@ -4,3 +4,8 @@ heddle_add_component(test_support
   LIBRARIES heddle_schedule)
 target_include_directories(heddle_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 set_target_properties(heddle_test_support PROPERTIES EXCLUDE_FROM_ALL ON)
+
+heddle_add_component(chunk_fixtures
+  SOURCES chunk_fixtures.cpp
+  LIBRARIES heddle_chunk heddle_test_support)
+set_target_properties(heddle_chunk_fixtures PROPERTIES EXCLUDE_FROM_ALL ON)

@@ -1,0 +1,1 @@
+heddle_add_unit_test(chunk SOURCES chunk_test.cpp LIBRARIES heddle_chunk_fixtures)

@@ -1,0 +1,73 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/file.h"
+#include "base/hash.h"
+#include "ledger/object_store.h"
+
+namespace heddle {
+namespace {
+
+StoreWrite make_random_block_write(const std::string& run_id, uint32_t seed) {
+  std::mt19937 random(seed);
+  std::string content(200'000, '\0');
+  for (char& byte : content) byte = static_cast<char>(random());
+  StoreWrite write{run_id, v1::StorageObject()};
+  write.object->set_kind(static_cast<uint32_t>(ObjectKind::kBlock));
+  write.object->set_id(compute_content_hash(content));
+  write.object->set_content(content);
+  return write;
+}
+
+TEST(RocksDbDiskTest, KeepsObjectsAcrossReopeningAndReleasesDeletedSpace) {
+  const TemporaryDirectory directory;
+  ObjectStore store(make_rocksdb_disk(directory.get_path()));
+  store.open_store(false);
+  const StoreWrite kept_write = make_random_block_write("kept", 0);
+  store.commit_writes({kept_write});
+  for (uint32_t seed = 1; seed <= 10; ++seed) {
+    store.commit_writes({make_random_block_write("deleted", seed)});
+  }
+  ASSERT_EQ(store.open_store(false).at("deleted").object_count(), 10U);
+  EXPECT_EQ(store.list_entries("deleted", 4, 11, false).entries_size(), 7);
+  EXPECT_EQ(store.scrub_objects(""), "");
+  EXPECT_GT(store.get_usage().used_bytes, 2'000'000U);
+
+  store.commit_writes({{.run_id = "deleted"}});
+  store.compact_run("deleted");
+  store.open_store(false);  // Obsolete files are removed in the background; reopening awaits that.
+  EXPECT_LT(store.get_usage().used_bytes, 500'000U);
+  v1::GetObjectsRequest request;
+  request.add_ids(kept_write.object->id());
+  EXPECT_EQ(store.read_objects(request).objects_size(), 1);
+}
+
+TEST(RocksDbDiskTest, ReportsDamagedAndMissingFilesAsCorruptData) {
+  for (const std::string name : {"CURRENT", "MANIFEST", ".sst", ".blob"}) {
+    for (const bool removes_file : {false, true}) {
+      SCOPED_TRACE(name + (removes_file ? " removed" : " overwritten"));
+      const TemporaryDirectory directory;
+      ObjectStore store(make_rocksdb_disk(directory.get_path()));
+      store.open_store(false);
+      store.commit_writes({make_random_block_write("run", 0)});
+      store.open_store(false);
+      for (const auto& file : std::filesystem::directory_iterator(directory.get_path() / "store")) {
+        if (file.path().filename().string().find(name) == std::string::npos) continue;
+        write_file_atomically(file.path(), std::string(file.file_size(), 'x'));
+        if (removes_file) std::filesystem::remove(file.path());
+      }
+      try {
+        store.open_store(false);
+        store.scrub_objects("");
+        ADD_FAILURE() << "the damage was not detected";
+      } catch (const Error& error) {
+        EXPECT_EQ(error.get_code(), ErrorCode::kCorruptData) << error.what();
+      }
+      EXPECT_TRUE(store.open_store(true).empty());
+    }
+  }
+}
+
+}  // namespace
+}  // namespace heddle

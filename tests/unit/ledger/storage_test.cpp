@@ -1,0 +1,282 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "base/hash.h"
+#include "ledger/chunk_feed.h"
+#include "support/chunk_fixtures.h"
+#include "unit/ledger/storage_cluster.h"
+
+namespace heddle {
+namespace {
+
+std::string make_numbered_chunk(uint64_t number) {
+  return build_chunk({Record()}, {"run"}, {}, number);
+}
+
+template <typename Value>
+std::optional<ErrorCode> get_error_code(const Result<Value>& result) {
+  return result.is_ok() ? std::nullopt : std::optional(result.get_error().get_code());
+}
+
+struct ChunkListing {
+  Result<bool> is_authoritative;
+  std::set<ObjectId> ids;
+};
+
+ChunkListing list_chunks(StorageCluster& cluster) {
+  ChunkFeed feed(cluster.ledger, "run");
+  ChunkListing listing{
+      cluster.simulation.await_result<bool>([&](auto on_done) { feed.refresh_entries(on_done); })};
+  for (const ChunkEntry& entry : feed.get_new_entries()) listing.ids.insert(entry.id);
+  return listing;
+}
+
+void put_chunks(StorageCluster& cluster, uint64_t first_number, uint64_t count) {
+  for (uint64_t number = first_number; number < first_number + count; ++number) {
+    cluster.put_chunk(make_numbered_chunk(number)).get_value();
+  }
+}
+
+TEST(StorageTest, KeepsAcknowledgedChunksThroughPowerLossOfAllNodes) {
+  StorageCluster cluster(3);
+  put_chunks(cluster, 0, 5);
+  for (size_t index = 0; index < 3; ++index) cluster.start_node(index);
+  EXPECT_EQ(list_chunks(cluster).ids.size(), 5U);
+}
+
+TEST(StorageTest, RefusesWritesAndReadsWithoutMajority) {
+  StorageCluster cluster(3);
+  cluster.stop_node(0);
+  cluster.get_process(1).set_paused(true);
+  const int64_t start_ms = cluster.simulation.get_time_ms();
+  EXPECT_EQ(get_error_code(cluster.put_chunk(make_numbered_chunk(0))), ErrorCode::kUnavailable);
+  EXPECT_LE(cluster.simulation.get_time_ms() - start_ms, 11'000);
+  const ChunkListing listing = list_chunks(cluster);
+  EXPECT_EQ(get_error_code(listing.is_authoritative), ErrorCode::kUnavailable);
+  EXPECT_TRUE(listing.ids.empty());
+}
+
+TEST(StorageTest, RefusesChunkThatOmitsRecords) {
+  StorageCluster cluster(1);
+  EXPECT_EQ(get_error_code(cluster.put_chunk(build_chunk({}, {"run"}))), ErrorCode::kInvalidInput);
+  EXPECT_EQ(get_error_code(cluster.put_chunk("not a chunk")), ErrorCode::kInvalidInput);
+}
+
+TEST(StorageTest, ReaderWritesMinorityChunkBackBeforeCountingIt) {
+  StorageCluster cluster(3);
+  cluster.node_options.repair_interval_ms = 3'600'000;
+  for (size_t index = 0; index < 3; ++index) cluster.start_node(index);
+  cluster.simulation.run_for(500);
+  cluster.simulation.block_link("client", "storage-1");
+  cluster.stop_node(2);
+  ASSERT_FALSE(cluster.put_chunk(make_numbered_chunk(0)).is_ok());
+  ASSERT_EQ(cluster.get_status(1).object_count, 0U);
+  cluster.simulation.heal_network();
+  EXPECT_EQ(list_chunks(cluster).ids.size(), 1U);
+  EXPECT_EQ(cluster.get_status(1).object_count, 1U);
+}
+
+TEST(StorageTest, AcknowledgementOfWipedNodeDoesNotCompleteMajority) {
+  StorageCluster cluster(3);
+  cluster.disks[1]->set_capacity(0);
+  cluster.disks[2]->set_capacity(0);
+  std::optional<Result<>> result;
+  cluster.ledger.put_chunk(make_numbered_chunk(0), [&](const Result<>& value) { result = value; });
+  cluster.simulation.run_for(100);
+  ASSERT_EQ(cluster.get_status(0).object_count, 1U);
+
+  cluster.simulation.block_link("client", "storage-0");
+  cluster.wipe_and_restart_node(0);
+  cluster.simulation.run_for(100);
+  ASSERT_TRUE(cluster.get_status(0).is_caught_up);
+  cluster.simulation.isolate_node("storage-0");
+  cluster.disks[1]->set_capacity(1 << 20);
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return result.has_value(); }, 20'000));
+  EXPECT_EQ(cluster.get_status(1).object_count, 1U);
+  EXPECT_EQ(get_error_code(*result), ErrorCode::kUnavailable);
+}
+
+TEST(StorageTest, CatchesUpFromEmptyOldAndCorruptDisks) {
+  StorageCluster cluster(3);
+  put_chunks(cluster, 0, 3);
+  const MemoryDisk::Contents old_contents = cluster.disks[1]->get_synced_contents();
+  put_chunks(cluster, 3, 4200);  // More than one page.
+  const std::vector<std::function<void(MemoryDisk&)>> faults = {
+      &MemoryDisk::reset_store, [&](MemoryDisk& disk) { disk.restore_contents(old_contents); },
+      &MemoryDisk::corrupt_store};
+  for (size_t index = 0; index < faults.size(); ++index) {
+    faults[index](*cluster.disks[index]);
+    cluster.start_node(index);
+    ASSERT_TRUE(
+        cluster.simulation.run_until([&] { return cluster.get_status(index).is_serving; }, 60'000));
+    EXPECT_TRUE(cluster.get_status(index).is_caught_up);
+    EXPECT_EQ(cluster.get_status(index).object_count, 4203U);
+  }
+  EXPECT_EQ(list_chunks(cluster).ids.size(), 4203U);
+}
+
+TEST(StorageTest, ScrubReplacesDamagedObject) {
+  StorageCluster cluster(3);
+  put_chunks(cluster, 0, 1);
+  cluster.simulation.run_for(100);
+  const std::string key = "drun/c0000000000000001" + compute_content_hash(make_numbered_chunk(0));
+  const std::optional<std::string> intact_value = cluster.disks[0]->read_value(key);
+  ASSERT_TRUE(intact_value);
+  cluster.disks[0]->write_batch({{.key = key, .value = *intact_value + "x"}});
+  cluster.simulation.run_for(20'000);
+  EXPECT_EQ(cluster.disks[0]->read_value(key), intact_value);
+}
+
+TEST(StorageTest, NodeThatCannotCatchUpTakesWritesButProvesNoAbsence) {
+  StorageCluster cluster(3);
+  cluster.simulation.isolate_node("storage-1");
+  put_chunks(cluster, 0, 1);
+  cluster.stop_node(2);
+  cluster.wipe_and_restart_node(0);
+  cluster.simulation.heal_network();
+  put_chunks(cluster, 1, 1);
+  ChunkListing listing = list_chunks(cluster);
+  EXPECT_FALSE(listing.is_authoritative.get_value());
+  EXPECT_EQ(listing.ids.size(), 1U);
+
+  cluster.start_node(2);
+  cluster.simulation.run_for(5'000);
+  listing = list_chunks(cluster);
+  EXPECT_TRUE(listing.is_authoritative.get_value());
+  EXPECT_EQ(listing.ids.size(), 2U);
+}
+
+TEST(StorageTest, PausedNodeDelaysNeitherWritesNorListings) {
+  StorageCluster cluster(3);
+  cluster.get_process(1).set_paused(true);
+  const int64_t start_ms = cluster.simulation.get_time_ms();
+  put_chunks(cluster, 0, 20);
+  EXPECT_EQ(list_chunks(cluster).ids.size(), 20U);
+  EXPECT_LT(cluster.simulation.get_time_ms() - start_ms, 100);
+}
+
+TEST(StorageTest, RepairFillsNodeAfterFullAndFailingDisk) {
+  StorageCluster cluster(3);
+  cluster.disks[0]->set_capacity(0);
+  put_chunks(cluster, 0, 5);
+  cluster.disks[0]->set_failing(true);
+  put_chunks(cluster, 5, 5);
+  cluster.simulation.run_for(3'000);
+  EXPECT_EQ(cluster.get_status(0).error, "injected disk failure");
+  cluster.disks[0]->set_failing(false);
+  cluster.disks[0]->set_capacity(1 << 20);
+  cluster.simulation.run_for(5'000);
+  EXPECT_EQ(cluster.get_status(0).object_count, 10U);
+}
+
+TEST(StorageTest, OverloadedNodeRefusesWritesAndClientRetries) {
+  StorageCluster cluster(1);
+  cluster.node_options.max_queued_bytes = 1;
+  cluster.start_node(0);
+  int refusal_count = 0;
+  cluster.simulation.observe_call = [&](const ObservedCall& call) {
+    refusal_count += call.response.is_ok() ? 0 : 1;
+  };
+  EXPECT_TRUE(cluster.simulation
+                  .await_result([&](auto on_done) {
+                    const Callback<> on_chunk = join_callbacks(20, on_done);
+                    for (int number = 0; number < 20; ++number) {
+                      cluster.ledger.put_chunk(make_numbered_chunk(number), on_chunk);
+                    }
+                  })
+                  .is_ok());
+  EXPECT_GT(refusal_count, 0);
+}
+
+TEST(StorageTest, SharesArtifactsUntilTheirLastRunIsDeleted) {
+  StorageCluster cluster(3);
+  Simulation& simulation = cluster.simulation;
+  const std::string artifact = std::string(2 * kBlockBytes, 'a') + std::string(100'000, 'b');
+  const auto put_artifact = [&](const char* run_id, const std::string& bytes) {
+    return simulation.await_result<std::string>(
+        [&](auto on_id) { cluster.ledger.put_artifact(run_id, bytes, on_id); });
+  };
+  const auto get_artifact = [&](const std::string& id) {
+    return simulation.await_result<std::string>(
+        [&](auto on_bytes) { cluster.ledger.get_artifact(id, on_bytes); });
+  };
+  const auto delete_run = [&](const char* run_id) {
+    simulation.await_result([&](auto on_done) { cluster.ledger.delete_run(run_id, on_done); })
+        .get_value();
+  };
+  EXPECT_EQ(get_artifact(put_artifact("run", "").get_value()).get_value(), "");
+  const std::string id = put_artifact("run", artifact).get_value();
+  EXPECT_EQ(id, compute_content_hash(artifact));
+  put_chunks(cluster, 0, 1);
+  simulation.run_for(100);
+
+  size_t sent_bytes = 0;
+  simulation.observe_call = [&](const ObservedCall& call) { sent_bytes += call.request.size(); };
+  EXPECT_EQ(put_artifact("second", artifact).get_value(), id);
+  EXPECT_LT(sent_bytes, 10'000U);
+
+  cluster.stop_node(2);
+  delete_run("run");
+  EXPECT_TRUE(get_artifact(id).get_value() == artifact);
+  EXPECT_EQ(get_error_code(cluster.put_chunk(make_numbered_chunk(1))), ErrorCode::kNotFound);
+  delete_run("second");
+  cluster.start_node(2);
+  simulation.run_for(10'000);
+  EXPECT_EQ(get_error_code(get_artifact(id)), ErrorCode::kNotFound);
+  for (const auto& disk : cluster.disks) EXPECT_LT(disk->get_used_bytes(), 100U);
+}
+
+// A disk is wiped or rolled back only while the node that last lost data has caught up since.
+void run_random_faults(size_t node_count, uint64_t seed) {
+  StorageCluster cluster(node_count, seed);
+  Simulation& simulation = cluster.simulation;
+  simulation.conditions = {100, 80'000, 0.02, 0.05};
+  std::set<ObjectId> required_ids;
+  std::vector<MemoryDisk::Contents> snapshots(node_count);
+  size_t damaged_index = 0;
+  for (uint64_t number = 0; number < 80; ++number) {
+    const std::string bytes = make_numbered_chunk(number);
+    cluster.ledger.put_chunk(bytes, [&required_ids, bytes](const Result<>& result) {
+      if (result.is_ok()) required_ids.insert(compute_content_hash(bytes));
+    });
+    simulation.run_for(simulation.draw_integer(0, 150));
+    const size_t index = simulation.draw_integer(0, static_cast<int64_t>(node_count) - 1);
+    const int64_t action = simulation.draw_integer(0, 11);
+    if (action == 0) cluster.start_node(index);
+    if (action == 1) snapshots[index] = cluster.disks[index]->get_synced_contents();
+    if (action == 2) simulation.block_link("client", cluster.names[index]);
+    if (action == 3) simulation.block_link(cluster.names[damaged_index], cluster.names[index]);
+    if (action == 4 || action == 5) simulation.heal_network();
+    if ((action == 6 || action == 7) && cluster.get_status(damaged_index).is_caught_up) {
+      cluster.disks[index]->restore_contents(snapshots[index]);
+      cluster.start_node(damaged_index = index);
+    }
+    if (action == 8) {
+      const std::set<ObjectId> expected_ids = required_ids;
+      ChunkListing listing = list_chunks(cluster);
+      if (listing.is_authoritative.is_ok() && listing.is_authoritative.get_value()) {
+        ASSERT_TRUE(std::ranges::includes(listing.ids, expected_ids));
+      }
+      required_ids.merge(listing.ids);
+    }
+  }
+  simulation.heal_network();
+  simulation.conditions = {};
+  simulation.run_for(40'000);
+  const ChunkListing listing = list_chunks(cluster);
+  ASSERT_FALSE(required_ids.empty());
+  ASSERT_TRUE(std::ranges::includes(listing.ids, required_ids));
+  for (size_t index = 0; index < node_count; ++index) {
+    ASSERT_EQ(cluster.get_status(index).object_count, listing.ids.size());
+  }
+}
+
+TEST(StorageTest, LosesNoAcknowledgedOrCountedChunkUnderRandomFaults) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    ASSERT_NO_FATAL_FAILURE(run_random_faults(seed % 3 == 0 ? 5 : 3, seed)) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace heddle

@@ -1,0 +1,307 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "schedule/outcome.h"
+#include "support/chunk_fixtures.h"
+#include "support/synthetic_executor.h"
+#include "unit/ledger/storage_cluster.h"
+
+namespace heddle {
+namespace {
+
+// A run of one program on one storage node, and every record that was stored for it.
+struct VerifiedRun {
+  explicit VerifiedRun(const TreeLimits& limits)
+      : limits(limits), verifier(cluster.ledger, "run", {limits}) {}
+
+  void put_range(const std::vector<Record>& tree, uint32_t pass, const KeyRange& range = {}) {
+    const ChunkScope scope{"run", 0, pass, limits.max_switches};
+    const std::vector<Record> records = select_chunk_records(tree, scope, range);
+    cluster.put_chunk(build_chunk(records, scope, range, ++chunk_count)).get_value();
+    if (range.empty()) return;
+    for (const Record& record : records) {
+      copies[record.prefix].push_back(record);
+      if (range.contains(record.prefix) && record.preemption_count == pass && !record.divergence &&
+          !record.blocked_cause) {
+        repeated_count += ++primary_counts[record.prefix] == 2 ? 1 : 0;
+      }
+    }
+  }
+
+  ProgramResult build_live_result() {
+    cluster.refresh_verifier(verifier).get_value();
+    return cluster.simulation
+        .await_result<RunResult>([&](auto on_result) { verifier.build_live_result(on_result); })
+        .get_value()
+        .programs.at(0);
+  }
+
+  RunResult seal_result() {
+    cluster.refresh_verifier(verifier).get_value();
+    return cluster.simulation
+        .await_result<SealedResult>([&](auto on_sealed) { verifier.prepare_seal(on_sealed); })
+        .get_value()
+        .result;
+  }
+
+  std::string read_listing(ListingRequest request) {
+    std::string text;
+    request.write_lines = [&](std::string_view lines) { return !text.append(lines).empty(); };
+    cluster.simulation
+        .await_result([&](auto on_done) { verifier.stream_listing(request, on_done); })
+        .get_value();
+    return text;
+  }
+
+  const TreeLimits limits;
+  StorageCluster cluster{1};
+  RunVerifier verifier;
+  std::map<Prefix, std::vector<Record>> copies;
+  std::map<Prefix, int> primary_counts;
+  uint64_t repeated_count = 0;
+  uint64_t chunk_count = 0;
+};
+
+// The expected result, by recursion over the stored records from the root.
+struct ExpectedResult {
+  explicit ExpectedResult(VerifiedRun& run) : run(run), counts(run.limits.bound + 1) {
+    visit_prefix({}, 0, false);
+  }
+
+  void visit_prefix(Prefix prefix, uint32_t preemption_count, bool is_blocked) {
+    const Record* record = nullptr;
+    bool has_diverged = false;
+    for (const Record& copy : run.copies[prefix]) {
+      is_blocked |= copy.blocked_cause.has_value();
+      if (copy.blocked_cause) continue;
+      has_diverged |= copy.divergence || (record != nullptr && *record != copy);
+      record = &copy;
+    }
+    if (record == nullptr || has_diverged) {
+      const char* state = has_diverged ? "diverged" : is_blocked ? "blocked" : "pending";
+      unexplored += format_prefix(prefix) + "\t" + state + "\n";
+      divergence_count += has_diverged ? 1 : 0;
+      completed_bound = std::min<int64_t>(completed_bound, int64_t{preemption_count} - 1);
+      return;
+    }
+    add_schedule(*record);
+    if (prefix.size() == run.limits.max_switches) return;
+    std::map<ForcedSwitch, uint32_t> children;
+    for (const SwitchPointSpan& span : record->switch_points) {
+      for (uint32_t offset = 0; offset < span.step_count; ++offset) {
+        for (const ThreadId thread : span.alternatives) {
+          children[{span.first_step + offset, thread}] = preemption_count + span.is_preemption;
+        }
+      }
+    }
+    prefix.emplace_back();
+    for (const auto& [forced, child_preemption_count] : children) {
+      if (child_preemption_count > run.limits.bound) continue;
+      prefix.back() = forced;
+      visit_prefix(prefix, child_preemption_count, is_blocked || record->reached_step_limit);
+    }
+  }
+
+  void add_schedule(const Record& record) {
+    const std::string text = format_prefix(record.prefix);
+    schedules += text + "\t" + std::to_string(record.preemption_count) + "\t" +
+                 std::string(get_outcome_name(record.get_outcome())) + "\n";
+    ++counts[record.preemption_count];
+    for (const auto& [kind, location, message] : record.findings) {
+      BugGroup& group = bugs[{kind, location}];
+      if (++group.schedule_count > 1 && group.preemption_count <= record.preemption_count) continue;
+      group = {kind,    location, group.schedule_count, record.prefix, record.preemption_count,
+               message, text};
+    }
+  }
+
+  void check_result(const ProgramResult& actual) const {
+    EXPECT_EQ(actual.is_complete, unexplored.empty());
+    EXPECT_EQ(actual.schedule_counts_by_preemptions, counts);
+    EXPECT_EQ(actual.schedule_count, uint64_t(std::ranges::count(schedules, '\n')));
+    EXPECT_EQ(actual.unexplored_prefix_count, uint64_t(std::ranges::count(unexplored, '\n')));
+    EXPECT_EQ(actual.completed_bound ? int64_t{*actual.completed_bound} : -1, completed_bound);
+    EXPECT_EQ(actual.divergence_count, divergence_count);
+    // In a diverged subtree, the statistic also counts first executions.
+    if (divergence_count == 0) {
+      EXPECT_EQ(actual.statistics.repeated_count, run.repeated_count);
+    }
+    std::vector<BugGroup> groups;
+    for (const auto& [key, group] : bugs) groups.push_back(group);
+    EXPECT_EQ(actual.bugs, groups);
+  }
+
+  VerifiedRun& run;
+  std::vector<uint64_t> counts;
+  std::string schedules;
+  std::string unexplored;
+  uint64_t divergence_count = 0;
+  int64_t completed_bound = run.limits.bound;
+  std::map<std::pair<Outcome, std::string>, BugGroup> bugs;
+};
+
+enum class ChunkFault { kNone, kOmitted, kConflicting, kDiverged, kBlocked, kStepLimit, kCount };
+
+using PassRange = std::pair<uint32_t, KeyRange>;
+
+// Cuts each pass at random keys, not all of which name schedules, and adds overlapping ranges.
+std::vector<PassRange> draw_ranges(const std::vector<Record>& tree, uint32_t bound,
+                                   std::mt19937& random) {
+  const auto draw_key = [&] {
+    const Prefix& prefix = tree[random() % tree.size()].prefix;
+    return std::vector{prefix, get_successor_key(prefix),
+                       get_subtree_end_key(prefix)}[random() % 3];
+  };
+  std::vector<PassRange> ranges;
+  for (uint32_t pass = 0; pass <= bound; ++pass) {
+    std::vector<Prefix> cuts = {{}, get_end_key()};
+    for (auto count = random() % 6; count > 0; --count) cuts.push_back(draw_key());
+    std::sort(cuts.begin(), cuts.end());
+    for (size_t index = 1; index < cuts.size(); ++index) {
+      ranges.push_back({pass, {cuts[index - 1], cuts[index]}});
+    }
+    for (auto count = random() % 3; count > 0; --count) {
+      const auto [begin, end] = std::minmax({draw_key(), draw_key()});
+      ranges.push_back({pass, {begin, end}});
+    }
+  }
+  std::ranges::shuffle(ranges, random);
+  return ranges;
+}
+
+// Stores `range` with one faulty record. Half of the time that is one of the first, the ancestors.
+void put_faulty_range(VerifiedRun& run, const std::vector<Record>& tree, const PassRange& range,
+                      ChunkFault fault, std::mt19937& random) {
+  std::vector<Record> records =
+      select_chunk_records(tree, {"run", 0, range.first, run.limits.max_switches}, range.second);
+  if (fault == ChunkFault::kOmitted || records.empty()) return;
+  const size_t candidate_count = std::min<size_t>(records.size(), random() % 2 == 0 ? 3 : SIZE_MAX);
+  Record& record = records[random() % candidate_count];
+  if (fault == ChunkFault::kConflicting) ++record.fingerprint;
+  if (fault == ChunkFault::kDiverged) record.divergence = Divergence{1, "load", "store"};
+  if (fault == ChunkFault::kBlocked) record.blocked_cause = "out of memory";
+  run.put_range(records, range.first, range.second);
+}
+
+// Returns whether the run is complete.
+bool check_random_run(uint32_t seed) {
+  std::mt19937 random(seed);
+  const auto draw_number = [&](uint32_t limit) { return static_cast<uint32_t>(random() % limit); };
+  TreeLimits limits{draw_number(4)};
+  if (draw_number(2) == 0) limits.max_switches = draw_number(4);
+  std::vector<Record> tree =
+      enumerate_synthetic_records({.thread_count = limits.bound < 2 ? 3 : 1 + draw_number(2),
+                                   .operation_count = 1,
+                                   .seed = seed,
+                                   .operation_count_spread = 2,
+                                   .bug_period = 7},
+                                  limits);
+  const auto fault = static_cast<ChunkFault>(seed % static_cast<int>(ChunkFault::kCount));
+  if (fault == ChunkFault::kStepLimit) tree[draw_number(tree.size())].reached_step_limit = true;
+
+  VerifiedRun run(limits);
+  const std::vector<PassRange> ranges = draw_ranges(tree, limits.bound, random);
+  const size_t faulty_index = draw_number(ranges.size());
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    put_faulty_range(run, tree, ranges[index], index == faulty_index ? fault : ChunkFault::kNone,
+                     random);
+    if (draw_number(4) == 0) run.build_live_result();
+  }
+
+  const ExpectedResult expected(run);
+  const ProgramResult live = run.build_live_result();
+  if (live.is_complete || fault == ChunkFault::kNone) expected.check_result(live);
+  const RunResult sealed = decode_run_result(encode_run_result(run.seal_result()));
+  expected.check_result(sealed.programs[0]);
+  EXPECT_EQ(run.read_listing({.chunk_set_id = sealed.chunk_set_ids[0]}), expected.schedules);
+  EXPECT_EQ(run.read_listing({ListingKind::kUnexplored}), expected.unexplored);
+  return sealed.programs[0].is_complete;
+}
+
+TEST(VerifierTest, EqualsRecursionOverStoredRecordsForRandomChunks) {
+  constexpr uint32_t kSeedCount = 1200;
+  uint32_t complete_count = 0;
+  for (uint32_t seed = 1; seed <= kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    complete_count += check_random_run(seed) ? 1 : 0;
+  }
+  EXPECT_GT(complete_count, kSeedCount / 5);
+  EXPECT_LT(complete_count, kSeedCount * 4 / 5);
+}
+
+const std::vector<Record>& get_small_tree() {
+  static const auto kTree =
+      enumerate_synthetic_records({.thread_count = 2, .operation_count = 1}, {.bound = 3});
+  return kTree;
+}
+
+TEST(VerifierTest, SealsCompleteRunWithoutReadingChunksOrEmptyPasses) {
+  VerifiedRun run({.bound = 100});
+  run.cluster.simulation.observe_call = [](const ObservedCall& call) {
+    EXPECT_FALSE(call.path.ends_with("GetChunks"));
+  };
+  for (uint32_t pass = 0; pass <= 3; ++pass) run.put_range(get_small_tree(), pass);
+  const ProgramResult result = run.seal_result().programs[0];
+  EXPECT_TRUE(result.is_complete);
+  EXPECT_EQ(result.schedule_count, 19U);
+  EXPECT_TRUE(run.verifier.get_coverage(0, 4).covered.get_gaps().empty());
+}
+
+TEST(VerifierTest, IgnoresChunksOfOtherLimits) {
+  VerifiedRun run({.bound = 0});
+  run.cluster.put_chunk(build_chunk({get_small_tree()[0]}, {"run", 0, 0, 0})).get_value();
+  run.put_range(get_small_tree(), 1);
+  EXPECT_EQ(run.seal_result().programs[0].schedule_count, 0U);
+  EXPECT_EQ(run.read_listing({ListingKind::kUnexplored}), "root\tpending\n");
+}
+
+TEST(VerifierTest, RealRecordSupersedesBlockedOne) {
+  VerifiedRun run({.bound = 0});
+  const KeyRange range{parse_prefix("2:2")};
+  run.put_range({{.blocked_cause = "out of memory"}}, 0, range);
+  EXPECT_EQ(run.seal_result().programs[0].blocked_groups,
+            (std::vector<BlockedGroup>{{"out of memory", 1, {}}}));
+  EXPECT_EQ(run.verifier.get_coverage(0, 0).blocked.get_ranges(), std::vector{range});
+  EXPECT_TRUE(run.verifier.get_coverage(0, 0).covered.empty());
+
+  run.put_range(get_small_tree(), 0);
+  EXPECT_TRUE(run.seal_result().programs[0].is_complete);
+  EXPECT_TRUE(run.verifier.get_coverage(0, 0).blocked.empty());
+}
+
+TEST(VerifierTest, LateConflictChangesNextSealButNotSealedListing) {
+  VerifiedRun run({.bound = 0});
+  run.put_range(get_small_tree(), 0);
+  const RunResult first_seal = run.seal_result();
+  run.put_range({{.fingerprint = 1}}, 0);
+  const ProgramResult result = run.seal_result().programs[0];
+  EXPECT_TRUE(run.verifier.has_divergence(0));
+  EXPECT_EQ(result.schedule_count, 0U);
+  EXPECT_EQ(result.divergences.at(0).divergence.step, std::nullopt);
+  EXPECT_EQ(run.read_listing({.chunk_set_id = first_seal.chunk_set_ids[0]}),
+            "root\t0\tpass\n4:2\t0\tpass\n2:2\t0\tpass\n");
+}
+
+TEST(VerifierTest, ReportsSampleBugsOnceAndWithoutCoverage) {
+  VerifiedRun run({.bound = 0});
+  const Record failure{.prefix = parse_prefix("1:1,5:2"),
+                       .preemption_count = 2,
+                       .findings = {{Outcome::kCrash, "a.c:1"}}};
+  for (const uint32_t first_index : {0, 1}) {
+    const KeyRange range{make_sample_key(first_index), make_sample_key(first_index + 2)};
+    run.cluster
+        .put_chunk(
+            build_chunk({failure, failure}, {.run_id = "run", .kind = ChunkKind::kSample}, range))
+        .get_value();
+  }
+  const ProgramResult result = run.seal_result().programs[0];
+  EXPECT_FALSE(result.is_complete);
+  EXPECT_EQ(result.schedule_count, 0U);
+  EXPECT_EQ(result.sample_count, 3U);
+  EXPECT_EQ(result.bugs.at(0).schedule_count, 3U);
+  EXPECT_EQ(result.bugs.at(0).prefix, failure.prefix);
+}
+
+}  // namespace
+}  // namespace heddle
