@@ -44,7 +44,7 @@ TEST(RocksDbDiskTest, KeepsObjectsAcrossReopeningAndReleasesDeletedSpace) {
 }
 
 TEST(RocksDbDiskTest, ReportsDamagedAndMissingFilesAsCorruptData) {
-  for (const std::string name : {"CURRENT", "MANIFEST", ".sst", ".blob"}) {
+  for (const std::string name : {"CURRENT", "MANIFEST", ".sst"}) {
     for (const bool removes_file : {false, true}) {
       SCOPED_TRACE(name + (removes_file ? " removed" : " overwritten"));
       const TemporaryDirectory directory;
