@@ -175,4 +175,3 @@ internal heddle_write_output
   internal heddle_libc_\name
   .zero 8
 .endr
-.weak heddle_on_translator_exit

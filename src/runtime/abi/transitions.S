@@ -137,6 +137,7 @@ internal heddle_system_call_entry
   .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
     movaps %xmm\index, 64 + 16 * \index(%rsp)
   .endr
+  xor %r11d, %r11d
   mov %rsp, %rdi
   call heddle_emulate_system_call
   .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15

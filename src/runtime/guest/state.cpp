@@ -29,7 +29,6 @@ void resolve_libc_functions() {
   resolve_function(libc.strnlen, "strnlen");
   resolve_function(libc.memchr, "memchr");
   resolve_function(libc.sysconf, "sysconf");
-  resolve_function(libc.clock_gettime, "clock_gettime");
   resolve_function(libc.pthread_exit, "pthread_exit");
   resolve_function(libc.start_main, "__libc_start_main");
 }

@@ -60,7 +60,6 @@ struct LibcFunctions {
   size_t (*strnlen)(const char*, size_t);
   void* (*memchr)(const void*, int, size_t);
   long (*sysconf)(int);
-  int (*clock_gettime)(clockid_t, timespec*);
   void (*pthread_exit)(void*);
   int (*start_main)(int (*)(int, char**, char**), int, char**, void*, void*, void*, void*);
 };

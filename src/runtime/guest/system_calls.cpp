@@ -2,6 +2,7 @@
 // reach the kernel. The host executes or refuses the others; see native/system_call_policy.h.
 
 #include <linux/futex.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -76,6 +77,12 @@ CallResult emulate_scheduling_call(const SystemCall& call) {
       return gettimeofday(get_pointer<timeval>(call, 0), nullptr);
     case SYS_time:
       return time(get_pointer<time_t>(call, 0));
+    case SYS_madvise: {  // Hints that change no data.
+      const uint64_t advice = call.arguments[2];
+      const bool is_hint =
+          advice <= MADV_WILLNEED || advice == MADV_HUGEPAGE || advice == MADV_NOHUGEPAGE;
+      return is_hint ? CallResult(0) : std::nullopt;
+    }
     case SYS_sched_getparam:
       *get_pointer<sched_param>(call, 1) = {};
       return 0;

@@ -1,10 +1,112 @@
+// Runs all schedules in one process. Each starts from the state that the previous schedule had at
+// the step where the two differ.
+
+#include <algorithm>
+
+#include "runtime/guest/state.h"
+#include "runtime/memo/memoizing_machine.h"
+#include "runtime/native/helpers.h"
+#include "runtime/native/signals.h"
+#include "runtime/native/watchdog.h"
+#include "runtime/scheduler/schedule_driver.h"
 #include "runtime/server/schedule_runner.h"
 
 namespace heddle::runtime {
+namespace {
 
-// Fresh processes are the only technique so far.
+class MemoizingRunner final : public ScheduleRunner, StepObserver {
+ public:
+  explicit MemoizingRunner(const Context& start) {
+    attach_helpers(scheduler_, discarded_output_);
+    intercept_system_calls();
+    start_watchdog();
+    scheduler_.start_main(start);
+    control::ScheduleResult unused;
+    if (!run_sequential_steps(scheduler_, control::TraceDetail::kNone, unused)) {
+      obstacle_ = "a program with one thread";
+    } else if (machine_.has_shared_memory()) {
+      obstacle_ = "a shared file mapping";
+    } else if (has_suspect_pages()) {
+      obstacle_ = kSuspectedFinding;
+    }
+    first_step_ = scheduler_.get_progress().step_count;
+    machine_.take_snapshot();
+    undo_log_.start_logging();
+    begin_step();
+  }
+
+  void run_schedule(const Prefix& prefix, const control::BatchRequest& request,
+                    control::ScheduleResult& result) override {
+    if (obstacle_ != nullptr) return request_replay(obstacle_, result);
+    if (machine_.is_cache_full()) {
+      return_to_step(first_step_);
+      machine_.shrink_cache();
+      begin_step();
+    }
+    const bool needs_all_steps = request.trace_detail != control::TraceDetail::kNone;
+    return_to_step(needs_all_steps ? first_step_ : find_first_new_step(prefix));
+
+    const uint64_t reuse_count = machine_.get_reuse_count();
+    finish_schedule(scheduler_, prefix, request, *this, result);
+    result.summary.is_reused = machine_.get_reuse_count() != reuse_count;
+    previous_prefix_ = request.sample.depth != 0 ? result.sampled_prefix : prefix;
+    if (has_suspect_pages()) request_replay(kSuspectedFinding, result);
+  }
+
+  void begin_step() override {
+    // A schedule that shares a suspect access must execute it again, to be suspected too.
+    if (has_suspect_pages()) return;
+    checkpoints_.push_back({undo_log_.get_position(), machine_.get_memory().get_position()});
+  }
+
+ private:
+  static constexpr const char* kSuspectedFinding = "a possible data race or use after free";
+
+  struct Checkpoint {
+    UndoLog::Position host_position;
+    uint64_t memory_position;
+  };
+
+  static void request_replay(const char* reason, control::ScheduleResult& result) {
+    result = {{.status = control::ScheduleStatus::kNeedsReplay}, reason};
+  }
+
+  bool has_suspect_pages() const {
+    return !scheduler_.get_detector().get_unwatched_suspect_pages().empty();
+  }
+
+  // The result is at most the step of the last forced switch, from which the record starts.
+  uint32_t find_first_new_step(const Prefix& prefix) const {
+    if (prefix.empty()) return 0;
+    const auto [next, previous] = std::mismatch(prefix.begin(), prefix.end() - 1,
+                                                previous_prefix_.begin(), previous_prefix_.end());
+    return previous == previous_prefix_.end() ? next->step : std::min(next->step, previous->step);
+  }
+
+  // Removes the checkpoint that it returns to, which the next begin_step adds again.
+  void return_to_step(uint32_t step) {
+    const size_t index =
+        std::min<size_t>(std::max(step, first_step_) - first_step_, checkpoints_.size() - 1);
+    undo_log_.roll_back(checkpoints_[index].host_position);
+    machine_.get_memory().roll_back(checkpoints_[index].memory_position);
+    checkpoints_.resize(index);
+    scheduler_.resume_after_rollback();
+  }
+
+  MemoizingMachine machine_;
+  UndoLog undo_log_;
+  Scheduler scheduler_{machine_, undo_log_, guest_configuration.settings};
+  std::string discarded_output_;
+  const char* obstacle_ = nullptr;  // Why no schedule of the program can be memoized.
+  uint32_t first_step_ = 0;
+  std::vector<Checkpoint> checkpoints_;  // One per step from first_step_ on.
+  Prefix previous_prefix_;
+};
+
+}  // namespace
+
 std::unique_ptr<ScheduleRunner> create_memoizing_runner(const Context& start) {
-  return create_replay_runner(start);
+  return std::make_unique<MemoizingRunner>(start);
 }
 
 }  // namespace heddle::runtime

@@ -4,7 +4,6 @@
 #include <sys/resource.h>
 
 #include <csignal>
-#include <ctime>
 
 #include "control/wire.h"
 #include "runtime/access/marks.h"
@@ -32,10 +31,10 @@ bool is_controlled_by_executor() {
   return false;
 }
 
+// Accurate within a factor of 2, which is enough for a time budget. The process has no vDSO.
 uint64_t get_monotonic_time_us() {
-  timespec time{};
-  guest_configuration.libc.clock_gettime(CLOCK_MONOTONIC, &time);
-  return time.tv_sec * 1'000'000 + time.tv_nsec / 1000;
+  constexpr uint64_t kTicksPerMicrosecond = 2'500;
+  return __builtin_ia32_rdtsc() / kTicksPerMicrosecond;
 }
 
 uint64_t get_cpu_time_us() {

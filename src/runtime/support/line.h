@@ -21,6 +21,15 @@ struct Line {
     return {half, half};
   }
 
+  // Repeats `word` so that one copy starts at byte `offset`.
+  static Line repeat_word(unsigned __int128 word, uint64_t offset) {
+    const uint64_t shift = offset % 16 * 8;
+    word = word << shift | word >> (-shift % 128);
+    const __m256i half = _mm256_broadcastsi128_si256(
+        _mm_set_epi64x(static_cast<int64_t>(word >> 64), static_cast<int64_t>(word)));
+    return {half, half};
+  }
+
   void store(uint8_t* bytes) const {
     auto* halves = reinterpret_cast<__m256i*>(bytes);
     _mm256_storeu_si256(halves, low);

@@ -1,0 +1,119 @@
+#include "runtime/memo/memoizing_machine.h"
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+
+#include "runtime/native/segment.h"
+#include "runtime/support/host_allocator.h"
+
+namespace heddle::runtime {
+namespace {
+
+// With the marks and the initial content of the pages seen, the process stays within 1 GiB beyond
+// the program's own memory.
+constexpr uint64_t kMaxCacheBytes = 640 * kMebibyte;
+constexpr uint64_t kMinCacheBytes = 256 * kMebibyte;
+// What one schedule may add to a full cache.
+constexpr uint64_t kMaxOverflowBytes = 256 * kMebibyte;
+
+Request make_replay_request(const char* reason) {
+  return {{.service = Service::kNeedsReplay}, to_address(reason)};
+}
+
+}  // namespace
+
+void MemoizingMachine::take_snapshot() {
+  has_snapshot_ = true;
+  memory_.start_tracking();
+  fixed_host_bytes_ = get_host_allocated_bytes();
+  discard_memory(kShadow);
+}
+
+const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Context& context,
+                                                   Word reply) {
+  if (!has_snapshot_) return NativeMachine::run_segment(thread, context, reply);
+  const SegmentKey key{reply, context, thread};
+  const SegmentEntry* entry = cache_.find_entry(key, memory_);
+  if (entry == nullptr) return record_segment(key);
+  ++reuse_count_;
+  entry->apply_outputs(memory_);
+  return entry->get_result();
+}
+
+const SegmentResult& MemoizingMachine::record_segment(const SegmentKey& key) {
+  if (get_cache_bytes() > get_cache_limit_bytes() + kMaxOverflowBytes) {
+    overflow_result_.request = make_replay_request("a schedule that does not fit into the cache");
+    return overflow_result_;
+  }
+  SegmentResult result =
+      execute_segment(key.thread, key.context, key.reply,
+                      translator_.get_translation(key.context.rip), translated_collector_);
+  Request& request = result.request;
+  if (request.header.service == Service::kSystemCall) {
+    request = make_replay_request("a system call on files or memory mappings");
+  } else if (request.header.service == Service::kCrash && request.value != 0 &&
+             request.value != SIGABRT) {
+    request = make_replay_request("a fault in translated code");
+  }
+  return cache_.add_entry(key, result, translated_collector_, memory_).get_result();
+}
+
+bool MemoizingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
+  if (!has_snapshot_) return NativeMachine::read_word(address, size, value);
+  const uint8_t* bytes = kGuestMemory.contains(address) ? memory_.read_bytes(address) : nullptr;
+  if (bytes == nullptr) return false;
+  if (address % kPageSize <= kPageSize - sizeof value) {
+    std::memcpy(&value, bytes, sizeof value);
+    value &= ~Word{0} >> (8 * (sizeof value - size));
+    return true;
+  }
+  value = 0;
+  if (size > 1 && !read_word(address + 1, size - 1, value)) return false;
+  value = value << 8 | *bytes;
+  return true;
+}
+
+bool MemoizingMachine::write_word(uint64_t address, uint32_t size, Word value) {
+  if (!has_snapshot_) return NativeMachine::write_word(address, size, value);
+  if (!memory_.is_writable(address / kPageSize)) return false;
+  const uint64_t offset = address % kLineSize;
+  const uint64_t size_in_line = std::min<uint64_t>(size, kLineSize - offset);
+  memory_.write_line(address - offset, Line::repeat_word(value, offset),
+                     ~(kAllBits << size_in_line) << offset);
+  return size_in_line == size ||
+         write_word(address + size_in_line, size - size_in_line, value >> (8 * size_in_line));
+}
+
+void MemoizingMachine::load_memory(AddressRange range) {
+  if (!has_snapshot_) return;
+  const uint64_t end = std::min(range.end, kGuestMemory.end);
+  for (uint64_t page = std::max(range.begin, kGuestBegin) / kPageSize; page * kPageSize < end;
+       ++page) {
+    memory_.load_page(page);
+  }
+}
+
+void MemoizingMachine::shrink_cache() {
+  PageStore& store = memory_.get_store();
+  do {
+    cache_.evict_entries();
+    cache_.mark_contents(store);
+    memory_.mark_contents();
+    store.sweep_contents();
+  } while (!cache_.is_empty() && get_cache_bytes() > get_cache_limit_bytes() * 3 / 4);
+  // What remains of an empty cache is the translator's and the scheduler's.
+  if (cache_.is_empty()) fixed_host_bytes_ = get_host_allocated_bytes();
+}
+
+uint64_t MemoizingMachine::get_cache_bytes() {
+  return std::max(get_host_allocated_bytes(), fixed_host_bytes_) - fixed_host_bytes_ +
+         memory_.get_log_bytes() + memory_.get_store().get_size_bytes() -
+         memory_.get_initial_content_bytes();
+}
+
+uint64_t MemoizingMachine::get_cache_limit_bytes() const {
+  return kMaxCacheBytes - std::min(2 * memory_.get_seen_bytes(), kMaxCacheBytes - kMinCacheBytes);
+}
+
+}  // namespace heddle::runtime

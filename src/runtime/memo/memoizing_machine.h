@@ -1,0 +1,43 @@
+// The Machine that runs a segment only if it has not seen its inputs before. docs/executors.md has
+// the argument that this is exact.
+#pragma once
+
+#include "runtime/memo/segment_cache.h"
+#include "runtime/native/native_machine.h"
+#include "runtime/translate/translator.h"
+
+namespace heddle::runtime {
+
+class MemoizingMachine final : public NativeMachine {
+ public:
+  // Until this call the machine is a NativeMachine. The state at the call is position 0.
+  void take_snapshot();
+
+  const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
+  bool read_word(uint64_t address, uint32_t size, Word& value) override;
+  bool write_word(uint64_t address, uint32_t size, Word value) override;
+  void load_memory(AddressRange range) override;
+
+  VersionedMemory& get_memory() { return memory_; }
+  uint64_t get_reuse_count() const { return reuse_count_; }
+
+  bool is_cache_full() { return get_cache_bytes() > get_cache_limit_bytes(); }
+  // Requires position 0.
+  void shrink_cache();
+
+ private:
+  const SegmentResult& record_segment(const SegmentKey& key);
+  uint64_t get_cache_bytes();
+  uint64_t get_cache_limit_bytes() const;
+
+  bool has_snapshot_ = false;
+  VersionedMemory memory_;
+  SegmentCache cache_;
+  Translator translator_;
+  AccessCollector translated_collector_;
+  SegmentResult overflow_result_;
+  uint64_t fixed_host_bytes_ = 0;
+  uint64_t reuse_count_ = 0;
+};
+
+}  // namespace heddle::runtime

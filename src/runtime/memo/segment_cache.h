@@ -1,0 +1,46 @@
+// Finds the memoized segment whose inputs equal the current state.
+//
+// The entries with one key form a decision tree: an inner node selects a word of memory, and has a
+// child per value. A leaf is only a candidate, and all its inputs are compared before it is used.
+// All nodes are in one hash table, by the hash of their path.
+#pragma once
+
+#include "runtime/memo/segment_entry.h"
+
+namespace heddle::runtime {
+
+class SegmentCache {
+ public:
+  // Returns null if no entry matches.
+  const SegmentEntry* find_entry(const SegmentKey& key, VersionedMemory& memory);
+  // Adds the segment that has just run, for which the last call of find_entry has failed.
+  const SegmentEntry& add_entry(const SegmentKey& key, const SegmentResult& result,
+                                const AccessCollector& collector, VersionedMemory& memory);
+
+  // Drops the less useful half of the entries. No schedule may be using an entry.
+  void evict_entries();
+  bool is_empty() const { return items_.empty(); }
+  void mark_contents(PageStore& store) const;
+
+ private:
+  struct Item {
+    uint64_t path_hash;
+    uint64_t last_use;
+    uint64_t hit_count;
+    SegmentEntry entry;
+  };
+
+  struct Node {
+    Item* item;  // Null for an inner node.
+    WordSelector selector;
+  };
+
+  void insert_item(uint64_t path_hash, Item* item);
+
+  tsl::robin_map<uint64_t, Node> nodes_;
+  std::vector<std::unique_ptr<Item>> items_;
+  uint64_t last_path_hash_ = 0;
+  uint64_t use_count_ = 0;
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,188 @@
+#include "runtime/memo/segment_entry.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace heddle::runtime {
+namespace {
+
+// With this many lines, a pointer to the interned page replaces the lines' images.
+constexpr int kDenseLineCount = 20;
+
+bool has_equal_bytes(const uint8_t* left, const uint8_t* right, uint64_t mask) {
+  return (mask & ~Line::load(left).get_equal_bytes(Line::load(right))) == 0;
+}
+
+// Copies back the lines that differ. A line that a faulting write has marked may be read-only.
+void revert_lines(uint64_t address, const uint8_t* original, uint64_t lines) {
+  for_each_bit(lines, [&](uint64_t line) {
+    uint8_t* current = to_pointer(address + line * kLineSize);
+    if (has_equal_bytes(current, original + line * kLineSize, kAllBits)) return;
+    Line::load(original + line * kLineSize).store(current);
+  });
+}
+
+// Some bytes of one line.
+struct LineView {
+  uint64_t mask = 0;
+  const uint8_t* bytes = nullptr;
+};
+
+std::optional<SegmentEntry::Difference> compare_lines(uint64_t address, LineView own,
+                                                      LineView other) {
+  const uint64_t common = own.mask & other.mask;
+  if (common == 0 || has_equal_bytes(own.bytes, other.bytes, common)) return std::nullopt;
+  const uint64_t different =
+      common & ~Line::load(own.bytes).get_equal_bytes(Line::load(other.bytes));
+  const uint64_t offset = std::countr_zero(different) / 8 * 8;
+  const uint64_t bit_mask = _pdep_u64(common >> offset, 0x0101'0101'0101'0101) * 0xff;
+  const auto get_word = [&](LineView view) {
+    uint64_t word = 0;
+    std::memcpy(&word, view.bytes + offset, sizeof word);
+    return word & bit_mask;
+  };
+  return {{{address + offset, bit_mask}, get_word(own), get_word(other)}};
+}
+
+}  // namespace
+
+SegmentEntry::SegmentEntry(const SegmentKey& key, const SegmentResult& result,
+                           const AccessCollector& collector, VersionedMemory& memory)
+    : key_(key),
+      result_(result),
+      accesses_(result.accesses.begin(), result.accesses.end()),
+      masks_(collector.get_masks().begin(), collector.get_masks().end()) {
+  for (PageAccess& access : accesses_) access.bytes = adopt_bytes(access.bytes, collector);
+  result_.accesses = accesses_;
+  for (const PageEffect& effect : collector.get_effects()) record_page(effect, collector, memory);
+  std::ranges::sort(input_lines_, {}, &LineImage::address);
+  std::ranges::sort(input_pages_, {}, &PageImage::page);
+}
+
+void SegmentEntry::record_page(const PageEffect& effect, const AccessCollector& collector,
+                               VersionedMemory& memory) {
+  const uint64_t page = effect.touched.page;
+  const uint64_t address = page * kPageSize;
+  const bool is_reverted = result_.request.header.service == Service::kNeedsReplay;
+  const ByteSet written = is_reverted ? ByteSet{} : effect.written;
+  const bool is_output_dense = std::popcount(written.lines) >= kDenseLineCount;
+  const uint8_t* original = memory.begin_page_commit(
+      effect.touched, is_output_dense || std::popcount(effect.input.lines) >= kDenseLineCount);
+  if (original == nullptr) return;
+  if (is_reverted) revert_lines(address, original, effect.written.lines);
+
+  const auto add_lines = [&](std::vector<LineImage>& images, const ByteSet& bytes,
+                             const uint8_t* source) {
+    for_each_bit(bytes.lines, [&](uint64_t line) {
+      images.push_back({address + line * kLineSize, bytes.get_mask(line)});
+      Line::load(source + line * kLineSize).store(images.back().bytes);
+    });
+  };
+  const PageContent* original_content = memory.get_content(page);
+  if (original_content == nullptr) {
+    add_lines(input_lines_, effect.input, original);
+  } else if (effect.input.lines != 0) {
+    input_pages_.push_back({page, original_content, adopt_bytes(effect.input, collector)});
+  }
+  const PageContent* content = nullptr;
+  if (is_output_dense) {
+    content = memory.get_store().intern_copy(to_pointer(address));
+    output_pages_.push_back({{page, content, adopt_bytes(written, collector)}, original_content});
+  } else {
+    add_lines(output_lines_, written, to_pointer(address));
+  }
+  memory.end_page_commit(effect.touched, written.lines, content);
+}
+
+ByteSet SegmentEntry::adopt_bytes(const ByteSet& bytes, const AccessCollector& collector) const {
+  if (bytes.masks == nullptr) return bytes;
+  return {bytes.lines, masks_.data() + (bytes.masks - collector.get_masks().data())};
+}
+
+bool SegmentEntry::matches_inputs(const SegmentKey& key, VersionedMemory& memory) const {
+  if (key != key_) return false;
+  for (const LineImage& image : input_lines_) {
+    if (!has_equal_bytes(memory.read_bytes(image.address), image.bytes, image.mask)) return false;
+  }
+  for (const PageImage& image : input_pages_) {
+    if (memory.get_content(image.page) == image.content) continue;
+    const uint8_t* current = memory.read_bytes(image.page * kPageSize);
+    for (uint64_t lines = image.bytes.lines; lines != 0; lines &= lines - 1) {
+      const uint64_t line = std::countr_zero(lines);
+      const uint64_t offset = line * kLineSize;
+      if (!has_equal_bytes(current + offset, image.content->bytes + offset,
+                           image.bytes.get_mask(line))) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+void SegmentEntry::apply_outputs(VersionedMemory& memory) const {
+  for (const LineImage& image : output_lines_) {
+    memory.write_line(image.address, Line::load(image.bytes), image.mask);
+  }
+  for (const PageOutput& output : output_pages_) {
+    if (output.bytes.is_whole_page() ||
+        memory.get_content(output.page) == output.original_content) {
+      memory.replace_page(output.page, output.content);
+      continue;
+    }
+    for_each_bit(output.bytes.lines, [&](uint64_t line) {
+      const uint64_t offset = line * kLineSize;
+      memory.write_line(output.page * kPageSize + offset,
+                        Line::load(output.content->bytes + offset), output.bytes.get_mask(line));
+    });
+  }
+}
+
+std::optional<SegmentEntry::Difference> SegmentEntry::find_difference(
+    const SegmentEntry& other) const {
+  const auto view_line = [](const PageImage& image, uint64_t line) {
+    if ((image.bytes.lines >> line & 1) == 0) return LineView{};
+    return LineView{image.bytes.get_mask(line), image.content->bytes + line * kLineSize};
+  };
+  const auto find_other_page = [&](uint64_t page) -> const PageImage* {
+    const auto image = std::ranges::lower_bound(other.input_pages_, page, {}, &PageImage::page);
+    return image != other.input_pages_.end() && image->page == page ? &*image : nullptr;
+  };
+  const auto view_other_line = [&](const PageImage* page, uint64_t address) {
+    if (page != nullptr) return view_line(*page, address % kPageSize / kLineSize);
+    const auto image =
+        std::ranges::lower_bound(other.input_lines_, address, {}, &LineImage::address);
+    const bool is_found = image != other.input_lines_.end() && image->address == address;
+    return is_found ? LineView{image->mask, image->bytes} : LineView{};
+  };
+
+  for (const LineImage& image : input_lines_) {
+    const LineView other_line =
+        view_other_line(find_other_page(image.address / kPageSize), image.address);
+    if (auto difference = compare_lines(image.address, {image.mask, image.bytes}, other_line)) {
+      return difference;
+    }
+  }
+  for (const PageImage& image : input_pages_) {
+    const PageImage* other_page = find_other_page(image.page);
+    if (other_page != nullptr && other_page->content == image.content) continue;
+    for (uint64_t lines = image.bytes.lines; lines != 0; lines &= lines - 1) {
+      const uint64_t line = std::countr_zero(lines);
+      const uint64_t address = image.page * kPageSize + line * kLineSize;
+      if (auto difference = compare_lines(address, view_line(image, line),
+                                          view_other_line(other_page, address))) {
+        return difference;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void SegmentEntry::mark_contents(PageStore& store) const {
+  for (const PageImage& image : input_pages_) store.mark_content(image.content);
+  for (const PageOutput& output : output_pages_) {
+    store.mark_content(output.content);
+    store.mark_content(output.original_content);
+  }
+}
+
+}  // namespace heddle::runtime
