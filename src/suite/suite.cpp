@@ -71,10 +71,15 @@ std::string get_default_program_name(const std::vector<std::string>& command) {
   return escape_terminal_text(std::filesystem::path(command.at(0)).filename().string());
 }
 
-SuiteProgram read_program(const TomlTable& table) {
-  SuiteProgram program{.location = table.get_location("command"),
-                       .command = table.get_strings("command"),
-                       .options = read_program_options(table, {"name", "command"})};
+SuiteProgram read_program(const TomlTable& table, const std::filesystem::path& suite_path) {
+  SuiteProgram program{
+      .location = table.get_location("command"),
+      .command = table.get_strings("command"),
+      .options = read_program_options(table, {"name", "command", "working_directory"})};
+  if (suite_path.has_parent_path()) program.base_directory = suite_path.parent_path();
+  if (const auto directory = table.get_string("working_directory")) {
+    program.base_directory /= *directory;
+  }
   if (program.command.empty() || program.command[0].empty()) {
     table.throw_error("command", R"(a program needs command = ["PATH", "ARGUMENT", ...])");
   }
@@ -102,7 +107,7 @@ ProgramOptions get_default_program_options() {
 Suite read_suite_file(const std::filesystem::path& path, const SuiteOptions& overrides) {
   const TomlTable table = TomlTable::parse_file(path);
   Suite suite{.label = path.filename(),
-              .base_directory = path.has_parent_path() ? path.parent_path() : ".",
+
               .options = read_suite_options(table)};
   override_value(suite.options.deadline_ms, overrides.deadline_ms);
   override_value(suite.options.priority, overrides.priority);
@@ -111,7 +116,7 @@ Suite read_suite_file(const std::filesystem::path& path, const SuiteOptions& ove
 
   std::set<std::string> names;
   for (const TomlTable& program_table : table.get_tables("program")) {
-    SuiteProgram& program = suite.programs.emplace_back(read_program(program_table));
+    SuiteProgram& program = suite.programs.emplace_back(read_program(program_table, path));
     if (!names.insert(program.name).second) {
       program_table.throw_error("name", "duplicate program name " + quote_text(program.name) +
                                             "; give each program its own name");
@@ -128,7 +133,7 @@ Suite read_suite_file(const std::filesystem::path& path, const SuiteOptions& ove
 Suite make_command_suite(const std::vector<std::string>& command, const SuiteOptions& overrides) {
   const std::string name = get_default_program_name(command);
   return {.label = name,
-          .base_directory = ".",
+
           .options = overrides,
           .programs = {{.name = name,
                         .command = command,

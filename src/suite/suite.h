@@ -10,13 +10,13 @@ namespace heddle {
 struct SuiteProgram {
   std::string name;
   std::string location;  // "FILE:LINE"; empty for a program from the command line.
+  std::filesystem::path base_directory = ".";  // Its relative paths start here.
   std::vector<std::string> command;
   ProgramOptions options;
 };
 
 struct Suite {
   std::string label;
-  std::filesystem::path base_directory;
   SuiteOptions options;
   std::vector<SuiteProgram> programs;
 };

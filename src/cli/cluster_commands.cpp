@@ -1,0 +1,130 @@
+// The commands that set up and operate a cluster.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/text.h"
+#include "cli/command_support.h"
+#include "cli/commands.h"
+#include "cluster/credentials.h"
+#include "cluster/local_cluster.h"
+#include "cluster/node.h"
+#include "report/cluster_json.h"
+#include "report/description.h"
+#include "report/text_table.h"
+
+namespace heddle {
+namespace {
+
+std::filesystem::path get_cluster_file(const Arguments& arguments) {
+  if (!arguments.cluster_file.empty()) return arguments.cluster_file;
+  return std::filesystem::path(arguments.cluster_directory) / kClusterFileName;
+}
+
+bool is_cluster_available(const ClusterStatus& status) {
+  const size_t serving_count =
+      std::ranges::count_if(status.storage_nodes, &StorageStatus::is_serving);
+  return 2 * serving_count > status.storage_nodes.size() &&
+         std::ranges::any_of(status.coordinators, &CoordinatorStatus::is_ready);
+}
+
+std::string format_cluster_status_text(const ClusterStatus& status) {
+  TextTable rows = {{"NODE", "HEALTH", "DETAILS"}};
+  const auto add_row = [&](const std::string& name, std::string_view health,
+                           const std::string& error, const std::string& load) {
+    rows.push_back({name, std::string(health), error.empty() ? load : error});
+  };
+  for (const StorageStatus& node : status.storage_nodes) {
+    add_row(node.node_name, get_health_name(node), node.error,
+            fmt::format("{} MiB used, {} MiB available", format_count(node.used_bytes >> 20),
+                        format_count(node.available_bytes >> 20)));
+  }
+  for (const CoordinatorStatus& node : status.coordinators) {
+    add_row(
+        node.node_name, get_health_name(node), node.error,
+        node.is_ready ? format_quantity(node.partition_count, "partition") : "waiting for etcd");
+  }
+  for (const WorkerStatus& node : status.workers) {
+    add_row(node.node_name, get_health_name(node.health), node.fault,
+            fmt::format("{} of {} busy, {}/s", node.busy_slot_count,
+                        format_quantity(node.slot_count, "core"),
+                        format_quantity(node.schedules_per_second, "schedule")));
+  }
+  return format_text_table(rows);
+}
+
+}  // namespace
+
+ExitCode execute_cluster_init(const Arguments& arguments) {
+  const std::filesystem::path path = get_cluster_file(arguments);
+  const bool names_hosts = !arguments.hosts.empty() ||
+                           std::ranges::any_of(arguments.hosts_by_role, [](const auto& role) {
+                             return !role.second.empty();
+                           });
+  if (!std::filesystem::exists(path)) {
+    const auto nodes =
+        plan_host_nodes(arguments.hosts, arguments.hosts_by_role, arguments.base_port);
+    std::filesystem::create_directories(path.parent_path());
+    add_cluster_nodes(path, nodes);
+  } else if (names_hosts) {
+    throw Error(ErrorCode::kInvalidInput,
+                path.string() + " exists; edit it, then repeat this command without hosts");
+  }
+  const ClusterConfig config = load_cluster_config(path);
+  issue_missing_certificates(config);
+  export_bundles(config, path.parent_path());
+  TextTable rows = {{"NODE", "HOST", "ADDRESS"}};
+  for (const NodeConfig& node : config.nodes) rows.push_back({node.name, node.host, node.address});
+  print_output(format_text_table(rows));
+  print_message(fmt::format("copy {0}/hosts/HOST to each host and {0}/client to each user",
+                            path.parent_path().string()));
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_cluster_up(const Arguments& arguments) {
+  const ClusterConfig config = start_local_cluster(
+      arguments.cluster_directory, arguments.node_counts, arguments.start_timeout_ms);
+  print_message(fmt::format("{} nodes are ready; use --cluster {}", config.nodes.size(),
+                            quote_shell_argument(config.path.string())));
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_cluster_down(const Arguments& arguments) {
+  stop_local_cluster(load_cluster_config(get_cluster_file(arguments)));
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_cluster_status(const Arguments& arguments) {
+  const auto status = Connection(load_cluster_config(get_cluster_file(arguments)))
+                          .call_client<ClusterStatus>(&Client::get_cluster_status);
+  print_output(arguments.format == "json" ? format_cluster_status_json(status)
+                                          : format_cluster_status_text(status));
+  return is_cluster_available(status) ? ExitCode::kSuccess : ExitCode::kUnavailable;
+}
+
+ExitCode execute_drain(const Arguments& arguments) {
+  const ClusterConfig config = load_cluster_config(arguments.cluster_file);
+  if (config.get_node(arguments.node_name).role != NodeRole::kWorker) {
+    throw Error(ErrorCode::kInvalidInput,
+                arguments.node_name + " is not a worker; other nodes can be stopped directly");
+  }
+  Connection(config).call_client(&Client::drain_worker, arguments.node_name,
+                                 !arguments.ends_draining);
+  print_message(arguments.node_name + (arguments.ends_draining ? " is in service" : " is drained"));
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_node(const Arguments& arguments) {
+  const ClusterConfig config = load_cluster_config(arguments.cluster_file);
+  NodeConfig node = config.get_node(arguments.node_name);
+  if (!arguments.node_directory.empty()) {
+    node.directory = std::filesystem::absolute(arguments.node_directory);
+  }
+  node.job_count = std::min(arguments.job_count.value_or(node.job_count), kMaxJobCount);
+  set_log_level(LogLevel::kInfo);
+  run_node(config, node);
+  return ExitCode::kSuccess;
+}
+
+}  // namespace heddle

@@ -1,0 +1,34 @@
+#include <csignal>
+
+#include "cli/arguments.h"
+#include "cli/command_support.h"
+
+namespace heddle {
+namespace {
+
+ExitCode run_command_line(const std::vector<std::string>& words) {
+  try {
+    Arguments arguments;
+    const Command command = parse_command_line(words, arguments);
+    return command ? command(arguments) : ExitCode::kSuccess;
+  } catch (const Error& error) {
+    print_message(error.what());
+    const bool is_input_error =
+        error.get_code() == ErrorCode::kInvalidInput || error.get_code() == ErrorCode::kNotFound;
+    return is_input_error ? ExitCode::kInvalidInput : ExitCode::kUnavailable;
+  } catch (const std::filesystem::filesystem_error& error) {
+    print_message("cannot use " + error.path1().string() + ": " + error.code().message());
+    return ExitCode::kInvalidInput;
+  } catch (const std::exception& error) {
+    print_message(error.what());
+    return ExitCode::kUnavailable;
+  }
+}
+
+}  // namespace
+}  // namespace heddle
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  return static_cast<int>(heddle::run_command_line({argv + 1, argv + argc}));
+}

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/system_event_loop.h"
+#include "client/client.h"
+#include "cluster/cluster_config.h"
+#include "cluster/embedded_session.h"
+#include "rpc/grpc_transport.h"
+
+namespace heddle {
+
+// A Client with its event loop and transport.
+class Connection {
+ public:
+  explicit Connection(const ClusterConfig& config);
+  explicit Connection(std::unique_ptr<EmbeddedSession> session);
+
+  SystemEventLoop& get_loop() { return loop_; }
+  Client& get_client() { return client_; }
+
+  // Calls a method of Client and waits for the value of its callback. Throws its error.
+  template <typename Value = std::monostate, typename ClientMethod, typename... Arguments>
+  Value call_client(ClientMethod method, Arguments&&... arguments) {
+    return await_result<Value>(loop_, [&](Callback<Value> on_done) {
+      (client_.*method)(std::forward<Arguments>(arguments)..., std::move(on_done));
+    });
+  }
+
+  // On one machine, makes the run stop if this process dies. A cluster's run continues.
+  void attach_run(const std::string& run_id) const {
+    if (session_) session_->attach_run(run_id);
+  }
+
+ private:
+  std::unique_ptr<EmbeddedSession> session_;
+  SystemEventLoop loop_;
+  GrpcTransport transport_;
+  Client client_;
+};
+
+}  // namespace heddle

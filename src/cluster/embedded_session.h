@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/file.h"
+
+namespace heddle {
+
+// Keeps the embedded server of a data directory alive, and starts it if necessary.
+class EmbeddedSession {
+ public:
+  // A server that this starts has `slot_count` worker slots. It is forked, which saves loading the
+  // shared libraries again, so this process must not have other threads yet.
+  EmbeddedSession(const std::filesystem::path& data_directory, uint32_t slot_count);
+  // If the server has no other session and no active run, waits until it has exited.
+  ~EmbeddedSession();
+
+  // Valid in this process, for the lifetime of this object.
+  std::string get_rpc_address() const;
+
+  // Has the server cancel the run if it is still active when this session ends.
+  void attach_run(const std::string& run_id) const;
+
+ private:
+  std::string get_socket_path(std::string_view name) const;
+  FileDescriptor connect_to_server(const std::filesystem::path& data_directory,
+                                   uint32_t slot_count);
+
+  FileDescriptor server_directory_;
+  FileDescriptor session_;
+  pid_t started_server_id_ = 0;
+};
+
+}  // namespace heddle

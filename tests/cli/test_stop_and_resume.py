@@ -1,0 +1,121 @@
+"""However a run on one machine stops, its report is exact and `resume` completes it."""
+
+import json
+import os
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from support.background_run import (
+    list_slow_run_schedules,
+    make_endless_run_arguments,
+    make_slow_run_arguments,
+    start_run,
+    wait_for_schedules,
+    wait_until,
+)
+from support.client import COMMAND_TIMEOUT_SECONDS, Client
+from support.paths import BINARY_DIRECTORY
+
+
+def list_path_from_root(prefix):
+    switches = [] if prefix == "root" else prefix.split(",")
+    return [",".join(switches[:length]) or "root" for length in range(len(switches) + 1)]
+
+
+def check_partition_and_resume(client, run_id):
+    expected = list_slow_run_schedules()
+    run = client.read_report("report", run_id)
+    assert run.report["status"] == "incomplete"
+    explored = run.list_schedules()
+    unexplored = [prefix for prefix, _ in run.list_unexplored()]
+    assert run.get_program()["schedule_count"] == len(explored)
+    assert run.get_program()["unexplored_prefix_count"] == len(unexplored)
+    assert set(unexplored) <= {prefix for prefix, *_ in expected}
+    subtrees = [
+        schedule
+        for schedule in expected
+        for ancestor in list_path_from_root(schedule[0])
+        for _ in range(unexplored.count(ancestor))
+    ]
+    assert sorted(explored + subtrees) == expected
+
+    resumed = client.read_report("resume", run_id)
+    assert resumed.exit_code == 0
+    assert resumed.list_schedules() == expected
+
+
+@contextmanager
+def start_foreground_run(client, arguments):
+    """Yields the process and the run ID once the run has stored a schedule."""
+    options = (*client.target_arguments, "--jobs", 1, "--format", "json")
+    command = map(str, (BINARY_DIRECTORY / "heddle", "run", *options, *arguments))
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True, process_group=0) as process:
+        try:
+            run_id = process.stderr.readline().split()[-1]
+            wait_for_schedules(client, run_id)
+            yield process, run_id
+        finally:
+            process.kill()
+
+
+def test_interrupt_prints_an_exact_report(client, counter_program):
+    with start_foreground_run(client, make_slow_run_arguments(counter_program)) as started:
+        process, run_id = started
+        os.killpg(process.pid, signal.SIGINT)
+        output, _ = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
+    assert process.returncode == 3
+    assert json.loads(output) == client.read_report("report", run_id).report
+    check_partition_and_resume(client, run_id)
+
+
+def test_killed_server_leaves_a_resumable_run(client, counter_program, tmp_path):
+    run_id = start_run(client, "--jobs", 1, *make_slow_run_arguments(counter_program))
+    count = wait_for_schedules(client, run_id).get_program()["schedule_count"]
+    os.kill(int((tmp_path / "data/server/pid").read_text()), signal.SIGKILL)
+    assert client.read_report("status", run_id).get_program()["schedule_count"] >= count
+    check_partition_and_resume(client, run_id)
+
+
+def test_killed_command_stops_its_run(client, counter_program):
+    with start_foreground_run(client, make_endless_run_arguments(counter_program)) as started:
+        process, run_id = started
+        process.kill()
+    assert client.read_report("wait", run_id).exit_code == 3
+
+
+def test_deadline_stops_a_run(client, counter_program):
+    run = client.read_report(
+        "run", "--deadline", "300ms", *make_endless_run_arguments(counter_program)
+    )
+    assert run.exit_code == 3
+    assert len(run.list_unexplored()) == run.get_program()["unexplored_prefix_count"] > 0
+
+
+def test_other_commands_work_beside_a_detached_run(client, counter_program, tmp_path):
+    run_id = start_run(client, *make_endless_run_arguments(counter_program))
+    try:
+        assert client.explore_program(counter_program, 2, 2).exit_code == 0
+        assert client.read_report("status", run_id).report["status"] == "running"
+        client.run_command("delete", run_id, exit_codes=(2,))
+    finally:
+        client.run_command("cancel", run_id, exit_codes=(0,))
+    assert client.read_report("wait", run_id).exit_code == 3
+    wait_until(lambda: not (tmp_path / "data/server/session").exists())
+
+
+def test_simultaneous_runs_share_a_long_data_directory(counter_program, tmp_path):
+    client = Client("--data-dir", tmp_path / ("long name " * 20))
+    with ThreadPoolExecutor(4) as pool:
+        runs = list(pool.map(lambda _: client.explore_program(counter_program, 2, 2), range(8)))
+    assert [run.get_program()["schedule_count"] for run in runs] == [32] * 8
+    assert len({run.run_id for run in runs}) == 8
+
+
+def test_damaged_metadata_is_refused_and_kept(client, counter_program, tmp_path):
+    run_id = client.explore_program(counter_program, 2, 1).run_id
+    (tmp_path / "data/metadata").write_text("damaged")
+    assert "metadata is damaged" in client.run_command("report", run_id, exit_codes=(4,)).stderr
+    assert (tmp_path / "data/metadata").read_text() == "damaged"

@@ -1,0 +1,93 @@
+"""Every port of a cluster requires a certificate, and each host gets only its own keys."""
+
+import socket
+import ssl
+
+import pytest
+
+from support.client import run_heddle
+from support.local_cluster import start_cluster
+
+HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes.fromhex("000000040000000000")
+HTTP_REQUEST = b"GET /metrics HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n"
+PORT_KEYS = ("listen", "peer_listen", "metrics_listen")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    options = ("--storage", 1, "--coordinators", 1, "--workers", 1)
+    with start_cluster(tmp_path_factory.mktemp("cluster"), *options) as started_cluster:
+        yield started_cluster
+
+
+def make_tls_context(certificate_stem=None):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    if certificate_stem:
+        context.load_cert_chain(f"{certificate_stem}.crt", f"{certificate_stem}.key")
+    return context
+
+
+def fetch_response(node, port_key, context):
+    """Returns the server's answer to the opening request of its protocol; empty if refused."""
+    host, port = node[port_key].split(":")
+    assert host == "127.0.0.1"
+    is_grpc = port_key == "listen"
+    context.set_alpn_protocols(["h2" if is_grpc else "http/1.1"])
+    with socket.create_connection((host, int(port)), timeout=120) as connection:
+        try:
+            with context.wrap_socket(connection) as stream, stream.makefile("rb") as reader:
+                stream.sendall(HTTP2_PREFACE if is_grpc else HTTP_REQUEST)
+                return reader.read(1) if is_grpc else reader.read()
+        except (ssl.SSLError, ConnectionError):
+            return b""
+
+
+def test_every_port_requires_a_certificate_of_its_authority(cluster):
+    client_context = make_tls_context(cluster.directory / "certificates/client")
+    worker_context = make_tls_context(cluster.directory / "certificates/worker-0")
+    etcd_context = make_tls_context(cluster.directory / "certificates/etcd/coordinator-0")
+    ports = [(node, key) for node in cluster.list_nodes() for key in PORT_KEYS if key in node]
+    assert len(ports) == 7
+    for node, key in ports:
+        is_etcd = node["role"] == "etcd"
+        contexts = (make_tls_context(), client_context, worker_context, etcd_context)
+        accepted = [bool(fetch_response(node, key, context)) for context in contexts]
+        assert accepted == [False, not is_etcd, not is_etcd, is_etcd], (node["name"], key)
+
+
+def test_metrics_count_calls(cluster):
+    (node,) = (node for node in cluster.list_nodes() if node["role"] == "coordinator")
+    context = make_tls_context(cluster.directory / "certificates/client")
+    metrics = fetch_response(node, "metrics_listen", context).split()
+    assert float(metrics[metrics.index(b"heddle_rpc_duration_seconds_count") + 1]) > 0
+
+
+def test_command_without_a_certificate_is_refused(cluster, tmp_path):
+    cluster_file = tmp_path / "cluster.toml"
+    cluster_file.write_text(cluster.cluster_file.read_text())
+    result = run_heddle("list", "--cluster", cluster_file, exit_codes=(4,))
+    assert "requires the certificate of client" in result.stderr
+
+
+def list_keys(bundle):
+    paths = list((bundle / "certificates").rglob("*.key"))
+    assert all(path.stat().st_mode & 0o777 == 0o600 for path in paths)
+    return {str(path.relative_to(bundle / "certificates").with_suffix("")) for path in paths}
+
+
+def test_init_gives_each_host_only_its_own_keys(tmp_path):
+    hosts = ("a.invalid", "b.invalid", "c.invalid", "--workers", "d.invalid,e.invalid")
+    run_heddle("cluster", "init", tmp_path, *hosts, exit_codes=(0,))
+    assert list_keys(tmp_path / "client") == {"client"}
+    assert list_keys(tmp_path / "hosts/c.invalid") == {"storage-2", "etcd/etcd-2"}
+    assert list_keys(tmp_path / "hosts/e.invalid") == {"worker-1"}
+
+    authority = (tmp_path / "certificates/ca.crt").read_text()
+    run_heddle("cluster", "init", tmp_path, *hosts, exit_codes=(2,))
+    with (tmp_path / "cluster.toml").open("a") as cluster_file:
+        cluster_file.write('[[node]]\nname = "worker-2"\nrole = "worker"\nhost = "f.invalid"\n')
+    run_heddle("cluster", "init", tmp_path, exit_codes=(0,))
+    assert list_keys(tmp_path / "hosts/f.invalid") == {"worker-2"}
+    assert (tmp_path / "hosts/f.invalid/certificates/ca.crt").read_text() == authority

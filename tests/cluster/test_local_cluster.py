@@ -1,0 +1,78 @@
+import signal
+
+import pytest
+
+from support.background_run import (
+    list_slow_run_schedules,
+    make_slow_run_arguments,
+    start_run,
+    wait_for_schedules,
+    wait_until,
+)
+from support.client import remove_run_details, run_heddle
+from support.local_cluster import start_cluster
+
+WORKER_NAMES = [f"worker-{index}" for index in range(4)]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("local cluster")
+    with start_cluster(directory, "--workers", len(WORKER_NAMES), "--etcd", 3) as started_cluster:
+        yield started_cluster
+
+
+def test_report_survives_the_loss_of_one_node_of_each_role(cluster, client, counter_program):
+    arguments = make_slow_run_arguments(counter_program)
+    run_id = start_run(cluster.client, *arguments)
+    wait_for_schedules(cluster.client, run_id)
+    for name in WORKER_NAMES:
+        cluster.signal_node(name, signal.SIGSTOP)
+    status_at_kill = cluster.client.read_report("status", run_id).report["status"]
+    for name in ("etcd-0", "storage-0", "coordinator-0", "worker-0"):
+        cluster.signal_node(name)
+    for name in WORKER_NAMES[1:]:
+        cluster.signal_node(name, signal.SIGCONT)
+
+    run = cluster.client.read_report("wait", run_id)
+    assert (status_at_kill, run.exit_code) == ("running", 0)
+    assert run.list_schedules() == list_slow_run_schedules()
+    expected = client.read_report("run", *arguments)
+    assert remove_run_details(run.report) == remove_run_details(expected.report)
+
+    assert cluster.get_health()["storage-0"] == "unreachable"
+    surviving_process_id = cluster.get_process_id("storage-1")
+    cluster.start_nodes()
+    assert cluster.get_process_id("storage-1") == surviving_process_id
+    assert list(cluster.get_health().values()) == ["healthy"] * 9
+
+
+def test_runs_survive_a_restart_of_the_cluster(cluster, lost_update_program):
+    run = cluster.client.explore_program(lost_update_program)
+    cluster.stop_nodes()
+    run_heddle("cluster", "status", cluster.directory, exit_codes=(4,))
+    cluster.start_nodes()
+    assert cluster.client.read_report("report", run.run_id).report == run.report
+    prefix = run.get_program()["bugs"][0]["prefix"]
+    cluster.client.run_command("replay", "--prefix", prefix, run.run_id, exit_codes=(1,))
+
+
+def test_drained_worker_returns_to_service(cluster):
+    cluster.client.run_command("drain", "worker-1", exit_codes=(0,))
+    assert cluster.get_health()["worker-1"] == "drained"
+    cluster.client.run_command("drain", "worker-1", "--undo", exit_codes=(0,))
+    wait_until(lambda: cluster.get_health()["worker-1"] == "healthy")
+
+
+def test_second_instance_of_a_node_is_refused(cluster):
+    process_id = cluster.get_process_id("storage-1")
+    result = cluster.client.run_command("node", "--name", "storage-1", exit_codes=(2,))
+    assert "already running" in result.stderr
+    assert cluster.get_process_id("storage-1") == process_id
+
+
+def test_storage_node_count_cannot_change(cluster):
+    nodes = cluster.list_nodes()
+    result = run_heddle("cluster", "up", cluster.directory, "--storage", 5, exit_codes=(2,))
+    assert "has 3 storage nodes" in result.stderr
+    assert cluster.list_nodes() == nodes

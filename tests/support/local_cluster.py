@@ -1,0 +1,51 @@
+"""A cluster of processes on loopback, started by `heddle cluster up`."""
+
+import json
+import os
+import signal
+import tomllib
+from contextlib import contextmanager
+
+from support.client import Client, run_heddle
+
+
+class LocalCluster:
+    def __init__(self, directory):
+        self.directory = directory
+        self.cluster_file = directory / "cluster.toml"
+        self.client = Client("--cluster", self.cluster_file)
+
+    def start_nodes(self, *options):
+        """Starts the nodes that are down and waits until all are ready."""
+        run_heddle("cluster", "up", self.directory, *options, exit_codes=(0,))
+
+    def stop_nodes(self):
+        run_heddle("cluster", "down", self.directory, exit_codes=(0,))
+
+    def list_nodes(self):
+        """Returns the [[node]] tables of the cluster file."""
+        return tomllib.loads(self.cluster_file.read_text())["node"]
+
+    def get_process_id(self, node_name):
+        return int((self.directory / node_name / "pid").read_text())
+
+    def signal_node(self, node_name, signal_number=signal.SIGKILL):
+        os.kill(self.get_process_id(node_name), signal_number)
+
+    def get_health(self):
+        """Returns the health of each node that `heddle cluster status` lists, by name."""
+        arguments = ("cluster", "status", self.directory, "--format", "json")
+        status = json.loads(run_heddle(*arguments, exit_codes=(0, 4)).stdout)
+        nodes = status["storage_nodes"] + status["coordinators"] + status["workers"]
+        return {node["name"]: node["health"] for node in nodes}
+
+
+@contextmanager
+def start_cluster(directory, *options):
+    """Yields a running LocalCluster. `options` are those of `heddle cluster up`."""
+    cluster = LocalCluster(directory)
+    try:
+        cluster.start_nodes(*options)
+        yield cluster
+    finally:
+        cluster.stop_nodes()
