@@ -41,6 +41,8 @@ enum class OperationKind : uint8_t {
   kFutexWake,
   kYield,
   kSleep,
+  kThreadCancel,
+  kFileOperation,
   kWakeupChoice,
   kSpuriousFailureChoice,
 };
@@ -79,6 +81,8 @@ inline const char* get_operation_name(OperationKind kind) {
                                         "futex_wake",
                                         "yield",
                                         "sleep",
+                                        "cancel",
+                                        "file_operation",
                                         "wakeup_choice",
                                         "spurious_failure_choice"};
   static_assert(kNames.size() == static_cast<size_t>(OperationKind::kSpuriousFailureChoice) + 1);

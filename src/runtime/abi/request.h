@@ -12,18 +12,20 @@ using Word = unsigned __int128;
 
 // Requests that are not visible operations. The host answers them within the current step.
 enum class Service : uint8_t {
-  kNone,           // The request is the visible operation `operation`.
-  kEndThread,      // Returns only if no other thread is left.
-  kFence,          // With `order`.
-  kAcquire,        // A happens-before edge from `object`. Returns `value`.
-  kRelease,        // A happens-before edge to `object`. Returns `value`.
-  kReturnValue,    // Returns `value`.
-  kReportChange,   // The guest has changed the atomic at `object`.
-  kReadClock,      // Returns the virtual time in nanoseconds.
-  kAllocatePages,  // The `value` bytes at `object` are in use again.
-  kFreePages,      // The `value` bytes at `object` are freed.
-  kDoubleFree,     // Of `object`.
-  kSystemCall,     // `object` points to a SystemCall.
+  kNone,            // The request is the visible operation `operation`.
+  kEndThread,       // Returns only if no other thread is left.
+  kFence,           // With `order`.
+  kAcquire,         // A happens-before edge from `object`. Returns `value`.
+  kRelease,         // A happens-before edge to `object`. Returns `value`.
+  kReturnValue,     // Returns `value`.
+  kReportChange,    // The guest has changed the atomic at `object`.
+  kReadClock,       // Returns the virtual time in nanoseconds.
+  kAllocatePages,   // The `value` bytes at `object` are in use again.
+  kFreePages,       // The `value` bytes at `object` are freed.
+  kDoubleFree,      // Of `object`.
+  kIgnoreAccesses,  // Adds `value` to the thread's count of open regions without race checks.
+  kIgnoreRange,     // Races on the `value` bytes at `object` are intended.
+  kSystemCall,      // `object` points to a SystemCall.
 
   // These end the schedule.
   kAssertion,    // `object` is the expression, `value` the file and `operand` the line.
@@ -46,8 +48,8 @@ struct RequestHeader {
   uint8_t order = 0;
   uint8_t failure_order = 0;
   WaitMode wait_mode = WaitMode::kBlock;
-  bool is_silent = false;  // The operation is a step only if it would block.
-  uint8_t padding = 0;
+  bool is_silent = false;       // The operation is a step only if it would block.
+  bool is_cancellable = false;  // If the thread is cancelled, it returns ECANCELED instead.
 };
 
 struct Request {
@@ -61,6 +63,10 @@ struct SystemCall {
   uint64_t number;
   uint64_t arguments[6];
 };
+
+// Bits of pthread_mutex_t's kind field, from glibc's pthreadP.h.
+inline constexpr int kMutexTypeMask = 3;  // NORMAL, RECURSIVE, ERRORCHECK or ADAPTIVE_NP.
+inline constexpr int kRobustMutexFlag = 16;
 
 // The states of a pthread_once_t and of a static initializer's guard.
 inline constexpr uint32_t kOnceDone = 1;

@@ -23,6 +23,10 @@ internal heddle_leave_guest
   mov %rsp, HEDDLE_CONTEXT + HEDDLE_CONTEXT_RSP
   mov %r11, HEDDLE_CONTEXT + HEDDLE_CONTEXT_RIP
   stmxcsr HEDDLE_CONTEXT + HEDDLE_CONTEXT_MXCSR
+  // <fenv.h> reads the union of the x87 and SSE exception flags, so MXCSR can keep both.
+  fnstsw %ax
+  and $0x3f, %eax
+  or %eax, HEDDLE_CONTEXT + HEDDLE_CONTEXT_MXCSR
   movl $0, HEDDLE_CONTEXT + HEDDLE_CONTEXT_X87_CONTROL
   fnstcw HEDDLE_CONTEXT + HEDDLE_CONTEXT_X87_CONTROL
   .cfi_endproc

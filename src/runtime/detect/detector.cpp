@@ -9,11 +9,17 @@
 namespace heddle::runtime {
 
 void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess> accesses) {
-  for (const PageAccess& access : accesses) filter_access(accessor, access);
+  // The writes of a segment include its frees, which are never ignored.
+  const bool ignores_reads = ignore_depths_[accessor.thread] > 0;
+  for (const PageAccess& access : accesses) {
+    if (!ignores_reads || access.kind != AccessKind::kRead) filter_access(accessor, access);
+  }
 }
 
 void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                                   const Context& context) {
+  const bool is_plain = kind == AccessKind::kRead || kind == AccessKind::kWrite;
+  if (is_plain && ignore_depths_[accessor.thread] > 0) return;
   const size_t finding_count = get_findings().size();
   reporter_.add_access({accessor.thread, accessor.time, kind, range}, context);
   if (get_findings().size() != finding_count) notify_debugger(heddle_on_failure, context);

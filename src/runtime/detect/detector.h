@@ -15,7 +15,9 @@ class Detector {
   using Accessor = RaceFilter::Accessor;
 
   Detector(UndoLog& undo_log, const HappensBefore& happens_before)
-      : undo_log_(undo_log), filter_(undo_log, happens_before), reporter_(happens_before) {}
+      : undo_log_(undo_log),
+        filter_(undo_log, happens_before),
+        reporter_(undo_log, happens_before) {}
 
   // The accesses of a finished segment.
   void add_segment(const Accessor& accessor, std::span<const PageAccess> accesses);
@@ -30,6 +32,13 @@ class Detector {
   void add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
                       const Context& context);
 
+  // The program's ThreadSanitizer annotations. While a thread's depth is positive, its plain reads
+  // and writes are not checked.
+  void change_ignore_depth(ThreadId thread, int64_t difference) {
+    undo_log_.modify(ignore_depths_[thread]) += difference;
+  }
+  void ignore_range(AddressRange range) { reporter_.ignore_range(range); }
+
   // If there are any, the findings are incomplete: run the schedule again with them watched.
   const std::set<uint64_t>& get_unwatched_suspect_pages() const { return suspect_pages_; }
   void clear_suspect_pages() { suspect_pages_.clear(); }
@@ -41,6 +50,7 @@ class Detector {
   UndoLog& undo_log_;
   RaceFilter filter_;
   RaceReporter reporter_;
+  std::array<int64_t, kMaxThreadCount> ignore_depths_{};
   std::set<uint64_t> suspect_pages_;
 };
 

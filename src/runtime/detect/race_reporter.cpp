@@ -11,13 +11,27 @@ extern "C" const char __ehdr_start[], __etext[];  // The bounds of the runtime's
 
 namespace heddle::runtime {
 
-RaceReporter::RaceReporter(const HappensBefore& happens_before) : happens_before_(happens_before) {
+RaceReporter::RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before)
+    : undo_log_(undo_log), happens_before_(happens_before) {
   // Concurrent use of the standard streams is not a data race ([iostream.objects.overview]).
   constexpr uint64_t kStreamSize = 272;
   for (const char* symbol : {"_ZSt4cout", "_ZSt4cerr", "_ZSt4clog"}) {
     const uint64_t address = to_address(dlsym(RTLD_DEFAULT, symbol));
-    standard_streams_.push_back({address, address + kStreamSize});
+    ignore_range({address, address + kStreamSize});
   }
+}
+
+void RaceReporter::ignore_range(AddressRange range) {
+  auto* entry = undo_log_.allocate<IgnoredRange>();
+  *entry = {range, ignored_ranges_};
+  undo_log_.modify(ignored_ranges_) = entry;
+}
+
+bool RaceReporter::is_ignored(uint64_t address) const {
+  for (const IgnoredRange* entry = ignored_ranges_; entry != nullptr; entry = entry->next) {
+    if (entry->range.contains(address)) return true;
+  }
+  return false;
 }
 
 void RaceReporter::add_access(const Access& access, const Context& context) {
@@ -42,19 +56,17 @@ void RaceReporter::add_access(const Access& access, const Context& context) {
 }
 
 void RaceReporter::check_word(uint64_t word_address, const WordAccess& current) {
-  for (const AddressRange& stream : standard_streams_) {
-    if (stream.contains(word_address)) return;
-  }
   for (const WordAccess& earlier : words_[word_address]) {
     const uint8_t common_bytes = earlier.byte_mask & current.byte_mask;
     const bool is_after_free = earlier.kind == AccessKind::kFree;
     const bool is_race = are_conflicting(earlier.kind, current.kind) &&
                          !happens_before_.is_ordered(earlier.thread, earlier.time, current.thread);
-    if (common_bytes == 0 || !(is_after_free || is_race) || findings_.size() == kMaxFindingCount ||
+    const uint64_t address = word_address + std::countr_zero(common_bytes);
+    if (common_bytes == 0 || !(is_after_free || (is_race && !is_ignored(address))) ||
+        findings_.size() == kMaxFindingCount ||
         !reported_stack_pairs_.emplace(current.stack_index, earlier.stack_index).second) {
       continue;
     }
-    const uint64_t address = word_address + std::countr_zero(common_bytes);
     const bool is_double_free = current.kind == AccessKind::kUseAfterFree;
     findings_.push_back(
         {.kind = is_after_free ? Outcome::kUseAfterFree : Outcome::kDataRace,

@@ -25,7 +25,10 @@ class RaceReporter {
     AddressRange range;
   };
 
-  explicit RaceReporter(const HappensBefore& happens_before);
+  RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before);
+
+  // Later races that start in `range` are not reported.
+  void ignore_range(AddressRange range);
 
   // Ignores the parts of the range that are not watched.
   void add_access(const Access& access, const Context& context);
@@ -43,13 +46,20 @@ class RaceReporter {
     uint64_t access_size;
   };
 
+  struct IgnoredRange {
+    AddressRange range;
+    const IgnoredRange* next;
+  };
+
+  bool is_ignored(uint64_t address) const;
   void check_word(uint64_t word_address, const WordAccess& current);
   void record_word(uint64_t word_address, const WordAccess& current);
   control::FindingSite describe_access(const WordAccess& access, uint64_t address) const;
   bool is_called_by_system_library(uint32_t stack_index) const;
 
+  UndoLog& undo_log_;
   const HappensBefore& happens_before_;
-  std::vector<AddressRange> standard_streams_;
+  const IgnoredRange* ignored_ranges_ = nullptr;
   StackTable stacks_;
   std::unordered_map<uint64_t, std::vector<WordAccess>> words_;
   std::set<std::pair<uint32_t, uint32_t>> reported_stack_pairs_;

@@ -4,6 +4,18 @@
 #include "runtime/guest/host_calls.h"
 
 namespace heddle::runtime {
+namespace {
+
+// From <sanitizer/tsan_interface.h>.
+constexpr unsigned kReadLockFlag = 1U << 3;
+constexpr unsigned kFailedLockFlag = 1U << 5;
+
+// Returns an object outside guest memory, so that no atomic store replaces its clock.
+void* get_mutex_clock(void* mutex, unsigned flags) {
+  return to_pointer(to_address(mutex) | uint64_t{1} << ((flags & kReadLockFlag) != 0 ? 63 : 62));
+}
+
+}  // namespace
 
 HEDDLE_EXPORT void __tsan_acquire(void* object) { call_service(Service::kAcquire, object); }
 HEDDLE_EXPORT void __tsan_release(void* object) { call_service(Service::kRelease, object); }
@@ -14,6 +26,47 @@ HEDDLE_EXPORT void AnnotateHappensAfter(const char* /*file*/, int /*line*/, void
 
 HEDDLE_EXPORT void AnnotateHappensBefore(const char* /*file*/, int /*line*/, void* object) {
   __tsan_release(object);
+}
+
+// As in ThreadSanitizer, each of these regions ignores both reads and writes.
+#define HEDDLE_IGNORED_REGION(begin_name, end_name)                                       \
+  HEDDLE_EXPORT void begin_name() { call_service(Service::kIgnoreAccesses, nullptr, 1); } \
+  HEDDLE_EXPORT void end_name() { call_service(Service::kIgnoreAccesses, nullptr, -1); }
+
+HEDDLE_IGNORED_REGION(AnnotateIgnoreReadsBegin, AnnotateIgnoreReadsEnd)
+HEDDLE_IGNORED_REGION(AnnotateIgnoreWritesBegin, AnnotateIgnoreWritesEnd)
+HEDDLE_IGNORED_REGION(__tsan_ignore_thread_begin, __tsan_ignore_thread_end)
+
+HEDDLE_EXPORT void AnnotateBenignRaceSized(const char* /*file*/, int /*line*/, void* object,
+                                           size_t size) {
+  call_service(Service::kIgnoreRange, object, size);
+}
+
+HEDDLE_EXPORT void AnnotateBenignRace(const char* file, int line, void* object) {
+  AnnotateBenignRaceSized(file, line, object, 1);
+}
+
+// An annotated mutex orders its holders whatever the memory orders of its implementation, as in
+// std::atomic<std::shared_ptr>. A reader acquires only what writers have released.
+HEDDLE_EXPORT void __tsan_mutex_post_lock(void* mutex, unsigned flags) {
+  if ((flags & kFailedLockFlag) != 0) return;
+  __tsan_acquire(get_mutex_clock(mutex, 0));
+  if ((flags & kReadLockFlag) == 0) __tsan_acquire(get_mutex_clock(mutex, kReadLockFlag));
+}
+
+HEDDLE_EXPORT int __tsan_mutex_pre_unlock(void* mutex, unsigned flags) {
+  __tsan_release(get_mutex_clock(mutex, flags));
+  return 0;
+}
+
+HEDDLE_EXPORT void AnnotateRWLockAcquired(const char* /*file*/, int /*line*/, void* lock,
+                                          long is_writer) {
+  __tsan_mutex_post_lock(lock, is_writer != 0 ? 0 : kReadLockFlag);
+}
+
+HEDDLE_EXPORT void AnnotateRWLockReleased(const char* /*file*/, int /*line*/, void* lock,
+                                          long is_writer) {
+  __tsan_mutex_pre_unlock(lock, is_writer != 0 ? 0 : kReadLockFlag);
 }
 
 extern "C" void __tsan_read8(void* address);
@@ -31,7 +84,7 @@ HEDDLE_EXPORT void __assert_fail(const char* expression, const char* file, unsig
   end_schedule(Service::kAssertion, expression, to_address(file), line);
 }
 
-// Stacks come from unwinding, and annotated mutexes are made of operations that are visible anyway.
+// Stacks come from unwinding, and the other calls add no happens-before edge.
 #define HEDDLE_IGNORED_CALLBACK(name) \
   HEDDLE_EXPORT void name() {}
 
@@ -41,12 +94,22 @@ HEDDLE_IGNORED_CALLBACK(__tsan_func_exit)
 HEDDLE_IGNORED_CALLBACK(__tsan_mutex_create)
 HEDDLE_IGNORED_CALLBACK(__tsan_mutex_destroy)
 HEDDLE_IGNORED_CALLBACK(__tsan_mutex_pre_lock)
-HEDDLE_IGNORED_CALLBACK(__tsan_mutex_post_lock)
-HEDDLE_IGNORED_CALLBACK(__tsan_mutex_pre_unlock)
 HEDDLE_IGNORED_CALLBACK(__tsan_mutex_post_unlock)
 HEDDLE_IGNORED_CALLBACK(__tsan_mutex_pre_signal)
 HEDDLE_IGNORED_CALLBACK(__tsan_mutex_post_signal)
 HEDDLE_IGNORED_CALLBACK(__tsan_mutex_pre_divert)
 HEDDLE_IGNORED_CALLBACK(__tsan_mutex_post_divert)
+HEDDLE_IGNORED_CALLBACK(AnnotateRWLockCreate)
+HEDDLE_IGNORED_CALLBACK(AnnotateRWLockCreateStatic)
+HEDDLE_IGNORED_CALLBACK(AnnotateRWLockDestroy)
+HEDDLE_IGNORED_CALLBACK(AnnotateThreadName)
+HEDDLE_IGNORED_CALLBACK(AnnotateNewMemory)
+HEDDLE_IGNORED_CALLBACK(AnnotatePublishMemoryRange)
+HEDDLE_IGNORED_CALLBACK(AnnotateUnpublishMemoryRange)
+HEDDLE_IGNORED_CALLBACK(AnnotateEnableRaceDetection)
+HEDDLE_IGNORED_CALLBACK(AnnotateIgnoreSyncBegin)
+HEDDLE_IGNORED_CALLBACK(AnnotateIgnoreSyncEnd)
+HEDDLE_IGNORED_CALLBACK(AnnotateMemoryIsInitialized)
+HEDDLE_IGNORED_CALLBACK(AnnotateMemoryIsUninitialized)
 
 }  // namespace heddle::runtime

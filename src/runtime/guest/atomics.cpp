@@ -92,6 +92,29 @@ HEDDLE_ATOMICS(32, uint32_t)
 HEDDLE_ATOMICS(64, uint64_t)
 HEDDLE_ATOMICS(128, Word)
 
+// libatomic's functions for one size have the parameters of the entry points above.
+#define HEDDLE_LIBATOMIC_ALIAS(size, bits, name, suffix) \
+  asm(".globl __atomic_" #name "_" #size                 \
+      "\n"                                               \
+      ".set __atomic_" #name "_" #size ", __tsan_atomic" #bits "_" #name suffix);
+
+#define HEDDLE_LIBATOMIC_ALIASES(size, bits)         \
+  HEDDLE_LIBATOMIC_ALIAS(size, bits, load, "")       \
+  HEDDLE_LIBATOMIC_ALIAS(size, bits, store, "")      \
+  HEDDLE_LIBATOMIC_ALIAS(size, bits, exchange, "")   \
+  HEDDLE_LIBATOMIC_ALIAS(size, bits, fetch_add, "")  \
+  HEDDLE_LIBATOMIC_ALIAS(size, bits, fetch_sub, "")  \
+  HEDDLE_LIBATOMIC_ALIAS(size, bits, fetch_and, "")  \
+  HEDDLE_LIBATOMIC_ALIAS(size, bits, fetch_or, "")   \
+  HEDDLE_LIBATOMIC_ALIAS(size, bits, fetch_xor, "")  \
+  HEDDLE_LIBATOMIC_ALIAS(size, bits, fetch_nand, "") \
+  HEDDLE_LIBATOMIC_ALIAS(size, bits, compare_exchange, "_strong")
+
+HEDDLE_LIBATOMIC_ALIASES(2, 16)
+HEDDLE_LIBATOMIC_ALIASES(4, 32)
+HEDDLE_LIBATOMIC_ALIASES(8, 64)
+HEDDLE_LIBATOMIC_ALIASES(16, 128)
+
 HEDDLE_EXPORT void __tsan_atomic_thread_fence(int order) {
   heddle_call_host({.service = Service::kFence, .order = static_cast<uint8_t>(order)}, 0, 0, 0);
 }

@@ -9,10 +9,11 @@ HEDDLE_EXPORT int pthread_barrier_init(pthread_barrier_t* barrier,
                                        unsigned thread_count) noexcept {
   if (thread_count == 0) return EINVAL;
   barrier->__align = static_cast<long>(thread_count) << 32;
-  return 0;
+  return check_exclusive_use(barrier);
 }
 
 HEDDLE_EXPORT int pthread_barrier_destroy(pthread_barrier_t* barrier) noexcept {
+  check_exclusive_use(barrier);
   return static_cast<uint32_t>(barrier->__align) == 0 ? 0 : EBUSY;
 }
 

@@ -59,6 +59,9 @@ HEDDLE_EXPORT int mtx_unlock(mtx_t* mutex) {
   return to_c11_status(pthread_mutex_unlock(to_pthread(mutex)));
 }
 
+HEDDLE_EXPORT void mtx_destroy(mtx_t* mutex) { pthread_mutex_destroy(to_pthread(mutex)); }
+HEDDLE_EXPORT void cnd_destroy(cnd_t* condition) { pthread_cond_destroy(to_pthread(condition)); }
+
 HEDDLE_EXPORT int cnd_wait(cnd_t* condition, mtx_t* mutex) {
   return to_c11_status(pthread_cond_wait(to_pthread(condition), to_pthread(mutex)));
 }

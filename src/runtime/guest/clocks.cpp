@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "runtime/guest/host_calls.h"
+#include "runtime/guest/cancellation.h"
 
 namespace heddle::runtime {
 namespace {
@@ -74,11 +74,10 @@ HEDDLE_EXPORT int clock_nanosleep(clockid_t clock, int flags, const timespec* ti
                                   timespec* /*remaining*/) {
   if (time->tv_sec < 0 || time->tv_nsec < 0 || time->tv_nsec >= kSecondNs) return EINVAL;
   // The operation sleeps for `value` nanoseconds, and at least until the deadline.
-  if ((flags & TIMER_ABSTIME) != 0) {
-    return call_operation(OperationKind::kSleep, nullptr, 0, 0,
-                          {.deadline_ns = to_virtual_time(clock, *time)});
-  }
-  return call_operation(OperationKind::kSleep, nullptr, 0, get_nanoseconds_since(0, *time));
+  const bool is_absolute = (flags & TIMER_ABSTIME) != 0;
+  return exit_if_cancelled(call_cancellable_operation(
+      OperationKind::kSleep, nullptr, 0, is_absolute ? 0 : get_nanoseconds_since(0, *time),
+      {.deadline_ns = is_absolute ? to_virtual_time(clock, *time) : 0}));
 }
 
 HEDDLE_EXPORT int sched_yield() noexcept {

@@ -1,6 +1,7 @@
 // Condition variables.
 
-#include "runtime/guest/host_calls.h"
+#include "runtime/guest/cancellation.h"
+#include "runtime/guest/locks.h"
 
 namespace heddle::runtime {
 namespace {
@@ -12,18 +13,17 @@ constexpr unsigned kMonotonicConditionFlag = 2;
 // was signalled resumes only when the mutex is free, so its lock operation adds no step.
 int wait_for_condition(pthread_cond_t* condition, pthread_mutex_t* mutex, Wait wait) {
   const auto call_mutex_silently = [mutex](OperationKind operation) {
-    return static_cast<int>(
-        heddle_call_host({.operation = operation, .size = kStateSize, .is_silent = true},
-                         to_address(mutex), get_mutex_type(*mutex), 0));
+    return call_mutex_operation({.operation = operation, .size = kStateSize, .is_silent = true},
+                                mutex);
   };
   call_operation(OperationKind::kConditionWait, condition, kStateSize);
   if (call_mutex_silently(OperationKind::kMutexUnlock) != 0) {
     end_schedule(Service::kCrash, "wait on a condition variable without holding the mutex");
   }
-  const int error =
-      call_operation(OperationKind::kConditionResume, condition, 0, to_address(mutex), wait);
-  call_mutex_silently(OperationKind::kMutexLock);
-  return error;
+  const int error = call_cancellable_operation(OperationKind::kConditionResume, condition, 0,
+                                               to_address(mutex), wait);
+  const int lock_error = call_mutex_silently(OperationKind::kMutexLock);
+  return lock_error != 0 ? lock_error : exit_if_cancelled(error);
 }
 
 int signal_condition(pthread_cond_t* condition, uint32_t waiter_count) {
@@ -55,6 +55,10 @@ HEDDLE_EXPORT int pthread_cond_signal(pthread_cond_t* condition) noexcept {
 
 HEDDLE_EXPORT int pthread_cond_broadcast(pthread_cond_t* condition) noexcept {
   return signal_condition(condition, kMaxThreadCount);
+}
+
+HEDDLE_EXPORT int pthread_cond_destroy(pthread_cond_t* condition) noexcept {
+  return check_exclusive_use(condition);
 }
 
 }  // namespace heddle::runtime

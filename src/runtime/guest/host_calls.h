@@ -46,8 +46,16 @@ inline int call_operation(OperationKind operation, const volatile void* object, 
                        to_address(object), value, wait.deadline_ns));
 }
 
-// The `value` of a mutex operation: PTHREAD_MUTEX_NORMAL, RECURSIVE, ERRORCHECK or ADAPTIVE_NP.
-inline int get_mutex_type(const pthread_mutex_t& mutex) { return mutex.__data.__kind & 3; }
+// The `value` of a mutex operation.
+inline int get_mutex_type(const pthread_mutex_t& mutex) {
+  return mutex.__data.__kind & (kMutexTypeMask | kRobustMutexFlag);
+}
+
+// Initializing or destroying `object` races with any unordered operation on it. Returns 0.
+inline int check_exclusive_use(const volatile void* object) {
+  heddle_check_write(const_cast<const void*>(object), kStateSize);
+  return 0;
+}
 
 // A copy that the race detector does not see.
 inline void copy_unchecked(void* destination, const void* source, size_t size) {

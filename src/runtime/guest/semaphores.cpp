@@ -1,23 +1,37 @@
-// POSIX semaphores. glibc's sem_init stores the value in the first 32 bits.
+// POSIX semaphores. The first 32 bits hold the value.
 
 #include <semaphore.h>
 
-#include "runtime/guest/host_calls.h"
+#include "runtime/guest/cancellation.h"
 
 namespace heddle::runtime {
 namespace {
 
 int wait_for_semaphore(sem_t* semaphore, Wait wait) {
-  const int error = call_operation(OperationKind::kSemaphoreWait, semaphore, kStateSize, 0, wait);
-  return report_through_errno(error == EBUSY ? EAGAIN : error);
+  return report_through_errno(exit_if_cancelled(
+      call_cancellable_operation(OperationKind::kSemaphoreWait, semaphore, kStateSize, 0, wait)));
 }
 
 }  // namespace
 
+HEDDLE_EXPORT int sem_init(sem_t* semaphore, int /*is_shared*/, unsigned value) noexcept {
+  if (value > SEM_VALUE_MAX) return report_through_errno(EINVAL);
+  semaphore->__align = value;
+  return check_exclusive_use(semaphore);
+}
+
+HEDDLE_EXPORT int sem_destroy(sem_t* semaphore) noexcept { return check_exclusive_use(semaphore); }
+
+HEDDLE_EXPORT sem_t* sem_open(const char* /*name*/, int /*flags*/, ...) noexcept {
+  end_schedule(Service::kRefuse, "sem_open");
+}
+
 HEDDLE_EXPORT int sem_wait(sem_t* semaphore) { return wait_for_semaphore(semaphore, {}); }
 
 HEDDLE_EXPORT int sem_trywait(sem_t* semaphore) noexcept {
-  return wait_for_semaphore(semaphore, kNoWait);
+  const int error =
+      call_operation(OperationKind::kSemaphoreWait, semaphore, kStateSize, 0, kNoWait);
+  return report_through_errno(error == EBUSY ? EAGAIN : error);
 }
 
 HEDDLE_EXPORT int sem_timedwait(sem_t* semaphore, const timespec* deadline) {

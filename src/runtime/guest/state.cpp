@@ -31,9 +31,17 @@ void resolve_libc_functions() {
   resolve_function(libc.sysconf, "sysconf");
   resolve_function(libc.pthread_exit, "pthread_exit");
   resolve_function(libc.start_main, "__libc_start_main");
+  resolve_function(libc.dlopen, "dlopen");
 }
 
 void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
+  LibcFunctions& libc = guest_configuration.libc;
+  // A failed lookup would allocate guest memory.
+  if (is_library_loaded("libstdc++.so")) {
+    resolve_function(libc.end_catch, "__cxa_end_catch");
+    resolve_function(libc.get_current_exception, "_ZSt17current_exceptionv");
+    resolve_function(libc.release_exception, HEDDLE_RELEASE_EXCEPTION_SYMBOL);
+  }
   guest_configuration.settings = settings;
   guest_configuration.is_sandboxed = is_sandboxed;
   guest_configuration.main_thread = pthread_self();

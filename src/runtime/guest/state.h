@@ -15,6 +15,7 @@
 
 // Marks a function that replaces the one in libc, libstdc++, libatomic or libtsan.
 #define HEDDLE_EXPORT extern "C" __attribute__((visibility("default")))
+#define HEDDLE_RELEASE_EXCEPTION_SYMBOL "_ZNSt15__exception_ptr13exception_ptr10_M_releaseEv"
 
 namespace heddle::runtime {
 
@@ -39,10 +40,14 @@ struct KeyValue {
 struct GuestThread {
   ThreadId id;
   bool is_detached;
+  bool is_cancelled;
+  bool is_cancellation_disabled;
+  bool is_cancellation_asynchronous;
   void* (*routine)(void*);
   void* argument;
   void* result;
   uint64_t random_counter;
+  uint64_t blocked_signals;
   std::array<char, 16> name;
   ThreadHeap heap;
   uint32_t key_limit;  // Keys from here up have no value.
@@ -54,7 +59,10 @@ struct ThreadKey {
   uint64_t generation;  // Odd while the key exists.
 };
 
-// libc's versions of the functions that the runtime wraps.
+// The kernel's struct sigaction starts with the handler and has four words.
+using SignalAction = std::array<uint64_t, 4>;
+
+// The system libraries' versions of the functions that the runtime wraps.
 struct LibcFunctions {
   size_t (*strlen)(const char*);
   size_t (*strnlen)(const char*, size_t);
@@ -62,6 +70,11 @@ struct LibcFunctions {
   long (*sysconf)(int);
   void (*pthread_exit)(void*);
   int (*start_main)(int (*)(int, char**, char**), int, char**, void*, void*, void*, void*);
+  void* (*dlopen)(const char*, int);
+  // These are null in a program without libstdc++.
+  void (*end_catch)();
+  void (*get_current_exception)(void**);
+  void (*release_exception)(void**);
 };
 
 // Constant once the program runs.
@@ -75,7 +88,7 @@ struct alignas(kPageSize) GuestConfiguration {
 
 struct alignas(kPageSize) GuestProcess {
   std::array<bool, 3> is_stream_redirected;
-  uint64_t handled_signals;
+  std::array<SignalAction, 64> signal_actions;
   FreeLists shared_free_lists;
   std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
 

@@ -3,10 +3,16 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdlib>
 
 #include "runtime/guest/host_calls.h"
 
-extern "C" [[noreturn]] void __chk_fail();
+extern "C" {
+[[noreturn]] void __chk_fail();
+char* __strndup(const char* text, size_t limit);
+char* strchrnul(const char* text, int character);
+void* memrchr(const void* data, int byte, size_t size);
+}
 
 namespace heddle::runtime {
 namespace {
@@ -72,6 +78,38 @@ HEDDLE_EXPORT char* strncpy(char* destination, const char* source, size_t size) 
 HEDDLE_EXPORT char* strcat(char* destination, const char* source) {
   stpcpy(destination + strlen(destination), source);
   return destination;
+}
+
+HEDDLE_EXPORT char* strncat(char* destination, const char* source, size_t limit) {
+  *static_cast<char*>(mempcpy(destination + strlen(destination), source, strnlen(source, limit))) =
+      0;
+  return destination;
+}
+
+HEDDLE_EXPORT char* strndup(const char* text, size_t limit) {
+  const size_t length = strnlen(text, limit);
+  char* copy = __strndup(text, length);
+  if (copy != nullptr) heddle_check_write(copy, length + 1);
+  return copy;
+}
+
+HEDDLE_EXPORT char* strdup(const char* text) { return strndup(text, PTRDIFF_MAX); }
+
+HEDDLE_EXPORT char* strchr(const char* text, int character) {
+  char* match = strchrnul(text, character);
+  heddle_check_read(text, match - text + 1);
+  return *match == static_cast<char>(character) ? match : nullptr;
+}
+
+HEDDLE_EXPORT char* strrchr(const char* text, int character) {
+  return static_cast<char*>(memrchr(text, character, strlen(text) + 1));
+}
+
+HEDDLE_EXPORT void qsort(void* elements, size_t count, size_t element_size,
+                         int (*compare)(const void*, const void*)) {
+  if (count > 1) heddle_check_write(elements, count * element_size);
+  // The comparison function ignores the third argument, as in glibc's own qsort.
+  qsort_r(elements, count, element_size, std::bit_cast<__compar_d_fn_t>(compare), nullptr);
 }
 
 HEDDLE_EXPORT void bzero(void* destination, size_t size) { __builtin_memset(destination, 0, size); }

@@ -15,6 +15,7 @@
 #include <cstring>
 #include <optional>
 
+#include "runtime/guest/files.h"
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/machine_identity.h"
 
@@ -71,6 +72,12 @@ CallResult emulate_scheduling_call(const SystemCall& call) {
     case SYS_pselect6:  // With no descriptors, it is a sleep.
       if (first != 0 || call.arguments[4] == 0) return std::nullopt;
       return -clock_nanosleep(CLOCK_MONOTONIC, 0, get_pointer<timespec>(call, 4), nullptr);
+    case SYS_poll: {
+      const auto timeout_ms = static_cast<int>(call.arguments[2]);
+      if (call.arguments[1] != 0 || timeout_ms < 0) return std::nullopt;
+      const timespec duration{timeout_ms / 1000, timeout_ms % 1000 * 1'000'000L};
+      return -clock_nanosleep(CLOCK_MONOTONIC, 0, &duration, nullptr);
+    }
     case SYS_clock_gettime:
       return clock_gettime(first, get_pointer<timespec>(call, 1));
     case SYS_gettimeofday:
@@ -137,21 +144,31 @@ int64_t send_signal(uint64_t signal) {
   end_schedule(Service::kRefuse, "sending a signal (kill, raise or pthread_kill)");
 }
 
+void exchange_signal_action(uint64_t signal, const SignalAction* action, SignalAction* old_action) {
+  const SignalAction previous = guest_process.signal_actions[signal];
+  if (action != nullptr) guest_process.signal_actions[signal] = *action;
+  if (old_action != nullptr) *old_action = previous;
+}
+
+void exchange_signal_mask(int mode, const uint64_t* mask, uint64_t* old_mask) {
+  uint64_t& blocked = get_guest_thread().blocked_signals;
+  const uint64_t previous = blocked;
+  if (mask != nullptr && mode == SIG_BLOCK) blocked |= *mask;
+  if (mask != nullptr && mode == SIG_UNBLOCK) blocked &= ~*mask;
+  if (mask != nullptr && mode == SIG_SETMASK) blocked = *mask;
+  if (old_mask != nullptr) *old_mask = previous;
+}
+
 // Handlers and masks may be set, since nothing follows from that until a signal is sent.
 CallResult emulate_signal_call(const SystemCall& call) {
-  // The kernel's struct sigaction starts with the handler and has four words.
-  using KernelAction = std::array<uint64_t, 4>;
   switch (call.number) {
     case SYS_rt_sigaction:
-      if (const auto* action = get_pointer<KernelAction>(call, 1)) {
-        const uint64_t bit = uint64_t{1} << (call.arguments[0] % 64);
-        guest_process.handled_signals &= ~bit;
-        if (action->front() > to_address(SIG_IGN)) guest_process.handled_signals |= bit;
-      }
-      if (auto* old_action = get_pointer<KernelAction>(call, 2)) *old_action = {};
+      exchange_signal_action(call.arguments[0] % 64, get_pointer<SignalAction>(call, 1),
+                             get_pointer<SignalAction>(call, 2));
       return 0;
     case SYS_rt_sigprocmask:
-      if (auto* old_mask = get_pointer<uint64_t>(call, 2)) *old_mask = 0;
+      exchange_signal_mask(static_cast<int>(call.arguments[0]), get_pointer<uint64_t>(call, 1),
+                           get_pointer<uint64_t>(call, 2));
       return 0;
     case SYS_sigaltstack:
       if (auto* old_stack = get_pointer<stack_t>(call, 1)) *old_stack = {.ss_flags = SS_DISABLE};
@@ -226,6 +243,9 @@ extern "C" int64_t heddle_emulate_system_call(const SystemCall* call) {
                             emulate_output_call, emulate_random_device_call}) {
     if (const CallResult result = emulate_call(*call)) return *result;
   }
+  // With kNoWait, a loop that polls a file counts as polling for fair scheduling.
+  if (is_file_operation(*call))
+    call_operation(OperationKind::kFileOperation, nullptr, 0, 0, kNoWait);
   return static_cast<int64_t>(call_service(Service::kSystemCall, call));
 }
 

@@ -1,6 +1,8 @@
 // Threads are fibers with real TLS. Each has a glibc thread descriptor but no kernel thread, so its
 // whole state is memory and a Context, which fork copies and a snapshot restores.
 
+#include "runtime/guest/threads.h"
+
 #include <sys/single_threaded.h>
 #include <unistd.h>
 
@@ -10,7 +12,7 @@
 #include <cstring>
 #include <utility>
 
-#include "runtime/guest/host_calls.h"
+#include "runtime/guest/cancellation.h"
 #include "runtime/guest/thread_keys.h"
 
 // Interfaces of glibc that no installed header declares for C++.
@@ -18,6 +20,7 @@ extern "C" {
 void* _dl_allocate_tls(void* descriptor);
 void _dl_get_tls_static_info(size_t* size, size_t* alignment);
 void __call_tls_dtors();
+void _IO_enable_locks();
 void __pthread_register_cancel(__pthread_unwind_buf_t* buffer);
 extern const uint32_t _thread_db_pthread_tid[3];  // Size in bits, count and offset of the field.
 }
@@ -41,14 +44,6 @@ struct DescriptorHeader {
 constexpr uint64_t kStackGuard = 0x6865'6464'6c65'2100;
 
 DescriptorHeader& get_own_descriptor() { return *to_pointer<DescriptorHeader>(pthread_self()); }
-
-// Returns null if `handle` is not a thread.
-GuestThread* find_thread(pthread_t handle) {
-  if (handle == guest_configuration.main_thread) return &get_guest_thread(0);
-  if (!kThreadAreas.get_range().contains(handle)) return nullptr;
-  const ThreadId thread = (handle - kThreadAreas.begin) / kThreadAreas.slot_size;
-  return handle == get_thread_pointer(thread) ? &get_guest_thread(thread) : nullptr;
-}
 
 void create_descriptor(ThreadId thread) {
   const uint64_t address = get_thread_pointer(thread);
@@ -74,6 +69,7 @@ void run_routine(GuestThread& thread) {
   if (__sigsetjmp_cancel(exit_point.__cancel_jmp_buf, 0) != 0) return;
   __pthread_register_cancel(&exit_point);
   thread.result = thread.routine(thread.argument);
+  thread.is_cancellation_disabled = true;
 }
 
 [[noreturn]] void finish_thread() {
@@ -87,9 +83,10 @@ int join_thread(pthread_t handle, void** result, Wait wait) {
   if (thread == nullptr) return ESRCH;
   if (thread->id == current_thread_id) return EDEADLK;
   if (thread->is_detached) return EINVAL;
-  const int error = call_operation(OperationKind::kThreadJoin, to_pointer(thread->id), 0, 0, wait);
+  const int error = (wait.mode == WaitMode::kTry ? call_operation : call_cancellable_operation)(
+      OperationKind::kThreadJoin, to_pointer(thread->id), 0, 0, wait);
   if (error == 0 && result != nullptr) *result = thread->result;
-  return error;
+  return exit_if_cancelled(error);
 }
 
 int run_main(int /*argument_count*/, char** /*arguments*/, char** /*environment*/) {
@@ -102,6 +99,13 @@ int run_main(int /*argument_count*/, char** /*arguments*/, char** /*environment*
 }
 
 }  // namespace
+
+GuestThread* find_thread(pthread_t handle) {
+  if (handle == guest_configuration.main_thread) return &get_guest_thread(0);
+  if (!kThreadAreas.get_range().contains(handle)) return nullptr;
+  const ThreadId thread = (handle - kThreadAreas.begin) / kThreadAreas.slot_size;
+  return handle == get_thread_pointer(thread) ? &get_guest_thread(thread) : nullptr;
+}
 
 extern "C" [[noreturn]] void heddle_run_thread(ThreadId thread) {
   current_thread_id = thread;
@@ -144,6 +148,7 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   if (__libc_single_threaded != 0) {
     __libc_single_threaded = 0;
     get_own_descriptor().multiple_threads = 1;
+    _IO_enable_locks();
   }
   create_descriptor(id);
   GuestThread& thread = get_guest_thread(id);
@@ -157,6 +162,7 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
 
 HEDDLE_EXPORT void pthread_exit(void* result) {
   get_guest_thread().result = result;
+  get_guest_thread().is_cancellation_disabled = true;
   guest_configuration.libc.pthread_exit(result);
   __builtin_unreachable();
 }

@@ -13,6 +13,8 @@ const Primitive& get_primitive(OperationKind kind) {
       return kStartPrimitive;
     case kThreadJoin:
       return kJoinPrimitive;
+    case kThreadCancel:
+      return kCancelPrimitive;
     case kSleep:
       return kSleepPrimitive;
     case kMutexLock:

@@ -17,6 +17,11 @@ struct Operation {
   AccessKind access_kind = AccessKind::kAtomicRead;
   uint32_t access_time = sync.happens_before.get_time(thread);
 
+  // A waiter that was already woken resumes normally, so a cancellation consumes no signal.
+  bool is_cancelled() const {
+    return request.header.is_cancellable && sync.cancelled_threads.contains(thread) &&
+           !sync.woken_threads.contains(thread);
+  }
   void acquire_object() const { sync.happens_before.acquire_clock(thread, object.clock); }
   void release_object() const { sync.happens_before.release_clock(thread, object.clock); }
 };
@@ -28,9 +33,9 @@ struct Primitive {
 
 const Primitive& get_primitive(OperationKind kind);
 
-extern const Primitive kCreatePrimitive, kStartPrimitive, kJoinPrimitive, kSleepPrimitive,
-    kAtomicPrimitive, kMutexLockPrimitive, kMutexUnlockPrimitive, kReadLockPrimitive,
-    kWriteLockPrimitive, kReadWriteUnlockPrimitive, kConditionWaitPrimitive,
+extern const Primitive kCreatePrimitive, kStartPrimitive, kJoinPrimitive, kCancelPrimitive,
+    kSleepPrimitive, kAtomicPrimitive, kMutexLockPrimitive, kMutexUnlockPrimitive,
+    kReadLockPrimitive, kWriteLockPrimitive, kReadWriteUnlockPrimitive, kConditionWaitPrimitive,
     kConditionResumePrimitive, kFutexWaitPrimitive, kWakePrimitive, kResumePrimitive,
     kSemaphoreWaitPrimitive, kSemaphorePostPrimitive, kBarrierArrivePrimitive, kOnceEnterPrimitive,
     kOnceLeavePrimitive;
@@ -45,6 +50,9 @@ struct LockState {
   }
   Word encode() const { return std::bit_cast<uint32_t>(*this); }
   bool is_held_by(ThreadId thread) const { return owner == thread + 1; }
+  bool has_owner_finished(const SyncState& sync) const {
+    return owner != 0 && owner <= sync.thread_count && !sync.unfinished_threads.contains(owner - 1);
+  }
 };
 
 // Moves `threads` from the waiters of `object` to the woken threads.

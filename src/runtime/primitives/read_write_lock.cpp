@@ -1,4 +1,5 @@
-// Read-write locks. As with glibc's default, a waiting writer does not block readers.
+// Read-write locks. A blocked writer blocks new readers only if it has joined the object's waiters,
+// which it does if the lock prefers writers.
 
 #include <cerrno>
 
@@ -14,7 +15,8 @@ bool is_relock_error(const Operation& operation) {
 }
 
 bool can_lock_shared(const Operation& operation) {
-  return LockState::decode(operation.state).owner == 0 || is_relock_error(operation);
+  return (LockState::decode(operation.state).owner == 0 && operation.object.waiters.empty()) ||
+         is_relock_error(operation);
 }
 
 bool can_lock_exclusive(const Operation& operation) {
@@ -31,6 +33,7 @@ Word lock_shared(Operation& operation) {
 }
 
 Word lock_exclusive(Operation& operation) {
+  operation.sync.undo_log.modify(operation.object.waiters).erase(operation.thread);
   if (is_relock_error(operation)) return EDEADLK;
   operation.state = LockState{static_cast<uint16_t>(operation.thread + 1), 0}.encode();
   operation.acquire_object();

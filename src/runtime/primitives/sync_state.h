@@ -53,6 +53,7 @@ struct SyncState {
   uint64_t thread_count = 1;
   ThreadSet unfinished_threads{{1}};
   ThreadSet woken_threads;  // Waiters that were signalled and have not resumed.
+  ThreadSet cancelled_threads;
   PendingWakeup pending_wakeup{};
 };
 

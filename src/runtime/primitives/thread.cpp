@@ -1,4 +1,4 @@
-// Thread creation, start, join and sleep.
+// Thread creation, start, join, cancellation and sleep.
 
 #include "runtime/primitives/primitive.h"
 
@@ -25,6 +25,13 @@ Word finish_join(Operation& operation) {
   return 0;
 }
 
+// The state is the cancellation flag of thread request.value.
+Word cancel_thread(Operation& operation) {
+  operation.state = 1;
+  operation.sync.undo_log.modify(operation.sync.cancelled_threads).insert(operation.request.value);
+  return 0;
+}
+
 Word advance_time(Operation& operation) {
   operation.sync.clock.sleep(operation.request.value, operation.request.operand);
   return 0;
@@ -35,6 +42,7 @@ Word advance_time(Operation& operation) {
 const Primitive kCreatePrimitive{create_thread};
 const Primitive kStartPrimitive{start_thread};
 const Primitive kJoinPrimitive{finish_join, has_thread_finished};
+const Primitive kCancelPrimitive{cancel_thread};
 const Primitive kSleepPrimitive{advance_time};
 
 }  // namespace heddle::runtime

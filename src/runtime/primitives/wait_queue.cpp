@@ -39,7 +39,8 @@ bool is_woken_and_mutex_free(const Operation& operation) {
   if (!is_woken(operation)) return false;
   operation.sync.machine.read_word(operation.request.value, sizeof(LockState), mutex_state);
   const LockState lock = LockState::decode(mutex_state);
-  return lock.owner == 0 || lock.is_held_by(operation.thread);
+  return lock.owner == 0 || lock.is_held_by(operation.thread) ||
+         lock.has_owner_finished(operation.sync);
 }
 
 Word resume_waiter(Operation& operation) {

@@ -70,9 +70,10 @@ std::string describe_signal(int signal, uint64_t address) {
 }
 
 bool has_signal_handler(Machine& machine, int signal) {
-  Word handled_signals = 0;
-  machine.read_word(to_address(&guest_process.handled_signals), sizeof(uint64_t), handled_signals);
-  return ((handled_signals >> signal) & 1) != 0;
+  Word handler = 0;
+  machine.read_word(to_address(guest_process.signal_actions[signal].data()), sizeof(uint64_t),
+                    handler);
+  return handler > to_address(SIG_IGN);
 }
 
 void describe_final_request(const Scheduler& scheduler, control::ScheduleResult& result) {

@@ -117,7 +117,8 @@ Word Scheduler::execute_operation(ThreadId thread, control::Step* step) {
 
   const Word old_state = operation.state;
   const Primitive& primitive = get_primitive(kind);
-  const bool is_blocked = primitive.is_ready != nullptr && !primitive.is_ready(operation);
+  const bool is_blocked =
+      operation.is_cancelled() || (primitive.is_ready != nullptr && !primitive.is_ready(operation));
   const Word reply = is_blocked ? interrupt_wait(operation) : primitive.execute(operation);
 
   if (operation.state != old_state) {
@@ -143,11 +144,13 @@ Word Scheduler::execute_operation(ThreadId thread, control::Step* step) {
   return reply;
 }
 
-// Executes an operation that would block: a failed try, a timeout or a spurious wakeup.
+// Executes an operation that would block: a failed try, a cancellation, a timeout or a spurious
+// wakeup.
 Word Scheduler::interrupt_wait(Operation& operation) {
   const WaitMode mode = operation.request.header.wait_mode;
   if (mode == WaitMode::kTry) return EBUSY;
   undo_log_.modify(operation.object.waiters).erase(operation.thread);
+  if (operation.is_cancelled()) return ECANCELED;
   if (mode == WaitMode::kBlock) {
     ++progress_.spurious_event_count;
     return 0;
@@ -161,6 +164,7 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
   const OperationKind kind = operation.request.header.operation;
   spins_.note_step(operation, old_state);
   if (!can_be_part_of_spin(kind, reply)) spins_.note_side_effect(operation.thread);
+  if (kind == OperationKind::kThreadCancel) spins_.interrupt_spin(operation.request.value);
 
   if (is_atomic_operation(kind) && operation.state != old_state) {
     fairness_.note_progress();

@@ -71,7 +71,7 @@ bool Scheduler::is_ready(ThreadId thread) {
   const bool is_valid =
       request.header.size == 0 ||
       sync_.machine.read_word(request.object, request.header.size, operation.state);
-  return !is_valid || primitive.is_ready(operation);
+  return !is_valid || primitive.is_ready(operation) || operation.is_cancelled();
 }
 
 ThreadId Scheduler::find_earliest_deadline(const ThreadSet& threads) const {

@@ -61,6 +61,13 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     case Service::kDoubleFree:
       add_heap_event(AccessKind::kUseAfterFree, 1);
       return 0;
+    case Service::kIgnoreAccesses:
+      detector_.change_ignore_depth(thread, static_cast<int64_t>(request.value));
+      return 0;
+    case Service::kIgnoreRange:
+      detector_.ignore_range(
+          {request.object, request.object + static_cast<uint64_t>(request.value)});
+      return 0;
     default:
       ending_ = Ending::kRequest;
       return std::nullopt;

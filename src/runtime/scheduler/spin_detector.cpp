@@ -133,10 +133,12 @@ void SpinDetector::note_shared_write(ThreadId thread) {
   note_side_effect(thread);
   if (sets_.spinning.empty()) return;
   const ThreadSet pollers = sets_.without_objects;
-  for (ThreadId poller : pollers) {
-    note_side_effect(poller);
-    enable_thread(poller);
-  }
+  for (ThreadId poller : pollers) interrupt_spin(poller);
+}
+
+void SpinDetector::interrupt_spin(ThreadId thread) {
+  note_side_effect(thread);
+  enable_thread(thread);
 }
 
 bool SpinDetector::start_confirmation() {

@@ -34,6 +34,8 @@ class SpinDetector {
   void note_side_effect(ThreadId thread);
   // As above, and it may end loops that poll plain memory.
   void note_shared_write(ThreadId thread);
+  // The next iteration of `thread` may differ although none of its objects has changed.
+  void interrupt_spin(ThreadId thread);
 
   // Enables one spinning thread that is not confirmed. Returns false if there is none.
   bool start_confirmation();

@@ -27,6 +27,10 @@ AddressRange get_loaded_range(const dl_phdr_info& object, const Elf64_Phdr& head
   return {begin, begin + header.p_memsz};
 }
 
+bool has_name_stem(const control::Module& module, const char* stem) {
+  return std::string_view(module.path).substr(module.path.rfind('/') + 1).starts_with(stem);
+}
+
 }  // namespace
 
 std::vector<control::Module> list_modules() {
@@ -44,12 +48,16 @@ std::vector<control::Module> list_modules() {
   return modules;
 }
 
+bool is_library_loaded(const char* stem) {
+  return std::ranges::any_of(list_modules(),
+                             [stem](const auto& module) { return has_name_stem(module, stem); });
+}
+
 std::vector<AddressRange> list_system_library_ranges() {
   std::vector<AddressRange> ranges;
   for (const control::Module& module : list_modules()) {
-    const std::string name = module.path.substr(module.path.rfind('/') + 1);
     for (const char* stem : {"libc.so", "libstdc++.so", "libgcc_s.so", "ld-linux"}) {
-      if (name.starts_with(stem)) ranges.push_back({module.begin_address, module.end_address});
+      if (has_name_stem(module, stem)) ranges.push_back({module.begin_address, module.end_address});
     }
   }
   return ranges;

@@ -10,6 +10,9 @@ namespace heddle::runtime {
 
 std::vector<control::Module> list_modules();
 
+// Returns whether the file name of a module starts with `stem`.
+bool is_library_loaded(const char* stem);
+
 // The C and C++ runtime libraries. Their internal synchronization is not part of a schedule.
 std::vector<AddressRange> list_system_library_ranges();
 

@@ -1,0 +1,25 @@
+// Steps on a coroutine's stack, which swapcontext enters.
+// schedule_counts: 3 9 20
+#include <ucontext.h>
+
+#include "test_threads.h"
+
+static atomic_int counter;
+
+static void increment_counter(void) { ++counter; }
+
+static void run_coroutine(void) {
+  ucontext_t caller, coroutine;
+  getcontext(&coroutine);
+  coroutine.uc_stack = (stack_t){.ss_sp = malloc(1 << 16), .ss_size = 1 << 16};
+  coroutine.uc_link = &caller;
+  makecontext(&coroutine, increment_counter, 0);
+  swapcontext(&caller, &coroutine);
+  free(coroutine.uc_stack.ss_sp);
+  ++counter;
+}
+
+int main(void) {
+  RUN_THREADS(run_coroutine, run_coroutine);
+  assert(counter == 4);
+}
