@@ -55,7 +55,9 @@ void handle_fault(int signal, siginfo_t* information, void* signal_context) {
     return;
   }
   abort_unwinding();
-  if (kHostMemory.contains(registers[REG_RSP])) exit_with_error("the runtime has crashed");
+  if (kHostMemory.contains(registers[REG_RSP])) {
+    exit_with_error(("internal fault at " + format_address(instruction)).c_str());
+  }
 
   Context context{registers[REG_RBX], registers[REG_RBP], registers[REG_R12], registers[REG_R13],
                   registers[REG_R14], registers[REG_R15], registers[REG_RSP], instruction + 1};
