@@ -31,6 +31,10 @@ void WalkChecker::check_record(const EncodedRecord& record) {
       record.has_runnable_children()
           ? limits_.get_pass_filter(depth, record.preemption_count, header_.scope.pass)
           : ChildFilter{};
+  // A reader may expand any switch points within max_switches, so they must be well-formed.
+  if (filter.empty() && depth < limits_.max_switches.value_or(UINT32_MAX)) {
+    count_encoded_children(record.spans, record.prefix);
+  }
   decode_spans(record.spans, record.prefix, filter, frame.spans);
   frame.cursor = ChildCursor(frame.spans, filter);
   frame.preemption_count = record.preemption_count;

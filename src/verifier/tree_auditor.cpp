@@ -13,11 +13,10 @@ namespace {
 constexpr ForcedSwitch kAfterAllSwitches{0, ThreadSet::kEnd};
 constexpr const char* kStepLimitCause = "the parent schedule reached the step limit";
 
-std::string describe_record(const EncodedRecord& encoded) {
-  const Record record = encoded.decode_record();
-  return fmt::format("outcome {}, fingerprint {:016x}, {} children, record hash {:016x}",
+std::string describe_record(const EncodedRecord& record) {
+  return fmt::format("outcome {}, fingerprint {:016x}, record hash {:016x}",
                      get_outcome_name(record.get_outcome()), record.fingerprint,
-                     count_children(record.switch_points, {true, true}), encoded.compute_hash());
+                     record.compute_hash());
 }
 
 // One copy of each kind, among the copies of one prefix.
