@@ -12,7 +12,7 @@ include(cmake/Targets.cmake)
 enable_testing()
 
 file(GLOB component_lists CONFIGURE_DEPENDS
-  proto/CMakeLists.txt packaging/CMakeLists.txt
+  proto/CMakeLists.txt packaging/CMakeLists.txt examples/CMakeLists.txt
   src/*/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt
   tests/unit/*/CMakeLists.txt)
 foreach(component_list IN LISTS component_lists)

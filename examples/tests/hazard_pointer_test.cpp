@@ -14,10 +14,12 @@ using namespace replication;
 namespace {
 
 constexpr size_t kBlockBytes = 4096;
+constexpr size_t kRecordBytes = 1024;
 constexpr size_t kCachedBlockCount = 4;
 
+// One record, padded for direct I/O.
 struct alignas(kBlockBytes) Block {
-  std::array<uint8_t, kBlockBytes> data;
+  std::array<uint8_t, kRecordBytes> data;
 };
 
 struct Volume {
