@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/hash.h"
@@ -183,6 +184,10 @@ WriteStatus ObjectStore::add_object(const StoreWrite& write, Transaction& transa
     transaction.mutations.push_back(
         {.key = object_key, .value = static_cast<char>(kind) + object.content()});
   } else {
+    // Another run may have added the block earlier in this commit.
+    if (std::ranges::count(transaction.mutations, object_key, &DiskMutation::key) > 0) {
+      write_transaction(transaction);
+    }
     // The acknowledgement must not rest on a damaged copy.
     const std::string value = disk_->read_value(object_key).value_or("");
     size_bytes = decode_stored_object(object.id(), value).content().size();
