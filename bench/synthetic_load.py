@@ -1,0 +1,264 @@
+#!/usr/bin/env python3
+"""Drives a local cluster with synthetic load, and prints storage, failover and verifier figures.
+
+Build the targets `heddle`, `heddle-cc` and `load_generator` first. The cluster has 3 storage nodes
+and 2 coordinators. Exits with code 1 if a count differs between programs or from the listing, or if
+the run is incomplete without --deadline.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import resource
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+STORAGE_NODE_NAMES = ("storage-0", "storage-1", "storage-2")
+COORDINATOR_NAMES = ("coordinator-0", "coordinator-1")
+WORKERS_PER_GENERATOR = 50
+
+Report = dict[str, Any]
+
+
+class Acknowledgement(NamedTuple):
+    unix_time_ms: int
+    record_count: int
+    latency_ms: int
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add_argument = parser.add_argument
+    add_argument("--workers", type=int, default=1000, help="workers, each with its own connections")
+    add_argument("--rate", type=int, default=0, help="offered records/s in total; 0 for no limit")
+    add_argument("--programs", type=int, default=50, help="copies of the model program")
+    add_argument("--threads", type=int, default=40, help="threads of the model program")
+    add_argument("--operations", type=int, default=4, help="atomic operations per thread")
+    add_argument("--deadline", help="see heddle run")
+    add_argument("--phase-seconds", type=float, default=15, help="time between injected faults")
+    add_argument("--storage-fault", action="store_true", help="kill and restart a storage node")
+    add_argument(
+        "--failover-at", type=int, metavar="COUNT", help="kill each coordinator after COUNT records"
+    )
+    add_argument(
+        "--bin-directory",
+        type=Path,
+        default=Path(__file__).resolve().parent.parent / "build/bin",
+        help="the built executables",
+    )
+    return parser.parse_args()
+
+
+class LoadedCluster:
+    """A local cluster, its load generators, and the measurements of one run."""
+
+    def __init__(self, bin_directory: Path, directory: Path) -> None:
+        self.bin_directory = bin_directory
+        self.directory = directory
+        self.cluster_file = str(directory / "cluster.toml")
+        self.run_id = ""
+        self.phases: list[tuple[str, float, float]] = []
+        self.status_seconds: list[float] = []
+        self.peak_memory_mib: dict[str, int] = {}
+
+    def run_heddle(self, *arguments: str | Path, check: bool = True) -> str:
+        command = [self.bin_directory / "heddle", *arguments]
+        return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=check).stdout
+
+    def start_nodes(self) -> None:
+        self.run_heddle("cluster", "up", self.directory, "--workers", "0")
+
+    def get_process_id(self, node_name: str) -> int:
+        return int((self.directory / node_name / "pid").read_text())
+
+    def record_peak_memory(self, node_name: str) -> None:
+        status = Path(f"/proc/{self.get_process_id(node_name)}/status").read_text()
+        peak_mib = int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) // 1024
+        self.peak_memory_mib[node_name] = max(peak_mib, self.peak_memory_mib.get(node_name, 0))
+
+    def kill_node(self, node_name: str) -> None:
+        self.record_peak_memory(node_name)
+        os.kill(self.get_process_id(node_name), signal.SIGKILL)
+
+    @contextlib.contextmanager
+    def run_generator(self, name: str, worker_count: int, schedule_time_us: int) -> Iterator[None]:
+        command = [str(self.bin_directory / "load_generator"), self.cluster_file, name]
+        command += [str(worker_count), str(schedule_time_us)]
+        with (
+            (self.directory / f"{name}.acknowledgements").open("w") as output,
+            subprocess.Popen(command, stdout=output) as process,
+        ):
+            try:
+                yield
+            finally:
+                process.kill()
+
+    def submit_run(self, options: argparse.Namespace) -> None:
+        source_path = self.directory / "model.c"
+        source_path.write_text("int main(void) { return 0; }\n")
+        compiler_path = self.bin_directory / "heddle-cc"
+        subprocess.run([compiler_path, source_path, "-o", self.directory / "model"], check=True)
+        suite = "bound = 2\nmax_switches = 2\n"
+        if options.deadline:
+            suite += f"deadline = {json.dumps(options.deadline)}\n"
+        command = json.dumps(["./model", str(options.threads), str(options.operations)])
+        for index in range(options.programs):
+            suite += f'[[program]]\nname = "model_{index}"\ncommand = {command}\n'
+        suite_path = self.directory / "suite.toml"
+        suite_path.write_text(suite)
+        self.run_id = self.run_heddle(
+            "run", "--cluster", self.cluster_file, "--detach", suite_path
+        ).strip()
+
+    def read_status(self) -> Report:
+        report: Report = json.loads(
+            self.run_heddle("status", self.run_id, "--cluster", self.cluster_file, "--format=json")
+        )
+        return report
+
+    def wait_for_count(self, schedule_count: float) -> Report:
+        """Polls the status until the run has `schedule_count` schedules or is sealed."""
+        while True:
+            start_time = time.time()
+            report = self.read_status()
+            self.status_seconds.append(time.time() - start_time)
+            if report["status"] != "running" or count_schedules(report) >= schedule_count:
+                return report
+            time.sleep(0.5)
+
+    @contextlib.contextmanager
+    def measure_phase(self, name: str) -> Iterator[None]:
+        start_time = time.time()
+        yield
+        self.phases.append((name, start_time, time.time()))
+
+    def read_acknowledgements(self) -> list[Acknowledgement]:
+        return [
+            Acknowledgement(*map(int, line.split()))
+            for path in self.directory.glob("*.acknowledgements")
+            for line in path.read_text().splitlines()
+        ]
+
+    def count_listed_schedules(self) -> int:
+        command = [str(self.bin_directory / "heddle"), "schedules", self.run_id]
+        command += ["--program", "model_0", "--cluster", self.cluster_file]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as listing:
+            return int(subprocess.check_output(["wc", "-l"], stdin=listing.stdout))
+
+
+def count_schedules(report: Report) -> int:
+    return sum(program["schedule_count"] for program in report["programs"])
+
+
+def inject_storage_fault(cluster: LoadedCluster, phase_seconds: float) -> None:
+    with cluster.measure_phase("steady"):
+        time.sleep(phase_seconds)
+    with cluster.measure_phase("storage-1 down"):
+        cluster.kill_node("storage-1")
+        time.sleep(phase_seconds)
+    with cluster.measure_phase("storage-1 catches up"):
+        cluster.start_nodes()
+    with cluster.measure_phase("storage-1 caught up"):
+        time.sleep(phase_seconds)
+
+
+def inject_coordinator_faults(cluster: LoadedCluster, phase_seconds: float) -> None:
+    for name in COORDINATOR_NAMES:
+        with cluster.measure_phase(f"{name} killed, until status answers"):
+            cluster.kill_node(name)
+            cluster.read_status()
+        with cluster.measure_phase(f"{name} down"):
+            time.sleep(phase_seconds)
+        cluster.start_nodes()
+    with cluster.measure_phase("both restarted, until status answers"):
+        for name in COORDINATOR_NAMES:
+            cluster.kill_node(name)
+        time.sleep(0.5)  # `cluster up` restarts only the processes that have exited.
+        cluster.start_nodes()
+        cluster.read_status()
+
+
+def print_phases(cluster: LoadedCluster, acknowledgements: list[Acknowledgement]) -> None:
+    print(f"{'phase (synthetic load)':44} seconds  records/s  p50 ms  p99 ms  max ms")
+    for name, start_time, end_time in cluster.phases:
+        selected = [
+            entry for entry in acknowledgements if start_time <= entry.unix_time_ms / 1e3 < end_time
+        ]
+        seconds = end_time - start_time
+        rate = sum(entry.record_count for entry in selected) / seconds
+        latencies = sorted(entry.latency_ms for entry in selected) or [0]
+        median, tail = latencies[len(latencies) // 2], latencies[len(latencies) * 99 // 100]
+        print(f"{name:44} {seconds:7.1f} {rate:10,.0f} {median:7} {tail:7} {latencies[-1]:7}")
+
+
+def measure_run(cluster: LoadedCluster, options: argparse.Namespace) -> bool:
+    """Runs the load to the sealed report and prints the figures. Returns whether it is right."""
+    with cluster.measure_phase("whole run"):
+        with cluster.measure_phase("ramp-up"):
+            cluster.submit_run(options)
+            time.sleep(options.phase_seconds)
+        if options.storage_fault:
+            inject_storage_fault(cluster, options.phase_seconds)
+        if options.failover_at is not None:
+            cluster.wait_for_count(options.failover_at)
+            inject_coordinator_faults(cluster, options.phase_seconds)
+        report = cluster.wait_for_count(float("inf"))
+    seal_time = time.time()
+    listed_count = cluster.count_listed_schedules()
+    listing_seconds = time.time() - seal_time
+    for name in STORAGE_NODE_NAMES + COORDINATOR_NAMES:
+        cluster.record_peak_memory(name)
+    cluster.peak_memory_mib["client"] = (
+        resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1024
+    )
+
+    acknowledgements = cluster.read_acknowledgements()
+    print_phases(cluster, acknowledgements)
+    schedule_count = count_schedules(report)
+    repeated_count = sum(program["statistics"]["repeated_count"] for program in report["programs"])
+    disk_usage = subprocess.check_output(["du", "-sb", cluster.directory / "storage-0/data"])
+    status_seconds = sorted(cluster.status_seconds)
+    print(f"{report['status']}: {schedule_count:,} schedules, {repeated_count:,} repeated")
+    print(f"chunks: {len(acknowledgements):,}")
+    print(f"disk bytes per record and replica: {int(disk_usage.split()[0]) / schedule_count:.1f}")
+    print(f"last result to sealed report: {seal_time - max(acknowledgements)[0] / 1e3:.1f} s")
+    print(f"status: median {status_seconds[len(status_seconds) // 2]:.2f} s", end=", ")
+    print(f"maximum {status_seconds[-1]:.2f} s of {len(status_seconds)} calls")
+    print(f"schedules: {listed_count:,} lines, {listed_count / listing_seconds:,.0f} lines/s")
+    print(f"peak memory in MiB: {cluster.peak_memory_mib}")
+
+    counts = [program["schedule_count"] for program in report["programs"]]
+    if report["status"] == "complete":
+        return set(counts) == {listed_count}
+    return bool(options.deadline and counts[0] == listed_count)
+
+
+def main() -> int:
+    options = parse_arguments()
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    schedule_time_us = 1_000_000 * options.workers // options.rate if options.rate else 0
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="heddle-load-")))
+        cluster = LoadedCluster(options.bin_directory.resolve(), directory)
+        stack.callback(cluster.run_heddle, "cluster", "down", directory, check=False)
+        cluster.start_nodes()
+        for first_index in range(0, options.workers, WORKERS_PER_GENERATOR):
+            worker_count = min(WORKERS_PER_GENERATOR, options.workers - first_index)
+            name = f"load-{first_index}"
+            stack.enter_context(cluster.run_generator(name, worker_count, schedule_time_us))
+        return 0 if measure_run(cluster, options) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
