@@ -1,0 +1,86 @@
+// The production storage nodes, coordinators, workers and client in one Simulation.
+#pragma once
+
+#include "base/file.h"
+#include "client/client.h"
+#include "coordinator/coordinator.h"
+#include "ledger/memory_disk.h"
+#include "ledger/storage_node.h"
+#include "metadata/memory_metadata_store.h"
+#include "support/simulated_environment.h"
+#include "worker/worker.h"
+
+namespace heddle {
+
+struct SimulatedClusterOptions {
+  uint64_t seed = 0;
+  size_t storage_count = 3;
+  size_t coordinator_count = 2;
+  size_t worker_count = 4;
+  // The cluster sets the node names in these.
+  WorkerOptions worker;
+  CoordinatorOptions coordinator;
+  // Creates a coordinator's connection to the database; by default a MemoryMetadataStore.
+  std::function<std::unique_ptr<MetadataStore>(const std::string& node_name, SimulatedNode&,
+                                               MetadataDatabase&)>
+      make_metadata_store;
+};
+
+// The nodes are storage-N, coordinator-N, worker-N and client.
+class SimulatedCluster {
+ public:
+  // Starts all nodes and runs until they are ready.
+  explicit SimulatedCluster(SimulatedClusterOptions options = {});
+
+  // A restarted node keeps its disk, unsynced writes included. A new worker name adds a worker.
+  void start_node(const std::string& node_name);
+  void crash_node(const std::string& node_name) { processes_.erase(node_name); }
+  bool is_running(const std::string& node_name) const { return processes_.contains(node_name); }
+
+  SimulatedNode& get_node(const std::string& node_name) { return *processes_.at(node_name).node; }
+  MemoryDisk& get_disk(const std::string& node_name) { return *disks_.at(node_name); }
+  SimulatedEnvironment& get_environment(const std::string& node_name) {
+    return *environments_.at(node_name);
+  }
+  Client& get_client() { return *processes_.at("client").client; }
+
+  // The programs are named program-0, program-1 and so on.
+  Submission make_submission(const std::vector<SimulatedProgram>& programs,
+                             RunOptions options = {});
+
+  // These run the simulation until the client has its answer, and throw its error.
+  std::string submit_run(const std::vector<SimulatedProgram>& programs, RunOptions options = {});
+  RunReport wait_for_run(const std::string& run_id);
+  RunReport get_status(const std::string& run_id);
+  ClusterStatus get_cluster_status();
+  void cancel_run(const std::string& run_id);
+  void resume_run(const std::string& run_id, const ResumeOptions& options = {});
+  std::string read_listing(const std::string& run_id, ListingKind kind,
+                           const std::string& program_name = {});
+
+  Simulation simulation;
+  const std::vector<std::string> storage_names;
+  const std::vector<std::string> coordinator_names;
+  const std::vector<std::string> worker_names;
+
+ private:
+  struct Process {
+    std::unique_ptr<SimulatedNode> node;
+    std::unique_ptr<MetadataStore> metadata;
+    std::unique_ptr<StorageNode> storage;
+    std::unique_ptr<Coordinator> coordinator;
+    std::unique_ptr<Worker> worker;
+    std::unique_ptr<Client> client;
+  };
+
+  SimulatedClusterOptions options_;
+  TemporaryDirectory program_directory_;
+  std::vector<SimulatedProgram> programs_;
+  SimulatedNode metadata_node_{simulation, "metadata"};
+  MetadataDatabase database_{metadata_node_};
+  std::map<std::string, std::shared_ptr<MemoryDisk>> disks_;
+  std::map<std::string, std::shared_ptr<SimulatedEnvironment>> environments_;
+  std::map<std::string, Process> processes_;
+};
+
+}  // namespace heddle

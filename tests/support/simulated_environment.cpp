@@ -1,0 +1,40 @@
+#include "support/simulated_environment.h"
+
+namespace heddle {
+
+std::map<std::string, uint64_t> MemoryFileStore::list_file_sizes() {
+  std::map<std::string, uint64_t> sizes;
+  for (const auto& [name, bytes] : files) sizes[name] = bytes.size();
+  return sizes;
+}
+
+std::string MemoryFileStore::read_file(const std::string& name) {
+  if (!files.contains(name)) throw Error(ErrorCode::kInvalidInput, "there is no file " + name);
+  return files.at(name);
+}
+
+void MemoryFileStore::write_file(const std::string& name, std::string_view bytes) {
+  if (is_full) throw Error(ErrorCode::kUnavailable, "No space left on device");
+  files[name] = bytes;
+}
+
+std::unique_ptr<Executor> SimulatedEnvironment::create_executor(const Manifest& manifest,
+                                                                bool /*use_replay_executor*/) {
+  SimulatedProgram program = programs_.at(std::stoul(manifest.arguments.at(0)));
+  program.model.fingerprint_salt ^= fingerprint_salt;
+  const auto on_schedule = [this, program, is_started = false](const Prefix& prefix) mutable {
+    int64_t time_us =
+        program.schedule_time_us / 2 + simulation_.draw_integer(0, program.schedule_time_us);
+    if (!std::exchange(is_started, true)) {
+      time_us += program.startup_time_us;
+      ++started_executor_count;
+    }
+    simulation_.consume_time(static_cast<int64_t>(static_cast<double>(time_us) * slowdown));
+    if (is_unrunnable && is_unrunnable(prefix))
+      throw Error(ErrorCode::kUnavailable, "out of memory");
+    ++executed_count;
+  };
+  return std::make_unique<SyntheticExecutor>(program.model, on_schedule);
+}
+
+}  // namespace heddle

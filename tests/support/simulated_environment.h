@@ -1,0 +1,57 @@
+// A worker's machine in a simulation: files in memory, and synthetic executors that take
+// simulated time.
+#pragma once
+
+#include "support/simulated_network.h"
+#include "support/synthetic_executor.h"
+#include "worker/worker_environment.h"
+
+namespace heddle {
+
+struct SimulatedProgram {
+  SyntheticProgram model;
+  TreeLimits limits;
+  int64_t schedule_time_us = 1'000;  // The mean; each schedule takes from 0.5 to 1.5 times this.
+  int64_t startup_time_us = 20'000;  // Added to an executor's first schedule.
+};
+
+class MemoryFileStore final : public FileStore {
+ public:
+  std::map<std::string, uint64_t> list_file_sizes() override;
+  std::string read_file(const std::string& name) override;
+  void write_file(const std::string& name, std::string_view bytes) override;
+  void remove_file(const std::string& name) override { files.erase(name); }
+
+  std::map<std::string, std::string> files;
+  bool is_full = false;
+};
+
+class SimulatedEnvironment final : public WorkerEnvironment {
+ public:
+  // A manifest's only argument is an index into `programs`.
+  SimulatedEnvironment(Simulation& simulation, const std::vector<SimulatedProgram>& programs)
+      : simulation_(simulation), programs_(programs) {}
+
+  FileStore& get_spool_store() override { return spool; }
+  FileStore& get_artifact_store() override { return artifacts; }
+  std::unique_ptr<Executor> create_executor(const Manifest& manifest,
+                                            bool use_replay_executor) override;
+  uint64_t get_thread_cpu_time_us() override { return simulation_.get_time_us(); }
+  int64_t get_monotonic_time_us() override { return simulation_.get_time_us(); }
+
+  MemoryFileStore spool;
+  MemoryFileStore artifacts;
+  double slowdown = 1;
+  uint64_t fingerprint_salt = 0;  // If nonzero, its records conflict with those of other workers.
+  // Selects the schedules that fail with an infrastructure error.
+  std::function<bool(const Prefix&)> is_unrunnable;
+
+  uint64_t executed_count = 0;
+  uint64_t started_executor_count = 0;
+
+ private:
+  Simulation& simulation_;
+  const std::vector<SimulatedProgram>& programs_;
+};
+
+}  // namespace heddle
