@@ -1,0 +1,6 @@
+add_executable(synthetic_reports EXCLUDE_FROM_ALL synthetic_reports.cpp)
+target_compile_options(synthetic_reports PRIVATE -O0)
+target_link_libraries(synthetic_reports PRIVATE heddle_dashboard_server heddle_debug)
+set_target_properties(synthetic_reports PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_dependencies(unit_tests synthetic_reports)

@@ -1,0 +1,141 @@
+// Runs the report formatters and the dashboard server on synthetic data: runs of 50 programs and a
+// cluster of 1,000 workers. TEXT goes into every field that a user or a test program controls.
+//
+//   synthetic_reports TEXT serve
+//   synthetic_reports TEXT text|json|junit|html complete|incomplete|running|sampled
+#include <iostream>
+#include <map>
+
+#include "base/error.h"
+#include "debug/trace.h"
+#include "web/dashboard_server.h"
+
+namespace heddle {
+namespace {
+
+constexpr int kProgramCount = 50;
+constexpr int kWorkerCount = 1000;
+constexpr int64_t kStartTimeMs = 1'800'000'000'000;
+
+std::string make_trace_json(const std::string& text) {
+  Trace trace;
+  trace.record.findings = {{Outcome::kAssertion, text, text}};
+  for (const ThreadId thread : {0, 0, 1, 2, 2, 1}) {
+    trace.steps.push_back({thread, "store", text, text, "release", text, text});
+  }
+  trace.steps[3].is_forced = trace.steps[3].is_preemption = true;
+  trace.findings = {{trace.record.findings[0], {{1, text, text, {{.function = text}}}}}};
+  return format_trace_json(trace);
+}
+
+RunReport make_complete_report(const std::string& text) {
+  RunReport report;
+  report.run = {
+      .options = {.label = text},
+      .phase = RunPhase::kSealed,
+      .submit_unix_time_ms = kStartTimeMs,
+      .start_unix_time_ms = kStartTimeMs,
+      .seal = {.finish_unix_time_ms = kStartTimeMs + 90'000, .is_complete = true},
+      .throughput = {
+          {kStartTimeMs, 0}, {kStartTimeMs + 30'000, 30'000}, {kStartTimeMs + 90'000, 116'100}}};
+  for (int index = 0; index < kProgramCount; ++index) {
+    report.run.programs.push_back({index == 0 ? text : "program_" + std::to_string(index)});
+    report.result.programs.push_back({.is_complete = true,
+                                      .completed_bound = 2,
+                                      .schedule_count = 2322,
+                                      .schedule_counts_by_preemptions = {13, 213, 2096},
+                                      .has_switch_points = true,
+                                      .statistics = {.cpu_time_us = 1'900'000}});
+  }
+  report.progress.programs.resize(kProgramCount);
+
+  auto& programs = report.run.programs;
+  auto& results = report.result.programs;
+  results[0].bugs = {{Outcome::kAssertion, text, 14, parse_prefix("7:2,11:1"), 2, text, text}};
+  programs[1].limits.max_switches = 3;
+  programs[2].settings.race_check = false;
+  programs[2].settings.max_spurious_events = 1;
+  programs[2].uninstrumented_functions = {text};
+  results[2].suppressions = {{text, 5}};
+  results[2].fairness_excluded_choice = true;
+  results[3].has_switch_points = false;
+  return report;
+}
+
+RunReport make_report(const std::string& text, const std::string& run_id) {
+  RunReport report = make_complete_report(text);
+  report.run.run_id = run_id;
+  if (run_id == "complete") return report;
+
+  report.run.seal.is_complete = false;
+  ProgramResult& unfinished = report.result.programs[1];
+  unfinished.is_complete = false;
+  unfinished.completed_bound = 1;
+  if (run_id == "incomplete") {
+    report.run.stop_reason = StopReason::kDeadline;
+    unfinished.unexplored_prefix_count = 40;
+    unfinished.divergence_count = 2;
+    unfinished.divergences = {{parse_prefix("3:1"), {9, text, text}},
+                              {parse_prefix("2:1"), {std::nullopt, text, text}}};
+    unfinished.blocked_groups = {{text, 7, parse_prefix("5:2")}};
+  } else if (run_id == "running") {
+    report.run.phase = RunPhase::kExploring;
+    report.progress.programs[1] = {4, 9000, 60'000, true, TreeLimits{2, 2}};
+    report.progress.cluster_slot_count = kWorkerCount;
+    report.progress.remaining_ms = 600'000;
+  } else if (run_id == "sampled") {
+    report.run.options.sample = SampleSpec();
+    for (ProgramResult& result : report.result.programs) {
+      result = {.bugs = result.bugs, .sample_count = 10'000};
+    }
+  } else {
+    throw Error(ErrorCode::kNotFound, "no run has the ID " + run_id);
+  }
+  return report;
+}
+
+ClusterStatus make_cluster_status(const std::string& text) {
+  ClusterStatus status{.coordinators = {{"coordinator-0", true, true}},
+                       .storage_nodes = {{"storage-0", true, true, true},
+                                         {"storage-1", true, true, false},
+                                         {"storage-2", false, false, false, text}}};
+  for (int index = 1; index < kWorkerCount; ++index) {
+    status.workers.push_back({"worker-" + std::to_string(index), {}, "", 1, 1, 70});
+  }
+  status.workers.push_back({text, WorkerHealth::kFaulty, text, 1});
+  return status;
+}
+
+void serve_synthetic_dashboard(const std::string& text) {
+  std::vector<RunInfo> runs;
+  for (const char* run_id : {"running", "incomplete", "sampled", "complete"}) {
+    runs.push_back(make_report(text, run_id).run);
+  }
+  DashboardServer server({.list_runs = [&] { return runs; },
+                          .get_status = std::bind_front(make_report, text),
+                          .get_cluster_status = std::bind_front(make_cluster_status, text),
+                          .get_trace_json = [&](const auto&...) { return make_trace_json(text); }},
+                         {.listen_address = "127.0.0.1:0"});
+  std::cout << server.get_url() << std::endl;
+  server.serve_requests();
+}
+
+void print_report(const std::string& text, const std::string& format, const std::string& run_id) {
+  const std::map<std::string, ReportFormat> formats = {{"text", ReportFormat::kText},
+                                                       {"json", ReportFormat::kJson},
+                                                       {"junit", ReportFormat::kJunit},
+                                                       {"html", ReportFormat::kHtml}};
+  const ReportOptions options{
+      .target_arguments = {"--data-dir", "my data"},
+      .provide_trace = [&](const auto&...) { return make_trace_json(text); }};
+  std::cout << format_report(make_report(text, run_id), formats.at(format), options);
+}
+
+}  // namespace
+}  // namespace heddle
+
+int main(int argc, char** argv) {
+  if (argc == 3) heddle::serve_synthetic_dashboard(argv[1]);
+  if (argc != 4) return 2;
+  heddle::print_report(argv[1], argv[2], argv[3]);
+}

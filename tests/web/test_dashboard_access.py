@@ -1,0 +1,91 @@
+"""The dashboard's authentication and input checks."""
+
+import http.client
+import json
+import ssl
+import subprocess
+from urllib.parse import urlsplit
+
+import pytest
+
+from support.local_cluster import start_cluster
+from support.paths import BINARY_DIRECTORY
+from web.synthetic import SYNTHETIC_REPORTS
+
+ROUTES = ("/?", "/api/runs?", "/api/nodes?", "/api/run?run=complete&", "/api/trace?prefix=root&")
+
+
+def send_request(connection, path):
+    """Returns the status and the body of the response to GET `path`."""
+    connection.request("GET", path)
+    with connection.getresponse() as response:
+        return response.status, response.read()
+
+
+def test_every_route_requires_the_token(start_dashboard):
+    url = urlsplit(start_dashboard(SYNTHETIC_REPORTS, "text", "serve"))
+    other_url = urlsplit(start_dashboard(SYNTHETIC_REPORTS, "text", "serve"))
+    connection = http.client.HTTPConnection(url.netloc)
+    for route in ROUTES:
+        assert send_request(connection, route + url.query)[0] == 200
+        for query in ("", "token=", url.query[:-1], other_url.query):
+            assert send_request(connection, route + query)[0] == 403
+    assert send_request(connection, f"/api/trace?prefix=7:&{url.query}")[0] == 400
+    assert send_request(connection, f"/api/run?run=unknown&{url.query}")[0] == 404
+
+
+@pytest.mark.parametrize(
+    ("address", "message"),
+    [("0.0.0.0:0", "--tls-certificate"), ("127.0.0.1:65536", "expected HOST:PORT")],
+)
+def test_invalid_listen_address_is_refused(client, address, message):
+    assert message in client.run_command("dashboard", "--listen", address, exit_codes=(2,)).stderr
+
+
+@pytest.fixture
+def cluster_directory(tmp_path):
+    node_counts = ("--storage", 1, "--coordinators", 1, "--workers", 1)
+    with start_cluster(tmp_path / "cluster", *node_counts) as cluster:
+        yield cluster.directory
+
+
+def test_tls_requires_a_certificate_with_the_client_role(
+    cluster_directory, start_dashboard, tmp_path
+):
+    certificate, key = tmp_path / "server.crt", tmp_path / "server.key"
+    openssl_command = [
+        "openssl",
+        "req",
+        "-x509",
+        "-newkey",
+        "ed25519",
+        "-nodes",
+        "-subj",
+        "/CN=test",
+    ]
+    openssl_command += [
+        "-addext",
+        "subjectAltName=IP:127.0.0.1",
+        "-out",
+        certificate,
+        "-keyout",
+        key,
+    ]
+    subprocess.run(openssl_command, capture_output=True, check=True)
+    command = [BINARY_DIRECTORY / "heddle", "dashboard", "--listen", "127.0.0.1:0"]
+    command += ["--cluster", cluster_directory / "cluster.toml"]
+    url = urlsplit(start_dashboard(*command, "--tls-certificate", certificate, "--tls-key", key))
+
+    def request_nodes(holder_name):
+        context = ssl.create_default_context(cafile=certificate)
+        if holder_name is not None:
+            (path,) = cluster_directory.glob(f"*/{holder_name}.crt")
+            context.load_cert_chain(path, path.with_suffix(".key"))
+        return send_request(http.client.HTTPSConnection(url.netloc, context=context), "/api/nodes")
+
+    with pytest.raises((ssl.SSLError, ConnectionError)):
+        request_nodes(None)
+    assert request_nodes("worker-0")[0] == 403
+    status, body = request_nodes("client")
+    assert status == 200
+    assert [worker["name"] for worker in json.loads(body)["workers"]] == ["worker-0"]
