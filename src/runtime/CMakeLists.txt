@@ -13,6 +13,8 @@ target_compile_definitions(heddle_runtime PRIVATE NDEBUG)
 target_link_libraries(heddle_runtime PRIVATE heddle_options Zydis)
 target_link_options(heddle_runtime PRIVATE
   -static-libstdc++
+  # At exit the guest would run crtbegin's destructor, which writes to a page of the host.
+  -nostartfiles
   LINKER:--exclude-libs=ALL,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
   LINKER:-Bsymbolic-functions,-znow,-zinitfirst,-zdefs
   # The runtime's std::random_device replaces the one in libstdc++.a.

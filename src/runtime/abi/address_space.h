@@ -35,7 +35,7 @@ inline constexpr AddressRange kTranslatorData{kHelperStack.end, kHelperStack.end
 inline constexpr AddressRange kCodeCache{kTranslatorData.end, 0x7f00'0000};
 
 // The flag of a guest address's page is at address / kPageSize, the flag of its line at
-// address / kLineSize, and its marks at address - kShadowDistance, which is also %gs:address.
+// address / kLineSize, and its marks at address - kShadowDistance, %gs:address when translated.
 inline constexpr uint64_t kShadowDistance = 0x4000'0000'0000;
 inline constexpr AddressRange kPageFlags{kGuestBegin / kPageSize, kGuestMemory.end / kPageSize};
 inline constexpr AddressRange kLineFlags{kGuestBegin / kLineSize, kGuestMemory.end / kLineSize};

@@ -12,6 +12,11 @@ internal heddle_access_callbacks
   .pushsection .data.rel.ro, "aw"
   .quad .L\kind\size
   .long \size, \mark
+  .section .rodata
+  .balign 8
+.Lmarks_\kind\size:
+  .fill \size, 1, \mark
+  .balign 8, 0
   .popsection
   .balign 32
   .cfi_startproc
@@ -20,20 +25,17 @@ internal heddle_access_callbacks
   exported __tsan_unaligned_\kind\size
   decq HEDDLE_ACCESS_BUDGET
   js .Laccess_limit
-  .if \size < 8
-    mov $(\mark * (0x01010101 >> (32 - 8 * \size))), %r10d
-  .else
-    movabs $(\mark * 0x0101010101010101), %r10
-  .endif
-  \load %gs:(%rdi), %\loaded
+  mov %rdi, %r10
+  btc $46, %r10  // Subtracts kShadowDistance. For a low address the result is not mapped.
+  \load (%r10), %\loaded
   .if \size == 16
-    and %gs:8(%rdi), %r11
+    and 8(%r10), %r11
   .endif
-  andn %r10, %r11, %r11
+  andn .Lmarks_\kind\size(%rip), %r11, %r11
   jz 1f
-  or %\register, %gs:(%rdi)
+  or %\register, (%r10)
   .if \size == 16
-    or %r10, %gs:8(%rdi)
+    or %r11, 8(%r10)
   .endif
   mov %rdi, %r10
   shr $6, %r10
@@ -50,11 +52,11 @@ internal heddle_access_callbacks
 .endm
 
 .macro access_callbacks kind, mark
-  access_callback \kind, \mark, 1, movzbl, r11d, r10b
-  access_callback \kind, \mark, 2, movzwl, r11d, r10w
-  access_callback \kind, \mark, 4, movl, r11d, r10d
-  access_callback \kind, \mark, 8, movq, r11, r10
-  access_callback \kind, \mark, 16, movq, r11, r10
+  access_callback \kind, \mark, 1, movzbl, r11d, r11b
+  access_callback \kind, \mark, 2, movzwl, r11d, r11w
+  access_callback \kind, \mark, 4, movl, r11d, r11d
+  access_callback \kind, \mark, 8, movq, r11, r11
+  access_callback \kind, \mark, 16, movq, r11, r11
 .endm
 
 internal heddle_callbacks_begin

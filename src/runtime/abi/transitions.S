@@ -4,6 +4,8 @@
 .bss
 internal heddle_is_in_guest
   .zero 8
+internal __dso_handle
+  .zero 8
 
 .text
 

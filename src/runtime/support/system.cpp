@@ -53,7 +53,6 @@ void map_address_space() {
     call_kernel(SYS_madvise, begin, huge_heaps.size(), MADV_HUGEPAGE);
   }
   call_kernel(SYS_madvise, 0, huge_heaps.end, MADV_DONTDUMP);
-  asm volatile("wrgsbase %0" : : "r"(-kShadowDistance));
 }
 
 void map_thread_area(ThreadId thread) {

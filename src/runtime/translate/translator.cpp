@@ -21,6 +21,8 @@ void mark_repeated_string(const Instruction& instruction, const ScratchRegisters
 
 Translator::Translator() {
   active_translator = this;
+  // Native code does not use %gs: ptrace rejects this base, so a debugger could not set registers.
+  asm volatile("wrgsbase %0" : : "r"(-kShadowDistance));
   TranslatorData& data = get_translator_data();
   for (uint64_t size_log = 0; size_log < std::size(data.repeated_bytes); ++size_log) {
     for (uint64_t byte = 0; byte <= UINT8_MAX; ++byte) {
