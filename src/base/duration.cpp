@@ -17,7 +17,8 @@ constexpr int64_t kSecondMs = 1000;
 constexpr int64_t kMinuteMs = 60 * kSecondMs;
 constexpr int64_t kHourMs = 60 * kMinuteMs;
 constexpr int64_t kDayMs = 24 * kHourMs;
-constexpr double kMaxDurationMs = 36'500 * kDayMs;
+constexpr int64_t kYearMs = 365 * kDayMs;
+constexpr double kMaxDurationMs = 100 * kYearMs;
 
 constexpr std::array<std::pair<std::string_view, double>, 5> kDurationUnits = {
     {{"ms", 1}, {"s", kSecondMs}, {"m", kMinuteMs}, {"h", kHourMs}, {"d", kDayMs}}};
@@ -59,6 +60,7 @@ std::string format_duration(int64_t duration_ms) {
   if (duration_ms < kDayMs) {
     return fmt::format("{}h{:02}m", duration_ms / kHourMs, duration_ms % kHourMs / kMinuteMs);
   }
+  if (duration_ms >= 2 * kYearMs) return format_count(duration_ms / kYearMs) + " years";
   return fmt::format("{}d{:02}h", duration_ms / kDayMs, duration_ms % kDayMs / kHourMs);
 }
 

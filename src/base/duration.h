@@ -10,7 +10,7 @@ namespace heddle {
 // kInvalidInput.
 int64_t parse_duration_ms(std::string_view text);
 
-// Returns a rounded duration that parse_duration_ms accepts, such as "0.4s", "12m05s" or "3h12m".
+// Returns a rounded duration such as "0.4s", "12m05s", "3h12m" or "40 years".
 std::string format_duration(int64_t duration_ms);
 
 }  // namespace heddle

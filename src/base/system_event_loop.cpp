@@ -84,19 +84,21 @@ uint64_t SystemEventLoop::generate_random_number() {
 }
 
 void SystemEventLoop::post_task(int64_t delay_ms, Task task) {
-  const std::lock_guard lock(state_->mutex);
+  std::unique_lock lock(state_->mutex);
   state_->tasks.emplace(SteadyClock::now() + std::chrono::milliseconds(delay_ms), std::move(task));
+  lock.unlock();
   state_->task_posted.notify_one();
 }
 
 void SystemEventLoop::run_blocking_task(Task work, Task on_done) {
-  const std::lock_guard lock(state_->mutex);
+  std::unique_lock lock(state_->mutex);
   state_->blocking_tasks.emplace_back(std::move(work), std::move(on_done));
   if (state_->blocking_tasks.size() > state_->idle_thread_count &&
       state_->threads.size() < kMaxBlockingThreadCount) {
     state_->threads.emplace_back([state = state_.get()] { state->run_pool_thread(); });
     ++state_->idle_thread_count;
   }
+  lock.unlock();
   state_->blocking_task_posted.notify_one();
 }
 

@@ -96,8 +96,14 @@ ExitCode execute_cluster_down(const Arguments& arguments) {
 }
 
 ExitCode execute_cluster_status(const Arguments& arguments) {
-  const auto status = Connection(load_cluster_config(get_cluster_file(arguments)))
-                          .call_client<ClusterStatus>(&Client::get_cluster_status);
+  const ClusterConfig config = load_cluster_config(get_cluster_file(arguments));
+  auto status = Connection(config).call_client<ClusterStatus>(&Client::get_cluster_status);
+  // Coordinators know only the workers that have contacted them.
+  for (const std::string& name : config.list_node_names(NodeRole::kWorker)) {
+    if (std::ranges::count(status.workers, name, &WorkerStatus::node_name) == 0) {
+      status.workers.push_back({.node_name = name, .health = WorkerHealth::kUnreachable});
+    }
+  }
   print_output(arguments.format == "json" ? format_cluster_status_json(status)
                                           : format_cluster_status_text(status));
   return is_cluster_available(status) ? ExitCode::kSuccess : ExitCode::kUnavailable;

@@ -13,6 +13,9 @@ class Connection {
  public:
   explicit Connection(const ClusterConfig& config);
   explicit Connection(std::unique_ptr<EmbeddedSession> session);
+  ~Connection() {
+    if (session_) session_->release_server();
+  }
 
   SystemEventLoop& get_loop() { return loop_; }
   Client& get_client() { return client_; }

@@ -50,8 +50,10 @@ EmbeddedSession::EmbeddedSession(const std::filesystem::path& data_directory, ui
               "the embedded server exits on start; see " + (server_path / "log").string());
 }
 
+void EmbeddedSession::release_server() const { shutdown(session_.get(), SHUT_WR); }
+
 EmbeddedSession::~EmbeddedSession() {
-  shutdown(session_.get(), SHUT_WR);
+  release_server();
   const bool is_server_exiting = receive_session_message(session_.get()) != kSessionClosed;
   if (is_server_exiting && started_server_id_ != 0) waitpid(started_server_id_, nullptr, 0);
 }

@@ -19,6 +19,9 @@ class EmbeddedSession {
   // Has the server cancel the run if it is still active when this session ends.
   void attach_run(const std::string& run_id) const;
 
+  // Ends the session early, so that the server exits while this process cleans up.
+  void release_server() const;
+
  private:
   std::string get_socket_path(std::string_view name) const;
   FileDescriptor connect_to_server(const std::filesystem::path& data_directory,
