@@ -43,6 +43,7 @@ stage_prefix() {
   cp -r "$build_directory"/lib/{cmake,heddle} "$prefix/lib"
   mkdir -p "$prefix/share/doc"
   cp -r "$source_directory"/{README.md,docs} "$prefix/share/doc"
+  cp -r "$source_directory/packaging/systemd" "$prefix/share"
 
   bundle_file /usr/bin/etcd "$prefix/libexec/heddle"
   bundle_libraries service "$prefix"/bin/*
@@ -58,6 +59,8 @@ create_tarball() {
 create_debian_package() {
   local root=$staging_directory/debian
   mkdir -p "$root"/{DEBIAN,usr/bin,usr/lib/cmake,usr/share/doc}
+  install -D -m 644 -t "$root/usr/lib/systemd/system" "$prefix"/share/systemd/*.service
+  install -D -m 644 -t "$root/usr/lib/sysusers.d" "$prefix/share/systemd/heddle.conf"
   mv "$prefix" "$root/usr/lib/heddle"
   ln --symbolic --relative "$root"/usr/lib/heddle/bin/* "$root/usr/bin"
   ln --symbolic --relative "$root/usr/lib/heddle/lib/cmake/Heddle" "$root/usr/lib/cmake"

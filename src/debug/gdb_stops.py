@@ -25,7 +25,8 @@ def report_stop(event: gdb.StopEvent) -> None:
     reason = STOP_REASONS.get(event.breakpoints[0].location or "")
     if reason is None:
         return
-    gdb.write(f"heddle: {reason} in gdb thread {gdb.selected_thread().num}\n")
+    number = gdb.selected_thread().num
+    gdb.write(f"heddle: {reason} in thread {number - 1} (gdb thread {number})\n")
     frame = gdb.newest_frame()
     while frame is not None and not is_user_frame(frame):
         frame = frame.older()

@@ -1,0 +1,91 @@
+"""The text and JSON forms of `heddle replay`."""
+
+import json
+import re
+import shutil
+
+import pytest
+
+from debugging.sources import ONE_PREEMPTION, SCENARIOS, TRANSFER
+from support.client import run_heddle
+from support.compiler import COMPILERS
+
+
+def replay_scenario(name, prefix, exit_code, *options):
+    command = ("--prefix", prefix, *options, "--", SCENARIOS.compile_binary(), name)
+    return run_heddle("replay", *command, exit_codes=(exit_code,)).stdout
+
+
+@pytest.mark.parametrize("optimization", ["-O0", "-O2"])
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_steps_have_columns_source_lines_and_values(compiler, optimization):
+    binary = TRANSFER.compile_binary(compiler, optimization)
+    text = run_heddle("replay", "--prefix", ONE_PREEMPTION, "--", binary, exit_codes=(1,)).stdout
+    header, *rows = text.splitlines()
+
+    for thread, comment, action in [
+        (1, "check", "load balance: 100 (acquire)"),
+        (2, "subtraction", "fetch_sub balance: 100 -> 29 (seq_cst)"),
+        (1, "subtraction", "fetch_sub balance: 29 -> -32 (seq_cst)"),
+    ]:
+        row = next(row for row in rows if row.endswith(action))
+        assert row.index(action) == header.index(f"thread {thread}")
+        assert TRANSFER.find_location(comment) in row
+    assert rows[4].strip() == "=== preemption: thread 1 -> thread 2 ==="
+    assert f"assertion at {TRANSFER.find_location('failure')}" in text
+
+
+def test_deadlock_shows_who_holds_and_awaits_each_mutex():
+    text = replay_scenario("deadlock", ONE_PREEMPTION, 1)
+    assert "thread 1: mutex_lock, held by thread 2 (right_mutex)" in text
+    assert "thread 2: mutex_lock, held by thread 1 (left_mutex)" in text
+    assert SCENARIOS.find_location("awaits right") in text
+    assert SCENARIOS.find_location("awaits left") in text
+
+
+def test_race_has_both_stacks():
+    (finding,) = json.loads(replay_scenario("race", "root", 1, "--format", "json"))["findings"]
+    read, write = finding["sites"]
+    assert (read["thread"], write["thread"], write["object"]) == (2, 1, "total")
+    assert read["stack"][0]["function"] == "print_total"
+    assert [frame["function"] for frame in write["stack"][:2]] == ["store_total", "reset_total"]
+    locations = [SCENARIOS.find_location("racy write"), SCENARIOS.find_location("racy read")]
+    assert finding["location"] == ", ".join(locations)
+
+
+def test_program_output_cannot_control_the_terminal():
+    text = replay_scenario("race", "root", 1)
+    assert "total \\x1b[2J0" in text
+    assert "\033" not in text
+
+
+def test_loops_fold_around_the_preemption():
+    def list_step_numbers(*options):
+        text = replay_scenario("loop", "250:2", 0, *options)
+        return [int(number) for number in re.findall(r"^ *(\d+) ", text, re.MULTILINE)]
+
+    assert list_step_numbers("--all-steps") == list(range(1007))
+    folded = list_step_numbers()
+    assert len(folded) < 20
+    assert {249, 250, 1006} <= set(folded)
+
+
+def test_nondeterminism_names_the_first_differing_step():
+    trace = json.loads(replay_scenario("nondeterminism", "root", 3, "--format", "json"))
+    assert (trace["outcome"], trace["divergence"]["step"]) == ("diverged", 2)
+    assert SCENARIOS.find_location("nondeterministic store") in trace["divergence"]["actual"]
+
+
+def test_impossible_switch_is_a_divergence():
+    assert "thread 7 is not enabled" in replay_scenario("loop", "3:7", 3)
+
+
+def test_stored_binary_replays_after_the_original_is_deleted(client, tmp_path):
+    binary = tmp_path / "transfer"
+    shutil.copy(TRANSFER.compile_binary(), binary)
+    run = client.explore_program(binary)
+    (bug,) = run.get_program()["bugs"]
+    binary.unlink()
+
+    result = client.run_command("replay", "--prefix", bug["prefix"], run.run_id, exit_codes=(1,))
+    assert f"assertion at {TRANSFER.find_location('failure')}" in result.stdout

@@ -1,0 +1,73 @@
+"""Programs that cannot be loaded get exit code 2 and a message that names the cause."""
+
+import shutil
+
+import pytest
+
+from support.compiler import compile_program, compile_text
+
+EMPTY_PROGRAM = "int main(void) { return 0; }"
+
+
+def get_load_error(client, *arguments, **options):
+    return client.run_command("run", *arguments, exit_codes=(2,), **options).stderr
+
+
+def test_missing_and_malformed_executables(client, tmp_path, counter_program):
+    (tmp_path / "script").write_text("#!/bin/sh\n")
+    (tmp_path / "truncated").write_bytes(counter_program.read_bytes()[:2000])
+    for path, cause in [
+        (tmp_path / "missing", "does not exist"),
+        (tmp_path, "is not a regular file"),
+        (tmp_path / "script", "is not an x86-64 ELF"),
+        (tmp_path / "truncated", "is truncated"),
+        (compile_text(EMPTY_PROGRAM, instrument=False), "has no Heddle runtime"),
+        (compile_text(EMPTY_PROGRAM, flags=("-shared", "-fPIC")), "is a shared library"),
+    ]:
+        assert f"{path} {cause}" in get_load_error(client, "--", path)
+
+
+def test_executable_that_was_only_linked_with_the_wrapper(client):
+    plain_object = compile_text(EMPTY_PROGRAM, flags=("-c",), output_name="a.o", instrument=False)
+    assert "no instrumented code" in get_load_error(client, "--", compile_program(plain_object))
+
+
+def test_missing_shared_library(client, tmp_path):
+    library = tmp_path / "libvalue.so"
+    shutil.copy(compile_text("int value;", flags=("-shared", "-fPIC")), library)
+    binary = compile_text(
+        "extern int value; int main(void) { return value; }", flags=(f"-L{tmp_path}", "-lvalue")
+    )
+    assert "libvalue.so, which was not found" in get_load_error(client, "--", binary)
+    options = ("--env", f"LD_LIBRARY_PATH={tmp_path}")
+    assert client.explore_program(binary, options=options).exit_code == 0
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        (("--file", "missing.bin"), "missing.bin does not exist"),
+        (("--file", "/absolute.bin"), "is not a relative path"),
+        (("--env", "LD_PRELOAD=libother.so"), "LD_PRELOAD"),
+        (("--suppressions", "rules.txt"), 'rules.txt:2: "leak:main" is not a suppression rule'),
+    ],
+)
+def test_invalid_program_options(client, tmp_path, counter_program, options, cause):
+    (tmp_path / "rules.txt").write_text("race:main\nleak:main\n")
+    assert cause in get_load_error(client, *options, "--", counter_program, cwd=tmp_path)
+
+
+def test_uninstrumented_release_store_is_refused_unless_allowed(client):
+    plain_object = compile_text(
+        "#include <stdatomic.h>\n"
+        "void set_flag(atomic_int* flag) { atomic_store_explicit(flag, 1, memory_order_release); }",
+        file_name="flag.c",
+        flags=("-c", "-O2"),
+        output_name="flag.o",
+        instrument=False,
+    )
+    binary = compile_text(EMPTY_PROGRAM, flags=(plain_object,))
+    assert "flag.c" in get_load_error(client, "--", binary)
+
+    arguments = ("--allow-uninstrumented", "flag.c", "--", binary)
+    assert "flag.c" in client.run_command("run", *arguments, exit_codes=(0,)).stdout
