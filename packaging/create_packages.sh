@@ -12,27 +12,23 @@ staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 prefix=$staging_directory/heddle-$version
 
-# Prints the Debian package that owns the file $1, which dpkg may list with or without /usr.
-find_owning_package() {
-  local path
-  path=$(realpath "$1")
-  dpkg-query --search "*${path#/usr}" | sed -n '1s/:.*//p'
-}
-
-# Copies the system file $1 into the directory $2, with its license, unless every system has it.
-bundle_file() {
-  local package
-  package=$(find_owning_package "$1")
-  [[ $package != libc6 && $package != libgcc-s1 ]] || return 0
-  install -D -t "$2" "$1"
-  install -D -m 644 "/usr/share/doc/$package/copyright" "$prefix/share/licenses/$package"
+# Copies the system files in the remaining arguments into the directory $1, with their licenses.
+bundle_files() {
+  local paths
+  install -D -t "$1" "${@:2}"
+  mapfile -t paths < <(realpath "${@:2}")
+  # A package lists a file with or without the leading /usr.
+  dpkg-query --search "${paths[@]/#\/usr/*}" | cut -d: -f1 | sort -u | while read -r package; do
+    install -D -m 644 "/usr/share/doc/$package/copyright" "$prefix/share/licenses/$package"
+  done
 }
 
 # Copies the libraries of the remaining arguments into lib/heddle/$1 and makes them search there.
 bundle_libraries() {
-  ldd "${@:2}" | awk '$2 == "=>" { print $3 }' | sort -u | while read -r library; do
-    bundle_file "$library" "$prefix/lib/heddle/$1"
-  done
+  local libraries
+  mapfile -t libraries < <(ldd "${@:2}" |
+    awk '$2 == "=>" && $1 !~ /^lib(c|dl|gcc_s|m|pthread|resolv|rt)\.so/ { print $3 }' | sort -u)
+  bundle_files "$prefix/lib/heddle/$1" "${libraries[@]}"
   # DT_RPATH, unlike DT_RUNPATH, also applies to the dependencies of the bundled libraries.
   patchelf --force-rpath --set-rpath "\$ORIGIN/../lib/heddle/$1" "${@:2}"
 }

@@ -7,6 +7,7 @@ STOP_REASONS = {
     "heddle_on_failure": "failure",
     "testing::internal::AssertHelper::operator=": "GoogleTest failure",
 }
+CRASH_SIGNALS = ("SIGBUS", "SIGFPE", "SIGILL", "SIGSEGV")
 
 
 def is_user_frame(frame: gdb.Frame) -> bool:
@@ -18,11 +19,18 @@ def is_user_frame(frame: gdb.Frame) -> bool:
     return not any(name in library for name in ("libheddle_runtime.", "/libc.", "/libstdc++."))
 
 
+def get_stop_reason(event: gdb.StopEvent) -> str | None:
+    """Return None for a stop that the user asked for."""
+    if isinstance(event, gdb.SignalEvent) and event.stop_signal in CRASH_SIGNALS:
+        return "crash"
+    if isinstance(event, gdb.BreakpointEvent):
+        return STOP_REASONS.get(event.breakpoints[0].location or "")
+    return None
+
+
 def report_stop(event: gdb.StopEvent) -> None:
-    """Select and print the innermost user frame if `event` is a stop in STOP_REASONS."""
-    if not isinstance(event, gdb.BreakpointEvent):
-        return
-    reason = STOP_REASONS.get(event.breakpoints[0].location or "")
+    """Select and print the innermost user frame."""
+    reason = get_stop_reason(event)
     if reason is None:
         return
     number = gdb.selected_thread().num

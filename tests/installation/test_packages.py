@@ -32,7 +32,7 @@ def test_tarball_needs_only_glibc_and_libgcc(user, binary_directories):
     listing = user.run_command("ldd", *prefix.glob("bin/*"), prefix / "lib/libheddle_runtime.so")
     dependencies = re.findall(r"(\S+)\.so\S* => (.*)", listing)
     external = {name for name, path in dependencies if not path.startswith(str(prefix))}
-    assert {"libc"} <= external <= {"libc", "libm", "libgcc_s", "libresolv"}
+    assert {"libc"} <= external <= {"libc", "libm", "libgcc_s", "libpthread", "libresolv"}
     assert "etcd Version" in user.run_command(prefix / "libexec/heddle/etcd", "--version")
 
 

@@ -135,6 +135,15 @@ bool make_lock_nonblocking(SystemCall& call) {
   return command != original;
 }
 
+// The sandbox denies truncate, because Landlock restricts its path only since Linux 6.2.
+int64_t truncate_through_descriptor(const SystemCall& call) {
+  const int64_t descriptor = call_kernel(SYS_open, call.arguments[0], O_WRONLY);
+  if (descriptor < 0) return descriptor;
+  const int64_t value = call_kernel(SYS_ftruncate, descriptor, call.arguments[1]);
+  call_kernel(SYS_close, descriptor);
+  return value;
+}
+
 }  // namespace
 
 SystemCallResult execute_system_call(SystemCall call) {
@@ -148,7 +157,8 @@ SystemCallResult execute_system_call(SystemCall call) {
     result.modifies_files = (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != O_RDONLY;
   }
   const bool is_lock_wait = make_lock_nonblocking(call);
-  result.value = heddle_run_system_call(&call);
+  result.value = call.number == SYS_truncate ? truncate_through_descriptor(call)
+                                             : heddle_run_system_call(&call);
   if (is_lock_wait && (result.value == -EAGAIN || result.value == -EACCES)) {
     result.refusal = "blocking on a file lock (flock or fcntl)";
   }
