@@ -41,7 +41,7 @@ stage_prefix() {
   cp -r "$source_directory"/docs/* "$prefix/share/doc"
   cp -r "$source_directory/packaging/systemd" "$prefix/share"
 
-  bundle_file /usr/bin/etcd "$prefix/libexec/heddle"
+  bundle_files "$prefix/libexec/heddle" /usr/bin/etcd
   bundle_libraries service "$prefix"/bin/*
   bundle_libraries runtime "$prefix/lib/libheddle_runtime.so"
   chmod -R u=rwX,go=rX "$prefix"
