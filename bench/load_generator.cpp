@@ -135,7 +135,7 @@ class MeasuringTransport final : public Transport {
 
 // Runs until the process is killed.
 void run_workers(const ClusterConfig& config, const std::string& name, int worker_count,
-                 int64_t schedule_time_us) {
+                 int64_t schedule_time_us, int64_t chunk_interval_ms) {
   const CertificateAuthority authority = get_cluster_authority(config);
   authority.issue_certificate(name, get_node_role_name(NodeRole::kWorker), {});
   const TlsIdentity identity = authority.load_identity(name);
@@ -143,9 +143,12 @@ void run_workers(const ClusterConfig& config, const std::string& name, int worke
   std::list<MeasuringTransport> transports;
   std::list<Worker> workers;
   for (int index = 0; index < worker_count; ++index) {
-    const WorkerOptions options{fmt::format("{}-{}", name, index),
-                                config.list_node_names(NodeRole::kCoordinator),
-                                config.list_node_names(NodeRole::kStorage)};
+    WorkerOptions options{fmt::format("{}-{}", name, index),
+                          config.list_node_names(NodeRole::kCoordinator),
+                          config.list_node_names(NodeRole::kStorage)};
+    if (chunk_interval_ms > 0) {
+      options.min_chunk_interval_ms = options.max_chunk_interval_ms = chunk_interval_ms;
+    }
     const auto environment = std::make_shared<SyntheticEnvironment>(
         config.path.parent_path() / name / std::to_string(index), schedule_time_us);
     workers.emplace_back(loop, transports.emplace_back(loop, config, identity), environment,
@@ -158,11 +161,12 @@ void run_workers(const ClusterConfig& config, const std::string& name, int worke
 }  // namespace heddle
 
 int main(int argument_count, char** arguments) try {
-  if (argument_count != 5) {
-    throw std::invalid_argument("expected CLUSTER_FILE NAME WORKER_COUNT SCHEDULE_TIME_US");
+  if (argument_count != 6) {
+    throw std::invalid_argument(
+        "expected CLUSTER_FILE NAME WORKER_COUNT SCHEDULE_TIME_US CHUNK_INTERVAL_MS");
   }
   heddle::run_workers(heddle::load_cluster_config(arguments[1]), arguments[2],
-                      std::stoi(arguments[3]), std::stoll(arguments[4]));
+                      std::stoi(arguments[3]), std::stoll(arguments[4]), std::stoll(arguments[5]));
 } catch (const std::exception& error) {
   fmt::print(stderr, "load_generator: {}\n", error.what());
   return 2;

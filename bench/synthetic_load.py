@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     add_argument = parser.add_argument
     add_argument("--workers", type=int, default=1000, help="workers, each with its own connections")
     add_argument("--rate", type=int, default=0, help="offered records/s in total; 0 for no limit")
+    add_argument("--chunk-interval-ms", type=int, default=0, help="0 for the workers' default")
     add_argument("--programs", type=int, default=50, help="copies of the model program")
     add_argument("--threads", type=int, default=40, help="threads of the model program")
     add_argument("--operations", type=int, default=4, help="atomic operations per thread")
@@ -91,9 +92,9 @@ class LoadedCluster:
         os.kill(self.get_process_id(node_name), signal.SIGKILL)
 
     @contextlib.contextmanager
-    def run_generator(self, name: str, worker_count: int, schedule_time_us: int) -> Iterator[None]:
+    def run_generator(self, name: str, *arguments: int) -> Iterator[None]:
         command = [str(self.bin_directory / "load_generator"), self.cluster_file, name]
-        command += [str(worker_count), str(schedule_time_us)]
+        command += map(str, arguments)
         with (
             (self.directory / f"{name}.acknowledgements").open("w") as output,
             subprocess.Popen(command, stdout=output) as process,
@@ -256,7 +257,11 @@ def main() -> int:
         for first_index in range(0, options.workers, WORKERS_PER_GENERATOR):
             worker_count = min(WORKERS_PER_GENERATOR, options.workers - first_index)
             name = f"load-{first_index}"
-            stack.enter_context(cluster.run_generator(name, worker_count, schedule_time_us))
+            stack.enter_context(
+                cluster.run_generator(
+                    name, worker_count, schedule_time_us, options.chunk_interval_ms
+                )
+            )
         return 0 if measure_run(cluster, options) else 1
 
 

@@ -42,6 +42,7 @@ ActiveRun::ActiveRun(ActiveRunContext context, const RunInfo& info, bool is_inhe
     deadline_time_ms_ = scope_.get_time_ms() + *info.options.deadline_ms -
                         (is_inherited ? std::max<int64_t>(age_ms, 0) : 0);
   }
+  verifier_.set_previous_seal(info.seal.result_id);
   update_info(info);
   refresh_periodically();
 }

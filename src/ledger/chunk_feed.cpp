@@ -6,6 +6,7 @@ namespace heddle {
 namespace {
 
 constexpr size_t kMaxConcurrentWriteBacks = 32;
+constexpr size_t kMaxImmediateWriteBacks = 2;
 
 }  // namespace
 
@@ -19,7 +20,24 @@ ChunkFeed::ChunkFeed(LedgerClient& ledger, std::string run_id)
       write_backs_(ledger.get_loop(), kMaxConcurrentWriteBacks),
       scope_(ledger.get_loop()) {}
 
-void ChunkFeed::refresh_entries(Callback<bool> on_done) {
+void ChunkFeed::refresh_entries(const Callback<bool>& on_done) {
+  list_majority(chain_callback<bool>(on_done, [this, on_done](bool is_caught_up) {
+    const auto ids = std::make_shared<std::vector<ObjectId>>(list_minority_chunks());
+    const auto write_back = [=, this](const Result<bool>&) {
+      run_operations(
+          write_backs_, ids->size(),
+          [=, this](size_t index, const Callback<>& on_chunk) {
+            write_back_chunk((*ids)[index], on_chunk);
+          },
+          chain_callback(on_done, [=](std::monostate) { on_done(is_caught_up); }));
+    };
+    // Under load, most of these chunks were in flight, and a second listing finds them on a
+    // majority.
+    ids->size() > kMaxImmediateWriteBacks ? list_majority(write_back) : write_back(true);
+  }));
+}
+
+void ChunkFeed::list_majority(Callback<bool> on_done) {
   on_listed_ = std::move(on_done);
   retry_count_ = 0;
   deadline_ms_ = replicas_.get_time_ms() + replicas_.timeout_ms;
@@ -94,11 +112,7 @@ void ChunkFeed::evaluate_round() {
   const size_t caught_up_count = count_nodes(ListingState::kFinishedCaughtUp);
   if (caught_up_count < majority_count && count_nodes(ListingState::kRunning) > 0) return;
   if (caught_up_count + count_nodes(ListingState::kFinished) >= majority_count) {
-    NodeMask listed_nodes = 0;
-    for (size_t node = 0; node < listings_.size(); ++node) {
-      if (listings_[node].state >= ListingState::kFinished) listed_nodes |= 1U << node;
-    }
-    return write_back_chunks(listed_nodes, caught_up_count >= majority_count);
+    return std::exchange(on_listed_, nullptr)(caught_up_count >= majority_count);
   }
   if (replicas_.get_time_ms() >= deadline_ms_) {
     return std::exchange(on_listed_, nullptr)(replicas_.make_quorum_error("read from", errors_));
@@ -106,19 +120,16 @@ void ChunkFeed::evaluate_round() {
   scope_.post_task(replicas_.choose_retry_delay_ms(retry_count_++), [this] { start_round(); });
 }
 
-void ChunkFeed::write_back_chunks(NodeMask listed_nodes, bool is_caught_up) {
-  const auto ids = std::make_shared<std::vector<ObjectId>>();
-  for (const auto& [id, chunk] : minority_chunks_) {
-    if ((chunk.holders & listed_nodes) != 0) ids->push_back(id);
+std::vector<ObjectId> ChunkFeed::list_minority_chunks() const {
+  NodeMask listed_nodes = 0;
+  for (size_t node = 0; node < listings_.size(); ++node) {
+    if (listings_[node].state >= ListingState::kFinished) listed_nodes |= 1U << node;
   }
-  run_operations(
-      write_backs_, ids->size(),
-      [this, ids](size_t index, const Callback<>& on_done) {
-        write_back_chunk((*ids)[index], on_done);
-      },
-      [is_caught_up, on_done = std::exchange(on_listed_, nullptr)](const Result<>& result) {
-        result.is_ok() ? on_done(is_caught_up) : on_done(result.get_error());
-      });
+  std::vector<ObjectId> ids;
+  for (const auto& [id, chunk] : minority_chunks_) {
+    if ((chunk.holders & listed_nodes) != 0) ids.push_back(id);
+  }
+  return ids;
 }
 
 void ChunkFeed::write_back_chunk(const ObjectId& id, const Callback<>& on_done) {

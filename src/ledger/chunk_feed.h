@@ -26,7 +26,7 @@ class ChunkFeed {
 
   // Lists a majority of the nodes to their end, and writes the chunks that only some of them have
   // back to a majority. The value tells whether that majority was caught up. One call at a time.
-  void refresh_entries(Callback<bool> on_done);
+  void refresh_entries(const Callback<bool>& on_done);
 
   // The chunks that are on a majority and that the caller has not yet removed.
   std::deque<ChunkEntry>& get_new_entries() { return new_entries_; }
@@ -45,11 +45,13 @@ class ChunkFeed {
     std::string summary;
   };
 
+  void list_majority(Callback<bool> on_done);
   void start_round();
   void request_page(size_t node);
   void add_page(size_t node, v1::ListEntriesResponse& page);
   void evaluate_round();
-  void write_back_chunks(NodeMask listed_nodes, bool is_caught_up);
+  // Those that a node of the listed majority has.
+  std::vector<ObjectId> list_minority_chunks() const;
   void write_back_chunk(const ObjectId& id, const Callback<>& on_done);
   void deliver_chunk(const ObjectId& id);
 

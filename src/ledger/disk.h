@@ -30,8 +30,10 @@ class Disk {
 
   // Opens the store, creating it if necessary; reopens it if it is open.
   virtual void open_store() = 0;
-  // Replaces a damaged store with an empty, open one.
+  // Moves a damaged store aside, and opens an empty one.
   virtual void reset_store() = 0;
+  // Calls `salvage` with each store that was moved aside, until a call for it has returned.
+  virtual void salvage_damaged_stores(const std::function<void(Disk&)>& salvage) = 0;
 
   virtual std::optional<std::string> read_value(const std::string& key) = 0;
   // Visits the keys from `begin_key` up to, but not including, `end_key`, in order.

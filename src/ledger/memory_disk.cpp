@@ -32,7 +32,21 @@ std::unique_lock<std::mutex> MemoryDisk::begin_access() {
 
 void MemoryDisk::open_store() { const auto lock = begin_access(); }
 
-void MemoryDisk::reset_store() { restore_contents({}); }
+void MemoryDisk::reset_store() {
+  if (const std::lock_guard lock(mutex_); !is_corrupt_) damaged_contents_.merge(contents_);
+  restore_contents({});
+}
+
+void MemoryDisk::salvage_damaged_stores(const std::function<void(Disk&)>& salvage) {
+  auto lock = begin_access();
+  if (damaged_contents_.empty()) return;
+  MemoryDisk damaged;
+  damaged.contents_ = damaged_contents_;
+  lock.unlock();
+  salvage(damaged);
+  lock.lock();
+  damaged_contents_.clear();
+}
 
 std::optional<std::string> MemoryDisk::read_value(const std::string& key) {
   const auto lock = begin_access();

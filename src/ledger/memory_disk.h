@@ -14,6 +14,7 @@ class MemoryDisk : public Disk {
 
   void open_store() override;
   void reset_store() override;
+  void salvage_damaged_stores(const std::function<void(Disk&)>& salvage) override;
   std::optional<std::string> read_value(const std::string& key) override;
   void scan_range(const std::string& begin_key, const std::string& end_key,
                   const ScanVisitor& visit) override;
@@ -29,7 +30,7 @@ class MemoryDisk : public Disk {
   // Rolls the disk back to `contents`, or wipes it if `contents` is empty.
   void restore_contents(Contents contents);
   void set_capacity(uint64_t capacity_bytes);
-  // Makes every access throw kCorruptData until reset_store.
+  // Makes every access throw kCorruptData until reset_store. Nothing can be salvaged.
   void corrupt_store();
   // Makes every access throw kUnavailable.
   void set_failing(bool is_failing);
@@ -41,6 +42,7 @@ class MemoryDisk : public Disk {
   std::mutex mutex_;
   Contents contents_;
   Contents synced_contents_;
+  Contents damaged_contents_;
   std::vector<DiskMutation> unsynced_mutations_;
   std::optional<uint64_t> capacity_bytes_;
   bool is_corrupt_ = false;

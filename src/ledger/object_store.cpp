@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "chunk/chunk_summary.h"
+#include "ledger/store_keys.h"
 #include "rpc/transport.h"
 #include "schedule/binary_codec.h"
 
@@ -21,17 +22,6 @@ constexpr size_t kMaxRunIdLength = 128;
 constexpr size_t kPageBytes = size_t{4} << 20;
 constexpr int kPageEntryCount = 4096;
 
-// The tags of the keys of one run.
-constexpr char kReferenceTag = 'a';
-constexpr char kChunkTag = 'c';
-constexpr char kChunkMarkerTag = 'e';
-constexpr char kLogTag = 'l';
-constexpr char kEndTag = '~';
-
-std::string make_run_key(const std::string& run_id, char tag, std::string_view suffix = {}) {
-  return fmt::format("d{}/{}{}", run_id, tag, suffix);
-}
-
 std::string make_marker_key(const std::string& run_id, ObjectKind kind, const ObjectId& id) {
   return make_run_key(run_id, kind == ObjectKind::kChunk ? kChunkMarkerTag : kReferenceTag, id);
 }
@@ -40,18 +30,6 @@ std::string format_sequence(uint64_t sequence) { return fmt::format("{:016x}", s
 
 std::string make_log_key(const std::string& run_id, uint64_t sequence) {
   return make_run_key(run_id, kLogTag, format_sequence(sequence));
-}
-
-// A stored object is its kind in one byte, then its content.
-v1::StorageObject decode_stored_object(const ObjectId& id, std::string_view value) {
-  if (value.empty() || !is_object_intact(static_cast<ObjectKind>(value[0]), id, value.substr(1))) {
-    throw Error(ErrorCode::kCorruptData, "stored object " + id + " does not match its ID");
-  }
-  v1::StorageObject object;
-  object.set_kind(value[0]);
-  object.set_id(id);
-  object.set_content(value.data() + 1, value.size() - 1);
-  return object;
 }
 
 std::string summarize_written_chunk(const StoreWrite& write) {
@@ -63,6 +41,17 @@ std::string summarize_written_chunk(const StoreWrite& write) {
 }
 
 }  // namespace
+
+v1::StorageObject decode_stored_object(const ObjectId& id, std::string_view value) {
+  if (value.empty() || !is_object_intact(static_cast<ObjectKind>(value[0]), id, value.substr(1))) {
+    throw Error(ErrorCode::kCorruptData, "stored object " + id + " does not match its ID");
+  }
+  v1::StorageObject object;
+  object.set_kind(value[0]);
+  object.set_id(id);
+  object.set_content(value.data() + 1, value.size() - 1);
+  return object;
+}
 
 void validate_write(StoreWrite& write) try {
   require_valid(!write.run_id.empty() && write.run_id.size() <= kMaxRunIdLength &&
@@ -88,8 +77,8 @@ struct ObjectStore::Transaction {
   uint64_t available_bytes = 0;
 };
 
-RunStates ObjectStore::open_store(bool discards_contents) {
-  discards_contents ? disk_->reset_store() : disk_->open_store();
+RunStates ObjectStore::open_store(bool is_damaged) {
+  is_damaged ? disk_->reset_store() : disk_->open_store();
   if (const auto version = disk_->read_value(kVersionKey); version && *version != kStoreVersion) {
     throw Error(ErrorCode::kInvalidInput,
                 fmt::format("the store has format version {}, but this build reads version {}; "
@@ -106,6 +95,7 @@ RunStates ObjectStore::open_store(bool discards_contents) {
   });
   // A crashed process can leave writes that are readable but not yet durable.
   if (!runs_.empty()) disk_->sync_writes();
+  disk_->salvage_damaged_stores([this](Disk& damaged) { salvage_objects(damaged); });
   return runs_;
 }
 
@@ -285,9 +275,8 @@ std::string ObjectStore::scrub_objects(const std::string& cursor) const {
       return false;
     }
     byte_count += key.size() + value.size();
-    const std::string_view name = key.starts_with('d') ? key.substr(key.find('/') + 1) : key;
-    if (name.starts_with('b') || name.starts_with(kChunkTag)) {
-      decode_stored_object(ObjectId(name.substr(name.size() - kObjectIdLength)), value);
+    if (key.starts_with('b') || parse_run_key(key).tag == kChunkTag) {
+      decode_stored_object(get_key_object_id(key), value);
     }
     return true;
   });

@@ -21,6 +21,9 @@ struct StoreWrite {
   std::string summary;                      // Set by validate_write, for a chunk.
 };
 
+// A stored object is its kind in one byte, then its content. Throws kCorruptData.
+v1::StorageObject decode_stored_object(const ObjectId& id, std::string_view value);
+
 // Checks the IDs and the content, and computes the summary. Throws kInvalidInput.
 void validate_write(StoreWrite& write);
 
@@ -42,7 +45,8 @@ class ObjectStore {
  public:
   explicit ObjectStore(std::shared_ptr<Disk> disk) : disk_(std::move(disk)) {}
 
-  RunStates open_store(bool discards_contents);
+  // With `is_damaged`, starts a new store that has the intact objects of the current one.
+  RunStates open_store(bool is_damaged);
 
   // Applies validated writes in order, with one sync.
   CommitResult commit_writes(const std::vector<StoreWrite>& writes);
@@ -69,6 +73,7 @@ class ObjectStore {
   struct Transaction;
 
   std::optional<std::string> read_chunk(const std::string& run_id, const ObjectId& id) const;
+  void salvage_objects(Disk& damaged);
   WriteStatus add_object(const StoreWrite& write, Transaction& transaction);
   void delete_run(const std::string& run_id, Transaction& transaction);
   uint64_t& get_reference_count(const ObjectId& id, Transaction& transaction) const;

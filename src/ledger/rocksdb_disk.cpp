@@ -38,8 +38,7 @@ rocksdb::Options make_database_options() {
 
 class RocksDbDisk final : public Disk {
  public:
-  explicit RocksDbDisk(const std::filesystem::path& directory)
-      : path_(directory / "store"), damaged_path_(directory / "store.damaged") {}
+  explicit RocksDbDisk(std::filesystem::path path) : path_(std::move(path)) {}
 
   void open_store() override {
     const std::unique_lock lock(mutex_);
@@ -47,15 +46,24 @@ class RocksDbDisk final : public Disk {
     open_database();
   }
 
-  // The damaged files stay available for inspection until the next reset.
   void reset_store() override {
     const std::unique_lock lock(mutex_);
     database_.reset();
     if (std::filesystem::exists(path_)) {
-      std::filesystem::remove_all(damaged_path_);
-      std::filesystem::rename(path_, damaged_path_);
+      std::filesystem::rename(path_, get_damaged_path(count_damaged_stores()));
     }
     open_database();
+  }
+
+  // The last salvaged store stays available for inspection.
+  void salvage_damaged_stores(const std::function<void(Disk&)>& salvage) override {
+    for (size_t index = count_damaged_stores(); index-- > 0;) {
+      const std::string damaged_path = get_damaged_path(index);
+      if (RocksDbDisk damaged(damaged_path); damaged.open_damaged_database()) salvage(damaged);
+      const std::string salvaged_path = path_.string() + ".salvaged";
+      std::filesystem::remove_all(salvaged_path);
+      std::filesystem::rename(damaged_path, salvaged_path);
+    }
   }
 
   std::optional<std::string> read_value(const std::string& key) override {
@@ -123,6 +131,26 @@ class RocksDbDisk final : public Disk {
   }
 
  private:
+  std::string get_damaged_path(size_t index) const {
+    return fmt::format("{}.damaged.{}", path_.string(), index);
+  }
+
+  size_t count_damaged_stores() const {
+    size_t count = 0;
+    while (std::filesystem::exists(get_damaged_path(count))) ++count;
+    return count;
+  }
+
+  // Rebuilds the database's metadata from its readable files. Returns whether it then opens.
+  bool open_damaged_database() {
+    const rocksdb::Options options = make_database_options();
+    rocksdb::DB* database = nullptr;
+    const bool is_open = rocksdb::RepairDB(path_, options).ok() &&
+                         rocksdb::DB::OpenForReadOnly(options, path_, &database).ok();
+    database_.reset(database);
+    return is_open;
+  }
+
   void open_database() {
     std::filesystem::create_directories(path_);
     rocksdb::DB* database = nullptr;
@@ -146,7 +174,6 @@ class RocksDbDisk final : public Disk {
   }
 
   const std::filesystem::path path_;
-  const std::filesystem::path damaged_path_;
   std::shared_mutex mutex_;  // Held exclusively while database_ is replaced.
   std::unique_ptr<rocksdb::DB> database_;
 };
@@ -154,7 +181,7 @@ class RocksDbDisk final : public Disk {
 }  // namespace
 
 std::shared_ptr<Disk> make_rocksdb_disk(const std::string& directory) {
-  return std::make_shared<RocksDbDisk>(directory);
+  return std::make_shared<RocksDbDisk>(directory + "/store");
 }
 
 }  // namespace heddle

@@ -44,7 +44,7 @@ class StorageNode::Service {
     register_method(storage_methods::kExchangeEpoch, &Service::exchange_epoch);
     register_method(storage_methods::kDeleteRun, &Service::delete_run);
     register_method(storage_methods::kGetStatus, &Service::report_status);
-    open_store(/*discards_contents=*/false);
+    open_store(/*is_damaged=*/false);
   }
 
   StorageStatus get_status() const {
@@ -80,9 +80,9 @@ class StorageNode::Service {
         }));
   }
 
-  void open_store(bool discards_contents) {
+  void open_store(bool is_damaged) {
     scope_.run_blocking_task<RunStates>(
-        [store = store_, discards_contents] { return store->open_store(discards_contents); },
+        [store = store_, is_damaged] { return store->open_store(is_damaged); },
         [this](Result<RunStates> runs) {
           runs.is_ok() ? start_incarnation(std::move(runs.get_value()))
                        : handle_disk_failure(runs.get_error());
@@ -108,14 +108,14 @@ class StorageNode::Service {
 
   // A damaged store is replaced and recovered from the peers, unless it is the only copy.
   void handle_disk_failure(const Error& error) {
-    const bool discards_contents = error.get_code() == ErrorCode::kCorruptData && names_.size() > 1;
+    const bool is_damaged = error.get_code() == ErrorCode::kCorruptData && names_.size() > 1;
     if (disk_error_ != error.what()) {
-      log_error(discards_contents ? "store is damaged; recovering from peers" : "disk failure",
+      log_error(is_damaged ? "store is damaged; recovering from peers" : "disk failure",
                 {{"error", error.what()}});
     }
     disk_error_ = error.what();
     incarnation_.reset();
-    scope_.post_task(kReopenDelayMs, [this, discards_contents] { open_store(discards_contents); });
+    scope_.post_task(kReopenDelayMs, [this, is_damaged] { open_store(is_damaged); });
   }
 
   size_t count_merged_peers() const {

@@ -16,6 +16,17 @@ constexpr size_t kMaxConcurrentAudits = 16;
 // The live result of a diverged program is recomputed at most this often, relative to its cost.
 constexpr int64_t kAuditReuseFactor = 10;
 
+// Without a divergence, both results are lower bounds of the explored schedules.
+void raise_counts(const ProgramResult& previous, ProgramResult& result) {
+  std::vector<uint64_t>& counts = result.schedule_counts_by_preemptions;
+  const std::vector<uint64_t>& previous_counts = previous.schedule_counts_by_preemptions;
+  for (size_t pass = 0; pass < std::min(counts.size(), previous_counts.size()); ++pass) {
+    if (previous_counts[pass] <= counts[pass]) continue;
+    result.schedule_count += previous_counts[pass] - counts[pass];
+    counts[pass] = previous_counts[pass];
+  }
+}
+
 }  // namespace
 
 class RunVerifier::State {
@@ -68,6 +79,20 @@ class RunVerifier::State {
         status.is_ok() ? on_result(std::move(*result)) : on_result(status.get_error());
       });
     });
+  }
+
+  void set_previous_seal(std::string artifact_id) { previous_seal_id_ = std::move(artifact_id); }
+
+  void build_live_result(const Callback<RunResult>& on_result) {
+    if (previous_seal_id_.empty()) return build_result<false>(on_result);
+    const auto load_result = [this, on_result](Result<std::string> bytes) {
+      const Result<> loaded = capture_result(
+          [&] { previous_results_ = decode_run_result(bytes.get_value()).programs; });
+      if (!loaded.is_ok()) return on_result(loaded.get_error());
+      previous_seal_id_.clear();
+      build_result<false>(on_result);
+    };
+    ledger_.get_artifact(previous_seal_id_, scope_.bind_callback(load_result));
   }
 
   void prepare_seal(const Callback<SealedResult>& on_sealed) {
@@ -185,7 +210,12 @@ class RunVerifier::State {
     }
     const bool needs_audit = program.has_divergence() ||
                              (result.is_complete ? program.has_uncompared_records() : is_exact);
-    if (!needs_audit) return on_done(std::monostate());
+    if (!needs_audit) {
+      if (!result.is_complete && index < previous_results_.size()) {
+        raise_counts(previous_results_[index], result);
+      }
+      return on_done(std::monostate());
+    }
     update_audit(index, is_exact, [=, this, &program, &result](const Result<>& status) {
       const AuditResult& audit = audits_[index].result;
       if (status.is_ok()) result = program.make_result(audit.counts, audit.tally);
@@ -219,6 +249,8 @@ class RunVerifier::State {
   const std::string run_id_;
   std::vector<ProgramCoverage> programs_;
   std::vector<CachedAudit> audits_;
+  std::string previous_seal_id_;  // Empty once previous_results_ is loaded.
+  std::vector<ProgramResult> previous_results_;
   std::list<Overlap> overlaps_;
   ChunkFeed feed_;
   OperationQueue calls_;
@@ -248,8 +280,12 @@ bool RunVerifier::has_divergence(uint32_t program_index) const {
   return state_->get_program(program_index).has_divergence();
 }
 
+void RunVerifier::set_previous_seal(std::string artifact_id) {
+  state_->set_previous_seal(std::move(artifact_id));
+}
+
 void RunVerifier::build_live_result(Callback<RunResult> on_result) {
-  state_->enqueue_call<RunResult>(&State::build_result<false>, std::move(on_result));
+  state_->enqueue_call<RunResult>(&State::build_live_result, std::move(on_result));
 }
 
 void RunVerifier::build_exact_result(Callback<RunResult> on_result) {

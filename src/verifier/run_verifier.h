@@ -66,6 +66,9 @@ class RunVerifier {
   // unexplored_prefix_count is provisional.
   void build_live_result(Callback<RunResult> on_result);
 
+  // For a resumed run: keeps the live counts from falling below those of this sealed result.
+  void set_previous_seal(std::string artifact_id);
+
   // The exact result of the refreshed chunks. It streams the chunks of each incomplete program.
   void build_exact_result(Callback<RunResult> on_result);
 

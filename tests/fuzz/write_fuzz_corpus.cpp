@@ -1,6 +1,7 @@
 // Writes the seed inputs of the fuzzers into the subdirectories chunk, record and prefix.
-#include "base/file.h"
-#include "base/hash.h"
+#include <filesystem>
+#include <fstream>
+
 #include "fuzz/record_input.h"
 #include "schedule/binary_codec.h"
 #include "support/chunk_fixtures.h"
@@ -11,7 +12,9 @@ namespace {
 
 void write_seed(const std::filesystem::path& directory, const std::string& bytes) {
   std::filesystem::create_directories(directory);
-  write_file_atomically(directory / compute_content_hash(bytes), bytes);
+  std::ofstream file(directory / std::to_string(std::hash<std::string>()(bytes)));
+  file.exceptions(std::ios::failbit | std::ios::badbit);
+  file << bytes << std::flush;
 }
 
 void write_chunk_seeds(const std::string& chunk_bytes) {

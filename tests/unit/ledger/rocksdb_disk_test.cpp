@@ -43,7 +43,20 @@ TEST(RocksDbDiskTest, KeepsObjectsAcrossReopeningAndReleasesDeletedSpace) {
   EXPECT_EQ(store.read_objects(request).objects_size(), 1);
 }
 
-TEST(RocksDbDiskTest, ReportsDamagedAndMissingFilesAsCorruptData) {
+TEST(RocksDbDiskTest, TwoRunsAddTheSameNewBlockInOneCommit) {
+  const TemporaryDirectory directory;
+  ObjectStore store(make_rocksdb_disk(directory.get_path()));
+  store.open_store(false);
+  const std::vector<StoreWrite> writes = {make_random_block_write("first", 0),
+                                          make_random_block_write("second", 0),
+                                          {.run_id = "first"}};
+  EXPECT_EQ(store.commit_writes(writes).statuses, std::vector(3, WriteStatus::kStored));
+  v1::GetObjectsRequest request;
+  request.add_ids(writes[0].object->id());
+  EXPECT_EQ(store.read_objects(request).objects_size(), 1);
+}
+
+TEST(RocksDbDiskTest, DetectsDamagedFilesAndSalvagesTheOthers) {
   for (const std::string name : {"CURRENT", "MANIFEST", ".sst"}) {
     for (const bool removes_file : {false, true}) {
       SCOPED_TRACE(name + (removes_file ? " removed" : " overwritten"));
@@ -64,7 +77,7 @@ TEST(RocksDbDiskTest, ReportsDamagedAndMissingFilesAsCorruptData) {
       } catch (const Error& error) {
         EXPECT_EQ(error.get_code(), ErrorCode::kCorruptData) << error.what();
       }
-      EXPECT_TRUE(store.open_store(true).empty());
+      EXPECT_EQ(store.open_store(true).contains("run"), name != ".sst");
     }
   }
 }

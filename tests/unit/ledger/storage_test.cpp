@@ -103,8 +103,8 @@ TEST(StorageTest, CatchesUpFromEmptyOldAndCorruptDisks) {
   const MemoryDisk::Contents old_contents = cluster.disks[1]->get_synced_contents();
   put_chunks(cluster, 3, 4200);  // More than one page.
   const std::vector<std::function<void(MemoryDisk&)>> faults = {
-      &MemoryDisk::reset_store, [&](MemoryDisk& disk) { disk.restore_contents(old_contents); },
-      &MemoryDisk::corrupt_store};
+      [](MemoryDisk& disk) { disk.restore_contents({}); },
+      [&](MemoryDisk& disk) { disk.restore_contents(old_contents); }, &MemoryDisk::corrupt_store};
   for (size_t index = 0; index < faults.size(); ++index) {
     faults[index](*cluster.disks[index]);
     cluster.start_node(index);
@@ -126,6 +126,21 @@ TEST(StorageTest, ScrubReplacesDamagedObject) {
   cluster.disks[0]->write_batch({{.key = key, .value = *intact_value + "x"}});
   cluster.simulation.run_for(20'000);
   EXPECT_EQ(cluster.disks[0]->read_value(key), intact_value);
+}
+
+TEST(StorageTest, DamageOnAllNodesAtOnceLosesNoObjectWithAnIntactCopy) {
+  StorageCluster cluster(3);
+  put_chunks(cluster, 0, 5);
+  cluster.simulation.run_for(100);
+  for (size_t index = 0; index < 3; ++index) {
+    MemoryDisk::Contents contents = cluster.disks[index]->get_synced_contents();
+    std::next(contents.lower_bound("drun/c"), static_cast<int>(index))->second += 'x';
+    cluster.disks[index]->restore_contents(contents);
+  }
+  ASSERT_TRUE(
+      cluster.simulation.run_until([&] { return !cluster.get_status(0).is_serving; }, 20'000));
+  cluster.simulation.run_for(20'000);
+  EXPECT_EQ(list_chunks(cluster).ids.size(), 5U);
 }
 
 TEST(StorageTest, NodeThatCannotCatchUpTakesWritesButProvesNoAbsence) {

@@ -256,6 +256,19 @@ TEST(VerifierTest, IgnoresChunksOfOtherLimits) {
   EXPECT_EQ(run.read_listing({ListingKind::kUnexplored}), "root\tpending\n");
 }
 
+TEST(VerifierTest, LiveCountAfterResumeIncludesSealedAncestors) {
+  VerifiedRun run({.bound = 1});
+  run.put_range(get_small_tree(), 1, {{}, parse_prefix("2:2")});
+  const uint64_t primary_count = run.build_live_result().schedule_count;
+  const SealedResult sealed =
+      run.cluster.simulation
+          .await_result<SealedResult>([&](auto on_sealed) { run.verifier.prepare_seal(on_sealed); })
+          .get_value();
+  ASSERT_GT(sealed.result.programs[0].schedule_count, primary_count);
+  run.verifier.set_previous_seal(sealed.artifact_id);
+  EXPECT_EQ(run.build_live_result().schedule_count, sealed.result.programs[0].schedule_count);
+}
+
 TEST(VerifierTest, RealRecordSupersedesBlockedOne) {
   VerifiedRun run({.bound = 0});
   const KeyRange range{parse_prefix("2:2")};
