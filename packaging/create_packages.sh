@@ -17,8 +17,10 @@ bundle_files() {
   local paths
   install -D -t "$1" "${@:2}"
   mapfile -t paths < <(realpath "${@:2}")
-  # A package lists a file with or without the leading /usr.
-  dpkg-query --search "${paths[@]/#\/usr/*}" | cut -d: -f1 | sort -u | while read -r package; do
+  # A package lists a file either with or without the leading /usr, so half of the lookups fail.
+  dpkg-query --search "${paths[@]}" "${paths[@]#/usr}" >"$staging_directory/owners" 2>/dev/null ||
+    (($? == 1))
+  cut -d: -f1 "$staging_directory/owners" | sort -u | while read -r package; do
     install -D -m 644 "/usr/share/doc/$package/copyright" "$prefix/share/licenses/$package"
   done
 }

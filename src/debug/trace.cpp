@@ -22,7 +22,10 @@ std::string describe_address(uint64_t address, Symbolizer& symbolizer) {
 }
 
 std::string describe_number(uint64_t value, Symbolizer& symbolizer) {
-  const auto signed_value = static_cast<int64_t>(value);
+  // A step has no type, so a value just below 2^32 is taken for a negative int.
+  const bool is_negative_int = value >> 16 == 0xffff;
+  const int64_t signed_value =
+      is_negative_int ? static_cast<int32_t>(value) : static_cast<int64_t>(value);
   if (signed_value >= INT32_MIN && signed_value <= UINT32_MAX) return std::to_string(signed_value);
   const std::string name = symbolizer.find_symbol_name(value);
   return name.empty() ? fmt::format("{:#x}", value) : "&" + name;
@@ -31,12 +34,16 @@ std::string describe_number(uint64_t value, Symbolizer& symbolizer) {
 std::string describe_step_object(const control::Step& step, Symbolizer& symbolizer) {
   const bool names_thread = step.operation == OperationKind::kThreadCreate ||
                             step.operation == OperationKind::kThreadJoin ||
+                            step.operation == OperationKind::kThreadCancel ||
                             step.operation == OperationKind::kWakeupChoice;
   return names_thread ? fmt::format("thread {}", step.object)
                       : describe_address(step.object, symbolizer);
 }
 
 std::string describe_step_value(const control::Step& step, Symbolizer& symbolizer) {
+  if (step.operation == OperationKind::kThreadCreate ||
+      step.operation == OperationKind::kThreadStart)
+    return "";
   std::string value = describe_number(step.value, symbolizer);
   if (!is_atomic_operation(step.operation)) return step.value == 0 ? "" : value;
   if (step.operation == OperationKind::kAtomicLoad) return value;

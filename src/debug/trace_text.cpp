@@ -115,7 +115,7 @@ std::string format_trace_finding(const TraceFinding& entry) {
   for (const TraceSite& site : entry.sites) {
     const std::string object = site.object.empty() ? "" : " (" + site.object + ")";
     text +=
-        fmt::format("  thread {}: {}\n{}", site.thread,
+        fmt::format("  thread {}:{}{}\n{}", site.thread, site.description.empty() ? "" : " ",
                     escape_terminal_text(site.description + object), format_site_stack(site.stack));
   }
   return text;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "schedule/outcome.h"
 
 namespace heddle {
@@ -71,19 +73,31 @@ std::optional<StepMismatch> StepHistory::find_mismatch(const Prefix& prefix,
     if (entry == entries_.end()) continue;
     nearest = &entry->second;
     fork_index = depth < prefix.size() ? prefix[depth].step : UINT32_MAX;
-    use_order_.splice(use_order_.end(), use_order_, nearest->use_position);
+    std::list<Prefix>& use_order = levels_by_depth_[depth].use_order;
+    use_order.splice(use_order.end(), use_order, nearest->use_position);
   }
   return nearest != nullptr ? compare_steps(nearest->steps, steps, fork_index) : std::nullopt;
 }
 
 void StepHistory::add_steps(const Prefix& prefix, std::vector<control::Step> steps) {
   if (entries_.contains(prefix)) return;
-  used_bytes_ += estimate_entry_bytes(steps);
-  while (used_bytes_ > max_bytes_ && !use_order_.empty()) {
-    used_bytes_ -= estimate_entry_bytes(entries_.extract(use_order_.front()).mapped().steps);
-    use_order_.pop_front();
-  }
-  entries_.emplace(prefix, Entry{std::move(steps), use_order_.insert(use_order_.end(), prefix)});
+  const size_t entry_bytes = estimate_entry_bytes(steps);
+  while (used_bytes_ + entry_bytes > max_bytes_ && !entries_.empty()) evict_entry();
+  Level& level = levels_by_depth_[prefix.size()];
+  level.used_bytes += entry_bytes;
+  used_bytes_ += entry_bytes;
+  entries_.emplace(prefix,
+                   Entry{std::move(steps), level.use_order.insert(level.use_order.end(), prefix)});
+}
+
+void StepHistory::evict_entry() {
+  const auto get_used_bytes = [](const auto& element) { return element.second.used_bytes; };
+  Level& level = std::ranges::max_element(levels_by_depth_, {}, get_used_bytes)->second;
+  const size_t entry_bytes =
+      estimate_entry_bytes(entries_.extract(level.use_order.front()).mapped().steps);
+  level.use_order.pop_front();
+  level.used_bytes -= entry_bytes;
+  used_bytes_ -= entry_bytes;
 }
 
 Divergence describe_mismatch(const StepMismatch& mismatch, const std::vector<control::Step>& steps,

@@ -24,7 +24,8 @@ class StepHistory {
   std::optional<StepMismatch> find_mismatch(const Prefix& prefix,
                                             const std::vector<control::Step>& steps);
 
-  // Evicts the least recently used schedules. find_mismatch uses all ancestors of its prefix.
+  // Evicts the least recently used schedules of the depth that takes the most memory, so a large
+  // subtree cannot evict the siblings of its root before their children run.
   void add_steps(const Prefix& prefix, std::vector<control::Step> steps);
 
  private:
@@ -33,10 +34,17 @@ class StepHistory {
     std::list<Prefix>::iterator use_position;
   };
 
+  struct Level {
+    size_t used_bytes = 0;
+    std::list<Prefix> use_order;  // Least recent first.
+  };
+
+  void evict_entry();
+
   size_t max_bytes_;
   size_t used_bytes_ = 0;
   std::map<Prefix, Entry> entries_;
-  std::list<Prefix> use_order_;  // Least recent first.
+  std::map<size_t, Level> levels_by_depth_;
 };
 
 // Describes `mismatch` between an earlier run and `steps`. `location` may be empty.

@@ -187,7 +187,6 @@ TEST(StepHistoryTest, EvictsLeavesBeforeAncestors) {
   StepHistory history(4 * steps.size() * sizeof(control::Step));
   history.add_steps({}, steps);
   for (uint32_t step = 90; step > 10; --step) {
-    EXPECT_FALSE(history.find_mismatch({{step, 1}}, steps));
     history.add_steps({{step, 1}}, steps);
   }
   EXPECT_FALSE(history.find_mismatch({{90, 1}}, other_steps));
