@@ -5,10 +5,13 @@
 
 #include <array>
 
+#include "base/log_handler.h"
 #include "base/text.h"
 
 namespace heddle {
 namespace {
+
+LogHandler log_handler;
 
 spdlog::logger& get_logger() {
   static spdlog::logger logger = [] {
@@ -21,6 +24,7 @@ spdlog::logger& get_logger() {
 }
 
 void write_log_line(spdlog::level::level_enum level, std::string_view message, LogFields fields) {
+  if (log_handler) log_handler(message, fields);
   if (!get_logger().should_log(level)) return;
   std::string line = "message=" + quote_text(message);
   for (const LogField& field : fields) {
@@ -36,6 +40,8 @@ void set_log_level(LogLevel level) {
                                   spdlog::level::err, spdlog::level::off};
   get_logger().set_level(kLevels.at(static_cast<size_t>(level)));
 }
+
+void set_log_handler(LogHandler handler) { log_handler = std::move(handler); }
 
 void log_debug(std::string_view message, LogFields fields) {
   write_log_line(spdlog::level::debug, message, fields);

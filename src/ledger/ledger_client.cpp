@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/hash.h"
+#include "base/log.h"
 #include "chunk/chunk.h"
 #include "ledger/replica_set.h"
 #include "ledger/storage_methods.h"
@@ -15,13 +16,21 @@ constexpr size_t kMaxConcurrentUploads = 16;
 constexpr size_t kMaxConcurrentDownloads = 2;
 constexpr int64_t kStatusTimeoutMs = 2'000;
 
-QuorumRequest make_chunk_request(const std::string& chunk_bytes) try {
+struct ChunkRequest {
+  std::string run_id;
+  ObjectId chunk_id;
+  QuorumRequest write;
+};
+
+ChunkRequest make_chunk_request(const std::string& chunk_bytes) try {
   v1::PutObjectRequest request;
   request.set_run_id(read_chunk_header(chunk_bytes).scope.run_id);
   request.mutable_object()->set_kind(static_cast<uint32_t>(ObjectKind::kChunk));
   request.mutable_object()->set_id(compute_content_hash(chunk_bytes));
   request.mutable_object()->set_content(chunk_bytes);
-  return {storage_methods::kPutChunk.path, request.SerializeAsString()};
+  return {request.run_id(),
+          request.object().id(),
+          {storage_methods::kPutChunk.path, request.SerializeAsString()}};
 } catch (const Error& error) {
   throw Error(ErrorCode::kInvalidInput, error.what());
 }
@@ -69,11 +78,17 @@ LedgerClient::~LedgerClient() = default;
 EventLoop& LedgerClient::get_loop() const { return replicas_->scope.get_loop(); }
 
 void LedgerClient::put_chunk(std::string chunk_bytes, Callback<> on_done) {
-  replicas_->scope.run_blocking_task<QuorumRequest>(
+  replicas_->scope.run_blocking_task<ChunkRequest>(
       [chunk_bytes = std::move(chunk_bytes)] { return make_chunk_request(chunk_bytes); },
-      [this, on_done = std::move(on_done)](Result<QuorumRequest> request) {
-        if (!request.is_ok()) return on_done(request.get_error());
-        write_to_quorum(*replicas_, std::move(request.get_value()), on_done);
+      [this, on_done = std::move(on_done)](Result<ChunkRequest> result) {
+        if (!result.is_ok()) return on_done(result.get_error());
+        ChunkRequest& request = result.get_value();
+        const auto on_written = [on_done, run_id = request.run_id,
+                                 id = request.chunk_id](const Result<>& written) {
+          if (written.is_ok()) log_info("chunk acknowledged", {{"run", run_id}, {"chunk", id}});
+          on_done(written);
+        };
+        write_to_quorum(*replicas_, std::move(request.write), on_written);
       });
 }
 

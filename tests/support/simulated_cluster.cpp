@@ -38,12 +38,12 @@ void SimulatedCluster::start_node(const std::string& node_name) {
   process.node = std::make_unique<SimulatedNode>(simulation, node_name);
   SimulatedNode& node = *process.node;
   if (node_name.starts_with("storage-")) {
-    const auto& disk = disks_.emplace(node_name, std::make_shared<MemoryDisk>()).first->second;
+    const auto& disk = disks_.emplace(node_name, options_.make_disk(node_name)).first->second;
     process.storage = std::make_unique<StorageNode>(node, node, disk,
                                                     StorageNodeOptions{node_name, storage_names});
   } else if (node_name.starts_with("coordinator-")) {
     process.metadata = options_.make_metadata_store
-                           ? options_.make_metadata_store(node_name, node, database_)
+                           ? options_.make_metadata_store(simulation, node_name, node, database_)
                            : std::make_unique<MemoryMetadataStore>(node, database_);
     options_.coordinator.node_name = node_name;
     process.coordinator =

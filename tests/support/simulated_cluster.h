@@ -21,9 +21,11 @@ struct SimulatedClusterOptions {
   WorkerOptions worker;
   CoordinatorOptions coordinator;
   // Creates a coordinator's connection to the database; by default a MemoryMetadataStore.
-  std::function<std::unique_ptr<MetadataStore>(const std::string& node_name, SimulatedNode&,
-                                               MetadataDatabase&)>
+  std::function<std::unique_ptr<MetadataStore>(Simulation&, const std::string& node_name,
+                                               SimulatedNode&, MetadataDatabase&)>
       make_metadata_store;
+  std::function<std::shared_ptr<MemoryDisk>(const std::string& node_name)> make_disk =
+      [](const std::string&) { return std::make_shared<MemoryDisk>(); };
 };
 
 // The nodes are storage-N, coordinator-N, worker-N and client.
@@ -38,6 +40,9 @@ class SimulatedCluster {
   bool is_running(const std::string& node_name) const { return processes_.contains(node_name); }
 
   SimulatedNode& get_node(const std::string& node_name) { return *processes_.at(node_name).node; }
+  StorageNode& get_storage_node(const std::string& node_name) {
+    return *processes_.at(node_name).storage;
+  }
   MemoryDisk& get_disk(const std::string& node_name) { return *disks_.at(node_name); }
   SimulatedEnvironment& get_environment(const std::string& node_name) {
     return *environments_.at(node_name);

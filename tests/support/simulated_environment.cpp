@@ -30,8 +30,9 @@ std::unique_ptr<Executor> SimulatedEnvironment::create_executor(const Manifest& 
       ++started_executor_count;
     }
     simulation_.consume_time(static_cast<int64_t>(static_cast<double>(time_us) * slowdown));
-    if (is_unrunnable && is_unrunnable(prefix))
+    if (is_out_of_memory || (is_unrunnable && is_unrunnable(prefix))) {
       throw Error(ErrorCode::kUnavailable, "out of memory");
+    }
     ++executed_count;
   };
   return std::make_unique<SyntheticExecutor>(program.model, on_schedule);

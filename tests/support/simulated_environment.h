@@ -45,6 +45,7 @@ class SimulatedEnvironment final : public WorkerEnvironment {
   uint64_t fingerprint_salt = 0;  // If nonzero, its records conflict with those of other workers.
   // Selects the schedules that fail with an infrastructure error.
   std::function<bool(const Prefix&)> is_unrunnable;
+  bool is_out_of_memory = false;  // If set, all schedules fail.
 
   uint64_t executed_count = 0;
   uint64_t started_executor_count = 0;

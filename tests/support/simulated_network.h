@@ -67,6 +67,9 @@ class Simulation {
   void isolate_node(const std::string& node_name);
   void heal_network();
   bool is_link_open(const std::string& source, const std::string& destination) const;
+  // Runs `deliver` after the network delay, unless the message is lost.
+  void transmit_message(const std::string& source, const std::string& destination,
+                        EventLoop::Task deliver);
 
   NetworkConditions conditions;
   // Called just before each response callback.
@@ -74,10 +77,6 @@ class Simulation {
 
  private:
   friend class SimulatedNode;
-
-  // Runs `deliver` after the network delay, unless the message is lost.
-  void transmit_message(const std::string& source, const std::string& destination,
-                        EventLoop::Task deliver);
 
   std::mt19937_64 random_;
   int64_t time_us_ = 0;

@@ -132,7 +132,8 @@ Record compute_synthetic_record(const SyntheticProgram& program, const Prefix& p
     record.findings.push_back({hash % 2 == 0 ? Outcome::kAssertion : Outcome::kDataRace,
                                "model.c:" + std::to_string(10 + hash % 3), "synthetic finding"});
   }
-  record.fingerprint = mix_hash(hash, program.fingerprint_salt);
+  record.fingerprint =
+      mix_hash(hash, is_selected(program.salt_period) ? program.fingerprint_salt : 0);
   return record;
 }
 

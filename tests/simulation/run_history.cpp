@@ -1,0 +1,112 @@
+#include "simulation/run_history.h"
+
+#include <algorithm>
+
+#include "simulation/violation.h"
+
+namespace heddle {
+
+RunHistory::RunHistory(std::string run_id, std::vector<SimulatedProgram> programs,
+                       RunOptions options, LedgerHistory& ledger)
+    : run_id_(std::move(run_id)),
+      programs_(std::move(programs)),
+      options_(std::move(options)),
+      ledger_(ledger), reported_counts_(programs_.size()) {
+  for (const SimulatedProgram& program : programs_) {
+    expected_records_.push_back(enumerate_synthetic_records(
+        program.model, {kMaxSimulatedBound, program.limits.max_switches}));
+  }
+}
+
+PromiseChecker RunHistory::make_checker(const RunReport& report, uint32_t program_index) {
+  return {expected_records_[program_index], report.run.programs[program_index].limits.bound,
+          ledger_.get_records(run_id_, program_index), required_acknowledgement_count_};
+}
+
+void RunHistory::check_report(const RunReport& report, bool is_exact,
+                              uint64_t acknowledgement_count) {
+  if (report.run.phase == RunPhase::kExploring) {
+    required_acknowledgement_count_ = acknowledgement_count;
+  }
+  is_exact |= report.run.is_sealed();
+  for (uint32_t index = 0; index < programs_.size(); ++index) {
+    const ProgramResult& result = report.result.programs.at(index);
+    if (is_sampling()) {
+      check_sample_result(report, index);
+    } else if (is_exact) {
+      make_checker(report, index).check_exact_result(result);
+    } else {
+      make_checker(report, index).check_result(result);
+    }
+  }
+  check_promise("P3",
+                !report.run.is_sealed() ||
+                    report.run.seal.is_complete ==
+                        std::ranges::all_of(report.result.programs, &ProgramResult::is_complete),
+                "the status of run {} contradicts those of its programs", run_id_);
+  check_count_never_falls(report, is_exact);
+  if (report.run.is_sealed()) check_stop_reason(report);
+}
+
+void RunHistory::check_sample_result(const RunReport& report, uint32_t program_index) const {
+  const ProgramResult& result = report.result.programs[program_index];
+  check_promise("P3", !result.is_complete && result.schedule_count == 0,
+                "samples of run {} count as coverage", run_id_);
+  check_promise("P2", result.sample_count <= options_.sample->sample_count,
+                "run {} counts {} of {} samples", run_id_, result.sample_count,
+                options_.sample->sample_count);
+  for (const BugGroup& bug : result.bugs) {
+    check_bug_reproduces(bug, compute_synthetic_record(programs_[program_index].model, bug.prefix));
+  }
+}
+
+// A live status omits the schedules that are stored only as ancestors, so the exact count of a
+// running run is a lower limit for later exact counts only. Every other count limits all later ones.
+void RunHistory::check_count_never_falls(const RunReport& report, bool is_exact) {
+  for (size_t index = 0; index < programs_.size(); ++index) {
+    const ProgramResult& result = report.result.programs[index];
+    ReportedCounts& reported = reported_counts_[index];
+    if (result.divergences != reported.divergences || result.divergence_count > kMaxListedDivergences) {
+      reported = {result.divergences};
+    }
+    const uint64_t count = result.schedule_count + result.sample_count;
+    const uint64_t min_count = is_exact ? reported.min_exact_count : reported.min_live_count;
+    check_promise("monotonic count", count >= min_count,
+                  "the count of program {} of run {} fell from {} to {}", index, run_id_, min_count, count);
+    reported.min_exact_count = std::max(reported.min_exact_count, count);
+    if (!is_exact || report.run.is_sealed()) reported.min_live_count = count;
+  }
+}
+
+void RunHistory::check_schedule_listing(const RunReport& report, uint32_t program_index,
+                                        std::string_view listing) {
+  make_checker(report, program_index).check_schedule_listing(listing);
+}
+
+void RunHistory::check_sealed_listings(const RunReport& report, uint32_t program_index,
+                                       const SealedListings& listings) {
+  make_checker(report, program_index)
+      .check_sealed_result(report.result.programs[program_index], listings);
+}
+
+void RunHistory::check_stop_reason(const RunReport& report) const {
+  const StopReason reason = report.run.stop_reason;
+  check_promise("liveness",
+                reason == StopReason::kNone ||
+                    (reason == StopReason::kCancelled && is_cancel_requested) ||
+                    (reason == StopReason::kDeadline && options_.deadline_ms) ||
+                    (reason == StopReason::kFailFast && options_.fail_fast),
+                "run {} stopped without a request", run_id_);
+}
+
+bool RunHistory::has_unreported_conflict(const RunReport& report) {
+  for (uint32_t index = 0; index < programs_.size(); ++index) {
+    if (report.result.programs[index].divergence_count > 0) continue;
+    for (const auto& [prefix, copies] : ledger_.get_records(run_id_, index)) {
+      if (copies.size() > 1) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace heddle

@@ -1,0 +1,59 @@
+// What a client has requested and been told about one run. It checks each answer on arrival.
+#pragma once
+
+#include "run/run_report.h"
+#include "simulation/promise_checkers.h"
+#include "support/simulated_environment.h"
+
+namespace heddle {
+
+inline constexpr uint32_t kMaxSimulatedBound = 2;
+
+class RunHistory {
+ public:
+  RunHistory(std::string run_id, std::vector<SimulatedProgram> programs, RunOptions options,
+             LedgerHistory& ledger);
+
+  const std::string& get_run_id() const { return run_id_; }
+  size_t get_program_count() const { return programs_.size(); }
+  bool is_sampling() const { return options_.sample.has_value(); }
+
+  // `acknowledgement_count` is that of the ledger history when the request was sent.
+  void check_report(const RunReport& report, bool is_exact, uint64_t acknowledgement_count);
+  // The listing was requested after `report` was checked.
+  void check_schedule_listing(const RunReport& report, uint32_t program_index,
+                              std::string_view listing);
+  void check_sealed_listings(const RunReport& report, uint32_t program_index,
+                             const SealedListings& listings);
+
+  // Checks that the sealed `report` has not stopped short without a request to stop.
+  void check_stop_reason(const RunReport& report) const;
+  // Whether a late conflicting record must have reopened the sealed `report`.
+  bool has_unreported_conflict(const RunReport& report);
+
+  bool is_cancel_requested = false;
+  bool is_deletion_requested = false;
+
+ private:
+  // Since the last change of one program's divergences.
+  struct ReportedCounts {
+    std::vector<DivergedPrefix> divergences;
+    uint64_t min_live_count = 0;
+    uint64_t min_exact_count = 0;
+  };
+
+  PromiseChecker make_checker(const RunReport& report, uint32_t program_index);
+  void check_sample_result(const RunReport& report, uint32_t program_index) const;
+  void check_count_never_falls(const RunReport& report, bool is_exact);
+
+  const std::string run_id_;
+  const std::vector<SimulatedProgram> programs_;
+  const RunOptions options_;
+  LedgerHistory& ledger_;
+  std::vector<std::vector<Record>> expected_records_;  // By program, up to kMaxSimulatedBound.
+  // Every answer must reflect the chunks that were acknowledged while the run was known to explore.
+  uint64_t required_acknowledgement_count_ = 0;
+  std::vector<ReportedCounts> reported_counts_;
+};
+
+}  // namespace heddle

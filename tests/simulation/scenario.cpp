@@ -1,0 +1,129 @@
+#include "simulation/scenario.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "base/log_handler.h"
+#include "base/task_scope.h"
+#include "simulation/fault_injector.h"
+#include "simulation/remote_metadata_store.h"
+#include "simulation/violation.h"
+#include "simulation/workload.h"
+
+namespace heddle {
+namespace {
+
+// After this long without a fault, every request must succeed and every replica must be whole.
+constexpr int64_t kRecoveryTimeoutMs = 30'000;
+
+SimulatedClusterOptions draw_cluster_options(uint64_t seed) {
+  Simulation random(~seed);
+  const auto draw = [&](std::initializer_list<uint32_t> values) {
+    return std::data(values)[random.draw_integer(0, std::ssize(values) - 1)];
+  };
+  return {.seed = seed,
+          .storage_count = draw({1, 3, 3, 3, 3, 3, 5, 5}),
+          .coordinator_count = draw({1, 2, 2, 3}),
+          .worker_count = draw({1, 2, 3, 4, 5}),
+          .worker = {.slot_count = draw({1, 1, 2}),
+                     .max_chunk_interval_ms = draw({1'000, 8'000}),
+                     .max_spool_bytes = draw({2'000, 1 << 30, 1 << 30})}};
+}
+
+class Scenario {
+ public:
+  Scenario(const SimulatedClusterOptions& options, bool prints_log)
+      : prints_log_(prints_log),
+        ledger_(options.storage_count),
+        cluster_(add_test_doubles(options)) {
+    set_log_handler(std::bind_front(&Scenario::handle_log_event, this));
+  }
+  ~Scenario() { set_log_handler(nullptr); }
+
+  std::string run_phases() {
+    Simulation& simulation = cluster_.simulation;
+    log_info("cluster started", {{"storage_count", cluster_.storage_names.size()},
+                                 {"coordinator_count", cluster_.coordinator_names.size()},
+                                 {"worker_count", cluster_.worker_names.size()}});
+    Workload workload(cluster_, ledger_);
+    FaultInjector faults(cluster_);
+    workload.send_requests(simulation.draw_integer(20'000, 60'000));
+    faults.stop_faults();
+    const std::map<std::string, std::string> spooled_chunks = list_spooled_chunks();
+    simulation.run_for(kRecoveryTimeoutMs);
+    check_spooled_chunks_are_stored(spooled_chunks, workload.list_retained_run_ids());
+    workload.finish_runs();
+    check_replicas_are_repaired(workload.list_retained_run_ids());
+    return fmt::format("{} faults, {} chunks, {} answers, {} s, digest {:016x}",
+                       faults.get_fault_count(), ledger_.get_acknowledgement_count(),
+                       workload.get_answer_count(), simulation.get_time_ms() / 1000, log_digest_);
+  }
+
+ private:
+  SimulatedClusterOptions add_test_doubles(SimulatedClusterOptions options) {
+    options.make_metadata_store = make_remote_metadata_store;
+    options.make_disk = [this](const std::string& node_name) {
+      return std::make_shared<RecordingDisk>(node_name, ledger_);
+    };
+    return options;
+  }
+
+  void handle_log_event(std::string_view message, LogFields fields) {
+    std::string line = fmt::format("{:>10} us  {}", cluster_.simulation.get_time_us(), message);
+    for (const LogField& field : fields) {
+      line += fmt::format(" {}={}", field.key, field.value);
+      if (message == "chunk acknowledged" && field.key == "chunk") {
+        ledger_.record_acknowledgement(field.value);
+      }
+    }
+    log_digest_ = log_digest_ * 31 + std::hash<std::string>()(line);
+    if (prints_log_) fmt::print("{}\n", line);
+  }
+
+  // Returns the run ID of each intact chunk on a worker's disk, by chunk ID.
+  std::map<std::string, std::string> list_spooled_chunks() {
+    std::map<std::string, std::string> run_ids;
+    for (const std::string& name : cluster_.worker_names) {
+      for (const auto& file : cluster_.get_environment(name).spool.files) {
+        auto header = capture_result<ChunkHeader>([&] { return read_chunk_header(file.second); });
+        if (!header.is_ok()) continue;
+        run_ids[compute_content_hash(file.second)] = header.get_value().scope.run_id;
+      }
+    }
+    return run_ids;
+  }
+
+  void check_spooled_chunks_are_stored(const std::map<std::string, std::string>& spooled_chunks,
+                                       const std::vector<std::string>& run_ids) const {
+    for (const auto& [chunk_id, run_id] : spooled_chunks) {
+      check_promise("P5", ledger_.is_durable(chunk_id) || std::ranges::count(run_ids, run_id) == 0,
+                    "spooled chunk {} is not stored after its worker has reconnected", chunk_id);
+    }
+  }
+
+  void check_replicas_are_repaired(const std::vector<std::string>& run_ids) {
+    std::set<std::string> expected_ids;
+    for (const std::string& run_id : run_ids) {
+      expected_ids.merge(std::set(ledger_.get_acknowledged_chunk_ids(run_id)));
+    }
+    cluster_.simulation.run_for(2 * StorageNodeOptions().repair_interval_ms);
+    for (const std::string& name : cluster_.storage_names) {
+      const auto stored_ids = get_recording_disk(cluster_, name).list_synced_chunk_ids();
+      check_promise("P1", std::ranges::includes(stored_ids, expected_ids),
+                    "{} lacks an acknowledged chunk after repair", name);
+    }
+  }
+
+  const bool prints_log_;
+  uint64_t log_digest_ = 0;
+  LedgerHistory ledger_;
+  SimulatedCluster cluster_;
+};
+
+}  // namespace
+
+std::string run_scenario(uint64_t seed, bool prints_log) {
+  return Scenario(draw_cluster_options(seed), prints_log).run_phases();
+}
+
+}  // namespace heddle

@@ -1,0 +1,248 @@
+#include "simulation/workload.h"
+
+#include <sstream>
+
+#include "base/log.h"
+#include "simulation/violation.h"
+
+namespace heddle {
+namespace {
+
+// A run has at most a few minutes of work for one core.
+constexpr int64_t kSealTimeoutMs = 20 * 60'000;
+
+}  // namespace
+
+Workload::Workload(SimulatedCluster& cluster, LedgerHistory& ledger)
+    : cluster_(cluster),
+      simulation_(cluster.simulation),
+      ledger_(ledger),
+      has_bugs_(simulation_.draw_boolean(0.6)),
+      has_divergences_(simulation_.draw_boolean(0.2)),
+      has_conflicts_(simulation_.draw_boolean(0.25)),
+      has_unrunnable_schedules_(simulation_.draw_boolean(0.1)),
+      max_run_count_(simulation_.draw_integer(1, 3)),
+      enabled_requests_{&Workload::query_status, &Workload::query_status, &Workload::query_status,
+                        &Workload::query_listings, &Workload::query_listings} {
+  for (const Request request : {&Workload::cancel_run, &Workload::resume_run}) {
+    if (simulation_.draw_boolean(0.35)) enabled_requests_.push_back(request);
+  }
+  if (simulation_.draw_boolean(0.1)) enabled_requests_.push_back(&Workload::delete_run);
+  cluster.get_environment(cluster.worker_names.back()).fingerprint_salt = 1;
+  for (const std::string& name : cluster.worker_names) {
+    SimulatedEnvironment& environment = cluster.get_environment(name);
+    environment.is_unrunnable = std::bind_front(&Workload::is_unrunnable, this);
+    if (simulation_.draw_boolean(0.1)) environment.slowdown = 3;
+  }
+}
+
+SimulatedProgram Workload::draw_program() {
+  const auto draw = [this](int64_t minimum, int64_t maximum) {
+    return static_cast<uint32_t>(simulation_.draw_integer(minimum, maximum));
+  };
+  SimulatedProgram program{.model = {.thread_count = draw(2, 3),
+                                     .operation_count = draw(1, 3),
+                                     .seed = draw(0, INT32_MAX),
+                                     .operation_count_spread = draw(0, 1),
+                                     .slow_path_operation_count = draw(0, 1) * 4,
+                                     .bug_period = has_bugs_ ? draw(5, 300) : 0,
+                                     .divergence_period = has_divergences_ ? draw(20, 500) : 0,
+                                     .salt_period = has_conflicts_ ? draw(10, 300) : 0},
+                           .limits = {std::min(draw(0, 5), kMaxSimulatedBound)},
+                           .startup_time_us = draw(1'000, 500'000)};
+  if (simulation_.draw_boolean(0.3)) program.limits.max_switches = draw(1, 3);
+  program.schedule_time_us = draw(1'000, 50'000) * std::ssize(cluster_.worker_names);
+  return program;
+}
+
+RunOptions Workload::draw_run_options() {
+  RunOptions options{.label = std::to_string(++submission_count_),
+                     .priority = static_cast<uint32_t>(simulation_.draw_integer(1, 3)),
+                     .max_slots = simulation_.draw_boolean(0.1) ? 3U : 0U,
+                     .fail_fast = simulation_.draw_boolean(0.1)};
+  if (simulation_.draw_boolean(0.15)) options.deadline_ms = simulation_.draw_integer(1, 30'000);
+  if (simulation_.draw_boolean(0.1)) options.sample = {.sample_count = 300, .depth = 3};
+  return options;
+}
+
+bool Workload::is_unrunnable(const Prefix& prefix) const {
+  return has_unrunnable_schedules_ && prefix.size() == 2 && prefix[0].step == 3 &&
+         prefix[1].step == 6;
+}
+
+template <typename Value>
+std::optional<Value> Workload::call_client(auto method, const RunHistory& run, auto... arguments) {
+  Result<Value> result = simulation_.await_result<Value>(
+      std::bind_front(method, &cluster_.get_client(), run.get_run_id(), arguments...),
+      kSealTimeoutMs);
+  if (result.is_ok()) {
+    ++answer_count_;
+    return std::move(result.get_value());
+  }
+  const Error& error = result.get_error();
+  log_info("request failed", {{"run", run.get_run_id()}, {"cause", error.what()}});
+  check_promise("availability",
+                run.is_deletion_requested ||
+                    (error.get_code() == ErrorCode::kUnavailable && !expects_availability_),
+                "a request for run {} failed: {}", run.get_run_id(), error.what());
+  return std::nullopt;
+}
+
+void Workload::send_requests(int64_t duration_ms) {
+  const int64_t end_time_ms = simulation_.get_time_ms() + duration_ms;
+  while (simulation_.get_time_ms() < end_time_ms) {
+    if (simulation_.draw_boolean(0.3)) cluster_.start_node("client");
+    if (runs_.empty() || (std::ssize(runs_) < max_run_count_ && simulation_.draw_boolean(0.2))) {
+      submit_run();
+    } else {
+      RunHistory& run = runs_[simulation_.draw_integer(0, std::ssize(runs_) - 1)];
+      const int64_t index = simulation_.draw_integer(0, std::ssize(enabled_requests_) - 1);
+      (this->*enabled_requests_[index])(run);
+    }
+    simulation_.run_for(simulation_.draw_boolean(0.3) ? 0 : simulation_.draw_integer(0, 3'000));
+  }
+}
+
+void Workload::submit_run() {
+  std::vector<SimulatedProgram> programs(simulation_.draw_integer(1, 3));
+  for (SimulatedProgram& program : programs) program = draw_program();
+  const RunOptions options = draw_run_options();
+  try {
+    runs_.emplace_back(cluster_.submit_run(programs, options), programs, options, ledger_);
+  } catch (const Error& error) {
+    check_promise("P5", error.get_code() == ErrorCode::kUnavailable && !expects_availability_,
+                  "a submission failed: {}", error.what());
+  }
+}
+
+std::optional<RunReport> Workload::read_report(RunHistory& run, bool is_exact) {
+  const uint64_t acknowledgement_count = ledger_.get_acknowledgement_count();
+  auto report = call_client<RunReport>(is_exact ? &Client::get_report : &Client::get_status, run);
+  if (!report) return std::nullopt;
+  log_info("report received", {{"run", run.get_run_id()},
+                               {"is_exact", is_exact},
+                               {"generation", report->run.generation},
+                               {"phase", static_cast<int>(report->run.phase)},
+                               {"first_count", report->result.programs[0].schedule_count}});
+  run.check_report(*report, is_exact, acknowledgement_count);
+  return report;
+}
+
+std::optional<std::string> Workload::read_listing(const RunHistory& run, uint32_t program_index,
+                                                  ListingKind kind) {
+  const auto text = std::make_shared<std::string>();
+  ListingRequest request{.kind = kind, .program_name = fmt::format("program-{}", program_index)};
+  request.write_lines = [text](std::string_view lines) { return !text->append(lines).empty(); };
+  if (!call_client(&Client::stream_listing, run, request)) return std::nullopt;
+  return *text;
+}
+
+// The second report tells whether the listings belong to the same generation as the first.
+void Workload::query_listings(RunHistory& run) {
+  const std::optional<RunReport> report = read_report(run, true);
+  if (!report || run.is_sampling()) return;
+  const auto drawn_index = simulation_.draw_integer(0, std::ssize(report->run.programs) - 1);
+  for (uint32_t index = 0; index < run.get_program_count(); ++index) {
+    if (index != drawn_index && !expects_availability_) continue;
+    const auto schedules = read_listing(run, index, ListingKind::kSchedules);
+    const auto unexplored =
+        report->run.is_sealed() ? read_listing(run, index, ListingKind::kUnexplored) : std::nullopt;
+    const auto later_report = call_client<RunReport>(&Client::get_status, run);
+    if (!schedules || !later_report || later_report->run.generation != report->run.generation) {
+      return;
+    }
+    unexplored ? run.check_sealed_listings(*report, index, {*schedules, *unexplored})
+               : run.check_schedule_listing(*report, index, *schedules);
+  }
+}
+
+void Workload::cancel_run(RunHistory& run) {
+  log_info("cancelling", {{"run", run.get_run_id()}});
+  run.is_cancel_requested = true;
+  call_client(&Client::cancel_run, run);
+}
+
+void Workload::resume_run(RunHistory& run) {
+  log_info("resuming", {{"run", run.get_run_id()}});
+  ResumeOptions options;
+  if (simulation_.draw_boolean(0.5)) options.bound = kMaxSimulatedBound;
+  call_client(&Client::resume_run, run, options);
+}
+
+void Workload::delete_run(RunHistory& run) {
+  const std::optional<RunReport> report = read_report(run, false);
+  if (!report || !report->run.is_sealed()) return;
+  run.is_deletion_requested = true;
+  call_client(&Client::delete_run, run);
+}
+
+void Workload::finish_runs() {
+  expects_availability_ = true;
+  if (runs_.empty()) submit_run();
+  for (RunHistory& run : runs_) {
+    if (run.is_deletion_requested) continue;
+    RunReport report = wait_for_seal(run);
+    if (report.run.stop_reason != StopReason::kNone) {
+      resume_run(run);
+      report = wait_for_seal(run);
+    }
+    check_nothing_is_omitted(run, report);
+  }
+  check_run_list();
+}
+
+RunReport Workload::wait_for_seal(RunHistory& run) {
+  const int64_t end_time_ms = simulation_.get_time_ms() + kSealTimeoutMs;
+  while (true) {
+    const uint64_t acknowledgement_count = ledger_.get_acknowledgement_count();
+    RunReport report = *call_client<RunReport>(&Client::wait_for_run, run, nullptr);
+    run.check_report(report, true, acknowledgement_count);
+    if (!run.has_unreported_conflict(report)) {
+      query_listings(run);
+      return report;
+    }
+    check_promise("invariant 4", simulation_.get_time_ms() < end_time_ms,
+                  "run {} is not reopened for a conflicting record", run.get_run_id());
+    simulation_.run_for(20'000);
+  }
+}
+
+void Workload::check_nothing_is_omitted(const RunHistory& run, const RunReport& report) {
+  for (uint32_t index = 0; index < run.get_program_count(); ++index) {
+    if (run.is_sampling()) {
+      const uint64_t sample_count = report.result.programs[index].sample_count;
+      check_promise(
+          "liveness",
+          sample_count == report.run.options.sample->sample_count || has_unrunnable_schedules_,
+          "run {} ends with {} samples", run.get_run_id(), sample_count);
+      continue;
+    }
+    std::istringstream listing(*read_listing(run, index, ListingKind::kUnexplored));
+    for (std::string prefix, state; listing >> prefix >> state;) {
+      check_promise(
+          state == "blocked" ? "invariant 6" : "liveness",
+          state == "diverged" || (state == "blocked" && is_unrunnable(parse_prefix(prefix))),
+          "run {} ends with the runnable schedule {} {}", run.get_run_id(), prefix, state);
+    }
+  }
+}
+
+void Workload::check_run_list() {
+  auto listed_runs = simulation_.await_result<std::vector<RunInfo>>(
+      std::bind_front(&Client::list_runs, &cluster_.get_client()));
+  std::set<std::string> labels;
+  for (const RunInfo& run : listed_runs.get_value()) {
+    check_promise("idempotent submission", labels.insert(run.options.label).second,
+                  "submission {} created two runs", run.options.label);
+  }
+}
+
+std::vector<std::string> Workload::list_retained_run_ids() const {
+  std::vector<std::string> run_ids;
+  for (const RunHistory& run : runs_) {
+    if (!run.is_deletion_requested) run_ids.push_back(run.get_run_id());
+  }
+  return run_ids;
+}
+
+}  // namespace heddle
