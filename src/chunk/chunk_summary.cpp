@@ -45,8 +45,14 @@ class RangeSummarizer {
   void add_sample(const EncodedRecord& record) {
     const Prefix key = make_sample_key(sample_index_++);
     if (!range_.contains(key)) return;
-    if (record.is_explored()) tally_builder_.count_record(record);
-    if (record.has_flag(kBlockedFlag)) summary_.blocked_prefixes.push_back(key);
+    if (record.is_explored()) return tally_builder_.count_record(record);
+    const Record failure = record.decode_record();
+    if (failure.divergence) {
+      summary_.diverged_samples.emplace_back(failure.prefix, *failure.divergence);
+    } else {
+      summary_.blocked_prefixes.push_back(key);
+      summary_.blocked_sample_cause = *failure.blocked_cause;
+    }
   }
 
   bool is_visited_by_next_pass(const EncodedRecord& record) const {

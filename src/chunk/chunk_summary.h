@@ -27,10 +27,14 @@ struct RangeSummary {
   std::vector<uint64_t> end_path;
   bool has_divergence = false;
   std::vector<Prefix> blocked_prefixes;
+  // For sample chunks only, which are never streamed.
+  std::string blocked_sample_cause;
+  std::vector<std::pair<Prefix, Divergence>> diverged_samples;
 
   void visit_fields(auto& visit) {
     visit(tally, children, blocked_children, primary_digest, ancestor_digest, next_pass_digest,
-          begin_path, end_path, has_divergence, blocked_prefixes);
+          begin_path, end_path, has_divergence, blocked_prefixes, blocked_sample_cause,
+          diverged_samples);
   }
 };
 

@@ -38,6 +38,7 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
                                    : 0;
   has_bug_ |= !records.tally.bugs.empty();
   has_divergence_ |= records.has_divergence;
+  if (!records.blocked_sample_cause.empty()) blocked_sample_cause_ = records.blocked_sample_cause;
   has_blocked_record_ |= !records.blocked_prefixes.empty();
 
   PassState& pass = get_pass(scope);
@@ -99,6 +100,10 @@ void ProgramCoverage::count_piece(PassState& pass, const KeyRange& range,
   totals.blocked_children += summary.blocked_children;
   totals.ancestor_digest += summary.ancestor_digest;
   totals.next_pass_digest += summary.next_pass_digest;
+  for (const auto& [prefix, divergence] : summary.diverged_samples) {
+    if (++diverged_sample_count_ <= kMaxListedDivergences)
+      diverged_samples_.push_back({prefix, divergence});
+  }
   pass.coverage.schedule_count = totals.tally.schedule_count;
   compare_boundary(pass, range.begin, summary.begin_path);
   compare_boundary(pass, range.end, summary.end_path);
@@ -176,11 +181,22 @@ Tally ProgramCoverage::merge_tallies() const {
   return tally;
 }
 
+void ProgramCoverage::add_sample_counts(ProgramResult& result) const {
+  result.sample_count = samples_->coverage.schedule_count;
+  result.divergence_count += diverged_sample_count_;
+  std::ranges::copy(diverged_samples_, std::back_inserter(result.divergences));
+  uint64_t blocked_count = 0;
+  for (const KeyRange& range : samples_->coverage.blocked.get_ranges()) {
+    blocked_count += get_sample_index(range.end) - get_sample_index(range.begin);
+  }
+  if (blocked_count > 0) result.blocked_groups.push_back({blocked_sample_cause_, blocked_count});
+}
+
 ProgramResult ProgramCoverage::make_result(ProgramResult counts, Tally tally) const {
   ProgramResult result = std::move(counts);
   if (samples_) {
     tally.merge_tally(samples_->totals.tally);
-    result.sample_count = samples_->coverage.schedule_count;
+    add_sample_counts(result);
   }
   for (auto& [key, group] : tally.bugs) {
     if (group.schedule_count > 0) result.bugs.push_back(std::move(group));

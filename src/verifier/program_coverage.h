@@ -56,11 +56,15 @@ class ProgramCoverage {
   void count_piece(PassState& pass, const KeyRange& range, const RangeSummary& summary);
   void compare_boundary(PassState& pass, const Prefix& key, const std::vector<uint64_t>& path);
   void plan_repetition(PassState& pass, const KeyRange& range, Overlap& overlap) const;
+  void add_sample_counts(ProgramResult& result) const;
 
   TreeLimits limits_;
   ChunkSet chunk_set_;
   std::map<uint32_t, PassState> passes_;
   std::optional<PassState> samples_;
+  std::string blocked_sample_cause_;  // The latest one.
+  std::vector<DivergedPrefix> diverged_samples_;
+  uint64_t diverged_sample_count_ = 0;
   uint32_t last_pass_;  // No schedule within the limits has more preemptions.
   ResultStatistics statistics_;
   bool has_bug_ = false;

@@ -296,6 +296,22 @@ TEST(VerifierTest, LateConflictChangesNextSealButNotSealedListing) {
             "root\t0\tpass\n4:2\t0\tpass\n2:2\t0\tpass\n");
 }
 
+TEST(VerifierTest, ReportsBlockedAndDivergedSamples) {
+  VerifiedRun run({.bound = 0});
+  const ChunkScope scope{.run_id = "run", .kind = ChunkKind::kSample};
+  const Record blocked{.blocked_cause = "out of memory"};
+  const Record diverged{.prefix = parse_prefix("1:1"),
+                        .divergence = Divergence{1, "load", "store"}};
+  run.cluster.put_chunk(build_chunk({blocked, blocked, diverged}, scope, {{}, make_sample_key(3)}))
+      .get_value();
+  run.cluster.put_chunk(build_chunk({Record()}, scope, {{}, make_sample_key(1)})).get_value();
+  const ProgramResult result = run.seal_result().programs[0];
+  EXPECT_EQ(result.sample_count, 1U);
+  EXPECT_EQ(result.blocked_groups, (std::vector<BlockedGroup>{{"out of memory", 1}}));
+  EXPECT_EQ(result.divergences,
+            (std::vector<DivergedPrefix>{{diverged.prefix, *diverged.divergence}}));
+}
+
 TEST(VerifierTest, ReportsSampleBugsOnceAndWithoutCoverage) {
   VerifiedRun run({.bound = 0});
   const Record failure{.prefix = parse_prefix("1:1,5:2"),
