@@ -48,7 +48,7 @@ def parse_arguments() -> argparse.Namespace:
         "--native-directory", default="native", help="native builds, relative to each program's"
     )
     add_argument("--native-runs", type=int, default=9, help="native runs per program")
-    add_argument("--json", type=Path, metavar="FILE", help="also write the figures to FILE")
+    add_argument("--json", type=Path, metavar="FILE", help="write the figures and the reports")
     return parser.parse_args()
 
 
@@ -102,6 +102,7 @@ class Benchmark:
         self.run_totals: list[Measurement] = []
         self.server_cpu_seconds = 0.0  # Of the coordinators and the storage nodes.
         self.failures: list[str] = []
+        self.reports: list[Table] = []
 
     def measure_run(self, programs: list[Table]) -> None:
         """Submits `programs` as one run and records its figures."""
@@ -112,6 +113,7 @@ class Benchmark:
         wall_seconds = time.monotonic() - start_time
         end_cpu_seconds, end_server_seconds = self.read_cpu_seconds()
 
+        self.reports.append(report)
         measurements = {}
         for program in report["programs"]:
             self.check_program(program, stop_reason=report["stop_reason"])
@@ -181,7 +183,8 @@ class Benchmark:
         for failure in self.failures:
             print(f"FAILED: {failure}")
         if arguments.json:
-            arguments.json.write_text(json.dumps(results | {"failures": self.failures}, indent=2))
+            results |= {"failures": self.failures, "reports": self.reports}
+            arguments.json.write_text(json.dumps(results, indent=2))
 
 
 def build_measurement(program: Table, native_run_seconds: float) -> Measurement:
