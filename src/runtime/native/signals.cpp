@@ -35,7 +35,7 @@ void handle_system_call(int /*signal*/, siginfo_t* /*information*/, void* signal
 void handle_timer(int /*signal*/, siginfo_t* /*information*/, void* signal_context) {
   const uint64_t* registers = get_registers(signal_context);
   if (heddle_is_in_guest != 0 && kGuestMemory.contains(registers[REG_RSP])) {
-    check_watchdog(registers[REG_RIP]);
+    check_watchdog(*static_cast<ucontext_t*>(signal_context));
   }
 }
 
@@ -43,6 +43,9 @@ void handle_fault(int signal, siginfo_t* information, void* signal_context) {
   uint64_t* registers = get_registers(signal_context);
   uint64_t& instruction = registers[REG_RIP];
   if (information->si_code <= 0) exit_with_error("received a signal from another process");
+  if (signal == SIGTRAP && information->si_code == TRAP_TRACE) {
+    return check_single_step(*static_cast<ucontext_t*>(signal_context));
+  }
   if (instruction == to_address(heddle_copy_instruction)) {
     instruction = to_address(heddle_copy_failure);
     return;

@@ -14,12 +14,17 @@ namespace {
 
 constexpr uint64_t kTickMs = 4;
 constexpr uint64_t kConfirmationFactor = 10;
+constexpr uint64_t kFirstProbeTimeMs = 8 * kTickMs;
+constexpr uint64_t kProbeIntervalFactor = 4;
+constexpr uint64_t kProbeInstructionsPerMs = 4;
 
 // Indexed by the address modulo the size.
 using HangLocations = std::array<uint64_t, 509>;
 
 HangLocations* confirmed_hang_locations = nullptr;
 volatile uint64_t idle_time_ms = 0;
+volatile uint64_t segment_time_ms = 0;
+volatile uint64_t next_probe_time_ms = 0;
 int64_t previous_access_budget = 0;
 
 // The allocator applies the limit to each thread. This is the backstop for the whole process, which
@@ -29,6 +34,14 @@ bool is_memory_exhausted() {
   call_kernel(SYS_getrusage, RUSAGE_SELF, &usage);
   const uint64_t used_mib = usage.ru_maxrss / 1024;
   return used_mib > uint64_t{2} * guest_configuration.settings.memory_limit_mib + 1024;
+}
+
+[[noreturn]] void report_cpu_limit(bool is_translated) {
+  // Translated code may have been interrupted between marking a byte and listing its page, so its
+  // process cannot go on.
+  if (is_translated) exit_with_error("a step exceeds step_cpu_limit_ms");
+  abandon_segment(Service::kHang, "the code after this operation exceeds step_cpu_limit_ms",
+                  get_control_block().context.rip - 1);
 }
 
 }  // namespace
@@ -47,9 +60,10 @@ void start_watchdog() {
   call_kernel(SYS_setitimer, ITIMER_PROF, &timer, 0);
 }
 
-void reset_watchdog() { idle_time_ms = 0; }
+void reset_watchdog() { idle_time_ms = 0; segment_time_ms = 0; next_probe_time_ms = kFirstProbeTimeMs; }
 
-void check_watchdog(uint64_t instruction) {
+void check_watchdog(ucontext_t& context) {
+  const uint64_t instruction = context.uc_mcontext.gregs[REG_RIP];
   const bool is_translated = kCodeCache.contains(instruction);
   if (is_memory_exhausted()) {
     if (is_translated) exit_with_error("the memoizing executor exceeds memory_limit_mib");
@@ -57,6 +71,12 @@ void check_watchdog(uint64_t instruction) {
   }
   if (const uint64_t loop = is_translated ? 0 : find_empty_loop(instruction)) {
     report_empty_loop(loop);
+  }
+
+  segment_time_ms = segment_time_ms + kTickMs;
+  if (segment_time_ms == next_probe_time_ms) {
+    next_probe_time_ms = kProbeIntervalFactor * segment_time_ms;
+    start_cycle_probe(context, kProbeInstructionsPerMs * segment_time_ms);
   }
 
   const ControlBlock& block = get_control_block();
@@ -67,11 +87,14 @@ void check_watchdog(uint64_t instruction) {
   const uint64_t factor = confirmed == location ? 1 : kConfirmationFactor;
   if (idle_time_ms < factor * guest_configuration.settings.step_cpu_limit_ms) return;
   confirmed = location;
-  // Translated code may have been interrupted between marking a byte and listing its page, so its
-  // process cannot go on.
-  if (is_translated) exit_with_error("a step exceeds step_cpu_limit_ms");
-  abandon_segment(Service::kHang, "the code after this operation exceeds step_cpu_limit_ms",
-                  location);
+  report_cpu_limit(is_translated);
+}
+
+void check_single_step(ucontext_t& context) {
+  const std::optional<int64_t> period = advance_cycle_probe(context);
+  if (!period) return;
+  if (*period == 0) report_cpu_limit(kCodeCache.contains(context.uc_mcontext.gregs[REG_RIP]));
+  get_control_block().access_budget %= *period;
 }
 
 void report_empty_loop(uint64_t instruction) {

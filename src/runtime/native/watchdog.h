@@ -1,6 +1,8 @@
 // The limits that cannot be counted deterministically: CPU time without progress, and memory.
 #pragma once
 
+#include <ucontext.h>
+
 #include <cstdint>
 
 namespace heddle::runtime {
@@ -11,8 +13,10 @@ void create_watchdog();
 void start_watchdog();
 // Called when a segment starts.
 void reset_watchdog();
-// Called for SIGPROF while guest code runs at `instruction`. May abandon the segment.
-void check_watchdog(uint64_t instruction);
+// Called for SIGPROF while guest code runs. May abandon the segment.
+void check_watchdog(ucontext_t& context);
+// Called for the SIGTRAP of a cycle probe, which check_watchdog starts now and then in a long segment. A proven infinite loop skips ahead to the limit that it would reach, with the same finding.
+void check_single_step(ucontext_t& context);
 
 // Ends the segment as a hang in a loop that consists of one jump.
 [[noreturn]] void report_empty_loop(uint64_t instruction);
