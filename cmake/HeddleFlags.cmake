@@ -1,7 +1,8 @@
 # The options that instrument a program for Heddle. heddle-cc and the CMake package both use them.
 # {lib} stands for the directory of libheddle_runtime.so. They follow the user's own options.
 
-set(HEDDLE_COMMON_COMPILE_OPTIONS -g -fno-lto -U_FORTIFY_SOURCE)
+# A tail call of free or memcpy would remove the faulty line from the stack of a finding.
+set(HEDDLE_COMMON_COMPILE_OPTIONS -fno-optimize-sibling-calls -g -fno-lto -U_FORTIFY_SOURCE)
 
 # The specs file passes -fsanitize=thread to the compiler proper only, so libtsan is not linked.
 set(HEDDLE_GNU_COMPILE_OPTIONS

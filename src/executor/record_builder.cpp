@@ -16,6 +16,9 @@ namespace {
 constexpr size_t kMaxCachedFindingCount = 4096;
 constexpr size_t kMaxRecordFindingCount = 64;
 constexpr size_t kMaxRecordTextBytes = 2000;
+// In libstdc++ 12, std::atomic<std::shared_ptr>::load unlocks with a relaxed operation. The
+// standard promises the program that this is no race.
+constexpr const char* kStandardLibraryRule = "race_top:bits/shared_ptr_atomic.h";
 
 // Records hold bounded, valid UTF-8, whatever the program put into its messages.
 std::string make_record_text(std::string_view text) {
@@ -50,7 +53,9 @@ Record make_diverged_record(Prefix prefix, Divergence divergence) {
 
 std::string RecordBuilder::find_suppression(const control::RawFinding& raw) {
   if (!is_memory_finding(raw)) return "";
-  for (const std::string& rule : suppressions_) {
+  std::vector<std::string> rules = suppressions_;
+  if (raw.kind == Outcome::kDataRace) rules.emplace_back(kStandardLibraryRule);
+  for (const std::string& rule : rules) {
     for (size_t index = 0; index < raw.sites.size() && is_grouping_site(raw, index); ++index) {
       const control::FindingSite& site = raw.sites[index];
       const std::string variable = symbolizer_.find_symbol_name(site.object);

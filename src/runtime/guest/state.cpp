@@ -41,6 +41,7 @@ void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
     resolve_function(libc.end_catch, "__cxa_end_catch");
     resolve_function(libc.get_current_exception, "_ZSt17current_exceptionv");
     resolve_function(libc.release_exception, HEDDLE_RELEASE_EXCEPTION_SYMBOL);
+    resolve_function(libc.register_ready_action, HEDDLE_READY_ACTION_SYMBOL);
   }
   guest_configuration.settings = settings;
   guest_configuration.is_sandboxed = is_sandboxed;

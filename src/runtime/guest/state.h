@@ -15,6 +15,7 @@
 
 // Marks a function that replaces the one in libc, libstdc++, libatomic or libtsan.
 #define HEDDLE_EXPORT extern "C" __attribute__((visibility("default")))
+#define HEDDLE_READY_ACTION_SYMBOL "_ZNSt13__future_base13_State_baseV211_Make_ready6_M_setEv"
 #define HEDDLE_RELEASE_EXCEPTION_SYMBOL "_ZNSt15__exception_ptr13exception_ptr10_M_releaseEv"
 
 namespace heddle::runtime {
@@ -22,6 +23,7 @@ namespace heddle::runtime {
 inline constexpr int kVirtualProcessId = 1000;
 inline constexpr int kVirtualCpuCount = 8;
 
+struct ThreadExitAction;
 struct BlockHeader;
 using FreeLists = std::array<BlockHeader*, kSizeClassCount>;
 
@@ -75,6 +77,7 @@ struct LibcFunctions {
   void (*end_catch)();
   void (*get_current_exception)(void**);
   void (*release_exception)(void**);
+  void (*register_ready_action)(ThreadExitAction*);
 };
 
 // Constant once the program runs.
@@ -91,6 +94,7 @@ struct alignas(kPageSize) GuestProcess {
   std::array<SignalAction, 64> signal_actions;
   FreeLists shared_free_lists;
   std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
+  void (*make_future_ready)(ThreadExitAction*);
 
   // The arguments of __libc_start_main.
   int (*main)(int, char**, char**);

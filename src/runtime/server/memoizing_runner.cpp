@@ -55,7 +55,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   void begin_step() override {
     // A schedule that shares a suspect access must execute it again, to be suspected too.
-    if (has_suspect_pages()) return;
+    // Nor can a schedule continue from the end of another.
+    if (has_suspect_pages() || scheduler_.has_ended()) return;
     checkpoints_.push_back({undo_log_.get_position(), machine_.get_memory().get_position()});
   }
 

@@ -1,6 +1,5 @@
 // On a rare schedule a thread traverses a cyclic list forever, without a visible operation.
 // bound: 1
-// settings: max_step_accesses = 1000000
 // outcomes: pass hang
 // minimum_preemptions: 1
 #include "test_threads.h"

@@ -1,6 +1,5 @@
 // On a rare schedule a thread loops forever without a memory access.
 // bound: 1
-// settings: step_cpu_limit_ms = 50
 // outcomes: pass hang
 // minimum_preemptions: 1
 #include "test_threads.h"
