@@ -7,6 +7,7 @@
 #include <array>
 
 #include "runtime/guest/state.h"
+#include "runtime/native/cycle_probe.h"
 #include "runtime/support/system.h"
 
 namespace heddle::runtime {
@@ -60,7 +61,11 @@ void start_watchdog() {
   call_kernel(SYS_setitimer, ITIMER_PROF, &timer, 0);
 }
 
-void reset_watchdog() { idle_time_ms = 0; segment_time_ms = 0; next_probe_time_ms = kFirstProbeTimeMs; }
+void reset_watchdog() {
+  idle_time_ms = 0;
+  segment_time_ms = 0;
+  next_probe_time_ms = kFirstProbeTimeMs;
+}
 
 void check_watchdog(ucontext_t& context) {
   const uint64_t instruction = context.uc_mcontext.gregs[REG_RIP];
