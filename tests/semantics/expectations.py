@@ -35,6 +35,8 @@ class ProgramCase:
         self.text = self.source.read_text()
         self.values = dict(re.findall(r"^// ([a-z_]+): (.*)$", self.text, re.MULTILINE))
         assert self.values.keys() <= KEYS, f"{self.source}: unknown {self.values.keys() - KEYS}"
+        self.name = f"{self.source.stem}-O{self.optimization_level}"
+        self.suite_name = "-".join([*self.source.parts[-3:-1], self.compiler])
         self.bound = int(self.values.get("bound", 2))
 
     def get_integers(self, key):
@@ -48,7 +50,8 @@ class ProgramCase:
         """Compiles the program and returns its [[program]] table."""
         flags = [f"-O{self.optimization_level}", *self.values.get("flags", "").split()]
         binary = compile_program(self.source, compiler=self.compiler, flags=flags)
-        entry = {"name": self.source.stem, "command": [binary], "bound": self.bound}
+        entry = {"name": self.name, "command": [binary], "bound": self.bound}
+        entry["env"] = {"REPORT_RESULT": "1"}
         return entry | tomllib.loads(self.values.get("settings", ""))
 
 

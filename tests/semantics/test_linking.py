@@ -57,7 +57,7 @@ def test_state_in_uninstrumented_library(client, tmp_path, compiler):
     library = build_library(tmp_path, source, "shared", compiler=compiler, instrument=False)
     binary = link_program("fixtures/digits_main.c", library, compiler)
     run = explore_with_both_executors(client, tmp_path, {"command": [binary]})
-    assert collect_exit_codes(run) == {112, 121, 211}
+    assert collect_exit_codes(run.list_records()) == {112, 121, 211}
 
 
 @pytest.mark.parametrize("flags", ["-flto", "-fno-pie -no-pie", "-s", "-fno-plt -Wl,-z,now"])

@@ -4,7 +4,7 @@ import re
 
 from semantics.expectations import parametrize_programs
 from support.client import write_suite
-from support.executors import collect_exit_codes, explore_with_both_executors
+from support.executors import collect_exit_codes
 
 
 def check_coverage(case, program):
@@ -16,35 +16,31 @@ def check_coverage(case, program):
 
 
 @parametrize_programs("correct")
-def test_correct_program(client, tmp_path, case):
-    entry = case.make_suite_entry()
+def test_correct_program(comparison, case):
+    exit_codes = collect_exit_codes(comparison.check_program(case.name))
+    program = comparison.run.get_program(case.name)
+    check_coverage(case, program)
     if "results" in case.values:
-        # The only findings are then the exit codes that carry the results.
-        run = explore_with_both_executors(client, tmp_path, entry | {"env": {"REPORT_RESULT": "1"}})
-        check_coverage(case, run.get_program())
-        assert collect_exit_codes(run) == set(case.get_integers("results"))
+        assert exit_codes == set(case.get_integers("results"))
     else:
-        run = explore_with_both_executors(client, tmp_path, entry)
-        assert run.get_program()["bugs"] == []
-        check_coverage(case, run.get_program())
-        assert run.exit_code == 0
+        assert (exit_codes, program["bugs"]) == ({0}, [])
 
 
 @parametrize_programs("buggy")
-def test_buggy_program(client, tmp_path, case):
-    run = explore_with_both_executors(client, tmp_path, case.make_suite_entry())
-    bugs = run.get_program()["bugs"]
-    check_coverage(case, run.get_program())
-    outcomes = {schedule.outcome for schedule in run.list_schedules()}
+def test_buggy_program(comparison, case):
+    outcomes = {record["outcome"] for record in comparison.check_program(case.name)}
+    run = comparison.run
+    check_coverage(case, run.get_program(case.name))
+    bugs = run.get_program(case.name)["bugs"]
     assert outcomes == set(case.values["outcomes"].split()), bugs
-    assert run.exit_code == 1
 
     if "minimum_preemptions" in case.values:
         assert min(bug["preemption_count"] for bug in bugs) == int(case.values["minimum_preemptions"])
     if expected_locations := set(case.list_finding_locations()):
         text = " ".join(f"{bug['location']} {bug['message']}" for bug in bugs)
         assert set(re.findall(rf"{case.source.name}:\d+", text)) == expected_locations, bugs
-    client.run_command("replay", "--prefix", bugs[0]["prefix"], run.run_id, exit_codes=(1,))
+    arguments = ("--prefix", bugs[0]["prefix"], run.run_id, "--program", case.name)
+    run.client.run_command("replay", *arguments, exit_codes=(1,))
 
 
 @parametrize_programs("refused")

@@ -6,8 +6,8 @@ from collections import Counter
 
 import pytest
 
-from support.client import write_suite
 from support.compiler import COMPILERS, compile_text
+from support.executors import compare_executors
 from support.random_programs import format_c_source, make_random_case
 
 BATCH_SIZE = 26
@@ -44,11 +44,9 @@ def test_schedules_equal_enumerator(client, tmp_path, batch_index):
         | ({} if case.max_switches is None else {"max_switches": case.max_switches})
         for index, (name, case) in enumerate(cases.items())
     ]
-    suite = write_suite(tmp_path / "suite.toml", programs)
-    run = client.explore_suite(suite, ["--executor", "auto"])
-    reference_run = client.explore_suite(suite, ["--executor", "replay"])
+    comparison = compare_executors(client, tmp_path, programs)
 
-    assert run.report["status"] == "complete"
+    assert comparison.run.report["status"] == "complete"
     for name, case in cases.items():
-        assert run.list_schedules(name) == case.schedules, f"{name}: {case.program}"
-        assert run.list_records(name) == reference_run.list_records(name), name
+        assert comparison.run.list_schedules(name) == case.schedules, f"{name}: {case.program}"
+        comparison.check_program(name)

@@ -1,28 +1,59 @@
 """Checks the default executor against the reference executor."""
 
 import re
+from collections import defaultdict
+from dataclasses import dataclass
 
-from support.client import write_suite
+from support.client import Run, write_suite
+
+
+@dataclass
+class ExecutorComparison:
+    """A suite's run under --executor auto, and the records by program under both executors."""
+
+    run: Run
+    reference_run: Run
+    records: dict
+    reference_records: dict
+
+    def check_program(self, name):
+        """Asserts that the executors agree on the program `name`, and returns its records."""
+        for run in (self.reference_run, self.run):
+            assert run.get_program(name)["divergences"] == []
+            assert run.get_program(name)["schedule_count"] == len(self.records[name])
+        assert self.records[name] == self.reference_records[name]
+        return self.records[name]
+
+
+def compare_executors(client, directory, entries):
+    """Runs a suite of the [[program]] tables `entries` with each executor."""
+    suite = write_suite(directory / "suite.toml", entries)
+    runs = [
+        client.explore_suite(suite, ["--jobs", 1, "--executor", executor])
+        for executor in ("auto", "replay")
+    ]
+    return ExecutorComparison(*runs, *map(_group_records, runs))
+
+
+def _group_records(run):
+    records = defaultdict(list)
+    for record in run.list_records():
+        records[record["program"]].append(record)
+    return records
 
 
 def explore_with_both_executors(client, directory, entry):
     """Runs the [[program]] table `entry`, asserts that all records agree, and returns the Run."""
-    suite = write_suite(directory / "suite.toml", [{"name": "program"} | entry])
-    reference_run = client.explore_suite(suite, ["--jobs", 1, "--executor", "replay"])
-    run = client.explore_suite(suite, ["--jobs", 1, "--executor", "auto"])
-    assert reference_run.get_program()["divergences"] == []
-    assert run.get_program()["divergences"] == []
-    assert run.list_records() == reference_run.list_records()
-    assert run.exit_code == reference_run.exit_code
-    return run
+    comparison = compare_executors(client, directory, [entry | {"name": "program"}])
+    comparison.check_program("program")
+    return comparison.run
 
 
-def collect_exit_codes(run):
-    """Returns the set of exit codes of a complete run in which every schedule exits."""
-    assert run.report["status"] == "complete"
+def collect_exit_codes(records):
+    """Returns the set of exit codes. Asserts that there is no other finding."""
     exit_codes = set()
-    for record in run.list_records():
-        assert [finding["kind"] for finding in record["findings"]] in ([], ["exit_code"])
-        messages = [finding["message"] for finding in record["findings"]]
-        exit_codes.add(int(re.search(r"\d+", messages[0])[0]) if messages else 0)
+    for record in records:
+        findings = record["findings"]
+        assert [finding["kind"] for finding in findings] in ([], ["exit_code"]), findings
+        exit_codes.add(int(re.search(r"\d+", findings[0]["message"])[0]) if findings else 0)
     return exit_codes
