@@ -262,7 +262,8 @@ def main() -> int:
                     name, worker_count, schedule_time_us, options.chunk_interval_ms
                 )
             )
-        return 0 if measure_run(cluster, options) else 1
+        is_correct = measure_run(cluster, options)
+    return 0 if is_correct else 1
 
 
 if __name__ == "__main__":
