@@ -1,0 +1,129 @@
+"""Scenarios with one kind of fault each. The history is checked after each of them."""
+
+import hashlib
+import time
+
+from faults.fault_kinds import (
+    cut_power,
+    fill_disks,
+    kill_nodes,
+    partition_nodes,
+    pause_nodes,
+    restore_old_disk,
+    wipe_disk,
+)
+from faults.harness import SLOW_EXECUTION
+from support.background_run import wait_until
+
+
+def start_finite_run(harness):
+    """Returns the suite and the ID of a run that has stored its first results."""
+    suite_path = harness.write_suite("finite", [(3, 4)])
+    harness.record_reference(suite_path)
+    run_id = wait_until(lambda: harness.client.submit_run(suite_path, *SLOW_EXECUTION))
+    wait_until(harness.cluster.list_acknowledgements)
+    return suite_path, run_id
+
+
+def check_submission_is_refused(harness, suite_path):
+    start_time = time.monotonic()
+    harness.cluster.client.run_command("run", "--detach", suite_path, exit_codes=(4,))
+    print(f"the submission was refused after {time.monotonic() - start_time:.1f} s")
+
+
+def isolate_worker(harness):
+    """The only worker outlives its lease in a partition. Its results count afterwards."""
+    cluster, client = harness.cluster, harness.client
+    suite_path = harness.write_suite("endless", [(12, 5)], bound=5)
+    run_id = wait_until(lambda: client.submit_run(suite_path, *SLOW_EXECUTION))
+    client.poll_status(run_id, lambda status: status["counts"][1] > 100)
+
+    def list_spooled_chunk_ids():
+        paths = (cluster.disks["worker-0"].directory / "spool").glob("*.chunk")
+        return {hashlib.sha256(path.read_bytes()).hexdigest() for path in paths}
+
+    with partition_nodes(cluster, ["worker-0"]):
+        wait_until(lambda: cluster.get_health().get("worker-0") == "unreachable")
+        isolated_counts = client.poll_status(run_id, bool)["counts"]
+        chunk_ids_at_expiry = list_spooled_chunk_ids()
+        late_chunk_ids = wait_until(lambda: list_spooled_chunk_ids() - chunk_ids_at_expiry)
+        assert client.poll_status(run_id, bool)["counts"] == isolated_counts
+
+    wait_until(
+        lambda: late_chunk_ids <= {event["chunk_id"] for event in cluster.list_acknowledgements()}
+    )
+    assert client.poll_status(run_id, bool)["counts"][1] > isolated_counts[1]
+    client.repeat_command("cancel", run_id)
+
+
+def stop_storage_majority(harness):
+    suite_path, run_id = start_finite_run(harness)
+    with kill_nodes(harness.cluster, ["storage-0", "storage-2"]):
+        check_submission_is_refused(harness, suite_path)
+    assert harness.client.record_final_report(run_id)
+
+
+def fill_storage_majority(harness):
+    _, run_id = start_finite_run(harness)
+    with fill_disks(harness.cluster, ["storage-0", "storage-1"]):
+        check_submission_is_refused(harness, harness.write_suite("refused", [(2, 2)]))
+    assert harness.client.record_final_report(run_id)
+
+
+def cut_storage_power(harness):
+    """All storage nodes lose power at once. Their disks are read before they can repair them."""
+    cluster = harness.cluster
+    _, run_id = start_finite_run(harness)
+    harness.client.poll_status(run_id, lambda status: status["counts"][1] > 0)
+    unsynced_path = cluster.disks["storage-0"].directory / "unsynced"
+    unsynced_path.write_text("data")
+    with cut_power(cluster, cluster.list_names("storage")):
+        assert not unsynced_path.exists() or unsynced_path.read_text() != "data"
+        cluster.record_stored_chunks()
+    harness.client.poll_status(run_id, bool)
+    assert harness.client.record_final_report(run_id)
+
+
+def replace_storage_disks(harness):
+    """Each storage node in turn returns with an empty or an old disk."""
+    cluster = harness.cluster
+    _, run_id = start_finite_run(harness)
+    for fault, name in (
+        (restore_old_disk, "storage-0"),
+        (wipe_disk, "storage-1"),
+        (wipe_disk, "storage-2"),
+        (restore_old_disk, "storage-0"),
+    ):
+        with fault(cluster, [name]):
+            harness.client.get_status(run_id)
+        cluster.wait_until_healthy()
+    assert harness.client.record_final_report(run_id)
+
+
+def stop_etcd_majority(harness):
+    """Without a quorum of etcd, submissions are refused, but results are still stored."""
+    cluster, client = harness.cluster, harness.client
+    suite_path = harness.write_suite("finite", [(3, 2)])
+    harness.record_reference(suite_path)
+    with kill_nodes(cluster, ["etcd-0"]):
+        with pause_nodes(cluster, ["worker-0"]):
+            run_id = wait_until(lambda: client.submit_run(suite_path))
+            client.poll_status(run_id, bool)
+            cluster.kill_processes("etcd-1")
+        check_submission_is_refused(harness, suite_path)
+        wait_until(cluster.list_acknowledgements)
+        cluster.start_processes("etcd-1")
+        wait_until(lambda: client.record_final_report(run_id))
+
+
+SCENARIOS = {
+    scenario.__name__: scenario
+    for scenario in (
+        isolate_worker,
+        stop_storage_majority,
+        fill_storage_majority,
+        cut_storage_power,
+        replace_storage_disks,
+        stop_etcd_majority,
+    )
+}
