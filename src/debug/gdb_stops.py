@@ -38,8 +38,10 @@ def report_stop(event: gdb.StopEvent) -> None:
     frame = gdb.newest_frame()
     while frame is not None and not is_user_frame(frame):
         frame = frame.older()
-    if frame is not None:
-        frame.select()
+    if frame is None:
+        gdb.write("The thread is starting or exiting; `thread apply all bt` shows the others.\n")
+        return
+    frame.select()
     gdb.execute("frame")
 
 

@@ -111,7 +111,7 @@ std::string format_trace_finding(const TraceFinding& entry) {
   std::string text =
       fmt::format("\n{}{}: {}\n", get_outcome_name(finding.kind),
                   finding.location.empty() ? "" : " at " + escape_terminal_text(finding.location),
-                  escape_terminal_text(entry.summary));
+                  escape_terminal_lines(entry.summary));
   for (const TraceSite& site : entry.sites) {
     const std::string object = site.object.empty() ? "" : " (" + site.object + ")";
     text +=

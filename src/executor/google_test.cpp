@@ -15,6 +15,7 @@ constexpr uint32_t kMaxTestListingBytes = 8 << 20;
 std::string read_test_listing(Program program) {
   program.manifest.arguments.emplace_back("--gtest_list_tests");
   program.manifest.settings.max_output_bytes = kMaxTestListingBytes;
+  program.manifest.settings.race_check = false;
   const ProgramImage image(std::move(program), std::filesystem::temp_directory_path());
   TestProcess process(image, control::Mode::kReplay);
   control::ScheduleResult result = process.run_schedule({}, control::TraceDetail::kNone);

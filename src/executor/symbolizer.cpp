@@ -12,10 +12,11 @@ namespace {
 constexpr size_t kMaxCachedAddressCount = 50'000;
 constexpr size_t kMaxStackDepth = 64;
 
-// Only the headers of the compiler and the standard libraries. An installed third-party header may
-// well be the code under test.
+// Only the headers of the compiler, its wrapper and the standard libraries. An installed
+// third-party header may well be the code under test.
 bool is_system_header(const std::string& path) {
   return path.find("/include/c++/") != std::string::npos ||
+         path.find("/lib/heddle/gcc/") != std::string::npos ||
          path.starts_with("/usr/include/x86_64-linux-gnu/bits/") ||
          path.starts_with("/usr/include/bits/") || path.starts_with("/usr/lib/");
 }

@@ -4,7 +4,7 @@ import pytest
 
 from debugging.sources import ONE_PREEMPTION, SCENARIOS, TRANSFER
 from support.client import run_heddle
-from support.compiler import COMPILERS
+from support.compiler import COMPILERS, compile_program
 
 SEPARATOR = "<next command>"
 
@@ -57,3 +57,16 @@ def test_deadlock_has_a_backtrace_for_every_thread():
     assert SCENARIOS.find_location("awaits right") in backtraces
     assert SCENARIOS.find_location("awaits left") in backtraces
     assert " main (" in backtraces
+
+
+def test_stops_at_a_failed_google_test_expectation(client):
+    flags = ["-O0", "-lgtest_main", "-lgtest"]
+    binary = compile_program("fixtures/google_test_counter.cpp", flags=flags)
+    command = [binary, "--gtest_filter=Counter.LoadAndStore"]
+    (bug,) = client.explore_program(*command).get_program()["bugs"]
+    assert bug["location"].startswith("google_test_counter.cpp:")
+
+    continuations = ["continue"] * bug["prefix"].count(":")
+    *_, stop = run_gdb_commands(bug["prefix"], command, *continuations)
+    assert "GoogleTest failure in thread 0" in stop
+    assert bug["location"] in stop

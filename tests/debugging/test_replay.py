@@ -48,7 +48,8 @@ def test_race_has_both_stacks():
     read, write = finding["sites"]
     assert (read["thread"], write["thread"], write["object"]) == (2, 1, "total")
     assert read["stack"][0]["function"] == "print_total"
-    assert [frame["function"] for frame in write["stack"][:2]] == ["store_total", "reset_total"]
+    frames = [frame for frame in write["stack"] if frame["file"].endswith("scenarios.c")]
+    assert [frame["function"] for frame in frames] == ["store_total", "reset_total"]
     locations = [SCENARIOS.find_location("racy write"), SCENARIOS.find_location("racy read")]
     assert finding["location"] == ", ".join(locations)
 

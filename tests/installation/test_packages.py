@@ -51,7 +51,8 @@ def test_first_bug_report(user, binary_directories, kind):
 
     ctest = ("ctest", "--test-dir", build, "-L", "heddle", "--output-on-failure")
     output = run_command(*ctest, exit_code=CTEST_FAILURE_EXIT_CODE)
-    assert "ticket_test.cpp:19: Failure" in output
+    assert "exit_code at ticket_test.cpp:19" in output
+    assert "Expected: (own_ticket) != (other_ticket)" in output
 
     replay_command = re.search(r"replay: +(.* replay .*)", output, re.IGNORECASE).group(1)
     assert "ticket_counter.cpp:6" in run_command(*shlex.split(replay_command), exit_code=1)

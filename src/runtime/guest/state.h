@@ -10,6 +10,7 @@
 #include <cstdint>
 
 #include "runtime/abi/transitions.h"
+#include "runtime/guest/google_test_failure.h"
 #include "runtime/support/size_class.h"
 #include "schedule/settings.h"
 
@@ -101,6 +102,8 @@ struct alignas(kPageSize) GuestProcess {
   int argument_count;
   char** arguments;
   void* loader_finalizer;
+
+  GoogleTestFailure google_test_failure;
 };
 
 extern GuestConfiguration guest_configuration;

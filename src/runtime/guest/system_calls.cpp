@@ -194,6 +194,8 @@ CallResult emulate_output_call(const SystemCall& call) {
   switch (call.number) {
     case SYS_write:
       heddle_write_output(get_pointer<void>(call, 1), call.arguments[2]);
+      guest_process.google_test_failure.observe_output(
+          {get_pointer<char>(call, 1), call.arguments[2]});
       return call.arguments[2];
     case SYS_writev: {
       uint64_t size = 0;

@@ -76,6 +76,17 @@ bool has_signal_handler(Machine& machine, int signal) {
   return handler > to_address(SIG_IGN);
 }
 
+void add_google_test_failure(Machine& machine, RawFinding& finding) {
+  const std::string report =
+      read_guest_string(machine, to_address(guest_process.google_test_failure.report.data()));
+  const size_t separator_index = report.find(GoogleTestFailure::kSeparator);
+  if (separator_index == std::string::npos) return;
+  finding.location = report.substr(0, separator_index);
+  finding.message += " after a GoogleTest failure: " +
+                     report.substr(separator_index + GoogleTestFailure::kSeparator.size());
+  finding.message.erase(finding.message.find_last_not_of('\n') + 1);
+}
+
 void describe_final_request(const Scheduler& scheduler, control::ScheduleResult& result) {
   Machine& machine = scheduler.get_sync_state().machine;
   const ThreadId thread = scheduler.get_progress().previous_thread;
@@ -96,7 +107,8 @@ void describe_final_request(const Scheduler& scheduler, control::ScheduleResult&
   const auto signal = static_cast<int>(value);
   switch (request.header.service) {
     case Service::kNone:
-      return add_finding(Outcome::kExitCode, "exit code " + std::to_string(value));
+      add_finding(Outcome::kExitCode, "exit code " + std::to_string(value));
+      return add_google_test_failure(machine, result.findings.back());
     case Service::kAssertion:
       return add_finding(Outcome::kAssertion, "assertion failed: " + text,
                          read_guest_string(machine, value) + ":" + std::to_string(operand));

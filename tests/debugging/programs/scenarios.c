@@ -21,7 +21,7 @@ static void lock_right_first(void) {
 }
 
 static void store_total(int value) {
-  total = value;  // racy write
+  memcpy(&total, &value, sizeof total);  // racy write
 }
 
 static void reset_total(void) { store_total(0); }
