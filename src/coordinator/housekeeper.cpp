@@ -22,6 +22,8 @@ Housekeeper::Housekeeper(LedgerClient& ledger, Catalog& catalog, const Membershi
       catalog_(catalog),
       membership_(membership),
       retention_(retention),
+      initial_clock_offset_ms_(ledger.get_loop().get_unix_time_ms() -
+                               ledger.get_loop().get_monotonic_time_ms()),
       scope_(ledger.get_loop()) {
   scope_.post_task(kAuditIntervalMs, [this] { start_next_audit(); });
   scope_.post_task(kFirstRetentionDelayMs, [this] { apply_retention(); });
@@ -113,6 +115,9 @@ std::vector<std::string> Housekeeper::list_expired_runs(
       bytes_by_run[run_id] = std::max(bytes_by_run[run_id], bytes);
     }
   }
+  // A forward jump of the wall clock must not delete runs.
+  const int64_t unix_time_ms = std::min(scope_.get_loop().get_unix_time_ms(),
+                                        scope_.get_time_ms() + initial_clock_offset_ms_);
   std::vector<std::string> expired_ids;
   std::multimap<int64_t, std::string> sealed_ids_by_age;
   uint64_t total_bytes = 0;
@@ -120,8 +125,7 @@ std::vector<std::string> Housekeeper::list_expired_runs(
     if (entry.run.phase == RunPhase::kDeleting) {
       expired_ids.push_back(run_id);
     } else if (entry.run.is_sealed()) {
-      sealed_ids_by_age.emplace(
-          scope_.get_loop().get_unix_time_ms() - entry.run.seal.finish_unix_time_ms, run_id);
+      sealed_ids_by_age.emplace(unix_time_ms - entry.run.seal.finish_unix_time_ms, run_id);
     } else {
       total_bytes += bytes_by_run[run_id];
     }

@@ -31,6 +31,7 @@ class Housekeeper {
   Catalog& catalog_;
   const Membership& membership_;
   RetentionPolicy retention_;
+  int64_t initial_clock_offset_ms_;  // The wall clock minus the monotonic clock.
   std::map<std::string, int64_t> upload_times_ms_;
   std::unique_ptr<RunVerifier> audit_verifier_;
   TaskScope scope_;

@@ -6,6 +6,7 @@
 namespace heddle {
 namespace {
 
+constexpr double kProbeErrorFactor = 1.2;
 constexpr int64_t kWorkerExclusionMs = 60'000;
 // If this many workers fail and none runs any schedule, the program is at fault.
 constexpr size_t kMaxFailingWorkersWithoutSuccess = 8;
@@ -97,7 +98,7 @@ void ProgramState::record_released_pieces(const v1::ReleasedPieces& pieces) {
   for (int index = 0; index < std::min(pieces.begin_keys_size(), pieces.durations_ms_size());
        ++index) {
     passes[pieces.pass()].piece_durations_ms[decode_key(pieces.begin_keys(index))] =
-        std::clamp<int64_t>(pieces.durations_ms(index), 0, kMaxRangeEstimate);
+        std::clamp<int64_t>(pieces.durations_ms(index), 0, kMaxRangeDurationMs);
   }
 }
 
@@ -145,7 +146,8 @@ std::set<std::string> ProgramState::list_failing_workers(
   return failing_names;
 }
 
-// The probes see the whole tree, but their error dominates once little of it remains.
+// The leases' estimates are coarse but shrink with the remainder; the probes' error is a fixed
+// fraction of the whole tree. So the first is limited to the error interval of the second.
 std::optional<WorkEstimate> ProgramState::estimate_remaining_work() const {
   if (is_finished) return WorkEstimate{};
   if (schedule_time_ms == 0) return std::nullopt;
@@ -154,9 +156,12 @@ std::optional<WorkEstimate> ProgramState::estimate_remaining_work() const {
   double count = 0;
   if (sample_) {
     count = std::max(0.0, sample_->sample_count - stored_count);
-  } else if (leased_remaining_ms &&
-             (total_count <= 2 * stored_count || tree_estimate_->is_lower_bound)) {
-    count = *leased_remaining_ms / schedule_time_ms;
+  } else if (leased_remaining_ms) {
+    count = std::max(*leased_remaining_ms / schedule_time_ms,
+                     total_count / kProbeErrorFactor - stored_count);
+    if (total_count > stored_count && !tree_estimate_->is_lower_bound) {
+      count = std::min(count, total_count * kProbeErrorFactor - stored_count);
+    }
   } else if (total_count > stored_count) {
     count = total_count - stored_count;
   } else {

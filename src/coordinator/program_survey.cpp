@@ -144,7 +144,7 @@ void summarize_leases(ProgramSurvey& survey) {
   ProgramState& program = *survey.program;
   program.busy_slot_count = 0;
   double total_ms = 0;
-  WorkEstimate measured;
+  double schedules_per_ms = 0;
   bool is_size_known = true;
   std::vector<int64_t> startup_times_ms;
   for (const PassSurvey& pass : survey.open_passes) {
@@ -157,14 +157,15 @@ void summarize_leases(ProgramSurvey& survey) {
       const v1::LeaseReport& report = handle.lease->report;
       total_ms += static_cast<double>(report.remaining_ms());
       is_size_known &= report.has_estimate();
-      if (report.remaining_count() == 0) continue;
-      measured.core_ms += static_cast<double>(report.remaining_ms());
-      measured.schedule_count += static_cast<double>(report.remaining_count());
+      if (report.schedule_time_ms() <= 0) continue;
+      schedules_per_ms += 1 / report.schedule_time_ms();
       startup_times_ms.push_back(report.startup_ms());
     }
   }
-  if (measured.core_ms > 0) program.schedule_time_ms = measured.core_ms / measured.schedule_count;
-  if (!startup_times_ms.empty()) survey.startup_ms = std::ranges::min(startup_times_ms);
+  if (!startup_times_ms.empty()) {
+    program.schedule_time_ms = static_cast<double>(startup_times_ms.size()) / schedules_per_ms;
+    survey.startup_ms = std::ranges::min(startup_times_ms);
+  }
   if (is_size_known && !program.is_finished &&
       survey.open_passes.back().pass + 1 == program.passes.size()) {
     program.leased_remaining_ms = total_ms;

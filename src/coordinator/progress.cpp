@@ -25,7 +25,8 @@ std::optional<TreeLimits> suggest_limits(const ProgramState& program, const Tree
                                          double available_core_ms) {
   std::optional<TreeEstimate> estimate = program.get_tree_estimate();
   if (!estimate) return std::nullopt;
-  estimate->core_seconds_per_schedule = program.schedule_time_ms / 1000;
+  constexpr double kSafetyFactor = 2;  // For the error of the estimate.
+  estimate->core_seconds_per_schedule = kSafetyFactor * program.schedule_time_ms / 1000;
   const auto fitting = find_fitting_limits(
       *estimate, limits, (available_core_ms + static_cast<double>(program.service_core_ms)) / 1000);
   return fitting == limits ? std::nullopt : fitting;

@@ -27,6 +27,17 @@ class GrantPlanner {
       idle_slots_.insert(slot.get_report().is_warm() ? idle_slots_.begin() : idle_slots_.end(),
                          slot);
     }
+    const auto is_busy = [](const SlotHandle& slot) {
+      return slot.get_report().is_warm() && !slot.get_report().is_idle();
+    };
+    const auto is_long = [&](const LeaseHandle& handle) {
+      const Lease& lease = *handle.lease;
+      return lease.is_running() &&
+             (!lease.report.has_estimate() || handle.get_remaining_ms() >= survey.startup_ms ||
+              context.now_ms - lease.start_time_ms >= 4 * survey.startup_ms);
+    };
+    finishing_slot_count_ = std::ranges::count_if(survey.slots, is_busy) -
+                            std::ranges::count_if(survey.leases, is_long);
   }
 
   size_t plan_commands() {
@@ -65,6 +76,10 @@ class GrantPlanner {
                !has_attempted_range(state, candidate.worker->get_name(), free.range);
       });
       if (slot == idle_slots_.end()) continue;
+      if (!free.duration_ms && !slot->get_report().is_warm() && finishing_slot_count_ > 0) {
+        --finishing_slot_count_;
+        continue;
+      }
       if (free.is_retry || owns_key(survey_, context_, free.range.begin)) {
         grant_range(*slot, pass.pass, free);
       }
@@ -133,6 +148,8 @@ class GrantPlanner {
   const RoundContext& context_;
   std::deque<SlotHandle> idle_slots_;  // Those without a plan, warm ones first.
   std::map<uint64_t, Split> splits_;   // By lease ID.
+  // The warm slots with short leases that will end sooner than a cold executor can start.
+  int64_t finishing_slot_count_ = 0;
   size_t grant_count_ = 0;
 };
 

@@ -4,7 +4,6 @@
 
 #include "coordinator/placement.h"
 #include "coordinator/range_planner.h"
-#include "run/run_report.h"
 
 namespace heddle {
 namespace {
@@ -16,6 +15,8 @@ constexpr int64_t kRoundItemsPerMs = 100;
 constexpr int64_t kMinPieceMs = 5;
 constexpr int64_t kMaxGrantsPerMs = 4;
 constexpr int64_t kFirstEstimateDelayMs = 3'000;
+constexpr double kMinEstimatedTimeMs = 30'000;
+constexpr int64_t kMinEstimateBudgetMs = 300;
 constexpr int64_t kMaxEstimateBudgetMs = 6'000;
 
 bool is_exploring(const ActiveRun& run) { return run.get_info().phase == RunPhase::kExploring; }
@@ -77,19 +78,15 @@ void assign_slot(const SlotHandle& slot, const v1::AssignCommand& assignment, in
   slot.worker->add_commands(commands, now_ms);
 }
 
-// Probes the tree on one slot, at geometrically growing intervals, unless the leases show that the
-// program finishes in time.
+// Probes the tree on one slot at geometrically growing intervals, for about 1% of the core time.
 void request_estimate(const ActiveRun& run, const ProgramSurvey& survey, int64_t now_ms) {
   ProgramState& program = *survey.program;
-  const double available_core_ms =
-      static_cast<double>(program.busy_slot_count) *
-      static_cast<double>(run.get_time_left_ms().value_or(kDefaultFinishHorizonMs));
-  const double elapsed_core_ms = static_cast<double>(program.service_core_ms);
-  if (run.get_info().options.sample ||
+  const bool is_nearly_finished =
+      program.leased_remaining_ms &&
+      *program.leased_remaining_ms < kMinEstimatedTimeMs * program.busy_slot_count;
+  if (run.get_info().options.sample || is_nearly_finished ||
       program.active_time_ms <
-          std::max(kFirstEstimateDelayMs, 4 * program.last_estimate_active_time_ms) ||
-      program.leased_remaining_ms.value_or(available_core_ms) <
-          std::min(available_core_ms / 2, 30 * elapsed_core_ms)) {
+          std::max(kFirstEstimateDelayMs, 4 * program.last_estimate_active_time_ms)) {
     return;
   }
   const auto slot = std::ranges::find_if(survey.slots, [](const SlotHandle& candidate) {
@@ -99,7 +96,8 @@ void request_estimate(const ActiveRun& run, const ProgramSurvey& survey, int64_t
   v1::HeartbeatResponse commands;
   v1::EstimateCommand& command = *commands.add_estimates();
   command.set_slot_index(slot->slot_index);
-  command.set_time_budget_ms(std::min(program.active_time_ms / 10, kMaxEstimateBudgetMs));
+  command.set_time_budget_ms(
+      std::clamp(program.service_core_ms / 100, kMinEstimateBudgetMs, kMaxEstimateBudgetMs));
   slot->worker->add_commands(commands, now_ms);
   program.last_estimate_active_time_ms = program.active_time_ms;
 }
@@ -186,8 +184,9 @@ RoundContext Scheduler::update_workers() {
     worker.is_live = worker.get_silence_ms(context.now_ms) <= options_.lease_timeout_ms;
     worker.is_drained = catalog_.get_drained_workers().contains(name);
     // Without its metadata lease this coordinator may be stale, and yields to any that has one.
-    worker.is_commandable = is_member || !worker.get_heartbeat().has_member_coordinator();
-    has_live_worker |= worker.is_live;
+    worker.is_commandable = (is_member || !worker.get_heartbeat().has_member_coordinator()) &&
+                            !worker.get_heartbeat().is_link_failing();
+    has_live_worker |= worker.is_live && !worker.get_heartbeat().is_link_failing();
     if (worker.accepts_work()) {
       slot_count_ += worker.get_heartbeat().slots_size();
       has_spare_slot_ |= std::ranges::any_of(worker.get_heartbeat().slots(), is_spare_slot);

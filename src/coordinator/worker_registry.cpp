@@ -13,7 +13,7 @@ constexpr int64_t kWorkerRetentionMs = 3'600'000;
 constexpr int64_t kRateWindowMs = 2'000;
 
 Lease decode_lease(v1::LeaseReport report, int64_t start_time_ms) {
-  report.set_remaining_ms(std::clamp<int64_t>(report.remaining_ms(), 0, kMaxRangeEstimate));
+  report.set_remaining_ms(std::clamp<int64_t>(report.remaining_ms(), 0, kMaxRangeDurationMs));
   KeyRange range = decode_range(report.range());
   Prefix cursor = decode_key(report.cursor());
   return {std::move(report), std::move(range), std::move(cursor), start_time_ms};

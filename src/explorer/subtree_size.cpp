@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint32_t kMaxGroupsPerSpan = 8;
 constexpr double kMaxSubtreeSize = 1e100;
+// A free switch lets a thread finish, which removes later choices; see journal/estimation.md.
+constexpr double kFreeSwitchWeight = 0.4;
 
 // The switch points after some step.
 class LaterSwitchPoints {
@@ -19,9 +21,10 @@ class LaterSwitchPoints {
       preemption_choice_count_ += child_count;
       return;
     }
-    free_subset_count_ = std::min(free_subset_count_ * (1 + child_count), kMaxSubtreeSize);
+    free_subset_count_ =
+        std::min(free_subset_count_ * (1 + kFreeSwitchWeight * child_count), kMaxSubtreeSize);
     for (size_t size = kMaxSubsetSize; size > 0; --size) {
-      free_subset_counts_[size] += free_subset_counts_[size - 1] * child_count;
+      free_subset_counts_[size] += free_subset_counts_[size - 1] * kFreeSwitchWeight * child_count;
     }
   }
 

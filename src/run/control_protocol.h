@@ -14,8 +14,8 @@ inline constexpr int64_t kHeartbeatIntervalMs = 1'000;
 inline constexpr uint32_t kMaxSplitPieceCount = 1'024;
 // A lease ends after this many blocked schedules, so that a faulty worker is detected early.
 inline constexpr uint64_t kMaxBlockedPerLease = 8;
-// Estimated durations and counts of ranges saturate here, so that their sums cannot overflow.
-inline constexpr int64_t kMaxRangeEstimate = 1'000'000'000'000;
+// Estimated durations of ranges saturate here, so that their sums cannot overflow.
+inline constexpr int64_t kMaxRangeDurationMs = 1'000'000'000'000;
 
 inline constexpr Method<v1::HeartbeatRequest, v1::HeartbeatResponse> kHeartbeatMethod{
     "/heddle.v1.Coordinator/Heartbeat", kWorkerRole};

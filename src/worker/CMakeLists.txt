@@ -6,3 +6,5 @@ heddle_add_component(worker
 heddle_add_component(system_environment
   SOURCES system_environment.cpp
   LIBRARIES heddle_base heddle_executor heddle_program)
+# The files share large headers, so one translation unit compiles several times faster.
+set_target_properties(heddle_worker PROPERTIES UNITY_BUILD ON)

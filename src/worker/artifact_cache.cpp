@@ -113,7 +113,7 @@ void ArtifactCache::store_file(const std::string& hash, std::string bytes) {
       },
       [this, hash](Result<std::vector<std::string>> evicted_names) {
         if (!evicted_names.is_ok()) {
-          use_times_ms_.clear();  // It is unknown which files were evicted.
+          invalidate_files();  // It is unknown which files were evicted.
           return finish_request(Error(ErrorCode::kInternal, evicted_names.get_error().what()));
         }
         for (const std::string& name : evicted_names.get_value()) use_times_ms_.erase(name);

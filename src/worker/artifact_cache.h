@@ -23,6 +23,9 @@ class ArtifactCache {
   // Fails with kUnavailable only if storage is unreachable; a local failure is kInternal.
   void fetch_program(const std::string& manifest_id, Callback<PinnedManifest> on_manifest);
 
+  // Makes the next fetches check the files on disk again.
+  void invalidate_files() { use_times_ms_.clear(); }
+
  private:
   struct Request {
     std::string manifest_id;

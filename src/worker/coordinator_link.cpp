@@ -41,6 +41,7 @@ void CoordinatorLink::add_event(const v1::WorkerEvent& event) {
 void CoordinatorLink::send_heartbeat() {
   v1::HeartbeatRequest request = handlers_.build_heartbeat();
   request.set_sequence(++last_sequence_);
+  request.set_is_link_failing(backoff_ms_ > kMinReconnectBackoffMs);
   for (const uint64_t sequence : unanswered_sequences_) request.add_unanswered_sequences(sequence);
   for (const v1::WorkerEvent& event : unconfirmed_events_) *request.add_events() = event;
   unanswered_sequences_.insert(last_sequence_);

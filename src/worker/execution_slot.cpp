@@ -94,7 +94,10 @@ void ExecutionSlot::prepare_session() {
               session->environment->create_executor(*manifest.get_value(), use_replay);
         },
         [this, session](const Result<>& created) {
-          if (!created.is_ok()) session->creation_error = created.get_error().what();
+          if (!created.is_ok()) {
+            session->creation_error = created.get_error().what();
+            context_.artifacts.invalidate_files();
+          }
           session_ = session;
           context_.observer.handle_preparation(std::monostate{});
           finish_step();

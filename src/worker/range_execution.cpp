@@ -122,7 +122,6 @@ void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::m
     session.record_batch(executed_count,
                          session.environment->get_monotonic_time_us() - start_time_us);
     schedule_time_us_ = session.get_schedule_time_us();
-    lease_.set_executed_count(lease_.executed_count() + executed_count);
     lease_.set_startup_ms(*session.startup_time_us / 1000);
     return;
   }
@@ -134,14 +133,19 @@ void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::m
   if (lease_.blocked_count() == 0) {
     log_warning("cannot run a schedule", {{"run", lease_.program().run_id()}, {"cause", cause}});
   }
-  lease_.set_blocked_count(lease_.blocked_count() + 1);
+
   accept_executions(session, {Execution{.record = {.blocked_cause = cause}}});
-  if (lease_.blocked_count() == kMaxBlockedPerLease) walk_->shrink_range({});
 }
 
 void RangeExecution::accept_executions(ExecutorSession& session,
                                        std::vector<Execution> executions) {
   failed_attempt_count_ = 0;
+  // The executor itself blocks a schedule that reaches an unsupported operation.
+  const size_t blocked_count = std::ranges::count_if(executions, [](const Execution& execution) {
+    return execution.record.blocked_cause.has_value();
+  });
+  lease_.set_blocked_count(lease_.blocked_count() + blocked_count);
+  lease_.set_executed_count(lease_.executed_count() + executions.size() - blocked_count);
   walk_->accept_executions(std::move(executions), [&](const Execution& execution) {
     const Record& record = execution.record;
     builder_.add_record(record, execution.output, execution.is_reused);
@@ -153,11 +157,14 @@ void RangeExecution::accept_executions(ExecutorSession& session,
       has_new_bug_ |= session.seen_bugs.emplace(finding.kind, finding.location).second;
     }
   });
+  if (lease_.blocked_count() >= kMaxBlockedPerLease &&
+      walk_->get_remaining_range().begin > begin_key_)
+    walk_->shrink_range({});
 }
 
 int64_t RangeExecution::estimate_duration_ms(double schedule_count) const {
   return static_cast<int64_t>(
-      std::min<double>(schedule_count * schedule_time_us_ / 1000, kMaxRangeEstimate));
+      std::min<double>(schedule_count * schedule_time_us_ / 1000, kMaxRangeDurationMs));
 }
 
 v1::LeaseReport RangeExecution::build_report_locked() const {
@@ -171,9 +178,9 @@ v1::LeaseReport RangeExecution::build_report_locked() const {
   if (pieces.empty() || schedule_time_us_ == 0) return report;
   double remaining_count = 0;
   for (const RangePiece& piece : pieces) remaining_count += piece.estimated_count;
-  remaining_count = std::min<double>(remaining_count, kMaxRangeEstimate);
+
   report.set_has_estimate(true);
-  report.set_remaining_count(static_cast<uint64_t>(remaining_count));
+  report.set_schedule_time_ms(schedule_time_us_ / 1000);
   report.set_remaining_ms(estimate_duration_ms(remaining_count));
   if (pieces.size() > 1) {
     report.set_max_piece_count(static_cast<uint32_t>(

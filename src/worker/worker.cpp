@@ -11,13 +11,6 @@ namespace {
 
 constexpr int64_t kFaultDurationMs = 5'000;
 
-// A lease lasts until its range is finished and all its chunks are acknowledged.
-struct HeldLease {
-  std::shared_ptr<RangeExecution> execution;  // Null once the range is finished.
-  v1::LeaseReport report;                     // As of the last heartbeat, or the final one.
-  size_t unacknowledged_chunk_count = 0;
-};
-
 // Whether coordinators that know only `previous` would miss an opportunity to split.
 bool has_estimate_grown(const v1::LeaseReport& previous, const v1::LeaseReport& current) {
   if (current.has_estimate() && !previous.has_estimate()) return true;
@@ -52,6 +45,13 @@ class Worker::Service final : public SlotObserver {
   bool is_connected() const { return std::ranges::any_of(links_, &CoordinatorLink::is_connected); }
 
  private:
+  // A lease lasts until its range is finished and all its chunks are acknowledged.
+  struct HeldLease {
+    std::shared_ptr<RangeExecution> execution;  // Null once the range is finished.
+    v1::LeaseReport report;                     // As of the last heartbeat, or the final one.
+    size_t unacknowledged_chunk_count = 0;
+  };
+
   int64_t get_time_ms() const { return ledger_.get_loop().get_monotonic_time_ms(); }
 
   void request_heartbeats() {
@@ -160,7 +160,9 @@ class Worker::Service final : public SlotObserver {
       v1::WorkerEvent event;
       event.set_uploaded_run_id(run_id.get_value());
       add_event(event);
-    } else if (run_id.get_error().get_code() != ErrorCode::kNotFound) {
+    } else if (lease_id == 0 || run_id.get_error().get_code() == ErrorCode::kNotFound) {
+      log_warning("discarding a chunk", {{"cause", run_id.get_error().what()}});
+    } else {
       report_fault("store a chunk", run_id.get_error());
     }
     if (const auto lease = leases_.find(lease_id); lease != leases_.end()) {

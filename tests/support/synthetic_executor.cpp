@@ -128,6 +128,11 @@ Record compute_synthetic_record(const SyntheticProgram& program, const Prefix& p
   if (next_switch != prefix.end() || (!prefix.empty() && is_selected(program.divergence_period))) {
     return make_diverged_record(record);
   }
+  if (is_selected(program.blocked_period)) {
+    return {.prefix = prefix,
+            .preemption_count = record.preemption_count,
+            .blocked_cause = "unsupported operation"};
+  }
   if (is_selected(program.bug_period)) {
     record.findings.push_back({hash % 2 == 0 ? Outcome::kAssertion : Outcome::kDataRace,
                                "model.c:" + std::to_string(10 + hash % 3), "synthetic finding"});

@@ -24,6 +24,7 @@ struct SyntheticProgram {
   uint32_t slow_path_operation_count = 0;
   uint32_t bug_period = 0;         // If nonzero, about one schedule in this many has a finding.
   uint32_t divergence_period = 0;  // If nonzero, about one non-root schedule in this many diverges.
+  uint32_t blocked_period = 0;     // If nonzero, about one schedule in this many is unsupported.
   uint64_t fingerprint_salt = 0;   // Programs that differ only in this give conflicting records.
   uint32_t salt_period = 1;  // The salt applies to about one schedule in this many; 0 for none.
 };
