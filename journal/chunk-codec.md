@@ -1,0 +1,37 @@
+# The chunk codec
+
+## Problem
+
+A record may take 24 bytes, of which the fingerprint takes 8. A 40-thread record has about 72 spans
+of switch points, 3.4 KB in memory. With memoized schedules costing tens of microseconds, the worker,
+three storage nodes and the verifier together had a budget of 1 to 2 us per record.
+
+## Options
+
+Only the last was built. The others were rejected on paper, so they have no measurements.
+
+| Option | Assessment |
+|---|---|
+| Share the tails of span lists between siblings | The first plan, and a wrong guess. A preemption to thread `t` removes `t` from every later set and shifts every later step, up to the point where `t` would have run. Only the rest is a shared tail. |
+| Derive prefixes from the walk instead of storing them | A chunk would be contiguous by construction, and no independent check of the worker would remain. |
+| Protobuf messages | The bytes are not canonical, so records could not be compared or hashed without decoding. |
+| Encode each span against the previous span, in columns, then zstd | Steps become lengths and sets become one or two toggled threads, so siblings differ in a few bytes. |
+
+The span encoding never produces a zero byte, so a terminator replaces a column of lengths, and a
+reader skips a leaf's switch points with `memchr`.
+
+## Results
+
+`codec_benchmark` on one shared core of an AMD EPYC, synthetic trees, per record:
+
+| Threads | Spans | Records per chunk | Bytes | Encode ns | Summarize ns | List ns |
+|---|---|---|---|---|---|---|
+| 4 | 2 | 300 | 10.3 | 325 | 233 | 270 |
+| 4 | 2 | 10,000 | 9.2 | 198 | 157 | 225 |
+| 16 | 27 | 300 | 12.3 | 731 | 216 | 233 |
+| 16 | 27 | 10,000 | 11.0 | 542 | 138 | 190 |
+| 40 | 72 | 300 | 13.8 | 1,216 | 261 | 246 |
+| 40 | 72 | 10,000 | 11.3 | 784 | 121 | 149 |
+
+The fingerprint is 58 to 87% of a record, so better compression could gain at most 42%. One encoding
+and three summaries cost 0.7 to 2.0 us. Both budgets were met, and tuning stopped there.

@@ -1,0 +1,32 @@
+# Storage recovery
+
+## Epochs
+
+An acknowledgement from a node that has since lost its disk must not complete a majority.
+
+| Option | Assessment |
+|---|---|
+| One epoch number, stored durably; a starting node takes the peers' maximum plus 1 | Rejected on paper. A wiped node forgets its number. With five nodes it can have learned `e` from another node's unfinished recovery, hear `e - 1` from three peers, and choose `e` again. A rolled-back disk also restores an old number. |
+| A random incarnation per node, compared between the members of a quorum | Chosen. It needs no order and no disk state, and a start costs no extra `fsync`. Adoption is a compare-and-swap, because a delayed request could otherwise restore an old incarnation. |
+
+With the comparison disabled, the directed test `AcknowledgementOfWipedNodeDoesNotCompleteMajority`
+fails, but 60 seeds of the random storage fault test still pass. The race needs a directed test.
+
+## Damaged stores
+
+The first version replaced the store with an empty one on any sign of corruption, and recovered from
+the peers. That assumed that damage is independent between nodes. A bug disproved it: when two runs
+added one new block in the same group commit, the second read the block before it was written and
+reported corruption. It was seen on a single embedded node, but all replicas run the same code on the
+same requests, so two simultaneous submissions could have emptied all of them.
+
+A node now copies every intact object from the damaged store before it recovers. A false or
+correlated verdict costs time, and loses only what no node can read. Repairing single objects in place
+was rejected, because RocksDB stops taking writes once a compaction meets a damaged file.
+
+## Blob files
+
+Objects first went into RocksDB blob files, so that compactions would not rewrite them. After
+deleting a run with 2.0 MB of 2.2 MB, the store still took 2.2 MB: a blob file lives as long as any
+of its values. Chunks are now ordinary values whose keys ascend with the sequence number, and the same
+test ends below 0.5 MB. A read by ID costs a second lookup.
