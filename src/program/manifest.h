@@ -29,7 +29,8 @@ struct Manifest {
   ScheduleSettings settings;
   std::vector<std::string> suppressions;  // Rules such as "race:Queue::get_size".
   // The functions with invisible atomic operations that the user's allow list matched, and the
-  // libraries without instrumentation. Reports list them, since they contain no switch points.
+  // libraries and sources without instrumentation. Reports list them, since they contain no switch
+  // points.
   std::vector<std::string> uninstrumented_functions;
 
   bool operator==(const Manifest&) const = default;

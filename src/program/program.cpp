@@ -191,6 +191,9 @@ class ProgramLoader {
     }
     if (has_instrumentation(binary)) {
       found_instrumentation_ = true;
+      for (const std::string& source : list_uninstrumented_sources(binary)) {
+        accepted.push_back(fmt::format("all functions of {} in {}", source, name));
+      }
     } else {
       accepted.push_back("all functions in " + name);
     }

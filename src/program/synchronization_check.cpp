@@ -17,6 +17,17 @@ bool is_google_test_symbol(const ElfSymbol& symbol) {
           symbol.name.find("N7testing") != std::string_view::npos);
 }
 
+bool is_google_test_source(std::string_view name) {
+  return name.starts_with("gtest") || name.starts_with("gmock");
+}
+
+// GCC and Clang give every instrumented object a constructor that calls __tsan_init.
+bool has_sanitizer_constructor(const SourceSymbols& source) {
+  return std::ranges::any_of(source.names, [](std::string_view name) {
+    return name.starts_with("_sub_I_00099_") || name == "tsan.module_ctor";
+  });
+}
+
 // Decoding restarts at each symbol, so padding or data before a function cannot hide its code.
 std::vector<CodeSection> split_code_at_symbols(const ElfFile& binary) {
   std::vector<CodeSection> parts;
@@ -79,7 +90,7 @@ void add_libatomic_calls(const ElfFile& binary, const ElfFile& runtime,
 void add_uninstrumented_sources(const ElfFile& binary, InvisibleSynchronization& matches) {
   for (const std::string& source : DebugInfo(binary).list_uninstrumented_atomic_sources()) {
     const std::string name = std::filesystem::path(source).filename();
-    if (name.starts_with("gtest") || name.starts_with("gmock")) continue;
+    if (is_google_test_source(name)) continue;
     matches.emplace("{functions of " + name + "}", "uses atomics without instrumentation");
   }
 }
@@ -98,6 +109,19 @@ InvisibleSynchronization find_invisible_synchronization(const ElfFile& binary,
 
 bool has_instrumentation(const ElfFile& binary) {
   return std::ranges::count(binary.get_imported_names(), "__tsan_init") > 0;
+}
+
+std::set<std::string> list_uninstrumented_sources(const ElfFile& binary) {
+  if (std::ranges::none_of(binary.get_sources(), has_sanitizer_constructor)) return {};
+  std::set<std::string> names;
+  for (const SourceSymbols& source : binary.get_sources()) {
+    const std::filesystem::path name = std::filesystem::path(source.source_name).filename();
+    if (name.extension().string().starts_with(".c") && name != "crtstuff.c" &&
+        !is_google_test_source(name.string()) && !has_sanitizer_constructor(source)) {
+      names.insert(name);
+    }
+  }
+  return names;
 }
 
 }  // namespace heddle

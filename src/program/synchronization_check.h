@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "program/elf_file.h"
@@ -19,5 +20,9 @@ InvisibleSynchronization find_invisible_synchronization(const ElfFile& binary,
 
 // Whether any object file in `binary` was compiled with -fsanitize=thread.
 bool has_instrumentation(const ElfFile& binary);
+
+// Returns the C and C++ sources of `binary`, GoogleTest's aside, that have no instrumentation. It
+// is empty if the local symbols were stripped.
+std::set<std::string> list_uninstrumented_sources(const ElfFile& binary);
 
 }  // namespace heddle

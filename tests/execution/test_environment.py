@@ -12,10 +12,9 @@ from support.compiler import compile_text
 ADDRESS_PROGRAM = """
 #include <errno.h>
 #include <stdio.h>
-#include <string.h>
 #include <sys/auxv.h>
 #include <unistd.h>
-#include <typeinfo>
+#include <exception>
 #include "test_threads.h"
 
 static const void* sink;
@@ -27,7 +26,7 @@ static void publish_text(const char* text) {
 }
 static void publish_addresses() {
   int local = 0;
-  const void* addresses[] = {&local, &errno, stdout, &typeid(int), malloc(1), (void*)strlen};
+  const void* addresses[] = {&local, &errno, stdout, (void*)std::terminate, malloc(1)};
   for (const void* address : addresses) publish_value(address);
 }
 int main(int, char** arguments, char** environment) {

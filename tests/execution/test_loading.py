@@ -1,10 +1,11 @@
 """Programs that cannot be loaded get exit code 2 and a message that names the cause."""
 
+import re
 import shutil
 
 import pytest
 
-from support.compiler import compile_program, compile_text
+from support.compiler import COMPILERS, compile_program, compile_text
 
 EMPTY_PROGRAM = "int main(void) { return 0; }"
 
@@ -71,3 +72,12 @@ def test_uninstrumented_release_store_is_refused_unless_allowed(client):
 
     arguments = ("--allow-uninstrumented", "flag.c", "--", binary)
     assert "flag.c" in client.run_command("run", *arguments, exit_codes=(0,)).stdout
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_report_lists_sources_without_instrumentation(client, compiler):
+    options = {"flags": ("-c", "-g0"), "output_name": "plain.o", "instrument": False}
+    plain_object = compile_text("int get_value(int* p) { return *p; }", "plain.c", **options)
+    binary = compile_text(EMPTY_PROGRAM, "main.c", compiler=compiler, flags=(plain_object,))
+    report = client.run_command("run", "--", binary, exit_codes=(0,)).stdout
+    assert re.findall(r"all functions of (\S+)", report) == ["plain.c"]

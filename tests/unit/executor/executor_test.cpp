@@ -136,6 +136,8 @@ TEST_P(ReplayExecutorTest, ChildMayDifferFromTheSwitchOn) {
   EXPECT_EQ(summarize_executions(), "rrrr");
 }
 
+TEST_P(ReplayExecutorTest, BlockedProcessIsKilled) { expect_recovery_from_failure("blocks"); }
+
 TEST_P(AutoExecutorTest, ReplaysOnlyTheScheduleThatNeedsIt) {
   execute_all("needs_replay");
   EXPECT_EQ(summarize_executions(), "rmrm");
