@@ -57,6 +57,7 @@ struct ThreadRegion {
 inline constexpr ThreadRegion kThreadAreas{0x6000'0000'0000, 128 * kMebibyte};
 inline constexpr ThreadRegion kHeaps{0x6100'0000'0000, 32 * kGibibyte};
 inline constexpr ThreadRegion kHugePageHeaps{0x6a00'0000'0000, 32 * kGibibyte};
+inline constexpr ThreadRegion kAnonymousMappings{0x5800'0000'0000, 16 * kGibibyte};
 
 // A thread area holds, from low to high: a guard, the stack, static TLS and the thread descriptor.
 constexpr AddressRange get_stack_range(ThreadId thread) {

@@ -150,6 +150,18 @@ internal heddle_run_helper
   .cfi_endproc
 .endm
 
+// GCC announces an unaligned word as a range. Other sizes continue after the macro.
+.macro range_callback kind
+  .cfi_startproc
+  internal heddle_\kind\()_range_callback
+  exported __tsan_\kind\()_range
+  .irp size, 8, 4, 2, 16
+    cmp $\size, %rsi
+    je .L\kind\size
+  .endr
+  .cfi_endproc
+.endm
+
 exported memcpy
 exported memmove
   helper_call heddle_on_memmove, jmp *heddle_libc_memmove(%rip)
@@ -158,10 +170,10 @@ exported memset
 exported memcmp
 exported bcmp
   helper_call heddle_on_memcmp, jmp *heddle_libc_memcmp(%rip)
-exported __tsan_read_range
+  range_callback read
 internal heddle_check_read
   helper_call heddle_on_check_read, ret
-exported __tsan_write_range
+  range_callback write
 internal heddle_check_write
   helper_call heddle_on_check_write, ret
 internal heddle_mark_allocated

@@ -61,11 +61,17 @@ constexpr bool are_conflicting(AccessKind left, AccessKind right) {
   return !(is_atomic(left) && is_atomic(right)) && !(is_read(left) && is_read(right));
 }
 
-// For one page, a segment's kAllocate comes before its reads and writes, and its kFree after them.
+// Page numbers instead of addresses.
+using PageRange = AddressRange;
+
+// A segment lists its kAllocate accesses before its reads and writes, and kFree after them.
 struct PageAccess {
   uint64_t page : 56;
   AccessKind kind : 8;
   ByteSet bytes;
+  uint64_t page_count = 1;  // More only for whole pages.
+
+  PageRange get_pages() const { return {page, page + page_count}; }
 };
 
 }  // namespace heddle::runtime

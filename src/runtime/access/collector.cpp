@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/support/line.h"
-
 namespace heddle::runtime {
 namespace {
+
+// Scattered accesses leave their marks in memory that is no longer cached.
+constexpr size_t kPrefetchDistance = 6;
+constexpr int kMaxPrefetchedLineCount = 24;
 
 template <Mark kMark>
 uint64_t get_marked_bytes(const Line& marks) {
@@ -21,6 +23,14 @@ bool has_uniform_marks(const uint8_t* shadow) {
   return true;
 }
 
+void prefetch_marks(uint64_t page) {
+  const uint64_t lines = get_flagged_lines(page);
+  if (std::popcount(lines) > kMaxPrefetchedLineCount) return;
+  for_each_bit(lines, [&](uint64_t line) {
+    __builtin_prefetch(get_shadow(page * kPageSize + line * kLineSize), 1);
+  });
+}
+
 }  // namespace
 
 inline void AccessCollector::MarkedBytes::add_line(uint64_t line, uint64_t mask) {
@@ -30,72 +40,102 @@ inline void AccessCollector::MarkedBytes::add_line(uint64_t line, uint64_t mask)
   masks[mask_count++] = mask;
 }
 
+inline void AccessCollector::PageMarks::add_line(uint64_t line, const Line& marks) {
+  const uint64_t read_mask = get_marked_bytes<kCheckedRead>(marks);
+  const uint64_t write_mask = get_marked_bytes<kCheckedWrite>(marks);
+  const uint64_t allocated_mask = get_marked_bytes<kAllocated>(marks);
+  const uint64_t freed_mask = get_marked_bytes<kFreed>(marks);
+  input.add_line(line, get_marked_bytes<kInput>(marks));
+  written.add_line(line, get_marked_bytes<kWritten>(marks));
+  accessed[0].add_line(line, allocated_mask);
+  accessed[1].add_line(line, read_mask & ~write_mask);
+  // A free is a write, and an allocation may hide a free of the same segment.
+  accessed[2].add_line(line, write_mask | allocated_mask | freed_mask);
+  accessed[3].add_line(line, freed_mask);
+  checked_writes |= write_mask;
+  uses_after_free |= freed_mask & (read_mask | write_mask);
+}
+
 void AccessCollector::collect_marks(AddressRange own_stack) {
-  accesses_.clear();
   effects_.clear();
   masks_end_ = masks_begin_;
   has_shared_write_ = false;
-  const std::span pages(page_tracker->touched_pages, page_tracker->touched_page_count);
-  // An access flags only the line of its first byte.
-  for (const TouchedPage& touched : pages) {
-    uint8_t* next_flags = get_line_flags((touched.page + 1) * kPageSize);
-    if (next_flags[-1] != 0) next_flags[0] = 1;
+  const std::span pages(page_tracker->touched_pages, std::exchange(page_tracker->touched_page_count, 0));
+  std::ranges::sort(pages, {}, &TouchedPage::page);
+  uint64_t continued_page = 0;
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if (index + kPrefetchDistance < pages.size()) prefetch_marks(pages[index + kPrefetchDistance].page);
+    const uint64_t page = pages[index].page;
+    PageMarks marks;
+    if (take_page_marks(page, page == continued_page, marks)) continued_page = page + 1;
+    add_page(pages[index], marks);
+    has_shared_write_ |= marks.checked_writes != 0 && !own_stack.contains(page * kPageSize);
   }
-  for (const TouchedPage& touched : pages) collect_page(touched, own_stack);
-  page_tracker->touched_page_count = 0;
+  accesses_.clear();
+  for (std::vector<PageAccess>& accesses : accesses_by_kind_) {
+    accesses_.insert(accesses_.end(), accesses.begin(), accesses.end());
+    accesses.clear();
+  }
 }
 
-void AccessCollector::collect_page(TouchedPage touched, AddressRange own_stack) {
-  const uint64_t address = touched.page * kPageSize;
-  PageTracker::PageStatus& status = page_tracker->statuses[touched.page];
-  status.is_listed = false;
-  get_page_flag(touched.page) = 0;
+// An access flags only the line of its first byte, so a line whose last byte is marked is continued
+// by the next. Returns whether that applies to the page's last line.
+bool AccessCollector::take_page_marks(uint64_t page, bool is_continued, PageMarks& marks) {
+  PageTracker::PageStatus& status = page_tracker->statuses[page];
+  const uint8_t page_marks = status.whole_page_marks;
+  marks.uses_after_free = status.has_use_after_free ? 1 : 0;
+  status = {.is_watched = status.is_watched};
+  get_page_flag(page) = 0;
+
   const Line zero = Line::fill(0);
-  uint64_t lines = ~Line::load(get_line_flags(address)).get_equal_bytes(zero);
-  if (lines == 0) {
-    effects_.push_back({touched});
-    return;
+  uint64_t lines = get_flagged_lines(page);
+  if (lines != 0) zero.store(get_line_flags(page * kPageSize));
+  uint8_t* shadow = get_shadow(page * kPageSize);
+  if (is_continued && shadow[0] != 0) lines |= 1;
+
+  // The marks of the whole page came first.
+  const __m256i added = Line::fill(page_marks).low;
+  const __m256i kept = Line::fill((page_marks & kTouched) != 0 ? ~kInput : UINT8_MAX).low;
+  const auto add_line = [&](uint64_t line, const Line& stored) {
+    marks.add_line(line, {(stored.low & kept) | added, (stored.high & kept) | added});
+  };
+  marks.is_uniform = lines == 0 || (lines == kAllBits && has_uniform_marks(shadow));
+  if (marks.is_uniform) {
+    if (lines != 0 || page_marks != 0) add_line(0, lines == 0 ? zero : Line::load(shadow));
+    for_each_bit(lines, [&](uint64_t line) { zero.store(shadow + line * kLineSize); });
+    return lines != 0;
   }
-  zero.store(get_line_flags(address));
-  lines |= lines << 1;
+  for (lines = page_marks != 0 ? kAllBits : lines; lines != 0;) {
+    const uint64_t line = std::countr_zero(lines);
+    uint8_t* stored = shadow + line * kLineSize;
+    is_continued = stored[kLineSize - 1] != 0;
+    lines &= lines - 1;
+    if (is_continued) lines |= uint64_t{2} << line;
+    is_continued &= line == kLinesPerPage - 1;
+    add_line(line, Line::load(stored));
+    zero.store(stored);
+  }
+  return is_continued;
+}
 
-  // One line stands for all lines of a uniform page.
-  uint8_t* shadow = get_shadow(address);
-  const bool is_uniform = lines == kAllBits && has_uniform_marks(shadow);
-  MarkedBytes input, written, allocated, read, changed, freed;
-  uint64_t checked_writes = 0;
-  uint64_t uses_after_free = std::exchange(status.has_use_after_free, false) ? 1 : 0;
-  for_each_bit(is_uniform ? 1 : lines, [&](uint64_t line) {
-    const Line marks = Line::load(shadow + line * kLineSize);
-    const uint64_t read_mask = get_marked_bytes<kCheckedRead>(marks);
-    const uint64_t write_mask = get_marked_bytes<kCheckedWrite>(marks);
-    const uint64_t allocated_mask = get_marked_bytes<kAllocated>(marks);
-    const uint64_t freed_mask = get_marked_bytes<kFreed>(marks);
-    input.add_line(line, get_marked_bytes<kInput>(marks));
-    written.add_line(line, get_marked_bytes<kWritten>(marks));
-    allocated.add_line(line, allocated_mask);
-    read.add_line(line, read_mask & ~write_mask);
-    // A free is a write, and an allocation may hide a free of the same segment.
-    changed.add_line(line, write_mask | allocated_mask | freed_mask);
-    freed.add_line(line, freed_mask);
-    checked_writes |= write_mask;
-    uses_after_free |= freed_mask & (read_mask | write_mask);
-  });
-  for_each_bit(lines, [&](uint64_t line) { zero.store(shadow + line * kLineSize); });
-
+void AccessCollector::add_page(const TouchedPage& touched, const PageMarks& marks) {
+  static constexpr std::array kKinds{AccessKind::kAllocate, AccessKind::kRead, AccessKind::kWrite, AccessKind::kFree};
   const auto to_byte_set = [&](const MarkedBytes& bytes) {
-    return is_uniform && bytes.lines != 0 ? ByteSet{kAllBits} : store_bytes(bytes);
+    return marks.is_uniform && bytes.lines != 0 ? ByteSet{kAllBits} : store_bytes(bytes);
   };
-  const auto add_access = [&](AccessKind kind, const MarkedBytes& bytes) {
-    if (bytes.lines != 0) accesses_.push_back({touched.page, kind, to_byte_set(bytes)});
-  };
-  add_access(AccessKind::kAllocate, allocated);
-  add_access(AccessKind::kRead, read);
-  add_access(AccessKind::kWrite, changed);
-  add_access(AccessKind::kFree, freed);
-  if (uses_after_free != 0) accesses_.push_back({touched.page, AccessKind::kUseAfterFree});
-  effects_.push_back({touched, to_byte_set(input), to_byte_set(written)});
-  has_shared_write_ |= checked_writes != 0 && !own_stack.contains(address);
+  for (size_t index = 0; index < kKinds.size(); ++index) {
+    if (marks.accessed[index].lines == 0) continue;
+    const PageAccess access{touched.page, kKinds[index], to_byte_set(marks.accessed[index])};
+    std::vector<PageAccess>& accesses = accesses_by_kind_[index];
+    if (!accesses.empty() && access.bytes.is_whole_page() && accesses.back().bytes.is_whole_page() &&
+        accesses.back().get_pages().end == access.page) {
+      ++accesses.back().page_count;
+    } else {
+      accesses.push_back(access);
+    }
+  }
+  if (marks.uses_after_free != 0) accesses_by_kind_[0].push_back({touched.page, AccessKind::kUseAfterFree});
+  effects_.push_back({touched, to_byte_set(marks.input), to_byte_set(marks.written)});
 }
 
 ByteSet AccessCollector::store_bytes(const MarkedBytes& bytes) {

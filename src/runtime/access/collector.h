@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "runtime/access/access_set.h"
-#include "runtime/access/marks.h"
+#include "runtime/access/range_marks.h"
 
 namespace heddle::runtime {
 
@@ -41,9 +41,22 @@ class AccessCollector {
     void add_line(uint64_t line, uint64_t mask);
   };
 
-  void collect_page(TouchedPage touched, AddressRange own_stack);
+  struct PageMarks {
+    MarkedBytes input;
+    MarkedBytes written;
+    std::array<MarkedBytes, 4> accessed;  // Allocated, read, written and freed.
+    uint64_t checked_writes = 0;
+    uint64_t uses_after_free = 0;
+    bool is_uniform = false;  // The first line stands for all.
+
+    void add_line(uint64_t line, const Line& marks);
+  };
+
+  static bool take_page_marks(uint64_t page, bool is_continued, PageMarks& marks);
+  void add_page(const TouchedPage& touched, const PageMarks& marks);
   ByteSet store_bytes(const MarkedBytes& bytes);
 
+  std::array<std::vector<PageAccess>, 4> accesses_by_kind_;
   std::vector<PageAccess> accesses_;
   std::vector<PageEffect> effects_;
   uint64_t* masks_begin_ = reinterpret_cast<uint64_t*>(reserve_host_memory(64 * kGibibyte));

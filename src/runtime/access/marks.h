@@ -28,21 +28,28 @@ struct PageContent;
 
 struct TouchedPage {
   uint64_t page;
-  PageContent* original_content;  // For the use of `prepare_page`.
+  // For the use of `prepare_page`.
+  PageContent* original_content;
+  uint64_t prepared_size;
 };
 
 struct PageTracker {
   struct PageStatus {
-    bool is_listed;
+    uint32_t list_number;      // 0, or 1 + the page's index in `touched_pages`.
+    uint8_t whole_page_marks;  // Set on all bytes before any mark in the shadow.
     bool has_use_after_free;  // Of a block that the segment then allocated again.
     bool is_watched;          // Accesses go to the RaceReporter as well.
   };
 
+  void watch_page(uint64_t page) { has_watched_pages = statuses[page].is_watched = true; }
+
   PageTable<PageStatus> statuses;
+  bool has_watched_pages = false;
   TouchedPage* touched_pages = reinterpret_cast<TouchedPage*>(reserve_host_memory(4 * kGibibyte));
   uint64_t touched_page_count = 0;
-  // Runs before the segment's first access to a page. Must not use vector registers.
-  void (*prepare_page)(TouchedPage&) = nullptr;
+  // Runs before the segment's first access to the first `size` bytes of a page. Must not use vector
+  // registers.
+  void (*prepare_page)(TouchedPage&, uint64_t size) = nullptr;
 };
 
 extern PageTracker* page_tracker;

@@ -34,6 +34,38 @@ bool update_shadow(uint8_t* shadow, uint64_t size, uint8_t marks) {
   return _mm256_testz_si256(previous_marks, repeat_byte(kCheckedAccess)) == 0;
 }
 
+// The range must be within one page.
+bool mark_bytes(AddressRange range, uint8_t marks) {
+  // Volatile, or the compiler calls memset for one or two bytes.
+  for (volatile uint8_t* flag = get_line_flags(range.begin); flag <= get_line_flags(range.end - 1); ++flag) {
+    *flag = 1;
+  }
+  return update_shadow(get_shadow(range.begin), range.size(), marks);
+}
+
+// Marks a whole page without using its shadow. That needs a shadow without marks, which the last
+// line of the previous page may also have set.
+bool try_mark_whole_page(uint64_t page, uint8_t marks) {
+  PageTracker::PageStatus& status = page_tracker->statuses[page];
+  if (status.is_watched || get_flagged_lines(page) != 0 ||
+      (get_line_flags(page * kPageSize)[-1] != 0 && *get_shadow(page * kPageSize) != 0)) {
+    return false;
+  }
+  status.whole_page_marks |= (status.whole_page_marks & kTouched) != 0 ? marks & ~kInput : marks;
+  return true;
+}
+
+void mark_heap_event(AddressRange range, uint8_t marks) {
+  const uint64_t page = range.begin / kPageSize;
+  PageTracker::PageStatus& status = page_tracker->statuses[page];
+  // The event removes checked accesses, so those must be in the shadow.
+  if (const uint8_t checked = status.whole_page_marks & kCheckedAccess) {
+    status.whole_page_marks &= ~kCheckedAccess;
+    mark_bytes({page * kPageSize, (page + 1) * kPageSize}, checked);
+  }
+  if (mark_bytes(range, marks) && marks == kAllocated) status.has_use_after_free = true;
+}
+
 }  // namespace
 
 bool mark_range(AddressRange range, uint8_t marks) {
@@ -45,11 +77,10 @@ bool mark_range(AddressRange range, uint8_t marks) {
       heddle_touch_page(page);
       is_watched |= get_page_flag(page) == 0;
     }
-    for (volatile uint8_t* flag = get_line_flags(begin); flag <= get_line_flags(end - 1); ++flag) {
-      *flag = 1;
-    }
-    if (update_shadow(get_shadow(begin), end - begin, marks) && marks == kAllocated) {
-      page_tracker->statuses[page].has_use_after_free = true;
+    if (marks == kAllocated || marks == kFreed) {
+      mark_heap_event({begin, end}, marks);
+    } else if (end - begin < kPageSize || !try_mark_whole_page(page, marks)) {
+      mark_bytes({begin, end}, marks);
     }
     begin = end;
   }

@@ -2,8 +2,13 @@
 #pragma once
 
 #include "runtime/access/marks.h"
+#include "runtime/support/line.h"
 
 namespace heddle::runtime {
+
+inline uint64_t get_flagged_lines(uint64_t page) {
+  return ~Line::load(get_line_flags(page * kPageSize)).get_equal_bytes(Line::fill(0));
+}
 
 // Adds `marks` to the bytes of `range`, which must be guest memory. kInput applies only to bytes
 // that were not touched before. kFreed replaces the checked accesses, and kAllocated replaces

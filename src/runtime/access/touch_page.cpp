@@ -12,11 +12,13 @@ extern "C" void heddle_touch_page(uint64_t page) {
   for (uint64_t listed_page = page; listed_page <= page + 1; ++listed_page) {
     PageTracker::PageStatus& status = tracker.statuses[listed_page];
     is_watched |= status.is_watched;
-    if (status.is_listed) continue;
-    status.is_listed = true;
-    TouchedPage& touched = tracker.touched_pages[tracker.touched_page_count++];
-    touched = {listed_page, nullptr};
-    if (tracker.prepare_page != nullptr) tracker.prepare_page(touched);
+    if (status.list_number == 0) {
+      tracker.touched_pages[tracker.touched_page_count++] = {listed_page, nullptr};
+      status.list_number = tracker.touched_page_count;
+    }
+    if (tracker.prepare_page != nullptr) {
+      tracker.prepare_page(tracker.touched_pages[status.list_number - 1], listed_page == page ? kPageSize : kLineSize);
+    }
   }
   get_page_flag(page) = is_watched ? 0 : 1;
 }

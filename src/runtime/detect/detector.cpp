@@ -10,9 +10,9 @@ namespace heddle::runtime {
 
 void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess> accesses) {
   // The writes of a segment include its frees, which are never ignored.
-  const bool ignores_reads = ignore_depths_[accessor.thread] > 0;
+  if (ignore_depths_[accessor.thread] <= 0) return filter_accesses(accessor, accesses);
   for (const PageAccess& access : accesses) {
-    if (!ignores_reads || access.kind != AccessKind::kRead) filter_access(accessor, access);
+    if (access.kind != AccessKind::kRead) filter_accesses(accessor, {&access, 1});
   }
 }
 
@@ -32,28 +32,33 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
   auto* mask = undo_log_.allocate<uint64_t>();
   *mask = ~(kAllBits << range.size()) << (range.begin % kLineSize);
   const uint64_t page = range.begin / kPageSize;
-  filter_access(accessor,
-                {page, kind, {uint64_t{1} << (range.begin % kPageSize / kLineSize), mask}});
+  const PageAccess access{page, kind, {uint64_t{1} << (range.begin % kPageSize / kLineSize), mask}};
+  filter_accesses(accessor, {&access, 1});
   if (page_tracker->statuses[page].is_watched) add_watched_access(accessor, kind, range, context);
 }
 
 void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
                               const Context& context) {
-  bool is_watched = false;
-  for (uint64_t page = range.begin / kPageSize; page * kPageSize < range.end; ++page) {
-    if (kind == AccessKind::kFree) filter_access(accessor, {page, AccessKind::kWrite, {kAllBits}});
-    filter_access(accessor, {page, kind, {kAllBits}});
-    is_watched |= page_tracker->statuses[page].is_watched;
+  const PageRange pages{range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize};
+  if (kind != AccessKind::kAllocate) {
+    const PageAccess access{pages.begin, kind == AccessKind::kFree ? AccessKind::kWrite : kind, {kAllBits}, pages.size()};
+    filter_accesses(accessor, {&access, 1});
   }
-  if (is_watched) add_watched_access(accessor, kind, range, context);
+  if (kind != AccessKind::kUseAfterFree) filter_.set_pages_freed(pages, kind == AccessKind::kFree);
+  if (page_tracker->has_watched_pages) add_watched_access(accessor, kind, range, context);
 }
 
-void Detector::filter_access(const Accessor& accessor, const PageAccess& access) {
-  // The system libraries protect their own data by atomics that are not instrumented.
-  if (filter_.add_access(accessor, access) && !page_tracker->statuses[access.page].is_watched &&
-      !is_in_system_library(access.page * kPageSize)) {
-    suspect_pages_.insert(access.page);
+void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
+  filter_.add_accesses(accessor, accesses);
+  for (const PageRange& pages : filter_.get_suspect_pages()) {
+    for (uint64_t page = pages.begin; page < pages.end; ++page) {
+      // The system libraries protect their own data by atomics that are not instrumented.
+      if (!page_tracker->statuses[page].is_watched && !is_in_system_library(page * kPageSize)) {
+        suspect_pages_.insert(page);
+      }
+    }
   }
+  filter_.get_suspect_pages().clear();
 }
 
 }  // namespace heddle::runtime

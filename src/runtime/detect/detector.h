@@ -45,7 +45,7 @@ class Detector {
   const std::vector<control::RawFinding>& get_findings() const { return reporter_.get_findings(); }
 
  private:
-  void filter_access(const Accessor& accessor, const PageAccess& access);
+  void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
 
   UndoLog& undo_log_;
   RaceFilter filter_;

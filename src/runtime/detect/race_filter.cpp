@@ -20,22 +20,63 @@ std::array<uint64_t, 4> get_granules(const ByteSet& bytes) {
 
 }  // namespace
 
-bool RaceFilter::add_access(const Accessor& accessor, const PageAccess& access) {
-  if (access.kind == AccessKind::kUseAfterFree) return true;
-  PageRecord& record = records_[access.page];
-  if (access.kind == AccessKind::kAllocate || access.kind == AccessKind::kFree) {
-    set_freed(record, access.bytes, access.kind == AccessKind::kFree);
-    return false;
+void RaceFilter::add_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
+  // Where accesses of `gap_kind` are known not to race with a run.
+  PageRange gap;
+  AccessKind gap_kind = AccessKind::kRead;
+  for (const PageAccess& access : accesses) {
+    const PageRange pages = access.get_pages();
+    const bool is_recorded = static_cast<size_t>(access.kind) < kRecordedKindCount;
+    const bool is_run = is_recorded && access.page_count > 1;
+    const bool is_in_gap = access.kind == gap_kind && gap.contains(pages.begin) && pages.end <= gap.end;
+    if (is_recorded && !is_in_gap && (is_run || runs_.may_contain(access.page))) {
+      gap = runs_.find_conflicts(accessor.thread, gap_kind = access.kind, pages, suspect_pages_);
+    }
+    if (is_run) {
+      add_run(accessor, access);
+    } else {
+      for (uint64_t page = pages.begin; page < pages.end; ++page) add_page_access(accessor, page, access);
+    }
   }
-  bool is_suspect = has_conflict(record, accessor.thread, access);
+}
+
+void RaceFilter::set_pages_freed(PageRange pages, bool is_freed) {
+  freed_pages_.for_each_word(pages, [&](uint64_t& word, uint64_t mask, uint64_t /*first_page*/) {
+    undo_log_.modify(word) = is_freed ? word | mask : word & ~mask;
+  });
+}
+
+void RaceFilter::add_run(const Accessor& accessor, const PageAccess& access) {
+  const PageRange pages = access.get_pages();
+  freed_pages_.for_each_member(pages, [&](uint64_t page) { suspect_pages_.push_back({page, page + 1}); });
+  pages_with_records_.for_each_member(pages, [&](uint64_t page) { check_page(accessor.thread, page, access); });
+  if (!accessor.is_alone) runs_.add_run(accessor.thread, accessor.time, access.kind, pages);
+}
+
+void RaceFilter::add_page_access(const Accessor& accessor, uint64_t page, const PageAccess& access) {
+  if (access.kind == AccessKind::kUseAfterFree || freed_pages_.contains(page)) {
+    suspect_pages_.push_back({page, page + 1});
+  } else if (access.kind == AccessKind::kAllocate || access.kind == AccessKind::kFree) {
+    pages_with_records_.insert(page);
+    set_freed(records_[page], access.bytes, access.kind == AccessKind::kFree);
+  } else {
+    if (pages_with_records_.contains(page)) check_page(accessor.thread, page, access);
+    if (accessor.is_alone) return;
+    pages_with_records_.insert(page);
+    append_entry(records_[page], accessor, access);
+  }
+}
+
+void RaceFilter::check_page(ThreadId thread, uint64_t page, const PageAccess& access) {
+  const PageRecord& record = records_[page];
+  bool is_suspect = has_conflict(record, thread, access);
   if (record.freed != nullptr) {
     const FreedBits granules = get_granules(access.bytes);
     for (size_t index = 0; index < granules.size(); ++index) {
       is_suspect |= (granules[index] & (*record.freed)[index]) != 0;
     }
   }
-  if (!accessor.is_alone) append_entry(record, accessor, access);
-  return is_suspect;
+  if (is_suspect) suspect_pages_.push_back({page, page + 1});
 }
 
 void RaceFilter::set_freed(PageRecord& record, const ByteSet& bytes, bool is_freed) {

@@ -4,10 +4,10 @@
 #pragma once
 
 #include <array>
+#include <span>
 #include <vector>
 
-#include "runtime/access/access_set.h"
-#include "runtime/detect/happens_before.h"
+#include "runtime/detect/run_history.h"
 
 namespace heddle::runtime {
 
@@ -20,10 +20,15 @@ class RaceFilter {
   };
 
   RaceFilter(UndoLog& undo_log, const HappensBefore& happens_before)
-      : undo_log_(undo_log), happens_before_(happens_before) {}
+      : undo_log_(undo_log), happens_before_(happens_before), runs_(undo_log, happens_before) {}
 
-  // Returns whether the access is suspect. Its masks must outlive the schedule.
-  bool add_access(const Accessor& accessor, const PageAccess& access);
+  // The masks must outlive the schedule.
+  void add_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
+  // For a heap block of whole pages.
+  void set_pages_freed(PageRange pages, bool is_freed);
+
+  // The pages of suspect accesses. The caller may clear the list.
+  std::vector<PageRange>& get_suspect_pages() { return suspect_pages_; }
 
  private:
   static constexpr size_t kRecordedKindCount = 4;  // kRead to kAtomicWrite.
@@ -54,6 +59,9 @@ class RaceFilter {
     const FreedBits* freed;  // Null if nothing is freed.
   };
 
+  void add_run(const Accessor& accessor, const PageAccess& access);
+  void add_page_access(const Accessor& accessor, uint64_t page, const PageAccess& access);
+  void check_page(ThreadId thread, uint64_t page, const PageAccess& access);
   void set_freed(PageRecord& record, const ByteSet& bytes, bool is_freed);
   bool has_conflict(const PageRecord& record, ThreadId thread, const PageAccess& access) const;
   void append_entry(PageRecord& record, const Accessor& accessor, const PageAccess& access);
@@ -61,6 +69,10 @@ class RaceFilter {
   UndoLog& undo_log_;
   const HappensBefore& happens_before_;
   PageTable<PageRecord> records_;
+  PageBitmap pages_with_records_;  // Of all schedules so far.
+  PageBitmap freed_pages_;
+  RunHistory runs_;
+  std::vector<PageRange> suspect_pages_;
 };
 
 }  // namespace heddle::runtime

@@ -31,6 +31,7 @@ using FreeLists = std::array<BlockHeader*, kSizeClassCount>;
 struct ThreadHeap {
   uint64_t used_bytes;
   uint64_t used_huge_page_bytes;
+  uint64_t used_mapping_bytes;
   uint64_t cached_large_bytes;
   FreeLists free_lists;
 };

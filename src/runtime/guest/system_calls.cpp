@@ -18,6 +18,7 @@
 #include "runtime/guest/files.h"
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/machine_identity.h"
+#include "runtime/guest/mappings.h"
 
 namespace heddle::runtime {
 namespace {
@@ -84,12 +85,6 @@ CallResult emulate_scheduling_call(const SystemCall& call) {
       return gettimeofday(get_pointer<timeval>(call, 0), nullptr);
     case SYS_time:
       return time(get_pointer<time_t>(call, 0));
-    case SYS_madvise: {  // Hints that change no data.
-      const uint64_t advice = call.arguments[2];
-      const bool is_hint =
-          advice <= MADV_WILLNEED || advice == MADV_HUGEPAGE || advice == MADV_NOHUGEPAGE;
-      return is_hint ? CallResult(0) : std::nullopt;
-    }
     case SYS_sched_getparam:
       *get_pointer<sched_param>(call, 1) = {};
       return 0;
@@ -242,7 +237,7 @@ CallResult emulate_random_device_call(const SystemCall& call) {
 
 extern "C" int64_t heddle_emulate_system_call(const SystemCall* call) {
   for (auto emulate_call : {emulate_scheduling_call, emulate_identity_call, emulate_signal_call,
-                            emulate_output_call, emulate_random_device_call}) {
+                            emulate_output_call, emulate_random_device_call, emulate_mapping_call}) {
     if (const CallResult result = emulate_call(*call)) return *result;
   }
   // With kNoWait, a loop that polls a file counts as polling for fair scheduling.

@@ -35,34 +35,52 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   if (!has_snapshot_) return NativeMachine::run_segment(thread, context, reply);
   const SegmentKey key{reply, context, thread};
   const SegmentEntry* entry = cache_.find_entry(key, memory_);
-  if (entry == nullptr) return record_segment(key);
-  ++reuse_count_;
-  entry->apply_outputs(memory_);
-  return entry->get_result();
+  if (entry != nullptr) {
+    ++reuse_count_;
+    entry->apply_outputs(memory_);
+  } else if (get_cache_bytes() > get_cache_limit_bytes() + kMaxOverflowBytes) {
+    return edited_result_ = {.request = make_replay_request("a schedule that does not fit into the cache")};
+  } else {
+    entry = &record_segment(key);
+  }
+  if (std::ranges::any_of(memory_.get_unmapped_ranges(), [&](PageRange pages) { return entry->touches_pages(pages); })) {
+    return edited_result_ = {.request = make_replay_request("an access to unmapped memory")};
+  }
+  const SegmentResult& result = entry->get_result();
+  return result.request.header.service == Service::kSystemCall ? simulate_system_call(result) : result;
 }
 
-const SegmentResult& MemoizingMachine::record_segment(const SegmentKey& key) {
-  if (get_cache_bytes() > get_cache_limit_bytes() + kMaxOverflowBytes) {
-    overflow_result_.request = make_replay_request("a schedule that does not fit into the cache");
-    return overflow_result_;
-  }
-  SegmentResult result =
-      execute_segment(key.thread, key.context, key.reply,
+const SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
+  SegmentResult result = execute_segment(key.thread, key.context, key.reply,
                       translator_.get_translation(key.context.rip), translated_collector_);
   Request& request = result.request;
-  if (request.header.service == Service::kSystemCall) {
-    request = make_replay_request("a system call on files or memory mappings");
-  } else if (request.header.service == Service::kCrash && request.value != 0 &&
-             request.value != SIGABRT) {
+  if (request.header.service == Service::kCrash && request.value != 0 && request.value != SIGABRT) {
     request = make_replay_request("a fault in translated code");
   }
-  return cache_.add_entry(key, result, translated_collector_, memory_).get_result();
+  return cache_.add_entry(key, result, translated_collector_, memory_);
+}
+
+// Only munmap can be simulated: the pages stay, and a later access to them needs a replay.
+const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult& result) {
+  load_memory({result.request.object, result.request.object + sizeof(SystemCall)});
+  const SystemCall call = *to_pointer<SystemCall>(result.request.object);
+  const AddressRange range{call.arguments[0], call.arguments[0] + call.arguments[1]};
+  if (call.number != SYS_munmap || range.begin % kPageSize != 0 || range.begin >= range.end ||
+      !kGuestMemory.contains(range.begin) || !kGuestMemory.contains(range.end)) {
+    return edited_result_ = {.request = make_replay_request("a system call on files or memory mappings")};
+  }
+  memory_.unmap_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize});
+  set_system_call_result(call, 0, edited_result_ = result);
+  return edited_result_;
 }
 
 bool MemoizingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
   if (!has_snapshot_) return NativeMachine::read_word(address, size, value);
   const uint8_t* bytes = kGuestMemory.contains(address) ? memory_.read_bytes(address) : nullptr;
   if (bytes == nullptr) return false;
+  for (const PageRange& pages : memory_.get_unmapped_ranges()) {
+    if (pages.contains(address / kPageSize)) return false;
+  }
   if (address % kPageSize <= kPageSize - sizeof value) {
     std::memcpy(&value, bytes, sizeof value);
     value &= ~Word{0} >> (8 * (sizeof value - size));

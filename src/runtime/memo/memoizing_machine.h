@@ -26,7 +26,8 @@ class MemoizingMachine final : public NativeMachine {
   void shrink_cache();
 
  private:
-  const SegmentResult& record_segment(const SegmentKey& key);
+  const SegmentEntry& record_segment(const SegmentKey& key);
+  const SegmentResult& simulate_system_call(const SegmentResult& result);
   uint64_t get_cache_bytes();
   uint64_t get_cache_limit_bytes() const;
 
@@ -35,7 +36,7 @@ class MemoizingMachine final : public NativeMachine {
   SegmentCache cache_;
   Translator translator_;
   AccessCollector translated_collector_;
-  SegmentResult overflow_result_;
+  SegmentResult edited_result_;
   uint64_t fixed_host_bytes_ = 0;
   uint64_t reuse_count_ = 0;
 };

@@ -10,15 +10,22 @@ void VersionedMemory::load_page(uint64_t page) {
   pages_[page].state = State::kLoaded;
 }
 
-void VersionedMemory::prepare_page(TouchedPage& touched) {
-  VersionedMemory& memory = *instance_;
-  memory.load_page(touched.page);
-  State& state = memory.pages_[touched.page].state;
-  if (state != State::kUnseen && state != State::kModified) return;
-  touched.original_content = memory.store_.allocate_buffer();
-  if (!heddle_copy_or_fail(touched.original_content, to_pointer(touched.page * kPageSize),
-                           kPageSize)) {
-    state = State::kUnmapped;
+void VersionedMemory::prepare_page(TouchedPage& touched, uint64_t size) {
+  Page& page = instance_->pages_[touched.page];
+  const uint64_t offset = touched.prepared_size;
+  if (page.state == State::kUnseen) size = kPageSize;
+  if (offset >= size) return;
+  touched.prepared_size = size;
+  uint8_t* bytes = to_pointer(touched.page * kPageSize + offset);
+  if (page.state == State::kDeferred) {
+    heddle_copy_or_fail(bytes, page.content->bytes + offset, size - offset);
+    if (size == kPageSize) page.state = State::kLoaded;
+  } else if (page.state == State::kModified) {
+    if (offset == 0) touched.original_content = instance_->store_.allocate_buffer();
+    heddle_copy_or_fail(touched.original_content->bytes + offset, bytes, size - offset);
+  } else if (page.state == State::kUnseen) {
+    touched.original_content = instance_->store_.allocate_buffer();
+    if (!heddle_copy_or_fail(touched.original_content, bytes, kPageSize)) page.state = State::kUnmapped;
   }
 }
 

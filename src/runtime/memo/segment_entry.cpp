@@ -55,8 +55,10 @@ SegmentEntry::SegmentEntry(const SegmentKey& key, const SegmentResult& result,
   for (PageAccess& access : accesses_) access.bytes = adopt_bytes(access.bytes, collector);
   result_.accesses = accesses_;
   for (const PageEffect& effect : collector.get_effects()) record_page(effect, collector, memory);
-  std::ranges::sort(input_lines_, {}, &LineImage::address);
-  std::ranges::sort(input_pages_, {}, &PageImage::page);
+  input_lines_.shrink_to_fit();
+  input_pages_.shrink_to_fit();
+  output_lines_.shrink_to_fit();
+  output_pages_.shrink_to_fit();
 }
 
 void SegmentEntry::record_page(const PageEffect& effect, const AccessCollector& collector,
@@ -66,6 +68,8 @@ void SegmentEntry::record_page(const PageEffect& effect, const AccessCollector& 
   const bool is_reverted = result_.request.header.service == Service::kNeedsReplay;
   const ByteSet written = is_reverted ? ByteSet{} : effect.written;
   const bool is_output_dense = std::popcount(written.lines) >= kDenseLineCount;
+  // An access that extends into a deferred page has loaded only its first line.
+  if (TouchedPage touched = effect.touched; effect.written.lines != 0) VersionedMemory::prepare_page(touched, kPageSize);
   const uint8_t* original = memory.begin_page_commit(
       effect.touched, is_output_dense || std::popcount(effect.input.lines) >= kDenseLineCount);
   if (original == nullptr) return;
@@ -175,6 +179,13 @@ std::optional<SegmentEntry::Difference> SegmentEntry::find_difference(
     }
   }
   return std::nullopt;
+}
+
+bool SegmentEntry::touches_pages(PageRange pages) const {
+  const auto has_line = [&](const LineImage& image) { return pages.contains(image.address / kPageSize); };
+  const auto has_page = [&](const PageImage& image) { return pages.contains(image.page); };
+  return std::ranges::any_of(input_lines_, has_line) || std::ranges::any_of(output_lines_, has_line) ||
+         std::ranges::any_of(input_pages_, has_page) || std::ranges::any_of(output_pages_, has_page);
 }
 
 void SegmentEntry::mark_contents(PageStore& store) const {

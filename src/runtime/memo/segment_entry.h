@@ -41,6 +41,7 @@ class SegmentEntry {
 
   bool matches_inputs(const SegmentKey& key, VersionedMemory& memory) const;
   void apply_outputs(VersionedMemory& memory) const;
+  bool touches_pages(PageRange pages) const;
   const SegmentResult& get_result() const { return result_; }
 
   // Finds a word that both segments read with different values. Two segments with one key have one,
@@ -72,6 +73,7 @@ class SegmentEntry {
   ByteSet adopt_bytes(const ByteSet& bytes, const AccessCollector& collector) const;
 
   SegmentKey key_;
+  // Each by ascending address.
   std::vector<LineImage> input_lines_;
   std::vector<PageImage> input_pages_;
   std::vector<LineImage> output_lines_;

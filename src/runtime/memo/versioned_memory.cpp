@@ -1,6 +1,5 @@
 #include "runtime/memo/versioned_memory.h"
 
-#include "runtime/access/access_set.h"
 #include "runtime/support/modules.h"
 
 namespace heddle::runtime {
@@ -19,7 +18,7 @@ void VersionedMemory::start_tracking() {
 
 void VersionedMemory::read_initial_content(uint64_t page) {
   TouchedPage touched{page, nullptr};
-  prepare_page(touched);
+  prepare_page(touched, kPageSize);
   begin_page_commit(touched, true);
 }
 
@@ -29,6 +28,11 @@ void VersionedMemory::replace_page(uint64_t page, const PageContent* content) {
   if (old_content == nullptr) old_content = store_.intern_copy(to_pointer(page * kPageSize));
   changes_[change_count_++] = {page * kPageSize, Change::kReplacement, old_content};
   pages_[page] = {content, State::kDeferred};
+}
+
+void VersionedMemory::unmap_pages(PageRange pages) {
+  unmapped_ranges_.push_back(pages);
+  changes_[change_count_++] = {0, Change::kUnmapping};
 }
 
 const uint8_t* VersionedMemory::begin_page_commit(const TouchedPage& touched, bool needs_content) {
@@ -72,6 +76,8 @@ void VersionedMemory::roll_back(uint64_t position) {
       load_page(page);
       saved_lines_[--saved_line_count_].store(to_pointer(change.address));
       pages_[page] = {nullptr, State::kModified};
+    } else if (change.kind == Change::kUnmapping) {
+      unmapped_ranges_.pop_back();
     } else {
       pages_[page] = {change.content,
                       change.kind == Change::kFirstWrite ? State::kLoaded : State::kDeferred};

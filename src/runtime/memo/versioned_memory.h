@@ -5,6 +5,7 @@
 // Both writing and rolling back thus cost what was changed, whatever the size of the heap.
 #pragma once
 
+#include "runtime/access/access_set.h"
 #include "runtime/access/marks.h"
 #include "runtime/memo/page_store.h"
 #include "runtime/support/line.h"
@@ -39,8 +40,15 @@ class VersionedMemory {
 
   void replace_page(uint64_t page, const PageContent* content);
 
+  // Notes pages that the guest has unmapped. They remain accessible.
+  void unmap_pages(PageRange pages);
+  const std::vector<PageRange>& get_unmapped_ranges() const { return unmapped_ranges_; }
+
   // Copies a deferred page to the guest's address. Uses no vector register.
   void load_page(uint64_t page);
+
+  // PageTracker::prepare_page: loads the bytes, and saves them if they are not interned.
+  static void prepare_page(TouchedPage& touched, uint64_t size);
 
   // After a segment has run, call these for each page that it touched, in this order.
   // Returns the bytes before the segment, or null if the page cannot change. They are interned
@@ -81,6 +89,7 @@ class VersionedMemory {
     enum Kind : uint64_t {
       kLine,         // The line's old bytes are the last of saved_lines_.
       kFirstWrite,   // The page was kLoaded with `content` before the line changes that follow.
+      kUnmapping,    // The last of unmapped_ranges_ was added.
       kReplacement,  // The page had `content`.
     };
 
@@ -88,8 +97,6 @@ class VersionedMemory {
     Kind kind : 2;
     const PageContent* content;
   };
-
-  static void prepare_page(TouchedPage& touched);
 
   const Page& get_seen_page(uint64_t page) {
     if (pages_[page].state == State::kUnseen) read_initial_content(page);
@@ -113,6 +120,7 @@ class VersionedMemory {
   PageStore store_;
   PageTable<Page> pages_;
   std::vector<uint64_t> seen_pages_;
+  std::vector<PageRange> unmapped_ranges_;
   uint64_t initial_content_bytes_ = 0;
   Change* const changes_ = reinterpret_cast<Change*>(reserve_host_memory(64 * kGibibyte));
   Line* const saved_lines_ = reinterpret_cast<Line*>(reserve_host_memory(256 * kGibibyte));

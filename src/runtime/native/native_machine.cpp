@@ -4,12 +4,6 @@
 #include "runtime/native/system_call_policy.h"
 
 namespace heddle::runtime {
-namespace {
-
-// Unmapping happens before mapping, which may reuse the addresses. No guest object is here.
-constexpr uint64_t kAddressSpaceObject = kMaxThreadCount;
-
-}  // namespace
 
 const SegmentResult& NativeMachine::run_segment(ThreadId thread, const Context& context,
                                                 Word reply) {
@@ -19,18 +13,22 @@ const SegmentResult& NativeMachine::run_segment(ThreadId thread, const Context& 
   return result_;
 }
 
-// Executes the call, and replaces the request by one that returns the call's result.
+void NativeMachine::set_system_call_result(const SystemCall& call, int64_t value, SegmentResult& result) {
+  // Unmapping happens before mapping, which may reuse the addresses. No guest object is here.
+  constexpr uint64_t kAddressSpaceObject = kMaxThreadCount;
+  Service service = Service::kReturnValue;
+  if (call.number == SYS_munmap) service = Service::kRelease;
+  if (call.number == SYS_mmap || call.number == SYS_mremap) service = Service::kAcquire;
+  result.request = {{.service = service}, kAddressSpaceObject, static_cast<uint64_t>(value)};
+  result.has_shared_write = true;  // To the kernel's state.
+}
+
 void NativeMachine::handle_system_call() {
   const SystemCall call = *to_pointer<SystemCall>(result_.request.object);
   const SystemCallResult result = execute_system_call(call);
   has_modified_files_ |= result.modifies_files;
   has_shared_memory_ |= result.shares_memory;
-  result_.has_shared_write = true;  // To the kernel's state.
-  Service service = Service::kReturnValue;
-  if (call.number == SYS_munmap) service = Service::kRelease;
-  if (call.number == SYS_mmap || call.number == SYS_mremap) service = Service::kAcquire;
-  result_.request = {
-      {.service = service}, kAddressSpaceObject, static_cast<uint64_t>(result.value)};
+  set_system_call_result(call, result.value, result_);
   if (result.refusal != nullptr) {
     result_.request = {{.service = Service::kRefuse}, to_address(result.refusal)};
   }

@@ -17,6 +17,10 @@ class NativeMachine : public Machine {
   bool has_modified_files() const { return has_modified_files_; }
   bool has_shared_memory() const { return has_shared_memory_; }
 
+ protected:
+  // Replaces the request for `call` by one that returns `value`.
+  static void set_system_call_result(const SystemCall& call, int64_t value, SegmentResult& result);
+
  private:
   void handle_system_call();
 

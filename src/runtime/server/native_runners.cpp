@@ -52,7 +52,7 @@ class DebugRunner final : public SingleScheduleRunner<DebugMachine> {
                     control::ScheduleResult& result) override {
     for (uint64_t address : request.watched_addresses) {
       if (kGuestMemory.contains(address)) {
-        page_tracker->statuses[address / kPageSize].is_watched = true;
+        page_tracker->watch_page(address / kPageSize);
       }
     }
     SingleScheduleRunner::run_schedule(prefix, request, result);
@@ -116,7 +116,7 @@ class ReplayRunner final : public ScheduleRunner {
   void set_watched_pages(std::vector<uint64_t> pages) {
     for (uint64_t page : watched_pages_) page_tracker->statuses[page].is_watched = false;
     watched_pages_ = std::move(pages);
-    for (uint64_t page : watched_pages_) page_tracker->statuses[page].is_watched = true;
+    for (uint64_t page : watched_pages_) page_tracker->watch_page(page);
   }
 
   ChildReport run_child(const Prefix& prefix, const control::BatchRequest& request) {

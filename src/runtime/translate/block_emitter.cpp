@@ -151,6 +151,10 @@ class BlockEmitter {
   void emit_callback(size_t index) {
     const PlannedInstruction& planned = plan_.instructions[index];
     const Instruction& instruction = *planned.instruction;
+    if (instruction.is_guessed_callback()) {
+      hot_.emit_bytes({0x48, 0x83, 0xfe, static_cast<uint8_t>(instruction.callback->size)});  // cmp rsi
+      cache_.emit_exit({TranslatorExit::Kind::kLink, instruction.target, hot_.emit_branch(kNotZero, cache_.cold.get_address())});
+    }
     if (index >= counted_end_) emit_budget_check(index);
     deferred_.state |= instruction.kills & ~kAllFlags;
     if ((instruction.kills & kReturnSlot) != 0) deferred_.return_address = instruction.next;
@@ -165,9 +169,9 @@ class BlockEmitter {
   void emit_budget_check(size_t index) {
     int8_t count = 0;
     for (counted_end_ = index; counted_end_ < plan_.instructions.size(); ++counted_end_) {
-      const Flow flow = plan_.instructions[counted_end_].instruction->flow;
-      if (flow != Flow::kNext && flow != Flow::kCallback) break;
-      if (flow == Flow::kCallback) ++count;
+      const Instruction& instruction = *plan_.instructions[counted_end_].instruction;
+      if (counted_end_ != index && !instruction.is_straight()) break;
+      if (instruction.flow == Flow::kCallback) ++count;
     }
     hot_.emit_operation(kSubtract, to_memory(get_control_block().access_budget), count, 8);
     hot_.emit_branch(kSign, cache_.cold.get_address());

@@ -36,6 +36,7 @@ class MarkPlanner {
 
   void plan_instruction(PlannedInstruction& planned) {
     const Instruction& instruction = *planned.instruction;
+    if (!instruction.is_straight()) announced_.clear();
     if (instruction.flow == Flow::kCallback) {
       const AccessCallback& callback = *instruction.callback;
       const Access access{values_.get_value(kRdi), callback.size, &planned.marks[0]};
@@ -46,7 +47,6 @@ class MarkPlanner {
         plan_operand(instruction.operands[index], planned.marks[index]);
       }
     }
-    if (instruction.flow != Flow::kNext && instruction.flow != Flow::kCallback) announced_.clear();
     // The allocator's helpers remove marks.
     if (instruction.flow == Flow::kHelper) marked_.clear();
     values_.apply_instruction(instruction);

@@ -8,6 +8,8 @@
 namespace heddle::runtime {
 namespace {
 
+// In an address, selects the variant of the instruction that guesses no callback.
+constexpr uint64_t kNoGuessFlag = uint64_t{1} << 63;
 constexpr int kMaxLookaheadCount = 48;
 constexpr StateSet kCallbackKills = to_state(kR10) | to_state(kR11) | kAllFlags;
 constexpr StateSet kHelperUses =
@@ -18,6 +20,23 @@ const AccessCallback* find_callback(uint64_t address) {
   const auto* callback =
       std::ranges::find(heddle_access_callbacks, address, &AccessCallback::address);
   return callback != std::end(heddle_access_callbacks) ? callback : nullptr;
+}
+
+// Guesses the size that a call of a range callback passes from the nearest `mov esi, size`.
+const AccessCallback* guess_range_callback(const Instruction& call) {
+  constexpr uint8_t kMoveToEsi = 0xbe;
+  constexpr uint64_t kMaxDistance = 48;
+  const bool is_read = call.target == to_address(heddle_read_range_callback);
+  if (!is_read && call.target != to_address(heddle_write_range_callback)) return nullptr;
+  for (uint64_t address = call.address - 5; call.address - address < kMaxDistance; --address) {
+    const uint32_t size = *to_pointer<uint32_t>(address + 1);
+    if (*to_pointer(address) != kMoveToEsi || size > kPageSize) continue;
+    for (const AccessCallback& callback : heddle_access_callbacks) {
+      if (size > 1 && callback.size == size && (callback.mark == HEDDLE_MARK_CHECKED_READ) == is_read) return &callback;
+    }
+    break;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -35,6 +54,8 @@ bool GuestCode::is_constant(uint64_t address) const {
 }
 
 Instruction GuestCode::classify_instruction(uint64_t address) {
+  const bool may_guess = (address & kNoGuessFlag) == 0;
+  address &= ~kNoGuessFlag;
   const uint64_t return_instruction = to_address(heddle_helper_return);
   const auto make_callback = [&](const AccessCallback* callback, uint64_t next, StateSet kills) {
     return Instruction{.address = address,
@@ -78,6 +99,11 @@ Instruction GuestCode::classify_instruction(uint64_t address) {
   if (entry.flow == Flow::kJump) instruction.target = entry.target;
   if (const AccessCallback* callback = find_callback(instruction.target)) {
     return make_callback(callback, instruction.next, kCallbackKills | kReturnSlot);
+  }
+  if (const AccessCallback* callback = may_guess ? guess_range_callback(instruction) : nullptr) {
+    instruction = make_callback(callback, instruction.next, kCallbackKills | kReturnSlot);
+    instruction.uses |= to_state(kRsi);
+    instruction.target = address | kNoGuessFlag;
   }
   return instruction;
 }

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <optional>
+
+#include "runtime/abi/request.h"
+
+namespace heddle::runtime {
+
+// Answers the calls on memory mappings that need no kernel, so their segments can be memoized.
+std::optional<int64_t> emulate_mapping_call(const SystemCall& call);
+
+}  // namespace heddle::runtime
