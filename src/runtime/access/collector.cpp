@@ -60,11 +60,13 @@ void AccessCollector::collect_marks(AddressRange own_stack) {
   effects_.clear();
   masks_end_ = masks_begin_;
   has_shared_write_ = false;
-  const std::span pages(page_tracker->touched_pages, std::exchange(page_tracker->touched_page_count, 0));
+  const std::span pages(page_tracker->touched_pages,
+                        std::exchange(page_tracker->touched_page_count, 0));
   std::ranges::sort(pages, {}, &TouchedPage::page);
   uint64_t continued_page = 0;
   for (size_t index = 0; index < pages.size(); ++index) {
-    if (index + kPrefetchDistance < pages.size()) prefetch_marks(pages[index + kPrefetchDistance].page);
+    if (index + kPrefetchDistance < pages.size())
+      prefetch_marks(pages[index + kPrefetchDistance].page);
     const uint64_t page = pages[index].page;
     PageMarks marks;
     if (take_page_marks(page, page == continued_page, marks)) continued_page = page + 1;
@@ -119,7 +121,8 @@ bool AccessCollector::take_page_marks(uint64_t page, bool is_continued, PageMark
 }
 
 void AccessCollector::add_page(const TouchedPage& touched, const PageMarks& marks) {
-  static constexpr std::array kKinds{AccessKind::kAllocate, AccessKind::kRead, AccessKind::kWrite, AccessKind::kFree};
+  static constexpr std::array kKinds{AccessKind::kAllocate, AccessKind::kRead, AccessKind::kWrite,
+                                     AccessKind::kFree};
   const auto to_byte_set = [&](const MarkedBytes& bytes) {
     return marks.is_uniform && bytes.lines != 0 ? ByteSet{kAllBits} : store_bytes(bytes);
   };
@@ -127,14 +130,15 @@ void AccessCollector::add_page(const TouchedPage& touched, const PageMarks& mark
     if (marks.accessed[index].lines == 0) continue;
     const PageAccess access{touched.page, kKinds[index], to_byte_set(marks.accessed[index])};
     std::vector<PageAccess>& accesses = accesses_by_kind_[index];
-    if (!accesses.empty() && access.bytes.is_whole_page() && accesses.back().bytes.is_whole_page() &&
-        accesses.back().get_pages().end == access.page) {
+    if (!accesses.empty() && access.bytes.is_whole_page() &&
+        accesses.back().bytes.is_whole_page() && accesses.back().get_pages().end == access.page) {
       ++accesses.back().page_count;
     } else {
       accesses.push_back(access);
     }
   }
-  if (marks.uses_after_free != 0) accesses_by_kind_[0].push_back({touched.page, AccessKind::kUseAfterFree});
+  if (marks.uses_after_free != 0)
+    accesses_by_kind_[0].push_back({touched.page, AccessKind::kUseAfterFree});
   effects_.push_back({touched, to_byte_set(marks.input), to_byte_set(marks.written)});
 }
 

@@ -37,8 +37,8 @@ struct PageTracker {
   struct PageStatus {
     uint32_t list_number;      // 0, or 1 + the page's index in `touched_pages`.
     uint8_t whole_page_marks;  // Set on all bytes before any mark in the shadow.
-    bool has_use_after_free;  // Of a block that the segment then allocated again.
-    bool is_watched;          // Accesses go to the RaceReporter as well.
+    bool has_use_after_free;   // Of a block that the segment then allocated again.
+    bool is_watched;           // Accesses go to the RaceReporter as well.
   };
 
   void watch_page(uint64_t page) { has_watched_pages = statuses[page].is_watched = true; }

@@ -37,7 +37,8 @@ bool update_shadow(uint8_t* shadow, uint64_t size, uint8_t marks) {
 // The range must be within one page.
 bool mark_bytes(AddressRange range, uint8_t marks) {
   // Volatile, or the compiler calls memset for one or two bytes.
-  for (volatile uint8_t* flag = get_line_flags(range.begin); flag <= get_line_flags(range.end - 1); ++flag) {
+  for (volatile uint8_t* flag = get_line_flags(range.begin); flag <= get_line_flags(range.end - 1);
+       ++flag) {
     *flag = 1;
   }
   return update_shadow(get_shadow(range.begin), range.size(), marks);

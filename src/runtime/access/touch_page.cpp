@@ -17,7 +17,8 @@ extern "C" void heddle_touch_page(uint64_t page) {
       status.list_number = tracker.touched_page_count;
     }
     if (tracker.prepare_page != nullptr) {
-      tracker.prepare_page(tracker.touched_pages[status.list_number - 1], listed_page == page ? kPageSize : kLineSize);
+      tracker.prepare_page(tracker.touched_pages[status.list_number - 1],
+                           listed_page == page ? kPageSize : kLineSize);
     }
   }
   get_page_flag(page) = is_watched ? 0 : 1;

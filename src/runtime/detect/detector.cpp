@@ -41,7 +41,10 @@ void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, Address
                               const Context& context) {
   const PageRange pages{range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize};
   if (kind != AccessKind::kAllocate) {
-    const PageAccess access{pages.begin, kind == AccessKind::kFree ? AccessKind::kWrite : kind, {kAllBits}, pages.size()};
+    const PageAccess access{pages.begin,
+                            kind == AccessKind::kFree ? AccessKind::kWrite : kind,
+                            {kAllBits},
+                            pages.size()};
     filter_accesses(accessor, {&access, 1});
   }
   if (kind != AccessKind::kUseAfterFree) filter_.set_pages_freed(pages, kind == AccessKind::kFree);

@@ -28,14 +28,16 @@ void RaceFilter::add_accesses(const Accessor& accessor, std::span<const PageAcce
     const PageRange pages = access.get_pages();
     const bool is_recorded = static_cast<size_t>(access.kind) < kRecordedKindCount;
     const bool is_run = is_recorded && access.page_count > 1;
-    const bool is_in_gap = access.kind == gap_kind && gap.contains(pages.begin) && pages.end <= gap.end;
+    const bool is_in_gap =
+        access.kind == gap_kind && gap.contains(pages.begin) && pages.end <= gap.end;
     if (is_recorded && !is_in_gap && (is_run || runs_.may_contain(access.page))) {
       gap = runs_.find_conflicts(accessor.thread, gap_kind = access.kind, pages, suspect_pages_);
     }
     if (is_run) {
       add_run(accessor, access);
     } else {
-      for (uint64_t page = pages.begin; page < pages.end; ++page) add_page_access(accessor, page, access);
+      for (uint64_t page = pages.begin; page < pages.end; ++page)
+        add_page_access(accessor, page, access);
     }
   }
 }
@@ -48,12 +50,16 @@ void RaceFilter::set_pages_freed(PageRange pages, bool is_freed) {
 
 void RaceFilter::add_run(const Accessor& accessor, const PageAccess& access) {
   const PageRange pages = access.get_pages();
-  freed_pages_.for_each_member(pages, [&](uint64_t page) { suspect_pages_.push_back({page, page + 1}); });
-  pages_with_records_.for_each_member(pages, [&](uint64_t page) { check_page(accessor.thread, page, access); });
+  freed_pages_.for_each_member(pages, [&](uint64_t page) {
+    suspect_pages_.push_back({page, page + 1});
+  });
+  pages_with_records_.for_each_member(
+      pages, [&](uint64_t page) { check_page(accessor.thread, page, access); });
   if (!accessor.is_alone) runs_.add_run(accessor.thread, accessor.time, access.kind, pages);
 }
 
-void RaceFilter::add_page_access(const Accessor& accessor, uint64_t page, const PageAccess& access) {
+void RaceFilter::add_page_access(const Accessor& accessor, uint64_t page,
+                                 const PageAccess& access) {
   if (access.kind == AccessKind::kUseAfterFree || freed_pages_.contains(page)) {
     suspect_pages_.push_back({page, page + 1});
   } else if (access.kind == AccessKind::kAllocate || access.kind == AccessKind::kFree) {

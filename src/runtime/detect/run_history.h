@@ -19,7 +19,8 @@ class RunHistory {
     *run = {pages, newest_runs_[thread], time, kind};
     undo_log_.modify(newest_runs_[thread]) = run;
     thread_limit_ = std::max(thread_limit_, thread + 1);
-    pages_in_runs_.for_each_word(pages, [](uint64_t& word, uint64_t mask, uint64_t) { word |= mask; });
+    pages_in_runs_.for_each_word(pages,
+                                 [](uint64_t& word, uint64_t mask, uint64_t) { word |= mask; });
   }
 
   bool may_contain(uint64_t page) const { return pages_in_runs_.contains(page); }
@@ -32,14 +33,16 @@ class RunHistory {
     const size_t conflict_count = conflicts.size();
     for (ThreadId other = 0; other < thread_limit_; ++other) {
       for (const Run* run = newest_runs_[other];
-           run != nullptr && !happens_before_.is_ordered(other, run->time, thread); run = run->older) {
+           run != nullptr && !happens_before_.is_ordered(other, run->time, thread);
+           run = run->older) {
         if (!are_conflicting(run->kind, kind)) continue;
         if (run->pages.end <= pages.begin) {
           gap.begin = std::max(gap.begin, run->pages.end);
         } else if (run->pages.begin >= pages.end) {
           gap.end = std::min(gap.end, run->pages.begin);
         } else {
-          conflicts.push_back({std::max(pages.begin, run->pages.begin), std::min(pages.end, run->pages.end)});
+          conflicts.push_back(
+              {std::max(pages.begin, run->pages.begin), std::min(pages.end, run->pages.end)});
         }
       }
     }

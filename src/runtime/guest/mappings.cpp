@@ -11,7 +11,8 @@ namespace {
 // Takes plain anonymous memory from a region of the thread that is mapped already.
 std::optional<int64_t> map_anonymous_memory(const SystemCall& call) {
   const uint64_t size = call.arguments[1];
-  const int flags = static_cast<int>(call.arguments[3]) & ~(MAP_POPULATE | MAP_NORESERVE | MAP_STACK);
+  const int flags =
+      static_cast<int>(call.arguments[3]) & ~(MAP_POPULATE | MAP_NORESERVE | MAP_STACK);
   const AddressRange slot = kAnonymousMappings.get_slot(current_thread_id);
   uint64_t& used_bytes = get_guest_thread().heap.used_mapping_bytes;
   if (call.arguments[0] != 0 || static_cast<int>(call.arguments[2]) != (PROT_READ | PROT_WRITE) ||
@@ -28,7 +29,8 @@ std::optional<int64_t> map_anonymous_memory(const SystemCall& call) {
 std::optional<int64_t> emulate_mapping_call(const SystemCall& call) {
   if (call.number == SYS_mmap) return map_anonymous_memory(call);
   const auto advice = static_cast<uint32_t>(call.arguments[2]);
-  const bool is_hint = advice <= MADV_WILLNEED || advice == MADV_HUGEPAGE || advice == MADV_NOHUGEPAGE;
+  const bool is_hint =
+      advice <= MADV_WILLNEED || advice == MADV_HUGEPAGE || advice == MADV_NOHUGEPAGE;
   if (call.number == SYS_madvise && is_hint) return 0;
   return std::nullopt;
 }

@@ -236,8 +236,9 @@ CallResult emulate_random_device_call(const SystemCall& call) {
 }  // namespace
 
 extern "C" int64_t heddle_emulate_system_call(const SystemCall* call) {
-  for (auto emulate_call : {emulate_scheduling_call, emulate_identity_call, emulate_signal_call,
-                            emulate_output_call, emulate_random_device_call, emulate_mapping_call}) {
+  for (auto emulate_call :
+       {emulate_scheduling_call, emulate_identity_call, emulate_signal_call, emulate_output_call,
+        emulate_random_device_call, emulate_mapping_call}) {
     if (const CallResult result = emulate_call(*call)) return *result;
   }
   // With kNoWait, a loop that polls a file counts as polling for fair scheduling.

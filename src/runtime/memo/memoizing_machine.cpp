@@ -39,19 +39,23 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
     ++reuse_count_;
     entry->apply_outputs(memory_);
   } else if (get_cache_bytes() > get_cache_limit_bytes() + kMaxOverflowBytes) {
-    return edited_result_ = {.request = make_replay_request("a schedule that does not fit into the cache")};
+    return edited_result_ = {
+               .request = make_replay_request("a schedule that does not fit into the cache")};
   } else {
     entry = &record_segment(key);
   }
-  if (std::ranges::any_of(memory_.get_unmapped_ranges(), [&](PageRange pages) { return entry->touches_pages(pages); })) {
+  if (std::ranges::any_of(memory_.get_unmapped_ranges(),
+                          [&](PageRange pages) { return entry->touches_pages(pages); })) {
     return edited_result_ = {.request = make_replay_request("an access to unmapped memory")};
   }
   const SegmentResult& result = entry->get_result();
-  return result.request.header.service == Service::kSystemCall ? simulate_system_call(result) : result;
+  return result.request.header.service == Service::kSystemCall ? simulate_system_call(result)
+                                                               : result;
 }
 
 const SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
-  SegmentResult result = execute_segment(key.thread, key.context, key.reply,
+  SegmentResult result =
+      execute_segment(key.thread, key.context, key.reply,
                       translator_.get_translation(key.context.rip), translated_collector_);
   Request& request = result.request;
   if (request.header.service == Service::kCrash && request.value != 0 && request.value != SIGABRT) {
@@ -67,7 +71,8 @@ const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult&
   const AddressRange range{call.arguments[0], call.arguments[0] + call.arguments[1]};
   if (call.number != SYS_munmap || range.begin % kPageSize != 0 || range.begin >= range.end ||
       !kGuestMemory.contains(range.begin) || !kGuestMemory.contains(range.end)) {
-    return edited_result_ = {.request = make_replay_request("a system call on files or memory mappings")};
+    return edited_result_ = {.request =
+                                 make_replay_request("a system call on files or memory mappings")};
   }
   memory_.unmap_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize});
   set_system_call_result(call, 0, edited_result_ = result);

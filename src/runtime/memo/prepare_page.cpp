@@ -25,7 +25,8 @@ void VersionedMemory::prepare_page(TouchedPage& touched, uint64_t size) {
     heddle_copy_or_fail(touched.original_content->bytes + offset, bytes, size - offset);
   } else if (page.state == State::kUnseen) {
     touched.original_content = instance_->store_.allocate_buffer();
-    if (!heddle_copy_or_fail(touched.original_content, bytes, kPageSize)) page.state = State::kUnmapped;
+    if (!heddle_copy_or_fail(touched.original_content, bytes, kPageSize))
+      page.state = State::kUnmapped;
   }
 }
 

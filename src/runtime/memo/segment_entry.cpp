@@ -69,7 +69,8 @@ void SegmentEntry::record_page(const PageEffect& effect, const AccessCollector& 
   const ByteSet written = is_reverted ? ByteSet{} : effect.written;
   const bool is_output_dense = std::popcount(written.lines) >= kDenseLineCount;
   // An access that extends into a deferred page has loaded only its first line.
-  if (TouchedPage touched = effect.touched; effect.written.lines != 0) VersionedMemory::prepare_page(touched, kPageSize);
+  if (TouchedPage touched = effect.touched; effect.written.lines != 0)
+    VersionedMemory::prepare_page(touched, kPageSize);
   const uint8_t* original = memory.begin_page_commit(
       effect.touched, is_output_dense || std::popcount(effect.input.lines) >= kDenseLineCount);
   if (original == nullptr) return;
@@ -182,10 +183,14 @@ std::optional<SegmentEntry::Difference> SegmentEntry::find_difference(
 }
 
 bool SegmentEntry::touches_pages(PageRange pages) const {
-  const auto has_line = [&](const LineImage& image) { return pages.contains(image.address / kPageSize); };
+  const auto has_line = [&](const LineImage& image) {
+    return pages.contains(image.address / kPageSize);
+  };
   const auto has_page = [&](const PageImage& image) { return pages.contains(image.page); };
-  return std::ranges::any_of(input_lines_, has_line) || std::ranges::any_of(output_lines_, has_line) ||
-         std::ranges::any_of(input_pages_, has_page) || std::ranges::any_of(output_pages_, has_page);
+  return std::ranges::any_of(input_lines_, has_line) ||
+         std::ranges::any_of(output_lines_, has_line) ||
+         std::ranges::any_of(input_pages_, has_page) ||
+         std::ranges::any_of(output_pages_, has_page);
 }
 
 void SegmentEntry::mark_contents(PageStore& store) const {

@@ -13,7 +13,8 @@ const SegmentResult& NativeMachine::run_segment(ThreadId thread, const Context& 
   return result_;
 }
 
-void NativeMachine::set_system_call_result(const SystemCall& call, int64_t value, SegmentResult& result) {
+void NativeMachine::set_system_call_result(const SystemCall& call, int64_t value,
+                                           SegmentResult& result) {
   // Unmapping happens before mapping, which may reuse the addresses. No guest object is here.
   constexpr uint64_t kAddressSpaceObject = kMaxThreadCount;
   Service service = Service::kReturnValue;

@@ -152,8 +152,10 @@ class BlockEmitter {
     const PlannedInstruction& planned = plan_.instructions[index];
     const Instruction& instruction = *planned.instruction;
     if (instruction.is_guessed_callback()) {
-      hot_.emit_bytes({0x48, 0x83, 0xfe, static_cast<uint8_t>(instruction.callback->size)});  // cmp rsi
-      cache_.emit_exit({TranslatorExit::Kind::kLink, instruction.target, hot_.emit_branch(kNotZero, cache_.cold.get_address())});
+      hot_.emit_bytes(
+          {0x48, 0x83, 0xfe, static_cast<uint8_t>(instruction.callback->size)});  // cmp rsi
+      cache_.emit_exit({TranslatorExit::Kind::kLink, instruction.target,
+                        hot_.emit_branch(kNotZero, cache_.cold.get_address())});
     }
     if (index >= counted_end_) emit_budget_check(index);
     deferred_.state |= instruction.kills & ~kAllFlags;

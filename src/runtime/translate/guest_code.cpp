@@ -32,7 +32,9 @@ const AccessCallback* guess_range_callback(const Instruction& call) {
     const uint32_t size = *to_pointer<uint32_t>(address + 1);
     if (*to_pointer(address) != kMoveToEsi || size > kPageSize) continue;
     for (const AccessCallback& callback : heddle_access_callbacks) {
-      if (size > 1 && callback.size == size && (callback.mark == HEDDLE_MARK_CHECKED_READ) == is_read) return &callback;
+      if (size > 1 && callback.size == size &&
+          (callback.mark == HEDDLE_MARK_CHECKED_READ) == is_read)
+        return &callback;
     }
     break;
   }
