@@ -10,7 +10,7 @@ function roundUpAxisLimit(value) {
   return magnitude * [1, 2, 4, 6, 8, 10].find((factor) => magnitude * factor >= value);
 }
 
-// Each sample has unix_time_ms and a cumulative schedule_count. Returns null without an interval.
+// Each sample has unix_time_ms and a cumulative schedule_count. Returns null below two intervals.
 function createThroughputChart(samples) {
   const intervals = samples.slice(1)
     .map((sample, index) => ({
@@ -20,7 +20,7 @@ function createThroughputChart(samples) {
     }))
     .filter(({ start, end }) => start >= 0 && end > start)
     .map(({ start, end, count }) => ({ end, rate: count / (end - start) }));
-  if (intervals.length === 0) return null;
+  if (intervals.length < 2) return null;
 
   const duration = Math.max(...intervals.map(({ end }) => end));
   const maxRate = roundUpAxisLimit(Math.max(2, ...intervals.map(({ rate }) => rate)));

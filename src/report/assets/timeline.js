@@ -48,7 +48,8 @@ function createTimeline(trace) {
       hasLabels && createSvgElement("text", label, step.operation),
     ];
   });
-  const height = labelY + (hasLabels ? 64 : 0);
+  const labelHeight = 4.5 * steps.reduce((length, step) => Math.max(length, step.operation.length), 0);
+  const height = labelY + (hasLabels ? labelHeight : 0);
   const attributes = { class: "timeline", width, height, role: "img", "aria-label": "Interleaving" };
   return createElement("div", { class: "scroll" }, createSvgElement("svg", attributes, rows, edges, markers));
 }
@@ -75,13 +76,16 @@ function createTraceView(trace) {
   if (trace.error) return createElement("p", { class: "warning" }, `No timeline: ${trace.error}`);
   const sites = trace.findings.flatMap((finding) => finding.sites);
   const { divergence } = trace;
+  const foldedCount = trace.step_count - trace.steps.length;
   return createElement("div", { class: "trace" },
     divergence && createElement("p", { class: "warning" },
       `The replay diverged: expected ${divergence.expected}; actual ${divergence.actual}`),
     trace.steps.length > 0 && [
       createTimeline(trace),
-      createDetails(`Steps (${formatCount(trace.steps.length)} of ${formatCount(trace.step_count)}; \u25bc marks a preemption)`,
-        createStepTable(trace.steps)),
+      createElement("p", { class: "muted legend" },
+        createElement("span", { class: "warning" }, "\u25bc"), " preemption (step:thread)",
+        foldedCount > 0 && `; dotted lines omit ${formatQuantity(foldedCount, "step")}`),
+      createDetails("Steps", createStepTable(trace.steps)),
     ],
     sites.length > 0 && createDetails("Stacks", createElement("pre", {}, sites.map(formatSite).join("\n\n"))));
 }
