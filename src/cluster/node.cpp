@@ -54,6 +54,7 @@ class NodeProcess {
     EtcdMetadataStore metadata(loop_, config_.get_addresses({NodeRole::kEtcd}),
                                get_etcd_authority(config_).load_identity(node_.name));
     auto options = make_options<CoordinatorOptions>();
+    options.worker_names = config_.list_node_names(NodeRole::kWorker);
     options.retention = {config_.retention_age_ms, config_.retention_disk_bytes};
     const Coordinator coordinator(loop_, transport_, metadata, options);
     run_loop();

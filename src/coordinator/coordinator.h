@@ -22,6 +22,7 @@ struct CoordinatorOptions {
   std::string node_name;
   std::vector<std::string> coordinator_names;  // All of them.
   std::vector<std::string> storage_node_names;
+  std::vector<std::string> worker_names;  // The configured ones. Others may join too.
   RetentionPolicy retention;
   int64_t membership_ttl_ms = 3'000;  // Of the metadata lease; it bounds the failover time.
   int64_t lease_timeout_ms = 5'000;   // The ranges of a worker that is silent this long expire.

@@ -129,18 +129,18 @@ void ProgramState::finish_refresh() {
   }
 }
 
-std::set<std::string> ProgramState::list_failing_workers(
-    const std::vector<std::string_view>& worker_names, int64_t now_ms) const {
+std::set<std::string> ProgramState::list_failing_workers(const RetryCandidates& candidates,
+                                                         int64_t now_ms) const {
   std::set<std::string> failing_names;
   for (const auto& [name, time_ms] : failure_times_ms_) {
-    if (now_ms - time_ms < kWorkerExclusionMs && std::ranges::count(worker_names, name) > 0) {
+    if (now_ms - time_ms < kWorkerExclusionMs && std::ranges::count(candidates.names, name) > 0) {
       failing_names.insert(name);
     }
   }
-  if (failing_names.size() == worker_names.size() ||
-      (!has_executed_schedule_ &&
-       failure_times_ms_.size() >=
-           std::min(worker_names.size(), kMaxFailingWorkersWithoutSuccess))) {
+  const size_t max_failing_count = std::clamp(candidates.live_count, kMaxWorkersPerBlockedSchedule,
+                                              kMaxFailingWorkersWithoutSuccess);
+  if (failing_names.size() == candidates.names.size() ||
+      (!has_executed_schedule_ && failure_times_ms_.size() >= max_failing_count)) {
     failing_names.clear();
   }
   return failing_names;

@@ -12,6 +12,8 @@
 
 namespace heddle {
 
+inline constexpr size_t kMaxWorkersPerBlockedSchedule = 3;
+
 struct PassState {
   // Ranges that workers report as stored. The next refresh confirms them, or makes them free again.
   RangeSet claimed;
@@ -19,6 +21,12 @@ struct PassState {
   std::map<Prefix, int64_t> piece_durations_ms;        // By the first key of each released piece.
   std::map<std::string, RangeSet> attempts_by_worker;  // The leases that had a blocked schedule.
   RangeSet abandoned;                                  // Blocked on enough workers.
+};
+
+// The workers that may yet retry a blocked schedule.
+struct RetryCandidates {
+  std::vector<std::string_view> names;
+  size_t live_count = 0;  // The others are configured or were seen, and may return.
 };
 
 struct WorkEstimate {
@@ -50,9 +58,9 @@ class ProgramState {
   void begin_refresh();
   void finish_refresh();
 
-  // The members of `worker_names` that recently failed on a large share of the schedules. It is
+  // The candidates that recently failed on a large share of the schedules. It is
   // empty if that looks like a fault of the program.
-  std::set<std::string> list_failing_workers(const std::vector<std::string_view>& worker_names,
+  std::set<std::string> list_failing_workers(const RetryCandidates& candidates,
                                              int64_t now_ms) const;
 
   const std::optional<TreeEstimate>& get_tree_estimate() const { return tree_estimate_; }

@@ -5,7 +5,6 @@
 namespace heddle {
 namespace {
 
-constexpr size_t kMaxWorkersPerBlockedSchedule = 3;
 constexpr size_t kMaxOpenPassCount = 3;
 constexpr int64_t kEstimateTimeoutMs = 2'000;
 
@@ -103,7 +102,7 @@ class PassSurveyor {
       attempt_count += !survey_.failing_workers.contains(name) && attempts.contains(range);
     }
     const size_t worker_count =
-        context_.recent_worker_names.size() - survey_.failing_workers.size();
+        context_.retry_candidates.names.size() - survey_.failing_workers.size();
     if (attempt_count >= std::clamp<size_t>(worker_count, 1, kMaxWorkersPerBlockedSchedule)) {
       state_.abandoned.insert(range);
       survey_.awaits_refresh = true;
@@ -190,8 +189,7 @@ uint64_t PassSurvey::count_spare_pieces(int64_t piece_ms) const {
 void survey_program(ProgramSurvey& survey, const RoundContext& context) {
   ProgramState& program = *survey.program;
   if (program.is_finished) return;
-  survey.failing_workers =
-      program.list_failing_workers(context.recent_worker_names, context.now_ms);
+  survey.failing_workers = program.list_failing_workers(context.retry_candidates, context.now_ms);
   uint32_t highest_leased_pass = 0;
   for (const LeaseHandle& handle : survey.leases) {
     if (!handle.is_expired)

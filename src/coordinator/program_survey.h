@@ -18,8 +18,7 @@ struct RoundContext {
   int64_t now_ms = 0;
   int64_t lease_timeout_ms = 0;
   int64_t min_piece_ms = 0;
-  // The workers that may yet retry a blocked schedule.
-  std::vector<std::string_view> recent_worker_names;
+  RetryCandidates retry_candidates;
 };
 
 struct SlotHandle {

@@ -9,7 +9,10 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kPeriodicRoundIntervalMs = 250;
-// A round costs about 1 us per slot or program, so this spacing bounds its share of the CPU time.
+// A schedule that failed on fewer than three workers waits this long for an absent one. It counts
+// rounds, so that a pause or a clock jump of the coordinator does not use it up.
+constexpr int64_t kMaxAbsentRoundCount = 600'000 / kPeriodicRoundIntervalMs;
+// The cost of a round is linear in the slots and programs, so its spacing is too.
 constexpr int64_t kRoundItemsPerMs = 100;
 // The shortest piece grows with the cluster, which bounds the rate of grants.
 constexpr int64_t kMinPieceMs = 5;
@@ -121,6 +124,7 @@ Scheduler::Scheduler(EventLoop& loop, const CoordinatorOptions& options, const C
       workers_(workers),
       runs_(runs),
       scope_(loop) {
+  for (const std::string& name : options.worker_names) absent_round_counts_[name] = 0;
   scope_.post_task(kPeriodicRoundIntervalMs, [this] { run_periodic_round(); });
 }
 
@@ -133,6 +137,9 @@ void Scheduler::request_round() {
 }
 
 void Scheduler::run_periodic_round() {
+  for (auto& [name, round_count] : absent_round_counts_) ++round_count;
+  std::erase_if(absent_round_counts_,
+                [](const auto& entry) { return entry.second > kMaxAbsentRoundCount; });
   run_round(true);
   uint64_t busy_slot_count = 0;
   for (const auto& [run_id, run] : runs_) {
@@ -173,7 +180,6 @@ void Scheduler::run_round(bool is_periodic) {
 }
 
 RoundContext Scheduler::update_workers() {
-  constexpr int64_t kRecentWorkerMs = 60'000;
   RoundContext context{scope_.get_loop(), membership_, scope_.get_time_ms(),
                        options_.lease_timeout_ms};
   const bool is_member = membership_.is_member();
@@ -191,9 +197,12 @@ RoundContext Scheduler::update_workers() {
       slot_count_ += worker.get_heartbeat().slots_size();
       has_spare_slot_ |= std::ranges::any_of(worker.get_heartbeat().slots(), is_spare_slot);
     }
-    if (!worker.is_drained && worker.get_silence_ms(context.now_ms) < kRecentWorkerMs) {
-      context.recent_worker_names.push_back(name);
-    }
+    if (worker.is_live) absent_round_counts_[name] = 0;
+    context.retry_candidates.live_count += worker.is_live && !worker.is_drained;
+  }
+  for (const auto& [name, round_count] : absent_round_counts_) {
+    if (!catalog_.get_drained_workers().contains(name))
+      context.retry_candidates.names.push_back(name);
   }
   context.min_piece_ms = std::max(kMinPieceMs, slot_count_ / kMaxGrantsPerMs);
   membership_.set_eligible(has_live_worker && std::ranges::none_of(runs_, [](const auto& entry) {

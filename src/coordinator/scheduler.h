@@ -53,6 +53,7 @@ class Scheduler {
   WorkerRegistry& workers_;
   const ActiveRunMap& runs_;
 
+  std::map<std::string, int64_t> absent_round_counts_;  // By worker name.
   bool is_round_scheduled_ = false;
   bool has_spare_slot_ = false;
   int64_t next_round_time_ms_ = 0;

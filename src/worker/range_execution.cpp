@@ -75,9 +75,10 @@ SliceResult RangeExecution::run_slice(ExecutorSession& session) {
   std::unique_lock lock(mutex_);
   const uint64_t start_count = lease_.executed_count();
   int64_t elapsed_us = 0;
-  while (!walk_->is_finished() && !builder_.is_full() && elapsed_us < kSliceTimeUs) {
+  while (!walk_->is_finished() && elapsed_us < kSliceTimeUs) {
     run_batch(session, lock);
     elapsed_us = session.environment->get_monotonic_time_us() - start_time_us;
+    if (builder_.is_full()) break;
   }
   chunk_statistics_.busy_time_us += elapsed_us;
   chunk_statistics_.cpu_time_us +=
@@ -93,8 +94,6 @@ SliceResult RangeExecution::run_slice(ExecutorSession& session) {
     chunk_begin_key_ = remaining.begin;
     has_new_bug_ = false;
     if (is_due) chunk_interval_ms_ = std::min(2 * chunk_interval_ms_, max_chunk_interval_ms_);
-  } else if (builder_.is_full() && !result.is_finished) {
-    run_batch(session, lock);  // The seek's ancestors alone have filled the chunk.
   }
   return result;
 }
@@ -158,8 +157,9 @@ void RangeExecution::accept_executions(ExecutorSession& session,
     }
   });
   if (lease_.blocked_count() >= kMaxBlockedPerLease &&
-      walk_->get_remaining_range().begin > begin_key_)
+      walk_->get_remaining_range().begin > begin_key_) {
     walk_->shrink_range({});
+  }
 }
 
 int64_t RangeExecution::estimate_duration_ms(double schedule_count) const {

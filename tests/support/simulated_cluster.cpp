@@ -25,6 +25,7 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
   write_file_atomically(program_directory_.get_path() / "test", kExecutableContent);
   options_.worker.coordinator_names = options_.coordinator.coordinator_names = coordinator_names;
   options_.worker.storage_node_names = options_.coordinator.storage_node_names = storage_names;
+  options_.coordinator.worker_names = worker_names;
   for (const auto* names : {&storage_names, &coordinator_names, &worker_names}) {
     for (const std::string& name : *names) start_node(name);
   }

@@ -1,0 +1,219 @@
+// All times in these tests are simulated.
+#include <algorithm>
+
+#include "unit/coordinator/report_checks.h"
+
+namespace heddle {
+namespace {
+
+// Submits kLargeProgram and runs until its last pass is under way.
+std::string start_large_run(SimulatedCluster& cluster) {
+  const std::string run_id = cluster.submit_run({kLargeProgram});
+  cluster.simulation.run_for(25'000);
+  return run_id;
+}
+
+TEST(FailureTest, ThroughputRecoversFromTheDeathOfEitherCoordinator) {
+  for (const std::string name : {"coordinator-0", "coordinator-1"}) {
+    SimulatedCluster cluster;
+    const std::string run_id = cluster.submit_run({kLargeProgram});
+    cluster.crash_node(name);
+    cluster.simulation.run_for(4'000);
+    EXPECT_GT(count_executions_during(cluster, 1'000), 360);
+    cluster.start_node(name);
+    const RunReport report = cluster.wait_for_run(run_id);
+    expect_complete(report, kLargeCount);
+    EXPECT_EQ(report.result.programs[0].statistics.repeated_count, 0);
+  }
+}
+
+TEST(FailureTest, TheResultSurvivesTheDeathOfOneNodeOfEachRole) {
+  SimulatedCluster cluster;
+  const std::string run_id = start_large_run(cluster);
+  for (const char* name : {"storage-0", "coordinator-0", "worker-0"}) cluster.crash_node(name);
+  const RunReport report = cluster.wait_for_run(run_id);
+  expect_complete(report, kLargeCount);
+  EXPECT_LT(get_wall_time_ms(report), 92'000);  // The three remaining workers alone explain 86 s.
+}
+
+TEST(FailureTest, SpooledResultsCountAfterAPartitionAndARestart) {
+  SimulatedCluster cluster({.coordinator_count = 1, .worker_count = 1});
+  const std::string run_id = start_large_run(cluster);
+  const auto get_count = [&] {
+    return cluster.get_status(run_id).result.programs[0].schedule_count;
+  };
+  cluster.simulation.isolate_node("worker-0");
+  const uint64_t count_before = get_count();
+  EXPECT_GT(count_executions_during(cluster, 60'000), 5'500);
+  EXPECT_EQ(get_count(), count_before);
+
+  MemoryFileStore& spool = cluster.get_environment("worker-0").spool;
+  spool.files["truncated.chunk"] = spool.files.begin()->second.substr(0, 30);
+  cluster.start_node("worker-0");
+  cluster.simulation.heal_network();
+  cluster.simulation.run_for(1'000);
+  EXPECT_GT(get_count(), count_before + 4'000);
+  EXPECT_TRUE(spool.files.empty());
+  expect_complete(cluster.wait_for_run(run_id), kLargeCount);
+}
+
+TEST(FailureTest, AShortPartitionRepeatsNoWork) {
+  SimulatedCluster cluster;
+  const std::string run_id = start_large_run(cluster);
+  cluster.simulation.isolate_node("worker-0");
+  cluster.simulation.run_for(12'000);
+  EXPECT_EQ(cluster.get_cluster_status().workers[0].health, WorkerHealth::kUnreachable);
+  cluster.simulation.heal_network();
+  const RunReport report = cluster.wait_for_run(run_id);
+  expect_complete(report, kLargeCount);
+  EXPECT_EQ(report.result.programs[0].statistics.repeated_count, 0);
+}
+
+TEST(FailureTest, WithoutAStorageMajoritySubmissionsFailAndExecutionPauses) {
+  SimulatedCluster cluster({.worker = {.max_spool_bytes = 5'000}});
+  const std::string run_id = start_large_run(cluster);
+  cluster.crash_node("storage-0");
+  cluster.crash_node("storage-1");
+  const int64_t start_time_ms = cluster.simulation.get_time_ms();
+  EXPECT_EQ(get_error_code([&] { cluster.submit_run({kSmallProgram}); }), ErrorCode::kUnavailable);
+  EXPECT_LT(cluster.simulation.get_time_ms() - start_time_ms, 15'000);
+  cluster.simulation.run_for(30'000);
+  EXPECT_EQ(count_executions_during(cluster, 10'000), 0);
+
+  cluster.start_node("storage-0");
+  cluster.start_node("storage-1");
+  expect_complete(cluster.wait_for_run(run_id), kLargeCount);
+}
+
+TEST(FailureTest, AWorkerThatCannotReachStorageDoesNotStallTheRun) {
+  SimulatedCluster cluster;
+  const std::string run_id = start_large_run(cluster);
+  for (const std::string& name : cluster.storage_names)
+    cluster.simulation.block_link("worker-0", name);
+  expect_complete(cluster.wait_for_run(run_id), kLargeCount);
+  EXPECT_EQ(cluster.get_cluster_status().workers[0].health, WorkerHealth::kFaulty);
+}
+
+TEST(FailureTest, ACoordinatorThatIsCutOffGivesUpItsPartitions) {
+  for (const auto peers : {&SimulatedCluster::storage_names, &SimulatedCluster::worker_names}) {
+    SimulatedCluster cluster;
+    for (const std::string& name : cluster.*peers)
+      cluster.simulation.block_link("coordinator-0", name);
+    expect_complete(cluster.wait_for_run(cluster.submit_run({kSmallProgram})), kSmallCount);
+  }
+}
+
+TEST(FailureTest, FaultyWorkersDoNotPoisonTheRun) {
+  SimulatedCluster cluster({.worker_count = 6});
+  for (const char* name : {"worker-0", "worker-1", "worker-2"}) {
+    cluster.get_environment(name).is_unrunnable = [](const Prefix&) { return true; };
+  }
+  cluster.get_environment("worker-3").artifacts.is_full = true;
+  cluster.get_environment("worker-4").is_unrunnable = [](const Prefix& prefix) {
+    return prefix.size() == 3;
+  };
+  const RunReport report = cluster.wait_for_run(cluster.submit_run({kSmallProgram}));
+  expect_complete(report, kSmallCount);
+  EXPECT_LT(get_wall_time_ms(report), 30'000);
+}
+
+TEST(FailureTest, AScheduleThatFailsOnThreeWorkersStaysBlockedUntilAResume) {
+  for (const size_t worker_count : {1, 6}) {
+    SimulatedCluster cluster({.worker_count = worker_count});
+    std::set<std::string> failed_workers;
+    for (const std::string& name : cluster.worker_names) {
+      cluster.get_environment(name).is_unrunnable = [&](const Prefix& prefix) {
+        if (prefix != Prefix{{1, 1}, {2, 0}}) return false;
+        failed_workers.insert(name);
+        return true;
+      };
+    }
+    const std::string run_id = cluster.submit_run({{kSmallProgram.model}});
+    const RunReport report = cluster.wait_for_run(run_id);
+    EXPECT_EQ(report.run.get_status(), RunStatus::kIncomplete);
+    EXPECT_EQ(report.result.programs[0].blocked_groups.at(0).cause, "out of memory");
+    EXPECT_EQ(cluster.read_listing(run_id, ListingKind::kUnexplored), "1:1,2:0\tblocked\n");
+    EXPECT_EQ(failed_workers.size(), std::min<size_t>(worker_count, 3));
+
+    for (const std::string& name : cluster.worker_names)
+      cluster.get_environment(name).is_unrunnable = {};
+    cluster.resume_run(run_id);
+    expect_complete(cluster.wait_for_run(run_id), kSmallCount);
+  }
+}
+
+TEST(FailureTest, ABlockedScheduleWaitsForAnAbsentWorker) {
+  SimulatedCluster cluster({.coordinator_count = 1, .worker_count = 2});
+  cluster.get_environment("worker-0").is_unrunnable = [](const Prefix&) { return true; };
+  cluster.crash_node("worker-1");
+  cluster.start_node("coordinator-0");
+  const std::string run_id = cluster.submit_run({kSmallProgram});
+  cluster.simulation.run_for(300'000);
+  cluster.get_node("coordinator-0").jump_clock(3'600'000);
+  cluster.simulation.run_for(10'000);
+  cluster.start_node("worker-1");
+  expect_complete(cluster.wait_for_run(run_id), kSmallCount);
+}
+
+TEST(FailureTest, AProgramThatRunsNowhereEndsIncomplete) {
+  for (const size_t worker_count : {1, 2, 20}) {
+    for (const RunOptions& options : {RunOptions{}, RunOptions{.sample = SampleSpec{100}}}) {
+      SimulatedCluster cluster({.worker_count = worker_count});
+      for (const std::string& name : cluster.worker_names)
+        cluster.get_environment(name).artifacts.is_full = true;
+      const RunReport report = cluster.wait_for_run(cluster.submit_run({kSmallProgram}, options));
+      EXPECT_EQ(report.run.seal.schedule_count, 0);
+      EXPECT_EQ(report.result.programs[0].blocked_groups.at(0).cause, "No space left on device");
+      EXPECT_LT(get_wall_time_ms(report), 5'000);
+    }
+  }
+}
+
+TEST(FailureTest, SchedulesThatTheExecutorRefusesStayBlocked) {
+  for (const uint32_t blocked_period : {1, 10}) {
+    SimulatedCluster cluster;
+    SimulatedProgram program = kSmallProgram;
+    program.model.blocked_period = blocked_period;
+    const auto records = enumerate_synthetic_records(program.model, program.limits);
+    const size_t blocked_count =
+        std::ranges::count(records, "unsupported operation",
+                           [](const Record& record) { return record.blocked_cause.value_or(""); });
+    const ProgramResult result =
+        cluster.wait_for_run(cluster.submit_run({program})).result.programs[0];
+    EXPECT_EQ(result.blocked_groups.at(0).prefix_count, blocked_count);
+    EXPECT_EQ(result.schedule_count, records.size() - blocked_count);
+  }
+}
+
+TEST(FailureTest, ALateConflictingRecordOpensANewGeneration) {
+  SimulatedCluster cluster({.worker_count = 2});
+  cluster.get_environment("worker-0").fingerprint_salt = 1;
+  cluster.get_environment("worker-0").is_unrunnable = [&](const Prefix&) {
+    cluster.simulation.isolate_node("worker-0");
+    return false;
+  };
+  const std::string run_id = cluster.submit_run({kSmallProgram});
+  expect_complete(cluster.wait_for_run(run_id), kSmallCount);
+
+  cluster.simulation.heal_network();
+  cluster.simulation.run_for(20'000);
+  const RunReport report = cluster.wait_for_run(run_id);
+  EXPECT_EQ(report.run.generation, 2);
+  EXPECT_EQ(report.run.get_status(), RunStatus::kIncomplete);
+  EXPECT_GT(report.result.programs[0].divergence_count, 0);
+}
+
+TEST(FailureTest, LostDuplicatedAndReorderedMessagesChangeNoResult) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedCluster cluster({.seed = seed, .worker = {.slot_count = 2}});
+    const std::string run_id = cluster.submit_run({kSmallProgram, kSmallProgram});
+    cluster.simulation.conditions = {100, 50'000, 0.05, 0.05};
+    cluster.simulation.run_for(90'000);
+    cluster.simulation.conditions = {};
+    expect_complete(cluster.get_status(run_id), 2 * kSmallCount);
+  }
+}
+
+}  // namespace
+}  // namespace heddle
