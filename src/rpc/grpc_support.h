@@ -7,6 +7,7 @@
 #include <grpcpp/support/status.h>
 
 #include <array>
+#include <atomic>
 #include <functional>
 #include <memory>
 
@@ -16,10 +17,14 @@
 namespace heddle {
 
 using Completion = std::function<void(bool is_ok)>;
+// Atomic so that ThreadSanitizer sees the ordering that the uninstrumented queue provides.
+using CompletionTag = std::atomic<Completion*>;
 
 // Returns a tag that poll_completions runs and deletes.
 inline void* make_completion_tag(Completion completion) {
-  return new Completion(std::move(completion));
+  auto* tag = new CompletionTag;
+  tag->store(new Completion(std::move(completion)));
+  return tag;
 }
 
 // Returns once `queue` is shut down and drained.
@@ -27,7 +32,8 @@ inline void poll_completions(grpc::CompletionQueue& queue) {
   void* tag = nullptr;
   bool is_ok = false;
   while (queue.Next(&tag, &is_ok)) {
-    const std::unique_ptr<Completion> completion(static_cast<Completion*>(tag));
+    const std::unique_ptr<CompletionTag> owned_tag(static_cast<CompletionTag*>(tag));
+    const std::unique_ptr<Completion> completion(owned_tag->load());
     (*completion)(is_ok);
   }
 }
