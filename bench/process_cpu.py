@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import os
 import resource
 import statistics
@@ -44,10 +45,16 @@ def get_children_cpu_seconds() -> float:
 
 
 def measure_median_cpu_seconds(command: list[str], directory: Path, run_count: int) -> float:
-    """Runs `command` in `directory` `run_count` times. Raises CalledProcessError if a run fails."""
+    """Runs `command` in `directory` `run_count` times. Raises CalledProcessError if a run fails.
+
+    The runs use one core, because contention between cores would inflate their CPU time.
+    """
+    pin_process = functools.partial(os.sched_setaffinity, 0, {max(os.sched_getaffinity(0))})
     durations = []
     for _ in range(run_count):
         start_seconds = get_children_cpu_seconds()
-        subprocess.run(command, cwd=directory, stdout=subprocess.DEVNULL, check=True)
+        subprocess.run(
+            command, cwd=directory, stdout=subprocess.DEVNULL, preexec_fn=pin_process, check=True
+        )
         durations.append(get_children_cpu_seconds() - start_seconds)
     return statistics.median(durations)
