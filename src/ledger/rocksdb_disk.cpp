@@ -3,15 +3,32 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 
+#include <array>
+#include <cstdio>
 #include <filesystem>
 #include <mutex>
 #include <shared_mutex>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "ledger/disk.h"
 
 namespace heddle {
 namespace {
+
+// Replaces RocksDB's log file, whose writer aborts the process after an I/O error in Debian's build.
+class ForwardingLogger final : public rocksdb::Logger {
+ public:
+  using rocksdb::Logger::Logv;
+
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level < rocksdb::WARN_LEVEL || level == rocksdb::HEADER_LEVEL) return;
+    std::array<char, 1024> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    log_warning("RocksDB message", {{"text", text.data()}});
+  }
+};
 
 rocksdb::Options make_database_options() {
   rocksdb::Options options;
@@ -26,8 +43,7 @@ rocksdb::Options make_database_options() {
   options.max_file_opening_threads = 1;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 4;
+  options.info_log = std::make_shared<ForwardingLogger>();
   options.allow_fallocate = false;
   options.max_open_files = 256;
   rocksdb::BlockBasedTableOptions table_options;

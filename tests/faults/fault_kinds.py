@@ -52,6 +52,17 @@ def fill_disks(cluster, names):
 
 
 @contextmanager
+def fail_disks(cluster, names):
+    """All I/O fails while the processes keep running."""
+    for name in names:
+        cluster.disks[name].cut_power()
+    yield
+    with kill_nodes(cluster, names):
+        for name in names:
+            cluster.disks[name].remount_image()
+
+
+@contextmanager
 def wipe_disk(cluster, names):
     with kill_nodes(cluster, names):
         cluster.disks[names[0]].wipe_contents()

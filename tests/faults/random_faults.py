@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-from faults.fault_kinds import block_one_direction, cut_power, fill_disks, kill_nodes, partition_nodes, pause_nodes, restore_old_disk, wipe_disk
+from faults.fault_kinds import block_one_direction, cut_power, fail_disks, fill_disks, kill_nodes, partition_nodes, pause_nodes, restore_old_disk, wipe_disk
 from faults.harness import SLOW_EXECUTION
 from support.background_run import wait_until
 
@@ -26,6 +26,8 @@ FAULT_KINDS = (
     (block_one_direction, "", 2, 5),
     (fill_disks, "storage", 1, 3),
     (fill_disks, "worker-0", 1, 1),
+    (fail_disks, "storage", 1, 1),
+    (fail_disks, "worker-0", 1, 1),
     (wipe_disk, "storage", 1, 1),
     (restore_old_disk, "storage", 1, 1),
 )

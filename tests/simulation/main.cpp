@@ -6,8 +6,14 @@
 #include "simulation/scenario.h"
 #include "simulation/violation.h"
 
+namespace {
+
+uint64_t current_seed = 0;
+
+}  // namespace
+
 void heddle::report_violation(std::string_view promise, std::string_view description) {
-  fmt::print("violation of {}: {}\n", promise, description);
+  fmt::print("seed {}: violation of {}: {}\n", current_seed, promise, description);
   std::fflush(stdout);
   std::_Exit(1);
 }
@@ -19,10 +25,10 @@ int main(int argument_count, char** arguments) try {
   }
   const bool prints_log = argument_count == 2;
   const uint64_t last_seed = std::stoull(arguments[argument_count - 1]);
-  for (uint64_t seed = std::stoull(arguments[1]); seed <= last_seed; ++seed) {
-    fmt::print("seed {}:{}", seed, prints_log ? "\n" : " ");
+  for (current_seed = std::stoull(arguments[1]); current_seed <= last_seed; ++current_seed) {
+    const std::string summary = heddle::run_scenario(current_seed, prints_log);
+    fmt::print("seed {}: passed with {}\n", current_seed, summary);
     std::fflush(stdout);
-    fmt::print("passed with {}\n", heddle::run_scenario(seed, prints_log));
   }
   return 0;
 } catch (const std::exception& error) {

@@ -1,0 +1,11 @@
+#!/bin/bash
+# Usage: simulate.sh [FIRST_SEED LAST_SEED]
+# Runs simulation seeds on all cores, 1 to 10000 by default, and prints those that fail.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+cmake --build build --target simulate
+seq "${1:-1}" "${2:-10000}" | sed p | xargs --max-procs "$(nproc)" --max-args 2 build/tests/simulate |
+  awk '/passed/ { seeds++; faults += $5; chunks += $7; answers += $9; next }
+       { print }
+       END { printf "%d seeds passed: %d faults, %d chunks, %d answers\n", seeds, faults, chunks, answers }'

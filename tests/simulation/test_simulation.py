@@ -1,0 +1,35 @@
+import os
+import subprocess
+import tomllib
+
+from support.paths import BUILD_DIRECTORY, SOURCE_DIRECTORY
+
+
+def run_simulator(temporary_directory, *seeds):
+    """Returns the output lines. To debug a failure, run `build/tests/simulate SEED`."""
+    result = subprocess.run(
+        [BUILD_DIRECTORY / "tests" / "simulate", *map(str, seeds)],
+        env=os.environ | {"TMPDIR": temporary_directory},
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    lines = result.stdout.splitlines()
+    assert result.returncode == 0, lines[-1]
+    return lines
+
+
+def test_fixed_seeds_keep_the_promises(tmp_path):
+    assert len(run_simulator(tmp_path, 1, 200)) == 200
+
+
+def test_seed_determines_the_whole_log(tmp_path):
+    for seed, summary in enumerate(run_simulator(tmp_path, 1, 8), start=1):
+        log = run_simulator(tmp_path, seed)
+        assert log == run_simulator(tmp_path, seed)
+        assert summary == log[-1]
+
+
+def test_injected_defects_match_the_sources():
+    defects = tomllib.loads((SOURCE_DIRECTORY / "tests/simulation/defects.toml").read_text())
+    for name, defect in defects.items():
+        assert (SOURCE_DIRECTORY / defect["file"]).read_text().count(defect["original"]) == 1, name
