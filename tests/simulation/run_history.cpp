@@ -11,7 +11,8 @@ RunHistory::RunHistory(std::string run_id, std::vector<SimulatedProgram> program
     : run_id_(std::move(run_id)),
       programs_(std::move(programs)),
       options_(std::move(options)),
-      ledger_(ledger), reported_counts_(programs_.size()) {
+      ledger_(ledger),
+      reported_counts_(programs_.size()) {
   for (const SimulatedProgram& program : programs_) {
     expected_records_.push_back(enumerate_synthetic_records(
         program.model, {kMaxSimulatedBound, program.limits.max_switches}));
@@ -60,19 +61,43 @@ void RunHistory::check_sample_result(const RunReport& report, uint32_t program_i
   }
 }
 
+void RunHistory::check_final_samples(
+    const RunReport& report, uint32_t program_index,
+    const std::function<bool(const Prefix&)>& is_unrunnable) const {
+  SyntheticExecutor executor(programs_[program_index].model);
+  uint64_t expected_count = 0;
+  bool has_divergence = false;
+  for (uint32_t index = 0; index < options_.sample->sample_count; ++index) {
+    const Record record =
+        executor.sample_schedule(options_.sample->seed + index, options_.sample->depth).record;
+    if (is_unrunnable(record.prefix)) continue;
+    has_divergence |= record.divergence.has_value();
+    if (!record.divergence) ++expected_count;
+  }
+  const ProgramResult& result = report.result.programs[program_index];
+  check_promise("liveness", result.sample_count == expected_count,
+                "run {} ends with {} samples; expected {}", run_id_, result.sample_count,
+                expected_count);
+  check_promise("P4", has_divergence == (result.divergence_count > 0),
+                "run {} reports {} diverged samples", run_id_, result.divergence_count);
+}
+
 // A live status omits the schedules that are stored only as ancestors, so the exact count of a
-// running run is a lower limit for later exact counts only. Every other count limits all later ones.
+// running run is a lower limit for later exact counts only. Every other count limits all later
+// ones.
 void RunHistory::check_count_never_falls(const RunReport& report, bool is_exact) {
   for (size_t index = 0; index < programs_.size(); ++index) {
     const ProgramResult& result = report.result.programs[index];
     ReportedCounts& reported = reported_counts_[index];
-    if (result.divergences != reported.divergences || result.divergence_count > kMaxListedDivergences) {
+    if (result.divergences != reported.divergences ||
+        result.divergence_count > kMaxListedDivergences) {
       reported = {result.divergences};
     }
     const uint64_t count = result.schedule_count + result.sample_count;
     const uint64_t min_count = is_exact ? reported.min_exact_count : reported.min_live_count;
     check_promise("monotonic count", count >= min_count,
-                  "the count of program {} of run {} fell from {} to {}", index, run_id_, min_count, count);
+                  "the count of program {} of run {} fell from {} to {}", index, run_id_, min_count,
+                  count);
     reported.min_exact_count = std::max(reported.min_exact_count, count);
     if (!is_exact || report.run.is_sealed()) reported.min_live_count = count;
   }

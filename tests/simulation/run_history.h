@@ -26,8 +26,9 @@ class RunHistory {
   void check_sealed_listings(const RunReport& report, uint32_t program_index,
                              const SealedListings& listings);
 
-  // Checks that the sealed `report` has not stopped short without a request to stop.
-  void check_stop_reason(const RunReport& report) const;
+  // Checks that a finished sampling run counts every sample that can run and does not diverge.
+  void check_final_samples(const RunReport& report, uint32_t program_index,
+                           const std::function<bool(const Prefix&)>& is_unrunnable) const;
   // Whether a late conflicting record must have reopened the sealed `report`.
   bool has_unreported_conflict(const RunReport& report);
 
@@ -44,6 +45,7 @@ class RunHistory {
 
   PromiseChecker make_checker(const RunReport& report, uint32_t program_index);
   void check_sample_result(const RunReport& report, uint32_t program_index) const;
+  void check_stop_reason(const RunReport& report) const;
   void check_count_never_falls(const RunReport& report, bool is_exact);
 
   const std::string run_id_;

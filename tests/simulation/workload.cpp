@@ -210,11 +210,7 @@ RunReport Workload::wait_for_seal(RunHistory& run) {
 void Workload::check_nothing_is_omitted(const RunHistory& run, const RunReport& report) {
   for (uint32_t index = 0; index < run.get_program_count(); ++index) {
     if (run.is_sampling()) {
-      const uint64_t sample_count = report.result.programs[index].sample_count;
-      check_promise(
-          "liveness",
-          sample_count == report.run.options.sample->sample_count || has_unrunnable_schedules_,
-          "run {} ends with {} samples", run.get_run_id(), sample_count);
+      run.check_final_samples(report, index, std::bind_front(&Workload::is_unrunnable, this));
       continue;
     }
     std::istringstream listing(*read_listing(run, index, ListingKind::kUnexplored));
