@@ -1,6 +1,5 @@
 """A cluster of real processes, each with a network namespace and a disk of its own."""
 
-import json
 import re
 import subprocess
 import time
@@ -9,8 +8,8 @@ from datetime import datetime
 from faults.disk import Disk
 from faults.network import Network
 from support.background_run import wait_until
-from support.local_cluster import LocalCluster
 from support.client import run_heddle
+from support.local_cluster import LocalCluster
 from support.paths import BINARY_DIRECTORY
 
 INIT_OPTIONS = {

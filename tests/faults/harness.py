@@ -31,7 +31,7 @@ class Harness:
         return write_suite(self.directory / f"{name}.toml", programs, bound=bound)
 
     def record_reference(self, suite_path):
-        """Runs the suite on one machine without faults. Every later run of it must give the same."""
+        """Runs the suite on one machine without faults. Later runs must give the same result."""
         client = Client("--data-dir", self.directory / "reference")
         run = client.explore_suite(suite_path)
         assert (run.report["status"], run.exit_code) == ("complete", 1)
@@ -39,7 +39,7 @@ class Harness:
         assert recorder.record_final_report(run.run_id, "reference", suite=suite_path.stem)
 
     def check_history(self):
-        """Stops the cluster, which must have no fault left, and asserts that no promise is broken."""
+        """Stops the cluster, which must have no fault left, and checks the promises."""
         cluster = self.cluster
         cluster.wait_until_healthy()
         cluster.cut_power(*cluster.list_names("storage"))

@@ -6,7 +6,17 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-from faults.fault_kinds import block_one_direction, cut_power, fail_disks, fill_disks, kill_nodes, partition_nodes, pause_nodes, restore_old_disk, wipe_disk
+from faults.fault_kinds import (
+    block_one_direction,
+    cut_power,
+    fail_disks,
+    fill_disks,
+    kill_nodes,
+    partition_nodes,
+    pause_nodes,
+    restore_old_disk,
+    wipe_disk,
+)
 from faults.harness import SLOW_EXECUTION
 from support.background_run import wait_until
 
