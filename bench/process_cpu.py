@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import functools
 import os
 import resource
 import statistics
@@ -49,12 +48,15 @@ def measure_median_cpu_seconds(command: list[str], directory: Path, run_count: i
 
     The runs use one core, because contention between cores would inflate their CPU time.
     """
-    pin_process = functools.partial(os.sched_setaffinity, 0, {max(os.sched_getaffinity(0))})
     durations = []
-    for _ in range(run_count):
-        start_seconds = get_children_cpu_seconds()
-        subprocess.run(
-            command, cwd=directory, stdout=subprocess.DEVNULL, preexec_fn=pin_process, check=True
-        )
-        durations.append(get_children_cpu_seconds() - start_seconds)
+    cores = os.sched_getaffinity(0)
+    # The child inherits the affinity. A preexec_fn would charge it 5 ms for forking Python.
+    os.sched_setaffinity(0, {max(cores)})
+    try:
+        for _ in range(run_count):
+            start_seconds = get_children_cpu_seconds()
+            subprocess.run(command, cwd=directory, stdout=subprocess.DEVNULL, check=True)
+            durations.append(get_children_cpu_seconds() - start_seconds)
+    finally:
+        os.sched_setaffinity(0, cores)
     return statistics.median(durations)

@@ -3,6 +3,8 @@
 const CHART_WIDTH = 1100;
 const CHART_HEIGHT = 130;
 const CHART_MARGIN = { left: 64, top: 8, bottom: 20 };
+// Schedules are counted a chunk at a time, and a core stores a chunk every few seconds.
+const AVERAGING_WINDOW_MS = 16000;
 
 // Returns the lowest number of the form {1, 2, 4, 6, 8} x 10^N that is at least `value`.
 function roundUpAxisLimit(value) {
@@ -10,16 +12,22 @@ function roundUpAxisLimit(value) {
   return magnitude * [1, 2, 4, 6, 8, 10].find((factor) => magnitude * factor >= value);
 }
 
+// Returns, for each sample but the first, its time in seconds and the mean rate before it.
+function computeMovingAverage(samples) {
+  return samples.slice(1).flatMap((sample, index) => {
+    const first = samples.slice(0, index + 1)
+      .findLast((earlier) => earlier.unix_time_ms <= sample.unix_time_ms - AVERAGING_WINDOW_MS) ?? samples[0];
+    const seconds = (sample.unix_time_ms - first.unix_time_ms) / 1000;
+    const end = (sample.unix_time_ms - samples[0].unix_time_ms) / 1000;
+    // The coordinator's clock may have jumped backward.
+    if (seconds <= 0 || end <= 0) return [];
+    return { end, rate: Math.max(0, sample.schedule_count - first.schedule_count) / seconds };
+  });
+}
+
 // Each sample has unix_time_ms and a cumulative schedule_count. Returns null below two intervals.
 function createThroughputChart(samples) {
-  const intervals = samples.slice(1)
-    .map((sample, index) => ({
-      start: (samples[index].unix_time_ms - samples[0].unix_time_ms) / 1000,
-      end: (sample.unix_time_ms - samples[0].unix_time_ms) / 1000,
-      count: Math.max(0, sample.schedule_count - samples[index].schedule_count),
-    }))
-    .filter(({ start, end }) => start >= 0 && end > start)
-    .map(({ start, end, count }) => ({ end, rate: count / (end - start) }));
+  const intervals = computeMovingAverage(samples);
   if (intervals.length < 2) return null;
 
   const duration = Math.max(...intervals.map(({ end }) => end));

@@ -31,7 +31,9 @@ function createRunList({ runs }) {
 
 function createNodeTable(nodes, headings, getCells) {
   return createTable(["Node", "Health", ...headings, "Error"], nodes.map((node) => [
-    createName(node.name), createBadge(node.health, getHealthColor(node.health)), ...getCells(node),
+    createName(node.name), createBadge(node.health, getHealthColor(node.health)),
+    // Only a worker has last known figures.
+    ...getCells(node).map((cell) => (node.health !== "unreachable" || node.core_count > 0) && cell),
     createName(node.error),
   ]));
 }
