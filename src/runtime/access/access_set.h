@@ -3,6 +3,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <vector>
 
 #include "runtime/abi/address_space.h"
 
@@ -73,5 +74,22 @@ struct PageAccess {
 
   PageRange get_pages() const { return {page, page + page_count}; }
 };
+
+// Of a misaligned `range`, only the bytes in the first line are included. `mask` stores their mask.
+inline PageAccess make_line_access(AccessKind kind, AddressRange range, uint64_t& mask) {
+  mask = ~(kAllBits << range.size()) << (range.begin % kLineSize);
+  return {
+      range.begin / kPageSize, kind, {uint64_t{1} << (range.begin % kPageSize / kLineSize), &mask}};
+}
+
+// Appends an access of one page, joining whole pages into runs.
+inline void append_access(std::vector<PageAccess>& accesses, const PageAccess& access) {
+  if (!accesses.empty() && accesses.back().kind == access.kind && access.bytes.is_whole_page() &&
+      accesses.back().bytes.is_whole_page() && accesses.back().get_pages().end == access.page) {
+    ++accesses.back().page_count;
+  } else if (access.bytes.lines != 0) {
+    accesses.push_back(access);
+  }
+}
 
 }  // namespace heddle::runtime

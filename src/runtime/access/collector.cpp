@@ -128,14 +128,8 @@ void AccessCollector::add_page(const TouchedPage& touched, const PageMarks& mark
   };
   for (size_t index = 0; index < kKinds.size(); ++index) {
     if (marks.accessed[index].lines == 0) continue;
-    const PageAccess access{touched.page, kKinds[index], to_byte_set(marks.accessed[index])};
-    std::vector<PageAccess>& accesses = accesses_by_kind_[index];
-    if (!accesses.empty() && access.bytes.is_whole_page() &&
-        accesses.back().bytes.is_whole_page() && accesses.back().get_pages().end == access.page) {
-      ++accesses.back().page_count;
-    } else {
-      accesses.push_back(access);
-    }
+    append_access(accesses_by_kind_[index],
+                  {touched.page, kKinds[index], to_byte_set(marks.accessed[index])});
   }
   if (marks.uses_after_free != 0)
     accesses_by_kind_[0].push_back({touched.page, AccessKind::kUseAfterFree});

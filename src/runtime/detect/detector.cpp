@@ -27,14 +27,10 @@ void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, Add
 
 void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                                  const Context& context) {
-  // Of a misaligned atomic, only the bytes in the first line are checked.
-  range.end = std::min(range.end, align_up(range.begin + 1, kLineSize));
-  auto* mask = undo_log_.allocate<uint64_t>();
-  *mask = ~(kAllBits << range.size()) << (range.begin % kLineSize);
-  const uint64_t page = range.begin / kPageSize;
-  const PageAccess access{page, kind, {uint64_t{1} << (range.begin % kPageSize / kLineSize), mask}};
+  const PageAccess access = make_line_access(kind, range, *undo_log_.allocate<uint64_t>());
   filter_accesses(accessor, {&access, 1});
-  if (page_tracker->statuses[page].is_watched) add_watched_access(accessor, kind, range, context);
+  if (page_tracker->statuses[access.page].is_watched)
+    add_watched_access(accessor, kind, range, context);
 }
 
 void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,

@@ -25,6 +25,9 @@ class HappensBefore {
   // The time with which an access that `thread` makes now is recorded.
   uint32_t get_time(ThreadId thread) const { return threads_[thread].time; }
 
+  // The component of `thread` itself may be older than its time.
+  const VectorClock& get_clock(ThreadId thread) const { return threads_[thread].clock; }
+
   // Returns whether the access of `earlier_thread` at `time` happens before `thread`'s next one.
   bool is_ordered(ThreadId earlier_thread, uint32_t time, ThreadId thread) const {
     return earlier_thread == thread || time <= threads_[thread].clock.get_time(earlier_thread);
@@ -43,7 +46,7 @@ class HappensBefore {
 
  private:
   struct ThreadClocks {
-    VectorClock clock;  // Its own component may be older than `time`.
+    VectorClock clock;
     uint64_t time = 1;
     VectorClock release_fence;    // What its last release fence published.
     VectorClock pending_acquire;  // What its next acquire fence acquires.

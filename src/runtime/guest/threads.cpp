@@ -157,6 +157,7 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   thread.routine = routine;
   thread.argument = argument;
   *handle = get_thread_pointer(id);
+  call_service(Service::kRelease, to_pointer(id));  // The start of the thread acquires its TLS.
   return 0;
 }
 

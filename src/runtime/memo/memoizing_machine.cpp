@@ -17,10 +17,6 @@ constexpr uint64_t kMinCacheBytes = 256 * kMebibyte;
 // What one schedule may add to a full cache.
 constexpr uint64_t kMaxOverflowBytes = 256 * kMebibyte;
 
-Request make_replay_request(const char* reason) {
-  return {{.service = Service::kNeedsReplay}, to_address(reason)};
-}
-
 }  // namespace
 
 void MemoizingMachine::take_snapshot() {
@@ -39,14 +35,13 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
     ++reuse_count_;
     entry->apply_outputs(memory_);
   } else if (get_cache_bytes() > get_cache_limit_bytes() + kMaxOverflowBytes) {
-    return edited_result_ = {
-               .request = make_replay_request("a schedule that does not fit into the cache")};
+    return request_replay("a schedule that does not fit into the cache");
   } else {
     entry = &record_segment(key);
   }
   if (std::ranges::any_of(memory_.get_unmapped_ranges(),
                           [&](PageRange pages) { return entry->touches_pages(pages); })) {
-    return edited_result_ = {.request = make_replay_request("an access to unmapped memory")};
+    return request_replay("an access to unmapped memory");
   }
   const SegmentResult& result = entry->get_result();
   return result.request.header.service == Service::kSystemCall ? simulate_system_call(result)
@@ -59,7 +54,7 @@ const SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
                       translator_.get_translation(key.context.rip), translated_collector_);
   Request& request = result.request;
   if (request.header.service == Service::kCrash && request.value != 0 && request.value != SIGABRT) {
-    request = make_replay_request("a fault in translated code");
+    request = request_replay("a fault in translated code").request;
   }
   return cache_.add_entry(key, result, translated_collector_, memory_);
 }
@@ -71,8 +66,7 @@ const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult&
   const AddressRange range{call.arguments[0], call.arguments[0] + call.arguments[1]};
   if (call.number != SYS_munmap || range.begin % kPageSize != 0 || range.begin >= range.end ||
       !kGuestMemory.contains(range.begin) || !kGuestMemory.contains(range.end)) {
-    return edited_result_ = {.request =
-                                 make_replay_request("a system call on files or memory mappings")};
+    return request_replay("a system call on files or memory mappings");
   }
   memory_.unmap_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize});
   set_system_call_result(call, 0, edited_result_ = result);
@@ -97,15 +91,21 @@ bool MemoizingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
   return true;
 }
 
-bool MemoizingMachine::write_word(uint64_t address, uint32_t size, Word value) {
-  if (!has_snapshot_) return NativeMachine::write_word(address, size, value);
-  if (!memory_.is_writable(address / kPageSize)) return false;
-  const uint64_t offset = address % kLineSize;
-  const uint64_t size_in_line = std::min<uint64_t>(size, kLineSize - offset);
-  memory_.write_line(address - offset, Line::repeat_word(value, offset),
-                     ~(kAllBits << size_in_line) << offset);
-  return size_in_line == size ||
-         write_word(address + size_in_line, size - size_in_line, value >> (8 * size_in_line));
+bool MemoizingMachine::write_word(const WordWrite& write) {
+  if (!has_snapshot_) return NativeMachine::write_word(write);
+  const Line bytes = Line::repeat_word(write.value, write.address);
+  for (uint64_t begin = write.address, end = begin + write.size; begin < end;) {
+    if (!memory_.is_writable(begin / kPageSize)) return false;
+    const uint64_t offset = begin % kLineSize;
+    const uint64_t size = std::min(end - begin, kLineSize - offset);
+    memory_.write_line(begin - offset, bytes, ~(kAllBits << size) << offset);
+    begin += size;
+  }
+  return true;
+}
+
+const SegmentResult& MemoizingMachine::request_replay(const char* reason) {
+  return edited_result_ = {.request = {{.service = Service::kNeedsReplay}, to_address(reason)}};
 }
 
 void MemoizingMachine::load_memory(AddressRange range) {

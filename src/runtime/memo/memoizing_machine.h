@@ -8,14 +8,14 @@
 
 namespace heddle::runtime {
 
-class MemoizingMachine final : public NativeMachine {
+class MemoizingMachine : public NativeMachine {
  public:
   // Until this call the machine is a NativeMachine. The state at the call is position 0.
   void take_snapshot();
 
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
   bool read_word(uint64_t address, uint32_t size, Word& value) override;
-  bool write_word(uint64_t address, uint32_t size, Word value) override;
+  bool write_word(const WordWrite& write) override;
   void load_memory(AddressRange range) override;
 
   VersionedMemory& get_memory() { return memory_; }
@@ -24,6 +24,10 @@ class MemoizingMachine final : public NativeMachine {
   bool is_cache_full() { return get_cache_bytes() > get_cache_limit_bytes(); }
   // Requires position 0.
   void shrink_cache();
+
+ protected:
+  // Returns a result that ends the schedule.
+  const SegmentResult& request_replay(const char* reason);
 
  private:
   const SegmentEntry& record_segment(const SegmentKey& key);

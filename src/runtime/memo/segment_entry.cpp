@@ -55,6 +55,14 @@ SegmentEntry::SegmentEntry(const SegmentKey& key, const SegmentResult& result,
   for (PageAccess& access : accesses_) access.bytes = adopt_bytes(access.bytes, collector);
   result_.accesses = accesses_;
   for (const PageEffect& effect : collector.get_effects()) record_page(effect, collector, memory);
+  for (AccessKind kind : {AccessKind::kRead, AccessKind::kWrite}) {
+    for (const PageEffect& effect : collector.get_effects()) {
+      const ByteSet& bytes = kind == AccessKind::kRead ? effect.input : effect.written;
+      if (bytes.lines == 0 || !memory.is_writable(effect.touched.page)) continue;
+      append_access(machine_accesses_, {effect.touched.page, kind, adopt_bytes(bytes, collector)});
+    }
+  }
+  result_.machine_accesses = machine_accesses_;
   input_lines_.shrink_to_fit();
   input_pages_.shrink_to_fit();
   output_lines_.shrink_to_fit();

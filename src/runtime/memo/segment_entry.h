@@ -80,6 +80,7 @@ class SegmentEntry {
   std::vector<PageOutput> output_pages_;
   SegmentResult result_;
   std::vector<PageAccess> accesses_;
+  std::vector<PageAccess> machine_accesses_;
   std::vector<uint64_t> masks_;
 };
 

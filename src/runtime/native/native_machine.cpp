@@ -40,8 +40,8 @@ bool NativeMachine::read_word(uint64_t address, uint32_t size, Word& value) {
   return kGuestMemory.contains(address) && heddle_copy_or_fail(&value, to_pointer(address), size);
 }
 
-bool NativeMachine::write_word(uint64_t address, uint32_t size, Word value) {
-  return heddle_copy_or_fail(to_pointer(address), &value, size);
+bool NativeMachine::write_word(const WordWrite& write) {
+  return heddle_copy_or_fail(to_pointer(write.address), &write.value, write.size);
 }
 
 void NativeMachine::prepare_thread(ThreadId thread) {

@@ -10,7 +10,7 @@ class NativeMachine : public Machine {
  public:
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
   bool read_word(uint64_t address, uint32_t size, Word& value) override;
-  bool write_word(uint64_t address, uint32_t size, Word value) override;
+  bool write_word(const WordWrite& write) override;
   void load_memory(AddressRange /*range*/) override {}
   void prepare_thread(ThreadId thread) override;
 

@@ -17,6 +17,8 @@ SegmentResult execute_segment(ThreadId thread, const Context& context, Word repl
   asm volatile("wrfsbase %0" : : "r"(block.thread_pointer));
   reset_watchdog();
   heddle_enter_guest(code, reply);
+  // libc's functions need a thread descriptor, and a rollback may erase any but main's.
+  if (thread != 0) asm volatile("wrfsbase %0" : : "r"(guest_configuration.main_thread));
   collector.collect_marks(get_stack_range(thread));
   return {block.context, block.request, collector.get_accesses(), collector.has_shared_write()};
 }

@@ -33,8 +33,8 @@ struct SyncState {
     uint64_t count;
   };
 
-  SyncState(Machine& machine, UndoLog& undo_log, bool race_check)
-      : machine(machine), undo_log(undo_log), race_check(race_check) {}
+  SyncState(Machine& machine, UndoLog& undo_log, HappensBefore& happens_before)
+      : machine(machine), undo_log(undo_log), happens_before(happens_before) {}
 
   // `address` is a guest address, or a thread number for the object that a join acquires.
   SyncObject& get_object(uint64_t address) {
@@ -45,8 +45,7 @@ struct SyncState {
 
   Machine& machine;
   UndoLog& undo_log;
-  const bool race_check;
-  HappensBefore happens_before{undo_log};
+  HappensBefore& happens_before;
   VirtualClock clock{undo_log};
   tsl::robin_map<uint64_t, SyncObject*, AddressHash> objects;
 

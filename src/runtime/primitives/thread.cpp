@@ -9,12 +9,15 @@ Word create_thread(Operation& operation) {
   SyncState& sync = operation.sync;
   const ThreadId child = sync.undo_log.modify(sync.thread_count)++;
   sync.undo_log.modify(sync.unfinished_threads).insert(child);
-  if (sync.race_check) sync.happens_before.create_thread(operation.thread, child);
+  sync.happens_before.create_thread(operation.thread, child);
   sync.machine.prepare_thread(child);
   return child;
 }
 
-Word start_thread(Operation& operation) { return operation.thread; }
+Word start_thread(Operation& operation) {
+  operation.acquire_object();
+  return operation.thread;
+}
 
 bool has_thread_finished(const Operation& operation) {
   return !operation.sync.unfinished_threads.contains(operation.request.object);

@@ -35,8 +35,9 @@ Request make_fault_request(uint64_t address) {
 
 }  // namespace
 
-Scheduler::Scheduler(Machine& machine, UndoLog& undo_log, const ScheduleSettings& settings)
-    : settings_(settings), undo_log_(undo_log), sync_(machine, undo_log, settings.race_check) {
+Scheduler::Scheduler(Machine& machine, UndoLog& undo_log, HappensBefore& happens_before,
+                     const ScheduleSettings& settings)
+    : settings_(settings), undo_log_(undo_log), sync_(machine, undo_log, happens_before) {
   progress_.step_limit = std::min(kSequentialStepFactor * settings.max_steps, kMaxStepCount);
 }
 
@@ -116,19 +117,20 @@ Word Scheduler::execute_operation(ThreadId thread, control::Step* step) {
   }
 
   const Word old_state = operation.state;
+  const uint32_t time = sync_.happens_before.get_time(thread);
   const Primitive& primitive = get_primitive(kind);
   const bool is_blocked =
       operation.is_cancelled() || (primitive.is_ready != nullptr && !primitive.is_ready(operation));
   const Word reply = is_blocked ? interrupt_wait(operation) : primitive.execute(operation);
 
   if (operation.state != old_state) {
-    if (!sync_.machine.write_word(request.object, size, operation.state)) {
+    if (!sync_.machine.write_word({operation.state, request.object, size, thread, time})) {
       end_schedule(thread, make_fault_request(request.object));
       return 0;
     }
     spins_.note_change(thread, request.object, operation.object);
   }
-  if (size != 0 && settings_.race_check) {
+  if (size != 0 && is_detecting_) {
     Detector::Accessor accessor = get_accessor(thread);
     accessor.time = operation.access_time;
     detector_.add_atomic_access(accessor, operation.access_kind,
@@ -200,7 +202,7 @@ void Scheduler::run_thread(ThreadId thread, Word reply) {
     const SegmentResult& segment = sync_.machine.run_segment(thread, suspended.context, reply);
     suspended.context = segment.context;
     suspended.request = segment.request;
-    if (settings_.race_check) detector_.add_segment(get_accessor(thread), segment.accesses);
+    if (is_detecting_) detector_.add_segment(get_accessor(thread), segment.accesses);
     if (segment.has_shared_write) {
       spins_.note_shared_write(thread);
       sync_.clock.note_change();

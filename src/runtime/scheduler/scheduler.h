@@ -46,7 +46,8 @@ class Scheduler {
     kStepLimit,
   };
 
-  Scheduler(Machine& machine, UndoLog& undo_log, const ScheduleSettings& settings);
+  Scheduler(Machine& machine, UndoLog& undo_log, HappensBefore& happens_before,
+            const ScheduleSettings& settings);
 
   // Runs main from `context` to its first visible operation.
   void start_main(const Context& context);
@@ -57,6 +58,11 @@ class Scheduler {
 
   // After a rollback of the undo log to a position before a call of prepare_step.
   void resume_after_rollback();
+
+  // Steps that run while this is set reach no detector.
+  void suspend_detection(bool is_suspended) {
+    is_detecting_ = settings_.race_check && !is_suspended;
+  }
 
   // For a helper that the running segment has called.
   void report_watched_access(AccessKind kind, AddressRange range, const Context& context);
@@ -98,6 +104,7 @@ class Scheduler {
   std::optional<Word> execute_service(ThreadId thread);
 
   const ScheduleSettings settings_;
+  bool is_detecting_ = settings_.race_check;
   UndoLog& undo_log_;
   SyncState sync_;
   Detector detector_{undo_log_, sync_.happens_before};

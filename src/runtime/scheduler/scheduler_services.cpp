@@ -14,7 +14,7 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     happens_before.release_clock(thread, sync_.get_object(address).clock);
   };
   const auto add_heap_event = [&](AccessKind kind, uint64_t size) {
-    if (!settings_.race_check) return;
+    if (!is_detecting_) return;
     detector_.add_heap_event(get_accessor(thread), kind, {request.object, request.object + size},
                              threads_[thread].context);
   };

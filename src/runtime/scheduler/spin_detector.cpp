@@ -3,18 +3,6 @@
 #include <algorithm>
 
 namespace heddle::runtime {
-namespace {
-
-// The rest of a larger stack is hashed only once this part repeats.
-constexpr uint64_t kStackTopBytes = 1024;
-
-uint64_t hash_guest_memory(Machine& machine, AddressRange range, uint64_t seed) {
-  machine.load_memory(range);
-  const std::array hashes{hash_bytes(to_pointer(range.begin), range.size()), seed};
-  return hash_bytes(&hashes, sizeof hashes) | 1;
-}
-
-}  // namespace
 
 SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, const Context& context,
                                                  const Request& request) {
@@ -49,20 +37,19 @@ SpinDetector::Verdict SpinDetector::find_loop(ThreadId thread, const Context& co
     note_side_effect(thread);
     return Verdict::kRunning;
   }
-  const uint64_t hash = hash_guest_memory(
-      sync_.machine, {stack.begin, std::min(stack.end, stack.begin + kStackTopBytes)},
-      hash_bytes(&context, sizeof context, hash_bytes(&request, sizeof request)));
+  const uint64_t hash = hash_bytes(&context, sizeof context, hash_bytes(&request, sizeof request));
   sync_.undo_log.modify(history.hashes[history.end % kMaxLoopLength]) = hash;
-  uint64_t& full_hash =
-      sync_.undo_log.modify(history.visits[history.end % kMaxLoopLength].full_hash);
-  full_hash = stack.size() <= kStackTopBytes ? hash : 0;
+  StackHashes& hashes = sync_.undo_log.modify(history.visits[history.end % kMaxLoopLength].stack);
+  hashes = {sync_.machine.hash_stack_top(thread, context), 0};
 
   for (uint64_t number = history.end; number-- > history.begin;) {
     if (history.hashes[number % kMaxLoopLength] != hash) continue;
-    if (full_hash == 0) full_hash = hash_guest_memory(sync_.machine, stack, hash);
-    if (history.visits[number % kMaxLoopLength].full_hash == full_hash) {
-      return check_loop(thread, number);
-    }
+    sync_.machine.note_stack_comparison(thread);
+    const StackHashes& earlier = history.visits[number % kMaxLoopLength].stack;
+    if (earlier.top != hashes.top) continue;
+    if (hashes.full == 0 && stack.size() > kStackTopBytes)
+      hashes.full = sync_.machine.hash_memory(stack);
+    if (earlier.full == hashes.full) return check_loop(thread, number);
   }
   return Verdict::kRunning;
 }
@@ -94,9 +81,8 @@ void SpinDetector::note_step(const Operation& operation, Word old_state) {
   UndoLog& undo_log = sync_.undo_log;
   ThreadHistory& history = histories_[operation.thread];
   Visit& visit = undo_log.modify(history.visits[history.end % kMaxLoopLength]);
-  visit = {visit.full_hash, operation.request.object,
-           std::bit_cast<std::array<uint64_t, 2>>(old_state), operation.request.header.size,
-           operation.state != old_state};
+  visit = {visit.stack, operation.request.object, std::bit_cast<std::array<uint64_t, 2>>(old_state),
+           operation.request.header.size, operation.state != old_state};
   if (++undo_log.modify(history.end) - history.begin == kMaxLoopLength) {
     ++undo_log.modify(history.begin);
   }

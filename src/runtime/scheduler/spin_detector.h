@@ -45,8 +45,13 @@ class SpinDetector {
  private:
   static constexpr uint64_t kMaxLoopLength = 256;
 
+  struct StackHashes {
+    uint64_t top;
+    uint64_t full;  // 0 if it was not computed.
+  };
+
   struct Visit {
-    uint64_t full_hash;  // Of the whole stack, or 0 if that was not computed.
+    StackHashes stack;
     uint64_t address;
     std::array<uint64_t, 2> old_state;
     uint32_t size;
@@ -60,7 +65,7 @@ class SpinDetector {
     uint64_t end;
     uint64_t loop_begin;  // While it spins.
     uint64_t confirmation_steps_left;
-    std::array<uint64_t, kMaxLoopLength> hashes;  // Of the registers and the top of the stack.
+    std::array<uint64_t, kMaxLoopLength> hashes;  // Of the registers and the request.
     std::array<Visit, kMaxLoopLength> visits;
   };
 

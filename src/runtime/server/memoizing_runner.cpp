@@ -2,9 +2,11 @@
 // the step where the two differ.
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/guest/state.h"
-#include "runtime/memo/memoizing_machine.h"
+#include "runtime/merge/merge_policy.h"
+#include "runtime/merge/merging_machine.h"
 #include "runtime/native/helpers.h"
 #include "runtime/native/signals.h"
 #include "runtime/native/watchdog.h"
@@ -38,17 +40,12 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   void run_schedule(const Prefix& prefix, const control::BatchRequest& request,
                     control::ScheduleResult& result) override {
     if (obstacle_ != nullptr) return request_replay(obstacle_, result);
-    if (machine_.is_cache_full()) {
-      return_to_step(first_step_);
-      machine_.shrink_cache();
-      begin_step();
-    }
+    maintain_caches();
     const bool needs_all_steps = request.trace_detail != control::TraceDetail::kNone;
-    return_to_step(needs_all_steps ? first_step_ : find_first_new_step(prefix));
-
-    const uint64_t reuse_count = machine_.get_reuse_count();
-    finish_schedule(scheduler_, prefix, request, *this, result);
-    result.summary.is_reused = machine_.get_reuse_count() != reuse_count;
+    const uint32_t step = needs_all_steps ? 0 : find_first_new_step(prefix);
+    const bool is_merged = is_merging_ && predict_schedule(step, prefix, request, result);
+    if (!is_merged) execute_schedule(step, prefix, request, result);
+    merge_policy_.add_schedule(is_merged);
     previous_prefix_ = request.sample.depth != 0 ? result.sampled_prefix : prefix;
     if (has_suspect_pages()) request_replay(kSuspectedFinding, result);
   }
@@ -56,11 +53,16 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   void begin_step() override {
     // A schedule that shares a suspect access must execute it again, to be suspected too.
     // Nor can a schedule continue from the end of another.
-    if (has_suspect_pages() || scheduler_.has_ended()) return;
+    if (has_suspect_pages() || scheduler_.has_ended() ||
+        first_step_ + checkpoints_.size() != scheduler_.get_progress().step_count) {
+      return;
+    }
     checkpoints_.push_back({undo_log_.get_position(), machine_.get_memory().get_position()});
   }
 
  private:
+  using Mode = MergingMachine::Mode;
+
   static constexpr const char* kSuspectedFinding = "a possible data race or use after free";
 
   struct Checkpoint {
@@ -72,8 +74,54 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     result = {{.status = control::ScheduleStatus::kNeedsReplay}, reason};
   }
 
+  static bool has_passed(const control::ScheduleResult& result) {
+    return result.summary.status == control::ScheduleStatus::kExecuted && result.findings.empty();
+  }
+
   bool has_suspect_pages() const {
     return !scheduler_.get_detector().get_unwatched_suspect_pages().empty();
+  }
+
+  void maintain_caches() {
+    const bool must_clear_traces =
+        is_merging_ != merge_policy_.is_merging() || machine_.must_clear_traces();
+    if (!must_clear_traces && !machine_.is_cache_full()) return;
+    return_to_step(0);
+    is_merging_ = merge_policy_.is_merging();
+    if (must_clear_traces) machine_.clear_traces();
+    if (machine_.is_cache_full()) machine_.shrink_cache();
+  }
+
+  // Returns false, with `result` in its default state, if the schedule has a new trace.
+  bool predict_schedule(uint32_t step, const Prefix& prefix, const control::BatchRequest& request,
+                        control::ScheduleResult& result) {
+    return_to_step(step);
+    first_predicted_step_ = std::min(first_predicted_step_, scheduler_.get_progress().step_count);
+    set_mode(Mode::kPredict);
+    finish_schedule(scheduler_, prefix, request, *this, result);
+    if (has_passed(result) && machine_.is_prediction_exact())
+      return result.summary.is_reused = true;
+    result = {};
+    return false;
+  }
+
+  void execute_schedule(uint32_t step, const Prefix& prefix, const control::BatchRequest& request,
+                        control::ScheduleResult& result) {
+    const uint64_t start_ticks = __builtin_ia32_rdtsc();
+    const uint64_t reuse_count = machine_.get_reuse_count();
+    return_to_step(std::min(step, std::exchange(first_predicted_step_, UINT32_MAX)));
+    const uint32_t start_step = scheduler_.get_progress().step_count;
+    set_mode(is_merging_ ? Mode::kRecord : Mode::kOff);
+    finish_schedule(scheduler_, prefix, request, *this, result);
+    result.summary.is_reused = machine_.get_reuse_count() != reuse_count;
+    if (has_passed(result) && !has_suspect_pages()) machine_.certify_recorded_trace();
+    merge_policy_.add_execution(scheduler_.get_progress().step_count - start_step,
+                                __builtin_ia32_rdtsc() - start_ticks);
+  }
+
+  void set_mode(Mode mode) {
+    machine_.set_mode(mode);
+    scheduler_.suspend_detection(mode == Mode::kPredict);
   }
 
   // The result is at most the step of the last forced switch, from which the record starts.
@@ -84,23 +132,27 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     return previous == previous_prefix_.end() ? next->step : std::min(next->step, previous->step);
   }
 
-  // Removes the checkpoint that it returns to, which the next begin_step adds again.
+  // Returns to the last checkpoint at or before `step`, or else to the first.
   void return_to_step(uint32_t step) {
     const size_t index =
         std::min<size_t>(std::max(step, first_step_) - first_step_, checkpoints_.size() - 1);
     undo_log_.roll_back(checkpoints_[index].host_position);
     machine_.get_memory().roll_back(checkpoints_[index].memory_position);
-    checkpoints_.resize(index);
+    checkpoints_.resize(index + 1);
     scheduler_.resume_after_rollback();
   }
 
-  MemoizingMachine machine_;
   UndoLog undo_log_;
-  Scheduler scheduler_{machine_, undo_log_, guest_configuration.settings};
+  HappensBefore happens_before_{undo_log_};
+  MergingMachine machine_{undo_log_, happens_before_};
+  Scheduler scheduler_{machine_, undo_log_, happens_before_, guest_configuration.settings};
+  MergePolicy merge_policy_;
+  bool is_merging_ = merge_policy_.is_merging();
   std::string discarded_output_;
   const char* obstacle_ = nullptr;  // Why no schedule of the program can be memoized.
   uint32_t first_step_ = 0;
-  std::vector<Checkpoint> checkpoints_;  // One per step from first_step_ on.
+  uint32_t first_predicted_step_ = UINT32_MAX;  // Guest memory is as it was before this step.
+  std::vector<Checkpoint> checkpoints_;         // One per step from first_step_ on.
   Prefix previous_prefix_;
 };
 

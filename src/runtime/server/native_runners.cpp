@@ -41,7 +41,8 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
   const Context start_;
   MachineType machine_;
   UndoLog undo_log_;
-  Scheduler scheduler_{machine_, undo_log_, guest_configuration.settings};
+  HappensBefore happens_before_{undo_log_};
+  Scheduler scheduler_{machine_, undo_log_, happens_before_, guest_configuration.settings};
 };
 
 class DebugRunner final : public SingleScheduleRunner<DebugMachine> {

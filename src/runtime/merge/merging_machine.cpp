@@ -1,0 +1,156 @@
+#include "runtime/merge/merging_machine.h"
+
+namespace heddle::runtime {
+
+MergingMachine::MergingMachine(UndoLog& undo_log, const HappensBefore& happens_before)
+    : undo_log_(undo_log), happens_before_(happens_before) {}
+
+const SegmentResult& MergingMachine::run_segment(ThreadId thread, const Context& context,
+                                                 Word reply) {
+  if (mode_ != Mode::kPredict) {
+    if (is_recording() && traces_.is_full()) mark_inexact();
+    return is_recording() ? record_event(thread, context, make_event_key(thread, reply))
+                          : MemoizingMachine::run_segment(thread, context, reply);
+  }
+  const Event* event =
+      state_.is_inexact ? nullptr : traces_.find_event(make_event_key(thread, reply));
+  if (event == nullptr) return request_replay("an event that has not been recorded");
+  for (const WordModel::Bytes& bytes : event->overwritten_bytes) words_.forget_bytes(bytes);
+  append_event(thread, *event);
+  return event->result;
+}
+
+EventKey MergingMachine::make_event_key(ThreadId thread, Word reply) const {
+  const VectorClock& clock = happens_before_.get_clock(thread);
+  std::array<uint64_t, 2 * kMaxThreadCount + 2> history;
+  size_t size = 0;
+  history[size++] = uint64_t{thread} << 32 | happens_before_.get_time(thread);
+  for (ThreadId other = 0; other < state_.thread_count; ++other) {
+    const uint32_t time = clock.get_time(other);
+    if (other == thread || time == 0) continue;
+    history[size++] = uint64_t{other} << 32 | time;
+    history[size++] = to_address(get_event_at(other, time));
+  }
+  return {reply, last_events_[thread], hash_bytes(history.data(), size * sizeof history[0])};
+}
+
+const SegmentResult& MergingMachine::record_event(ThreadId thread, const Context& context,
+                                                  const EventKey& key) {
+  const size_t unmapped_count = get_memory().get_unmapped_ranges().size();
+  const SegmentResult& result = MemoizingMachine::run_segment(thread, context, key.reply);
+  const RaceFilter::Accessor accessor{thread, happens_before_.get_time(thread), false};
+  check_accesses(accessor, result.machine_accesses);
+  if (const auto& ranges = get_memory().get_unmapped_ranges(); ranges.size() != unmapped_count) {
+    const PageAccess unmapping{
+        ranges.back().begin, AccessKind::kWrite, {kAllBits}, ranges.back().size()};
+    check_accesses(accessor, {&unmapping, 1});
+  }
+
+  Event event{key,
+              {.context = result.context,
+               .request = result.request,
+               .has_shared_write = result.has_shared_write}};
+  for (const PageAccess& access : result.machine_accesses) {
+    if (access.kind != AccessKind::kWrite) continue;
+    words_.list_overwritten_bytes(access, event.overwritten_bytes);
+    note_stack_write(thread, access.page * kPageSize);
+  }
+  for (const WordModel::Bytes& bytes : event.overwritten_bytes) words_.forget_bytes(bytes);
+
+  // The arrival counts as a read, so no plain write can change the object while the thread waits.
+  const Request& request = result.request;
+  if (const uint32_t size = request.header.size) {
+    Word value = 0;
+    if (!WordModel::is_within_word(request.object, size) ||
+        !MemoizingMachine::read_word(request.object, size, value)) {
+      mark_inexact();
+      return result;
+    }
+    check_word_access(accessor, AccessKind::kAtomicRead, {request.object, request.object + size});
+    event.initial_value = words_.initialize_value(request.object, size, value);
+  }
+  if (request.header.service == Service::kNone && !shared_stacks_.contains(thread)) {
+    event.stack_hash = Machine::hash_stack_top(thread, result.context);
+  }
+  append_event(thread, *traces_.intern_event(std::move(event)));
+  return result;
+}
+
+void MergingMachine::append_event(ThreadId thread, const Event& event) {
+  if (thread >= state_.thread_count) undo_log_.modify(state_).thread_count = thread + 1;
+  undo_log_.modify(last_events_[thread]) = &event;
+  undo_log_.modify(get_event_at(thread, happens_before_.get_time(thread))) = &event;
+  const Request& request = event.result.request;
+  if (request.header.size != 0)
+    words_.initialize_value(request.object, request.header.size, event.initial_value);
+}
+
+bool MergingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
+  if (mode_ != Mode::kPredict) return MemoizingMachine::read_word(address, size, value);
+  if (!WordModel::is_within_word(address, size) || !words_.read_value(address, size, value))
+    mark_inexact();
+  return true;
+}
+
+bool MergingMachine::write_word(const WordWrite& write) {
+  if (mode_ != Mode::kOff && !state_.is_inexact)
+    words_.write_value(write.address, write.size, write.value);
+  if (is_recording()) {
+    check_word_access({write.thread, write.time, false}, AccessKind::kAtomicWrite,
+                      {write.address, write.address + write.size});
+    note_stack_write(write.thread, write.address);
+  }
+  return mode_ == Mode::kPredict || MemoizingMachine::write_word(write);
+}
+
+void MergingMachine::load_memory(AddressRange range) {
+  if (mode_ == Mode::kPredict) mark_inexact();
+  MemoizingMachine::load_memory(range);
+}
+
+uint64_t MergingMachine::hash_stack_top(ThreadId thread, const Context& context) {
+  if (mode_ == Mode::kPredict) return last_events_[thread]->stack_hash;
+  return Machine::hash_stack_top(thread, context);
+}
+
+void MergingMachine::note_stack_comparison(ThreadId thread) {
+  if (mode_ == Mode::kPredict && shared_stacks_.contains(thread)) mark_inexact();
+}
+
+void MergingMachine::certify_recorded_trace() {
+  if (is_recording()) traces_.add_trace(get_last_events());
+}
+
+bool MergingMachine::is_prediction_exact() const {
+  return !state_.is_inexact && traces_.contains_trace(get_last_events());
+}
+
+void MergingMachine::clear_traces() {
+  traces_ = {};
+  has_new_shared_stack_ = false;
+}
+
+void MergingMachine::check_accesses(const RaceFilter::Accessor& accessor,
+                                    std::span<const PageAccess> accesses) {
+  conflict_filter_.add_accesses(accessor, accesses);
+  if (!conflict_filter_.get_suspect_pages().empty()) mark_inexact();
+  conflict_filter_.get_suspect_pages().clear();
+}
+
+void MergingMachine::check_word_access(const RaceFilter::Accessor& accessor, AccessKind kind,
+                                       AddressRange range) {
+  const PageAccess access = make_line_access(kind, range, *undo_log_.allocate<uint64_t>());
+  check_accesses(accessor, {&access, 1});
+}
+
+void MergingMachine::note_stack_write(ThreadId writer, uint64_t address) {
+  if (!kThreadAreas.get_range().contains(address)) return;
+  const ThreadId owner = (address - kThreadAreas.begin) / kThreadAreas.slot_size;
+  if (owner == writer || shared_stacks_.contains(owner) ||
+      !get_stack_range(owner).contains(address))
+    return;
+  shared_stacks_.insert(owner);
+  has_new_shared_stack_ = true;
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,76 @@
+#include "runtime/merge/word_model.h"
+
+#include <immintrin.h>
+
+namespace heddle::runtime {
+namespace {
+
+uint64_t get_word_mask(uint64_t address, uint32_t size) {
+  return ~(kAllBits << size) << (address % sizeof(Word));
+}
+
+uint64_t get_bit_offset(uint64_t address) { return address % sizeof(Word) * 8; }
+
+Word expand_word_mask(uint64_t mask) {
+  constexpr uint64_t kLowBits = 0x0101'0101'0101'0101;
+  return (Word{_pdep_u64(mask >> 8, kLowBits)} << 64 | _pdep_u64(mask, kLowBits)) * UINT8_MAX;
+}
+
+}  // namespace
+
+bool WordModel::read_value(uint64_t address, uint32_t size, Word& value) {
+  const Cell& cell = get_cell(address);
+  const uint64_t mask = get_word_mask(address, size);
+  value = (cell.value & expand_word_mask(mask)) >> get_bit_offset(address);
+  return (mask & ~cell.known_mask) == 0;
+}
+
+void WordModel::write_value(uint64_t address, uint32_t size, Word value) {
+  set_bytes(get_cell(address), get_word_mask(address, size), value << get_bit_offset(address));
+}
+
+Word WordModel::initialize_value(uint64_t address, uint32_t size, Word value) {
+  Cell& cell = get_cell(address);
+  const uint64_t mask = get_word_mask(address, size);
+  if (const uint64_t unknown = mask & ~cell.known_mask) {
+    set_bytes(cell, unknown, value << get_bit_offset(address));
+    cell.initial_value ^= (cell.initial_value ^ cell.value) & expand_word_mask(unknown);
+  }
+  return (cell.initial_value & expand_word_mask(mask)) >> get_bit_offset(address);
+}
+
+void WordModel::list_overwritten_bytes(const PageAccess& write,
+                                       std::vector<Bytes>& overwritten) const {
+  pages_.for_each_member(write.get_pages(), [&](uint64_t page) {
+    for (const Cell* cell : cells_by_page_.at(page)) {
+      const uint64_t line = cell->address % kPageSize / kLineSize;
+      if ((write.bytes.lines >> line & 1) == 0) continue;
+      const uint64_t mask =
+          (write.bytes.get_mask(line) >> (cell->address % kLineSize)) & cell->known_mask;
+      if (mask != 0) overwritten.push_back({cell->address, mask});
+    }
+  });
+}
+
+void WordModel::forget_bytes(const Bytes& bytes) {
+  undo_log_.modify(get_cell(bytes.address).known_mask) &= ~bytes.mask;
+}
+
+WordModel::Cell& WordModel::get_cell(uint64_t address) {
+  address -= address % sizeof(Word);
+  Cell*& cell = cells_by_address_[address];
+  if (cell == nullptr) {
+    cell = &cells_.emplace_back(Cell{.address = address});
+    cells_by_page_[address / kPageSize].push_back(cell);
+    pages_.insert(address / kPageSize);
+  }
+  return *cell;
+}
+
+void WordModel::set_bytes(Cell& cell, uint64_t mask, Word value) {
+  const Word bits = expand_word_mask(mask);
+  undo_log_.modify(cell).value = (cell.value & ~bits) | (value & bits);
+  cell.known_mask |= mask;
+}
+
+}  // namespace heddle::runtime
