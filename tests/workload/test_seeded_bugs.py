@@ -51,3 +51,17 @@ def test_sample_finds_a_bug_with_four_preemptions_in_eight_threads(client):
     assert (report["status"], report["schedule_count"]) == ("incomplete", 0)
     assert min(bug["preemption_count"] for bug in report["bugs"]) >= 4
     assert replay_bug(report["bugs"][0], [program])["thread_count"] == 8
+
+
+@pytest.mark.parametrize(
+    ("program", "prefix", "expected_outcome"),
+    [
+        ("epoch_reclamation_bug", "11:2,15:3,19:4,23:7", "use_after_free"),
+        ("epoch_reclamation_bug", "11:2,15:3,19:7", "pass"),
+        ("epoch_reclamation_test", "11:2,15:3,19:4,23:7", "pass"),
+    ],
+)
+def test_reader_count_overflows_with_four_preempted_readers(program, prefix, expected_outcome):
+    arguments = ("--format", "json", "--prefix", prefix, "--", EXAMPLES_DIRECTORY / program)
+    trace = json.loads(run_heddle("replay", *arguments, exit_codes=(0, 1)).stdout)
+    assert (trace["outcome"], trace["preemption_count"]) == (expected_outcome, prefix.count(":"))
