@@ -34,3 +34,8 @@ that its condition failed, and the caller would conclude that nothing was writte
 
 Ports come from below the ephemeral range. Otherwise an outgoing connection could take the port of a killed node before it restarts.
 A node's liveness is a lock on its `pid` file, so `cluster down` never signals a process that merely reuses an ID.
+
+## Name resolution
+
+Loopback tests could not show this one. On hosts named only in `/etc/hosts`, with no DNS server, every call timed out in gRPC's
+default resolver, c-ares: `cluster status` gave up after 3 s. With the system's resolver it took 0.1 s, so that is the default.

@@ -1,4 +1,5 @@
 #include <csignal>
+#include <cstdlib>
 
 #include "cli/arguments.h"
 #include "cli/command_support.h"
@@ -30,5 +31,7 @@ ExitCode run_command_line(const std::vector<std::string>& words) {
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
+  // Without a DNS server, gRPC's default resolver, c-ares, times out on names in /etc/hosts.
+  setenv("GRPC_DNS_RESOLVER", "native", /*overwrite=*/0);
   return static_cast<int>(heddle::run_command_line({argv + 1, argv + argc}));
 }
