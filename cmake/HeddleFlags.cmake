@@ -10,10 +10,13 @@ set(HEDDLE_GNU_COMPILE_OPTIONS
   -fno-builtin-memcmp -fno-builtin-mempcpy -fno-builtin-bzero -fno-builtin-strcpy
   -fno-builtin-stpcpy -fno-builtin-strncpy -fno-builtin-strcat)
 
-# Clang does not instrument vector accesses of more than 16 bytes.
+# Clang does not instrument vector accesses of more than 16 bytes. With -mcx16, Clang 14 leaves a
+# locked instruction behind each 16-byte load; without it, the operations call the runtime.
 set(HEDDLE_Clang_COMPILE_OPTIONS
   -fsanitize=thread -fno-sanitize-link-runtime -fno-sanitize-thread-func-entry-exit
-  -fno-vectorize -fno-slp-vectorize -mcx16 -Qunused-arguments)
+  -fno-vectorize -fno-slp-vectorize -Qunused-arguments
+  -mno-cx16 -D__GCC_HAVE_SYNC_COMPARE_AND_SWAP_16 -Wno-atomic-alignment
+  -isystem{lib}/heddle/clang -includeheddle_builtins.h)
 
 # The runtime must precede every other library, so that its functions replace theirs.
 set(HEDDLE_LINK_OPTIONS

@@ -1,7 +1,7 @@
 include(${PROJECT_SOURCE_DIR}/cmake/HeddleFlags.cmake)
 configure_file(options.h.in options.h @ONLY)
-foreach(file IN ITEMS instrument.specs heddle_builtins.h string.h)
-  configure_file(gcc/${file} ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/heddle/gcc/${file} COPYONLY)
+foreach(file IN ITEMS gcc/instrument.specs gcc/heddle_builtins.h gcc/string.h clang/heddle_builtins.h)
+  configure_file(${file} ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/heddle/${file} COPYONLY)
 endforeach()
 
 function(heddle_add_compiler_wrapper name variable default_compiler)

@@ -14,7 +14,7 @@
 namespace heddle {
 namespace {
 
-constexpr int kScratchDescriptor = 202;
+constexpr int kScratchDescriptor = 202;  // Also in runtime/guest/files.cpp.
 
 // A process that is idle for this many consecutive intervals is blocked or stopped. Several short
 // intervals, unlike one long one, do not expire when the whole machine is paused.

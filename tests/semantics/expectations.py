@@ -15,6 +15,7 @@ from support.paths import PROGRAMS_DIRECTORY
 KEYS = {
     "bound",
     "cause",
+    "clang_limit",
     "flags",
     "minimum_preemptions",
     "outcomes",
@@ -68,5 +69,7 @@ def parametrize_programs(directory_name):
             levels = [(zlib.crc32(source.name.encode()) + 2 * index) % 4]
             for level in range(4) if "HEDDLE_ALL_OPTIMIZATION_LEVELS" in os.environ else levels:
                 case = ProgramCase(source, compiler, level)
-                parameters.append(pytest.param(case, id=f"{name}-{compiler}-O{level}"))
+                limit = case.values.get(f"{compiler}_limit")
+                marks = [pytest.mark.xfail(reason=limit)] if limit else []
+                parameters.append(pytest.param(case, id=f"{name}-{compiler}-O{level}", marks=marks))
     return pytest.mark.parametrize("case", parameters)

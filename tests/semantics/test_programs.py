@@ -35,7 +35,9 @@ def test_buggy_program(comparison, case):
     assert outcomes == set(case.values["outcomes"].split()), bugs
 
     if "minimum_preemptions" in case.values:
-        assert min(bug["preemption_count"] for bug in bugs) == int(case.values["minimum_preemptions"])
+        assert min(bug["preemption_count"] for bug in bugs) == int(
+            case.values["minimum_preemptions"]
+        )
     if expected_locations := set(case.list_finding_locations()):
         text = " ".join(f"{bug['location']} {bug['message']}" for bug in bugs)
         assert set(re.findall(rf"{case.source.name}:\d+", text)) == expected_locations, bugs
@@ -59,5 +61,7 @@ def test_nondeterministic_program(client, tmp_path, case):
         assert (run.exit_code, run.report["status"]) == (3, "incomplete")
         diverged = {divergence["prefix"] for divergence in run.get_program()["divergences"]}
         assert diverged
-        assert diverged <= {prefix for prefix, state in run.list_unexplored() if state == "diverged"}
+        assert diverged <= {
+            prefix for prefix, state in run.list_unexplored() if state == "diverged"
+        }
         assert diverged.isdisjoint(schedule.prefix for schedule in run.list_schedules())

@@ -8,7 +8,9 @@ from support.compiler import compile_program, compile_text
 from support.executors import explore_with_both_executors
 
 
-@pytest.mark.parametrize("source", ["buggy/races/relaxed_store.c", "buggy/memory/read_after_free.c"])
+@pytest.mark.parametrize(
+    "source", ["buggy/races/relaxed_store.c", "buggy/memory/read_after_free.c"]
+)
 def test_race_check_does_not_change_tree(client, source):
     binary = compile_program(source)
     checked_run = client.explore_program(binary)
@@ -73,7 +75,9 @@ def test_each_schedule_sees_unmodified_input_file(client, tmp_path):
           assert(file != NULL && fgetc(file) == 'a' && fgetc(file) == EOF);
           assert(fputc('b', file) == 'b' && fclose(file) == 0);
         }""")
-    run = explore_with_both_executors(client, tmp_path, {"command": [binary], "files": ["input.txt"]})
+    run = explore_with_both_executors(
+        client, tmp_path, {"command": [binary], "files": ["input.txt"]}
+    )
     assert run.exit_code == 0
     assert run.get_program()["schedule_count"] > 1
     assert (tmp_path / "input.txt").read_text() == "a"
@@ -99,6 +103,18 @@ def test_exceeding_memory_limit_is_not_an_outcome(client, tmp_path):
         int main(void) {
           for (int index = 0; index < 128; ++index) block = memset(malloc(1 << 20), 1, 1 << 20);
         }""")
-    run = explore_with_both_executors(client, tmp_path, {"command": [binary], "memory_limit_mib": 64})
+    run = explore_with_both_executors(
+        client, tmp_path, {"command": [binary], "memory_limit_mib": 64}
+    )
     assert (run.exit_code, run.get_program()["bugs"]) == (3, [])
     assert run.list_unexplored() == [("root", "blocked")]
+
+
+def test_undeclared_file_is_a_refusal_and_not_a_bug(client, tmp_path):
+    (tmp_path / "input.txt").write_text("a")
+    binary = compile_text("""
+        #include <stdio.h>
+        int main(int argc, char** argv) { return fopen(argv[1], "r") == NULL; }""")
+    # The "/." keeps a path below /tmp from being mapped to the scratch directory.
+    result = client.run_command("run", "--", binary, f"/.{tmp_path}/input.txt", exit_codes=(3,))
+    assert "input.txt" in result.stdout

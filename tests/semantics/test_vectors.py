@@ -33,7 +33,9 @@ def test_counter_schedules(client, counter_program, vector):
     assert len(expected) == schedule_count
     assert counts in (None, expected_counts)
 
-    options = ["--bound", bound] + ([] if max_switches is None else ["--max-switches", max_switches])
+    options = ["--bound", bound] + (
+        [] if max_switches is None else ["--max-switches", max_switches]
+    )
     run = client.explore_program(counter_program, thread_count, operation_count, options=options)
     assert run.exit_code == 0
     assert run.get_program()["schedule_count"] == schedule_count

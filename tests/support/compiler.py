@@ -4,7 +4,6 @@ import fcntl
 import hashlib
 import os
 import subprocess
-from pathlib import Path
 
 from support.paths import BINARY_DIRECTORY, BUILD_DIRECTORY, PROGRAMS_DIRECTORY
 

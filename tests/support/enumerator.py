@@ -76,7 +76,9 @@ class _Process:
             thread
             for thread, (operation, target) in self.next_operations.items()
             if not (operation == "lock" and target in self.locked_mutexes)
-            and not (operation == "join" and self.thread_by_function[target] in self.next_operations)
+            and not (
+                operation == "join" and self.thread_by_function[target] in self.next_operations
+            )
         ]
 
     def execute_step(self, thread):
@@ -92,10 +94,11 @@ class _Process:
                 value = yield from self._run_statements(branch, value)
             elif operation in ("assertion", "crash"):
                 self.outcome = operation
-                yield operation, None
             elif operation != "fence":
                 yield operation, operands[0]
                 value = self._apply_operation(value, operation, *operands)
+            if self.outcome is not None:
+                yield operation, None  # The thread is never resumed.
         return value
 
     def _apply_operation(self, value, operation, target, operand=None, desired=None):

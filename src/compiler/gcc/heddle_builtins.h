@@ -27,4 +27,11 @@ __HEDDLE_INLINE void* __heddle_memset(void* __to, int __byte, __SIZE_TYPE__ __si
 #define __builtin_memcpy __heddle_memmove
 #define __builtin_memmove __heddle_memmove
 #define __builtin_memset __heddle_memset
+
+/* In GCC, these attributes would also hide a function's atomic loads and stores from the scheduler.
+ */
+#define no_sanitize(...) __unused__
+#define __no_sanitize__(...) __unused__
+#define no_sanitize_thread __unused__
+#define __no_sanitize_thread__ __unused__
 #endif

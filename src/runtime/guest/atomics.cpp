@@ -31,11 +31,15 @@ bool compare_exchange(volatile Type* object, Type* expected, Type desired, int o
   return actual == expected_value;
 }
 
+bool fails_spuriously() {
+  return guest_configuration.settings.max_spurious_events != 0 &&
+         call_operation(OperationKind::kSpuriousFailureChoice, nullptr, 0) != 0;
+}
+
 template <typename Type>
 bool compare_exchange_weak(volatile Type* object, Type* expected, Type desired, int order,
                            int failure_order) {
-  if (guest_configuration.settings.max_spurious_events != 0 &&
-      call_operation(OperationKind::kSpuriousFailureChoice, object, 0) != 0) {
+  if (fails_spuriously()) {
     *expected = static_cast<Type>(call_atomic(kAtomicLoad, object, sizeof(Type), 0, failure_order));
     return false;
   }
@@ -114,6 +118,9 @@ HEDDLE_LIBATOMIC_ALIASES(2, 16)
 HEDDLE_LIBATOMIC_ALIASES(4, 32)
 HEDDLE_LIBATOMIC_ALIASES(8, 64)
 HEDDLE_LIBATOMIC_ALIASES(16, 128)
+
+// Called from compiler/clang/heddle_builtins.h.
+HEDDLE_EXPORT int __heddle_fails_spuriously() { return fails_spuriously() ? 1 : 0; }
 
 HEDDLE_EXPORT void __tsan_atomic_thread_fence(int order) {
   heddle_call_host({.service = Service::kFence, .order = static_cast<uint8_t>(order)}, 0, 0, 0);

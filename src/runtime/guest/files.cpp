@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <string_view>
 
 #include "runtime/guest/host_calls.h"
@@ -20,16 +21,113 @@ decltype(pwrite) __pwrite64;
 namespace heddle::runtime {
 namespace {
 
-// The program reaches its scratch directory by relative paths and through /proc/self. All other
-// files are read-only, and libc opens some of them for its own use.
-bool is_scratch_path(uint64_t address) {
-  constexpr std::string_view kPrefix = "/proc/self/";
-  const char* path = to_pointer<char>(address);
-  if (path == nullptr || path[0] != '/') return true;
-  for (const char character : kPrefix) {
-    if (*path++ != character) return false;
+constexpr std::string_view kTemporaryDirectory = "/tmp";
+constexpr std::string_view kScratchDirectory = "/proc/self/fd/202";
+
+using PathBuffer = std::array<char, 512>;
+
+// Returns a bit for each argument that is a path.
+uint32_t get_path_arguments(uint64_t number) {
+  switch (number) {
+    case SYS_open:
+    case SYS_creat:
+    case SYS_access:
+    case SYS_stat:
+    case SYS_lstat:
+    case SYS_statfs:
+    case SYS_readlink:
+    case SYS_truncate:
+    case SYS_mkdir:
+    case SYS_rmdir:
+    case SYS_unlink:
+    case SYS_chmod:
+    case SYS_chdir:
+      return 0b0001;
+    case SYS_openat:
+    case SYS_faccessat:
+    case SYS_faccessat2:
+    case SYS_newfstatat:
+    case SYS_statx:
+    case SYS_readlinkat:
+    case SYS_mkdirat:
+    case SYS_unlinkat:
+    case SYS_fchmodat:
+    case SYS_utimensat:
+      return 0b0010;
+    case SYS_rename:
+    case SYS_link:
+    case SYS_symlink:
+      return 0b0011;
+    case SYS_symlinkat:
+      return 0b0101;
+    case SYS_renameat:
+    case SYS_renameat2:
+    case SYS_linkat:
+      return 0b1010;
+    default:
+      return 0;
   }
-  return true;
+}
+
+bool uses_open_file(uint64_t number) {
+  constexpr std::array kNumbers{
+      SYS_read,      SYS_readv,     SYS_pread64,    SYS_preadv,         SYS_preadv2, SYS_write,
+      SYS_writev,    SYS_pwrite64,  SYS_pwritev,    SYS_pwritev2,       SYS_lseek,   SYS_fstat,
+      SYS_ftruncate, SYS_fallocate, SYS_getdents64, SYS_sendfile,       SYS_flock,   SYS_fcntl,
+      SYS_dup2,      SYS_dup3,      SYS_close,      SYS_copy_file_range};
+  return std::ranges::count(kNumbers, static_cast<int>(number)) != 0;
+}
+
+bool is_in_directory(std::string_view path, std::string_view directory) {
+  return path.starts_with(directory) &&
+         (path.size() == directory.size() || path[directory.size()] == '/');
+}
+
+// libc reads locales, time zones and machine properties from these, and tolerates a failure.
+bool is_system_path(std::string_view path) {
+  constexpr std::array kDirectories{"/etc",  "/usr",     "/lib",    "/sys",
+                                    "/proc", "/var/run", "/dev/tty"};
+  return !is_in_directory(path, "/proc/self") &&
+         std::ranges::any_of(kDirectories, [path](const char* directory) {
+           return is_in_directory(path, directory);
+         });
+}
+
+// Truncates `tail` to fit.
+const char* concatenate_text(PathBuffer& buffer, std::string_view head, std::string_view tail) {
+  char* end = buffer.data() + head.copy(buffer.data(), head.size());
+  end[tail.copy(end, buffer.size() - head.size() - 1)] = 0;
+  return buffer.data();
+}
+
+int64_t call_kernel_for_guest(const SystemCall& call, bool is_step) {
+  // With kNoWait, a loop that polls a file counts as polling for fair scheduling.
+  if (is_step) call_operation(OperationKind::kFileOperation, nullptr, 0, 0, kNoWait);
+  return static_cast<int64_t>(call_service(Service::kSystemCall, &call));
+}
+
+// Handles the first path in `path_arguments`, and the others by recursion.
+int64_t forward_path_call(SystemCall& call, uint32_t path_arguments) {
+  uint64_t& argument = call.arguments[std::countr_zero(path_arguments)];
+  const std::string_view path = argument != 0 ? to_pointer<char>(argument) : "";
+  PathBuffer buffer;
+  if (guest_configuration.is_sandboxed && is_in_directory(path, kTemporaryDirectory) &&
+      path.size() + kScratchDirectory.size() < buffer.size()) {
+    argument = to_address(
+        concatenate_text(buffer, kScratchDirectory, path.substr(kTemporaryDirectory.size())));
+  }
+  path_arguments &= path_arguments - 1;
+  const int64_t result = path_arguments != 0 ? forward_path_call(call, path_arguments)
+                                             : call_kernel_for_guest(call, !is_system_path(path));
+  if (guest_configuration.is_sandboxed && (result == -EACCES || result == -EPERM) &&
+      path.starts_with('/') && !is_in_directory(path, "/proc") && !is_system_path(path)) {
+    end_schedule(
+        Service::kRefuse,
+        concatenate_text(
+            buffer,
+            "a file outside the sandbox (name it in `files` and use a relative path): ", path));
+  }
+  return result;
 }
 
 // Shows the detectors the part of `buffer` that `transfer` has used.
@@ -43,61 +141,10 @@ ssize_t transfer_bytes(auto transfer, auto check_access, int descriptor, auto* b
 
 }  // namespace
 
-bool is_file_operation(const SystemCall& call) {
-  switch (call.number) {
-    case SYS_open:
-    case SYS_creat:
-    case SYS_access:
-    case SYS_stat:
-    case SYS_lstat:
-    case SYS_readlink:
-    case SYS_truncate:
-    case SYS_mkdir:
-    case SYS_rmdir:
-    case SYS_unlink:
-    case SYS_rename:
-    case SYS_link:
-      return is_scratch_path(call.arguments[0]);
-    case SYS_openat:
-    case SYS_faccessat:
-    case SYS_faccessat2:
-    case SYS_newfstatat:
-    case SYS_statx:
-    case SYS_readlinkat:
-    case SYS_mkdirat:
-    case SYS_unlinkat:
-    case SYS_renameat:
-    case SYS_renameat2:
-    case SYS_linkat:
-      return is_scratch_path(call.arguments[1]);
-    case SYS_read:
-    case SYS_readv:
-    case SYS_pread64:
-    case SYS_preadv:
-    case SYS_preadv2:
-    case SYS_write:
-    case SYS_writev:
-    case SYS_pwrite64:
-    case SYS_pwritev:
-    case SYS_pwritev2:
-    case SYS_lseek:
-    case SYS_fstat:
-    case SYS_ftruncate:
-    case SYS_fallocate:
-    case SYS_getdents64:
-    case SYS_sendfile:
-    case SYS_copy_file_range:
-    case SYS_symlink:
-    case SYS_symlinkat:
-    case SYS_flock:
-    case SYS_fcntl:
-    case SYS_dup2:
-    case SYS_dup3:
-    case SYS_close:
-      return true;
-    default:
-      return false;
-  }
+int64_t forward_system_call(SystemCall call) {
+  const uint32_t path_arguments = get_path_arguments(call.number);
+  return path_arguments != 0 ? forward_path_call(call, path_arguments)
+                             : call_kernel_for_guest(call, uses_open_file(call.number));
 }
 
 HEDDLE_EXPORT ssize_t read(int descriptor, void* buffer, size_t size) {

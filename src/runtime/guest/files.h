@@ -4,7 +4,10 @@
 
 namespace heddle::runtime {
 
-// Returns whether `call` uses a file that the program's threads can share. Such a call is a step.
-bool is_file_operation(const SystemCall& call);
+// Passes `call` to the kernel and returns its result. A call on a file that the program's threads
+// can share is a step. In the sandbox, /tmp stands for the scratch directory, and a file that the
+// sandbox denies ends the schedule as refused, since the error would look like a bug of the
+// program.
+int64_t forward_system_call(SystemCall call);
 
 }  // namespace heddle::runtime

@@ -1,11 +1,8 @@
 #include "runtime/guest/machine_identity.h"
 
 #include <sched.h>
-#include <sys/mman.h>
 #include <sys/sysinfo.h>
 #include <unistd.h>
-
-#include <cstdio>
 
 #include "runtime/guest/state.h"
 #include "runtime/support/hash.h"
@@ -37,10 +34,6 @@ uint32_t read_random_device() {
   fill_random_bytes(reinterpret_cast<uint8_t*>(&value), sizeof value);
   return value;
 }
-
-// glibc's version ignores TMPDIR, and the sandbox denies /tmp.
-HEDDLE_EXPORT FILE* tmpfile() { return fdopen(memfd_create("tmpfile", 0), "w+b"); }
-HEDDLE_EXPORT FILE* tmpfile64() { return tmpfile(); }
 
 HEDDLE_EXPORT int get_nprocs() noexcept { return kVirtualCpuCount; }
 HEDDLE_EXPORT int get_nprocs_conf() noexcept { return kVirtualCpuCount; }

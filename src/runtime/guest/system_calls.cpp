@@ -241,10 +241,7 @@ extern "C" int64_t heddle_emulate_system_call(const SystemCall* call) {
         emulate_random_device_call, emulate_mapping_call}) {
     if (const CallResult result = emulate_call(*call)) return *result;
   }
-  // With kNoWait, a loop that polls a file counts as polling for fair scheduling.
-  if (is_file_operation(*call))
-    call_operation(OperationKind::kFileOperation, nullptr, 0, 0, kNoWait);
-  return static_cast<int64_t>(call_service(Service::kSystemCall, call));
+  return forward_system_call(*call);
 }
 
 }  // namespace heddle::runtime

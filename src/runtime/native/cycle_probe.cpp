@@ -32,7 +32,9 @@ struct CycleProbe {
   size_t saved_line_count;
   std::array<SavedLine, kMaxSavedLineCount> saved_lines;
 
-  std::span<const SavedLine> get_saved_lines() const { return {saved_lines.data(), saved_line_count}; }
+  std::span<const SavedLine> get_saved_lines() const {
+    return {saved_lines.data(), saved_line_count};
+  }
 };
 
 CycleProbe cycle_probe;
@@ -45,9 +47,12 @@ uint64_t hash_registers(const mcontext_t& registers) {
 }
 
 uint64_t read_address_register(const mcontext_t& registers, ZydisRegister name) {
-  static constexpr std::array kIndexes{REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP, REG_RSI, REG_RDI, REG_R8, REG_R9, REG_R10, REG_R11, REG_R12, REG_R13, REG_R14, REG_R15};
+  static constexpr std::array kIndexes{REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP,
+                                       REG_RSI, REG_RDI, REG_R8,  REG_R9,  REG_R10, REG_R11,
+                                       REG_R12, REG_R13, REG_R14, REG_R15};
   if (name == ZYDIS_REGISTER_NONE) return 0;
-  return registers.gregs[name == ZYDIS_REGISTER_RIP ? REG_RIP : kIndexes[name - ZYDIS_REGISTER_RAX]];
+  return registers
+      .gregs[name == ZYDIS_REGISTER_RIP ? REG_RIP : kIndexes[name - ZYDIS_REGISTER_RAX]];
 }
 
 // The marks, the helper stack and the detectors' state do not influence the guest.
@@ -57,17 +62,29 @@ bool is_guest_state(uint64_t address) {
 
 bool save_original_line(uint64_t address) {
   address -= address % kLineSize;
-  if (std::ranges::count(cycle_probe.get_saved_lines(), address, &SavedLine::address) != 0) return true;
+  if (std::ranges::count(cycle_probe.get_saved_lines(), address, &SavedLine::address) != 0)
+    return true;
   if (cycle_probe.saved_line_count == kMaxSavedLineCount) return false;
   SavedLine& line = cycle_probe.saved_lines[cycle_probe.saved_line_count++];
   line.address = address;
   return heddle_copy_or_fail(line.bytes.data(), to_pointer(address), kLineSize);
 }
 
-// Whether the instruction has an input other than registers and memory, or may write outside its operands.
-bool has_hidden_effect(const ZydisDecodedInstruction& instruction) {
-  constexpr std::array kMnemonics{ZYDIS_MNEMONIC_SYSCALL, ZYDIS_MNEMONIC_RDTSC, ZYDIS_MNEMONIC_RDTSCP, ZYDIS_MNEMONIC_RDRAND, ZYDIS_MNEMONIC_RDSEED, ZYDIS_MNEMONIC_RDPID, ZYDIS_MNEMONIC_RDPMC, ZYDIS_MNEMONIC_CPUID, ZYDIS_MNEMONIC_LSL, ZYDIS_MNEMONIC_XBEGIN, ZYDIS_MNEMONIC_TPAUSE, ZYDIS_MNEMONIC_UMWAIT, ZYDIS_MNEMONIC_BTS, ZYDIS_MNEMONIC_BTR, ZYDIS_MNEMONIC_BTC, ZYDIS_MNEMONIC_ENTER};
-  return instruction.address_width != 64 || std::ranges::count(kMnemonics, instruction.mnemonic) != 0;
+// Whether the instruction has an input other than registers and memory.
+bool has_hidden_input(const ZydisDecodedInstruction& instruction) {
+  constexpr std::array kMnemonics{
+      ZYDIS_MNEMONIC_SYSCALL, ZYDIS_MNEMONIC_RDTSC,  ZYDIS_MNEMONIC_RDTSCP, ZYDIS_MNEMONIC_RDRAND,
+      ZYDIS_MNEMONIC_RDSEED,  ZYDIS_MNEMONIC_RDPID,  ZYDIS_MNEMONIC_RDPMC,  ZYDIS_MNEMONIC_CPUID,
+      ZYDIS_MNEMONIC_LSL,     ZYDIS_MNEMONIC_XBEGIN, ZYDIS_MNEMONIC_TPAUSE, ZYDIS_MNEMONIC_UMWAIT};
+  return std::ranges::count(kMnemonics, instruction.mnemonic) != 0;
+}
+
+// Whether base, index and displacement give the address that `operand` writes.
+bool has_plain_address(const ZydisDecodedInstruction& instruction,
+                       const ZydisDecodedOperand& operand) {
+  return operand.mem.type == ZYDIS_MEMOP_TYPE_MEM && instruction.address_width == 64 &&
+         instruction.meta.category != ZYDIS_CATEGORY_BITBYTE &&
+         instruction.mnemonic != ZYDIS_MNEMONIC_ENTER;
 }
 
 // Saves the memory that the next instruction writes. Returns false if that is not possible.
@@ -78,25 +95,33 @@ bool save_written_lines(const mcontext_t& registers) {
   std::array<ZydisDecodedOperand, ZYDIS_MAX_OPERAND_COUNT> operands{};
   std::array<uint8_t, ZYDIS_MAX_INSTRUCTION_LENGTH> code{};
   if (!heddle_copy_or_fail(code.data(), to_pointer(registers.gregs[REG_RIP]), code.size()) ||
-      ZYAN_FAILED(ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &instruction, operands.data())) ||
-      has_hidden_effect(instruction)) {
+      ZYAN_FAILED(ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &instruction,
+                                         operands.data())) ||
+      has_hidden_input(instruction)) {
     return false;
   }
   // The guest must not see the trap flag.
-  if (instruction.mnemonic == ZYDIS_MNEMONIC_PUSHFQ) return kHelperStack.contains(registers.gregs[REG_RSP]);
+  if (instruction.mnemonic == ZYDIS_MNEMONIC_PUSHFQ)
+    return kHelperStack.contains(registers.gregs[REG_RSP]);
 
   for (const ZydisDecodedOperand& operand : std::span(operands).first(instruction.operand_count)) {
-    if (operand.type != ZYDIS_OPERAND_TYPE_MEMORY || (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) == 0 || operand.mem.segment == ZYDIS_REGISTER_GS) {
+    if (operand.type != ZYDIS_OPERAND_TYPE_MEMORY ||
+        (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) == 0 ||
+        operand.mem.segment == ZYDIS_REGISTER_GS) {
       continue;
     }
-    if (operand.mem.type != ZYDIS_MEMOP_TYPE_MEM) return false;
+    if (!has_plain_address(instruction, operand)) return false;
     const uint64_t size = operand.size / 8;
-    uint64_t address = read_address_register(registers, operand.mem.base) + read_address_register(registers, operand.mem.index) * operand.mem.scale + operand.mem.disp.value;
+    uint64_t address = read_address_register(registers, operand.mem.base) +
+                       read_address_register(registers, operand.mem.index) * operand.mem.scale +
+                       operand.mem.disp.value;
     if (operand.mem.base == ZYDIS_REGISTER_RIP) address += instruction.length;
     if (operand.mem.segment == ZYDIS_REGISTER_FS) address += get_control_block().thread_pointer;
-    const bool is_push = operand.mem.base == ZYDIS_REGISTER_RSP && operand.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN;
+    const bool is_push = operand.mem.base == ZYDIS_REGISTER_RSP &&
+                         operand.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN;
     if (is_push) address -= size;
-    if (is_guest_state(address) && (size > kLineSize || !save_original_line(address) || !save_original_line(address + size - 1))) {
+    if (is_guest_state(address) && (size > kLineSize || !save_original_line(address) ||
+                                    !save_original_line(address + size - 1))) {
       return false;
     }
   }
@@ -104,8 +129,12 @@ bool save_written_lines(const mcontext_t& registers) {
 }
 
 bool has_first_state(const mcontext_t& registers) {
-  const auto is_unchanged = [](const SavedLine& line) { return line.bytes == *to_pointer<LineBytes>(line.address); };
-  return registers.gregs[REG_RIP] == cycle_probe.first_instruction && hash_registers(registers) == cycle_probe.register_hash && std::ranges::all_of(cycle_probe.get_saved_lines(), is_unchanged);
+  const auto is_unchanged = [](const SavedLine& line) {
+    return line.bytes == *to_pointer<LineBytes>(line.address);
+  };
+  return registers.gregs[REG_RIP] == cycle_probe.first_instruction &&
+         hash_registers(registers) == cycle_probe.register_hash &&
+         std::ranges::all_of(cycle_probe.get_saved_lines(), is_unchanged);
 }
 
 void request_single_step(mcontext_t& registers) {
@@ -133,10 +162,12 @@ std::optional<int64_t> advance_cycle_probe(ucontext_t& context) {
   mcontext_t& registers = context.uc_mcontext;
   registers.gregs[REG_EFL] &= ~kTrapFlag;
   // A helper may restore the trap flag after the probe's end, and the segment may end first.
-  if (cycle_probe.remaining_instruction_count == 0 || kHostMemory.contains(registers.gregs[REG_RSP])) {
+  if (cycle_probe.remaining_instruction_count == 0 ||
+      kHostMemory.contains(registers.gregs[REG_RSP])) {
     return std::nullopt;
   }
-  if (has_first_state(registers)) return cycle_probe.access_budget - get_control_block().access_budget;
+  if (has_first_state(registers))
+    return cycle_probe.access_budget - get_control_block().access_budget;
   --cycle_probe.remaining_instruction_count;
   request_single_step(registers);
   return std::nullopt;

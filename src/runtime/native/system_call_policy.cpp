@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <initializer_list>
 
@@ -121,8 +122,11 @@ const char* get_call_name(uint64_t number) {
   for (const RefusedCall& call : kRefusedCalls) {
     if (call.number == number) return call.name;
   }
-  // The schedule ends here, and the process with it.
-  return (new std::string("system call " + std::to_string(number)))->c_str();
+  // The text of a refusal must be in guest memory.
+  static std::array<char, 40> name;
+  name = {};
+  ("system call " + std::to_string(number)).copy(name.data(), name.size() - 1);
+  return name.data();
 }
 
 // Returns whether the call was one that waits for a file lock.

@@ -17,7 +17,7 @@ constexpr uint64_t kTickMs = 4;
 constexpr uint64_t kConfirmationFactor = 10;
 constexpr uint64_t kFirstProbeTimeMs = 8 * kTickMs;
 constexpr uint64_t kProbeIntervalFactor = 4;
-constexpr uint64_t kProbeInstructionsPerMs = 4;
+constexpr uint64_t kProbeInstructionsPerMs = 2;
 
 // Indexed by the address modulo the size.
 using HangLocations = std::array<uint64_t, 509>;

@@ -63,7 +63,15 @@ void Fairness::note_poll(SyncObject& object) {
   if (is_polling) note_polling();
 }
 
-void Fairness::note_thread_switch() {
+ThreadSet Fairness::find_starved_threads(ThreadId previous_thread, const ThreadSet& enabled) {
+  const ThreadSet starved = unscheduled_threads_ & enabled;
+  undo_log_.modify(unscheduled_threads_) = unscheduled_threads_ | enabled;
+  unscheduled_threads_.erase(previous_thread);
+  return starved;
+}
+
+void Fairness::note_thread_switch(ThreadId thread) {
+  if (unscheduled_threads_.contains(thread)) undo_log_.modify(unscheduled_threads_).erase(thread);
   for (size_t index = 0; index < series_.size(); ++index) restart_series(index);
 }
 

@@ -3,6 +3,8 @@
 //
 // A spin whose state changes, such as one with a back-off counter, need not call sched_yield. So a
 // thread that keeps polling the same objects while no other thread runs yields to all threads.
+// Threads that change shared data without end, and never yield, are caught by a periodic check for
+// threads that have starved throughout the last period.
 #pragma once
 
 #include <array>
@@ -18,6 +20,9 @@ class Fairness {
   // Called once before each step. Returns the members of `enabled` that may run.
   ThreadSet select_schedulable(ThreadId previous_thread, const ThreadSet& enabled);
 
+  // Returns the members of `enabled` that were enabled at an earlier call and have not run since.
+  ThreadSet find_starved_threads(ThreadId previous_thread, const ThreadSet& enabled);
+
   // These apply to the thread of the current step.
   void note_yield() { request_yield(kToStarved); }
   void note_polling() { request_yield(kToAll); }
@@ -25,7 +30,7 @@ class Fairness {
   void note_poll(SyncObject& object);
   // The thread changed data that other threads can see.
   void note_progress() { restart_series(0); }
-  void note_thread_switch();
+  void note_thread_switch(ThreadId thread);
 
  private:
   enum YieldKind : uint64_t { kNone, kToStarved, kToAll };
@@ -52,6 +57,7 @@ class Fairness {
   std::array<PollSeries, 2> series_{};
   ThreadSet yielded_threads_;
   ThreadSet previously_enabled_;
+  ThreadSet unscheduled_threads_;
   std::array<Window, kMaxThreadCount> windows_{};
 };
 

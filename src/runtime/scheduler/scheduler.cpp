@@ -72,7 +72,7 @@ control::Step Scheduler::execute_step(ThreadId thread) {
     spins_.note_side_effect(step.thread);
     reply = 1;
   } else {
-    if (thread != progress_.previous_thread) fairness_.note_thread_switch();
+    if (thread != progress_.previous_thread) fairness_.note_thread_switch(thread);
     progress_.previous_thread = thread;
     reply = execute_operation(thread, &step);
   }

@@ -4,6 +4,9 @@
 
 namespace heddle::runtime {
 
+// A prime, so that the checks fall on different operations of a loop.
+constexpr uint32_t kStarvationCheckSteps = 8191;
+
 const Choice* Scheduler::prepare_step() {
   if (!ending_ && progress_.step_count >= progress_.step_limit) ending_ = Ending::kStepLimit;
   if (ending_) return nullptr;
@@ -30,7 +33,14 @@ const Choice* Scheduler::prepare_step() {
     candidates = list_candidates();
   }
   const ThreadSet enabled = candidates.ready | candidates.timing_out;
-  const ThreadSet schedulable = fairness_.select_schedulable(previous, enabled);
+  ThreadSet schedulable = fairness_.select_schedulable(previous, enabled);
+  if ((progress_.step_count + 1) % kStarvationCheckSteps == 0) {
+    // A forced timeout would fail a long test with a generous deadline, so it is the last resort.
+    const bool is_late = progress_.step_count > progress_.step_limit - settings_.max_steps / 2;
+    const ThreadSet starved =
+        fairness_.find_starved_threads(previous, is_late ? enabled : candidates.ready);
+    if (!starved.empty()) schedulable = starved;
+  }
   progress_.fairness_excluded_choice |= schedulable != enabled;
 
   // A timeout is the default only if nothing else can run, and a spurious wakeup never is.

@@ -2,7 +2,7 @@
 #include "test_entropy.h"
 #include "test_threads.h"
 
-static atomic_int value;
+atomic_int value;
 
 static void do_nothing(void) {}
 

@@ -1,4 +1,5 @@
 // A 32-byte vector store races with a write to one element.
+// clang_limit: Clang does not instrument accesses of more than 16 bytes
 // outcomes: data_race
 #include "test_threads.h"
 

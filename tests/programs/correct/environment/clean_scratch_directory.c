@@ -1,5 +1,5 @@
-// A file that one schedule creates is absent in the next.
-// schedule_counts: 3 5 7
+// A file that one schedule creates is absent in the next. open is a step.
+// schedule_counts: 3 9 20
 #include <fcntl.h>
 
 #include "test_threads.h"

@@ -1,4 +1,5 @@
 // tmpfile works in the sandbox.
+// bound: 1
 #include <stdio.h>
 
 #include "test_threads.h"

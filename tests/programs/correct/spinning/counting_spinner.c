@@ -1,4 +1,5 @@
 // A spin loop that counts its iterations never repeats a state, and still ends.
+// bound: 0
 #include "test_threads.h"
 
 static atomic_bool is_ready;

@@ -1,5 +1,5 @@
 // A thread that modifies an atomic until it is told to stop ends under a fair scheduler.
-// bound: 1
+// bound: 0
 #include "test_threads.h"
 
 static atomic_bool should_stop;

@@ -1,0 +1,15 @@
+// Atomics are steps even in a function that opts out of ThreadSanitizer.
+// outcomes: pass assertion
+// schedule_counts: 3 9 20
+#include "test_threads.h"
+
+static atomic_int counter;
+
+__attribute__((no_sanitize("thread"))) static void increment_counter(void) {
+  atomic_store_explicit(&counter, counter + 1, memory_order_release);
+}
+
+int main(void) {
+  RUN_THREADS(increment_counter, increment_counter);
+  assert(counter == 2);
+}
