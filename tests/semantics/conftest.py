@@ -1,4 +1,4 @@
-"""Explores the selected programs of each directory as one suite, which is faster than a run each."""
+"""Explores the selected programs of each directory as one suite, for speed."""
 
 import fcntl
 import functools

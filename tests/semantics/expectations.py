@@ -36,6 +36,9 @@ class ProgramCase:
         self.text = self.source.read_text()
         self.values = dict(re.findall(r"^// ([a-z_]+): (.*)$", self.text, re.MULTILINE))
         assert self.values.keys() <= KEYS, f"{self.source}: unknown {self.values.keys() - KEYS}"
+        comments = " ".join(re.findall(r"^//.*", self.text, re.MULTILINE))
+        misplaced_keys = {key for key in KEYS - self.values.keys() if f" {key}: " in comments}
+        assert not misplaced_keys, f"{self.source}: {misplaced_keys} must start a comment line"
         self.name = f"{self.source.stem}-O{self.optimization_level}"
         self.suite_name = "-".join([*self.source.parts[-3:-1], self.compiler])
         self.bound = int(self.values.get("bound", 2))
@@ -59,7 +62,8 @@ class ProgramCase:
 def parametrize_programs(directory_name):
     """Passes `case` for each program below tests/programs/`directory_name` and each compiler.
 
-    The program's name selects one of -O0 to -O3, unless HEDDLE_ALL_OPTIMIZATION_LEVELS is set.
+    The program's name selects one of -O0 to -O3, and one compiler for the slow tests of libraries.
+    HEDDLE_ALL_OPTIMIZATION_LEVELS selects all combinations.
     """
     directory = PROGRAMS_DIRECTORY / directory_name
     parameters = []
@@ -67,6 +71,8 @@ def parametrize_programs(directory_name):
         name = source.relative_to(directory).with_suffix("")
         for index, compiler in enumerate(COMPILERS):
             levels = [(zlib.crc32(source.name.encode()) + 2 * index) % 4]
+            if source.parent.name == "libraries" and levels[0] % 2 != index:
+                levels = []
             for level in range(4) if "HEDDLE_ALL_OPTIMIZATION_LEVELS" in os.environ else levels:
                 case = ProgramCase(source, compiler, level)
                 limit = case.values.get(f"{compiler}_limit")

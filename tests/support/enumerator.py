@@ -21,15 +21,15 @@ def make_counter_program(thread_count, operation_count):
 
 
 def enumerate_schedules(program, bound, max_switches=None):
-    """Returns the sorted (prefix, preemption count, outcome) of every schedule within the limits."""
+    """Returns the sorted (prefix, preemption count, outcome) of each schedule in the limits."""
     return sorted(generate_schedules(program, bound, max_switches))
 
 
-def generate_schedules(program, bound, max_switches=None):
+def generate_schedules(program, bound, max_switches=None, process_class=None):
     pending = [({}, 0)]
     while pending:
         switches, preemption_count = pending.pop()
-        outcome, alternatives = _execute_schedule(program, switches)
+        outcome, alternatives = _execute_schedule((process_class or Process)(program), switches)
         prefix = ",".join(f"{step}:{thread}" for step, thread in switches.items())
         yield prefix or "root", preemption_count, outcome
         if len(switches) == max_switches:
@@ -40,9 +40,8 @@ def generate_schedules(program, bound, max_switches=None):
                 pending.append((switches | {step: thread}, preemption_count + is_preemption))
 
 
-def _execute_schedule(program, switches):
+def _execute_schedule(process, switches):
     """Returns the outcome and each (step, thread, is_preemption) that is not a default choice."""
-    process = _Process(program)
     alternatives = []
     step = previous = 0
     while process.outcome is None:
@@ -55,11 +54,13 @@ def _execute_schedule(program, switches):
         previous = switches.get(step, default)
         process.execute_step(previous)
         step += 1
-    return process.outcome, alternatives
+    return process.get_outcome(), alternatives
 
 
-class _Process:
+class Process:
     """Each thread is a generator that is suspended before its next visible operation."""
+
+    INVISIBLE_OPERATIONS = ("fence",)
 
     def __init__(self, program):
         self.program = program
@@ -70,6 +71,9 @@ class _Process:
         self.generators = [self._run_statements([*program[0], ("exit", 0)], 0)]
         self.next_operations = {}  # By thread; a thread that has ended has no entry.
         self.execute_step(0)  # Runs main up to its first visible operation. This is not a step.
+
+    def get_outcome(self):
+        return self.outcome
 
     def list_enabled_threads(self):
         return [
@@ -82,6 +86,7 @@ class _Process:
         ]
 
     def execute_step(self, thread):
+        self.current_thread = thread
         try:
             self.next_operations[thread] = next(self.generators[thread])
         except StopIteration:
@@ -94,14 +99,19 @@ class _Process:
                 value = yield from self._run_statements(branch, value)
             elif operation in ("assertion", "crash"):
                 self.outcome = operation
-            elif operation != "fence":
+            elif operation in self.INVISIBLE_OPERATIONS:
+                self.apply_invisible_operation(operation, *operands)
+            else:
                 yield operation, operands[0]
-                value = self._apply_operation(value, operation, *operands)
+                value = self.apply_visible_operation(value, operation, *operands)
             if self.outcome is not None:
                 yield operation, None  # The thread is never resumed.
         return value
 
-    def _apply_operation(self, value, operation, target, operand=None, desired=None):
+    def apply_invisible_operation(self, operation, *operands):
+        """A fence has no effect under sequential consistency."""
+
+    def apply_visible_operation(self, value, operation, target, operand=None, desired=None):
         """Performs a visible operation and returns the thread's new `value`."""
         if operation in ("load", "fetch_add", "exchange", "compare_exchange"):
             value = self.variables[target]

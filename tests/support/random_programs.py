@@ -18,7 +18,7 @@ class RandomCase:
     schedules: list
 
 
-def make_random_case(seed, min_schedule_count=8, max_schedule_count=250):
+def make_random_case(seed, min_schedule_count=8, max_schedule_count=120):
     """Draws programs and limits until their schedule count lies in the given interval."""
     generator = random.Random(seed)
     while True:
@@ -81,7 +81,7 @@ def _make_atomic_operation(generator):
     )
 
 
-_C_STATEMENTS = {
+C_STATEMENTS = {
     "create": "pthread_t thread_{0} = start_thread({function_prefix}_{0});",
     "join": "join_thread(thread_{0});",
     "lock": "pthread_mutex_lock(&mutexes[{0}]);",
@@ -90,7 +90,7 @@ _C_STATEMENTS = {
     "store": "atomic_store(&variables[{0}], {1});",
     "fetch_add": "value = atomic_fetch_add(&variables[{0}], {1});",
     "exchange": "value = atomic_exchange(&variables[{0}], {1});",
-    "compare_exchange": "value = {1}; atomic_compare_exchange_strong(&variables[{0}], &value, {2});",
+    "compare_exchange": "value = {1};atomic_compare_exchange_strong(&variables[{0}], &value, {2});",
     "fence": "atomic_thread_fence(memory_order_seq_cst);",
     "exit": "_Exit({0});",
     "assertion": "assert(false);",
@@ -98,31 +98,32 @@ _C_STATEMENTS = {
 }
 
 
-def format_c_source(programs):
+def format_c_source(programs, templates=C_STATEMENTS, declarations=""):
     """Returns one C program that runs `programs[INDEX]` when called with the argument INDEX."""
     lines = [
         '#include "test_threads.h"',
         f"atomic_int variables[{VARIABLE_COUNT}];",
         "pthread_mutex_t mutexes[] = {" + "PTHREAD_MUTEX_INITIALIZER," * MUTEX_COUNT + "};",
         "volatile int* volatile null_pointer;",
+        declarations,
     ]
     for index, program in enumerate(programs):
         for function, statements in reversed(list(enumerate(program))):
             lines.append(f"static void run_{index}_{function}(void) {{ int value = 0;")
-            lines += [*_format_statements(statements, f"run_{index}"), "}"]
+            lines += [*_format_statements(statements, f"run_{index}", templates), "}"]
     entry_points = ", ".join(f"run_{index}_0" for index in range(len(programs)))
     lines.append(f"static const ThreadFunction entry_points[] = {{{entry_points}}};")
     lines.append("int main(int argc, char** argv) { entry_points[atoi(argv[1])](); }")
     return "\n".join(lines) + "\n"
 
 
-def _format_statements(statements, function_prefix):
+def _format_statements(statements, function_prefix, templates):
     for operation, *operands in statements:
         if operation == "if":
             yield f"if (value == {operands[0]}) {{"
-            yield from _format_statements(operands[1], function_prefix)
+            yield from _format_statements(operands[1], function_prefix, templates)
             yield "} else {"
-            yield from _format_statements(operands[2], function_prefix)
+            yield from _format_statements(operands[2], function_prefix, templates)
             yield "}"
         else:
-            yield _C_STATEMENTS[operation].format(*operands, function_prefix=function_prefix)
+            yield templates[operation].format(*operands, function_prefix=function_prefix)

@@ -1,6 +1,8 @@
 // A volatile flag is a data race, and no other thread runs while a thread polls it. The access
-// limit is beyond reach, so the loop ends only because its state repeats. bound: 0 settings:
-// max_step_accesses = 1000000000000000 outcomes: data_race hang
+// limit would take weeks, so the loop ends only because its state repeats.
+// bound: 0
+// settings: max_step_accesses = 1000000000000000
+// outcomes: data_race hang
 #include "test_threads.h"
 
 volatile bool is_ready;
