@@ -47,6 +47,7 @@ def test_schedules_equal_enumerator(client, tmp_path, batch_index):
     comparison = compare_executors(client, tmp_path, programs)
 
     assert comparison.run.report["status"] == "complete"
+    assert any(entry["statistics"]["reused_count"] for entry in comparison.run.report["programs"])
     for name, case in cases.items():
         assert comparison.run.list_schedules(name) == case.schedules, f"{name}: {case.program}"
         comparison.check_program(name)
