@@ -19,3 +19,8 @@ foreach(component_list IN LISTS component_lists)
   cmake_path(GET component_list PARENT_PATH component_directory)
   add_subdirectory(${component_directory})
 endforeach()
+
+option(HEDDLE_BUILD_EXPERIMENTS "Build the design alternatives under experiments/" OFF)
+if(HEDDLE_BUILD_EXPERIMENTS)
+  add_subdirectory(experiments/distribution)
+endif()

@@ -11,6 +11,7 @@
 #include <map>
 #include <random>
 
+#include "base/error.h"
 #include "explorer/subtree_size.h"
 
 namespace heddle {
@@ -94,6 +95,10 @@ class TreeProber {
   TreeEstimate run_descents() {
     const Prefix root_prefix;
     const Record root = executor_.execute_schedules({&root_prefix, 1}, 0).front().record;
+    if (root.blocked_cause) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the first schedule cannot run: " + *root.blocked_cause);
+    }
     const int64_t root_time_us = get_elapsed_us();
 
     std::vector<TreeEstimate> descents;

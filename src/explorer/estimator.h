@@ -34,7 +34,8 @@ struct EstimateOptions {
   std::function<int64_t()> get_time_us = get_steady_time_us;
 };
 
-// Blocks for at most 1.5 times the budget plus one schedule. Throws what `executor` throws.
+// Blocks for at most 1.5 times the budget plus one schedule. Throws what `executor` throws,
+// and kInvalidInput if the root schedule is blocked.
 TreeEstimate estimate_tree(Executor& executor, const TreeLimits& limits,
                            const EstimateOptions& options = {});
 

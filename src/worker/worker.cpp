@@ -179,7 +179,10 @@ class Worker::Service final : public SlotObserver {
     *event.mutable_acknowledged_lease() = std::move(lease.report);
     leases_.erase(lease_id);
     add_event(event);
-    request_heartbeats();
+    // A busy worker leaves it to the next heartbeat, which lowers the peak rate of calls.
+    const size_t running_count = std::ranges::count_if(
+        leases_, [](const auto& entry) { return entry.second.execution != nullptr; });
+    if (running_count < slots_.size()) request_heartbeats();
   }
 
   const WorkerOptions options_;

@@ -57,6 +57,18 @@ TEST(FailureTest, SpooledResultsCountAfterAPartitionAndARestart) {
   expect_complete(cluster.wait_for_run(run_id), kLargeCount);
 }
 
+TEST(FailureTest, TheArtifactCacheReplacesDamagedFilesAndEvictsUnusedOnes) {
+  SimulatedCluster cluster({.worker_count = 1, .worker = {.max_artifact_cache_bytes = 100}});
+  cluster.wait_for_run(cluster.submit_run({kSmallProgram}));
+  auto& files = cluster.get_environment("worker-0").artifacts.files;
+  const auto intact_files = files;
+  files.begin()->second = "damaged";
+  files["unused"] = std::string(200, 'x');
+  cluster.start_node("worker-0");
+  expect_complete(cluster.wait_for_run(cluster.submit_run({kSmallProgram})), kSmallCount);
+  EXPECT_EQ(files, intact_files);
+}
+
 TEST(FailureTest, AShortPartitionRepeatsNoWork) {
   SimulatedCluster cluster;
   const std::string run_id = start_large_run(cluster);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/error.h"
 #include "support/synthetic_executor.h"
 
 namespace heddle {
@@ -59,6 +60,10 @@ TEST(EstimatorTest, ReportsALowerBoundIfNoProbeReachesALeaf) {
   const TreeEstimate estimate = estimate_program({.thread_count = 200}, {6});
   EXPECT_TRUE(estimate.is_lower_bound);
   EXPECT_GT(estimate.get_schedule_count({6}), 1e20);
+}
+
+TEST(EstimatorTest, RefusesAProgramWhoseRootIsBlocked) {
+  EXPECT_THROW(estimate_program({.blocked_period = 1}, {2}), Error);
 }
 
 TEST(EstimatorTest, SuggestsLimitsThatFitTheAvailableTime) {

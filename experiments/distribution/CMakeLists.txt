@@ -1,0 +1,2 @@
+add_executable(distribution_experiment alternatives.cpp main.cpp production.cpp)
+target_link_libraries(distribution_experiment PRIVATE heddle_simulated_cluster)
