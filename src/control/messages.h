@@ -19,6 +19,7 @@ namespace heddle::control {
 
 inline constexpr uint32_t kProtocolVersion = 1;
 inline constexpr int kControlDescriptor = 200;
+inline constexpr int kScratchDescriptor = 202;  // The directory in which the program may write.
 inline constexpr const char* kControlVariable = "HEDDLE_CONTROL";
 
 enum class Mode : uint8_t {

@@ -14,8 +14,6 @@
 namespace heddle {
 namespace {
 
-constexpr int kScratchDescriptor = 202;  // Also in runtime/guest/files.cpp.
-
 // A process that is idle for this many consecutive intervals is blocked or stopped. Several short
 // intervals, unlike one long one, do not expire when the whole machine is paused.
 constexpr int kActivityIntervalSeconds = 5;
@@ -73,7 +71,7 @@ SandboxOptions TestProcess::make_sandbox_options() const {
 
   std::map<std::string, std::string> variables = manifest.environment;
   for (const char* name : {"HOME", "TMPDIR", "TEST_TMPDIR"}) {
-    variables.emplace(name, fmt::format("/proc/self/fd/{}", kScratchDescriptor));
+    variables.emplace(name, fmt::format("/proc/self/fd/{}", control::kScratchDescriptor));
   }
   variables[control::kControlVariable] = "1";
   variables["GLIBC_TUNABLES"] = kGlibcTunables;
@@ -113,7 +111,7 @@ pid_t TestProcess::start_process() {
     options.descriptors = {
         {STDIN_FILENO, null_device.get()},  {STDOUT_FILENO, null_device.get()},
         {STDERR_FILENO, null_device.get()}, {control::kControlDescriptor, child_socket.get()},
-        {kImageDescriptor, image.get()},    {kScratchDescriptor, scratch.get()}};
+        {kImageDescriptor, image.get()},    {control::kScratchDescriptor, scratch.get()}};
 
     const std::lock_guard lock(mutex_);
     if (is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <string_view>
 
+#include "control/messages.h"
 #include "runtime/guest/host_calls.h"
 
 // glibc's second names for the functions that are replaced below.
@@ -23,6 +24,7 @@ namespace {
 
 constexpr std::string_view kTemporaryDirectory = "/tmp";
 constexpr std::string_view kScratchDirectory = "/proc/self/fd/202";
+static_assert(control::kScratchDescriptor == 202);
 
 using PathBuffer = std::array<char, 512>;
 
@@ -142,6 +144,12 @@ ssize_t transfer_bytes(auto transfer, auto check_access, int descriptor, auto* b
 }  // namespace
 
 int64_t forward_system_call(SystemCall call) {
+  // A loop that closes all descriptors must spare those of the executor.
+  const auto descriptor = static_cast<int>(call.arguments[0]);
+  if (call.number == SYS_close && guest_configuration.is_sandboxed &&
+      descriptor >= control::kControlDescriptor && descriptor <= control::kScratchDescriptor) {
+    return -EBADF;
+  }
   const uint32_t path_arguments = get_path_arguments(call.number);
   return path_arguments != 0 ? forward_path_call(call, path_arguments)
                              : call_kernel_for_guest(call, uses_open_file(call.number));

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/times.h>
 #include <sys/uio.h>
 #include <sys/utsname.h>
 #include <unistd.h>
@@ -28,6 +29,7 @@ using CallResult = std::optional<int64_t>;
 
 // Stands for /dev/urandom and /dev/random. No such descriptor is open.
 constexpr int kRandomDescriptor = 1023;
+constexpr int64_t kClockTickNs = 10'000'000;
 
 template <typename Type>
 Type* get_pointer(const SystemCall& call, int index) {
@@ -123,6 +125,9 @@ CallResult emulate_identity_call(const SystemCall& call) {
       copy_unchecked(get_pointer<char>(call, 0), kPath, sizeof kPath);
       return sizeof kPath;
     }
+    case SYS_times:
+      if (auto* usage = get_pointer<tms>(call, 0)) *usage = {};
+      return static_cast<int64_t>(call_service(Service::kReadClock)) / kClockTickNs;
     case SYS_getrusage:
       *get_pointer<rusage>(call, 1) = {};
       return 0;
