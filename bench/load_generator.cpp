@@ -51,12 +51,13 @@ class SyntheticEnvironment final : public WorkerEnvironment {
   }
 
  private:
-  // Sleeps in steps of at least a millisecond. An idle period earns little credit.
+  // Sleeps rarely, because a wakeup costs more CPU time than a record. An idle period earns at most
+  // one sleep of credit.
   void pace_schedule() {
-    constexpr int64_t kMaxCreditUs = 10'000;
+    constexpr int64_t kMinSleepUs = 50'000;
     const int64_t now_us = get_monotonic_time_us();
-    due_time_us_ = std::max(due_time_us_, now_us - kMaxCreditUs) + schedule_time_us_;
-    if (due_time_us_ - now_us < 1'000) return;
+    due_time_us_ = std::max(due_time_us_, now_us - kMinSleepUs) + schedule_time_us_;
+    if (due_time_us_ - now_us < kMinSleepUs) return;
     std::this_thread::sleep_for(std::chrono::microseconds(due_time_us_ - now_us));
   }
 
