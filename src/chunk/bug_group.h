@@ -15,12 +15,13 @@ struct BugGroup {
   uint64_t schedule_count = 0;
   Prefix prefix;  // This and the following fields describe the example.
   uint32_t preemption_count = 0;
+  uint64_t fingerprint = 0;
   std::string message;
   std::string output;
 
   bool operator==(const BugGroup&) const = default;
   void visit_fields(auto& visit) {
-    visit(kind, location, schedule_count, prefix, preemption_count, message, output);
+    visit(kind, location, schedule_count, prefix, preemption_count, fingerprint, message, output);
   }
 };
 

@@ -16,7 +16,7 @@ BugGroup& get_bug_group(Tally& tally, Outcome kind, const std::string& location)
 
 // Among executions of one schedule, the one with output is better.
 void improve_example(BugGroup& group, uint32_t preemption_count, const Prefix& prefix,
-                     const std::string& message, std::string_view output) {
+                     uint64_t fingerprint, const std::string& message, std::string_view output) {
   if (std::forward_as_tuple(preemption_count, prefix, output.empty(), output) >=
       std::forward_as_tuple(group.preemption_count, group.prefix, group.output.empty(),
                             std::string_view(group.output))) {
@@ -24,6 +24,7 @@ void improve_example(BugGroup& group, uint32_t preemption_count, const Prefix& p
   }
   group.preemption_count = preemption_count;
   group.prefix = prefix;
+  group.fingerprint = fingerprint;
   group.message = message;
   group.output = output;
 }
@@ -33,7 +34,7 @@ void improve_example(BugGroup& group, uint32_t preemption_count, const Prefix& p
 void Tally::merge_examples(const Tally& other) {
   for (const auto& [key, group] : other.bugs) {
     improve_example(get_bug_group(*this, key.first, key.second), group.preemption_count,
-                    group.prefix, group.message, group.output);
+                    group.prefix, group.fingerprint, group.message, group.output);
   }
 }
 
@@ -63,8 +64,8 @@ void TallyBuilder::offer_example(const EncodedRecord& record) {
   if (record.details.empty()) return;
   if (record.details != details_) decode_details(record.details);
   for (const auto& [group, finding] : groups_) {
-    improve_example(*group, record.preemption_count, record.prefix, finding->message,
-                    record.output);
+    improve_example(*group, record.preemption_count, record.prefix, record.fingerprint,
+                    finding->message, record.output);
   }
 }
 

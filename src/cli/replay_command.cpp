@@ -49,7 +49,10 @@ ExitCode execute_replay(const Arguments& arguments) {
   const ReplayTarget target = arguments.run_id.empty()
                                   ? ReplayTarget{load_programs(arguments).programs.at(0).program}
                                   : fetch_replay_target(arguments, artifacts.get_path());
-  Trace trace = capture_trace(target.program, prefix);
+  const auto bug = std::ranges::find(target.reported_bugs, prefix, &BugGroup::prefix);
+  Trace trace = bug == target.reported_bugs.end()
+                    ? capture_trace(target.program, prefix)
+                    : capture_trace(target.program, prefix, bug->fingerprint);
   check_reproduction(target.reported_bugs, trace.record);
   print_output(arguments.format == "json" ? format_trace_json(trace) + "\n"
                                           : format_trace_text(trace, !arguments.shows_all_steps));

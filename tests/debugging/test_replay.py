@@ -8,7 +8,7 @@ import pytest
 
 from debugging.sources import ONE_PREEMPTION, SCENARIOS, TRANSFER
 from support.client import run_heddle
-from support.compiler import COMPILERS
+from support.compiler import COMPILERS, compile_text
 
 
 def replay_scenario(name, prefix, exit_code, *options):
@@ -90,3 +90,17 @@ def test_stored_binary_replays_after_the_original_is_deleted(client, tmp_path):
 
     result = client.run_command("replay", "--prefix", bug["prefix"], run.run_id, exit_codes=(1,))
     assert f"assertion at {TRANSFER.find_location('failure')}" in result.stdout
+
+
+def test_bug_with_another_trace_than_the_stored_one_diverges(client, tmp_path):
+    binary = compile_text("""
+        #include <unistd.h>
+        _Atomic int result;
+        int main(int argc, char** argv) { result = access(argv[1], F_OK); return 1; }
+    """)
+    run = client.explore_program(binary, tmp_path / "marker")
+    client.run_command("replay", "--prefix", "root", run.run_id, exit_codes=(1,))
+
+    (tmp_path / "marker").touch()
+    result = client.run_command("replay", "--prefix", "root", run.run_id, exit_codes=(3,))
+    assert "expected: the stored fingerprint" in result.stdout

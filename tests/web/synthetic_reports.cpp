@@ -51,7 +51,7 @@ RunReport make_complete_report(const std::string& text) {
 
   auto& programs = report.run.programs;
   auto& results = report.result.programs;
-  results[0].bugs = {{Outcome::kAssertion, text, 14, parse_prefix("7:2,11:1"), 2, text, text}};
+  results[0].bugs = {{Outcome::kAssertion, text, 14, parse_prefix("7:2,11:1"), 2, 0, text, text}};
   programs[1].limits.max_switches = 3;
   programs[2].settings.race_check = false;
   programs[2].settings.max_spurious_events = 1;

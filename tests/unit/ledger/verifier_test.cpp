@@ -111,8 +111,14 @@ struct ExpectedResult {
     for (const auto& [kind, location, message] : record.findings) {
       BugGroup& group = bugs[{kind, location}];
       if (++group.schedule_count > 1 && group.preemption_count <= record.preemption_count) continue;
-      group = {kind,    location, group.schedule_count, record.prefix, record.preemption_count,
-               message, text};
+      group = {kind,
+               location,
+               group.schedule_count,
+               record.prefix,
+               record.preemption_count,
+               record.fingerprint,
+               message,
+               text};
     }
   }
 
