@@ -75,7 +75,7 @@ struct PageAccess {
   PageRange get_pages() const { return {page, page + page_count}; }
 };
 
-// Of a misaligned `range`, only the bytes in the first line are included. `mask` stores their mask.
+// `range` must be within one line. `mask` stores the mask of its bytes.
 inline PageAccess make_line_access(AccessKind kind, AddressRange range, uint64_t& mask) {
   mask = ~(kAllBits << range.size()) << (range.begin % kLineSize);
   return {

@@ -27,23 +27,27 @@ void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, Add
 
 void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                                  const Context& context) {
-  const PageAccess access = make_line_access(kind, range, *undo_log_.allocate<uint64_t>());
-  filter_accesses(accessor, {&access, 1});
-  if (page_tracker->statuses[access.page].is_watched)
-    add_watched_access(accessor, kind, range, context);
+  bool is_watched = false;
+  for (uint64_t begin = range.begin, end = 0; begin < range.end; begin = end) {
+    end = std::min(range.end, align_up(begin + 1, kLineSize));
+    const PageAccess access = make_line_access(kind, {begin, end}, *undo_log_.allocate<uint64_t>());
+    filter_accesses(accessor, {&access, 1});
+    is_watched |= page_tracker->statuses[access.page].is_watched;
+  }
+  if (is_watched) add_watched_access(accessor, kind, range, context);
 }
 
 void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
                               const Context& context) {
   const PageRange pages{range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize};
-  if (kind != AccessKind::kAllocate) {
-    const PageAccess access{pages.begin,
-                            kind == AccessKind::kFree ? AccessKind::kWrite : kind,
-                            {kAllBits},
-                            pages.size()};
-    filter_accesses(accessor, {&access, 1});
-  }
-  if (kind != AccessKind::kUseAfterFree) filter_.set_pages_freed(pages, kind == AccessKind::kFree);
+  if (kind == AccessKind::kAllocate) filter_.set_pages_freed(pages, false);
+  // An allocation is a write too: an unordered access is a use after free in another order.
+  const PageAccess access{pages.begin,
+                          kind == AccessKind::kUseAfterFree ? kind : AccessKind::kWrite,
+                          {kAllBits},
+                          pages.size()};
+  filter_accesses(accessor, {&access, 1});
+  if (kind == AccessKind::kFree) filter_.set_pages_freed(pages, true);
   if (page_tracker->has_watched_pages) add_watched_access(accessor, kind, range, context);
 }
 

@@ -1,5 +1,7 @@
 #include "runtime/merge/merging_machine.h"
 
+#include <utility>
+
 namespace heddle::runtime {
 
 MergingMachine::MergingMachine(UndoLog& undo_log, const HappensBefore& happens_before)
@@ -13,18 +15,19 @@ const SegmentResult& MergingMachine::run_segment(ThreadId thread, const Context&
                           : MemoizingMachine::run_segment(thread, context, reply);
   }
   const Event* event =
-      state_.is_inexact ? nullptr : traces_.find_event(make_event_key(thread, reply));
+      state_.is_inexact ? nullptr : traces_.find_event(make_event_key(thread, reply), words_);
   if (event == nullptr) return request_replay("an event that has not been recorded");
   for (const WordModel::Bytes& bytes : event->overwritten_bytes) words_.forget_bytes(bytes);
   append_event(thread, *event);
   return event->result;
 }
 
-EventKey MergingMachine::make_event_key(ThreadId thread, Word reply) const {
+EventKey MergingMachine::make_event_key(ThreadId thread, Word reply) {
   const VectorClock& clock = happens_before_.get_clock(thread);
   std::array<uint64_t, 2 * kMaxThreadCount + 2> history;
   size_t size = 0;
-  history[size++] = uint64_t{thread} << 32 | happens_before_.get_time(thread);
+  history[size++] = uint64_t{std::exchange(has_written_word_, false)} << 63 |
+                    uint64_t{thread} << 32 | happens_before_.get_time(thread);
   for (ThreadId other = 0; other < state_.thread_count; ++other) {
     const uint32_t time = clock.get_time(other);
     if (other == thread || time == 0) continue;
@@ -45,35 +48,45 @@ const SegmentResult& MergingMachine::record_event(ThreadId thread, const Context
         ranges.back().begin, AccessKind::kWrite, {kAllBits}, ranges.back().size()};
     check_accesses(accessor, {&unmapping, 1});
   }
+  check_reported_writes(accessor, result);
 
   Event event{key,
               {.context = result.context,
                .request = result.request,
                .has_shared_write = result.has_shared_write}};
   for (const PageAccess& access : result.machine_accesses) {
-    if (access.kind != AccessKind::kWrite) continue;
-    words_.list_overwritten_bytes(access, event.overwritten_bytes);
-    note_stack_write(thread, access.page * kPageSize);
+    if (access.kind == AccessKind::kRead) {
+      words_.list_observed_bytes(access, event.observed_bytes);
+    } else {
+      words_.list_overwritten_bytes(access, event.overwritten_bytes);
+      note_stack_write(thread, access.page * kPageSize);
+    }
   }
   for (const WordModel::Bytes& bytes : event.overwritten_bytes) words_.forget_bytes(bytes);
 
-  // The arrival counts as a read, so no plain write can change the object while the thread waits.
   const Request& request = result.request;
-  if (const uint32_t size = request.header.size) {
-    Word value = 0;
-    if (!WordModel::is_within_word(request.object, size) ||
-        !MemoizingMachine::read_word(request.object, size, value)) {
-      mark_inexact();
-      return result;
-    }
-    check_word_access(accessor, AccessKind::kAtomicRead, {request.object, request.object + size});
-    event.initial_value = words_.initialize_value(request.object, size, value);
-  }
+  event.initial_value = record_arrival(thread, request);
+  if (state_.is_inexact) return result;
   if (request.header.service == Service::kNone && !shared_stacks_.contains(thread)) {
     event.stack_hash = Machine::hash_stack_top(thread, result.context);
   }
   append_event(thread, *traces_.intern_event(std::move(event)));
   return result;
+}
+
+// The arrival counts as a read, so no plain write can change the object while the thread waits.
+Word MergingMachine::record_arrival(ThreadId thread, const Request& request) {
+  const uint32_t size = request.header.size;
+  if (size == 0) return 0;
+  Word value = 0;
+  if (!WordModel::is_within_word(request.object, size) ||
+      !MemoizingMachine::read_word(request.object, size, value)) {
+    mark_inexact();
+    return 0;
+  }
+  check_word_access({thread, happens_before_.get_time(thread), false}, AccessKind::kAtomicRead,
+                    {request.object, request.object + size});
+  return words_.initialize_value(request.object, size, value);
 }
 
 void MergingMachine::append_event(ThreadId thread, const Event& event) {
@@ -93,6 +106,7 @@ bool MergingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
 }
 
 bool MergingMachine::write_word(const WordWrite& write) {
+  has_written_word_ = true;
   if (mode_ != Mode::kOff && !state_.is_inexact)
     words_.write_value(write.address, write.size, write.value);
   if (is_recording()) {
@@ -135,6 +149,23 @@ void MergingMachine::check_accesses(const RaceFilter::Accessor& accessor,
   conflict_filter_.add_accesses(accessor, accesses);
   if (!conflict_filter_.get_suspect_pages().empty()) mark_inexact();
   conflict_filter_.get_suspect_pages().clear();
+}
+
+// The detector gives a relaxed write the time of the last release fence, so whether it reports a
+// free of the object depends on their order. The machine code of a free does not write the object.
+void MergingMachine::check_reported_writes(const RaceFilter::Accessor& accessor,
+                                           const SegmentResult& result) {
+  const auto check_write = [&](const PageAccess& access) {
+    if (access.kind == AccessKind::kWrite && words_.has_written_bytes(access))
+      check_accesses(accessor, {&access, 1});
+  };
+  std::ranges::for_each(result.accesses, check_write);
+  if (const Request& request = result.request; request.header.service == Service::kFreePages) {
+    check_write({request.object / kPageSize,
+                 AccessKind::kWrite,
+                 {kAllBits},
+                 static_cast<uint64_t>(request.value) / kPageSize});
+  }
 }
 
 void MergingMachine::check_word_access(const RaceFilter::Accessor& accessor, AccessKind kind,

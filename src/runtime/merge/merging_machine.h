@@ -19,7 +19,12 @@ class MergingMachine final : public MemoizingMachine {
   MergingMachine(UndoLog& undo_log, const HappensBefore& happens_before);
 
   // A change from or to kOff requires position 0. kRecord requires a state without predictions.
-  void set_mode(Mode mode) { mode_ = mode; }
+  void set_mode(Mode mode) {
+    mode_ = mode;
+    has_written_word_ = false;
+  }
+  // Call this at the snapshot, before logging starts, with main's pending request.
+  void record_first_arrival(const Request& request) { record_arrival(0, request); }
 
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
   bool read_word(uint64_t address, uint32_t size, Word& value) override;
@@ -45,10 +50,13 @@ class MergingMachine final : public MemoizingMachine {
     bool is_inexact = false;  // The schedule cannot be certified, or the prediction has failed.
   };
 
-  EventKey make_event_key(ThreadId thread, Word reply) const;
+  EventKey make_event_key(ThreadId thread, Word reply);
+  // Returns Event::initial_value.
+  Word record_arrival(ThreadId thread, const Request& request);
   const SegmentResult& record_event(ThreadId thread, const Context& context, const EventKey& key);
   void append_event(ThreadId thread, const Event& event);
   void check_accesses(const RaceFilter::Accessor& accessor, std::span<const PageAccess> accesses);
+  void check_reported_writes(const RaceFilter::Accessor& accessor, const SegmentResult& result);
   void check_word_access(const RaceFilter::Accessor& accessor, AccessKind kind, AddressRange range);
   void note_stack_write(ThreadId writer, uint64_t address);
   bool is_recording() const { return mode_ == Mode::kRecord && !state_.is_inexact; }
@@ -63,6 +71,7 @@ class MergingMachine final : public MemoizingMachine {
   UndoLog& undo_log_;
   const HappensBefore& happens_before_;
   Mode mode_ = Mode::kOff;
+  bool has_written_word_ = false;  // Since the last event, so it is false between steps.
   TraceTable traces_;
   // The threads whose stacks other threads write. The hash of such a stack is not part of a trace.
   ThreadSet shared_stacks_;

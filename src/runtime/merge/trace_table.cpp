@@ -17,16 +17,32 @@ bool are_equal_events(const Event& left, const Event& right) {
 
 }  // namespace
 
-const Event* TraceTable::find_event(const EventKey& key) const {
+const Event* TraceTable::find_variant(const EventKey& key, auto is_match) const {
   const auto found = events_by_hash_.find(hash_bytes(&key, sizeof key));
-  return found != events_by_hash_.end() && found->second->key == key ? found->second : nullptr;
+  const Event* event = found != events_by_hash_.end() ? found->second : nullptr;
+  for (int count = 0; event != nullptr && count < kMaxVariantCount; ++count) {
+    if (event->key == key && is_match(*event)) return event;
+    event = event->variant;
+  }
+  return nullptr;
+}
+
+const Event* TraceTable::find_event(const EventKey& key, WordModel& words) const {
+  return find_variant(key, [&](const Event& event) {
+    return std::ranges::all_of(event.observed_bytes,
+                               [&](const auto& observed) { return words.matches_bytes(observed); });
+  });
 }
 
 const Event* TraceTable::intern_event(Event event) {
-  const Event*& stored = events_by_hash_[hash_bytes(&event.key, sizeof event.key)];
-  if (stored == nullptr || !are_equal_events(*stored, event))
-    stored = &events_.emplace_back(std::move(event));
-  return stored;
+  const Event* stored = find_variant(
+      event.key, [&](const Event& other) { return other.observed_bytes == event.observed_bytes; });
+  if (stored != nullptr && are_equal_events(*stored, event)) return stored;
+  entry_count_ +=
+      1 + (event.overwritten_bytes.size() + event.observed_bytes.size()) / kListElementsPerEntry;
+  const Event*& newest = events_by_hash_[hash_bytes(&event.key, sizeof event.key)];
+  event.variant = newest;
+  return newest = &events_.emplace_back(std::move(event));
 }
 
 void TraceTable::add_trace(std::span<const Event* const> last_events) {

@@ -18,7 +18,9 @@ struct Event;
 struct EventKey {
   Word reply;
   const Event* previous;  // Of the same thread; null for its first event.
-  uint64_t history_hash;  // Of the thread, its vector clock and the events that the clock names.
+  // Of the thread, its vector clock, the events that the clock names, and whether the operation
+  // that gave the reply wrote to its object.
+  uint64_t history_hash;
 
   bool operator==(const EventKey&) const = default;
 };
@@ -30,23 +32,32 @@ struct Event {
   Word initial_value;    // Of the request's object, as the guest's own code last wrote it.
   uint64_t stack_hash;
   std::vector<WordModel::Bytes> overwritten_bytes;
+  std::vector<WordModel::ObservedBytes> observed_bytes;
+  const Event* variant;  // The next older event whose key has the same hash, or null.
 };
 
 class TraceTable {
  public:
-  const Event* find_event(const EventKey& key) const;
-  // Returns the stored event that equals `event`. It replaces a different one with the same key.
+  // Returns the newest event with `key` whose observed bytes match `words`, or null.
+  const Event* find_event(const EventKey& key, WordModel& words) const;
+  // Returns the stored event that equals `event`. It hides a different one with the same key and
+  // observed bytes.
   const Event* intern_event(Event event);
 
   // A trace is given by the last event of each thread.
   void add_trace(std::span<const Event* const> last_events);
   bool contains_trace(std::span<const Event* const> last_events) const;
 
-  bool is_full() const { return events_.size() + traces_.size() >= kMaxEntryCount; }
+  bool is_full() const { return entry_count_ + traces_.size() >= kMaxEntryCount; }
 
  private:
   static constexpr size_t kMaxEntryCount = 400'000;  // About 128 MB.
+  static constexpr size_t kListElementsPerEntry = 8;
+  static constexpr int kMaxVariantCount = 16;
 
+  const Event* find_variant(const EventKey& key, auto is_match) const;
+
+  size_t entry_count_ = 0;  // An event with long lists counts as several entries.
   std::deque<Event> events_;
   tsl::robin_map<uint64_t, const Event*> events_by_hash_;
   tsl::robin_map<uint64_t, std::vector<const Event*>> traces_;

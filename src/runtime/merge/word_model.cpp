@@ -26,7 +26,10 @@ bool WordModel::read_value(uint64_t address, uint32_t size, Word& value) {
 }
 
 void WordModel::write_value(uint64_t address, uint32_t size, Word value) {
-  set_bytes(get_cell(address), get_word_mask(address, size), value << get_bit_offset(address));
+  Cell& cell = get_cell(address);
+  const uint64_t mask = get_word_mask(address, size);
+  set_bytes(cell, mask, value << get_bit_offset(address));
+  cell.written_mask |= mask;
 }
 
 Word WordModel::initialize_value(uint64_t address, uint32_t size, Word value) {
@@ -39,21 +42,48 @@ Word WordModel::initialize_value(uint64_t address, uint32_t size, Word value) {
   return (cell.initial_value & expand_word_mask(mask)) >> get_bit_offset(address);
 }
 
-void WordModel::list_overwritten_bytes(const PageAccess& write,
-                                       std::vector<Bytes>& overwritten) const {
-  pages_.for_each_member(write.get_pages(), [&](uint64_t page) {
+void WordModel::for_each_cell(const PageAccess& access, auto visit) const {
+  pages_.for_each_member(access.get_pages(), [&](uint64_t page) {
     for (const Cell* cell : cells_by_page_.at(page)) {
       const uint64_t line = cell->address % kPageSize / kLineSize;
-      if ((write.bytes.lines >> line & 1) == 0) continue;
-      const uint64_t mask =
-          (write.bytes.get_mask(line) >> (cell->address % kLineSize)) & cell->known_mask;
-      if (mask != 0) overwritten.push_back({cell->address, mask});
+      if ((access.bytes.lines >> line & 1) == 0) continue;
+      visit(*cell, (access.bytes.get_mask(line) >> (cell->address % kLineSize)) & cell->known_mask);
     }
   });
 }
 
+void WordModel::list_overwritten_bytes(const PageAccess& write,
+                                       std::vector<Bytes>& overwritten) const {
+  for_each_cell(write, [&](const Cell& cell, uint64_t mask) {
+    if (mask != 0) overwritten.push_back({cell.address, mask});
+  });
+}
+
 void WordModel::forget_bytes(const Bytes& bytes) {
-  undo_log_.modify(get_cell(bytes.address).known_mask) &= ~bytes.mask;
+  Cell& cell = undo_log_.modify(get_cell(bytes.address));
+  cell.known_mask &= ~bytes.mask;
+  cell.written_mask &= ~bytes.mask;
+}
+
+void WordModel::list_observed_bytes(const PageAccess& read,
+                                    std::vector<ObservedBytes>& observed) const {
+  for_each_cell(read, [&](const Cell& cell, uint64_t mask) {
+    mask &= cell.written_mask;
+    if (mask != 0) observed.push_back({{cell.address, mask}, cell.value & expand_word_mask(mask)});
+  });
+}
+
+bool WordModel::has_written_bytes(const PageAccess& access) const {
+  uint64_t written_mask = 0;
+  for_each_cell(access,
+                [&](const Cell& cell, uint64_t mask) { written_mask |= mask & cell.written_mask; });
+  return written_mask != 0;
+}
+
+bool WordModel::matches_bytes(const ObservedBytes& observed) {
+  const Cell& cell = get_cell(observed.bytes.address);
+  return (observed.bytes.mask & ~cell.known_mask) == 0 &&
+         (cell.value & expand_word_mask(observed.bytes.mask)) == observed.value;
 }
 
 WordModel::Cell& WordModel::get_cell(uint64_t address) {

@@ -25,6 +25,15 @@ class WordModel {
     bool operator==(const Bytes&) const = default;
   };
 
+  // Bytes that an operation wrote last, as the guest's own code reads them. Happens-before need not
+  // order two atomic writes, so the value depends on the schedule.
+  struct ObservedBytes {
+    Bytes bytes;
+    Word value;
+
+    bool operator==(const ObservedBytes&) const = default;
+  };
+
   explicit WordModel(UndoLog& undo_log) : undo_log_(undo_log) {}
 
   // The other functions require this.
@@ -42,14 +51,22 @@ class WordModel {
   void list_overwritten_bytes(const PageAccess& write, std::vector<Bytes>& overwritten) const;
   void forget_bytes(const Bytes& bytes);
 
+  // Appends the bytes that `read` covers and that an operation wrote last.
+  void list_observed_bytes(const PageAccess& read, std::vector<ObservedBytes>& observed) const;
+  bool has_written_bytes(const PageAccess& access) const;
+  bool matches_bytes(const ObservedBytes& observed);
+
  private:
   struct Cell {
     Word value;
     Word initial_value;
-    uint64_t known_mask;
+    uint32_t known_mask;
+    uint32_t written_mask;  // The known bytes that an operation has written.
     uint64_t address;
   };
 
+  // Calls visit(cell, mask of the cell's known bytes that `access` covers).
+  void for_each_cell(const PageAccess& access, auto visit) const;
   Cell& get_cell(uint64_t address);
   void set_bytes(Cell& cell, uint64_t mask, Word value);
 

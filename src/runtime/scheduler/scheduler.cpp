@@ -123,13 +123,13 @@ Word Scheduler::execute_operation(ThreadId thread, control::Step* step) {
       operation.is_cancelled() || (primitive.is_ready != nullptr && !primitive.is_ready(operation));
   const Word reply = is_blocked ? interrupt_wait(operation) : primitive.execute(operation);
 
-  if (operation.state != old_state) {
-    if (!sync_.machine.write_word({operation.state, request.object, size, thread, time})) {
-      end_schedule(thread, make_fault_request(request.object));
-      return 0;
-    }
-    spins_.note_change(thread, request.object, operation.object);
+  const bool is_changed = operation.state != old_state;
+  if ((is_changed || operation.access_kind == AccessKind::kAtomicWrite) &&
+      !sync_.machine.write_word({operation.state, request.object, size, thread, time})) {
+    end_schedule(thread, make_fault_request(request.object));
+    return 0;
   }
+  if (is_changed) spins_.note_change(thread, request.object, operation.object);
   if (size != 0 && is_detecting_) {
     Detector::Accessor accessor = get_accessor(thread);
     accessor.time = operation.access_time;

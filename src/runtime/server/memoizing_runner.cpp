@@ -33,6 +33,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     }
     first_step_ = scheduler_.get_progress().step_count;
     machine_.take_snapshot();
+    machine_.record_first_arrival(scheduler_.get_thread(0).request);
     undo_log_.start_logging();
     begin_step();
   }
