@@ -1,6 +1,7 @@
 """The text and JSON forms of `heddle replay`."""
 
 import json
+import os
 import re
 import shutil
 
@@ -92,15 +93,20 @@ def test_stored_binary_replays_after_the_original_is_deleted(client, tmp_path):
     assert f"assertion at {TRANSFER.find_location('failure')}" in result.stdout
 
 
-def test_bug_with_another_trace_than_the_stored_one_diverges(client, tmp_path):
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two CPUs")
+def test_bug_with_another_trace_than_the_stored_one_diverges(client):
     binary = compile_text("""
-        #include <unistd.h>
-        _Atomic int result;
-        int main(int argc, char** argv) { result = access(argv[1], F_OK); return 1; }
+        #include <x86intrin.h>
+        _Atomic unsigned stored_cpu;
+        int main(void) { unsigned cpu; __rdtscp(&cpu); stored_cpu = cpu; return 1; }
     """)
-    run = client.explore_program(binary, tmp_path / "marker")
-    client.run_command("replay", "--prefix", "root", run.run_id, exit_codes=(1,))
 
-    (tmp_path / "marker").touch()
-    result = client.run_command("replay", "--prefix", "root", run.run_id, exit_codes=(3,))
-    assert "expected: the stored fingerprint" in result.stdout
+    def run_on_cpu(index, exit_code, *arguments):
+        cpu = sorted(os.sched_getaffinity(0))[index]
+        options = {"exit_codes": (exit_code,), "preexec_fn": lambda: os.sched_setaffinity(0, {cpu})}
+        return client.run_command(*arguments, **options).stdout
+
+    report = run_on_cpu(0, 1, "run", "--executor", "replay", "--format", "json", "--", binary)
+    replay = ("replay", "--prefix", "root", json.loads(report)["run_id"])
+    run_on_cpu(0, 1, *replay)
+    assert "expected: the stored fingerprint" in run_on_cpu(1, 3, *replay)
