@@ -25,8 +25,7 @@ std::map<std::string, Workload> make_workloads() {
           {"skewed-small",
            {{make_program({.operation_count = 1, .slow_path_operation_count = 320}, {2})}}},
           {"skewed-faults", {.programs = {skewed}, .inject_faults = true}},
-          {"suite", {suite}},
-          {"suite-faults", {.programs = suite, .inject_faults = true}}};
+          {"suite", {suite}}};
 }
 
 void print_measurement(const Workload& workload, const Measurement& result) {

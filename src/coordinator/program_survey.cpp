@@ -5,7 +5,7 @@
 namespace heddle {
 namespace {
 
-constexpr size_t kMaxOpenPassCount = 3;
+constexpr int kMaxOpenPassCount = 3;
 constexpr int64_t kEstimateTimeoutMs = 2'000;
 
 // Returns the parts of `key_space` outside all of `taken_ranges`.
@@ -52,7 +52,7 @@ class PassSurveyor {
     const std::vector<KeyRange> gaps = subtract_ranges(key_space, taken_ranges_);
     survey_.awaits_refresh |= gaps.empty() && taken_ranges_.size() == unleased_range_count;
     for (const KeyRange& gap : gaps) {
-      for (const KeyRange& blocked : coverage_.blocked.get_ranges(gap)) add_retry(blocked);
+      for (const KeyRange& blocked : coverage_.blocked.get_ranges(gap)) add_retries(blocked);
       for (const KeyRange& unblocked : coverage_.blocked.get_gaps(gap)) {
         for (const KeyRange& range : deferred_.get_gaps(unblocked)) add_free_pieces(range);
       }
@@ -95,8 +95,19 @@ class PassSurveyor {
     if (max_remaining_ms < context_.lease_timeout_ms) deferred_ = {};
   }
 
-  void add_retry(const KeyRange& range) {
+  // Adjacent blocked subtrees form one range, so it is cut where any worker's attempts begin or
+  // end.
+  void add_retries(const KeyRange& range) {
     if (!context_.membership.is_leader()) return;
+    std::set<Prefix> keys{range.begin, range.end};
+    for (const auto& [name, attempts] : state_.attempts_by_worker) {
+      for (const KeyRange& attempt : attempts.get_ranges(range))
+        keys.insert({attempt.begin, attempt.end});
+    }
+    for (auto key = keys.begin(); *key != range.end; ++key) add_retry({*key, *std::next(key)});
+  }
+
+  void add_retry(const KeyRange& range) {
     size_t attempt_count = 0;
     for (const auto& [name, attempts] : state_.attempts_by_worker) {
       attempt_count += !survey_.failing_workers.contains(name) && attempts.contains(range);
@@ -195,10 +206,17 @@ void survey_program(ProgramSurvey& survey, const RoundContext& context) {
     if (!handle.is_expired)
       highest_leased_pass = std::max(highest_leased_pass, handle.lease->report.pass());
   }
+  // Only the leader closes a pass with blocked ranges, so such a pass must not delay the next.
+  const auto is_unblocked = [&](const PassSurvey& open) {
+    return program.get_coverage(open.pass).blocked.empty();
+  };
   for (uint32_t pass = 0; pass < program.passes.size(); ++pass) {
     PassSurveyor(survey, pass, context).survey_pass();
     if (pass < highest_leased_pass) continue;
-    if (survey.awaits_estimate || survey.open_passes.size() == kMaxOpenPassCount) break;
+    if (survey.awaits_estimate ||
+        std::ranges::count_if(survey.open_passes, is_unblocked) >= kMaxOpenPassCount) {
+      break;
+    }
   }
   program.is_finished = survey.open_passes.empty();
   summarize_leases(survey);

@@ -1,6 +1,6 @@
 // The estimator descends the tree one prefix length at a time with a weighted sample of nodes.
-// A record gives the exact number of its children, so the weighted sum estimates the next level,
-// and leaves need not run. The next sample is drawn per preemption count, systematically and in
+// A record gives the exact number of its children, so the weighted sum estimates the next level.
+// The next sample is drawn per preemption count, systematically and in
 // proportion to the predicted subtree size; dividing by the inclusion probability keeps the
 // estimate unbiased (Horvitz-Thompson). With one node per level this is Knuth's random probe.
 #include "explorer/estimator.h"
@@ -108,8 +108,7 @@ class TreeProber {
       const int64_t descent_start_us = get_elapsed_us();
       TreeEstimate descent = descend_tree(root, width);
       const double time_us = std::max<int64_t>(1, get_elapsed_us() - descent_start_us);
-      descent.core_seconds_per_schedule =
-          1e-6 * (descent.executed_count == 0 ? root_time_us : time_us / descent.executed_count);
+      if (descent.executed_count == 0) descent.core_seconds_per_schedule = 1e-6 * root_time_us;
       if (descent.is_exact || (descent.is_lower_bound && descents.empty())) return descent;
       if (descent.is_lower_bound) break;
       descents.push_back(std::move(descent));
@@ -128,25 +127,47 @@ class TreeProber {
  private:
   int64_t get_elapsed_us() const { return options_.get_time_us() - start_time_us_; }
 
+  // The last level allowed by max_switches needs no count, but it runs too: it holds most of the
+  // schedules, so it determines the cost.
   TreeEstimate descend_tree(const Record& root, double width) {
     TreeEstimate estimate{.counts = {{1}}, .is_exact = true};
+    double total_time_us = 0;
+    double total_weight = 0;
     for (std::vector<WeightedRecord> level{{root}}; !level.empty();) {
       const LevelSample sample = sample_next_level(level, width, estimate);
-      level.clear();
-      while (level.size() < sample.prefixes.size()) {
-        if (get_elapsed_us() > options_.time_budget_ms * 1500) {
-          estimate.is_exact = false;
-          estimate.is_lower_bound = true;
-          return estimate;
-        }
-        const auto pending = std::span(sample.prefixes).subspan(level.size());
-        for (Execution& execution : executor_.execute_schedules(pending, kProbeBatchBudgetMs)) {
-          level.push_back({std::move(execution.record), sample.weights[level.size()]});
-          ++estimate.executed_count;
-        }
+      const int64_t level_start_us = get_elapsed_us();
+      level = run_sample(sample);
+      estimate.executed_count += level.size();
+      const auto level_time_us = static_cast<double>(get_elapsed_us() - level_start_us);
+      for (const WeightedRecord& entry : level) {
+        total_time_us += entry.weight * level_time_us / static_cast<double>(level.size());
+        total_weight += entry.weight;
+      }
+      if (level.size() < sample.prefixes.size() && !is_at_last_level(estimate)) {
+        estimate.is_exact = false;
+        estimate.is_lower_bound = true;
+        break;
       }
     }
+    if (total_weight > 0) estimate.core_seconds_per_schedule = 1e-6 * total_time_us / total_weight;
     return estimate;
+  }
+
+  bool is_at_last_level(const TreeEstimate& estimate) const {
+    return estimate.counts.size() - 1 == limits_.max_switches;
+  }
+
+  // Runs a leading part of `sample`: all of it, unless the time runs out.
+  std::vector<WeightedRecord> run_sample(const LevelSample& sample) {
+    std::vector<WeightedRecord> level;
+    while (level.size() < sample.prefixes.size() &&
+           get_elapsed_us() <= options_.time_budget_ms * 1500) {
+      const auto pending = std::span(sample.prefixes).subspan(level.size());
+      for (Execution& execution : executor_.execute_schedules(pending, kProbeBatchBudgetMs)) {
+        level.push_back({std::move(execution.record), sample.weights[level.size()]});
+      }
+    }
+    return level;
   }
 
   // Adds the children of `level` to `estimate`, and returns those to run.
@@ -168,14 +189,13 @@ class TreeProber {
     }
 
     LevelSample sample;
-    if (estimate.counts.size() - 1 == limits_.max_switches) return sample;
     for (auto& [preemption_count, candidates] : candidates_by_preemptions) {
       // In this order, a systematic sample is stratified by predicted size.
       std::ranges::stable_sort(candidates, {},
                                [](const Candidate& entry) { return entry.group.subtree_size; });
       sample_children(candidates, width, std::uniform_real_distribution<>()(random_), sample);
     }
-    if (sample.prefixes.size() < child_count) estimate.is_exact = false;
+    estimate.is_exact &= sample.prefixes.size() == child_count || is_at_last_level(estimate);
     return sample;
   }
 

@@ -167,6 +167,18 @@ TEST(FailureTest, ABlockedScheduleWaitsForAnAbsentWorker) {
   expect_complete(cluster.wait_for_run(run_id), kSmallCount);
 }
 
+TEST(FailureTest, AdjacentBlockedSchedulesInEveryPassEndTheRun) {
+  SimulatedCluster cluster({.worker_count = 2});
+  for (const std::string& name : cluster.worker_names) {
+    cluster.get_environment(name).is_unrunnable = [](const Prefix& prefix) {
+      return !prefix.empty();
+    };
+  }
+  const RunReport report = cluster.wait_for_run(cluster.submit_run({{{.thread_count = 12}, {4}}}));
+  EXPECT_EQ(report.run.get_status(), RunStatus::kIncomplete);
+  EXPECT_EQ(report.run.seal.schedule_count, 1);
+}
+
 TEST(FailureTest, AProgramThatRunsNowhereEndsIncomplete) {
   for (const size_t worker_count : {1, 2, 20}) {
     for (const RunOptions& options : {RunOptions{}, RunOptions{.sample = SampleSpec{100}}}) {
