@@ -1,7 +1,10 @@
 // Decides from measured costs whether to merge. A predicted step costs about as much as a memoized
-// step that touches little memory, so merging pays only for programs with costly steps.
+// step that touches little memory, so merging pays only for some programs. After a period with
+// merging, the policy pauses it for as long as that is no slower. A pause that does not pay doubles
+// the next period.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 namespace heddle::runtime {
@@ -10,39 +13,43 @@ class MergePolicy {
  public:
   bool is_merging() const { return is_merging_; }
 
-  void add_execution(uint64_t step_count, uint64_t tick_count) {
-    window_.executed_step_count += step_count;
-    window_.execution_tick_count += tick_count;
-  }
-
-  void add_schedule(bool is_merged) {
-    window_.merged_count += is_merged ? 1 : 0;
-    if (++window_.schedule_count < window_size_) return;
-    // A higher threshold for turning it on again keeps the decision stable.
-    const uint64_t threshold = (is_merging_ ? 1 : 2) * kMinTicksPerStep;
-    const bool is_costly = window_.execution_tick_count > threshold * window_.executed_step_count;
-    const bool has_failed = is_merging_ && window_.merged_count < window_size_ / 8;
-    if (has_failed) pause_size_ *= 2;
-    is_merging_ = is_costly && !has_failed;
-    window_size_ = has_failed ? pause_size_ : kWindowSize;
-    window_ = {};
+  void add_schedule(uint64_t step_count, uint64_t tick_count) {
+    ++period_.schedule_count;
+    period_.step_count += step_count + 1;
+    period_.tick_count += tick_count;
+    if (is_merging_) {
+      if (period_.schedule_count < period_size_) return;
+      merging_ticks_per_step_ = period_.tick_count / period_.step_count;
+      credit_ticks_ = max_credit_ticks_ = period_.tick_count / period_size_ * kMinPeriodSize / 8;
+    } else {
+      credit_ticks_ =
+          std::min(credit_ticks_, max_credit_ticks_) + (step_count + 1) * merging_ticks_per_step_;
+      if (credit_ticks_ >= tick_count) {
+        credit_ticks_ -= tick_count;
+        return;
+      }
+      period_size_ = period_.schedule_count >= kMinPeriodSize ? kMinPeriodSize : 2 * period_size_;
+    }
+    is_merging_ = !is_merging_;
+    period_ = {};
   }
 
  private:
-  static constexpr uint64_t kWindowSize = 1024;
-  static constexpr uint64_t kMinTicksPerStep = 2500;  // Of the time-stamp counter: about 1 us.
+  static constexpr uint64_t kMinPeriodSize = 1024;
 
-  struct Window {
+  struct Period {
     uint64_t schedule_count;
-    uint64_t merged_count;
-    uint64_t executed_step_count;
-    uint64_t execution_tick_count;
+    uint64_t step_count;
+    uint64_t tick_count;
   };
 
   bool is_merging_ = true;
-  uint64_t window_size_ = kWindowSize;
-  uint64_t pause_size_ = kWindowSize;
-  Window window_{};
+  uint64_t period_size_ = kMinPeriodSize;
+  Period period_{};
+  uint64_t merging_ticks_per_step_ = 0;
+  // How much slower than merging a pause may still be.
+  uint64_t credit_ticks_ = 0;
+  uint64_t max_credit_ticks_ = 0;
 };
 
 }  // namespace heddle::runtime

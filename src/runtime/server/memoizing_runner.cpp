@@ -44,9 +44,13 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     maintain_caches();
     const bool needs_all_steps = request.trace_detail != control::TraceDetail::kNone;
     const uint32_t step = needs_all_steps ? 0 : find_first_new_step(prefix);
-    const bool is_merged = is_merging_ && predict_schedule(step, prefix, request, result);
-    if (!is_merged) execute_schedule(step, prefix, request, result);
-    merge_policy_.add_schedule(is_merged);
+    const uint64_t start_ticks = __builtin_ia32_rdtsc();
+    if (!is_merging_ || !predict_schedule(step, prefix, request, result)) {
+      execute_schedule(step, prefix, request, result);
+    }
+    const uint32_t end_step = scheduler_.get_progress().step_count;
+    merge_policy_.add_schedule(end_step - std::min(step, end_step),
+                               __builtin_ia32_rdtsc() - start_ticks);
     previous_prefix_ = request.sample.depth != 0 ? result.sampled_prefix : prefix;
     if (has_suspect_pages()) request_replay(kSuspectedFinding, result);
   }
@@ -84,12 +88,13 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   }
 
   void maintain_caches() {
-    const bool must_clear_traces =
-        is_merging_ != merge_policy_.is_merging() || machine_.must_clear_traces();
-    if (!must_clear_traces && !machine_.is_cache_full()) return;
+    if (is_merging_ == merge_policy_.is_merging() && !machine_.must_clear_traces() &&
+        !machine_.is_cache_full()) {
+      return;
+    }
     return_to_step(0);
     is_merging_ = merge_policy_.is_merging();
-    if (must_clear_traces) machine_.clear_traces();
+    if (machine_.must_clear_traces()) machine_.clear_traces();
     if (machine_.is_cache_full()) machine_.shrink_cache();
   }
 
@@ -108,16 +113,12 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   void execute_schedule(uint32_t step, const Prefix& prefix, const control::BatchRequest& request,
                         control::ScheduleResult& result) {
-    const uint64_t start_ticks = __builtin_ia32_rdtsc();
     const uint64_t reuse_count = machine_.get_reuse_count();
     return_to_step(std::min(step, std::exchange(first_predicted_step_, UINT32_MAX)));
-    const uint32_t start_step = scheduler_.get_progress().step_count;
     set_mode(is_merging_ ? Mode::kRecord : Mode::kOff);
     finish_schedule(scheduler_, prefix, request, *this, result);
     result.summary.is_reused = machine_.get_reuse_count() != reuse_count;
     if (has_passed(result) && !has_suspect_pages()) machine_.certify_recorded_trace();
-    merge_policy_.add_execution(scheduler_.get_progress().step_count - start_step,
-                                __builtin_ia32_rdtsc() - start_ticks);
   }
 
   void set_mode(Mode mode) {
