@@ -27,4 +27,5 @@ The replay executor forks for every schedule, so the sandbox must cost nothing p
 
 ## What it costs users
 
-A test that hard-codes `/tmp`, or reads an undeclared file, fails under Heddle and passes natively.
+A test that reads an undeclared file fails under Heddle and passes natively. So would one that hard-codes
+`/tmp`; the runtime maps such paths to the scratch directory.

@@ -3,6 +3,7 @@
 import os
 import shutil
 import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -61,26 +62,33 @@ int main(int argc, char** argv) {
 """
 
 
-def test_records_do_not_depend_on_paths_environment_or_file_system(client):
+@pytest.fixture
+def memory_directory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="another path é ") as directory:
+        yield Path(directory)
+
+
+def test_records_do_not_depend_on_paths_environment_or_file_system(
+    client, memory_directory, monkeypatch
+):
     binary = compile_text(ADDRESS_PROGRAM, file_name="addresses.cpp")
     expected = client.explore_program(binary)
     assert expected.exit_code == 0
 
     # Unlike a disk file system, tmpfs does not align large mappings.
-    with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="another path é ") as directory:
-        copy = shutil.copy(binary, directory)
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setenv("EXTRA_VARIABLE", "x" * 1000)
-            actual = Client("--data-dir", f"{directory}/data").explore_program(copy)
-        assert actual.list_records() == expected.list_records()
+    copy = shutil.copy(binary, memory_directory)
+    monkeypatch.setenv("EXTRA_VARIABLE", "x" * 1000)
+    actual = Client("--data-dir", memory_directory / "data").explore_program(copy)
+    assert actual.list_records() == expected.list_records()
 
 
 @pytest.mark.parametrize("executor", ["auto", "replay"])
-def test_schedules_see_only_declared_files(client, tmp_path, executor):
+def test_schedules_see_only_declared_files(client, tmp_path, memory_directory, executor):
     (tmp_path / "project/data/nested").mkdir(parents=True)
     (tmp_path / "project/data/nested/input").write_text("12345")
     (tmp_path / "project/build").mkdir()
-    private_file = tmp_path / "project/private"
+    (tmp_path / "project/private").touch()
+    private_file = memory_directory / "private"  # The runtime redirects paths in /tmp.
     private_file.write_text("private")
 
     options = ("--executor", executor, "--file", "../data")
