@@ -70,15 +70,14 @@ struct ChunkBuilder::State {
       const Prefix prefix(old_prefix.data(), old_prefix.data() + depth);
       if (!is_proper_ancestor(prefix, begin_key)) break;
       const RecordLocation& location = old_path[depth];
-      EncodedRecord record{
-          .preemption_count = location.preemption_count,
-          .flags = static_cast<uint8_t>(location.flags & ~(kOutputFlag | kReusedFlag)),
-          .fingerprint = location.fingerprint,
-          .spans = old_columns.spans.c_str() + location.spans_offset};
-      if (record.has_flag(kDetailsFlag)) {
-        BinaryReader{std::string_view(old_columns.texts).substr(location.texts_offset)}(
-            record.details);
-      }
+      EncodedRecord record{.preemption_count = location.preemption_count,
+                           .flags = static_cast<uint8_t>(location.flags & ~kReusedFlag),
+                           .fingerprint = location.fingerprint,
+                           .spans = old_columns.spans.c_str() + location.spans_offset};
+      // The output is repeated too, because the chunk with the first copy may never be stored.
+      BinaryReader texts(std::string_view(old_columns.texts).substr(location.texts_offset));
+      if (record.has_flag(kDetailsFlag)) texts(record.details);
+      if (record.has_flag(kOutputFlag)) texts(record.output);
       append_record(prefix, record);
     }
   }
