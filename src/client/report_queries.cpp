@@ -6,6 +6,7 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kProgressIntervalMs = 500;
+constexpr int64_t kSealTimeoutMs = 60'000;
 
 void load_sealed_result(ClusterConnection& connection, RunReport report,
                         const Callback<RunReport>& on_report) {
@@ -73,26 +74,69 @@ void poll_run(const std::shared_ptr<RunWait>& wait) {
                        chain_callback<RunReport>(finish_or_retry, on_status));
 }
 
+// The seal of a stopping run may omit chunks that a concurrent reader has counted. So a live result
+// is returned only if the run still explores afterwards; otherwise the query waits for the seal.
+class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
+ public:
+  ResultQuery(ClusterConnection& connection, std::string run_id, bool is_exact,
+              Callback<RunReport> on_report)
+      : connection_(connection),
+        run_id_(std::move(run_id)),
+        is_exact_(is_exact),
+        on_report_(std::move(on_report)),
+        deadline_time_ms_(connection.scope.get_time_ms() + kSealTimeoutMs) {}
+
+  void read_result() { query_run(0, true, &ResultQuery::handle_live_result); }
+
+ private:
+  void query_run(int64_t max_wait_ms, bool include_live_result,
+                 void (ResultQuery::*on_exploring)(RunReport)) {
+    const auto on_run = [this, self = shared_from_this(), on_exploring](RunReport report) {
+      if (report.run.is_sealed())
+        return load_sealed_result(connection_, std::move(report), on_report_);
+      if (report.run.phase == RunPhase::kExploring) return (this->*on_exploring)(std::move(report));
+      if (connection_.scope.get_time_ms() < deadline_time_ms_) {
+        return query_run(kProgressIntervalMs, false, &ResultQuery::confirm_result);
+      }
+      on_report_(Error(ErrorCode::kUnavailable,
+                       "run " + run_id_ + " is being sealed; `heddle wait` waits for its report"));
+    };
+    connection_.query_run(run_id_, max_wait_ms, include_live_result,
+                          chain_callback<RunReport>(on_report_, on_run));
+  }
+
+  void handle_live_result(RunReport report) {
+    report_ = std::move(report);
+    if (!is_exact_) return query_run(0, false, &ResultQuery::confirm_result);
+    const auto on_result = [this, self = shared_from_this()](RunResult result) {
+      report_->result = std::move(result);
+      query_run(0, false, &ResultQuery::confirm_result);
+    };
+    run_with_verifier<RunResult>(connection_, report_->run, &RunVerifier::build_exact_result,
+                                 chain_callback<RunResult>(on_report_, on_result));
+  }
+
+  void confirm_result(RunReport current) {
+    if (!report_ || report_->run.generation != current.run.generation) return read_result();
+    on_report_(std::move(*report_));
+  }
+
+  ClusterConnection& connection_;
+  const std::string run_id_;
+  const bool is_exact_;
+  const Callback<RunReport> on_report_;
+  const int64_t deadline_time_ms_;
+  std::optional<RunReport> report_;
+};
+
 }  // namespace
 
 void Client::get_status(const std::string& run_id, Callback<RunReport> on_report) {
-  const auto on_run = [this, on_report](RunReport report) {
-    if (!report.run.is_sealed()) return on_report(std::move(report));
-    load_sealed_result(*connection_, std::move(report), on_report);
-  };
-  connection_->query_run(run_id, 0, true, chain_callback<RunReport>(on_report, on_run));
+  std::make_shared<ResultQuery>(*connection_, run_id, false, std::move(on_report))->read_result();
 }
 
 void Client::get_report(const std::string& run_id, Callback<RunReport> on_report) {
-  const auto on_status = [this, on_report](const RunReport& status) {
-    if (status.run.is_sealed()) return on_report(status);
-    const auto on_result = [status, on_report](RunResult result) {
-      on_report(RunReport{status.run, std::move(result), status.progress});
-    };
-    run_with_verifier<RunResult>(*connection_, status.run, &RunVerifier::build_exact_result,
-                                 chain_callback<RunResult>(on_report, on_result));
-  };
-  get_status(run_id, chain_callback<RunReport>(on_report, on_status));
+  std::make_shared<ResultQuery>(*connection_, run_id, true, std::move(on_report))->read_result();
 }
 
 void Client::wait_for_run(const std::string& run_id, ProgressHandler on_progress,
