@@ -97,10 +97,27 @@ void Housekeeper::delete_run(const std::string& run_id, Callback<> on_done) {
                       }));
 }
 
+// The report of an upload is lost if its worker or the coordinators crash in time.
+void Housekeeper::find_unreported_uploads(const std::vector<StorageStatus>& storage_nodes) {
+  auto previous_counts = std::exchange(late_copy_counts_, {});
+  for (const StorageStatus& node : storage_nodes) {
+    for (const auto& [run_id, chunk_count] : node.chunk_counts_by_run) {
+      const RunInfo* run = catalog_.find_run(run_id);
+      if (run != nullptr && run->is_sealed() && chunk_count > run->seal.chunk_count) {
+        late_copy_counts_[run_id] += chunk_count;
+      }
+    }
+  }
+  for (const auto& [run_id, copy_count] : late_copy_counts_) {
+    if (copy_count != previous_counts[run_id]) record_upload(run_id);
+  }
+}
+
 void Housekeeper::apply_retention() {
   scope_.post_task(kRetentionIntervalMs, [this] { apply_retention(); });
   if (!membership_.is_leader() || !membership_.is_member()) return;
   ledger_.get_storage_status([this](Result<std::vector<StorageStatus>> storage_nodes) {
+    find_unreported_uploads(storage_nodes.get_value());
     for (const std::string& run_id : list_expired_runs(storage_nodes.get_value())) {
       delete_run(run_id, [](const Result<>&) {});  // The next interval retries a failure.
     }

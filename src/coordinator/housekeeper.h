@@ -24,6 +24,7 @@ class Housekeeper {
  private:
   void start_next_audit();
   void audit_run(const RunInfo& run, const Callback<>& on_done);
+  void find_unreported_uploads(const std::vector<StorageStatus>& storage_nodes);
   void apply_retention();
   std::vector<std::string> list_expired_runs(const std::vector<StorageStatus>& storage_nodes) const;
 
@@ -33,6 +34,8 @@ class Housekeeper {
   RetentionPolicy retention_;
   int64_t initial_clock_offset_ms_;  // The wall clock minus the monotonic clock.
   std::map<std::string, int64_t> upload_times_ms_;
+  // For each run with a chunk outside its seal, the number of its chunks on all storage nodes.
+  std::map<std::string, uint64_t> late_copy_counts_;
   std::unique_ptr<RunVerifier> audit_verifier_;
   TaskScope scope_;
 };

@@ -186,6 +186,7 @@ WriteStatus ObjectStore::add_object(const StoreWrite& write, Transaction& transa
 
   v1::StoredRunState& run = update_run(write.run_id, transaction);
   run.set_object_count(run.object_count() + 1);
+  if (is_chunk) run.set_chunk_count(run.chunk_count() + 1);
   run.set_stored_bytes(run.stored_bytes() + size_bytes);
   run.set_digest(run.digest() + std::stoull(object.id().substr(0, 16), nullptr, 16));
   transaction.marker_keys.insert(marker_key);

@@ -64,6 +64,7 @@ void PeerMerger::handle_epoch(const v1::ExchangeEpochResponse& response) {
     return start_round();
   }
   round_sequence_ = merged_sequence_;
+  is_peer_caught_up_ = response.is_caught_up();
   remaining_runs_.clear();
   for (const v1::StoredRunState& run : response.runs()) {
     round_sequence_ = std::max(round_sequence_, run.last_sequence());
@@ -101,6 +102,7 @@ void PeerMerger::merge_next_run() {
                        }));
   }
   merged_sequence_ = round_sequence_;
+  has_merged_caught_up_peer_ = has_merged_caught_up_peer_ || is_peer_caught_up_;
   finish_round(std::monostate());
 }
 

@@ -20,6 +20,8 @@ class PeerMerger {
 
   bool has_finished_round() const { return has_finished_round_; }
   bool has_merged() const { return has_merged_; }
+  // Whether the peer was caught up at the start of a successful round.
+  bool has_merged_caught_up_peer() const { return has_merged_caught_up_peer_; }
 
  private:
   void start_round();
@@ -38,6 +40,7 @@ class PeerMerger {
   const std::string& peer_name_;
   bool has_finished_round_ = false;
   bool has_merged_ = false;
+  bool has_merged_caught_up_peer_ = false;
   bool is_failing_ = false;
 
   // Progress, in the sequence numbers of the peer's current incarnation.
@@ -47,6 +50,7 @@ class PeerMerger {
 
   // The current round.
   uint64_t round_sequence_ = 0;
+  bool is_peer_caught_up_ = false;
   std::deque<v1::StoredRunState> remaining_runs_;
   std::deque<v1::LedgerEntry> missing_entries_;
 

@@ -129,10 +129,14 @@ class StorageNode::Service {
            count_merged_peers() + 1 >= get_majority_count(names_.size());
   }
 
-  // The merged peers intersect every majority that this node was part of.
+  // The merged peers intersect every majority that this node was part of. A peer that is not caught
+  // up may have lost its disk too, so it counts only together with all others.
   bool is_caught_up() const {
-    return is_serving() &&
-           count_merged_peers() >= std::min(get_majority_count(names_.size()), names_.size() - 1);
+    if (!is_serving()) return false;
+    const size_t caught_up_count =
+        std::ranges::count_if(incarnation_->mergers, &PeerMerger::has_merged_caught_up_peer);
+    return caught_up_count >= get_majority_count(names_.size()) ||
+           count_merged_peers() == names_.size() - 1;
   }
 
   LocalReplica& get_open_replica() {

@@ -12,6 +12,7 @@ StorageStatus convert_status(const std::string& node_name,
                        .used_bytes = response.used_bytes(),
                        .available_bytes = response.available_bytes()};
   for (const v1::StoredRunState& run : response.runs()) {
+    status.chunk_counts_by_run[run.run_id()] = run.chunk_count();
     status.object_count += run.object_count();
     status.bytes_by_run[run.run_id()] = run.stored_bytes();
   }

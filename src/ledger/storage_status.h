@@ -16,6 +16,7 @@ struct StorageStatus {
   uint64_t available_bytes = 0;
   uint64_t object_count = 0;                     // Chunks and artifact blocks.
   std::map<std::string, uint64_t> bytes_by_run;  // A shared artifact counts for each of its runs.
+  std::map<std::string, uint64_t> chunk_counts_by_run;
 };
 
 }  // namespace heddle
