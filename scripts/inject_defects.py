@@ -24,35 +24,46 @@ def run_compiler(command: list[str], output_path: Path) -> None:
     subprocess.run(command, cwd=BUILD_DIRECTORY, check=True)
 
 
+def find_compile_command(source_path: Path) -> list[str]:
+    """Returns the command for the file, or for the unity file that includes it, without input."""
+    for entry in json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text()):
+        path = Path(entry["file"])
+        if path == source_path or ("Unity" in path.parts and str(source_path) in path.read_text()):
+            return shlex.split(entry["command"])[:-1]
+    raise LookupError(f"{source_path} is not part of the build")
+
+
 def build_mutant(defect: dict[str, str], directory: Path) -> Path:
     source_path = SOURCE_DIRECTORY / defect["file"]
     before, after = source_path.read_text().split(defect["original"])
     mutant_path = directory / "mutant.cpp"
     mutant_path.write_text(before + defect["mutated"] + after)
 
-    entries = json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text())
-    (command,) = (entry["command"] for entry in entries if entry["file"] == str(source_path))
-    run_compiler([*shlex.split(command)[:-1], str(mutant_path)], directory / "mutant.o")
+    run_compiler([*find_compile_command(source_path), str(mutant_path)], directory / "mutant.o")
 
     commands = subprocess.check_output(["ninja", "-t", "commands", "simulate"], cwd=BUILD_DIRECTORY)
     linker, *arguments = shlex.split(commands.decode().splitlines()[-1].split("&&")[1])
-    # The mutant defines its symbols first, so the linker omits the original archive member.
+    arguments.append("-Wl,--allow-multiple-definition")  # The first definition is the mutant's.
     run_compiler([linker, str(directory / "mutant.o"), *arguments], directory / "simulate")
     return directory / "simulate"
 
 
 def check_defect(name: str, defect: dict[str, str]) -> bool:
+    """Returns whether some seed violates the promise that the defect is expected to break."""
     with tempfile.TemporaryDirectory() as directory:
-        result = subprocess.run(
-            [build_mutant(defect, Path(directory)), "1", str(LAST_SEED)],
-            env=os.environ | {"TMPDIR": directory},
-            stdout=subprocess.PIPE,
-            text=True,
-        )
-    last_line = result.stdout.splitlines()[-1]
-    is_detected = "violation of" in last_line
-    print(f"{name}: {'detected' if is_detected else 'NOT DETECTED'}: {last_line}")
-    return is_detected
+        simulator = build_mutant(defect, Path(directory))
+        for seed in map(str, range(1, LAST_SEED + 1)):
+            output = subprocess.run(
+                [simulator, seed, seed],
+                env=os.environ | {"TMPDIR": directory},
+                stdout=subprocess.PIPE,
+                text=True,
+            ).stdout
+            if f"violation of {defect['promise']}:" in output:
+                print(f"{name}: detected by {output}", end="")
+                return True
+    print(f"{name}: NOT DETECTED")
+    return False
 
 
 def main() -> int:

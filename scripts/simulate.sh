@@ -7,5 +7,5 @@ cd "$(dirname "$0")/.."
 cmake --build build --target simulate
 seq "${1:-1}" "${2:-10000}" | sed p | xargs --max-procs "$(nproc)" --max-args 2 build/tests/simulate |
   awk '/passed/ { seeds++; faults += $5; chunks += $7; answers += $9; next }
-       { print }
+       { print; fflush() }
        END { printf "%d seeds passed: %d faults, %d chunks, %d answers\n", seeds, faults, chunks, answers }'

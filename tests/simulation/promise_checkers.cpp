@@ -118,9 +118,10 @@ void check_bug_reproduces(const BugGroup& bug, const Record& expected) {
   const Finding finding{bug.kind, bug.location, bug.message};
   check_prefix("P4",
                std::ranges::count(expected.findings, finding) > 0 &&
-                   bug.preemption_count == expected.preemption_count &&
-                   bug.output == format_prefix(bug.prefix) + " failed\n",
+                   bug.preemption_count == expected.preemption_count,
                bug.prefix, "does not reproduce the reported bug");
+  check_prefix("P4", bug.output == format_prefix(bug.prefix) + " failed\n", bug.prefix,
+               "is reported without its output");
 }
 
 void PromiseChecker::check_bugs_and_divergences(const ProgramResult& result) const {
