@@ -1,0 +1,38 @@
+# Memoizing segments through binary translation
+
+**Problem.** Snapshots leave about half of the steps, and checking them costs more than twice the native
+time. A schedule at a quarter of a native run needs most work not to run at all. Reuse is exact only if
+every input of a segment is known, and instrumentation misses libc, intrinsics and the stack.
+
+| Way to find the accesses | Verdict |
+|---|---|
+| Instrumentation; run any segment that calls a library | Not built: `std::map`, `std::string` and `std::thread` all call libstdc++. |
+| Page protection | Not built: atomics share pages with data, so inputs would rarely repeat, and each page costs a fault. |
+| Rewriting at assembly time | Not built: it has the same gap for libraries. |
+| Translating the machine code | Chosen. Only system calls and a few instructions stay opaque. |
+
+**Gain.** Snapshots and memoization together, without merging, in CPU time of the test process per
+schedule (one worker, at most 30 s per program): `seqlock` 108 ms under replay and 0.028 ms memoized,
+`commit_index` 161 and 0.29, `log_shipping` 274 and 0.41, `lease_table` 161 and 3.8, `log_append` 109 and
+2.8. Snapshots were not measured alone, since they depend on the translator's write sets.
+
+**Bit-exact dead state.** Spin detection hashes the live stack, which has holes with stale bytes. If
+native and translated code left different bytes there, the executors would detect a spin at different
+steps. So callbacks have defined effects (two registers cleared, a return address below the stack
+pointer), and the translator reproduces them wherever a liveness analysis cannot show them dead.
+`-ftrivial-auto-var-init` was considered and dropped: it does not cover spill slots.
+
+**Wrong guess.** GCC was expected to announce an unaligned word with `__tsan_unaligned_read8`. It calls
+`__tsan_read_range`, which took the slow helper path. Treating word-sized ranges as ordinary callbacks,
+together with run-based race checks, took `commit_index` from 4,236 to 16,832 schedules in 4 CPU-seconds.
+
+**Tried and dropped.** Link-time optimization and a loop-free `ThreadSet`, on 4 threads x 12 operations
+without work: 11.9 and 14.8 µs per schedule against 13.7 and 16.3, which is within the noise.
+
+**Where it does not pay.** Order-dependent updates of a large pointer-based index. 200,000 insertions
+into one `std::map` under a mutex take 280 ms natively. A schedule took 271 ms memoized and 156 ms with
+merging, against 640 to 920 ms under replay. Each scattered line costs an 80-byte image as input and as
+output, so the cache holds only a few schedules, and applying a segment costs as much as running it.
+
+**Not built.** Reuse within a segment, per loop or per function. It would help a final verification that
+visits the same entries in a new order, which is what limits `lease_table`.
