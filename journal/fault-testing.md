@@ -1,0 +1,57 @@
+# Checking the promises under faults
+
+## Problem
+
+The unit tests of the ledger and the coordinator each apply one fault that their author thought of. The promises must hold for
+combinations. The checks here were written from the promises, separately from the code under test.
+
+## Design
+
+**What counts as ground truth.** Comparing only the final report with a fault-free one is too weak for this design: a lost chunk
+becomes a gap and is explored again, so the final report hides even an acknowledgement before fsync. The simulation therefore
+observes each disk's syncs and each writer's acknowledgements, and bounds every answer from both sides: at least what was
+acknowledged before the request, at most what a majority has synced. For the same reason, the real-process harness reads the
+disks with `ldb` after a power loss, before the nodes can repair them.
+
+**How to observe an acknowledgement.** Counting successful responses on the wire would repeat the epoch rule inside the checker.
+Instead the quorum client logs "chunk acknowledged" where it tells its caller. One line serves both tools.
+
+**Power loss on real processes.** SIGKILL keeps the page cache, and an `LD_PRELOAD` shim would test a model of the file system.
+Each node has ext4 on a loop device, shut down with `EXT4_GOING_FLAGS_NOLOGFLUSH`. The scenario first proves that an unsynced file
+really disappears.
+
+**Partitions.** A TCP proxy acknowledges packets and resets connections, which is kinder than a real partition. A wrong static
+neighbour entry in a network namespace drops one direction silently and needs no firewall.
+
+**Injected defects.** Switches in the product were ruled out, and decorators cannot reach the verifier. A table of text
+replacements, each compiled into one object file and linked in front of the libraries, costs a few seconds per defect.
+
+## Defects found
+
+The first full run passed 9,970 of 10,000 seeds. The first 100 seeds would have shown only one of the five causes.
+
+| Found by | Defect | Fix |
+|---|---|---|
+| 3 of the first 500 seeds | One worker that was briefly out of memory made a run end incomplete. Healthy workers had only looked absent, so one attempt sufficed to abandon a schedule. | The leader waits 10 minutes of its own rounds for absent workers. |
+| 9 of the first 500 | A sampling run dropped diverged samples without a word. | They are reported. |
+| 12 of 10,000 | A bug that was stored only as an ancestor had no output, because repeated ancestors omitted it. | They repeat it. |
+| 7 of 10,000 | A run never ended. Granting a retry made an idle, excluded slot count again; the program then seemed to have two slots, and lost the only useful one before its seek had finished. | Exclusions no longer change with a grant, and a seeking slot stays. |
+| 6 of 10,000 | The count fell after a cancellation: a status counted chunks that arrived between the seal's last read and its compare-and-swap. | A live result is returned only if the run still explores afterwards. |
+| 3 of 10,000 | With 5 nodes, a wiped node "caught up" from another wiped node and two lagging ones, and reports then lacked acknowledged results. "Three peers of five" tolerates only one lost disk. | Those three must be caught up themselves; otherwise all four peers are needed. |
+| 2 of 10,000 | A late conflicting record did not reopen a sealed run if the heartbeat that reported its upload was lost. A report could stay complete. | The leader also compares storage's chunk counts with the seals, once a minute. |
+| First power loss on real processes | A storage node aborted on an I/O error, in an assertion of RocksDB's file writer. Debian builds it with assertions. | RocksDB's messages go to the node's log instead of a file on the failing disk. |
+
+The stricter catch-up rule has a cost: if three or more of 5 nodes restart while one stays down, counts wait until it returns.
+Runs still continue and complete. Three nodes behave as before.
+
+## Wrong guesses
+
+- The first monotonicity check compared all counts, and failed on 2 of 100 seeds: `report` of a running run counts schedules
+  stored only as ancestors, and `status` does not. Making `status` exact would read every chunk twice a second. The check now
+  exempts exactly that pair, and docs/promises.md states it.
+- The first defect script accepted any violation. One "detection" was really the lost-heartbeat defect above, which also
+  failed without the mutation. Each defect must now break its own promise.
+- An off-by-one at a range boundary was expected to give a wrong count. It cannot: storage refuses a chunk that omits a record
+  of its range, so the defect shows as a run that never ends.
+- A fix that adds one message changes every later random draw. That a failing seed passes afterwards proves little, so each
+  round of fixes was followed by all 10,000 seeds.
