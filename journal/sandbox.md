@@ -27,5 +27,5 @@ The replay executor forks for every schedule, so the sandbox must cost nothing p
 
 ## What it costs users
 
-A test that reads an undeclared file fails under Heddle and passes natively. So would one that hard-codes
-`/tmp`; the runtime maps such paths to the scratch directory.
+A denied access would fail a test that passes natively, which is a false bug. So the runtime maps `/tmp` to
+the scratch directory, and refuses a schedule that opens a file outside the sandbox, naming the path.

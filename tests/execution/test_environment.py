@@ -49,7 +49,7 @@ FILE_PROGRAM = """
 #include "test_threads.h"
 
 static void do_nothing(void) {}
-int main(int argc, char** argv) {
+int main(void) {
   RUN_THREADS(do_nothing, do_nothing);
   char content[8];
   assert(read(open("../data/nested/input", O_RDONLY), content, sizeof content) == 5);
@@ -57,7 +57,6 @@ int main(int argc, char** argv) {
   assert(mkdir("output", 0700) == 0 && mkdir("../output", 0700) == 0);
   assert(tmpfile() != NULL);
   assert(open("../private", O_RDONLY) < 0);
-  assert(open(argv[1], O_RDONLY) < 0 && open(argv[1], O_WRONLY) < 0 && unlink(argv[1]) < 0);
 }
 """
 
@@ -83,20 +82,30 @@ def test_records_do_not_depend_on_paths_environment_or_file_system(
 
 
 @pytest.mark.parametrize("executor", ["auto", "replay"])
-def test_schedules_see_only_declared_files(client, tmp_path, memory_directory, executor):
+def test_schedules_see_only_declared_files(client, tmp_path, executor):
     (tmp_path / "project/data/nested").mkdir(parents=True)
     (tmp_path / "project/data/nested/input").write_text("12345")
     (tmp_path / "project/build").mkdir()
     (tmp_path / "project/private").touch()
-    private_file = memory_directory / "private"  # The runtime redirects paths in /tmp.
-    private_file.write_text("private")
 
     options = ("--executor", executor, "--file", "../data")
-    command = (compile_text(FILE_PROGRAM), private_file)
+    binary = compile_text(FILE_PROGRAM)
     working_directory = tmp_path / "project/build"
-    client.run_command("run", *options, "--", *command, cwd=working_directory, exit_codes=(0,))
+    client.run_command("run", *options, "--", binary, cwd=working_directory, exit_codes=(0,))
     assert (tmp_path / "project/data/nested/input").read_text() == "12345"
     assert os.listdir(working_directory) == []
+
+
+def test_file_outside_the_sandbox_is_refused_and_unchanged(client, memory_directory):
+    private_file = memory_directory / "private"  # The runtime redirects paths in /tmp.
+    private_file.write_text("private")
+    binary = compile_text("""
+        #include <stdio.h>
+        int main(int argc, char** argv) { return fopen(argv[1], "w") == NULL; }
+    """)
+    report = client.run_command("run", "--", binary, private_file, exit_codes=(3,)).stdout
+    assert str(private_file) in report
+    assert private_file.read_text() == "private"
 
 
 @pytest.mark.parametrize("link_style", ["runpath", "rpath", "absolute_name"])
