@@ -2,19 +2,24 @@
 # {lib} stands for the directory of libheddle_runtime.so. They follow the user's own options.
 
 # A tail call of free or memcpy would remove the faulty line from the stack of a finding.
-set(HEDDLE_COMMON_COMPILE_OPTIONS -fno-optimize-sibling-calls -g -fno-lto -U_FORTIFY_SOURCE)
+# -Wp,-U also overrides the -Wp,-D of distributions' build flags, which -U does not.
+set(HEDDLE_COMMON_COMPILE_OPTIONS -fno-optimize-sibling-calls -g -fno-lto -Wp,-U_FORTIFY_SOURCE)
 
 # The specs file passes -fsanitize=thread to the compiler proper only, so libtsan is not linked.
+# GCC expands string functions after instrumenting, so the other options keep them as calls.
 set(HEDDLE_GNU_COMPILE_OPTIONS
   -specs={lib}/heddle/gcc/instrument.specs -isystem{lib}/heddle/gcc -includeheddle_builtins.h
   -fno-builtin-memcmp -fno-builtin-mempcpy -fno-builtin-bzero -fno-builtin-strcpy
-  -fno-builtin-stpcpy -fno-builtin-strncpy -fno-builtin-strcat)
+  -fno-builtin-stpcpy -fno-builtin-strncpy -fno-builtin-strcat -fno-builtin-strncat
+  -fno-builtin-bcmp -fno-builtin-bcopy -fno-builtin-sprintf -fno-builtin-snprintf
+  -fno-optimize-strlen --param=builtin-string-cmp-inline-length=0 -mstringop-strategy=libcall)
 
 # Clang does not instrument vector accesses of more than 16 bytes. With -mcx16, Clang 14 leaves a
 # locked instruction behind each 16-byte load; without it, the operations call the runtime.
+# Its capture analysis would omit members of shared stack objects (LLVM issue 132739).
 set(HEDDLE_Clang_COMPILE_OPTIONS
   -fsanitize=thread -fno-sanitize-link-runtime -fno-sanitize-thread-func-entry-exit
-  -fno-vectorize -fno-slp-vectorize -Qunused-arguments
+  -fno-vectorize -fno-slp-vectorize -Qunused-arguments -mllvm -capture-tracking-max-uses-to-explore=0
   -mno-cx16 -D__GCC_HAVE_SYNC_COMPARE_AND_SWAP_16 -Wno-atomic-alignment
   -isystem{lib}/heddle/clang -includeheddle_builtins.h)
 

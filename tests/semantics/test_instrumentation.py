@@ -1,0 +1,22 @@
+"""Races are found in the accesses that the compilers' default instrumentation omits."""
+
+import re
+
+import pytest
+
+from support.client import write_suite
+from support.compiler import COMPILERS, compile_program
+from support.paths import PROGRAMS_DIRECTORY
+
+SOURCE = PROGRAMS_DIRECTORY / "fixtures/access_forms.cpp"
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+@pytest.mark.parametrize("flags", ["-O0", "-Os", "-O2 -Wp,-D_FORTIFY_SOURCE=2"])
+def test_each_access_form_is_checked(client, tmp_path, compiler, flags):
+    binary = compile_program(SOURCE, compiler=compiler, flags=["-rdynamic", *flags.split()])
+    names = re.findall(r"^DEFINE_RACE\(\s*(\w+)", SOURCE.read_text(), re.MULTILINE)
+    entries = [{"name": name, "command": [binary, name], "bound": 0} for name in names]
+    run = client.explore_suite(write_suite(tmp_path / "suite.toml", entries))
+    bug_kinds = {name: {bug["kind"] for bug in run.get_program(name)["bugs"]} for name in names}
+    assert {name: kinds for name, kinds in bug_kinds.items() if kinds != {"data_race"}} == {}
