@@ -191,10 +191,6 @@ HEDDLE_EXPORT int pthread_detach(pthread_t handle) noexcept {
   return std::exchange(thread->is_detached, true) ? EINVAL : 0;
 }
 
-HEDDLE_EXPORT int pthread_cancel(pthread_t /*handle*/) {
-  end_schedule(Service::kRefuse, "pthread_cancel");
-}
-
 HEDDLE_EXPORT int pthread_setname_np(pthread_t handle, const char* name) noexcept {
   GuestThread* thread = find_thread(handle);
   if (thread == nullptr) return ESRCH;
