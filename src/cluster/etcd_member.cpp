@@ -24,7 +24,12 @@ std::vector<std::string> make_etcd_command(const ClusterConfig& config, const No
       // A member's certificate is still verified, but need not name the source address, which
       // differs behind NAT and on hosts with several interfaces.
       "--experimental-peer-skip-client-san-verification", "--enable-grpc-gateway=false",
-      "--auto-compaction-retention=1h", "--grpc-keepalive-min-time=1s", "--logger=zap"};
+      // 5,000 retained runs of up to 1 MB exceed the default of 2 GiB, past which etcd refuses
+      // writes and leases until an operator disarms its alarm.
+      fmt::format("--quota-backend-bytes={}", uint64_t{8} << 30),
+      // Without it, a member that returns from a network partition forces an election.
+      "--pre-vote", "--auto-compaction-retention=1h", "--grpc-keepalive-min-time=1s",
+      "--logger=zap"};
   const CertificateAuthority authority = get_etcd_authority(config);
   for (const std::string prefix : {"--", "--peer-"}) {
     command.push_back(prefix + "client-cert-auth");

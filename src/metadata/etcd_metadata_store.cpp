@@ -8,6 +8,8 @@ namespace {
 
 constexpr int64_t kEtcdTimeoutMs = 2'000;
 constexpr int64_t kWatchRetryDelayMs = 200;
+// An entry has at most 1.5 MiB, and a response must fit in kMaxMessageBytes.
+constexpr int64_t kPageEntryCount = 16;
 
 // Sets the key range of `request` to all keys that start with `prefix`.
 template <typename Request>
@@ -115,14 +117,30 @@ void EtcdMetadataStore::get_entry(const std::string& key,
 }
 
 void EtcdMetadataStore::read_snapshot(const std::string& prefix, Callback<MetadataUpdate> on_done) {
+  read_pages(prefix, std::make_shared<MetadataUpdate>(MetadataUpdate{.is_snapshot = true}),
+             std::move(on_done));
+}
+
+// Appends the entries after the last one of `snapshot`, at the revision of its first page.
+void EtcdMetadataStore::read_pages(const std::string& prefix,
+                                   const std::shared_ptr<MetadataUpdate>& snapshot,
+                                   Callback<MetadataUpdate> on_done) {
   etcd::RangeRequest request;
   select_prefix(prefix, request);
-  send_call<etcd::RangeResponse>(
+  if (!snapshot->entries.empty()) request.set_key(snapshot->entries.back().key + '\0');
+  request.set_limit(kPageEntryCount);
+  request.set_revision(snapshot->revision);
+  auto on_page = [this, prefix, snapshot, on_done = std::move(on_done)](Result<bool> has_more) {
+    if (!has_more.is_ok()) return on_done(has_more.get_error());
+    if (has_more.get_value()) return read_pages(prefix, snapshot, on_done);
+    on_done(std::move(*snapshot));
+  };
+  send_call<etcd::RangeResponse, bool>(
       {"/etcdserverpb.KV/Range", request.SerializeAsString(), member_names_.size()},
-      std::move(on_done), [](const auto& response) {
-        MetadataUpdate snapshot{.is_snapshot = true, .revision = response.header().revision()};
-        for (const auto& entry : response.kvs()) snapshot.entries.push_back(convert_entry(entry));
-        return snapshot;
+      std::move(on_page), [snapshot](const auto& response) {
+        if (snapshot->revision == 0) snapshot->revision = response.header().revision();
+        for (const auto& entry : response.kvs()) snapshot->entries.push_back(convert_entry(entry));
+        return response.more();
       });
 }
 

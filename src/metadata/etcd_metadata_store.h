@@ -34,6 +34,8 @@ class EtcdMetadataStore final : public MetadataStore {
   void send_with_failover(Call call, Callback<std::string> on_response);
   void skip_member(size_t failed_index);
   void read_snapshot(const std::string& prefix, Callback<MetadataUpdate> on_done);
+  void read_pages(const std::string& prefix, const std::shared_ptr<MetadataUpdate>& snapshot,
+                  Callback<MetadataUpdate> on_done);
   void stream_changes(const std::string& prefix, int64_t start_revision,
                       const UpdateHandler& on_update);
   void restart_watch(const std::string& prefix, const UpdateHandler& on_update);

@@ -50,10 +50,14 @@ struct StoreDriver {
     });
   }
 
-  void expect_watched_values(const Values& expected) {
+  void wait_until(const std::function<bool()>& is_done) {
     const auto has_timed_out = std::make_shared<bool>();
     loop.post_task(120'000, [has_timed_out] { *has_timed_out = true; });
-    loop.run_until([&] { return watched_values == expected || *has_timed_out; });
+    loop.run_until([&] { return is_done() || *has_timed_out; });
+  }
+
+  void expect_watched_values(const Values& expected) {
+    wait_until([&] { return watched_values == expected; });
     EXPECT_EQ(watched_values, expected);
   }
 
@@ -197,6 +201,20 @@ TEST_F(EtcdTest, WatchRecoversFromCompaction) {
                         120'000, on_done);
   });
   watcher.expect_watched_values({{"a/1", "4"}});
+}
+
+TEST_F(EtcdTest, SnapshotMayExceedTheMessageSizeLimit) {
+  start_cluster(1);
+  EtcdMetadataStore store(loop_, members_, identity_);
+  StoreDriver driver{loop_, store};
+  const std::string value(1'000'000, 'x');
+  const size_t entry_count = kMaxMessageBytes / value.size() + 1;
+  for (size_t index = 0; index < entry_count; ++index) {
+    driver.put_value("a/" + std::to_string(index), value);
+  }
+  driver.start_watch();
+  driver.wait_until([&] { return !driver.watched_values.empty(); });
+  EXPECT_EQ(driver.watched_values.size(), entry_count);
 }
 
 TEST_F(EtcdTest, SurvivesTheLossOfEachMember) {
