@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <sstream>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "options.h"
@@ -43,9 +44,14 @@ bool is_input_or_value(const std::string& argument) {
   return argument == "-" || !argument.starts_with('-');
 }
 
-bool stops_before_linking(const std::string& argument) {
-  return is_one_of(
-      argument, {"-c", "-S", "-E", "-M", "-MM", "-r", "-fsyntax-only", "c-header", "c++-header"});
+bool stops_before_linking(const Arguments& arguments) {
+  std::string_view previous;
+  return std::ranges::any_of(arguments, [&previous](std::string_view argument) {
+    return std::exchange(previous, argument) != "-Xlinker" &&
+           (argument.ends_with(".gch") ||
+            is_one_of(argument, {"-c", "-S", "-E", "-M", "-MM", "-r", "-fsyntax-only", "c-header",
+                                 "c++-header", "-xc-header", "-xc++-header"}));
+  });
 }
 
 }  // namespace
@@ -62,7 +68,7 @@ int main(int argument_count, char** argument_values) {
 
   Arguments command{compiler};
   const bool has_input = std::ranges::any_of(arguments, is_input_or_value);
-  if (has_input && std::ranges::none_of(arguments, stops_before_linking)) {
+  if (has_input && !stops_before_linking(arguments)) {
     append_options(command, kLinkOptions, library_directory);
     command.insert(command.end(), {"-Xlinker", "-rpath=" + library_directory});
   }

@@ -60,10 +60,20 @@ def test_state_in_uninstrumented_library(client, tmp_path, compiler):
     assert collect_exit_codes(run.list_records()) == {112, 121, 211}
 
 
-@pytest.mark.parametrize("flags", ["-flto", "-fno-pie -no-pie", "-s", "-fno-plt -Wl,-z,now"])
+@pytest.mark.parametrize(
+    "flags", ["-flto", "-fno-pie -no-pie", "-s", "-fno-plt -Wl,-z,now -Xlinker -E"]
+)
 def test_link_options(client, tmp_path, compiler, flags):
     sources = ("fixtures/increment_main.c", "fixtures/increment_library.c")
     binary = compile_program(*sources, flags=["-O2", *flags.split()], compiler=compiler)
+    check_lost_update(explore_with_both_executors(client, tmp_path, {"command": [binary]}))
+
+
+def test_response_file_cannot_disable_instrumentation(client, tmp_path, compiler):
+    response_file = tmp_path / "options"
+    response_file.write_text("-fno-sanitize=all")
+    sources = ("fixtures/increment_main.c", "fixtures/increment_library.c")
+    binary = compile_program(*sources, flags=["-O2", f"@{response_file}"], compiler=compiler)
     check_lost_update(explore_with_both_executors(client, tmp_path, {"command": [binary]}))
 
 
