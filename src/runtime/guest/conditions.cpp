@@ -39,14 +39,15 @@ HEDDLE_EXPORT int pthread_cond_wait(pthread_cond_t* condition, pthread_mutex_t* 
 
 HEDDLE_EXPORT int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
                                          clockid_t clock, const timespec* deadline) {
+  if (!is_valid_deadline(clock, deadline)) return EINVAL;
   return wait_for_condition(condition, mutex, wait_until(clock, deadline));
 }
 
 HEDDLE_EXPORT int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
                                          const timespec* deadline) {
   const bool is_monotonic = (condition->__data.__wrefs & kMonotonicConditionFlag) != 0;
-  return wait_for_condition(condition, mutex,
-                            wait_until(is_monotonic ? CLOCK_MONOTONIC : CLOCK_REALTIME, deadline));
+  return pthread_cond_clockwait(condition, mutex, is_monotonic ? CLOCK_MONOTONIC : CLOCK_REALTIME,
+                                deadline);
 }
 
 HEDDLE_EXPORT int pthread_cond_signal(pthread_cond_t* condition) noexcept {

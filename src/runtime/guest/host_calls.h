@@ -32,6 +32,12 @@ struct Wait {
 
 inline constexpr Wait kNoWait{WaitMode::kTry};
 
+// A timed wait with an invalid deadline fails with EINVAL instead of blocking.
+inline bool is_valid_deadline(clockid_t clock, const timespec* deadline) {
+  return (clock == CLOCK_REALTIME || clock == CLOCK_MONOTONIC) &&
+         (deadline == nullptr || (deadline->tv_nsec >= 0 && deadline->tv_nsec < 1'000'000'000));
+}
+
 inline Wait wait_until(clockid_t clock, const timespec* deadline) {
   if (deadline == nullptr) return {};
   const uint64_t deadline_ns = to_virtual_time(clock, *deadline);

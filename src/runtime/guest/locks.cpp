@@ -99,11 +99,15 @@ HEDDLE_EXPORT int pthread_rwlock_destroy(pthread_rwlock_t* lock) noexcept {
   }                                                                                         \
   HEDDLE_EXPORT int pthread_##kind##_timed##name(pthread_##kind##_t* lock,                  \
                                                  const timespec* deadline) noexcept {       \
-    return call(operation, lock, wait_until(CLOCK_REALTIME, deadline));                     \
+    return pthread_##kind##_clock##name(lock, CLOCK_REALTIME, deadline);                    \
   }                                                                                         \
   HEDDLE_EXPORT int pthread_##kind##_clock##name(pthread_##kind##_t* lock, clockid_t clock, \
                                                  const timespec* deadline) noexcept {       \
-    return call(operation, lock, wait_until(clock, deadline));                              \
+    if (is_valid_deadline(clock, deadline)) {                                               \
+      return call(operation, lock, wait_until(clock, deadline));                            \
+    }                                                                                       \
+    const int error = call(operation, lock, kNoWait);                                       \
+    return error == EBUSY ? EINVAL : error;                                                 \
   }
 // NOLINTEND(bugprone-macro-parentheses)
 

@@ -35,10 +35,11 @@ HEDDLE_EXPORT int sem_trywait(sem_t* semaphore) noexcept {
 }
 
 HEDDLE_EXPORT int sem_timedwait(sem_t* semaphore, const timespec* deadline) {
-  return wait_for_semaphore(semaphore, wait_until(CLOCK_REALTIME, deadline));
+  return sem_clockwait(semaphore, CLOCK_REALTIME, deadline);
 }
 
 HEDDLE_EXPORT int sem_clockwait(sem_t* semaphore, clockid_t clock, const timespec* deadline) {
+  if (!is_valid_deadline(clock, deadline)) return report_through_errno(EINVAL);
   return wait_for_semaphore(semaphore, wait_until(clock, deadline));
 }
 

@@ -48,6 +48,7 @@ int64_t emulate_futex(const SystemCall& call) {
     end_schedule(Service::kRefuse, "a futex command other than wait and wake");
   }
   const auto* timeout = get_pointer<const timespec>(call, 3);
+  if (!is_valid_deadline(CLOCK_MONOTONIC, timeout)) return -EINVAL;
   const bool is_real_time = (call.arguments[1] & FUTEX_CLOCK_REALTIME) != 0;
   Wait wait = wait_until(is_real_time ? CLOCK_REALTIME : CLOCK_MONOTONIC, timeout);
   if (command == FUTEX_WAIT && timeout != nullptr) {
