@@ -43,7 +43,8 @@ class EmbeddedServer {
   EmbeddedServer(const std::filesystem::path& data_directory, int listener)
       : listener_(listener),
         database_(open_metadata_file(loop_, data_directory / kMetadataFileName)),
-        storage_(loop_, transport_, make_rocksdb_disk(data_directory / "storage"),
+        storage_(loop_, transport_,
+                 make_rocksdb_disk(data_directory / "storage", /*is_only_copy=*/true),
                  {kEmbeddedStorageName, {kEmbeddedStorageName}}) {}
 
   // Returns the last session to end, whose client waits for this process to exit.

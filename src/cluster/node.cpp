@@ -45,8 +45,9 @@ class NodeProcess {
   }
 
   void run_storage_node() {
-    const StorageNode storage(loop_, transport_, make_rocksdb_disk(node_.directory / "data"),
-                              {node_.name, config_.list_node_names(NodeRole::kStorage)});
+    const std::vector<std::string> names = config_.list_node_names(NodeRole::kStorage);
+    const auto disk = make_rocksdb_disk(node_.directory / "data", names.size() == 1);
+    const StorageNode storage(loop_, transport_, disk, {node_.name, names});
     run_loop();
   }
 

@@ -52,6 +52,8 @@ class Disk {
 };
 
 // A RocksDB database under `directory`. Nothing is accessed before open_store.
-std::shared_ptr<Disk> make_rocksdb_disk(const std::string& directory);
+// A replica drops the writes after a damaged log record, since its peers supply them again.
+// With `is_only_copy`, open_store instead moves the store aside for salvage_damaged_stores.
+std::shared_ptr<Disk> make_rocksdb_disk(const std::string& directory, bool is_only_copy = false);
 
 }  // namespace heddle

@@ -16,7 +16,8 @@
 namespace heddle {
 namespace {
 
-// Replaces RocksDB's log file, whose writer aborts the process after an I/O error in Debian's build.
+// Replaces RocksDB's log file, whose writer aborts the process after an I/O error in Debian's
+// build.
 class ForwardingLogger final : public rocksdb::Logger {
  public:
   using rocksdb::Logger::Logv;
@@ -54,21 +55,25 @@ rocksdb::Options make_database_options() {
 
 class RocksDbDisk final : public Disk {
  public:
-  explicit RocksDbDisk(std::filesystem::path path) : path_(std::move(path)) {}
+  explicit RocksDbDisk(std::filesystem::path path, bool is_only_copy = false)
+      : path_(std::move(path)), is_only_copy_(is_only_copy) {}
 
   void open_store() override {
     const std::unique_lock lock(mutex_);
     database_.reset();
-    open_database();
+    try {
+      open_database();
+    } catch (const Error& error) {
+      if (!is_only_copy_ || error.get_code() != ErrorCode::kCorruptData) throw;
+      // Opening for reading tolerates a damaged write-ahead log, and no other damage.
+      if (!open_read_only_database()) throw;
+      replace_database();
+    }
   }
 
   void reset_store() override {
     const std::unique_lock lock(mutex_);
-    database_.reset();
-    if (std::filesystem::exists(path_)) {
-      std::filesystem::rename(path_, get_damaged_path(count_damaged_stores()));
-    }
-    open_database();
+    replace_database();
   }
 
   // The last salvaged store stays available for inspection.
@@ -159,18 +164,35 @@ class RocksDbDisk final : public Disk {
 
   // Rebuilds the database's metadata from its readable files. Returns whether it then opens.
   bool open_damaged_database() {
-    const rocksdb::Options options = make_database_options();
+    if (rocksdb::RepairDB(path_, make_database_options()).ok()) {
+      database_ = open_read_only_database();
+    }
+    return database_ != nullptr;
+  }
+
+  // Returns null on failure.
+  std::unique_ptr<rocksdb::DB> open_read_only_database() const {
     rocksdb::DB* database = nullptr;
-    const bool is_open = rocksdb::RepairDB(path_, options).ok() &&
-                         rocksdb::DB::OpenForReadOnly(options, path_, &database).ok();
-    database_.reset(database);
-    return is_open;
+    rocksdb::DB::OpenForReadOnly(make_database_options(), path_, &database).PermitUncheckedError();
+    return std::unique_ptr<rocksdb::DB>(database);
+  }
+
+  void replace_database() {
+    database_.reset();
+    if (std::filesystem::exists(path_)) {
+      std::filesystem::rename(path_, get_damaged_path(count_damaged_stores()));
+    }
+    open_database();
   }
 
   void open_database() {
     std::filesystem::create_directories(path_);
     rocksdb::DB* database = nullptr;
-    check_status(rocksdb::DB::Open(make_database_options(), path_, &database), "open");
+    rocksdb::Options options = make_database_options();
+    if (is_only_copy_) {
+      options.wal_recovery_mode = rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
+    }
+    check_status(rocksdb::DB::Open(options, path_, &database), "open");
     database_.reset(database);
   }
 
@@ -190,14 +212,15 @@ class RocksDbDisk final : public Disk {
   }
 
   const std::filesystem::path path_;
+  const bool is_only_copy_;
   std::shared_mutex mutex_;  // Held exclusively while database_ is replaced.
   std::unique_ptr<rocksdb::DB> database_;
 };
 
 }  // namespace
 
-std::shared_ptr<Disk> make_rocksdb_disk(const std::string& directory) {
-  return std::make_shared<RocksDbDisk>(directory + "/store");
+std::shared_ptr<Disk> make_rocksdb_disk(const std::string& directory, bool is_only_copy) {
+  return std::make_shared<RocksDbDisk>(directory + "/store", is_only_copy);
 }
 
 }  // namespace heddle

@@ -56,6 +56,23 @@ TEST(RocksDbDiskTest, TwoRunsAddTheSameNewBlockInOneCommit) {
   EXPECT_EQ(store.read_objects(request).objects_size(), 1);
 }
 
+TEST(RocksDbDiskTest, OnlyCopyKeepsTheWritesAfterADamagedLogRecord) {
+  const TemporaryDirectory directory;
+  ObjectStore store(make_rocksdb_disk(directory.get_path(), /*is_only_copy=*/true));
+  store.open_store(false);
+  store.commit_writes({make_random_block_write("damaged", 0)});
+  store.commit_writes({make_random_block_write("later", 1)});
+  for (const auto& file : std::filesystem::directory_iterator(directory.get_path() / "store")) {
+    if (file.path().extension() != ".log") continue;
+    std::string bytes = read_file(file.path());
+    bytes.at(100'000) ^= 1;
+    write_file_atomically(file.path(), bytes);
+  }
+  const RunStates runs = store.open_store(false);
+  EXPECT_FALSE(runs.contains("damaged"));
+  EXPECT_TRUE(runs.contains("later"));
+}
+
 TEST(RocksDbDiskTest, DetectsDamagedFilesAndSalvagesTheOthers) {
   for (const std::string name : {"CURRENT", "MANIFEST", ".sst"}) {
     for (const bool removes_file : {false, true}) {
