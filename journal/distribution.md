@@ -66,3 +66,5 @@ tail, where every range is cut into many pieces at once.
   one worker's failure could end a run after a pause of the coordinator. Adjacent blocked subtrees
   merged into a range that no single attempt covered. And coordinators other than the leader counted
   passes with blocked ranges against their limit of open passes, and never opened the fourth.
+- Two runs that both needed one particular worker took it from each other every 250 ms, faster than
+  its executor started. A slot now cannot be moved while it seeks to its first key.

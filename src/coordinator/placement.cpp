@@ -105,7 +105,8 @@ class SlotPlacer {
   }
 
   bool is_counted(const PlacementSlot& slot) const {
-    return slot.program_index && !is_excluded(slot, *slot.program_index);
+    const bool is_busy = slot.is_warm && !slot.is_idle;
+    return slot.program_index && (is_busy || !is_excluded(slot, *slot.program_index));
   }
 
   bool is_available(const PlacementSlot& slot) const {

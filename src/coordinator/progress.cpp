@@ -66,7 +66,9 @@ RunProgress estimate_progress(const ActiveRun& run, double slot_count) {
   for (const auto& [core_ms, index] : indexes_by_core_ms) {
     const double share_core_ms = available_core_ms / known_count--;
     available_core_ms -= std::min(core_ms, share_core_ms);
-    if (core_ms <= share_core_ms) continue;
+    // The leases' first estimates are too coarse for a warning.
+    const bool is_reliable = programs[index].get_tree_estimate() || run.get_info().options.sample;
+    if (core_ms <= share_core_ms || !is_reliable) continue;
     progress.programs[index].is_oversized = true;
     progress.programs[index].fitting_limits =
         suggest_limits(programs[index], run.get_info().programs[index].limits, share_core_ms);

@@ -18,7 +18,7 @@ constexpr int64_t kRoundItemsPerMs = 100;
 constexpr int64_t kMinPieceMs = 5;
 constexpr int64_t kMaxGrantsPerMs = 4;
 constexpr int64_t kFirstEstimateDelayMs = 3'000;
-constexpr double kMinEstimatedTimeMs = 30'000;
+constexpr int64_t kMinEstimatedTimeMs = 30'000;
 constexpr int64_t kMinEstimateBudgetMs = 300;
 constexpr int64_t kMaxEstimateBudgetMs = 6'000;
 
@@ -50,7 +50,8 @@ PlacementProgram describe_program(const ProgramSurvey& survey, size_t run_index,
         pass.count_spare_pieces(std::max(context.min_piece_ms, survey.startup_ms));
     retry_count += std::ranges::count_if(pass.free_ranges, &FreeRange::is_retry);
   }
-  const bool has_only_retries = retry_count > 0 && retry_count == description.demand;
+  const bool has_only_retries =
+      retry_count > 0 && retry_count + program.busy_slot_count == description.demand;
   const bool has_later_pass =
       survey.open_passes.empty() || survey.open_passes.back().pass + 1 < program.passes.size();
   if (!has_only_retries) {
@@ -84,9 +85,11 @@ void assign_slot(const SlotHandle& slot, const v1::AssignCommand& assignment, in
 // Probes the tree on one slot at geometrically growing intervals, for about 1% of the core time.
 void request_estimate(const ActiveRun& run, const ProgramSurvey& survey, int64_t now_ms) {
   ProgramState& program = *survey.program;
+  const auto horizon_ms = static_cast<double>(
+      std::min(kMinEstimatedTimeMs, run.get_time_left_ms().value_or(INT64_MAX)));
   const bool is_nearly_finished =
       program.leased_remaining_ms &&
-      *program.leased_remaining_ms < kMinEstimatedTimeMs * program.busy_slot_count;
+      *program.leased_remaining_ms < horizon_ms * program.busy_slot_count;
   if (run.get_info().options.sample || is_nearly_finished ||
       program.active_time_ms <
           std::max(kFirstEstimateDelayMs, 4 * program.last_estimate_active_time_ms)) {
@@ -273,9 +276,10 @@ void Scheduler::assign_programs(const RunSurveyMap& surveys, const RoundContext&
       const bool is_assigned = current != program_indexes.end();
       if (worker.accepts_work()) {
         slots.push_back(slot);
-        problem.slots.push_back({name, is_assigned ? std::optional(current->second) : std::nullopt,
-                                 report.is_idle(), is_assigned && report.is_warm(),
-                                 worker.accepts_commands()});
+        problem.slots.push_back(
+            {name, is_assigned ? std::optional(current->second) : std::nullopt, report.is_idle(),
+             is_assigned && report.is_warm(),
+             worker.accepts_commands() && !(is_assigned && report.is_seeking())});
       } else if (worker.is_drained || !is_assigned) {
         assign_slot(slot, no_assignment, context.now_ms);
       }

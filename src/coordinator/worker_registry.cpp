@@ -73,7 +73,10 @@ void WorkerState::predict_effects(const v1::HeartbeatResponse& commands, int64_t
     if (assignment.has_program()) *slot.mutable_program() = assignment.program();
   }
   for (const v1::GrantCommand& grant : commands.grants()) {
-    heartbeat_.mutable_slots(static_cast<int>(grant.slot_index()))->set_is_idle(false);
+    v1::SlotReport& slot = *heartbeat_.mutable_slots(static_cast<int>(grant.slot_index()));
+    slot.set_is_idle(false);
+    slot.set_is_warm(true);
+    slot.set_is_seeking(true);
     leases_.emplace(grant.lease().lease_id(), decode_lease(grant.lease(), now_ms));
   }
   for (const v1::SplitCommand& split : commands.splits()) {

@@ -44,6 +44,7 @@ v1::SlotReport ExecutionSlot::build_report() const {
   if (assignment_.has_program()) *report.mutable_program() = assignment_.program();
   report.set_is_idle(is_prepared() && !range_);
   report.set_is_warm(is_warm_);
+  report.set_is_seeking(range_ && range_->is_seeking());
   return report;
 }
 

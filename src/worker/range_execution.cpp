@@ -199,6 +199,11 @@ bool RangeExecution::is_finished() const {
   return walk_->is_finished();
 }
 
+bool RangeExecution::is_seeking() const {
+  const std::lock_guard lock(mutex_);
+  return walk_->get_remaining_range().begin == begin_key_;
+}
+
 v1::ReleasedPieces RangeExecution::split_range(const v1::SplitCommand& command) {
   const std::lock_guard lock(mutex_);
   const v1::LeaseReport report = build_report_locked();

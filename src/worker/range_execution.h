@@ -47,6 +47,8 @@ class RangeExecution {
 
   v1::LeaseReport build_report() const;
   bool is_finished() const;
+  // Whether the cursor is still at the first key.
+  bool is_seeking() const;
 
   // Keeps the first piece and returns the others, if any.
   v1::ReleasedPieces split_range(const v1::SplitCommand& command);
