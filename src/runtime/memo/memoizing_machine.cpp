@@ -34,7 +34,9 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   if (entry != nullptr) {
     ++reuse_count_;
     entry->apply_outputs(memory_);
-  } else if (get_cache_bytes() > get_cache_limit_bytes() + kMaxOverflowBytes) {
+  } else if (get_cache_bytes() + get_free_bytes() > get_cache_limit_bytes() + kMaxOverflowBytes) {
+    // A free block serves only its own size class. The worker starts a new process.
+    if (get_free_bytes() > kMaxOverflowBytes / 2) exit_with_error("the cache is fragmented");
     return request_replay("a schedule that does not fit into the cache");
   } else {
     entry = &record_segment(key);
@@ -133,6 +135,10 @@ uint64_t MemoizingMachine::get_cache_bytes() {
   return std::max(get_host_allocated_bytes(), fixed_host_bytes_) - fixed_host_bytes_ +
          memory_.get_log_bytes() + memory_.get_store().get_size_bytes() -
          memory_.get_initial_content_bytes();
+}
+
+uint64_t MemoizingMachine::get_free_bytes() {
+  return get_host_free_bytes() + memory_.get_store().get_free_bytes();
 }
 
 uint64_t MemoizingMachine::get_cache_limit_bytes() const {

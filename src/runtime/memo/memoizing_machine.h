@@ -33,6 +33,8 @@ class MemoizingMachine : public NativeMachine {
   const SegmentEntry& record_segment(const SegmentKey& key);
   const SegmentResult& simulate_system_call(const SegmentResult& result);
   uint64_t get_cache_bytes();
+  // Resident memory that evicted entries have left.
+  uint64_t get_free_bytes();
   uint64_t get_cache_limit_bytes() const;
 
   bool has_snapshot_ = false;

@@ -38,6 +38,9 @@ class PageStore {
   void sweep_contents();
 
   uint64_t get_size_bytes() const { return buffer_count_ * kPageSize; }
+  uint64_t get_free_bytes() const {
+    return (buffers_end_ - buffers_begin_ - buffer_count_) * kPageSize;
+  }
 
  private:
   // Returns the slot for these bytes, which is null if they are new.

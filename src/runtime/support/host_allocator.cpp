@@ -20,6 +20,7 @@ struct HostBlock {
 HostBlock* host_free_lists[kSizeClassCount];
 AddressRange unused_host_heap;
 uint64_t host_allocated_bytes;
+uint64_t host_free_bytes;
 
 void* allocate_host_block(uint64_t size) {
   if (size > kMaxAllocationSize) exit_with_error("a host allocation exceeds 1 TiB");
@@ -29,6 +30,7 @@ void* allocate_host_block(uint64_t size) {
   HostBlock* block = host_free_lists[size_class];
   if (block != nullptr) {
     host_free_lists[size_class] = block->next_free;
+    if (block_size < kDiscardThreshold) host_free_bytes -= block_size;
     return block + 1;
   }
   if (unused_host_heap.size() < block_size) {
@@ -49,6 +51,8 @@ void free_host_block(void* pointer) {
   host_allocated_bytes -= block_size;
   if (block_size >= kDiscardThreshold) {
     discard_memory({to_address(pointer), to_address(block) + block_size});
+  } else {
+    host_free_bytes += block_size;
   }
   block->next_free = host_free_lists[block->size_class];
   host_free_lists[block->size_class] = block;
@@ -57,6 +61,7 @@ void free_host_block(void* pointer) {
 }  // namespace
 
 uint64_t get_host_allocated_bytes() { return host_allocated_bytes; }
+uint64_t get_host_free_bytes() { return host_free_bytes; }
 
 }  // namespace heddle::runtime
 

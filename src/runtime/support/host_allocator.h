@@ -6,5 +6,7 @@
 namespace heddle::runtime {
 
 uint64_t get_host_allocated_bytes();
+// The size of the free blocks that stay resident.
+uint64_t get_host_free_bytes();
 
 }  // namespace heddle::runtime
