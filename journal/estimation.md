@@ -1,0 +1,39 @@
+# Predicting subtree sizes
+
+## Problem
+
+Splitting needs the sizes of unexplored subtrees to make even pieces, and `heddle estimate` needs the
+whole tree's size from about a hundred schedules. Knuth's estimator follows one uniformly random
+path, and its variance grows with the skew, which is factorial here.
+
+## One size model for both
+
+The model assumes that a forced switch leaves the parent's later switch points as they are, and
+counts their subsets within the limits. It needs only the parent's record. The walk scales it per
+level by the subtrees that it has finished. The estimator uses it only as a sampling weight, so a
+wrong model adds variance and no bias.
+
+At first each free switch counted in full. A simulated run then predicted 125 s to its finish with
+31 s left. A free switch lets a thread finish, which removes later choices. The table has the
+predicted over the true remainder of a walk on synthetic trees, at its start / 10% / 50%:
+
+| Tree | Weight 1 | Weight 0.5 | Weight 0.3 |
+|---|---|---|---|
+| 4 threads x 3 operations, bound 2 | 6.4 / 5.1 / 3.3 | 0.87 / 1.8 / 2.1 | 0.31 / 0.97 / 1.6 |
+| 7 x 1, bound 0 | 675 / 6.1 / 2.3 | 5.3 / 1.9 / 1.4 | 0.33 / 0.82 / 0.98 |
+| 8 x 5, bound 2, `max_switches` 2 | 1.4 / 1.1 / 1.1 | 1.2 / 1.1 / 1.1 | 1.1 / 1.1 / 1.1 |
+| 3 x 1 with a rare path of 80, bound 2 | 0.03 / 14 / 1.6 | 0.01 / 13 / 1.5 | 0.00 / 13 / 1.5 |
+
+We chose 0.4. No weight helps on the last tree, where the root says nothing about the rare path.
+Splitting recovers because a worker reports at once when its estimate doubles. The estimated finish
+does not, so it is confined to within 20% of the total that the probes give.
+
+## The estimator
+
+With 120 schedules per estimate, 97 to 100 of 100 seeds were within a factor of two on each of five
+synthetic trees of 15,000 to 221,000 schedules. That was the first version; the unit tests require 90.
+
+One wrong guess: under `max_switches` the last level is known from its parents, so we did not run it.
+The counts were right, and the time for `lease_table` was 1.1 core-seconds against a true 219. Nearly
+all schedules are on the last level, and there they cost 7 ms instead of 37 µs. The estimator now
+runs a sample of that level too and weights each level's cost by its size, which gives 634.
