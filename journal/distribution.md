@@ -18,7 +18,7 @@ Only splitting stores and verifies its results. The alternatives are idealized, 
 | Central queue, one prefix per call | 95.4% | 33.3% | 11,402,364 | 8.1M prefixes |
 | Central queue, up to 32 per call | 99.3% | 99.2% | 362,156 | 8.1M prefixes |
 | Stealing from random peers | 96.0% | 92.7% | 375,450 | none |
-| Splitting by coordinators | 98.4% | 97.0% | 365,456 per coordinator | one range per slot |
+| Splitting by coordinators | 98.2% | 97.0% | 365,456 per coordinator | one range per slot |
 
 The queue's 33% follows from an assumed 50 µs of server time per call.
 
@@ -40,7 +40,7 @@ The starting design had workers propose keys in heartbeats and the coordinator c
 A proposal is up to a second old, and a memoized schedule can take 34 µs, so the worker may be far
 past it. Now the coordinator asks for N pieces, and the worker cuts. That adds one round trip, and
 no fault-free run above stored a schedule twice. N-way cuts make the ramp-up two or three levels
-deep: all 1,000 executors had started 2 s after the submission.
+deep: all 1,000 executors had started 2 to 3 s after the submission.
 
 ## Heartbeats go to every coordinator
 

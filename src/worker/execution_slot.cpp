@@ -3,6 +3,12 @@
 #include "explorer/estimator.h"
 
 namespace heddle {
+namespace {
+
+// The cause of a failed preparation, such as a full disk, may be temporary.
+constexpr int64_t kPreparationRetryDelayMs = 2'000;
+
+}  // namespace
 
 ExecutionSlot::~ExecutionSlot() { cancel_executor(); }
 
@@ -98,6 +104,10 @@ void ExecutionSlot::prepare_session() {
           if (!created.is_ok()) {
             session->creation_error = created.get_error().what();
             context_.artifacts.invalidate_files();
+            scope_.post_task(kPreparationRetryDelayMs, [this, session] {
+              is_session_stale_ |= session_ == session;
+              start_next_step();
+            });
           }
           session_ = session;
           context_.observer.handle_preparation(std::monostate{});

@@ -179,6 +179,16 @@ TEST(FailureTest, AdjacentBlockedSchedulesInEveryPassEndTheRun) {
   EXPECT_EQ(report.run.seal.schedule_count, 1);
 }
 
+TEST(FailureTest, AWorkerReturnsToWorkWhenItsDiskHasSpaceAgain) {
+  SimulatedCluster cluster({.worker_count = 2});
+  SimulatedEnvironment& environment = cluster.get_environment("worker-0");
+  environment.artifacts.is_full = true;
+  const std::string run_id = start_large_run(cluster);
+  environment.artifacts.is_full = false;
+  expect_complete(cluster.wait_for_run(run_id), kLargeCount);
+  EXPECT_GT(environment.executed_count, 5'000);
+}
+
 TEST(FailureTest, AProgramThatRunsNowhereEndsIncomplete) {
   for (const size_t worker_count : {1, 2, 20}) {
     for (const RunOptions& options : {RunOptions{}, RunOptions{.sample = SampleSpec{100}}}) {
