@@ -9,6 +9,7 @@ set(HEDDLE_COMMON_COMPILE_OPTIONS -fno-optimize-sibling-calls -g -fno-lto -Wp,-U
 # GCC expands string functions after instrumenting, so the other options keep them as calls.
 set(HEDDLE_GNU_COMPILE_OPTIONS
   -specs={lib}/heddle/gcc/instrument.specs -isystem{lib}/heddle/gcc -includeheddle_builtins.h
+  -fplugin={lib}/heddle/gcc/heddle_gcc_plugin.so
   -fno-builtin-memcmp -fno-builtin-mempcpy -fno-builtin-bzero -fno-builtin-strcpy
   -fno-builtin-stpcpy -fno-builtin-strncpy -fno-builtin-strcat -fno-builtin-strncat
   -fno-builtin-bcmp -fno-builtin-bcopy -fno-builtin-sprintf -fno-builtin-snprintf
