@@ -28,7 +28,7 @@ void NativeMachine::handle_system_call() {
   const SystemCall call = *to_pointer<SystemCall>(result_.request.object);
   const SystemCallResult result = execute_system_call(call);
   has_modified_files_ |= result.modifies_files;
-  has_shared_memory_ |= result.shares_memory;
+  if (result.snapshot_obstacle != nullptr) snapshot_obstacle_ = result.snapshot_obstacle;
   set_system_call_result(call, result.value, result_);
   if (result.refusal != nullptr) {
     result_.request = {{.service = Service::kRefuse}, to_address(result.refusal)};

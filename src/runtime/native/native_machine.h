@@ -15,7 +15,7 @@ class NativeMachine : public Machine {
   void prepare_thread(ThreadId thread) override;
 
   bool has_modified_files() const { return has_modified_files_; }
-  bool has_shared_memory() const { return has_shared_memory_; }
+  const char* get_snapshot_obstacle() const { return snapshot_obstacle_; }
 
  protected:
   // Replaces the request for `call` by one that returns `value`.
@@ -28,7 +28,7 @@ class NativeMachine : public Machine {
   SegmentResult result_;
   ThreadId mapped_thread_count_ = 1;
   bool has_modified_files_ = false;
-  bool has_shared_memory_ = false;
+  const char* snapshot_obstacle_ = nullptr;
 };
 
 }  // namespace heddle::runtime

@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <initializer_list>
 
+#include "runtime/support/modules.h"
 #include "runtime/support/system.h"
 
 namespace heddle::runtime {
@@ -148,6 +149,13 @@ int64_t truncate_through_descriptor(const SystemCall& call) {
   return value;
 }
 
+bool makes_constants_writable(const SystemCall& call) {
+  if (call.number != SYS_mprotect || (call.arguments[2] & PROT_WRITE) == 0) return false;
+  return std::ranges::any_of(list_constant_ranges(), [&](const AddressRange& range) {
+    return call.arguments[0] < range.end && range.begin < call.arguments[0] + call.arguments[1];
+  });
+}
+
 }  // namespace
 
 SystemCallResult execute_system_call(SystemCall call) {
@@ -171,9 +179,11 @@ SystemCallResult execute_system_call(SystemCall call) {
     if (result.value == -error_number) exit_with_error("the scratch directory's disk has failed");
   }
   if (call.number == SYS_mmap && result.value >= 0) {
-    result.shares_memory = (call.arguments[3] & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED;
+    if ((call.arguments[3] & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED)
+      result.snapshot_obstacle = "a shared file mapping";
     if (!kGuestMemory.contains(result.value)) result.refusal = "mmap at a low address";
   }
+  if (makes_constants_writable(call)) result.snapshot_obstacle = "writable code or constants";
   return result;
 }
 

@@ -10,7 +10,8 @@ struct SystemCallResult {
   int64_t value = 0;
   const char* refusal = nullptr;  // If set, names the call.
   bool modifies_files = false;
-  bool shares_memory = false;  // Guest memory may now have aliases, or be a file's content.
+  // If set, says why a snapshot cannot describe guest memory from now on.
+  const char* snapshot_obstacle = nullptr;
 };
 
 SystemCallResult execute_system_call(SystemCall call);

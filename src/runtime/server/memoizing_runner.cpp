@@ -26,8 +26,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     control::ScheduleResult unused;
     if (!run_sequential_steps(scheduler_, control::TraceDetail::kNone, unused)) {
       obstacle_ = "a program with one thread";
-    } else if (machine_.has_shared_memory()) {
-      obstacle_ = "a shared file mapping";
+    } else if (machine_.get_snapshot_obstacle() != nullptr) {
+      obstacle_ = machine_.get_snapshot_obstacle();
     } else if (has_suspect_pages()) {
       obstacle_ = kSuspectedFinding;
     }
