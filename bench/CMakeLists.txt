@@ -4,3 +4,4 @@ target_link_libraries(load_generator PRIVATE
 
 add_executable(codec_benchmark EXCLUDE_FROM_ALL codec_benchmark.cpp)
 target_link_libraries(codec_benchmark PRIVATE heddle_explorer heddle_test_support heddle_audit)
+add_subdirectory(holdout)
