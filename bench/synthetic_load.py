@@ -127,6 +127,14 @@ class LoadedCluster:
         )
         return report
 
+    def wait_for_status(self) -> None:
+        """Retries, so that a failover longer than the client's timeout is measured too."""
+        for _ in range(5):
+            with contextlib.suppress(subprocess.CalledProcessError):
+                self.read_status()
+                return
+        self.read_status()
+
     def wait_for_count(self, schedule_count: float) -> Report:
         """Polls the status until the run has `schedule_count` schedules or is sealed."""
         while True:
@@ -177,7 +185,7 @@ def inject_coordinator_faults(cluster: LoadedCluster, phase_seconds: float) -> N
     for name in COORDINATOR_NAMES:
         with cluster.measure_phase(f"{name} killed, until status answers"):
             cluster.kill_node(name)
-            cluster.read_status()
+            cluster.wait_for_status()
         with cluster.measure_phase(f"{name} down"):
             time.sleep(phase_seconds)
         cluster.start_nodes()
@@ -186,7 +194,7 @@ def inject_coordinator_faults(cluster: LoadedCluster, phase_seconds: float) -> N
             cluster.kill_node(name)
         time.sleep(0.5)  # `cluster up` restarts only the processes that have exited.
         cluster.start_nodes()
-        cluster.read_status()
+        cluster.wait_for_status()
 
 
 def print_phases(cluster: LoadedCluster, acknowledgements: list[Acknowledgement]) -> None:

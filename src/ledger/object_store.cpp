@@ -20,7 +20,7 @@ constexpr const char* kStoreVersion = "1";
 constexpr const char* kVersionKey = "v";
 constexpr size_t kMaxRunIdLength = 128;
 constexpr size_t kPageBytes = size_t{4} << 20;
-constexpr int kPageEntryCount = 4096;
+constexpr int kRepairPageEntryCount = 4096;
 
 std::string make_marker_key(const std::string& run_id, ObjectKind kind, const ObjectId& id) {
   return make_run_key(run_id, kind == ObjectKind::kChunk ? kChunkMarkerTag : kReferenceTag, id);
@@ -255,7 +255,9 @@ v1::ListEntriesResponse ObjectStore::list_entries(const std::string& run_id,
     entry.set_id(id.data(), id.size());
     if (lists_summaries) entry.set_summary(summary.data(), summary.size());
     byte_count += value.size();
-    if (byte_count < kPageBytes && response.entries_size() < kPageEntryCount) return true;
+    const bool is_below_entry_limit =
+        lists_summaries || response.entries_size() < kRepairPageEntryCount;
+    if (is_below_entry_limit && byte_count < kPageBytes) return true;
     response.set_last_sequence(sequence);
     return false;
   };

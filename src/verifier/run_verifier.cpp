@@ -10,7 +10,8 @@
 namespace heddle {
 namespace {
 
-constexpr size_t kSummariesPerTask = 2048;
+// Large, because each task waits behind the other work of a busy loop.
+constexpr size_t kSummariesPerTask = 16384;
 constexpr size_t kMaxConcurrentOverlaps = 16;
 constexpr size_t kMaxConcurrentAudits = 16;
 // The live result of a diverged program is recomputed at most this often, relative to its cost.
