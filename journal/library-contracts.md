@@ -1,0 +1,83 @@
+# The code against its libraries' contracts
+
+Tests written with the code share its author's assumptions. This review compared the code with each library's source or
+documentation. "Reproduced" means that the fault was observed before its fix; "read" means that nothing was run.
+
+## GCC 12.2 and Clang 14
+
+Method: the `__tsan_` names in `cc1` and `libLLVM-14`, and the exports of libtsan and libatomic, against the runtime's exports;
+then the assembly of 29 forms of access at several optimization levels. The wrong assumption was that `-fsanitize=thread`
+instruments every access in compiled code. Each row was reproduced; in the first five, a program with a race passed.
+`tests/semantics/test_instrumentation.py` and `test_linking.py` hold the cases.
+
+| Fault | Fix |
+|---|---|
+| Clang omits members and elements of a stack object that another thread uses (LLVM issue 132739). | A limit of 0 uses makes its capture analysis treat every object as shared. |
+| GCC omits a structure that a call takes or returns by value. | A plugin; see below. |
+| GCC emits `rep movsb` or `rep stosb` for `memcpy` and `memset` when it optimizes for size. | `-mstringop-strategy=libcall` |
+| GCC expands `strcmp`, `__builtin_memcmp`, `bcopy`, `strncat`, `sprintf` and `snprintf` with constant operands. | Options that keep the calls. |
+| `-Wp,-D_FORTIFY_SOURCE=2` overrides `-U`, and GCC then expands copies of constant size. | `-Wp,-U` |
+| `-fno-sanitize=all` in a response file removes all of GCC's instrumentation. | The specs file deletes the option. |
+
+The plugin is tied to one GCC version and refuses any other (checked with 11.3). The alternative, documenting the gap, would
+leave `deadline = now()` unchecked with the default compiler. GCC loads a plugin only if it exports `plugin_is_GPL_compatible`,
+so the terms under which that file is distributed must be GPL-compatible. In three programs of the reference workload, the new
+options and the plugin added no call of a string function or range callback.
+
+Of 21 command lines in the style of build systems, `-Xlinker -E` and two forms of header precompilation failed, and are fixed.
+
+Remaining, silent:
+
+- Clang does not instrument `long double`, vectors above 16 bytes, or the read of a structure above 16 bytes that is passed by value.
+- GCC does not instrument intrinsics such as `_mm_stream_si32`, or the `expected` operand of a compare-exchange.
+
+Remaining, with an error when building:
+
+- Undefined symbols: the callbacks of non-default options (`__tsan_volatile_*`, `__tsan_read_write*`, `-fsanitize-coverage`),
+  fibers, `__tsan_external_*`, `__sanitizer_*` and older annotations such as `RunningOnValgrind`.
+- The wrapper recognizes Clang by its file name, and does not expand response files.
+- GCC's `-E` output contains `heddle_builtins.h`, which breaks preprocessing of a linker script as C.
+
+## glibc 2.36
+
+Method: 33 calls at the edges of the threading interface, natively and under the runtime. Timed waits accepted a `tv_nsec` of a
+second or more and unsupported clocks, where glibc and the kernel return `EINVAL` (reproduced; `invalid_deadlines.c`).
+`clock_gettime` still accepts an unknown clock. The other results agree. `pthread_cancel` had two definitions, which
+`--allow-multiple-definition` concealed.
+
+## etcd 3.4.23
+
+Source: `etcdserver/api/v3rpc/{lease,watch}.go`, `etcdserver/{apply,quota}.go`, `embed/config.go`.
+
+| Contract | Result |
+|---|---|
+| A range response has no size limit. | Reproduced: a catalog above the client's 64 MiB never loaded, so retention could not shrink it either. Snapshots are now pages of 16 entries at one revision. |
+| Past the quota of 2 GiB, puts and lease grants fail. | Read: 5,000 runs of up to 1 MB exceed it. It is now 8 GiB. A run writes a few revisions, and history is kept for an hour. |
+| Pre-vote is off by default. | Read: a returning member forces an election. It is now on. |
+| A request has at most 1.5 MiB and 128 operations. | Agrees: a run has at most 1 MB, and a transaction writes one key. |
+| A compacted watch ends with `canceled`. | Agrees: the client takes a new snapshot. |
+| Renewing an ended lease returns TTL 0; a half-closed stream ends without error. | Agrees. |
+
+## gRPC 1.51
+
+Source: the installed `grpc_types.h` and `server_interface.h`, and excerpts of the subchannel and HTTP/2 transport from public
+copies whose exact release is unknown. Read only; no mismatch was found.
+
+- `MIN_RECONNECT_BACKOFF_MS` is the connection timeout, as the client assumes, although the header says otherwise.
+- Zero ping strikes and zero pings without data both mean no limit. 1,000 clients with open calls send at most 200 keepalive
+  pings per second to a node. etcd's minimum interval of 1 s is below the client's 5 s.
+- Sending has no size limit by default; both ends check 64 MiB themselves. Each unary call has a deadline.
+- The server shuts down before its completion queue, which is then drained.
+
+## RocksDB 7.8
+
+Source: the installed `options.h`, and damaged stores.
+
+The default `kPointInTimeRecovery` opens successfully after a damaged write-ahead log record and drops all later records. A
+replica is then an old disk, which recovery handles. Reproduced on a single node: four changed bytes also destroyed the sealed
+report that followed them. A node without peers now opens with `kTolerateCorruptedTailRecords` and salvages the intact objects.
+Replicas keep the default: after a power loss, a torn last record would otherwise make every node copy its whole store.
+
+Read: acknowledgements follow `SyncWAL`, and any failed commit, `ENOSPC` included, reopens the database, so nothing depends on
+automatic resumption or on a repeated `fsync`. Remaining: a read that fails with `EIO` counts as unavailable, not as damage, so
+a replica with a bad sector is not rebuilt automatically.
