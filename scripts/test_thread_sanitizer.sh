@@ -8,7 +8,8 @@ unit_tests=({base,coordinator,ledger,metadata,rpc}_test)
 cmake --preset release -B build-tsan -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-g1 -fsanitize=thread"
 cmake --build build-tsan --parallel "$(nproc)" --target heddle "${unit_tests[@]}"
 # Test programs use Heddle's own runtime, which replaces the sanitizer's.
-scripts/build.sh heddle-cc
+cmake --preset release
+cmake --build build --target heddle-cc
 ln -sf "$PWD/build/bin/heddle-cc" build-tsan/bin
 
 rm -rf build-tsan/reports
