@@ -76,7 +76,7 @@ void Housekeeper::audit_run(const RunInfo& run, const Callback<>& on_done) {
   audit_verifier_->refresh_chunks(
       chain_callback<bool>(on_done, [this, on_result, on_done](bool is_current) {
         if (!is_current) return on_done(make_catch_up_error());
-        audit_verifier_->build_live_result(chain_callback<RunResult>(on_done, on_result));
+        audit_verifier_->build_exact_result(chain_callback<RunResult>(on_done, on_result));
       }));
 }
 
