@@ -111,6 +111,22 @@ void PeerMerger::handle_page(const v1::ListEntriesResponse& page) {
       page.epoch(static_cast<int>(peer_index_)) != peer_epoch_[peer_index_]) {
     return finish_round(Error(ErrorCode::kUnavailable, "the peer restarted during the merge"));
   }
+  // Runs share most of their artifacts. A write without content references the local copy, if any.
+  std::vector<StoreWrite> references;
+  for (const v1::LedgerEntry& entry : page.entries()) {
+    if (is_chunk_entry(entry)) continue;
+    v1::StorageObject object;
+    object.set_kind(entry.kind());
+    object.set_id(entry.id());
+    references.push_back({remaining_runs_.front().run_id(), std::move(object)});
+  }
+  if (references.empty()) return merge_page(page);
+  store_writes(std::move(references), [this, page](const Result<>& result) {
+    result.is_ok() ? merge_page(page) : finish_round(result);
+  });
+}
+
+void PeerMerger::merge_page(const v1::ListEntriesResponse& page) {
   const std::string run_id = remaining_runs_.front().run_id();
   const auto find_missing_entries = [run_id, page](const ObjectStore& store) {
     std::deque<v1::LedgerEntry> entries;

@@ -28,6 +28,7 @@ class PeerMerger {
   void handle_epoch(const v1::ExchangeEpochResponse& response);
   void merge_next_run();
   void handle_page(const v1::ListEntriesResponse& page);
+  void merge_page(const v1::ListEntriesResponse& page);
   void copy_missing_objects(const Callback<>& on_done);
   void store_writes(std::vector<StoreWrite> writes, const Callback<>& on_done);
   void finish_round(const Result<>& result);
