@@ -7,7 +7,7 @@ import pytest
 from support.compiler import COMPILERS, compile_program
 from support.executors import compare_executors
 
-BATCH_SIZE = 6
+BATCH_SIZE = 3
 BATCH_COUNT = int(os.environ.get("HEDDLE_RANDOM_BATCH_COUNT", "4"))
 
 

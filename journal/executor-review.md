@@ -1,0 +1,49 @@
+# Review of the default executor
+
+**Problem.** A record of `auto` that differs from `replay` can be a false "complete". All existing tests
+passed. The runtime was then read against the arguments in [executors.md](../docs/executors.md), and each
+suspicion was written as a small program. Each program below failed before its fix.
+
+## Defects
+
+| Program | Cause | Fix |
+|---|---|---|
+| `plain_read_after_unordered_stores` | Two atomic stores have the same replies and clocks in both orders, so both orders were one trace. A plain read after the joins kept the recorded value. The program has no race. | An event lists the atomically written bytes that it reads, and a prediction compares them with the model. |
+| `store_pending_at_snapshot` | Main's first arrival preceded recording, so the model took 0 as the object's initial value. | The arrival is recorded at the snapshot. |
+| `unchecked_read_before_equal_stores`, `race_with_store_of_same_value` | A store that changed no byte was not a write for certification. In another order it changes bytes. | Every atomic store writes. Whether an operation wrote is in the event's key. |
+| `use_before_large_reallocation` | A large allocation was not an access, so an order with a use after free merged with one without. | It is a write, like a small allocation. |
+| `free_before_store_after_fence` | Certification saw only machine accesses, and `free` writes no user byte. | A free of an atomically written object is checked as a write. |
+| `atomic_across_cache_lines` | The race filter saw only the first line of a misaligned atomic, in both executors. | It sees both. |
+| `writable_constant` | Read-only segments are not tracked, but `mprotect` can make them writable. | Such a program uses `replay`. |
+| `cache_overflow` | Evicted pages and line images stay resident in separate pools: 1,237 MiB against a limit of 1,040. | A fragmented process restarts: 893 MiB. |
+
+The first five rows have one origin: the argument for merging treated atomic operations as fully described
+by their replies, and the detectors as independent of the order.
+
+The programs in `correct/hidden_state` could not find these defects. They report their result as an exit
+code other than 0, and only passing traces are merged. `random_memory.c` therefore exits with 0 and stores
+its digest in an atomic. Before the fixes, 2 of its first 12 batches had differing records.
+
+## Options not taken
+
+- Refusing to certify a trace with a plain read of an atomic is simpler, but any `memcpy` of a structure
+  with an atomic member would turn merging off.
+- Returning evicted pages to the kernel would add page faults to every eviction, and would not release
+  small blocks. The restart raised the CPU time of the first, larger version of `cache_overflow` from
+  6.5 s to 10.8 s (one run each, on a loaded 2-core machine).
+
+## No defect found
+
+Reading found none in the decoder, liveness, omitted marks, accesses across lines and pages, whole-page
+marks, runs in the race filter, rollback or `munmap`.
+
+After the fixes to merging, 960 seeds of `random_memory.c` gave identical records without a defect and
+with a data race, and every race was reported. With a use after free, 7 of the 160 batches had a seed that
+neither executor reported. Its only accesses were 32-byte vectors, which Clang does not instrument.
+
+## Remaining imprecision
+
+A relaxed write after a release fence is recorded with the fence's time, so that reference counts with
+fences have no false race. A thread that acquires that fence through another object is then also
+considered ordered after the write. Both executors report such a race only in the schedules where the
+plain access or the free comes first.
