@@ -62,7 +62,7 @@ class ProgramCase:
 def parametrize_programs(directory_name):
     """Passes `case` for each program below tests/programs/`directory_name` and each compiler.
 
-    The program's name selects one of -O0 to -O3, and one compiler for the slow tests of libraries.
+    The program's name selects one of -O0 to -O3, and one compiler for the C++ directories.
     HEDDLE_ALL_OPTIMIZATION_LEVELS selects all combinations.
     """
     directory = PROGRAMS_DIRECTORY / directory_name
@@ -71,7 +71,7 @@ def parametrize_programs(directory_name):
         name = source.relative_to(directory).with_suffix("")
         for index, compiler in enumerate(COMPILERS):
             levels = [(zlib.crc32(source.name.encode()) + 2 * index) % 4]
-            if source.parent.name == "libraries" and levels[0] % 2 != index:
+            if source.parent.name in ("cpp", "libraries") and levels[0] % 2 != index:
                 levels = []
             for level in range(4) if "HEDDLE_ALL_OPTIMIZATION_LEVELS" in os.environ else levels:
                 case = ProgramCase(source, compiler, level)

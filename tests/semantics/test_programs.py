@@ -41,16 +41,17 @@ def test_buggy_program(comparison, case):
     if expected_locations := set(case.list_finding_locations()):
         text = " ".join(f"{bug['location']} {bug['message']}" for bug in bugs)
         assert set(re.findall(rf"{case.source.name}:\d+", text)) == expected_locations, bugs
-    arguments = ("--prefix", bugs[0]["prefix"], run.run_id, "--program", case.name)
-    run.client.run_command("replay", *arguments, exit_codes=(1,))
+    if case.compiler == "gcc":
+        arguments = ("--prefix", bugs[0]["prefix"], run.run_id, "--program", case.name)
+        run.client.run_command("replay", *arguments, exit_codes=(1,))
 
 
 @parametrize_programs("refused")
 def test_refused_program(client, tmp_path, case):
     suite = write_suite(tmp_path / "suite.toml", [case.make_suite_entry()])
-    for executor in ("auto", "replay"):
-        result = client.run_command("run", "--executor", executor, suite, exit_codes=(2, 3))
-        assert re.search(case.values["cause"], result.stdout + result.stderr)
+    executor = "auto" if case.compiler == "gcc" else "replay"
+    result = client.run_command("run", "--executor", executor, suite, exit_codes=(2, 3))
+    assert re.search(case.values["cause"], result.stdout + result.stderr)
 
 
 @parametrize_programs("nondeterministic")

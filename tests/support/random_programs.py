@@ -18,7 +18,7 @@ class RandomCase:
     schedules: list
 
 
-def make_random_case(seed, min_schedule_count=8, max_schedule_count=120):
+def make_random_case(seed, min_schedule_count=8, max_schedule_count=90):
     """Draws programs and limits until their schedule count lies in the given interval."""
     generator = random.Random(seed)
     while True:

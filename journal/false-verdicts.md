@@ -1,0 +1,47 @@
+# Looking for wrong verdicts
+
+## Method
+
+The first 240 test programs and their expectations were written from the scheduling rules and the
+language standards, before the runtime could be read. Two things made them sharper than "passes or fails":
+
+- A correct program returns what it observed, and the test compares the whole set of results. A missing
+  interleaving then fails a test although no schedule has a bug.
+- Programs that should add no steps (libc calls, fences, `std::thread`) have the shape of a counter program,
+  so their counts are known without running Heddle.
+
+After that came a reading of the runtime, and about 60 throwaway programs in the style of real tests.
+The random programs found no fault in the scheduler or the race detector. Their one mismatch was a fault of
+the enumerator, which let an assertion after `_Exit` replace the outcome. Every fault below came from a
+specific program or from reading.
+
+## Faults
+
+| Verdict | Cause | Remedy |
+|---|---|---|
+| False complete | `lseek` then `read`, or `access` then `mkdir`, had no switch point between them. | System calls on files are steps. Paths that libc opens for itself are exempt. |
+| False complete | A read-write lock that prefers writers was modelled as preferring readers, which hid a deadlock. | A blocked writer joins the waiters. |
+| False complete | GCC's `no_sanitize("thread")` removes the instrumentation of atomics too, and a load or store leaves no locked instruction for the scan. | Such functions are instrumented. |
+| False complete | `dlopen` could load a library that was never scanned. | Refused. |
+| False complete | Clang instruments a weak compare-exchange as strong, so the report named spurious failures that were not explored. | A forced include asks the runtime first. |
+| Missed bug | Destroying a condition variable was not an access. Unlocking an unlocked mutex succeeded. | Both are reported. |
+| False hang | Fairness reacted only to yields and polls. Two threads that wake each other starved a third for a million steps. | A periodic starvation check. |
+| False assertion | The sandbox's denial of `/tmp` or of an undeclared file reached the test as an error. | `/tmp` is the scratch directory; other denials are refusals. |
+| False race | libstdc++ counts references to exceptions, and completes `set_value_at_thread_exit`, with uninstrumented atomics. | Wrappers add the edges. |
+| False divergence | After a schedule that needed replay, the memoizing executor resumed from the checkpoint behind its end. | No checkpoint after the end. |
+| Stuck run | A refused root was retried forever. | It counts as a failed attempt. |
+| False refusal | Clang 14 leaves a dead `lock cmpxchg16b` behind each instrumented 16-byte load. | `-mno-cx16`, with libatomic's sized functions in the runtime. Exempting the instruction in the scan could have hidden a real one. |
+| Wrong location | A tail call of `free` or `memcpy` removed the faulty line from the stack. | `-fno-optimize-sibling-calls`. |
+
+## The starvation period
+
+A short period makes trees of busy loops small, but forces switches into long finite programs, whose
+schedule sets should follow the core rules exactly. With 8,191 steps, no schedule below 16,381 steps is
+affected. A longer one with two runnable threads has on the order of 100 million schedules at bound 2.
+The price is that a background thread that increments forever gives 32,761 schedules at bound 2.
+
+## Left as limits
+
+Overlapping atomics of different sizes give a false race, because clocks belong to start addresses. The
+standard does not define such accesses, and clocks per byte would slow every atomic operation.
+`docs/support.md` has the other limits.
