@@ -3,6 +3,7 @@
 import fcntl
 import hashlib
 import os
+import re
 import subprocess
 
 from support.paths import BINARY_DIRECTORY, BUILD_DIRECTORY, PROGRAMS_DIRECTORY
@@ -14,6 +15,16 @@ COMPILER_VARIABLES = {
 COMPILERS = tuple(COMPILER_VARIABLES)
 CACHE_DIRECTORY = BUILD_DIRECTORY / "test-programs"
 INCLUDE_DIRECTORY = PROGRAMS_DIRECTORY / "include"
+
+
+def list_included_sources(paths):
+    """Returns the .c files that the .c files among `paths` include."""
+    return [
+        path.parent / name
+        for path in paths
+        if path.suffix == ".c"
+        for name in re.findall(r'^#include "(.*\.c)"', path.read_text(), re.MULTILINE)
+    ]
 
 
 def compile_program(*inputs, compiler="gcc", flags=("-O1",), output_name=None, instrument=True):
@@ -34,7 +45,7 @@ def compile_program(*inputs, compiler="gcc", flags=("-O1",), output_name=None, i
     digest = hashlib.sha256(repr((command, compiler)).encode())
     header_directories = {INCLUDE_DIRECTORY, *(path.parent for path in paths)}
     headers = sorted(header for directory in header_directories for header in directory.glob("*.h"))
-    for path in [wrapper, *paths, *headers]:
+    for path in [wrapper, *paths, *headers, *list_included_sources(paths)]:
         digest.update(path.read_bytes())
     output = CACHE_DIRECTORY / digest.hexdigest()[:16] / (output_name or paths[0].stem)
 
