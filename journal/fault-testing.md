@@ -28,7 +28,7 @@ replacements, each compiled into one object file and linked in front of the libr
 
 ## Defects found
 
-The first full run passed 9,970 of 10,000 seeds. The first 100 seeds would have shown only one of the five causes.
+The first full run passed 9,970 of 10,000 seeds.
 
 | Found by | Defect | Fix |
 |---|---|---|
@@ -39,6 +39,8 @@ The first full run passed 9,970 of 10,000 seeds. The first 100 seeds would have 
 | 6 of 10,000 | The count fell after a cancellation: a status counted chunks that arrived between the seal's last read and its compare-and-swap. | A live result is returned only if the run still explores afterwards. |
 | 3 of 10,000 | With 5 nodes, a wiped node "caught up" from another wiped node and two lagging ones, and reports then lacked acknowledged results. "Three peers of five" tolerates only one lost disk. | Those three must be caught up themselves; otherwise all four peers are needed. |
 | 2 of 10,000 | A late conflicting record did not reopen a sealed run if the heartbeat that reported its upload was lost. A report could stay complete. | The leader also compares storage's chunk counts with the seals, once a minute. |
+| 2 of 5,300, after those fixes | The audit of late chunks missed a conflict in an incomplete run, because the live result does not compare records that are stored only as ancestors. | The audit builds the exact result. |
+| 30 minutes on real processes | A wiped node needed 230 s to catch up on 290 small runs on an overloaded machine: it fetched the same libraries again for each run. | It first references the copies that it has. The gain was not measured. |
 | First power loss on real processes | A storage node aborted on an I/O error, in an assertion of RocksDB's file writer. Debian builds it with assertions. | RocksDB's messages go to the node's log instead of a file on the failing disk. |
 
 The stricter catch-up rule has a cost: if three or more of 5 nodes restart while one stays down, counts wait until it returns.
@@ -54,4 +56,6 @@ Runs still continue and complete. Three nodes behave as before.
 - An off-by-one at a range boundary was expected to give a wrong count. It cannot: storage refuses a chunk that omits a record
   of its range, so the defect shows as a run that never ends.
 - A fix that adds one message changes every later random draw. That a failing seed passes afterwards proves little, so each
-  round of fixes was followed by all 10,000 seeds.
+  round of fixes was followed by a new sweep, and the last one by all 10,000 seeds.
+- Two failover measurements were too noisy to use: polled status counts (0% to 165% per window), and acknowledged chunks per
+  second (12% to 294%, since chunk sizes differ by pass). The benchmark reads the workers' schedule counters instead.

@@ -4,7 +4,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-unit_tests=({base,coordinator,ledger,metadata,rpc}_test)
+# The unit tests of the protocols run in a single-threaded simulation.
+unit_tests=({base,metadata,rpc}_test)
 cmake --preset release -B build-tsan -DCMAKE_BUILD_TYPE=None -DCMAKE_CXX_FLAGS="-g1 -fsanitize=thread"
 cmake --build build-tsan --parallel "$(nproc)" --target heddle "${unit_tests[@]}"
 # Test programs use Heddle's own runtime, which replaces the sanitizer's.

@@ -1,65 +1,79 @@
-"""Measures the rate of stored schedules around the death of a node."""
+"""Measures the workers' throughput around the death of a node."""
 
-import bisect
+import re
+import ssl
 import time
 from contextlib import ExitStack
+from http.client import HTTPConnection
+from itertools import pairwise
 
 from faults.fault_kinds import kill_nodes, partition_nodes
 from faults.harness import SLOW_EXECUTION
 
-BASELINE_SECONDS = 10
-FAULT_SECONDS = 16
+WARMUP_SECONDS = 3
+BASELINE_SECONDS = 6
+WINDOW_COUNT = 7
 WINDOW_SECONDS = 2
+PROGRAMS_PER_WORKER = 100
 
 
-def sample_counts(client, run_id, duration_seconds):
-    """Returns (time, stored schedule count) pairs that span at least `duration_seconds`."""
-    samples = []
-    while not samples or samples[-1][0] < samples[0][0] + duration_seconds:
-        status = client.poll_status(run_id, bool)
-        assert status["status"] == "running", "the run is too short for this number of workers"
-        samples.append((status["time"], sum(status["counts"])))
-    return samples
+def read_executed_count(cluster, worker):
+    certificates = cluster.directory / "certificates"
+    context = ssl.create_default_context(cafile=certificates / "ca.crt")
+    context.load_cert_chain(certificates / "client.crt", certificates / "client.key")
+    connection = HTTPConnection(worker["host"], int(worker["metrics_listen"].split(":")[-1]))
+    connection.connect()
+    with context.wrap_socket(connection.sock, server_hostname="metrics.heddle") as connection.sock:
+        connection.request("GET", "/metrics")
+        metrics = connection.getresponse().read().decode()
+    return float(re.search(r"^heddle_worker_schedules_total (\S+)", metrics, re.MULTILINE)[1])
 
 
-def compute_rate(samples, start_time, duration_seconds):
-    def interpolate_count(sample_time):
-        index = max(1, bisect.bisect_left(samples, (sample_time,)))
-        (time_before, count_before), (time_after, count_after) = samples[index - 1 : index + 1]
-        fraction = (sample_time - time_before) / (time_after - time_before)
-        return count_before + fraction * (count_after - count_before)
+def measure_rate(cluster, duration_seconds):
+    """Returns the schedules that all workers execute per second."""
+    workers = [node for node in cluster.list_nodes() if node["role"] == "worker"]
 
-    end_count = interpolate_count(start_time + duration_seconds)
-    return (end_count - interpolate_count(start_time)) / duration_seconds
+    def take_sample():
+        return time.monotonic(), sum(read_executed_count(cluster, worker) for worker in workers)
+
+    start_time, start_count = take_sample()
+    time.sleep(duration_seconds)
+    end_time, end_count = take_sample()
+    return (end_count - start_count) / (end_time - start_time)
 
 
 def measure_failover(harness, suite_path, node_name, is_silent):
     """With `is_silent`, the node's host dies too, so its peers receive no connection reset."""
     cluster, client = harness.cluster, harness.client
     run_id = client.submit_run(suite_path, *SLOW_EXECUTION)
-    time.sleep(3)
-    samples = sample_counts(client, run_id, BASELINE_SECONDS)
-    baseline_rate = compute_rate(samples, samples[0][0], BASELINE_SECONDS)
-    fault_time = time.time()
+    time.sleep(WARMUP_SECONDS)
+    baseline_rate = measure_rate(cluster, BASELINE_SECONDS)
+    start_time = time.time()
     with ExitStack() as faults:
         if is_silent:
             faults.enter_context(partition_nodes(cluster, [node_name]))
         faults.enter_context(kill_nodes(cluster, [node_name]))
-        samples += sample_counts(client, run_id, FAULT_SECONDS)
+        rates = [measure_rate(cluster, WINDOW_SECONDS) for _ in range(WINDOW_COUNT)]
+        end_time = time.time()
+    assert client.poll_status(run_id, bool)["status"] == "running", "raise PROGRAMS_PER_WORKER"
     client.repeat_command("cancel", run_id)
     cluster.wait_until_healthy()
-    shares = (
-        compute_rate(samples, fault_time + offset, WINDOW_SECONDS) / baseline_rate
-        for offset in range(0, FAULT_SECONDS, WINDOW_SECONDS)
+
+    times = (event["time"] for event in cluster.list_acknowledgements())
+    times = sorted(min(max(event_time, start_time), end_time) for event_time in [*times, end_time])
+    print(
+        f"{node_name + (' host' if is_silent else ' process'):22}{baseline_rate:6.0f}/s",
+        *(f"{rate / baseline_rate:5.0%}" for rate in rates),
+        f"{max(later - earlier for earlier, later in pairwise(times)):5.1f} s",
     )
-    label = f"{node_name} {'host' if is_silent else 'process'}"
-    print(f"{label:22}{baseline_rate:8.0f}/s", *(f"{share:5.0%}" for share in shares), flush=True)
 
 
 def run_failover_benchmark(harness):
     # Short programs make the workers depend on a coordinator several times a second.
-    suite_path = harness.write_suite("short_programs", [(3, 2)] * 1500)
-    print(f"Rate before the death, and its share in each {WINDOW_SECONDS} s after it:")
+    program_count = PROGRAMS_PER_WORKER * len(harness.cluster.list_names("worker"))
+    suite_path = harness.write_suite("short_programs", [(3, 2)] * program_count)
+    print(f"The rate before the death, its share in each {WINDOW_SECONDS} s after it,")
+    print("and the longest time without an acknowledged chunk:")
     for node_name in ("coordinator-0", "coordinator-1", "storage-0"):
         for is_silent in (False, True):
             measure_failover(harness, suite_path, node_name, is_silent)
