@@ -16,6 +16,10 @@ schedule (one worker, at most 30 s per program): `seqlock` 108 ms under replay a
 `commit_index` 161 and 0.29, `log_shipping` 274 and 0.41, `lease_table` 161 and 3.8, `log_append` 109 and
 2.8. Snapshots were not measured alone, since they depend on the translator's write sets.
 
+**Those samples misled.** The walk starts with the latest switches, whose suffixes are short. Over the
+whole tree on 32 workers, `lease_table` costs 12 ms and `log_append` 28 ms. Part of that is the cache per
+worker: with smaller payloads, 24 workers used 1.6 to 1.7 times the CPU time of one.
+
 **Bit-exact dead state.** Spin detection hashes the live stack, which has holes with stale bytes. If
 native and translated code left different bytes there, the executors would detect a spin at different
 steps. So callbacks have defined effects (two registers cleared, a return address below the stack

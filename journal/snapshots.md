@@ -4,7 +4,11 @@
 
 `experiments/snapshots/restore_cost.cpp` dirties 32 random lines per schedule, on one core of an AMD EPYC VM:
 
-SNAPTABLE
+| Heap | `fork` per schedule | Undo log |
+|---|---|---|
+| 1 MiB | 479 µs | 0.6 µs |
+| 200 MiB | 17,581 µs | 3.8 µs |
+| 200 MiB, huge pages | 1,828 µs | 2.6 µs |
 
 **Decision.** An undo log of lines, with whole pages replaced by pointer. The translator already knows
 each segment's writes, so no page protection is needed. `fork` stays as the reference executor.

@@ -18,7 +18,7 @@ PATH=$PWD/build/tools/bin:$PATH
 if ! command -v ruff >/dev/null && command -v micromamba >/dev/null; then
   micromamba create --yes --quiet --prefix "$PWD/build/tools" --channel conda-forge ruff
 fi
-if command -v ruff >/dev/null; then
+if command -v ruff >/dev/null || [[ -v CI ]]; then
   ruff check
   ruff format --check
 else

@@ -16,7 +16,9 @@ from typing import NamedTuple
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 # The options that affect parsing. Code generation options may be specific to GCC.
-PARSER_OPTION = re.compile(r"-[DIU]|-std=|-isystem|-m(avx|sse|bmi|cx16|fsgsbase|xsave|pclmul|aes)")
+PARSER_OPTION = re.compile(
+    r"-[DIU]|-std=|-isystem|-fno-builtin|-m(avx|sse|bmi|cx16|fsgsbase|xsave|pclmul|aes)"
+)
 
 
 class Unit(NamedTuple):

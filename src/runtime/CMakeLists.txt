@@ -21,6 +21,6 @@ target_link_options(heddle_runtime PRIVATE
   LINKER:--allow-multiple-definition,--gc-sections)
 
 set_source_files_properties(access/touch_page.cpp memo/prepare_page.cpp PROPERTIES
-  COMPILE_OPTIONS "-mgeneral-regs-only;-Wno-psabi" SKIP_UNITY_BUILD_INCLUSION ON)
+  COMPILE_OPTIONS "-mgeneral-regs-only;-Wno-psabi")
 set_source_files_properties(guest/strings.cpp PROPERTIES
-  COMPILE_OPTIONS -fno-builtin SKIP_UNITY_BUILD_INCLUSION ON)
+  COMPILE_OPTIONS -fno-builtin)

@@ -246,7 +246,8 @@ void FaultInjector::corrupt_disk() {
 // have them crash, so the remaining majority lacks acknowledged chunks.
 void FaultInjector::lose_disk_while_peer_lags() {
   std::vector<std::string> names = cluster_.storage_names;
-  std::ranges::rotate(names, names.begin() + simulation_.draw_integer(0, std::ssize(names) - 1));
+  std::rotate(names.begin(), names.begin() + simulation_.draw_integer(0, std::ssize(names) - 1),
+              names.end());
   const auto minority_count = std::ssize(names) / 2;
   const Action reopen_links =
       block_links(list_crossing_links({names.begin(), names.begin() + minority_count}, false));

@@ -7,8 +7,6 @@
 namespace heddle::runtime {
 namespace {
 
-using enum OperationKind;
-
 // Compilers put flags above the low byte of a memory order. Inlining leaves the entry points
 // without a frame, whose unused bytes would delay spin detection.
 [[gnu::always_inline]] inline Word call_atomic(OperationKind operation, const volatile void* object,
@@ -25,8 +23,9 @@ template <typename Type>
 bool compare_exchange(volatile Type* object, Type* expected, Type desired, int order,
                       int failure_order) {
   const Type expected_value = *expected;
-  const auto actual = static_cast<Type>(call_atomic(kAtomicCompareExchange, object, sizeof(Type),
-                                                    desired, order, expected_value, failure_order));
+  const auto actual =
+      static_cast<Type>(call_atomic(OperationKind::kAtomicCompareExchange, object, sizeof(Type),
+                                    desired, order, expected_value, failure_order));
   if (actual != expected_value) *expected = actual;
   return actual == expected_value;
 }
@@ -40,7 +39,8 @@ template <typename Type>
 bool compare_exchange_weak(volatile Type* object, Type* expected, Type desired, int order,
                            int failure_order) {
   if (fails_spuriously()) {
-    *expected = static_cast<Type>(call_atomic(kAtomicLoad, object, sizeof(Type), 0, failure_order));
+    *expected = static_cast<Type>(
+        call_atomic(OperationKind::kAtomicLoad, object, sizeof(Type), 0, failure_order));
     return false;
   }
   return compare_exchange(object, expected, desired, order, failure_order);
@@ -63,30 +63,30 @@ Word load_word(const void* source, size_t size) {
   }
 
 // NOLINTBEGIN(bugprone-macro-parentheses): Type is a type name.
-#define HEDDLE_ATOMICS(bits, Type)                                                             \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, store, kAtomicStore)                                        \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, exchange, kAtomicExchange)                                  \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_add, kAtomicAdd)                                      \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_sub, kAtomicSubtract)                                 \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_and, kAtomicAnd)                                      \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_or, kAtomicOr)                                        \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_xor, kAtomicXor)                                      \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_nand, kAtomicNand)                                    \
-  HEDDLE_EXPORT Word __tsan_atomic##bits##_load(const volatile void* object, int order) {      \
-    return call_atomic(kAtomicLoad, object, sizeof(Type), 0, order);                           \
-  }                                                                                            \
-  HEDDLE_EXPORT Word __tsan_atomic##bits##_compare_exchange_val(                               \
-      volatile void* object, Type expected, Type desired, int order, int failure_order) {      \
-    return call_atomic(kAtomicCompareExchange, object, sizeof(Type), desired, order, expected, \
-                       failure_order);                                                         \
-  }                                                                                            \
-  HEDDLE_EXPORT int __tsan_atomic##bits##_compare_exchange_strong(                             \
-      volatile Type* object, Type* expected, Type desired, int order, int failure_order) {     \
-    return compare_exchange(object, expected, desired, order, failure_order);                  \
-  }                                                                                            \
-  HEDDLE_EXPORT int __tsan_atomic##bits##_compare_exchange_weak(                               \
-      volatile Type* object, Type* expected, Type desired, int order, int failure_order) {     \
-    return compare_exchange_weak(object, expected, desired, order, failure_order);             \
+#define HEDDLE_ATOMICS(bits, Type)                                                           \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, store, OperationKind::kAtomicStore)                       \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, exchange, OperationKind::kAtomicExchange)                 \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_add, OperationKind::kAtomicAdd)                     \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_sub, OperationKind::kAtomicSubtract)                \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_and, OperationKind::kAtomicAnd)                     \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_or, OperationKind::kAtomicOr)                       \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_xor, OperationKind::kAtomicXor)                     \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_nand, OperationKind::kAtomicNand)                   \
+  HEDDLE_EXPORT Word __tsan_atomic##bits##_load(const volatile void* object, int order) {    \
+    return call_atomic(OperationKind::kAtomicLoad, object, sizeof(Type), 0, order);          \
+  }                                                                                          \
+  HEDDLE_EXPORT Word __tsan_atomic##bits##_compare_exchange_val(                             \
+      volatile void* object, Type expected, Type desired, int order, int failure_order) {    \
+    return call_atomic(OperationKind::kAtomicCompareExchange, object, sizeof(Type), desired, \
+                       order, expected, failure_order);                                      \
+  }                                                                                          \
+  HEDDLE_EXPORT int __tsan_atomic##bits##_compare_exchange_strong(                           \
+      volatile Type* object, Type* expected, Type desired, int order, int failure_order) {   \
+    return compare_exchange(object, expected, desired, order, failure_order);                \
+  }                                                                                          \
+  HEDDLE_EXPORT int __tsan_atomic##bits##_compare_exchange_weak(                             \
+      volatile Type* object, Type* expected, Type desired, int order, int failure_order) {   \
+    return compare_exchange_weak(object, expected, desired, order, failure_order);           \
   }
 // NOLINTEND(bugprone-macro-parentheses)
 
@@ -143,7 +143,9 @@ HEDDLE_EXPORT bool compare_exchange_atomic_object(
 // that changes nothing. The guest accesses the object in the same step, and reports a change.
 namespace {
 
-void begin_object_update(void* object, int order) { call_atomic(kAtomicOr, object, 1, 0, order); }
+void begin_object_update(void* object, int order) {
+  call_atomic(OperationKind::kAtomicOr, object, 1, 0, order);
+}
 
 void finish_object_update(void* object, const void* value, size_t size) {
   copy_unchecked(object, value, size);
@@ -153,13 +155,14 @@ void finish_object_update(void* object, const void* value, size_t size) {
 }  // namespace
 
 void load_atomic_object(size_t size, void* object, void* result, int order) {
-  const Word word = call_atomic(kAtomicLoad, object, is_word_size(size) ? size : 1, 0, order);
+  const Word word =
+      call_atomic(OperationKind::kAtomicLoad, object, is_word_size(size) ? size : 1, 0, order);
   copy_unchecked(result, is_word_size(size) ? &word : object, size);
 }
 
 void store_atomic_object(size_t size, void* object, void* value, int order) {
   if (is_word_size(size)) {
-    call_atomic(kAtomicStore, object, size, load_word(value, size), order);
+    call_atomic(OperationKind::kAtomicStore, object, size, load_word(value, size), order);
     return;
   }
   begin_object_update(object, order);
@@ -168,7 +171,8 @@ void store_atomic_object(size_t size, void* object, void* value, int order) {
 
 void exchange_atomic_object(size_t size, void* object, void* value, void* result, int order) {
   if (is_word_size(size)) {
-    const Word word = call_atomic(kAtomicExchange, object, size, load_word(value, size), order);
+    const Word word =
+        call_atomic(OperationKind::kAtomicExchange, object, size, load_word(value, size), order);
     copy_unchecked(result, &word, size);
     return;
   }
@@ -183,8 +187,9 @@ bool compare_exchange_atomic_object(size_t size, void* object, void* expected, v
                                     int order, int failure_order) {
   void* actual = __builtin_alloca(size);
   if (is_word_size(size)) {
-    const Word word = call_atomic(kAtomicCompareExchange, object, size, load_word(desired, size),
-                                  order, load_word(expected, size), failure_order);
+    const Word word =
+        call_atomic(OperationKind::kAtomicCompareExchange, object, size, load_word(desired, size),
+                    order, load_word(expected, size), failure_order);
     copy_unchecked(actual, &word, size);
   } else {
     begin_object_update(object, order);

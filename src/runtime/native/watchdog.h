@@ -15,7 +15,9 @@ void start_watchdog();
 void reset_watchdog();
 // Called for SIGPROF while guest code runs. May abandon the segment.
 void check_watchdog(ucontext_t& context);
-// Called for the SIGTRAP of a cycle probe, which check_watchdog starts now and then in a long segment. A proven infinite loop skips ahead to the limit that it would reach, with the same finding.
+// Called for the SIGTRAP of a cycle probe, which check_watchdog starts now and then in a long
+// segment. A proven infinite loop skips ahead to the limit that it would reach, with the same
+// finding.
 void check_single_step(ucontext_t& context);
 
 // Ends the segment as a hang in a loop that consists of one jump.
