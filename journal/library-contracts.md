@@ -29,7 +29,7 @@ Of 21 command lines in the style of build systems, `-Xlinker -E` and two forms o
 Remaining, silent:
 
 - Clang does not instrument `long double`, vectors above 16 bytes, or the read of a structure above 16 bytes that is passed by value.
-- GCC does not instrument intrinsics such as `_mm_stream_si32`, or the `expected` operand of a compare-exchange.
+- GCC does not instrument intrinsics such as `_mm_stream_si32`. (Nor does it check the `expected` operand of a compare-exchange; the runtime does that.)
 
 Remaining, with an error when building:
 

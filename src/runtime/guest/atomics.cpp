@@ -22,12 +22,15 @@ namespace {
 template <typename Type>
 bool compare_exchange(volatile Type* object, Type* expected, Type desired, int order,
                       int failure_order) {
+  heddle_check_read(expected, sizeof(Type));
   const Type expected_value = *expected;
   const auto actual =
       static_cast<Type>(call_atomic(OperationKind::kAtomicCompareExchange, object, sizeof(Type),
                                     desired, order, expected_value, failure_order));
-  if (actual != expected_value) *expected = actual;
-  return actual == expected_value;
+  if (actual == expected_value) return true;
+  heddle_check_write(expected, sizeof(Type));
+  *expected = actual;
+  return false;
 }
 
 bool fails_spuriously() {
@@ -196,7 +199,7 @@ bool compare_exchange_atomic_object(size_t size, void* object, void* expected, v
     copy_unchecked(actual, object, size);
   }
   const bool is_equal = std::memcmp(actual, expected, size) == 0;
-  if (!is_equal) copy_unchecked(expected, actual, size);
+  if (!is_equal) std::memcpy(expected, actual, size);
   if (is_equal && !is_word_size(size)) finish_object_update(object, desired, size);
   return is_equal;
 }
