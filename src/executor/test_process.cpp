@@ -121,7 +121,7 @@ pid_t TestProcess::start_process() {
   control::Hello hello;
   receive_or_fail(hello);
   if (hello.protocol_version != control::kProtocolVersion ||
-      hello.semantics_version != kSemanticsVersion) {
+      hello.semantics_version > kSemanticsVersion) {
     stop_process();
     throw Error(ErrorCode::kUnavailable,
                 fmt::format("the program's runtime has protocol version {} and semantics version "

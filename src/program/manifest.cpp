@@ -73,12 +73,13 @@ Manifest decode_manifest(std::string_view bytes) {
     throw Error(ErrorCode::kCorruptData, "the program manifest is malformed");
   }
   if (message.format_version() != kManifestFormatVersion ||
-      message.semantics_version() != kSemanticsVersion) {
-    throw Error(ErrorCode::kInvalidInput,
-                fmt::format("the program manifest has format version {} and semantics version {}, "
-                            "expected {} and {}; use the Heddle release that submitted the run",
-                            message.format_version(), message.semantics_version(),
-                            kManifestFormatVersion, kSemanticsVersion));
+      message.semantics_version() > kSemanticsVersion) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        fmt::format("the program manifest has format version {} and semantics version {}, "
+                    "expected {} and at most {}; use the Heddle release that submitted the run",
+                    message.format_version(), message.semantics_version(), kManifestFormatVersion,
+                    kSemanticsVersion));
   }
 
   Manifest manifest;

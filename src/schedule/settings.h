@@ -4,8 +4,9 @@
 
 namespace heddle {
 
-// The version of the scheduling rules in docs/semantics.md.
-inline constexpr uint32_t kSemanticsVersion = 1;
+// The version of the scheduling rules in docs/semantics.md. A stored program contains its runtime,
+// which implements its own version, so all earlier versions remain executable.
+inline constexpr uint32_t kSemanticsVersion = 2;
 
 // The settings that the runtime applies to each schedule. They are part of a program's identity.
 struct ScheduleSettings {

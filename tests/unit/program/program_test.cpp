@@ -73,6 +73,14 @@ TEST(ManifestTest, RejectsMalformedBytesAndOtherVersions) {
   EXPECT_THROW(decode_manifest(encode_manifest(make_manifest()) + format_version_99), Error);
 }
 
+TEST(ManifestTest, AcceptsEarlierSemanticsVersionsOnly) {
+  const std::string bytes = encode_manifest(make_manifest());
+  const std::string semantics_version_1 = "\x10\x01";
+  const std::string semantics_version_99 = "\x10\x63";
+  EXPECT_EQ(decode_manifest(bytes + semantics_version_1), make_manifest());
+  EXPECT_THROW(decode_manifest(bytes + semantics_version_99), Error);
+}
+
 TEST(InstructionScanTest, FindsLockPrefixesAndMemoryExchanges) {
   const auto code =
       "\x90"                  // nop
