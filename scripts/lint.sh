@@ -12,6 +12,7 @@ check_files() {
 check_files 'c|cpp|h|proto' clang-format --dry-run --Werror
 check_files sh shellcheck .ci/run
 /usr/bin/python3 -m mypy .
+/usr/bin/python3 scripts/check_layers.py src
 
 # Debian 12 has no ruff package.
 PATH=$PWD/build/tools/bin:$PATH

@@ -3,8 +3,6 @@
 #include <spdlog/logger.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
-#include <array>
-
 #include "base/log_handler.h"
 #include "base/text.h"
 
@@ -36,16 +34,10 @@ void write_log_line(spdlog::level::level_enum level, std::string_view message, L
 }  // namespace
 
 void set_log_level(LogLevel level) {
-  constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
-                                  spdlog::level::err, spdlog::level::off};
-  get_logger().set_level(kLevels.at(static_cast<size_t>(level)));
+  get_logger().set_level(level == LogLevel::kInfo ? spdlog::level::info : spdlog::level::warn);
 }
 
 void set_log_handler(LogHandler handler) { log_handler = std::move(handler); }
-
-void log_debug(std::string_view message, LogFields fields) {
-  write_log_line(spdlog::level::debug, message, fields);
-}
 
 void log_info(std::string_view message, LogFields fields) {
   write_log_line(spdlog::level::info, message, fields);

@@ -10,7 +10,7 @@
 
 namespace heddle {
 
-enum class LogLevel { kDebug, kInfo, kWarning, kError, kOff };
+enum class LogLevel { kInfo, kWarning };
 
 struct LogField {
   LogField(std::string_view key, std::string_view text) : key(key), value(text) {}
@@ -23,10 +23,9 @@ struct LogField {
 
 using LogFields = std::initializer_list<LogField>;
 
-// Sets the lowest level that is written. The default is kOff; server processes set kInfo.
+// Sets the lowest level that is written. Until the first call, nothing is written.
 void set_log_level(LogLevel level);
 
-void log_debug(std::string_view message, LogFields fields = {});
 void log_info(std::string_view message, LogFields fields = {});
 void log_warning(std::string_view message, LogFields fields = {});
 void log_error(std::string_view message, LogFields fields = {});

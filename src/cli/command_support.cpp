@@ -7,9 +7,9 @@
 #include <fstream>
 
 #include "base/text.h"
+#include "cli/submission.h"
 #include "cluster/embedded_server.h"
 #include "report/text_report.h"
-#include "suite/submission.h"
 #include "web/client_views.h"
 
 namespace heddle {

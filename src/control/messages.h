@@ -17,7 +17,11 @@
 
 namespace heddle::control {
 
-inline constexpr uint32_t kProtocolVersion = 1;
+// A stored program keeps the runtime that it was submitted with, so an executor speaks every
+// version from kMinProtocolVersion on. A version may add fields in visit_fields, but must not
+// change the layout of a struct that has no visit_fields.
+inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kMinProtocolVersion = 1;
 inline constexpr int kControlDescriptor = 200;
 inline constexpr int kScratchDescriptor = 202;  // The directory in which the program may write.
 inline constexpr const char* kControlVariable = "HEDDLE_CONTROL";
@@ -79,6 +83,9 @@ struct FindingSite {
   void visit_fields(auto& visit) { visit(thread, description, object, stack); }
 };
 
+// The FindingSite::description of a call of free.
+inline constexpr const char* kFreeDescription = "free";
+
 // A finding before symbolization and suppression.
 struct RawFinding {
   Outcome kind = Outcome::kPass;
@@ -99,6 +106,13 @@ struct Step {
   uint8_t memory_order = 0;  // A std::memory_order, for an atomic operation.
   bool is_forced = false;
   bool is_preemption = false;
+};
+
+// The high 64 bits of a 16-byte atomic object, before and after one step.
+struct HighWords {
+  uint64_t step_index = 0;
+  uint64_t value = 0;
+  uint64_t stored_value = 0;
 };
 
 enum class ScheduleStatus : uint8_t {
@@ -132,10 +146,13 @@ struct ScheduleResult {
   std::vector<RawFinding> findings;  // Ordered as in Record.
   std::string output;                // The end of stdout and stderr; Mode::kReplay only.
   std::vector<Step> steps;
-  std::vector<Stack> step_stacks;  // Where each step's visible operation was called.
+  std::vector<Stack> step_stacks;     // Where each step's visible operation was called.
+  std::vector<HighWords> high_words;  // With TraceDetail::kStepsAndStacks, by ascending step.
+  uint32_t protocol_version = kProtocolVersion;  // Of the runtime. The executor sets it from Hello.
 
   void visit_fields(auto& visit) {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks);
+    if (visit.protocol_version >= 2) visit(high_words);
   }
 };
 

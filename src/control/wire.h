@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include "control/messages.h"
 
 namespace heddle::control {
 
@@ -20,6 +21,8 @@ template <typename Codec>
 class FieldVisitor {
  public:
   void operator()(auto&... fields) { (visit_field(fields), ...); }
+
+  uint32_t protocol_version = kProtocolVersion;
 
  private:
   template <typename Field>
@@ -87,8 +90,10 @@ inline bool transfer_all(auto transfer, int socket, char* data, size_t size) {
 
 // Returns false if the peer has closed `socket`.
 template <typename Message>
-bool send_message(int socket, const Message& message) {
+bool send_message(int socket, const Message& message,
+                  uint32_t protocol_version = kProtocolVersion) {
   Encoder encoder;
+  encoder.protocol_version = protocol_version;
   uint32_t size = 0;
   encoder(size, const_cast<Message&>(message));
   size = encoder.bytes.size() - sizeof size;
@@ -98,13 +103,14 @@ bool send_message(int socket, const Message& message) {
 
 // Returns false at end of file or on a malformed message. Field values are not validated.
 template <typename Message>
-bool receive_message(int socket, Message& message) {
+bool receive_message(int socket, Message& message, uint32_t protocol_version = kProtocolVersion) {
   uint32_t size = 0;
   if (!transfer_all(::recv, socket, reinterpret_cast<char*>(&size), sizeof size)) return false;
   if (size > kMaxMessageBytes) return false;
   std::string bytes(size, '\0');
   if (!transfer_all(::recv, socket, bytes.data(), size)) return false;
   Decoder decoder;
+  decoder.protocol_version = protocol_version;
   decoder.bytes = bytes;
   decoder(message);
   return decoder.is_valid && decoder.bytes.empty();

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/error.h"
@@ -40,30 +41,48 @@ std::string describe_step_object(const control::Step& step, Symbolizer& symboliz
                       : describe_address(step.object, symbolizer);
 }
 
-std::string describe_step_value(const control::Step& step, Symbolizer& symbolizer) {
+// `high_words` is null unless the step is an atomic operation on 16 bytes.
+std::string describe_step_value(const control::Step& step, const control::HighWords* high_words,
+                                Symbolizer& symbolizer) {
   if (step.operation == OperationKind::kThreadCreate ||
       step.operation == OperationKind::kThreadStart)
     return "";
   std::string value = describe_number(step.value, symbolizer);
   if (!is_atomic_operation(step.operation)) return step.value == 0 ? "" : value;
-  if (step.operation == OperationKind::kAtomicLoad) return value;
   std::string stored_value = describe_number(step.stored_value, symbolizer);
+  bool is_changed = step.value != step.stored_value;
+  if (high_words != nullptr) {
+    const auto append_high_word = [&](std::string& text, uint64_t word) {
+      text = fmt::format("{{{}, {}}}", text, describe_number(word, symbolizer));
+    };
+    append_high_word(value, high_words->value);
+    append_high_word(stored_value, high_words->stored_value);
+    is_changed |= high_words->value != high_words->stored_value;
+  }
+  if (step.operation == OperationKind::kAtomicLoad) return value;
   if (step.operation == OperationKind::kAtomicStore) return stored_value;
-  return value + (step.value == step.stored_value ? ", unchanged" : " -> " + stored_value);
+  return value + (is_changed ? " -> " + stored_value : ", unchanged");
 }
 
-TraceStep resolve_step(const control::Step& step, const control::Stack& stack,
+const control::HighWords* find_high_words(const control::ScheduleResult& result, size_t index) {
+  const auto words =
+      std::ranges::lower_bound(result.high_words, index, {}, &control::HighWords::step_index);
+  return words != result.high_words.end() && words->step_index == index ? &*words : nullptr;
+}
+
+TraceStep resolve_step(const control::ScheduleResult& result, size_t index,
                        Symbolizer& symbolizer) {
+  const control::Step& step = result.steps[index];
   static constexpr std::array kMemoryOrderNames = {"relaxed", "consume", "acquire",
                                                    "release", "acq_rel", "seq_cst"};
   const bool has_order =
       is_atomic_operation(step.operation) && step.memory_order < kMemoryOrderNames.size();
-  const std::vector<Frame> frames = symbolizer.resolve_stack(stack);
+  const std::vector<Frame> frames = symbolizer.resolve_stack(result.step_stacks[index]);
   const std::string location = format_location(frames);
   return {.thread = step.thread,
           .operation = get_operation_name(step.operation),
           .object = describe_step_object(step, symbolizer),
-          .value = describe_step_value(step, symbolizer),
+          .value = describe_step_value(step, find_high_words(result, index), symbolizer),
           .memory_order = has_order ? kMemoryOrderNames[step.memory_order] : "",
           .location = location,
           .function = location.empty() ? "" : find_user_frame(frames)->function,
@@ -115,7 +134,7 @@ Trace capture_trace(const Program& program, const Prefix& prefix,
   Trace trace{.record = builder.build_record(prefix, result), .output = result.output};
   result.step_stacks.resize(result.steps.size());
   for (size_t index = 0; index < result.steps.size(); ++index) {
-    trace.steps.push_back(resolve_step(result.steps[index], result.step_stacks[index], symbolizer));
+    trace.steps.push_back(resolve_step(result, index, symbolizer));
   }
 
   if (const auto mismatch = history.find_mismatch(prefix, result.steps)) {

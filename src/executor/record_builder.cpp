@@ -43,6 +43,17 @@ bool is_grouping_site(const control::RawFinding& raw, size_t index) {
   return !is_join_site(raw.sites[index]) || std::ranges::all_of(raw.sites, is_join_site);
 }
 
+// One premature free gives a finding for each access to the object and for each block that it owns.
+// Returns a key that those findings of one schedule share, or nothing if `raw` involves no free.
+std::optional<std::string> make_premature_free_key(const control::RawFinding& raw) {
+  if (!is_memory_finding(raw) || raw.sites.size() < 2 ||
+      (raw.sites[0].description != control::kFreeDescription &&
+       raw.sites[1].description != control::kFreeDescription)) {
+    return std::nullopt;
+  }
+  return fmt::format("{} {} {}", raw.sites[0].thread, raw.sites[1].thread, raw.message);
+}
+
 }  // namespace
 
 Record make_diverged_record(Prefix prefix, Divergence divergence) {
@@ -128,6 +139,12 @@ Record RecordBuilder::build_record(Prefix prefix, control::ScheduleResult& resul
                 .reached_step_limit = summary.reached_step_limit,
                 .fairness_excluded_choice = summary.fairness_excluded_choice};
   std::set<std::string> matched_rules;
+  std::set<std::string> premature_free_keys;
+  const auto is_consequence = [&](const control::RawFinding& raw) {
+    const std::optional<std::string> key = make_premature_free_key(raw);
+    // The stored records of version 1 have all findings, and a resumed run must repeat them.
+    return result.protocol_version >= 2 && key && !premature_free_keys.insert(*key).second;
+  };
   for (const control::RawFinding& raw : result.findings) {
     const ResolvedFinding& resolved = resolve_finding(raw);
     const auto is_same_bug = [&](const Finding& other) {
@@ -135,7 +152,7 @@ Record RecordBuilder::build_record(Prefix prefix, control::ScheduleResult& resul
     };
     if (!resolved.suppression.empty()) {
       matched_rules.insert(resolved.suppression);
-    } else if (record.findings.size() < kMaxRecordFindingCount &&
+    } else if (!is_consequence(raw) && record.findings.size() < kMaxRecordFindingCount &&
                std::ranges::none_of(record.findings, is_same_bug)) {
       record.findings.push_back(resolved.finding);
     }

@@ -88,7 +88,9 @@ void TestProcess::receive_or_fail(auto& message) {
       !wait_until_readable(socket_.get(), process_->get_process_id())) {
     fail_process("was stopped or blocked in a system call");
   }
-  if (!control::receive_message(socket_.get(), message)) fail_process("ended without a response");
+  if (!control::receive_message(socket_.get(), message, protocol_version_)) {
+    fail_process("ended without a response");
+  }
 }
 
 pid_t TestProcess::start_process() {
@@ -120,7 +122,8 @@ pid_t TestProcess::start_process() {
 
   control::Hello hello;
   receive_or_fail(hello);
-  if (hello.protocol_version != control::kProtocolVersion ||
+  if (hello.protocol_version < control::kMinProtocolVersion ||
+      hello.protocol_version > control::kProtocolVersion ||
       hello.semantics_version > kSemanticsVersion) {
     stop_process();
     throw Error(ErrorCode::kUnavailable,
@@ -129,6 +132,7 @@ pid_t TestProcess::start_process() {
                             hello.protocol_version, hello.semantics_version,
                             control::kProtocolVersion, kSemanticsVersion));
   }
+  protocol_version_ = hello.protocol_version;
   return process_->get_process_id();
 }
 
@@ -150,8 +154,9 @@ std::vector<control::ScheduleResult> TestProcess::exchange_batch(
   is_scratch_modified_ = false;
 
   is_configured_ = is_configured_ ||
-                   control::send_message(socket_.get(), control::Configuration{mode_, settings});
-  if (!is_configured_ || !control::send_message(socket_.get(), request)) {
+                   control::send_message(socket_.get(), control::Configuration{mode_, settings},
+                                         protocol_version_);
+  if (!is_configured_ || !control::send_message(socket_.get(), request, protocol_version_)) {
     fail_process("did not accept a request");
   }
   control::BatchResponse response;
@@ -162,6 +167,7 @@ std::vector<control::ScheduleResult> TestProcess::exchange_batch(
   current_cpu_seconds_ =
       std::max(current_cpu_seconds_, static_cast<double>(response.cpu_time_us) / 1e6);
   for (control::ScheduleResult& result : response.results) {
+    result.protocol_version = protocol_version_;
     is_scratch_modified_ = is_scratch_modified_ || result.summary.modified_files;
     if (result.output.size() > settings.max_output_bytes) {
       result.output.erase(0, result.output.size() - settings.max_output_bytes);

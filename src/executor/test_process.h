@@ -52,6 +52,7 @@ class TestProcess {
   std::unique_ptr<SandboxedProcess> process_;
 
   FileDescriptor socket_;
+  uint32_t protocol_version_ = control::kProtocolVersion;  // Of the program's runtime.
   bool is_configured_ = false;
   bool is_scratch_modified_ = false;
   std::vector<control::Module> modules_;

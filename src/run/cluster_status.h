@@ -49,10 +49,27 @@ struct CoordinatorStatus {
   }
 };
 
+// The values are sent between nodes.
+enum class EtcdHealth : uint8_t {
+  kHealthy = 0,     // It answers a linearizable read, so it has a leader and has caught up.
+  kRecovering = 1,  // It answers with an error.
+  kUnreachable = 2,
+  kUnknown = 3,  // No coordinator has probed it.
+};
+
+struct EtcdMemberStatus {
+  std::string node_name;
+  EtcdHealth health = EtcdHealth::kUnknown;
+  std::string error;
+
+  void visit_fields(auto& visit) { visit(node_name, health, error); }
+};
+
 struct ClusterStatus {
   std::vector<CoordinatorStatus> coordinators;
   std::vector<StorageStatus> storage_nodes;
   std::vector<WorkerStatus> workers;  // Those that any coordinator heard in the last hour.
+  std::vector<EtcdMemberStatus> etcd_members;
 };
 
 }  // namespace heddle

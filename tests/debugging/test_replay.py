@@ -110,3 +110,18 @@ def test_bug_with_another_trace_than_the_stored_one_diverges(client):
     replay = ("replay", "--prefix", "root", json.loads(report)["run_id"])
     run_on_cpu(0, 1, *replay)
     assert "expected: the stored fingerprint" in run_on_cpu(1, 3, *replay)
+
+
+def test_16_byte_atomic_shows_both_halves():
+    binary = compile_text("""
+        int node;
+        _Atomic struct Tagged { int* pointer; long tag; } head;
+        int main(void) {
+          head = (struct Tagged){&node, 7};
+          struct Tagged expected = head, desired = {&node, 8};
+          __atomic_compare_exchange(&head, &expected, &desired, 0, 5, 5);
+        }
+    """)
+    result = run_heddle("replay", "--prefix=root", "--format=json", "--", binary, exit_codes=(0,))
+    values = [step["value"] for step in json.loads(result.stdout)["steps"][:3]]
+    assert values == ["{&node, 7}", "{&node, 7}", "{&node, 7} -> {&node, 8}"]

@@ -118,3 +118,16 @@ def test_undeclared_file_is_a_refusal_and_not_a_bug(client, tmp_path):
     # The "/." keeps a path below /tmp from being mapped to the scratch directory.
     result = client.run_command("run", "--", binary, f"/.{tmp_path}/input.txt", exit_codes=(3,))
     assert "input.txt" in result.stdout
+
+
+def test_suppressed_use_after_free_does_not_hide_the_next_one(client, tmp_path):
+    (tmp_path / "suppressions.txt").write_text("race:read_first\n")
+    source = """#include <stdlib.h>
+        void read_first(volatile int* block) { block[4]; }
+        void read_second(volatile int* block) { block[5]; }
+        int main(void) { int* data = malloc(64); free(data); read_first(data); read_second(data); }
+    """
+    binary = compile_text(source, flags=["-O0"])
+    for options, line in (((), 2), (("--suppressions", tmp_path / "suppressions.txt"), 3)):
+        bugs = client.explore_program(binary, options=options).get_program()["bugs"]
+        assert [bug["location"] for bug in bugs] == [f"program.c:{line}, program.c:4"]

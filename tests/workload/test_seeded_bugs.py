@@ -33,6 +33,7 @@ def test_bug_is_found_at_its_minimal_bound(client, bound, kind):
     bugs = run.get_program()["bugs"]
     assert (run.exit_code, run.report["status"]) == (1, "complete")
     assert {bug["preemption_count"] for bug in bugs} == {bound}
+    assert [bug["kind"] for bug in bugs].count("use_after_free") <= 1
     assert ("root", 0, "pass") in run.list_schedules()
     replay_bug(next(bug for bug in bugs if bug["kind"] == kind), command)
 

@@ -97,7 +97,7 @@ control::FindingSite RaceReporter::describe_access(const WordAccess& access,
                                                    uint64_t address) const {
   static constexpr std::array kNames = {"read", "write", "atomic read", "atomic write"};
   const auto kind = static_cast<size_t>(access.kind);
-  std::string description = "free";
+  std::string description = control::kFreeDescription;
   if (kind < kNames.size()) {
     description = std::string(kNames[kind]) + " of " + std::to_string(access.access_size) +
                   (access.access_size == 1 ? " byte" : " bytes");

@@ -11,12 +11,17 @@ using control::TraceDetail;
 
 void execute_traced_step(Scheduler& scheduler, ThreadId thread, TraceDetail trace_detail,
                          ScheduleResult& result) {
+  bool needs_high_words = false;
   if (trace_detail == TraceDetail::kStepsAndStacks) {
     const ThreadId running =
         thread == kSpuriousFailureChoice ? scheduler.get_progress().previous_thread : thread;
     result.step_stacks.push_back(get_thread_stack(scheduler, running));
+    needs_high_words = scheduler.get_thread(running).request.header.size == sizeof(Word);
   }
   const control::Step step = scheduler.execute_step(thread);
+  if (needs_high_words && is_atomic_operation(step.operation)) {
+    result.high_words.emplace_back(scheduler.get_high_words()).step_index = result.steps.size();
+  }
   if (trace_detail != TraceDetail::kNone) result.steps.push_back(step);
 }
 

@@ -139,6 +139,10 @@ Word Scheduler::execute_operation(ThreadId thread, control::Step* step) {
   if (step == nullptr) return reply;
   note_step(operation, old_state, reply);
   if (is_atomic_operation(kind)) step->stored_value = static_cast<uint64_t>(operation.state);
+  if (size == sizeof(Word)) {
+    high_words_ = {.value = static_cast<uint64_t>(old_state >> 64),
+                   .stored_value = static_cast<uint64_t>(operation.state >> 64)};
+  }
   if (kind == OperationKind::kThreadCreate) {
     step->object = static_cast<uint64_t>(reply);
     add_thread(thread, step->object);

@@ -55,6 +55,8 @@ class Scheduler {
   // Call these two alternately, until prepare_step returns null.
   const Choice* prepare_step();
   control::Step execute_step(ThreadId thread);
+  // Of the last step on a 16-byte object, without its step_index.
+  const control::HighWords& get_high_words() const { return high_words_; }
 
   // After a rollback of the undo log to a position before a call of prepare_step.
   void resume_after_rollback();
@@ -115,6 +117,7 @@ class Scheduler {
   ThreadSet blocking_threads_;  // Those whose next operation may block.
   std::array<SuspendedThread, kMaxThreadCount> threads_{};
   Choice choice_;
+  control::HighWords high_words_;
   std::optional<Ending> ending_;
 };
 

@@ -1,4 +1,4 @@
-#include "suite/submission.h"
+#include "cli/submission.h"
 
 #include <fmt/core.h>
 
