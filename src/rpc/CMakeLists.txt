@@ -1,4 +1,4 @@
-pkg_check_modules(grpc REQUIRED IMPORTED_TARGET grpc++)
+pkg_check_modules(grpc REQUIRED IMPORTED_TARGET grpc++ absl_synchronization)
 
 heddle_add_component(rpc
   SOURCES grpc_client.cpp grpc_server.cpp handler_table.cpp in_process_transport.cpp

@@ -15,13 +15,15 @@
 namespace heddle {
 namespace {
 
-grpc::ChannelArguments make_channel_arguments(const std::string& node_name) {
+grpc::ChannelArguments make_channel_arguments(const std::string& node_name,
+                                              bool keeps_idle_connection_alive) {
   grpc::ChannelArguments arguments;
   // The certificate must name the node, whatever address or proxy leads to it.
   arguments.SetSslTargetNameOverride(node_name);
   arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 5'000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 10'000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, keeps_idle_connection_alive);
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 1'000);
@@ -54,12 +56,14 @@ struct UnaryCall {
 struct GrpcClient::State : std::enable_shared_from_this<State> {
   explicit State(EventLoop& loop) : loop(loop) {}
 
-  grpc::GenericStub& get_stub(const std::string& node_name) {
-    if (!stubs.contains(node_name)) {
-      stubs.emplace(node_name, grpc::CreateCustomChannel(addresses.at(node_name), credentials,
-                                                         make_channel_arguments(node_name)));
+  const std::shared_ptr<grpc::Channel>& get_channel(const std::string& node_name) {
+    std::shared_ptr<grpc::Channel>& channel = channels[node_name];
+    if (!channel) {
+      channel = grpc::CreateCustomChannel(
+          addresses.at(node_name), credentials,
+          make_channel_arguments(node_name, keeps_idle_connections_alive));
     }
-    return stubs.at(node_name);
+    return channel;
   }
 
   void begin_call(grpc::ClientContext& context) {
@@ -102,9 +106,10 @@ struct GrpcClient::State : std::enable_shared_from_this<State> {
   EventLoop& loop;
   NodeAddresses addresses;
   Headers headers;
+  bool keeps_idle_connections_alive = false;  // etcd closes a connection that pings while idle.
   std::shared_ptr<grpc::ChannelCredentials> credentials;
   grpc::CompletionQueue queue;
-  std::map<std::string, grpc::GenericStub> stubs;
+  std::map<std::string, std::shared_ptr<grpc::Channel>> channels;
   std::thread polling_thread;
 
   std::mutex mutex;
@@ -152,7 +157,7 @@ struct GrpcClient::Stream : std::enable_shared_from_this<Stream> {
 GrpcClient::GrpcClient(EventLoop& loop, NodeAddresses addresses,
                        const std::optional<TlsIdentity>& identity, Headers headers)
     : state_(std::make_shared<State>(loop)) {
-  redirect_grpc_log();
+  configure_grpc();
   state_->addresses = std::move(addresses);
   state_->headers = std::move(headers);
   state_->credentials = make_channel_credentials(identity);
@@ -167,6 +172,13 @@ GrpcClient::~GrpcClient() {
   }
   state_->queue.Shutdown();
   state_->polling_thread.join();
+}
+
+void GrpcClient::connect_to_nodes() {
+  state_->keeps_idle_connections_alive = true;
+  for (const auto& [node_name, address] : state_->addresses) {
+    state_->get_channel(node_name)->GetState(/*try_to_connect=*/true);
+  }
 }
 
 void GrpcClient::send_request(const std::string& node_name, const std::string& path,
@@ -186,8 +198,9 @@ void GrpcClient::send_request(const std::string& node_name, const std::string& p
   const auto call = std::make_shared<UnaryCall>();
   call->context.set_deadline(gpr_time_from_millis(timeout_ms, GPR_TIMESPAN));
   state_->begin_call(call->context);
-  call->reader = state_->get_stub(node_name).PrepareUnaryCall(
-      &call->context, path, make_byte_buffer(request), &state_->queue);
+  call->reader =
+      grpc::GenericStub(state_->get_channel(node_name))
+          .PrepareUnaryCall(&call->context, path, make_byte_buffer(request), &state_->queue);
   call->reader->StartCall();
   void* tag = make_completion_tag(
       [state = state_.get(), call, node_name, on_response = std::move(on_response)](bool) mutable {
@@ -205,7 +218,7 @@ void GrpcClient::read_stream(const std::string& node_name, const std::string& pa
   stream->on_message = std::move(on_message);
   stream->on_end = std::move(on_end);
   stream->request = make_byte_buffer(request);
-  grpc::GenericStub& stub = state_->get_stub(node_name);
+  grpc::GenericStub stub(state_->get_channel(node_name));
   state_->begin_call(stream->context);
   stream->call = stub.PrepareCall(&stream->context, path, &state_->queue);
   stream->call->StartCall(stream->make_step_tag(&Stream::write_request));

@@ -28,6 +28,10 @@ class GrpcClient {
              Headers headers);
   ~GrpcClient();
 
+  // Connects to all nodes now, in the background, and probes the connections even while they are
+  // idle. Call it before the first request.
+  void connect_to_nodes();
+
   // As Transport::send_request.
   void send_request(const std::string& node_name, const std::string& path,
                     const std::string& request, int64_t timeout_ms,

@@ -196,7 +196,7 @@ GrpcServer::GrpcServer(EventLoop& loop, const HandlerTable& handlers,
                        const std::string& listen_address,
                        const std::optional<TlsIdentity>& identity)
     : state_(std::make_shared<State>(loop, handlers)) {
-  redirect_grpc_log();
+  configure_grpc();
   state_->uses_tls = identity.has_value();
   grpc::ServerBuilder builder;
   builder.AddListeningPort(listen_address, make_server_credentials(identity), &state_->port);

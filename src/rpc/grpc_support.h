@@ -1,6 +1,7 @@
 // Internal to src/rpc: the parts of gRPC's asynchronous API that the client and the server share.
 #pragma once
 
+#include <absl/synchronization/mutex.h>
 #include <grpc/support/log.h>
 #include <grpcpp/completion_queue.h>
 #include <grpcpp/support/byte_buffer.h>
@@ -38,7 +39,9 @@ inline void poll_completions(grpc::CompletionQueue& queue) {
   }
 }
 
-inline void redirect_grpc_log() {
+inline void configure_grpc() {
+  // Debian's Abseil checks the order of all locks by default, under one global spin lock.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   gpr_set_log_function([](gpr_log_func_args* entry) {
     log_warning("gRPC error", {{"cause", entry->message}});
   });

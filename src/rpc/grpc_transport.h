@@ -22,6 +22,8 @@ class GrpcTransport final : public Transport {
     handlers_.register_handler(path, allowed_roles, std::move(handler));
   }
 
+  void connect_to_nodes() { client_.connect_to_nodes(); }
+
   const HandlerTable& get_handlers() const { return handlers_; }
 
  private:
