@@ -9,6 +9,9 @@ namespace {
 
 // After this long without a response, the next node is asked too.
 constexpr int64_t kHedgeDelayMs = 250;
+// The delay for an artifact, if the preferred node has just answered. That node is then busy rather
+// than down: all workers download a new program at once, and early hedges would triple the load.
+constexpr int64_t kBusyHedgeDelayMs = 3'000;
 
 struct FetchedBatch {
   std::vector<FetchedObject> objects;
@@ -87,7 +90,7 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
               },
               on_batch);
         }));
-    replicas_.scope.post_task(kHedgeDelayMs, [weak = weak_from_this(), round = round_] {
+    replicas_.scope.post_task(choose_hedge_delay_ms(), [weak = weak_from_this(), round = round_] {
       const auto fetch = weak.lock();
       if (fetch && fetch->round_.number == round.number &&
           fetch->round_.asked_count == round.asked_count) {
@@ -96,9 +99,16 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
     });
   }
 
+  int64_t choose_hedge_delay_ms() const {
+    const bool has_recent_response =
+        replicas_.last_fetch_time_ms > replicas_.get_time_ms() - kHedgeDelayMs;
+    return run_id_.empty() && has_recent_response ? kBusyHedgeDelayMs : kHedgeDelayMs;
+  }
+
   void handle_batch(size_t node, Result<FetchedBatch> batch) {
     if (batch.is_ok() && !batch.get_value().objects.empty()) {
       replicas_.preferred_node_index = node;
+      replicas_.last_fetch_time_ms = replicas_.get_time_ms();
       std::ranges::move(batch.get_value().objects, std::back_inserter(objects_));
       return fetch_remainder();
     }

@@ -30,6 +30,7 @@ class ReplicaSet {
   const int64_t timeout_ms;
   std::vector<uint64_t> unanswered_write_bytes;  // By node.
   size_t preferred_node_index;                   // The node that answered the last read first.
+  std::optional<int64_t> last_fetch_time_ms;     // When it answered.
   OperationQueue block_uploads;
   OperationQueue block_downloads;
   TaskScope scope;
