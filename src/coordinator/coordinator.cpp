@@ -77,9 +77,11 @@ class Coordinator::Service {
 
   void handle_heartbeat(v1::HeartbeatRequest request, Callback<v1::HeartbeatResponse> respond) {
     heartbeat_counter_.add_value();
-    const bool has_spare_slot = std::ranges::any_of(request.slots(), is_spare_slot);
+    const bool needs_round =
+        !request.is_renewal() &&
+        (scheduler_.has_spare_slot() || std::ranges::any_of(request.slots(), is_spare_slot));
     workers_.handle_heartbeat(std::move(request), std::move(respond), membership_.is_member());
-    if (has_spare_slot || scheduler_.has_spare_slot()) scheduler_.request_round();
+    if (needs_round) scheduler_.request_round();
   }
 
   void handle_worker_event(const std::string& worker_name, const v1::WorkerEvent& event) {

@@ -12,6 +12,8 @@ constexpr double kMaxWeightRatio = 4;
 // receiving program has this much work left per slot.
 constexpr double kImbalanceRatio = 2;
 constexpr double kMinRebalancedWorkMs = 10'000;
+// A program whose slots finish it within this many executor starts is the last to get more.
+constexpr double kNearlyFinishedStartupCount = 20;
 
 // Returns the accepted index below `count` with the lowest key.
 std::optional<size_t> find_best_index(size_t count, auto is_accepted, auto get_key) {
@@ -121,6 +123,14 @@ class SlotPlacer {
     return program_shares_[index].slot_count < static_cast<double>(programs_[index].demand);
   }
 
+  bool is_nearly_finished(size_t index) const {
+    const PlacementProgram& program = programs_[index];
+    return program.remaining_core_ms &&
+           *program.remaining_core_ms < kNearlyFinishedStartupCount *
+                                            static_cast<double>(program.startup_ms) *
+                                            program_shares_[index].slot_count;
+  }
+
   void count_slot(const PlacementSlot& slot, int change) {
     if (!is_counted(slot)) return;
     program_shares_[*slot.program_index].slot_count += change;
@@ -147,7 +157,7 @@ class SlotPlacer {
         [&](size_t index) {
           const size_t run_index = programs_[index].run_index;
           return std::tuple(run_shares_[run_index].get_need_key(), run_index,
-                            program_shares_[index].get_need_key());
+                            is_nearly_finished(index), program_shares_[index].get_need_key());
         });
   }
 

@@ -27,6 +27,7 @@ struct PlacementProgram {
   uint64_t demand = 0;  // The number of slots that it can keep busy.
   std::optional<double> remaining_core_ms;
   int64_t service_core_ms = 0;
+  int64_t startup_ms = 0;  // Of a cold executor; 0 if unknown.
   std::set<std::string> excluded_workers;
 };
 

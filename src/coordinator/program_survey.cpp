@@ -89,7 +89,7 @@ class PassSurveyor {
         max_remaining_ms = std::max(max_remaining_ms, handle.get_remaining_ms());
       } else if (context_.now_ms - lease.start_time_ms < kEstimateTimeoutMs) {
         survey_.awaits_estimate |=
-            !lease.report.has_estimate() || handle.get_remaining_ms() > 4 * kCoarsePieceMs;
+            !lease.report.has_estimate() || handle.get_remaining_ms() > 2 * kCoarsePieceMs;
       }
     }
     if (max_remaining_ms < context_.lease_timeout_ms) deferred_ = {};

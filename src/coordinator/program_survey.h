@@ -10,7 +10,7 @@
 namespace heddle {
 
 // A lower pass is split into pieces of this duration before a higher pass gets a slot.
-inline constexpr int64_t kCoarsePieceMs = 500;
+inline constexpr int64_t kCoarsePieceMs = 1'000;
 
 struct RoundContext {
   EventLoop& loop;

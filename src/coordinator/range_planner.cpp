@@ -114,7 +114,7 @@ class GrantPlanner {
   }
 
   // Gives each idle slot to the lease whose pieces then remain longest. A cold slot needs a piece
-  // that outlasts the start of its executor, or it would delay the finish.
+  // that outlasts the start of its executor; otherwise it first warms up without a range.
   void plan_splits(const PassSurvey& pass, int64_t min_piece_ms) {
     if (idle_slots_.empty()) return;
     std::vector<Split> heap;
@@ -130,7 +130,7 @@ class GrantPlanner {
     while (!heap.empty() && !idle_slots_.empty()) {
       const int64_t startup_ms =
           idle_slots_.front().get_report().is_warm() ? 0 : survey_.startup_ms;
-      if (heap.front().get_next_piece_ms() < std::max(min_piece_ms, startup_ms / 2)) return;
+      if (heap.front().get_next_piece_ms() < std::max(min_piece_ms, 2 * startup_ms)) return;
       std::ranges::pop_heap(heap, {}, &Split::get_next_piece_ms);
       Split& split = heap.back();
       if (split.piece_count >= split.handle.lease->report.max_piece_count()) {

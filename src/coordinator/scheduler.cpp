@@ -12,17 +12,23 @@ constexpr int64_t kPeriodicRoundIntervalMs = 250;
 // A schedule that failed on fewer than three workers waits this long for an absent one. It counts
 // rounds, so that a pause or a clock jump of the coordinator does not use it up.
 constexpr int64_t kMaxAbsentRoundCount = 600'000 / kPeriodicRoundIntervalMs;
-// The cost of a round is linear in the slots and programs, so its spacing is too.
-constexpr int64_t kRoundItemsPerMs = 100;
-// The shortest piece grows with the cluster, which bounds the rate of grants.
+// A round costs about 3 us per slot and program, so this spacing limits rounds to 12% of a core.
+constexpr int64_t kRoundItemsPerMs = 40;
+// The shortest piece grows with the number of busy slots, which bounds the rate of grants, and so
+// that of urgent heartbeats and of chunks, whatever the size of the cluster.
 constexpr int64_t kMinPieceMs = 5;
-constexpr int64_t kMaxGrantsPerMs = 4;
+constexpr int64_t kMaxGrantsPerMs = 1;
 constexpr int64_t kFirstEstimateDelayMs = 3'000;
 constexpr int64_t kMinEstimatedTimeMs = 30'000;
 constexpr int64_t kMinEstimateBudgetMs = 300;
 constexpr int64_t kMaxEstimateBudgetMs = 6'000;
 
 bool is_exploring(const ActiveRun& run) { return run.get_info().phase == RunPhase::kExploring; }
+
+bool has_program(const ActiveRun& run, const v1::ProgramReference& reference) {
+  return run.get_info().generation == reference.generation() &&
+         reference.program_index() < run.get_programs().size();
+}
 
 PlacementRun describe_run(const RunInfo& run, uint32_t slot_count) {
   PlacementRun description{run.options.priority, run.options.max_slots};
@@ -40,6 +46,7 @@ PlacementProgram describe_program(const ProgramSurvey& survey, size_t run_index,
   PlacementProgram description{.run_index = run_index,
                                .demand = program.busy_slot_count,
                                .service_core_ms = program.service_core_ms,
+                               .startup_ms = survey.startup_ms,
                                .excluded_workers = survey.failing_workers};
   if (const auto work = program.estimate_remaining_work())
     description.remaining_core_ms = work->core_ms;
@@ -112,10 +119,7 @@ void request_estimate(const ActiveRun& run, const ProgramSurvey& survey, int64_t
 
 ProgramState* find_program(const ActiveRunMap& runs, const v1::ProgramReference& reference) {
   const auto run = runs.find(reference.run_id());
-  if (run == runs.end() || run->second->get_info().generation != reference.generation() ||
-      reference.program_index() >= run->second->get_programs().size()) {
-    return nullptr;
-  }
+  if (run == runs.end() || !has_program(*run->second, reference)) return nullptr;
   return &run->second->get_programs()[reference.program_index()];
 }
 
@@ -188,7 +192,8 @@ RoundContext Scheduler::update_workers() {
   const bool is_member = membership_.is_member();
   bool has_live_worker = false;
   slot_count_ = 0;
-  has_spare_slot_ = false;
+  int64_t spare_slot_count = 0;
+  auto absence = absent_round_counts_.begin();
   for (auto& [name, worker] : workers_.get_workers()) {
     worker.is_live = worker.get_silence_ms(context.now_ms) <= options_.lease_timeout_ms;
     worker.is_drained = catalog_.get_drained_workers().contains(name);
@@ -198,16 +203,18 @@ RoundContext Scheduler::update_workers() {
     has_live_worker |= worker.is_live && !worker.get_heartbeat().is_link_failing();
     if (worker.accepts_work()) {
       slot_count_ += worker.get_heartbeat().slots_size();
-      has_spare_slot_ |= std::ranges::any_of(worker.get_heartbeat().slots(), is_spare_slot);
+      spare_slot_count += std::ranges::count_if(worker.get_heartbeat().slots(), is_spare_slot);
     }
-    if (worker.is_live) absent_round_counts_[name] = 0;
+    if (worker.is_live)
+      absence = std::next(absent_round_counts_.insert_or_assign(absence, name, 0));
     context.retry_candidates.live_count += worker.is_live && !worker.is_drained;
   }
   for (const auto& [name, round_count] : absent_round_counts_) {
     if (!catalog_.get_drained_workers().contains(name))
       context.retry_candidates.names.push_back(name);
   }
-  context.min_piece_ms = std::max(kMinPieceMs, slot_count_ / kMaxGrantsPerMs);
+  has_spare_slot_ = spare_slot_count > 0;
+  context.min_piece_ms = std::max(kMinPieceMs, (slot_count_ - spare_slot_count) / kMaxGrantsPerMs);
   membership_.set_eligible(has_live_worker && std::ranges::none_of(runs_, [](const auto& entry) {
                              return entry.second->is_recovering() ||
                                     entry.second->get_storage_uptime_ms() == 0;
@@ -221,26 +228,32 @@ Scheduler::RunSurveyMap Scheduler::survey_runs(const RoundContext& context) {
     RunSurvey& survey = surveys[run_id] = {run.get()};
     for (ProgramState& program : run->get_programs()) survey.programs.push_back({&program});
   }
+  const auto find_run_survey = [&](const v1::ProgramReference& reference) -> RunSurvey* {
+    const auto entry = surveys.find(reference.run_id());
+    return entry != surveys.end() && has_program(*entry->second.run, reference) ? &entry->second
+                                                                                : nullptr;
+  };
   for (auto& [name, worker] : workers_.get_workers()) {
     const v1::HeartbeatRequest& heartbeat = worker.get_heartbeat();
     for (int index = 0; worker.accepts_work() && index < heartbeat.slots_size(); ++index) {
       const v1::ProgramReference& reference = heartbeat.slots(index).program();
-      if (find_program(runs_, reference) == nullptr) continue;
-      surveys.at(reference.run_id())
-          .programs[reference.program_index()]
-          .slots.push_back({&worker, static_cast<uint32_t>(index)});
+      RunSurvey* survey = find_run_survey(reference);
+      if (survey == nullptr) continue;
+      survey->programs[reference.program_index()].slots.push_back(
+          {&worker, static_cast<uint32_t>(index)});
     }
     for (const auto& [lease_id, lease] : worker.get_leases()) {
       const v1::ProgramReference& reference = lease.report.program();
-      const ProgramState* program = find_program(runs_, reference);
-      if (program == nullptr || lease.report.pass() >= program->passes.size()) continue;
-      RunSurvey& survey = surveys.at(reference.run_id());
+      RunSurvey* survey = find_run_survey(reference);
+      if (survey == nullptr) continue;
+      ProgramSurvey& program_survey = survey->programs[reference.program_index()];
+      if (lease.report.pass() >= program_survey.program->passes.size()) continue;
       // If storage is down for everyone, another worker would do no better.
       const bool is_expired =
           !worker.is_live || (heartbeat.is_upload_stalled() &&
-                              survey.run->get_storage_uptime_ms() > options_.lease_timeout_ms);
-      survey.has_live_lease |= !is_expired;
-      survey.programs[reference.program_index()].leases.push_back({&worker, &lease, is_expired});
+                              survey->run->get_storage_uptime_ms() > options_.lease_timeout_ms);
+      survey->has_live_lease |= !is_expired;
+      program_survey.leases.push_back({&worker, &lease, is_expired});
     }
   }
   for (auto& [run_id, survey] : surveys) {

@@ -25,6 +25,11 @@ CoordinatorLink::CoordinatorLink(EventLoop& loop, Transport& transport,
 }
 
 void CoordinatorLink::request_heartbeat() {
+  has_urgent_change_ = true;
+  schedule_heartbeat();
+}
+
+void CoordinatorLink::schedule_heartbeat() {
   if (std::exchange(is_send_scheduled_, true)) return;
   scope_.post_jittered_task(backoff_ms_, [this] {
     is_send_scheduled_ = false;
@@ -41,6 +46,7 @@ void CoordinatorLink::add_event(const v1::WorkerEvent& event) {
 void CoordinatorLink::send_heartbeat() {
   v1::HeartbeatRequest request = handlers_.build_heartbeat();
   request.set_sequence(++last_sequence_);
+  request.set_is_renewal(!std::exchange(has_urgent_change_, false));
   request.set_is_link_failing(backoff_ms_ > kMinReconnectBackoffMs);
   for (const uint64_t sequence : unanswered_sequences_) request.add_unanswered_sequences(sequence);
   for (const v1::WorkerEvent& event : unconfirmed_events_) *request.add_events() = event;
@@ -58,7 +64,7 @@ void CoordinatorLink::send_heartbeat() {
       return event.event_number() <= event_number;
     });
     handlers_.apply_commands(response.get_value());
-    if (sequence == last_sequence_ || is_send_deferred_) request_heartbeat();
+    if (sequence == last_sequence_ || is_send_deferred_) schedule_heartbeat();
   };
   call_method(transport_, coordinator_name_, kHeartbeatMethod, request, kHeartbeatTimeoutMs,
               scope_.bind_callback(on_response));

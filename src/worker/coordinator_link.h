@@ -27,6 +27,7 @@ class CoordinatorLink {
   bool is_member() const { return is_connected_ && is_member_; }
 
  private:
+  void schedule_heartbeat();
   void send_heartbeat();
   void handle_failure(const Error& error);
 
@@ -38,6 +39,7 @@ class CoordinatorLink {
   uint64_t last_event_number_ = 0;
   std::set<uint64_t> unanswered_sequences_;
   std::deque<v1::WorkerEvent> unconfirmed_events_;
+  bool has_urgent_change_ = false;
   bool is_send_scheduled_ = false;
   bool is_send_deferred_ = false;  // Until a response frees the window.
   bool is_connected_ = false;

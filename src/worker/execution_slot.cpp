@@ -7,6 +7,9 @@ namespace {
 
 // The cause of a failed preparation, such as a full disk, may be temporary.
 constexpr int64_t kPreparationRetryDelayMs = 2'000;
+// A slot that gets no range this soon starts its executor anyway, so that all executors of a new
+// program start in parallel with the first. A tiny program is finished before that.
+constexpr int64_t kWarmUpDelayMs = 30;
 
 }  // namespace
 
@@ -22,7 +25,7 @@ void ExecutionSlot::assign_program(const v1::AssignCommand& assignment) {
   if (is_same_program(assignment.program(), assignment_.program())) return;
   assignment_ = assignment;
   is_session_stale_ = true;
-  is_warm_ = false;
+  is_warm_ = is_warm_up_due_ = false;
   estimate_budget_ms_ = 0;
   cancel_executor();
   start_next_step();
@@ -65,6 +68,8 @@ void ExecutionSlot::start_next_step() {
     release_session();
   } else if (!session_ && assignment_.has_program()) {
     prepare_session();
+  } else if (std::exchange(is_warm_up_due_, false) && is_prepared() && !is_warm_) {
+    warm_up_executor();
   } else {
     is_step_running_ = false;
   }
@@ -101,7 +106,12 @@ void ExecutionSlot::prepare_session() {
               session->environment->create_executor(*manifest.get_value(), use_replay);
         },
         [this, session](const Result<>& created) {
-          if (!created.is_ok()) {
+          if (created.is_ok()) {
+            scope_.post_task(kWarmUpDelayMs, [this, session] {
+              is_warm_up_due_ |= session_ == session;
+              start_next_step();
+            });
+          } else {
             session->creation_error = created.get_error().what();
             context_.artifacts.invalidate_files();
             scope_.post_task(kPreparationRetryDelayMs, [this, session] {
@@ -115,6 +125,17 @@ void ExecutionSlot::prepare_session() {
         });
   };
   context_.artifacts.fetch_program(assignment_.manifest_id(), on_manifest);
+}
+
+// An error is ignored: if it persists, the first range reports it as a blocked schedule.
+void ExecutionSlot::warm_up_executor() {
+  scope_.run_blocking_task([session = session_] { session->warm_up_executor(); },
+                           [this](const Result<>&) {
+                             if (!is_session_stale_ && !std::exchange(is_warm_, true)) {
+                               context_.observer.handle_preparation(std::monostate{});
+                             }
+                             finish_step();
+                           });
 }
 
 void ExecutionSlot::run_estimate() {

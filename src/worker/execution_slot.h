@@ -1,5 +1,5 @@
 // One worker core. It keeps the executor of its assigned program across ranges and passes, and
-// runs one asynchronous step at a time: release, prepare, estimate, or a slice of its range.
+// runs one asynchronous step at a time: release, prepare, warm up, estimate, or a slice.
 #pragma once
 
 #include "worker/artifact_cache.h"
@@ -12,6 +12,7 @@ class SlotObserver {
  public:
   virtual ~SlotObserver() = default;
 
+  // Called after the download, and again after a warm-up.
   // If `prepared` is an error, storage is unreachable and the slot has dropped its assignment.
   virtual void handle_preparation(const Result<>& prepared) = 0;
   // If `slice` is an error, the slot has dropped the range.
@@ -49,6 +50,7 @@ class ExecutionSlot {
   void cancel_executor();
   void release_session();
   void prepare_session();
+  void warm_up_executor();
   void run_estimate();
   void run_slice();
 
@@ -58,6 +60,7 @@ class ExecutionSlot {
   std::shared_ptr<ExecutorSession> session_;
   bool is_session_stale_ = false;  // It, or the one being prepared, is of an earlier assignment.
   bool is_warm_ = false;
+  bool is_warm_up_due_ = false;
   bool is_step_running_ = false;
   std::shared_ptr<RangeExecution> range_;
   uint64_t lease_id_ = 0;

@@ -11,14 +11,18 @@
 namespace heddle {
 namespace {
 
-constexpr int64_t kSliceTimeUs = 20'000;
+// Coordinators learn of a grown estimate between slices, but each slice costs two thread switches.
+// So a slice lasts a quarter of the range's time so far, within these limits.
+constexpr int64_t kMinSliceTimeUs = 5'000;
+constexpr int64_t kMaxSliceTimeUs = 200'000;
+constexpr uint32_t kCallTimeBudgetMs = 20;
 // Long enough to amortize a call; a split discards at most this much work per tree level.
 constexpr double kBatchTimeUs = 2'000;
 constexpr double kMaxBatchSize = 512;
 constexpr double kRateDecayTimeUs = 500'000;
 constexpr uint32_t kMaxAttemptsPerSchedule = 2;
-// A smaller piece would cost more in ancestor replays than it contains.
-constexpr double kMinPieceScheduleCount = 3;
+// Per level of the tree. A smaller piece would cost more in ancestor replays than it saves.
+constexpr double kMinPieceSchedulesPerLevel = 0.75;
 
 std::unique_ptr<RangeWalk> make_walk(const v1::AssignCommand& assignment, const ChunkScope& scope,
                                      const KeyRange& range) {
@@ -36,6 +40,16 @@ ChunkScope make_chunk_scope(const v1::AssignCommand& assignment, uint32_t pass) 
 }
 
 }  // namespace
+
+void ExecutorSession::warm_up_executor() {
+  const int64_t start_time_us = environment->get_monotonic_time_us();
+  const uint64_t start_cpu_time_us = get_cpu_time_us();
+  const Prefix root;
+  executor->execute_schedules({&root, 1}, kCallTimeBudgetMs);
+  startup_time_us = environment->get_monotonic_time_us() - start_time_us;
+  warm_up_statistics.busy_time_us = *startup_time_us;
+  warm_up_statistics.cpu_time_us = get_cpu_time_since_us(start_cpu_time_us);
+}
 
 void ExecutorSession::record_batch(size_t schedule_count, int64_t duration_us) {
   if (!startup_time_us) {
@@ -57,6 +71,10 @@ uint64_t ExecutorSession::get_cpu_time_us() const {
          (executor ? static_cast<uint64_t>(executor->get_cpu_seconds() * 1e6) : 0);
 }
 
+uint64_t ExecutorSession::get_cpu_time_since_us(uint64_t start_cpu_time_us) const {
+  return std::max(get_cpu_time_us(), start_cpu_time_us) - start_cpu_time_us;
+}
+
 RangeExecution::RangeExecution(const v1::AssignCommand& assignment, const v1::LeaseReport& lease,
                                const WorkerOptions& options)
     : lease_(lease),
@@ -75,14 +93,17 @@ SliceResult RangeExecution::run_slice(ExecutorSession& session) {
   std::unique_lock lock(mutex_);
   const uint64_t start_count = lease_.executed_count();
   int64_t elapsed_us = 0;
-  while (!walk_->is_finished() && elapsed_us < kSliceTimeUs) {
+  const int64_t slice_time_us = std::clamp(busy_time_us_ / 4, kMinSliceTimeUs, kMaxSliceTimeUs);
+  while (!walk_->is_finished() && elapsed_us < slice_time_us) {
     run_batch(session, lock);
     elapsed_us = session.environment->get_monotonic_time_us() - start_time_us;
-    if (builder_.is_full()) break;
+    if (builder_.is_full() || has_new_bug_) break;
   }
-  chunk_statistics_.busy_time_us += elapsed_us;
+  busy_time_us_ += elapsed_us;
+  const ChunkStatistics warm_up = std::exchange(session.warm_up_statistics, {});
+  chunk_statistics_.busy_time_us += warm_up.busy_time_us + elapsed_us;
   chunk_statistics_.cpu_time_us +=
-      std::max(session.get_cpu_time_us(), start_cpu_time_us) - start_cpu_time_us;
+      warm_up.cpu_time_us + session.get_cpu_time_since_us(start_cpu_time_us);
 
   const KeyRange remaining = walk_->get_remaining_range();
   SliceResult result{{}, lease_.executed_count() - start_count, remaining.empty()};
@@ -111,15 +132,20 @@ void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::m
   lock.unlock();
   auto executions = capture_result<std::vector<Execution>>([&] {
     if (!session.executor) throw Error(ErrorCode::kUnavailable, session.creation_error);
-    return walk_->execute_batch(*session.executor, kSliceTimeUs / 1000);
+    return walk_->execute_batch(*session.executor, kCallTimeBudgetMs);
   });
   lock.lock();
 
   if (executions.is_ok()) {
     const size_t executed_count = executions.get_value().size();
+    // A started executor has the root's record, so that call says nothing about the rate.
+    const bool is_cached_root =
+        !is_sampling_ && lease_.executed_count() == 0 && session.startup_time_us;
     accept_executions(session, std::move(executions.get_value()));
-    session.record_batch(executed_count,
-                         session.environment->get_monotonic_time_us() - start_time_us);
+    if (!is_cached_root) {
+      session.record_batch(executed_count,
+                           session.environment->get_monotonic_time_us() - start_time_us);
+    }
     schedule_time_us_ = session.get_schedule_time_us();
     lease_.set_startup_ms(*session.startup_time_us / 1000);
     return;
@@ -183,8 +209,10 @@ v1::LeaseReport RangeExecution::build_report_locked() const {
   report.set_schedule_time_ms(schedule_time_us_ / 1000);
   report.set_remaining_ms(estimate_duration_ms(remaining_count));
   if (pieces.size() > 1) {
+    const double min_piece_size =
+        kMinPieceSchedulesPerLevel * std::max<double>(remaining.begin.size(), 2);
     report.set_max_piece_count(static_cast<uint32_t>(
-        std::min<double>(remaining_count / kMinPieceScheduleCount, kMaxSplitPieceCount)));
+        std::min<double>(remaining_count / min_piece_size, kMaxSplitPieceCount)));
   }
   return report;
 }

@@ -21,12 +21,16 @@ struct ExecutorSession {
   double recent_time_us = 0;               // Exponentially decaying sums over the later calls.
   double recent_schedule_count = 0;
   std::set<std::pair<Outcome, std::string>> seen_bugs;
+  ChunkStatistics warm_up_statistics;  // The next slice adds them to its chunk.
 
+  // Starts the executor by running the root. Throws if that fails.
+  void warm_up_executor();
   void record_batch(size_t schedule_count, int64_t duration_us);
   // Returns 0 before the second call.
   double get_schedule_time_us() const;
   // Of the test processes and the calling thread.
   uint64_t get_cpu_time_us() const;
+  uint64_t get_cpu_time_since_us(uint64_t start_cpu_time_us) const;
 };
 
 struct SliceResult {
@@ -42,7 +46,7 @@ class RangeExecution {
   RangeExecution(const v1::AssignCommand& assignment, const v1::LeaseReport& lease,
                  const WorkerOptions& options);
 
-  // Blocks for about kSliceTimeUs, or one schedule if that is longer.
+  // Blocks for at most about kMaxSliceTimeUs, or one schedule if that is longer.
   SliceResult run_slice(ExecutorSession& session);
 
   v1::LeaseReport build_report() const;
@@ -67,6 +71,7 @@ class RangeExecution {
   const Prefix begin_key_;
   std::unique_ptr<RangeWalk> walk_;
   double schedule_time_us_ = 0;
+  int64_t busy_time_us_ = 0;
 
   ChunkBuilder builder_;
   Prefix chunk_begin_key_;

@@ -102,7 +102,9 @@ void Spool::upload_entry(const EntryPointer& entry,
                          const std::shared_ptr<const std::string>& bytes) {
   ledger_.put_chunk(*bytes, [this, entry, bytes](const Result<>& stored) {
     if (stored.is_ok()) return remove_entry(entry, read_chunk_header(*bytes).scope.run_id);
-    if (stored.get_error().get_code() != ErrorCode::kUnavailable) {
+    // A node with another protocol version denies permission until the upgrade is finished.
+    const ErrorCode code = stored.get_error().get_code();
+    if (code != ErrorCode::kUnavailable && code != ErrorCode::kPermissionDenied) {
       return remove_entry(entry, stored.get_error());
     }
     scope_.post_jittered_task(kUploadRetryDelayMs,

@@ -48,7 +48,8 @@ class Worker::Service final : public SlotObserver {
   // A lease lasts until its range is finished and all its chunks are acknowledged.
   struct HeldLease {
     std::shared_ptr<RangeExecution> execution;  // Null once the range is finished.
-    v1::LeaseReport report;                     // As of the last heartbeat, or the final one.
+    v1::LeaseReport report;                     // What all coordinators know, or the final one.
+    int64_t start_time_ms = 0;
     size_t unacknowledged_chunk_count = 0;
   };
 
@@ -76,8 +77,10 @@ class Worker::Service final : public SlotObserver {
     request.set_incarnation(incarnation_);
     for (const ExecutionSlot& slot : slots_) *request.add_slots() = slot.build_report();
     for (auto& [lease_id, lease] : leases_) {
-      if (lease.execution) lease.report = lease.execution->build_report();
-      *request.add_leases() = lease.report;
+      v1::LeaseReport& report = *request.add_leases();
+      report = lease.execution ? lease.execution->build_report() : lease.report;
+      // This heartbeat reaches one coordinator; handle_slice must still notify the others.
+      if (!has_estimate_grown(lease.report, report)) lease.report = report;
     }
     if (get_time_ms() < fault_end_time_ms_) request.set_fault(fault_);
     if (spool_.is_stalled()) request.set_fault("storage does not acknowledge its chunks");
@@ -101,7 +104,7 @@ class Worker::Service final : public SlotObserver {
     }
     for (const v1::GrantCommand& grant : commands.grants()) {
       if (auto execution = slots_.at(grant.slot_index()).start_range(grant.lease())) {
-        leases_[grant.lease().lease_id()] = {std::move(execution), grant.lease()};
+        leases_[grant.lease().lease_id()] = {std::move(execution), grant.lease(), get_time_ms()};
       }
       request_heartbeats();
     }
@@ -144,6 +147,12 @@ class Worker::Service final : public SlotObserver {
     v1::LeaseReport report = lease.execution->build_report();
     if (slice.is_finished || has_estimate_grown(lease.report, report)) request_heartbeats();
     if (!slice.is_finished) return;
+    log_info("range finished", {{"run", report.program().run_id()},
+                                {"program_index", report.program().program_index()},
+                                {"pass", report.pass()},
+                                {"executed_count", report.executed_count()},
+                                {"duration_ms", get_time_ms() - lease.start_time_ms},
+                                {"startup_ms", report.startup_ms()}});
     lease.report = std::move(report);
     lease.execution.reset();
     release_lease_if_acknowledged(lease_id);

@@ -1,4 +1,7 @@
 // All times in these tests are simulated.
+#include "coordinator/placement.h"
+#include "ledger/storage_methods.h"
+#include "run/control_protocol.h"
 #include "unit/coordinator/report_checks.h"
 
 namespace heddle {
@@ -26,6 +29,80 @@ TEST(SchedulingTest, StartsFewExecutorsForASuite) {
   const RunReport report = cluster.wait_for_run(cluster.submit_run(std::vector(20, kSmallProgram)));
   expect_complete(report, 20 * kSmallCount);
   EXPECT_LE(cluster.get_environment("worker-0").started_executor_count, 40);
+}
+
+TEST(SchedulingTest, StartsAllExecutorsOfAProgramInParallel) {
+  SimulatedCluster cluster({.worker_count = 16});
+  SimulatedProgram program = kSmallProgram;
+  program.startup_time_us = 3'000'000;
+  const RunReport report = cluster.wait_for_run(cluster.submit_run({program}));
+  expect_complete(report, kSmallCount);
+  EXPECT_LT(get_wall_time_ms(report), 5'500);  // One start, and 1.5 s of schedules.
+  EXPECT_GT(report.result.programs[0].statistics.busy_time_us,
+            16 * program.startup_time_us + 20'000'000);
+}
+
+TEST(SchedulingTest, AFreeSlotPrefersALongProgramToANearlyFinishedOne) {
+  PlacementProblem problem{
+      .runs = {{}},
+      .programs = {{.demand = 10, .remaining_core_ms = 3'000, .startup_ms = 300},
+                   {.demand = 99, .remaining_core_ms = 1e6, .startup_ms = 300}},
+      .slots = {{}, {.program_index = 0}}};
+  problem.slots.resize(10, {.program_index = 1});
+  place_slots(problem, /*allow_preemption=*/false);
+  EXPECT_EQ(problem.slots[0].program_index, 1);
+}
+
+TEST(SchedulingTest, EveryCoordinatorLearnsAtOnceThatARangeCanBeSplit) {
+  SimulatedCluster cluster({.worker_count = 8});
+  cluster.crash_node("coordinator-1");
+  cluster.simulation.run_for(5'000);
+  // It does not hold the long polls, so it is the first to receive each new estimate.
+  SimulatedNode coordinator(cluster.simulation, "coordinator-1");
+  serve_method(coordinator, kHeartbeatMethod, [](const auto& /*request*/, const auto& respond) {
+    respond(v1::HeartbeatResponse());
+  });
+  cluster.simulation.run_for(1'000);
+  const std::string run_id = cluster.submit_run({kOversizedProgram});
+  cluster.simulation.run_for(300);
+  EXPECT_EQ(count_busy_slots(cluster, run_id), 8);
+}
+
+TEST(SchedulingTest, WorkersDownloadAFileOnceFromSlowStorageNodes) {
+  SimulatedCluster cluster({.worker_count = 16});
+  const Submission submission = cluster.make_submission({kSmallProgram});
+  const std::string hash = submission.programs[0].program.manifest.executable.hash;
+  size_t download_count = 0;
+  cluster.simulation.observe_call = [&](const ObservedCall& call) {
+    download_count += call.path == storage_methods::kGetBlocks.path &&
+                      call.request.find(hash) != std::string::npos;
+  };
+  for (const std::string& name : cluster.storage_names) {
+    cluster.get_node(name).max_blocking_delay_us = 500'000;
+  }
+  expect_complete(cluster.wait_for_run(cluster.submit_run({kSmallProgram})), kSmallCount);
+  EXPECT_EQ(download_count, 16);
+}
+
+TEST(SchedulingTest, WorkersKeepTheChunksThatAnotherProtocolVersionRefuses) {
+  SimulatedCluster cluster({.storage_count = 1});
+  const std::string run_id = cluster.submit_run({kLargeProgram});
+  cluster.simulation.run_for(10'000);
+  cluster.crash_node("storage-0");
+  {
+    SimulatedNode storage(cluster.simulation, "storage-0");
+    serve_method(storage, storage_methods::kPutChunk,
+                 [](const auto& /*request*/, const auto& respond) {
+                   respond(Error(ErrorCode::kPermissionDenied, "another protocol version"));
+                 });
+    cluster.simulation.run_for(9'000);
+  }
+  cluster.start_node("storage-0");
+  const RunReport report = cluster.wait_for_run(run_id);
+  expect_complete(report, kLargeCount);
+  // The estimator's probes are not stored. A discarded chunk would have 800 schedules.
+  EXPECT_NEAR(count_executions(cluster),
+              kLargeCount + report.result.programs[0].statistics.ancestor_replay_count, 700);
 }
 
 TEST(SchedulingTest, AnOversizedProgramDoesNotStarveTheOthers) {
