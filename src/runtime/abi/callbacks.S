@@ -1,42 +1,66 @@
 // The instrumentation's access callbacks, and the calls of helpers within a segment.
 #include "runtime/abi/macros.inc"
 
+.section .rodata
+.balign 8
+.irp width, 1, 2, 4, 8
+.Lmarks_read\width:
+  .fill \width, 1, HEDDLE_MARK_CHECKED_READ
+  .balign 8, 0
+.Lmarks_write\width:
+  .fill \width, 1, HEDDLE_MARK_CHECKED_WRITE
+  .balign 8, 0
+.endr
+
 .section .data.rel.ro, "aw"
 .balign 8
 internal heddle_access_callbacks
 
 .text
 
-// Defines the callback for accesses of `size` bytes. `load` and `register` have that width.
-.macro access_callback kind, mark, size, load, loaded, register
+// Calls `visit` for the words after the first that cover `size` bytes. The last may overlap.
+.macro for_each_further_word visit, size, width, register
+  .irp offset, 8, 16, 24, 32, 40, 48
+    .if \offset + 8 < \size
+      \visit \offset, \register
+    .endif
+  .endr
+  .if \size > \width
+    \visit (\size-\width), \register
+  .endif
+.endm
+
+.macro intersect_marks offset, register
+  and \offset(%r10), %\register
+.endm
+
+.macro add_marks offset, register
+  or %\register, \offset(%r10)
+.endm
+
+// Defines the callback for accesses of `size` bytes. `load` and `register` have `width` bytes.
+.macro access_callback kind, mark, size, width, load, loaded, register
   .pushsection .data.rel.ro, "aw"
   .quad .L\kind\size
   .long \size, \mark
-  .section .rodata
-  .balign 8
-.Lmarks_\kind\size:
-  .fill \size, 1, \mark
-  .balign 8, 0
   .popsection
   .balign 32
   .cfi_startproc
 .L\kind\size:
-  exported __tsan_\kind\size
-  exported __tsan_unaligned_\kind\size
+  .if \size == \width || \size == 16
+    exported __tsan_\kind\size
+    exported __tsan_unaligned_\kind\size
+  .endif
   decq HEDDLE_ACCESS_BUDGET
   js .Laccess_limit
   mov %rdi, %r10
   btc $46, %r10  // Subtracts kShadowDistance. For a low address the result is not mapped.
   \load (%r10), %\loaded
-  .if \size == 16
-    and 8(%r10), %r11
-  .endif
-  andn .Lmarks_\kind\size(%rip), %r11, %r11
+  for_each_further_word intersect_marks, \size, \width, \register
+  andn .Lmarks_\kind\width(%rip), %r11, %r11
   jz 1f
-  or %\register, (%r10)
-  .if \size == 16
-    or %r11, 8(%r10)
-  .endif
+  add_marks 0, \register
+  for_each_further_word add_marks, \size, \width, \register
   mov %rdi, %r10
   shr $6, %r10
   movb $1, (%r10)
@@ -52,11 +76,23 @@ internal heddle_access_callbacks
 .endm
 
 .macro access_callbacks kind, mark
-  access_callback \kind, \mark, 1, movzbl, r11d, r11b
-  access_callback \kind, \mark, 2, movzwl, r11d, r11w
-  access_callback \kind, \mark, 4, movl, r11d, r11d
-  access_callback \kind, \mark, 8, movq, r11, r11
-  access_callback \kind, \mark, 16, movq, r11, r11
+  access_callback \kind, \mark, 1, 1, movzbl, r11d, r11b
+  .irp size, 2, 3
+    access_callback \kind, \mark, \size, 2, movzwl, r11d, r11w
+  .endr
+  .irp size, 4, 5, 6, 7
+    access_callback \kind, \mark, \size, 4, movl, r11d, r11d
+  .endr
+  .irp size, 8, 9
+    access_callback \kind, \mark, \size, 8, movq, r11, r11
+  .endr
+  .irpc tens, 123456
+    .irpc ones, 0123456789
+      .if \tens\ones <= HEDDLE_MAX_CALLBACK_SIZE
+        access_callback \kind, \mark, \tens\ones, 8, movq, r11, r11
+      .endif
+    .endr
+  .endr
 .endm
 
 internal heddle_callbacks_begin
@@ -150,15 +186,18 @@ internal heddle_run_helper
   .cfi_endproc
 .endm
 
-// GCC announces an unaligned word as a range. Other sizes continue after the macro.
-.macro range_callback kind
+// GCC announces a structure or an unaligned word as a range. Other sizes continue after the macro.
+.macro range_callback kind, first_index
   .cfi_startproc
   internal heddle_\kind\()_range_callback
   exported __tsan_\kind\()_range
-  .irp size, 8, 4, 2, 16
-    cmp $\size, %rsi
-    je .L\kind\size
-  .endr
+  lea -1(%rsi), %r10
+  cmp $HEDDLE_MAX_CALLBACK_SIZE, %r10
+  jae 1f
+  shl $4, %r10
+  lea heddle_access_callbacks + 16 * \first_index(%rip), %r11
+  jmp *(%r11, %r10)
+1:
   .cfi_endproc
 .endm
 
@@ -170,10 +209,10 @@ exported memset
 exported memcmp
 exported bcmp
   helper_call heddle_on_memcmp, jmp *heddle_libc_memcmp(%rip)
-  range_callback read
+  range_callback read, 0
 internal heddle_check_read
   helper_call heddle_on_check_read, ret
-  range_callback write
+  range_callback write, HEDDLE_MAX_CALLBACK_SIZE
 internal heddle_check_write
   helper_call heddle_on_check_write, ret
 internal heddle_mark_allocated

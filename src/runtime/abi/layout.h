@@ -22,3 +22,6 @@
 // The marks of access/marks.h that the instrumentation callbacks set.
 #define HEDDLE_MARK_CHECKED_READ 0x04
 #define HEDDLE_MARK_CHECKED_WRITE 0x20
+
+// There is a callback for each size up to this one, which is at most a line.
+#define HEDDLE_MAX_CALLBACK_SIZE 64

@@ -85,7 +85,8 @@ extern const char heddle_leave_guest[], heddle_thread_entry[], heddle_system_cal
     heddle_run_translator_exit[], heddle_copy_instruction[], heddle_copy_failure[],
     heddle_signal_return[], heddle_exempt_begin[], heddle_exempt_end[], heddle_callbacks_begin[],
     heddle_callback_return[], heddle_read_range_callback[], heddle_write_range_callback[];
-extern const AccessCallback heddle_access_callbacks[10];
+// Those for reads, then those for writes, by ascending size.
+extern const AccessCallback heddle_access_callbacks[2 * HEDDLE_MAX_CALLBACK_SIZE];
 
 // Nonzero while guest code runs. The kernel then turns system calls into SIGSYS.
 extern volatile uint8_t heddle_is_in_guest;

@@ -3,35 +3,41 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <cstring>
 
 namespace heddle::runtime {
 namespace {
 
+using Vector = long long __attribute__((vector_size(32)));
+
 constexpr uint8_t kCheckedAccess = kCheckedRead | kCheckedWrite;
 
-__m256i repeat_byte(uint64_t byte) { return _mm256_set1_epi8(static_cast<char>(byte)); }
-
-// Returns whether any of the bytes had a checked access before.
-bool update_shadow(uint8_t* shadow, uint64_t size, uint8_t marks) {
-  const __m256i added = repeat_byte(marks & ~kInput);
-  const __m256i input = repeat_byte(marks & kInput);
-  const __m256i removed = repeat_byte(((marks & kFreed) != 0 ? kCheckedAccess : 0) |
-                                      ((marks & kAllocated) != 0 ? uint8_t{kFreed} : 0));
-  __m256i previous_marks{};
-  const auto update_vector = [&](__m256i selected) {
-    auto* address = reinterpret_cast<__m256i*>(shadow);
-    const __m256i old = _mm256_loadu_si256(address);
-    const __m256i updated = (old & ~removed) | added | (~(old << 1) & input);
-    _mm256_storeu_si256(address, (updated & selected) | (old & ~selected));
-    previous_marks |= old & selected;
+// Updates as many whole `Bytes` as `shadow` has, and advances it. A wider update than the access
+// would have to wait for the stores of the neighbours' marks. Returns whether any of the bytes had a
+// checked access before.
+template <typename Bytes>
+bool update_marks(AddressRange& shadow, uint8_t marks) {
+  if (shadow.size() < sizeof(Bytes)) return false;
+  const auto repeat_byte = [](uint64_t byte) -> Bytes {
+    return Bytes{} | static_cast<int64_t>(byte * 0x0101'0101'0101'0101);
   };
-  for (; size > sizeof(__m256i); size -= sizeof(__m256i), shadow += sizeof(__m256i)) {
-    update_vector(repeat_byte(0xff));
+  const Bytes added = repeat_byte(marks & ~kInput);
+  const Bytes input = repeat_byte(marks & kInput);
+  const Bytes removed = repeat_byte(((marks & kFreed) != 0 ? kCheckedAccess : 0) |
+                                    ((marks & kAllocated) != 0 ? uint8_t{kFreed} : 0));
+  Bytes previous_marks{};
+  for (; shadow.size() >= sizeof(Bytes); shadow.begin += sizeof(Bytes)) {
+    Bytes old;
+    std::memcpy(&old, to_pointer(shadow.begin), sizeof old);
+    const Bytes updated = (old & ~removed) | added | (~(old << 1) & input);
+    std::memcpy(to_pointer(shadow.begin), &updated, sizeof updated);
+    previous_marks |= old;
   }
-  const __m256i byte_indexes = _mm256_set_epi64x(0x1f1e1d1c1b1a1918, 0x1716151413121110,
-                                                 0x0f0e0d0c0b0a0908, 0x0706050403020100);
-  update_vector(_mm256_cmpgt_epi8(repeat_byte(size), byte_indexes));
-  return _mm256_testz_si256(previous_marks, repeat_byte(kCheckedAccess)) == 0;
+  if constexpr (std::is_integral_v<Bytes>) {
+    return (previous_marks & repeat_byte(kCheckedAccess)) != 0;
+  } else {
+    return _mm256_testz_si256(previous_marks, repeat_byte(kCheckedAccess)) == 0;
+  }
 }
 
 // The range must be within one page.
@@ -41,7 +47,12 @@ bool mark_bytes(AddressRange range, uint8_t marks) {
        ++flag) {
     *flag = 1;
   }
-  return update_shadow(get_shadow(range.begin), range.size(), marks);
+  AddressRange shadow{range.begin - kShadowDistance, range.end - kShadowDistance};
+  bool had_access = update_marks<Vector>(shadow, marks);
+  had_access |= update_marks<uint64_t>(shadow, marks);
+  had_access |= update_marks<uint32_t>(shadow, marks);
+  had_access |= update_marks<uint8_t>(shadow, marks);
+  return had_access;
 }
 
 // Marks a whole page without using its shadow. That needs a shadow without marks, which the last

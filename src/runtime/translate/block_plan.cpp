@@ -1,7 +1,6 @@
 #include "runtime/translate/block_plan.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "runtime/access/marks.h"
 #include "runtime/translate/value_tracker.h"
@@ -41,7 +40,7 @@ class MarkPlanner {
       const AccessCallback& callback = *instruction.callback;
       const Access access{values_.get_value(kRdi), callback.size, &planned.marks[0]};
       add_marks(access, callback.mark);
-      if (planned.marks[0] != 0) announced_.push_back(access);
+      if (planned.marks[0] != 0) announced_.push_back({access, get_byte_mask(callback.size)});
     } else if (instruction.flow != Flow::kRepeatedString) {
       for (size_t index = 0; index < instruction.operand_count; ++index) {
         plan_operand(instruction.operands[index], planned.marks[index]);
@@ -61,6 +60,10 @@ class MarkPlanner {
     uint8_t* marks;
   };
 
+  struct Announcement : Access {
+    uint64_t remaining_bytes;  // Those that no operand marks for the callback.
+  };
+
   struct MarkedRange {
     AddressRange range;
     uint8_t marks;
@@ -74,12 +77,16 @@ class MarkPlanner {
       if (marks != 0) marks |= kInput;
     }
     if (operand.is_written) add_marks(access, kTouched | kWritten);
-    for (const Access& callback : announced_) {
-      if (callback.address == access.address && callback.size == access.size) {
-        marks |= std::exchange(*callback.marks, 0);
-      }
+    for (Announcement& callback : announced_) {
+      const uint64_t offset = access.address - callback.address;
+      if (offset >= callback.size || offset + access.size > callback.size) continue;
+      marks |= *callback.marks;
+      callback.remaining_bytes &= ~(get_byte_mask(access.size) << offset);
+      if (callback.remaining_bytes == 0) *callback.marks = 0;
     }
   }
+
+  static uint64_t get_byte_mask(uint32_t size) { return ~uint64_t{0} >> (64 - size); }
 
   void add_marks(const Access& access, uint8_t marks) {
     for (const MarkedRange& marked : marked_) {
@@ -94,7 +101,7 @@ class MarkPlanner {
 
   const GuestCode& code_;
   ValueTracker values_;
-  std::vector<Access> announced_;  // The callbacks since the last exit.
+  std::vector<Announcement> announced_;  // The callbacks since the last exit.
   std::vector<MarkedRange> marked_;
 };
 
