@@ -49,7 +49,7 @@ std::string read_address(const TomlTable& table, std::string_view key,
 std::vector<std::string_view> list_node_keys(NodeRole role) {
   std::vector<std::string_view> keys = {"name", "role", "host", "directory"};
   if (role == NodeRole::kWorker) {
-    keys.insert(keys.end(), {"metrics_listen", "jobs"});
+    keys.insert(keys.end(), {"metrics_listen", "jobs", "shared_cache_directory"});
   } else if (role == NodeRole::kEtcd) {
     keys.insert(keys.end(), {"address", "listen", "peer_address", "peer_listen"});
   } else {
@@ -86,6 +86,9 @@ NodeConfig read_node(const TomlTable& table, const std::filesystem::path& base_d
   node.metrics_listen_address = read_address(table, "metrics_listen", "");
   node.job_count = table.get_integer("jobs", 1, kMaxJobCount).value_or(0);
   node.directory = base_directory / table.get_string("directory").value_or(node.name);
+  if (const auto directory = table.get_string("shared_cache_directory")) {
+    node.shared_cache_directory = base_directory / *directory;
+  }
   return node;
 }
 
@@ -102,6 +105,7 @@ std::string format_node(const NodeConfig& node) {
   add_string("peer_address", node.peer_address);
   add_string("peer_listen", node.peer_listen_address);
   add_string("metrics_listen", node.metrics_listen_address);
+  add_string("shared_cache_directory", node.shared_cache_directory.string());
   if (node.job_count != 0) text += fmt::format("jobs = {}\n", node.job_count);
   return text;
 }

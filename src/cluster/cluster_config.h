@@ -32,6 +32,8 @@ struct NodeConfig {
   std::string metrics_listen_address;  // Empty if the node serves no metrics.
   uint32_t job_count = 0;              // A worker's cores; 0 for all.
   std::filesystem::path directory;     // Holds the file pid and the directory data.
+  // Common to the workers of one machine that share memoized segments; may be empty.
+  std::filesystem::path shared_cache_directory;
 };
 
 struct ClusterConfig {

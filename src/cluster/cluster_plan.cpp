@@ -68,6 +68,7 @@ NodeConfig make_local_node(NodeRole role, size_t index, std::set<std::string>& u
   NodeConfig node = make_node(role, index);
   if (role == NodeRole::kWorker) {
     node.job_count = 1;
+    node.shared_cache_directory = "shared_cache";
   } else {
     node.address = node.listen_address = allocate_loopback_address(used_addresses);
   }

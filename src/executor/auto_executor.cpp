@@ -20,8 +20,11 @@ bool has_memoized_record(const control::ScheduleResult& result) {
 
 }  // namespace
 
-AutoExecutor::AutoExecutor(const ProgramImage& image)
-    : replay_(image), memoizer_(image, control::Mode::kMemoize) {}
+AutoExecutor::AutoExecutor(const ProgramImage& image,
+                           const std::filesystem::path& shared_cache_directory)
+    : replay_(image),
+      shared_cache_(shared_cache_directory, compute_program_identity(image.get_manifest())),
+      memoizer_(image, control::Mode::kMemoize, shared_cache_.get_descriptor()) {}
 
 std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> prefixes,
                                                        uint32_t time_budget_ms) {

@@ -12,13 +12,14 @@
 
 #include "executor/memoization_policy.h"
 #include "executor/replay_executor.h"
+#include "executor/shared_cache_lane.h"
 
 namespace heddle {
 
 class AutoExecutor final : public Executor {
  public:
   // `image` must outlive this object.
-  explicit AutoExecutor(const ProgramImage& image);
+  AutoExecutor(const ProgramImage& image, const std::filesystem::path& shared_cache_directory);
 
   std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
                                            uint32_t time_budget_ms) override;
@@ -40,6 +41,7 @@ class AutoExecutor final : public Executor {
   bool is_best_example(const Record& record, const Finding& finding) const;
 
   ReplayExecutor replay_;
+  SharedCacheLane shared_cache_;
   TestProcess memoizer_;
   State state_ = State::kUnchecked;
   MemoizationCosts costs_;

@@ -12,8 +12,12 @@ namespace {
 // Builds the image on first use, and reports every failure as kUnavailable.
 class LazyExecutor final : public Executor {
  public:
-  LazyExecutor(Program program, ExecutorKind kind, std::filesystem::path work_directory)
-      : program_(std::move(program)), kind_(kind), work_directory_(std::move(work_directory)) {}
+  LazyExecutor(Program program, ExecutorKind kind, std::filesystem::path work_directory,
+               std::filesystem::path shared_cache_directory)
+      : program_(std::move(program)),
+        kind_(kind),
+        work_directory_(std::move(work_directory)),
+        shared_cache_directory_(std::move(shared_cache_directory)) {}
 
   std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
                                            uint32_t time_budget_ms) override {
@@ -53,7 +57,7 @@ class LazyExecutor final : public Executor {
     if (is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");
     if (executor_) return *executor_;
     if (kind_ == ExecutorKind::kAuto) {
-      executor_ = std::make_unique<AutoExecutor>(*image_);
+      executor_ = std::make_unique<AutoExecutor>(*image_, shared_cache_directory_);
     } else {
       executor_ = std::make_unique<ReplayExecutor>(*image_);
     }
@@ -63,6 +67,7 @@ class LazyExecutor final : public Executor {
   const Program program_;
   const ExecutorKind kind_;
   const std::filesystem::path work_directory_;
+  const std::filesystem::path shared_cache_directory_;
   std::optional<ProgramImage> image_;
 
   std::mutex mutex_;  // Guards is_cancelled_, and executor_ against cancel_execution.
@@ -73,8 +78,11 @@ class LazyExecutor final : public Executor {
 }  // namespace
 
 std::unique_ptr<Executor> create_executor(const Program& program, ExecutorKind kind,
-                                          const std::filesystem::path& work_directory) {
-  return std::make_unique<LazyExecutor>(program, kind, work_directory);
+                                          const std::filesystem::path& work_directory,
+                                          const std::filesystem::path& shared_cache_directory) {
+  return std::make_unique<LazyExecutor>(
+      program, kind, work_directory,
+      shared_cache_directory.empty() ? work_directory : shared_cache_directory);
 }
 
 void check_machine_support() {

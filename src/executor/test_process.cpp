@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "control/shared_cache_layout.h"
 #include "control/wire.h"
 #include "executor/response_validation.h"
 #include "sandbox/process_activity.h"
@@ -56,8 +57,11 @@ void set_transfer_timeouts(int socket) {
 
 }  // namespace
 
-TestProcess::TestProcess(const ProgramImage& image, control::Mode mode)
-    : image_(image), mode_(mode), scratch_(image) {}
+TestProcess::TestProcess(const ProgramImage& image, control::Mode mode, int shared_cache_descriptor)
+    : image_(image),
+      mode_(mode),
+      shared_cache_descriptor_(shared_cache_descriptor),
+      scratch_(image) {}
 
 SandboxOptions TestProcess::make_sandbox_options() const {
   const Manifest& manifest = image_.get_manifest();
@@ -114,6 +118,9 @@ pid_t TestProcess::start_process() {
         {STDIN_FILENO, null_device.get()},  {STDOUT_FILENO, null_device.get()},
         {STDERR_FILENO, null_device.get()}, {control::kControlDescriptor, child_socket.get()},
         {kImageDescriptor, image.get()},    {control::kScratchDescriptor, scratch.get()}};
+    if (shared_cache_descriptor_ >= 0) {
+      options.descriptors[control::kSharedCacheDescriptor] = shared_cache_descriptor_;
+    }
 
     const std::lock_guard lock(mutex_);
     if (is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");

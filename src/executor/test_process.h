@@ -16,8 +16,8 @@ namespace heddle {
 // Starts a process on first use, and again after a failure. Every failure throws Error.
 class TestProcess {
  public:
-  // `image` must outlive this object.
-  TestProcess(const ProgramImage& image, control::Mode mode);
+  // `image` and the descriptor must outlive this object.
+  TestProcess(const ProgramImage& image, control::Mode mode, int shared_cache_descriptor = -1);
 
   // Starts the process, which then waits for its configuration until run_batch. Returns its ID.
   pid_t start_process();
@@ -45,6 +45,7 @@ class TestProcess {
 
   const ProgramImage& image_;
   const control::Mode mode_;
+  const int shared_cache_descriptor_;
   const ScratchDirectory scratch_;
 
   std::mutex mutex_;  // Guards is_cancelled_, and process_ against cancel_execution.

@@ -42,10 +42,12 @@ class DirectoryStore final : public FileStore {
 
 class SystemEnvironment final : public WorkerEnvironment {
  public:
-  explicit SystemEnvironment(const std::filesystem::path& data_directory)
+  SystemEnvironment(const std::filesystem::path& data_directory,
+                    std::filesystem::path shared_cache_directory)
       : spool_(data_directory / "spool", 0600),
         artifacts_(data_directory / "artifacts", 0500),
-        work_directory_(data_directory / "work") {
+        work_directory_(data_directory / "work"),
+        shared_cache_directory_(std::move(shared_cache_directory)) {
     std::error_code ignored_error;  // Leftovers of a crash only waste space.
     std::filesystem::remove_all(work_directory_, ignored_error);
     std::filesystem::create_directories(work_directory_);
@@ -58,7 +60,8 @@ class SystemEnvironment final : public WorkerEnvironment {
                                             bool use_replay_executor) override {
     return heddle::create_executor(
         locate_program(manifest, artifacts_.get_directory()),
-        use_replay_executor ? ExecutorKind::kReplay : ExecutorKind::kAuto, work_directory_);
+        use_replay_executor ? ExecutorKind::kReplay : ExecutorKind::kAuto, work_directory_,
+        shared_cache_directory_);
   }
 
   uint64_t get_thread_cpu_time_us() override {
@@ -72,13 +75,16 @@ class SystemEnvironment final : public WorkerEnvironment {
   DirectoryStore spool_;
   DirectoryStore artifacts_;
   std::filesystem::path work_directory_;
+  std::filesystem::path shared_cache_directory_;
 };
 
 }  // namespace
 
 std::shared_ptr<WorkerEnvironment> make_system_environment(
-    const std::filesystem::path& data_directory) {
-  return std::make_shared<SystemEnvironment>(std::filesystem::absolute(data_directory));
+    const std::filesystem::path& data_directory,
+    const std::filesystem::path& shared_cache_directory) {
+  return std::make_shared<SystemEnvironment>(std::filesystem::absolute(data_directory),
+                                             shared_cache_directory);
 }
 
 }  // namespace heddle

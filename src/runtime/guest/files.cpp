@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "control/messages.h"
+#include "control/shared_cache_layout.h"
 #include "runtime/guest/host_calls.h"
 
 // glibc's second names for the functions that are replaced below.
@@ -147,7 +148,7 @@ int64_t forward_system_call(SystemCall call) {
   // A loop that closes all descriptors must spare those of the executor.
   const auto descriptor = static_cast<int>(call.arguments[0]);
   if (call.number == SYS_close && guest_configuration.is_sandboxed &&
-      descriptor >= control::kControlDescriptor && descriptor <= control::kScratchDescriptor) {
+      descriptor >= control::kControlDescriptor && descriptor <= control::kSharedCacheDescriptor) {
     return -EBADF;
   }
   const uint32_t path_arguments = get_path_arguments(call.number);

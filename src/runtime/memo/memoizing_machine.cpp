@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <utility>
 
 #include "runtime/native/segment.h"
 #include "runtime/support/host_allocator.h"
@@ -30,27 +31,38 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
                                                    Word reply) {
   if (!has_snapshot_) return NativeMachine::run_segment(thread, context, reply);
   const SegmentKey key{reply, context, thread};
-  const SegmentEntry* entry = cache_.find_entry(key, memory_);
-  if (entry != nullptr) {
+  SegmentCache::Item* item = find_item(key);
+  if (item != nullptr) {
     ++reuse_count_;
-    entry->apply_outputs(memory_);
-  } else if (get_cache_bytes() + get_free_bytes() > get_cache_limit_bytes() + kMaxOverflowBytes) {
+    item->entry.apply_outputs(memory_);
+  } else if (is_cache_overflowing()) {
     // A free block serves only its own size class. The worker starts a new process.
     if (get_free_bytes() > kMaxOverflowBytes / 2) exit_with_error("the cache is fragmented");
     return request_replay("a schedule that does not fit into the cache");
   } else {
-    entry = &record_segment(key);
+    item = &record_segment(key);
+  }
+  if (item->unexported_tick_count != 0 && shared_cache_.has_peers()) {
+    shared_cache_.export_entry(item->entry, std::exchange(item->unexported_tick_count, 0));
   }
   if (std::ranges::any_of(memory_.get_unmapped_ranges(),
-                          [&](PageRange pages) { return entry->touches_pages(pages); })) {
+                          [&](PageRange pages) { return item->entry.touches_pages(pages); })) {
     return request_replay("an access to unmapped memory");
   }
-  const SegmentResult& result = entry->get_result();
+  const SegmentResult& result = item->entry.get_result();
   return result.request.header.service == Service::kSystemCall ? simulate_system_call(result)
                                                                : result;
 }
 
-const SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
+SegmentCache::Item* MemoizingMachine::find_item(const SegmentKey& key) {
+  SegmentCache::Item* item = cache_.find_item(key, memory_);
+  if (item != nullptr || !shared_cache_.has_peers() || is_cache_overflowing()) return item;
+  std::optional<SegmentEntry> entry = shared_cache_.import_entry(key);
+  return entry ? &cache_.add_entry(std::move(*entry)) : nullptr;
+}
+
+SegmentCache::Item& MemoizingMachine::record_segment(const SegmentKey& key) {
+  const uint64_t start_ticks = __builtin_ia32_rdtsc();
   SegmentResult result =
       execute_segment(key.thread, key.context, key.reply,
                       translator_.get_translation(key.context.rip), translated_collector_);
@@ -58,7 +70,12 @@ const SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   if (request.header.service == Service::kCrash && request.value != 0 && request.value != SIGABRT) {
     request = request_replay("a fault in translated code").request;
   }
-  return cache_.add_entry(key, result, translated_collector_, memory_);
+  SegmentCache::Item& item = cache_.add_entry({key, result, translated_collector_, memory_});
+  // A refusal may depend on this process's use of memory.
+  if (request.header.service < Service::kRefuse) {
+    item.unexported_tick_count = __builtin_ia32_rdtsc() - start_ticks;
+  }
+  return item;
 }
 
 // Only munmap can be simulated: the pages stay, and a later access to them needs a replay.
@@ -142,7 +159,13 @@ uint64_t MemoizingMachine::get_free_bytes() {
 }
 
 uint64_t MemoizingMachine::get_cache_limit_bytes() const {
-  return kMaxCacheBytes - std::min(2 * memory_.get_seen_bytes(), kMaxCacheBytes - kMinCacheBytes);
+  const uint64_t shared_bytes = shared_cache_.has_peers() ? control::get_lane_offset(1) : 0;
+  return kMaxCacheBytes -
+         std::min(2 * memory_.get_seen_bytes() + shared_bytes, kMaxCacheBytes - kMinCacheBytes);
+}
+
+bool MemoizingMachine::is_cache_overflowing() {
+  return get_cache_bytes() + get_free_bytes() > get_cache_limit_bytes() + kMaxOverflowBytes;
 }
 
 }  // namespace heddle::runtime

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "runtime/memo/segment_cache.h"
+#include "runtime/memo/shared_segment_cache.h"
 #include "runtime/native/native_machine.h"
 #include "runtime/translate/translator.h"
 
@@ -30,16 +31,19 @@ class MemoizingMachine : public NativeMachine {
   const SegmentResult& request_replay(const char* reason);
 
  private:
-  const SegmentEntry& record_segment(const SegmentKey& key);
+  SegmentCache::Item* find_item(const SegmentKey& key);
+  SegmentCache::Item& record_segment(const SegmentKey& key);
   const SegmentResult& simulate_system_call(const SegmentResult& result);
   uint64_t get_cache_bytes();
   // Resident memory that evicted entries have left.
   uint64_t get_free_bytes();
   uint64_t get_cache_limit_bytes() const;
+  bool is_cache_overflowing();
 
   bool has_snapshot_ = false;
   VersionedMemory memory_;
   SegmentCache cache_;
+  SharedSegmentCache shared_cache_{memory_};
   Translator translator_;
   AccessCollector translated_collector_;
   SegmentResult edited_result_;

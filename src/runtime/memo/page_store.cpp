@@ -4,7 +4,8 @@
 
 #include <cstring>
 
-#include "runtime/support/hash.h"
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
 namespace heddle::runtime {
 namespace {
@@ -13,9 +14,16 @@ constexpr uint64_t kPageStoreCapacity = 256 * kGibibyte;
 
 }  // namespace
 
+ContentHash hash_content(const void* data, size_t size) {
+  const XXH128_hash_t hash = XXH3_128bits(data, size);
+  return {hash.low64, hash.high64};
+}
+
 PageStore::PageStore()
     : buffers_begin_(reinterpret_cast<PageContent*>(reserve_host_memory(kPageStoreCapacity))),
-      buffers_end_(buffers_begin_) {
+      buffers_end_(buffers_begin_),
+      hashes_(reinterpret_cast<ContentHash*>(
+          reserve_host_memory(kPageStoreCapacity / kPageSize * sizeof(ContentHash)))) {
   // Small programs do not reach the first huge page.
   call_kernel(SYS_madvise, to_address(buffers_begin_) + kMebibyte, kPageStoreCapacity - kMebibyte,
               MADV_HUGEPAGE);
@@ -28,24 +36,33 @@ void PageStore::release_buffer(PageContent* buffer) {
 }
 
 const PageContent* PageStore::intern_buffer(PageContent* buffer) {
-  PageContent*& content = find_slot(buffer->bytes);
+  const ContentHash hash = hashes_[buffer - buffers_begin_] = hash_content(buffer, kPageSize);
+  PageContent*& content = find_slot(buffer->bytes, hash);
   if (content == nullptr) return content = buffer;
   release_buffer(buffer);
   return content;
 }
 
 const PageContent* PageStore::intern_copy(const uint8_t* bytes) {
-  PageContent*& content = find_slot(bytes);
+  const ContentHash hash = hash_content(bytes, kPageSize);
+  PageContent*& content = find_slot(bytes, hash);
   if (content == nullptr) {
     content = allocate_buffer();
     std::memcpy(content->bytes, bytes, kPageSize);
+    hashes_[content - buffers_begin_] = hash;
   }
   return content;
 }
 
-PageContent*& PageStore::find_slot(const uint8_t* bytes) {
-  for (uint64_t hash = hash_bytes(bytes, kPageSize);; ++hash) {
-    PageContent*& content = contents_by_hash_[hash];
+const PageContent* PageStore::find_content(const ContentHash& hash) const {
+  const auto entry = contents_by_hash_.find(hash.low);
+  return entry != contents_by_hash_.end() && get_hash(entry->second) == hash ? entry->second
+                                                                             : nullptr;
+}
+
+PageContent*& PageStore::find_slot(const uint8_t* bytes, const ContentHash& hash) {
+  for (uint64_t key = hash.low;; ++key) {
+    PageContent*& content = contents_by_hash_[key];
     if (content == nullptr || std::memcmp(content->bytes, bytes, kPageSize) == 0) return content;
   }
 }

@@ -16,6 +16,16 @@ struct alignas(kPageSize) PageContent {
   };
 };
 
+// The 128-bit XXH3, which identifies bytes between processes.
+struct ContentHash {
+  uint64_t low;
+  uint64_t high;
+
+  bool operator==(const ContentHash&) const = default;
+};
+
+ContentHash hash_content(const void* data, size_t size);
+
 class PageStore {
  public:
   PageStore();
@@ -33,6 +43,12 @@ class PageStore {
   const PageContent* intern_buffer(PageContent* buffer);
   const PageContent* intern_copy(const uint8_t* bytes);
 
+  const ContentHash& get_hash(const PageContent* content) const {
+    return hashes_[content - buffers_begin_];
+  }
+  // Returns null if no content has `hash`.
+  const PageContent* find_content(const ContentHash& hash) const;
+
   // Garbage collection: mark each content that is in use, then sweep.
   void mark_content(const PageContent* content);
   void sweep_contents();
@@ -44,10 +60,11 @@ class PageStore {
 
  private:
   // Returns the slot for these bytes, which is null if they are new.
-  PageContent*& find_slot(const uint8_t* bytes);
+  PageContent*& find_slot(const uint8_t* bytes, const ContentHash& hash);
 
   PageContent* const buffers_begin_;
   PageContent* buffers_end_;
+  ContentHash* const hashes_;  // One per buffer.
   PageContent* free_buffers_ = nullptr;
   uint64_t buffer_count_ = 0;
   tsl::robin_map<uint64_t, PageContent*> contents_by_hash_;

@@ -1,15 +1,13 @@
 #include "runtime/memo/segment_cache.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "runtime/support/hash.h"
 
 namespace heddle::runtime {
 
-const SegmentEntry* SegmentCache::find_entry(const SegmentKey& key, VersionedMemory& memory) {
-  static_assert(std::has_unique_object_representations_v<SegmentKey>);
-  last_path_hash_ = hash_bytes(&key, sizeof key);
+SegmentCache::Item* SegmentCache::find_item(const SegmentKey& key, VersionedMemory& memory) {
+  last_path_hash_ = key.get_hash();
   while (true) {
     const auto found = nodes_.find(last_path_hash_);
     if (found == nodes_.end()) return nullptr;
@@ -18,19 +16,15 @@ const SegmentEntry* SegmentCache::find_entry(const SegmentKey& key, VersionedMem
       if (!node.item->entry.matches_inputs(key, memory)) return nullptr;
       node.item->last_use = ++use_count_;
       ++node.item->hit_count;
-      return &node.item->entry;
+      return node.item;
     }
-    uint64_t word = 0;
-    std::memcpy(&word, memory.read_bytes(node.selector.address), sizeof word);
-    last_path_hash_ = combine_hashes(last_path_hash_, word & node.selector.bit_mask);
+    last_path_hash_ = combine_hashes(last_path_hash_, node.selector.read_value(memory));
   }
 }
 
-const SegmentEntry& SegmentCache::add_entry(const SegmentKey& key, const SegmentResult& result,
-                                            const AccessCollector& collector,
-                                            VersionedMemory& memory) {
+SegmentCache::Item& SegmentCache::add_entry(SegmentEntry entry) {
   Item* item =
-      items_.emplace_back(new Item{0, ++use_count_, 0, {key, result, collector, memory}}).get();
+      items_.emplace_back(new Item{.entry = std::move(entry), .last_use = ++use_count_}).get();
   uint64_t path_hash = last_path_hash_;
   Node& node = nodes_[path_hash];
   if (Item* sibling = node.item) {
@@ -41,7 +35,7 @@ const SegmentEntry& SegmentCache::add_entry(const SegmentKey& key, const Segment
     }
   }
   insert_item(path_hash, item);
-  return item->entry;
+  return *item;
 }
 
 void SegmentCache::insert_item(uint64_t path_hash, Item* item) {
@@ -66,7 +60,9 @@ void SegmentCache::evict_entries() {
 }
 
 void SegmentCache::mark_contents(PageStore& store) const {
-  for (const std::unique_ptr<Item>& item : items_) item->entry.mark_contents(store);
+  for (const std::unique_ptr<Item>& item : items_) {
+    for (const PageContent* content : item->entry.list_contents()) store.mark_content(content);
+  }
 }
 
 }  // namespace heddle::runtime

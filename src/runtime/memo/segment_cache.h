@@ -11,11 +11,18 @@ namespace heddle::runtime {
 
 class SegmentCache {
  public:
+  struct Item {
+    SegmentEntry entry;
+    uint64_t unexported_tick_count = 0;  // How long the segment ran, until peers are offered it.
+    uint64_t path_hash = 0;
+    uint64_t last_use = 0;
+    uint64_t hit_count = 0;
+  };
+
   // Returns null if no entry matches.
-  const SegmentEntry* find_entry(const SegmentKey& key, VersionedMemory& memory);
-  // Adds the segment that has just run, for which the last call of find_entry has failed.
-  const SegmentEntry& add_entry(const SegmentKey& key, const SegmentResult& result,
-                                const AccessCollector& collector, VersionedMemory& memory);
+  Item* find_item(const SegmentKey& key, VersionedMemory& memory);
+  // Adds the entry for which the last call of find_item has failed.
+  Item& add_entry(SegmentEntry entry);
 
   // Drops the less useful half of the entries. No schedule may be using an entry.
   void evict_entries();
@@ -23,13 +30,6 @@ class SegmentCache {
   void mark_contents(PageStore& store) const;
 
  private:
-  struct Item {
-    uint64_t path_hash;
-    uint64_t last_use;
-    uint64_t hit_count;
-    SegmentEntry entry;
-  };
-
   struct Node {
     Item* item;  // Null for an inner node.
     WordSelector selector;

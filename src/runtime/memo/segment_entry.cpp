@@ -22,29 +22,25 @@ void revert_lines(uint64_t address, const uint8_t* original, uint64_t lines) {
   });
 }
 
-// Some bytes of one line.
-struct LineView {
-  uint64_t mask = 0;
-  const uint8_t* bytes = nullptr;
-};
+bool has_page(const auto& lines, const auto& pages, auto is_selected) {
+  return std::ranges::any_of(
+             lines, [&](const auto& image) { return is_selected(image.address / kPageSize); }) ||
+         std::ranges::any_of(pages, [&](const auto& image) { return is_selected(image.page); });
+}
 
-std::optional<SegmentEntry::Difference> compare_lines(uint64_t address, LineView own,
-                                                      LineView other) {
+}  // namespace
+
+std::optional<SegmentEntry::Difference> SegmentEntry::compare_lines(uint64_t address, LineView own,
+                                                                    LineView other) {
   const uint64_t common = own.mask & other.mask;
   if (common == 0 || has_equal_bytes(own.bytes, other.bytes, common)) return std::nullopt;
   const uint64_t different =
       common & ~Line::load(own.bytes).get_equal_bytes(Line::load(other.bytes));
   const uint64_t offset = std::countr_zero(different) / 8 * 8;
-  const uint64_t bit_mask = _pdep_u64(common >> offset, 0x0101'0101'0101'0101) * 0xff;
-  const auto get_word = [&](LineView view) {
-    uint64_t word = 0;
-    std::memcpy(&word, view.bytes + offset, sizeof word);
-    return word & bit_mask;
-  };
-  return {{{address + offset, bit_mask}, get_word(own), get_word(other)}};
+  const auto selector = WordSelector::select_bytes(address + offset, common >> offset);
+  return {{selector, selector.read_value(own.bytes + offset),
+           selector.read_value(other.bytes + offset)}};
 }
-
-}  // namespace
 
 SegmentEntry::SegmentEntry(const SegmentKey& key, const SegmentResult& result,
                            const AccessCollector& collector, VersionedMemory& memory)
@@ -52,14 +48,15 @@ SegmentEntry::SegmentEntry(const SegmentKey& key, const SegmentResult& result,
       result_(result),
       accesses_(result.accesses.begin(), result.accesses.end()),
       masks_(collector.get_masks().begin(), collector.get_masks().end()) {
-  for (PageAccess& access : accesses_) access.bytes = adopt_bytes(access.bytes, collector);
+  const uint64_t* masks = collector.get_masks().data();
+  for (PageAccess& access : accesses_) access.bytes = adopt_bytes(access.bytes, masks);
   result_.accesses = accesses_;
   for (const PageEffect& effect : collector.get_effects()) record_page(effect, collector, memory);
   for (AccessKind kind : {AccessKind::kRead, AccessKind::kWrite}) {
     for (const PageEffect& effect : collector.get_effects()) {
       const ByteSet& bytes = kind == AccessKind::kRead ? effect.input : effect.written;
       if (bytes.lines == 0 || !memory.is_writable(effect.touched.page)) continue;
-      append_access(machine_accesses_, {effect.touched.page, kind, adopt_bytes(bytes, collector)});
+      append_access(machine_accesses_, {effect.touched.page, kind, adopt_bytes(bytes, masks)});
     }
   }
   result_.machine_accesses = machine_accesses_;
@@ -71,6 +68,7 @@ SegmentEntry::SegmentEntry(const SegmentKey& key, const SegmentResult& result,
 
 void SegmentEntry::record_page(const PageEffect& effect, const AccessCollector& collector,
                                VersionedMemory& memory) {
+  const uint64_t* masks = collector.get_masks().data();
   const uint64_t page = effect.touched.page;
   const uint64_t address = page * kPageSize;
   const bool is_reverted = result_.request.header.service == Service::kNeedsReplay;
@@ -95,21 +93,22 @@ void SegmentEntry::record_page(const PageEffect& effect, const AccessCollector& 
   if (original_content == nullptr) {
     add_lines(input_lines_, effect.input, original);
   } else if (effect.input.lines != 0) {
-    input_pages_.push_back({page, original_content, adopt_bytes(effect.input, collector)});
+    input_pages_.push_back({page, original_content, adopt_bytes(effect.input, masks)});
   }
   const PageContent* content = nullptr;
   if (is_output_dense) {
     content = memory.get_store().intern_copy(to_pointer(address));
-    output_pages_.push_back({{page, content, adopt_bytes(written, collector)}, original_content});
+    output_pages_.push_back({{page, content, adopt_bytes(written, masks)},
+                             written.is_whole_page() ? content : original_content});
   } else {
     add_lines(output_lines_, written, to_pointer(address));
   }
   memory.end_page_commit(effect.touched, written.lines, content);
 }
 
-ByteSet SegmentEntry::adopt_bytes(const ByteSet& bytes, const AccessCollector& collector) const {
+ByteSet SegmentEntry::adopt_bytes(const ByteSet& bytes, const uint64_t* masks) const {
   if (bytes.masks == nullptr) return bytes;
-  return {bytes.lines, masks_.data() + (bytes.masks - collector.get_masks().data())};
+  return {bytes.lines, masks_.data() + (bytes.masks - masks)};
 }
 
 bool SegmentEntry::matches_inputs(const SegmentKey& key, VersionedMemory& memory) const {
@@ -150,39 +149,50 @@ void SegmentEntry::apply_outputs(VersionedMemory& memory) const {
   }
 }
 
+SegmentEntry::LineView SegmentEntry::view_line(const PageImage& image, uint64_t line) {
+  if ((image.bytes.lines >> line & 1) == 0) return {};
+  return {image.bytes.get_mask(line), image.content->bytes + line * kLineSize};
+}
+
+const SegmentEntry::PageImage* SegmentEntry::find_input_page(uint64_t page) const {
+  const auto image = std::ranges::lower_bound(input_pages_, page, {}, &PageImage::page);
+  return image != input_pages_.end() && image->page == page ? &*image : nullptr;
+}
+
+SegmentEntry::LineView SegmentEntry::view_input_line(const PageImage* page,
+                                                     uint64_t address) const {
+  if (page != nullptr) return view_line(*page, address % kPageSize / kLineSize);
+  const auto image = std::ranges::lower_bound(input_lines_, address, {}, &LineImage::address);
+  const bool is_found = image != input_lines_.end() && image->address == address;
+  return is_found ? LineView{image->mask, image->bytes} : LineView{};
+}
+
+uint64_t SegmentEntry::restore_input(const WordSelector& selector, uint64_t value) const {
+  const uint64_t offset = selector.address % kLineSize;
+  const LineView line =
+      view_input_line(find_input_page(selector.address / kPageSize), selector.address - offset);
+  if (line.mask == 0) return value;
+  const auto input = WordSelector::select_bytes(selector.address, line.mask >> offset);
+  return (value & ~input.bit_mask) | (input.read_value(line.bytes + offset) & selector.bit_mask);
+}
+
 std::optional<SegmentEntry::Difference> SegmentEntry::find_difference(
     const SegmentEntry& other) const {
-  const auto view_line = [](const PageImage& image, uint64_t line) {
-    if ((image.bytes.lines >> line & 1) == 0) return LineView{};
-    return LineView{image.bytes.get_mask(line), image.content->bytes + line * kLineSize};
-  };
-  const auto find_other_page = [&](uint64_t page) -> const PageImage* {
-    const auto image = std::ranges::lower_bound(other.input_pages_, page, {}, &PageImage::page);
-    return image != other.input_pages_.end() && image->page == page ? &*image : nullptr;
-  };
-  const auto view_other_line = [&](const PageImage* page, uint64_t address) {
-    if (page != nullptr) return view_line(*page, address % kPageSize / kLineSize);
-    const auto image =
-        std::ranges::lower_bound(other.input_lines_, address, {}, &LineImage::address);
-    const bool is_found = image != other.input_lines_.end() && image->address == address;
-    return is_found ? LineView{image->mask, image->bytes} : LineView{};
-  };
-
   for (const LineImage& image : input_lines_) {
     const LineView other_line =
-        view_other_line(find_other_page(image.address / kPageSize), image.address);
+        other.view_input_line(other.find_input_page(image.address / kPageSize), image.address);
     if (auto difference = compare_lines(image.address, {image.mask, image.bytes}, other_line)) {
       return difference;
     }
   }
   for (const PageImage& image : input_pages_) {
-    const PageImage* other_page = find_other_page(image.page);
+    const PageImage* other_page = other.find_input_page(image.page);
     if (other_page != nullptr && other_page->content == image.content) continue;
     for (uint64_t lines = image.bytes.lines; lines != 0; lines &= lines - 1) {
       const uint64_t line = std::countr_zero(lines);
       const uint64_t address = image.page * kPageSize + line * kLineSize;
       if (auto difference = compare_lines(address, view_line(image, line),
-                                          view_other_line(other_page, address))) {
+                                          other.view_input_line(other_page, address))) {
         return difference;
       }
     }
@@ -191,22 +201,29 @@ std::optional<SegmentEntry::Difference> SegmentEntry::find_difference(
 }
 
 bool SegmentEntry::touches_pages(PageRange pages) const {
-  const auto has_line = [&](const LineImage& image) {
-    return pages.contains(image.address / kPageSize);
-  };
-  const auto has_page = [&](const PageImage& image) { return pages.contains(image.page); };
-  return std::ranges::any_of(input_lines_, has_line) ||
-         std::ranges::any_of(output_lines_, has_line) ||
-         std::ranges::any_of(input_pages_, has_page) ||
-         std::ranges::any_of(output_pages_, has_page);
+  const auto is_in_range = [&](uint64_t page) { return pages.contains(page); };
+  return has_page(input_lines_, input_pages_, is_in_range) ||
+         has_page(output_lines_, output_pages_, is_in_range);
 }
 
-void SegmentEntry::mark_contents(PageStore& store) const {
-  for (const PageImage& image : input_pages_) store.mark_content(image.content);
+bool SegmentEntry::has_writable_inputs(VersionedMemory& memory) const {
+  return !has_page(input_lines_, input_pages_,
+                   [&](uint64_t page) { return !memory.is_writable(page); });
+}
+
+bool SegmentEntry::has_writable_outputs(VersionedMemory& memory) const {
+  return !has_page(output_lines_, output_pages_,
+                   [&](uint64_t page) { return !memory.is_writable(page); });
+}
+
+std::vector<const PageContent*> SegmentEntry::list_contents() const {
+  std::vector<const PageContent*> contents;
+  contents.reserve(input_pages_.size() + 2 * output_pages_.size());
+  for (const PageImage& image : input_pages_) contents.push_back(image.content);
   for (const PageOutput& output : output_pages_) {
-    store.mark_content(output.content);
-    store.mark_content(output.original_content);
+    contents.insert(contents.end(), {output.content, output.original_content});
   }
+  return contents;
 }
 
 }  // namespace heddle::runtime

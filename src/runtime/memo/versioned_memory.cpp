@@ -20,6 +20,8 @@ void VersionedMemory::read_initial_content(uint64_t page) {
   TouchedPage touched{page, nullptr};
   prepare_page(touched, kPageSize);
   begin_page_commit(touched, true);
+  // The page may belong to a thread that no schedule has created yet.
+  if (pages_[page].state == State::kUnmapped) pages_[page].state = State::kUnseen;
 }
 
 void VersionedMemory::replace_page(uint64_t page, const PageContent* content) {

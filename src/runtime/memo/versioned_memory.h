@@ -25,7 +25,7 @@ class VersionedMemory {
   const uint8_t* read_bytes(uint64_t address) {
     const Page& page = get_seen_page(address / kPageSize);
     if (page.state == State::kDeferred) return page.content->bytes + address % kPageSize;
-    return page.state == State::kUnmapped ? nullptr : to_pointer(address);
+    return page.state <= State::kUnmapped ? nullptr : to_pointer(address);
   }
 
   bool is_writable(uint64_t page) { return get_seen_page(page).state >= State::kModified; }

@@ -1,0 +1,62 @@
+// The encoding of a SegmentEntry for another process of the same program: its fields as they are,
+// and the hashes of the pages that they point to.
+
+#include "control/wire.h"
+#include "runtime/memo/segment_entry.h"
+
+namespace heddle::runtime {
+
+void SegmentEntry::visit_fields(auto& visit) {
+  visit(key_, result_, input_lines_, input_pages_, output_lines_, output_pages_, accesses_,
+        machine_accesses_, masks_);
+}
+
+std::string SegmentEntry::encode_entry(const PageStore& store) const {
+  std::vector<ContentHash> hashes;
+  for (const PageContent* content : list_contents()) hashes.push_back(store.get_hash(content));
+  const uint64_t* masks = masks_.data();
+  control::Encoder encoder;
+  const_cast<SegmentEntry*>(this)->visit_fields(encoder);
+  encoder(masks, hashes);
+  return std::move(encoder.bytes);
+}
+
+std::optional<SegmentEntry> SegmentEntry::decode_inputs(std::string_view encoding,
+                                                        const PageFinder& find_page) {
+  SegmentEntry entry;
+  const uint64_t* masks = nullptr;
+  control::Decoder decoder;
+  decoder.bytes = encoding;
+  entry.visit_fields(decoder);
+  decoder(masks, entry.content_hashes_);
+
+  const auto adopt_all_bytes = [&](auto& elements) {
+    for (auto& element : elements) element.bytes = entry.adopt_bytes(element.bytes, masks);
+  };
+  adopt_all_bytes(entry.input_pages_);
+  adopt_all_bytes(entry.output_pages_);
+  adopt_all_bytes(entry.accesses_);
+  adopt_all_bytes(entry.machine_accesses_);
+  entry.result_.accesses = entry.accesses_;
+  entry.result_.machine_accesses = entry.machine_accesses_;
+
+  auto hash = entry.content_hashes_.begin();
+  for (PageImage& image : entry.input_pages_) {
+    image.content = find_page(*hash++);
+    if (image.content == nullptr) return std::nullopt;
+  }
+  return entry;
+}
+
+bool SegmentEntry::decode_outputs(const PageFinder& find_page) {
+  const std::vector<ContentHash> hashes = std::move(content_hashes_);
+  auto hash = hashes.begin() + std::ssize(input_pages_);
+  for (PageOutput& output : output_pages_) {
+    output.content = find_page(*hash++);
+    output.original_content = find_page(*hash++);
+    if (output.content == nullptr || output.original_content == nullptr) return false;
+  }
+  return true;
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,13 @@
+"""Segments that one slot has run and another applies give the records of replay."""
+
+from support.compiler import compile_program
+
+
+def test_slots_with_shared_cache_equal_replay(client):
+    binary = compile_program("fixtures/chained_batches.c")
+    run, reference_run = (
+        client.explore_program(binary, options=["--jobs", 4, "--executor", executor])
+        for executor in ("auto", "replay")
+    )
+    assert (run.exit_code, reference_run.exit_code) == (0, 0)
+    assert run.list_records() == reference_run.list_records()
