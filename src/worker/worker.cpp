@@ -144,8 +144,10 @@ class Worker::Service final : public SlotObserver {
       ++lease.unacknowledged_chunk_count;
       spool_.add_chunk(lease_id, std::move(slice.chunk));
     }
-    v1::LeaseReport report = lease.execution->build_report();
-    if (slice.is_finished || has_estimate_grown(lease.report, report)) request_heartbeats();
+    const v1::LeaseReport report = lease.execution->build_report();
+    if (!slice.is_finished && !has_estimate_grown(lease.report, report)) return;
+    lease.report = report;
+    request_heartbeats();
     if (!slice.is_finished) return;
     log_info("range finished", {{"run", report.program().run_id()},
                                 {"program_index", report.program().program_index()},
@@ -153,7 +155,6 @@ class Worker::Service final : public SlotObserver {
                                 {"executed_count", report.executed_count()},
                                 {"duration_ms", get_time_ms() - lease.start_time_ms},
                                 {"startup_ms", report.startup_ms()}});
-    lease.report = std::move(report);
     lease.execution.reset();
     release_lease_if_acknowledged(lease_id);
   }

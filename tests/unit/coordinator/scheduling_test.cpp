@@ -68,6 +68,18 @@ TEST(SchedulingTest, EveryCoordinatorLearnsAtOnceThatARangeCanBeSplit) {
   EXPECT_EQ(count_busy_slots(cluster, run_id), 8);
 }
 
+TEST(SchedulingTest, ABusyWorkerSendsAboutOneHeartbeatPerSecond) {
+  SimulatedCluster cluster({.coordinator_count = 1, .worker_count = 1});
+  cluster.submit_run({kOversizedProgram});
+  cluster.simulation.run_for(2'000);
+  size_t heartbeat_count = 0;
+  cluster.simulation.observe_call = [&](const ObservedCall& call) {
+    heartbeat_count += call.path == kHeartbeatMethod.path;
+  };
+  cluster.simulation.run_for(10'000);
+  EXPECT_NEAR(heartbeat_count, 12, 4);
+}
+
 TEST(SchedulingTest, WorkersDownloadAFileOnceFromSlowStorageNodes) {
   SimulatedCluster cluster({.worker_count = 16});
   const Submission submission = cluster.make_submission({kSmallProgram});
