@@ -46,6 +46,11 @@ class ProgramCase:
     def get_integers(self, key):
         return [int(word) for word in self.values[key].split()]
 
+    def get_passing_result(self):
+        """Returns the result with exit code 0: the first under GCC and the last under Clang."""
+        results = self.get_integers("results") if "results" in self.values else [0]
+        return results[0 if self.compiler == "gcc" else -1]
+
     def list_finding_locations(self):
         lines = enumerate(self.text.splitlines(), start=1)
         return [f"{self.source.name}:{number}" for number, line in lines if "// finding" in line]
@@ -55,7 +60,7 @@ class ProgramCase:
         flags = [f"-O{self.optimization_level}", *self.values.get("flags", "").split()]
         binary = compile_program(self.source, compiler=self.compiler, flags=flags)
         entry = {"name": self.name, "command": [binary], "bound": self.bound}
-        entry["env"] = {"REPORT_RESULT": "1"}
+        entry["env"] = {"PASSING_RESULT": str(self.get_passing_result())}
         return entry | tomllib.loads(self.values.get("settings", ""))
 
 

@@ -21,7 +21,8 @@ def test_correct_program(comparison, case):
     program = comparison.run.get_program(case.name)
     check_coverage(case, program)
     if "results" in case.values:
-        assert exit_codes == set(case.get_integers("results"))
+        results = {exit_code ^ case.get_passing_result() for exit_code in exit_codes}
+        assert results == set(case.get_integers("results"))
     else:
         assert (exit_codes, program["bugs"]) == ({0}, [])
 

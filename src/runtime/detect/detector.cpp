@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/access/marks.h"
+#include "runtime/detect/stack_lifetime.h"
 #include "runtime/guest/state.h"
 #include "runtime/support/debugger_hooks.h"
 
@@ -21,7 +22,14 @@ void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, Add
   const bool is_plain = kind == AccessKind::kRead || kind == AccessKind::kWrite;
   if (is_plain && ignore_depths_[accessor.thread] > 0) return;
   const size_t finding_count = get_findings().size();
-  reporter_.add_access({accessor.thread, accessor.time, kind, range}, context);
+  const RaceReporter::Access access{accessor.thread, accessor.time, accessor.fenced_write, kind,
+                                    range};
+  const uint64_t owner = get_area_owner(range.begin);
+  if (owner < kMaxThreadCount && owner != accessor.thread && is_dead_address(owner, range.begin)) {
+    reporter_.add_use_after_return(access, context, owner);
+  } else {
+    reporter_.add_access(access, context);
+  }
   if (get_findings().size() != finding_count) notify_debugger(heddle_on_failure, context);
 }
 
@@ -53,6 +61,10 @@ void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, Address
 
 void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
   filter_.add_accesses(accessor, accesses);
+  for (const PageAccess& access : accesses) {
+    const uint64_t owner = get_area_owner(access.page * kPageSize);
+    if (owner < kMaxThreadCount && owner != accessor.thread) filter_stack_access(owner, access);
+  }
   for (const PageRange& pages : filter_.get_suspect_pages()) {
     for (uint64_t page = pages.begin; page < pages.end; ++page) {
       // The system libraries protect their own data by atomics that are not instrumented.
@@ -62,6 +74,20 @@ void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAcc
     }
   }
   filter_.get_suspect_pages().clear();
+}
+
+void Detector::filter_stack_access(ThreadId owner, const PageAccess& access) {
+  const uint64_t dead_end = get_dead_range(owner, find_context_(owner)).end;
+  const uint64_t first_line = std::countr_zero(access.bytes.lines);
+  const uint64_t first_address = access.page * kPageSize + first_line * kLineSize +
+                                 std::countr_zero(access.bytes.get_mask(first_line));
+  if (first_address < dead_end) filter_.get_suspect_pages().push_back(access.get_pages());
+}
+
+bool Detector::is_dead_address(ThreadId owner, uint64_t address) const {
+  const Context* context = find_context_(owner);
+  return get_dead_range(owner, context).contains(address) &&
+         (context == nullptr || is_on_original_stack(owner, *context));
 }
 
 }  // namespace heddle::runtime

@@ -1,7 +1,8 @@
-// Detection of data races and use after free in one schedule: the filter on every access, and the
-// reporter on the watched pages.
+// Detection of data races, use after free and use after return in one schedule: the filter on every
+// access, and the reporter on the watched pages.
 #pragma once
 
+#include <functional>
 #include <set>
 #include <span>
 
@@ -13,9 +14,12 @@ namespace heddle::runtime {
 class Detector {
  public:
   using Accessor = RaceFilter::Accessor;
+  // Returns where a thread is suspended, or null if it has ended.
+  using ContextLookup = std::function<const Context*(ThreadId)>;
 
-  Detector(UndoLog& undo_log, const HappensBefore& happens_before)
+  Detector(UndoLog& undo_log, const HappensBefore& happens_before, ContextLookup find_context)
       : undo_log_(undo_log),
+        find_context_(std::move(find_context)),
         filter_(undo_log, happens_before),
         reporter_(undo_log, happens_before) {}
 
@@ -46,8 +50,11 @@ class Detector {
 
  private:
   void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
+  void filter_stack_access(ThreadId owner, const PageAccess& access);
+  bool is_dead_address(ThreadId owner, uint64_t address) const;
 
   UndoLog& undo_log_;
+  const ContextLookup find_context_;
   RaceFilter filter_;
   RaceReporter reporter_;
   std::array<int64_t, kMaxThreadCount> ignore_depths_{};

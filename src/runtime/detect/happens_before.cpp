@@ -54,9 +54,9 @@ void HappensBefore::apply_atomic_read(ThreadId thread, const VectorClock& object
   merge_clock(is_acquire_order(order) ? clocks.clock : clocks.pending_acquire, object);
 }
 
-uint32_t HappensBefore::apply_atomic_write(ThreadId thread, VectorClock& object, int order,
-                                           bool is_read_modify_write) {
-  if (!is_concurrent_) return get_time(thread);
+FencedWriteId HappensBefore::apply_atomic_write(ThreadId thread, VectorClock& object, int order,
+                                                bool is_read_modify_write) {
+  if (!is_concurrent_) return 0;
   const VectorClock published =
       is_release_order(order) ? publish_clock(thread) : threads_[thread].release_fence;
   if (is_read_modify_write) {
@@ -64,8 +64,45 @@ uint32_t HappensBefore::apply_atomic_write(ThreadId thread, VectorClock& object,
   } else {
     undo_log_.modify(object) = published;
   }
-  // The write counts as part of what it publishes, so a reader may free the object.
-  return published.size != 0 ? published.get_time(thread) : get_time(thread);
+  if (is_release_order(order) || published.size == 0) return 0;
+  fenced_writes_[++undo_log_.modify(fenced_write_count_)] = {thread, published.get_time(thread)};
+  return fenced_write_count_;
+}
+
+void HappensBefore::add_reader(FencedWriteId write, ThreadId thread) {
+  if (fenced_writes_[write].thread == thread) return;
+  const Reader*& readers = fenced_writes_[write].readers;
+  for (const Reader* reader = readers; reader != nullptr; reader = reader->next) {
+    if (reader->thread == thread) return;
+  }
+  Reader* reader = undo_log_.allocate<Reader>();
+  *reader = {thread, get_time(thread), readers};
+  undo_log_.modify(readers) = reader;
+}
+
+FencedWriteId HappensBefore::link_fenced_write(FencedWriteId previous, ThreadId thread,
+                                               FencedWriteId write, bool is_read_modify_write) {
+  // A store by another thread does not depend on the previous write.
+  const bool is_successor =
+      previous != 0 && (is_read_modify_write || fenced_writes_[previous].thread == thread);
+  if (!is_successor) return write;
+  if (write == 0) return previous;
+  undo_log_.modify(fenced_writes_[previous].successor) = write;
+  return write;
+}
+
+bool HappensBefore::has_observed(ThreadId thread, FencedWriteId write) const {
+  if (write == 0 ||
+      !is_ordered(fenced_writes_[write].thread, fenced_writes_[write].fence_time, thread)) {
+    return false;
+  }
+  for (; write != 0; write = fenced_writes_[write].successor) {
+    for (const Reader* reader = fenced_writes_[write].readers; reader != nullptr;
+         reader = reader->next) {
+      if (is_ordered(reader->thread, reader->time, thread)) return true;
+    }
+  }
+  return false;
 }
 
 VectorClock HappensBefore::join_clocks(const VectorClock& left, const VectorClock& right) {

@@ -15,6 +15,12 @@ struct VectorClock {
   uint32_t get_time(ThreadId thread) const { return thread < size ? values[thread] : 0; }
 };
 
+// A fenced write is a relaxed atomic write after a release fence. It does not happen before the
+// threads that synchronize through it, since it follows the fence. Yet a thread that has acquired
+// the fence and has read the written value, or a successor of it, may free the object, as reference
+// counts do. Fenced writes are numbered from 1.
+using FencedWriteId = uint32_t;
+
 // Nothing is recorded before the second thread starts, whose creation orders all that came before.
 class HappensBefore {
  public:
@@ -33,6 +39,11 @@ class HappensBefore {
     return earlier_thread == thread || time <= threads_[thread].clock.get_time(earlier_thread);
   }
 
+  // Returns whether the fence of `write`, and a read of its value or of a successor, happen before
+  // `thread`'s next access. Returns false if `write` is 0.
+  bool has_observed(ThreadId thread, FencedWriteId write) const;
+
+  void merge_clock(VectorClock& target, const VectorClock& source);
   void acquire_clock(ThreadId thread, const VectorClock& object);
   void release_clock(ThreadId thread, VectorClock& object);
 
@@ -40,9 +51,15 @@ class HappensBefore {
   void apply_fence(ThreadId thread, int order);
   void apply_atomic_read(ThreadId thread, const VectorClock& object, int order);
   // A read-modify-write continues the object's release sequences, and a store ends them. Returns
-  // the time with which the write is recorded.
-  uint32_t apply_atomic_write(ThreadId thread, VectorClock& object, int order,
-                              bool is_read_modify_write);
+  // 0 unless the write is fenced.
+  FencedWriteId apply_atomic_write(ThreadId thread, VectorClock& object, int order,
+                                   bool is_read_modify_write);
+
+  void add_reader(FencedWriteId write, ThreadId thread);
+  // `thread` has written an object on which reads observed `previous`. Returns what they observe
+  // now. Each FencedWriteId may be 0.
+  FencedWriteId link_fenced_write(FencedWriteId previous, ThreadId thread, FencedWriteId write,
+                                  bool is_read_modify_write);
 
  private:
   struct ThreadClocks {
@@ -52,14 +69,29 @@ class HappensBefore {
     VectorClock pending_acquire;  // What its next acquire fence acquires.
   };
 
+  struct Reader {
+    ThreadId thread;
+    uint32_t time;
+    const Reader* next;
+  };
+
+  struct FencedWrite {
+    ThreadId thread;
+    uint32_t fence_time;
+    uint64_t successor;  // A FencedWriteId, or 0.
+    const Reader* readers;
+  };
+
   VectorClock join_clocks(const VectorClock& left, const VectorClock& right);
-  void merge_clock(VectorClock& target, const VectorClock& source);
   // Returns the clock of everything that `thread` has done, and advances its time.
   VectorClock publish_clock(ThreadId thread);
 
   UndoLog& undo_log_;
   bool is_concurrent_ = false;
   std::array<ThreadClocks, kMaxThreadCount> threads_;
+  uint64_t fenced_write_count_ = 0;
+  FencedWrite* const fenced_writes_ =
+      reinterpret_cast<FencedWrite*>(reserve_host_memory(UINT32_MAX * sizeof(FencedWrite)));
 };
 
 }  // namespace heddle::runtime

@@ -116,7 +116,10 @@ bool RaceFilter::has_conflict(const PageRecord& record, ThreadId thread,
     for (const HistoryEntry* entry = history->entries.newest;
          entry != nullptr && !happens_before_.is_ordered(history->thread, entry->time, thread);
          entry = entry->older) {
-      if (entry->bytes.intersects(access.bytes)) return true;
+      if (entry->bytes.intersects(access.bytes) &&
+          !happens_before_.has_observed(thread, entry->fenced_write)) {
+        return true;
+      }
     }
   }
   return false;
@@ -140,14 +143,11 @@ void RaceFilter::append_entry(PageRecord& record, const Accessor& accessor,
     undo_log_.modify(history->entries);
   }
 
-  // An access that races with an older entry also races with a newer one for the same bytes. Times
-  // must not decrease along the list; a later time only makes the filter more conservative.
+  // An access that races with an older entry also races with a newer one for the same bytes.
   const HistoryEntry* older = history->entries.newest;
-  const uint64_t time =
-      older != nullptr && older->time > accessor.time ? older->time : accessor.time;
   if (older != nullptr && access.bytes.contains(older->bytes)) older = older->older;
   HistoryEntry* entry = undo_log_.allocate<HistoryEntry>();
-  *entry = {access.bytes, time, older};
+  *entry = {access.bytes, accessor.time, accessor.fenced_write, older};
   history->entries = {history->entries.lines | access.bytes.lines, entry};
 }
 

@@ -17,6 +17,7 @@ class RaceFilter {
     ThreadId thread;
     uint32_t time;
     bool is_alone;  // No other thread is left, so no later access can race with this one.
+    FencedWriteId fenced_write = 0;
   };
 
   RaceFilter(UndoLog& undo_log, const HappensBefore& happens_before)
@@ -35,7 +36,8 @@ class RaceFilter {
 
   struct HistoryEntry {
     ByteSet bytes;
-    uint64_t time;
+    uint32_t time;
+    FencedWriteId fenced_write;
     const HistoryEntry* older;
   };
 

@@ -34,13 +34,36 @@ bool RaceReporter::is_ignored(uint64_t address) const {
   return false;
 }
 
+RaceReporter::WordAccess RaceReporter::make_word_access(const Access& access,
+                                                        const Context& context) {
+  return {access.thread, access.time, access.fenced_write, stacks_.intern_stack(context),
+          access.kind,   0,           access.range.size()};
+}
+
+bool RaceReporter::is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index) {
+  return findings_.size() < kMaxFindingCount &&
+         reported_stack_pairs_.emplace(stack_index, earlier_stack_index).second;
+}
+
+void RaceReporter::add_use_after_return(const Access& access, const Context& context,
+                                        ThreadId owner) {
+  const WordAccess current = make_word_access(access, context);
+  if (!is_new_finding(current.stack_index, UINT32_MAX)) return;
+  const control::FindingSite site = describe_access(current, access.range.begin);
+  findings_.push_back({.kind = Outcome::kUseAfterFree,
+                       .message = "use after return: " + site.description +
+                                  " of a local or thread-local variable of thread " +
+                                  std::to_string(owner) + " after the end of its lifetime",
+                       .sites = {site}});
+}
+
 void RaceReporter::add_access(const Access& access, const Context& context) {
-  WordAccess current{access.thread, access.time, stacks_.intern_stack(context),
-                     access.kind,   0,           access.range.size()};
-  // The system libraries order their own frees by atomics that are not instrumented.
-  const bool is_checked =
-      access.kind != AccessKind::kAllocate &&
-      (access.kind != AccessKind::kFree || !is_called_by_system_library(current.stack_index));
+  WordAccess current = make_word_access(access, context);
+  // The system libraries order their own blocks by atomics that are not instrumented. The program's
+  // allocations may have one such frame: operator new.
+  const bool is_allocation = access.kind == AccessKind::kAllocate;
+  const bool is_checked = (!is_allocation && access.kind != AccessKind::kFree) ||
+                          !is_called_by_system_library(current.stack_index, is_allocation ? 2 : 1);
   for (uint64_t begin = access.range.begin; begin < access.range.end;) {
     if (!page_tracker->statuses[begin / kPageSize].is_watched) {
       begin = align_up(begin + 1, kPageSize);
@@ -49,8 +72,12 @@ void RaceReporter::add_access(const Access& access, const Context& context) {
     const uint64_t word_address = begin / 8 * 8;
     const uint64_t end = std::min(access.range.end, word_address + 8);
     current.byte_mask = ((1U << (end - begin)) - 1) << (begin - word_address);
-    if (is_checked) check_word(word_address, current);
-    record_word(word_address, current);
+    if (is_allocation) {
+      record_allocation(word_address, is_checked);
+    } else {
+      if (is_checked) check_word(word_address, current);
+      record_word(word_address, current);
+    }
     begin = end;
   }
 }
@@ -59,12 +86,13 @@ void RaceReporter::check_word(uint64_t word_address, const WordAccess& current) 
   for (const WordAccess& earlier : words_[word_address]) {
     const uint8_t common_bytes = earlier.byte_mask & current.byte_mask;
     const bool is_after_free = earlier.kind == AccessKind::kFree;
-    const bool is_race = are_conflicting(earlier.kind, current.kind) &&
-                         !happens_before_.is_ordered(earlier.thread, earlier.time, current.thread);
+    const bool is_race =
+        are_conflicting(earlier.kind, current.kind) &&
+        !happens_before_.is_ordered(earlier.thread, earlier.time, current.thread) &&
+        !happens_before_.has_observed(current.thread, earlier.fenced_write);
     const uint64_t address = word_address + std::countr_zero(common_bytes);
     if (common_bytes == 0 || !(is_after_free || (is_race && !is_ignored(address))) ||
-        findings_.size() == kMaxFindingCount ||
-        !reported_stack_pairs_.emplace(current.stack_index, earlier.stack_index).second) {
+        !is_new_finding(current.stack_index, earlier.stack_index)) {
       continue;
     }
     const bool is_double_free = current.kind == AccessKind::kUseAfterFree;
@@ -77,12 +105,23 @@ void RaceReporter::check_word(uint64_t word_address, const WordAccess& current) 
   }
 }
 
+// An access through a pointer to the previous block may follow. It races with the free unless that
+// happens before it.
+void RaceReporter::record_allocation(uint64_t word_address, bool keeps_free) {
+  std::vector<WordAccess>& accesses = words_[word_address];
+  if (keeps_free && !accesses.empty() && accesses.front().kind == AccessKind::kFree) {
+    accesses.front().kind = AccessKind::kAllocate;
+  } else {
+    accesses.clear();
+  }
+}
+
 void RaceReporter::record_word(uint64_t word_address, const WordAccess& current) {
   if (current.kind == AccessKind::kUseAfterFree) return;
   std::vector<WordAccess>& accesses = words_[word_address];
-  if (current.kind == AccessKind::kAllocate || current.kind == AccessKind::kFree) accesses.clear();
+  if (current.kind == AccessKind::kFree) accesses.clear();
   const bool is_freed = !accesses.empty() && accesses.front().kind == AccessKind::kFree;
-  if (current.kind == AccessKind::kAllocate || is_freed) return;
+  if (is_freed) return;
   for (WordAccess& earlier : accesses) {
     if ((current.kind == earlier.kind || current.kind == AccessKind::kWrite) &&
         happens_before_.is_ordered(earlier.thread, earlier.time, current.thread)) {
@@ -105,10 +144,12 @@ control::FindingSite RaceReporter::describe_access(const WordAccess& access,
   return {access.thread, description, address, stacks_.get_stack(access.stack_index)};
 }
 
-bool RaceReporter::is_called_by_system_library(uint32_t stack_index) const {
+bool RaceReporter::is_called_by_system_library(uint32_t stack_index, int frame_count) const {
   const AddressRange runtime_code{to_address(__ehdr_start), to_address(__etext)};
   for (uint64_t address : stacks_.get_stack(stack_index)) {
-    if (!runtime_code.contains(address)) return is_in_system_library(address);
+    if (runtime_code.contains(address)) continue;
+    if (!is_in_system_library(address)) return false;
+    if (--frame_count == 0) return true;
   }
   return false;
 }

@@ -21,6 +21,7 @@ class RaceReporter {
   struct Access {
     ThreadId thread;
     uint32_t time;
+    FencedWriteId fenced_write;
     AccessKind kind;
     AddressRange range;
   };
@@ -32,14 +33,17 @@ class RaceReporter {
 
   // Ignores the parts of the range that are not watched.
   void add_access(const Access& access, const Context& context);
+  void add_use_after_return(const Access& access, const Context& context, ThreadId owner);
 
   const std::vector<control::RawFinding>& get_findings() const { return findings_; }
 
  private:
-  // An access to some bytes of one aligned 8-byte word.
+  // An access to some bytes of one aligned 8-byte word. A recorded kAllocate is the free that
+  // preceded the allocation.
   struct WordAccess {
     ThreadId thread;
     uint32_t time;
+    FencedWriteId fenced_write;
     uint32_t stack_index;
     AccessKind kind;
     uint8_t byte_mask;
@@ -51,11 +55,15 @@ class RaceReporter {
     const IgnoredRange* next;
   };
 
+  WordAccess make_word_access(const Access& access, const Context& context);
+  bool is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index);
   bool is_ignored(uint64_t address) const;
   void check_word(uint64_t word_address, const WordAccess& current);
+  void record_allocation(uint64_t word_address, bool keeps_free);
   void record_word(uint64_t word_address, const WordAccess& current);
   control::FindingSite describe_access(const WordAccess& access, uint64_t address) const;
-  bool is_called_by_system_library(uint32_t stack_index) const;
+  // Returns whether the first `frame_count` frames outside the runtime are in system libraries.
+  bool is_called_by_system_library(uint32_t stack_index, int frame_count) const;
 
   UndoLog& undo_log_;
   const HappensBefore& happens_before_;

@@ -51,10 +51,6 @@ int call_mutex_operation(RequestHeader header, pthread_mutex_t* mutex, uint64_t 
   const int kind = mutex->__data.__kind;
   if (kind < 0) return EINVAL;  // Destroyed.
   if ((kind & kRobustMutexFlag) != 0) return call_robust_mutex(header, mutex, deadline_ns);
-  if (header.operation == OperationKind::kMutexUnlock && kind == PTHREAD_MUTEX_NORMAL &&
-      mutex->__data.__lock == 0) {
-    end_schedule(Service::kCrash, "unlock of a mutex that is not locked");
-  }
   return static_cast<int>(
       heddle_call_host(header, to_address(mutex), get_mutex_type(*mutex), deadline_ns));
 }

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "runtime/detect/stack_lifetime.h"
+
 namespace heddle::runtime {
 
 MergingMachine::MergingMachine(UndoLog& undo_log, const HappensBefore& happens_before)
@@ -49,6 +51,7 @@ const SegmentResult& MergingMachine::record_event(ThreadId thread, const Context
     check_accesses(accessor, {&unmapping, 1});
   }
   check_reported_writes(accessor, result);
+  check_lifetime_changes(accessor, context, result);
 
   Event event{key,
               {.context = result.context,
@@ -151,8 +154,8 @@ void MergingMachine::check_accesses(const RaceFilter::Accessor& accessor,
   conflict_filter_.get_suspect_pages().clear();
 }
 
-// The detector gives a relaxed write the time of the last release fence, so whether it reports a
-// free of the object depends on their order. The machine code of a free does not write the object.
+// Whether the detector reports a free of an object after a fenced write depends on the order of
+// relaxed operations, which no clock shows. The machine code of a free does not write the object.
 void MergingMachine::check_reported_writes(const RaceFilter::Accessor& accessor,
                                            const SegmentResult& result) {
   const auto check_write = [&](const PageAccess& access) {
@@ -166,6 +169,25 @@ void MergingMachine::check_reported_writes(const RaceFilter::Accessor& accessor,
                  {kAllBits},
                  static_cast<uint64_t>(request.value) / kPageSize});
   }
+}
+
+// Whether another thread's access is a use after return depends on the owner's stack pointer. So a
+// segment writes the bytes whose lifetime it starts or ends.
+void MergingMachine::check_lifetime_changes(const RaceFilter::Accessor& accessor,
+                                            const Context& start, const SegmentResult& result) {
+  const auto check_write = [&](AddressRange range) {
+    while (range.size() != 0) {
+      const PageAccess access = take_page_access(AccessKind::kWrite, range, undo_log_);
+      check_accesses(accessor, {&access, 1});
+    }
+  };
+  const ThreadId thread = accessor.thread;
+  const auto [low, high] = std::minmax(
+      {get_dead_range(thread, &start).end, get_dead_range(thread, &result.context).end});
+  check_write({low, high});
+  if (result.request.header.service != Service::kEndThread) return;
+  check_write({high, get_stack_range(thread).end});
+  check_write(get_static_tls_range(thread));
 }
 
 void MergingMachine::check_word_access(const RaceFilter::Accessor& accessor, AccessKind kind,

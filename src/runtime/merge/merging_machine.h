@@ -57,6 +57,8 @@ class MergingMachine final : public MemoizingMachine {
   void append_event(ThreadId thread, const Event& event);
   void check_accesses(const RaceFilter::Accessor& accessor, std::span<const PageAccess> accesses);
   void check_reported_writes(const RaceFilter::Accessor& accessor, const SegmentResult& result);
+  void check_lifetime_changes(const RaceFilter::Accessor& accessor, const Context& start,
+                              const SegmentResult& result);
   void check_word_access(const RaceFilter::Accessor& accessor, AccessKind kind, AddressRange range);
   void note_stack_write(ThreadId writer, uint64_t address);
   bool is_recording() const { return mode_ == Mode::kRecord && !state_.is_inexact; }

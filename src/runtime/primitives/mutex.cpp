@@ -54,7 +54,13 @@ Word lock_mutex(Operation& operation) {
 
 Word unlock_mutex(Operation& operation) {
   LockState lock = LockState::decode(operation.state);
-  if ((is_owner_checked(operation) || is_robust(operation)) && !lock.is_held_by(operation.thread)) {
+  if (!lock.is_held_by(operation.thread)) {
+    // A silent unlock is part of a condition wait, which reports the error itself.
+    if (!is_owner_checked(operation) && !is_robust(operation) &&
+        !operation.request.header.is_silent) {
+      operation.usage_error = lock.owner == 0 ? "unlock of a mutex that is not locked"
+                                              : "unlock of a mutex that another thread holds";
+    }
     return EPERM;
   }
   if (lock.count != 0) {

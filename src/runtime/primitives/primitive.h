@@ -15,7 +15,8 @@ struct Operation {
   Word state = 0;
   // How the detector records the access to those bytes.
   AccessKind access_kind = AccessKind::kAtomicRead;
-  uint32_t access_time = sync.happens_before.get_time(thread);
+  FencedWriteId fenced_write = 0;
+  const char* usage_error = nullptr;  // If set, the schedule ends as a crash with this message.
 
   // A waiter that was already woken resumes normally, so a cancellation consumes no signal.
   bool is_cancelled() const {

@@ -27,6 +27,7 @@ Word lock_shared(Operation& operation) {
   if (is_relock_error(operation)) return EDEADLK;
   LockState lock = LockState::decode(operation.state);
   if (++lock.count == 0) return EAGAIN;
+  ++operation.sync.undo_log.modify(operation.sync.held_read_lock_counts[operation.thread]);
   operation.state = lock.encode();
   operation.acquire_object();
   return 0;
@@ -43,14 +44,16 @@ Word lock_exclusive(Operation& operation) {
 
 Word unlock_read_write_lock(Operation& operation) {
   LockState lock = LockState::decode(operation.state);
+  uint64_t& held_read_lock_count = operation.sync.held_read_lock_counts[operation.thread];
   if (lock.is_held_by(operation.thread)) {
     lock.owner = 0;
     operation.release_object();
-  } else if (lock.count != 0) {
+  } else if (lock.count != 0 && held_read_lock_count != 0) {
+    --operation.sync.undo_log.modify(held_read_lock_count);
     --lock.count;
     operation.sync.happens_before.release_clock(operation.thread, operation.object.shared_clock);
   } else {
-    return EPERM;
+    operation.usage_error = "unlock of a read-write lock that the thread does not hold";
   }
   operation.state = lock.encode();
   return 0;

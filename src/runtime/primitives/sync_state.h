@@ -4,6 +4,8 @@
 
 #include <tsl/robin_map.h>
 
+#include <memory>
+
 #include "runtime/detect/happens_before.h"
 #include "runtime/primitives/machine.h"
 #include "runtime/primitives/virtual_clock.h"
@@ -17,13 +19,22 @@ struct UseCount {
   uint32_t count;
 };
 
+// The bytes from an object's address that its clock stands for; see atomic_cells.h.
+struct alignas(8) AtomicCell {
+  uint8_t size;             // 0 if no cell starts at the address.
+  uint8_t max_access_size;  // Of the atomic operations at the address.
+  bool is_overlapped;       // Whether operations on different ranges have used the bytes.
+};
+
 // The host's part of an atomic, a lock or another primitive.
 struct SyncObject {
-  VectorClock clock;         // What acquiring the object acquires.
+  VectorClock clock;  // What acquiring the object acquires.
+  AtomicCell cell;
+  uint64_t fenced_write;     // The last FencedWriteId that a read of the object observes, or 0.
   VectorClock shared_clock;  // What the readers of a read-write lock have released.
   ThreadSet waiters;
   ThreadSet observers;                 // The threads that used it since its last change.
-  std::array<UseCount, 2> use_counts;  // For Fairness.
+  std::array<UseCount, 2> use_counts;  // For PollingLoops.
 };
 
 struct SyncState {
@@ -48,12 +59,15 @@ struct SyncState {
   HappensBefore& happens_before;
   VirtualClock clock{undo_log};
   tsl::robin_map<uint64_t, SyncObject*, AddressHash> objects;
+  // By line number, the mask of the bytes that belong to an AtomicCell.
+  tsl::robin_map<uint64_t, std::unique_ptr<uint64_t>, AddressHash> cell_masks;
 
   uint64_t thread_count = 1;
   ThreadSet unfinished_threads{{1}};
   ThreadSet woken_threads;  // Waiters that were signalled and have not resumed.
   ThreadSet cancelled_threads;
   PendingWakeup pending_wakeup{};
+  std::array<uint64_t, kMaxThreadCount> held_read_lock_counts{};
 };
 
 }  // namespace heddle::runtime

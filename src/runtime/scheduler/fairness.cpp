@@ -1,17 +1,6 @@
 #include "runtime/scheduler/fairness.h"
 
 namespace heddle::runtime {
-namespace {
-
-struct PollLimit {
-  uint32_t total_count;
-  uint32_t same_object_count;
-};
-
-// Lower limits give smaller trees for spins, but take more bounded loops for spins.
-constexpr std::array<PollLimit, 2> kPollLimits{{{128, 16}, {2048, 256}}};
-
-}  // namespace
 
 ThreadSet Fairness::select_schedulable(ThreadId previous_thread, const ThreadSet& enabled) {
   if (yielded_threads_.empty() && pending_yield_ == kNone) return enabled;
@@ -49,20 +38,6 @@ ThreadSet Fairness::select_schedulable(ThreadId previous_thread, const ThreadSet
   return schedulable;
 }
 
-void Fairness::note_poll(SyncObject& object) {
-  undo_log_.modify(series_);
-  undo_log_.modify(object.use_counts);
-  bool is_polling = false;
-  for (size_t index = 0; index < series_.size(); ++index) {
-    PollSeries& series = series_[index];
-    UseCount& use = object.use_counts[index];
-    use = {series.number, use.series == series.number ? use.count + 1 : 1};
-    is_polling |= ++series.poll_count > kPollLimits[index].total_count &&
-                  use.count > kPollLimits[index].same_object_count;
-  }
-  if (is_polling) note_polling();
-}
-
 ThreadSet Fairness::find_starved_threads(ThreadId previous_thread, const ThreadSet& enabled) {
   const ThreadSet starved = unscheduled_threads_ & enabled;
   undo_log_.modify(unscheduled_threads_) = unscheduled_threads_ | enabled;
@@ -72,16 +47,10 @@ ThreadSet Fairness::find_starved_threads(ThreadId previous_thread, const ThreadS
 
 void Fairness::note_thread_switch(ThreadId thread) {
   if (unscheduled_threads_.contains(thread)) undo_log_.modify(unscheduled_threads_).erase(thread);
-  for (size_t index = 0; index < series_.size(); ++index) restart_series(index);
 }
 
 void Fairness::request_yield(YieldKind kind) {
   if (kind > pending_yield_) undo_log_.modify(pending_yield_) = kind;
-}
-
-void Fairness::restart_series(size_t index) {
-  PollSeries& series = series_[index];
-  if (series.poll_count != 0) undo_log_.modify(series) = {series.number + 1, 0};
 }
 
 }  // namespace heddle::runtime

@@ -1,8 +1,6 @@
 // Fair scheduling (Musuvathi and Qadeer, PLDI 2008): a thread that yields loses priority to the
 // threads that it starved since its last yield, until each of them has run.
 //
-// A spin whose state changes, such as one with a back-off counter, need not call sched_yield. So a
-// thread that keeps polling the same objects while no other thread runs yields to all threads.
 // Threads that change shared data without end, and never yield, are caught by a periodic check for
 // threads that have starved throughout the last period.
 #pragma once
@@ -26,10 +24,6 @@ class Fairness {
   // These apply to the thread of the current step.
   void note_yield() { request_yield(kToStarved); }
   void note_polling() { request_yield(kToAll); }
-  // A read that changed nothing, or a lock operation.
-  void note_poll(SyncObject& object);
-  // The thread changed data that other threads can see.
-  void note_progress() { restart_series(0); }
   void note_thread_switch(ThreadId thread);
 
  private:
@@ -43,18 +37,10 @@ class Fairness {
     ThreadSet higher_priority;
   };
 
-  // The polls of one thread: [0] since it last made progress, [1] since it began to run.
-  struct PollSeries {
-    uint32_t number;
-    uint32_t poll_count;
-  };
-
   void request_yield(YieldKind kind);
-  void restart_series(size_t index);
 
   UndoLog& undo_log_;
   YieldKind pending_yield_ = kNone;
-  std::array<PollSeries, 2> series_{};
   ThreadSet yielded_threads_;
   ThreadSet previously_enabled_;
   ThreadSet unscheduled_threads_;

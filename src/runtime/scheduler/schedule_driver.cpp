@@ -40,6 +40,28 @@ void add_switch_point(std::vector<SwitchPointSpan>& spans, uint32_t step, const 
   spans.push_back({step, 1, alternatives, choice.is_preemptive});
 }
 
+// Removes the steps of `ranges` from `spans`, and returns whether any of them was a switch point.
+bool remove_switch_points(std::vector<SwitchPointSpan>& spans, std::span<const StepRange> ranges) {
+  if (ranges.empty()) return false;
+  bool is_removed = false;
+  auto range = ranges.begin();
+  for (const SwitchPointSpan& span : std::exchange(spans, {})) {
+    const uint32_t span_end = span.first_step + span.step_count;
+    for (uint32_t step = span.first_step; step < span_end;) {
+      while (range != ranges.end() && range->end <= step) ++range;
+      if (range != ranges.end() && range->begin <= step) {
+        is_removed = true;
+        step = range->end;
+      } else {
+        const uint32_t end = range != ranges.end() ? std::min(span_end, range->begin) : span_end;
+        spans.push_back({step, end - step, span.alternatives, span.is_preemption});
+        step = end;
+      }
+    }
+  }
+  return is_removed;
+}
+
 // Returns why `thread` cannot be forced, or an empty string.
 std::string check_forced_thread(const Choice& choice, ThreadId thread) {
   const bool is_enabled = thread < ThreadSet::kEnd && choice.enabled.contains(thread);
@@ -66,6 +88,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
                      const control::BatchRequest& request, StepObserver& observer,
                      ScheduleResult& result) {
   const Scheduler::Progress& progress = scheduler.get_progress();
+  const PollingLoops& polling_loops = scheduler.get_polling_loops();
   std::optional<PctSampler> sampler;
   if (request.sample.depth != 0) sampler.emplace(request.sample, progress.step_count);
   auto next_switch = prefix.begin() + progress.forced_switch_count;
@@ -75,7 +98,10 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
     const Choice* choice = scheduler.prepare_step();
     if (choice == nullptr) break;
     const uint32_t step = progress.step_count;
-    ThreadId thread = sampler ? sampler->choose_thread(step, *choice) : choice->default_thread;
+    ThreadId thread = choice->default_thread;
+    if (sampler && !polling_loops.is_extended()) {
+      thread = sampler->choose_thread(step - polling_loops.get_extended_step_count(), *choice);
+    }
     if (thread != choice->default_thread) {
       result.sampled_prefix.push_back({step, thread});
       result.switch_points.clear();
@@ -96,7 +122,9 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   summary.fingerprint = progress.fingerprint;
   summary.step_count = progress.step_count;
   summary.preemption_count = progress.preemption_count;
-  summary.fairness_excluded_choice = progress.fairness_excluded_choice;
+  summary.fairness_excluded_choice =
+      remove_switch_points(result.switch_points, polling_loops.list_excluded_steps()) ||
+      progress.fairness_excluded_choice;
   if (scheduler.has_ended()) describe_ending(scheduler, result);
   if (next_switch != prefix.end() && summary.status == control::ScheduleStatus::kExecuted) {
     if (result.detail.empty()) {

@@ -72,7 +72,10 @@ control::Step Scheduler::execute_step(ThreadId thread) {
     spins_.note_side_effect(step.thread);
     reply = 1;
   } else {
-    if (thread != progress_.previous_thread) fairness_.note_thread_switch(thread);
+    if (thread != progress_.previous_thread) {
+      fairness_.note_thread_switch(thread);
+      polling_loops_.restart_all_series();
+    }
     progress_.previous_thread = thread;
     reply = execute_operation(thread, &step);
   }
@@ -122,6 +125,10 @@ Word Scheduler::execute_operation(ThreadId thread, control::Step* step) {
   const bool is_blocked =
       operation.is_cancelled() || (primitive.is_ready != nullptr && !primitive.is_ready(operation));
   const Word reply = is_blocked ? interrupt_wait(operation) : primitive.execute(operation);
+  if (operation.usage_error != nullptr) {
+    end_schedule(thread, {{.service = Service::kCrash}, to_address(operation.usage_error)});
+    return 0;
+  }
 
   const bool is_changed = operation.state != old_state;
   if ((is_changed || operation.access_kind == AccessKind::kAtomicWrite) &&
@@ -129,10 +136,16 @@ Word Scheduler::execute_operation(ThreadId thread, control::Step* step) {
     end_schedule(thread, make_fault_request(request.object));
     return 0;
   }
-  if (is_changed) spins_.note_change(thread, request.object, operation.object);
+  if (is_changed) {
+    spins_.note_change(thread, request.object, operation.object);
+    if (operation.object.cell.is_overlapped) {
+      spins_.note_overlapping_change(thread, {request.object, request.object + size});
+    }
+  }
   if (size != 0 && is_detecting_) {
     Detector::Accessor accessor = get_accessor(thread);
-    accessor.time = operation.access_time;
+    accessor.time = time;
+    accessor.fenced_write = operation.fenced_write;
     detector_.add_atomic_access(accessor, operation.access_kind,
                                 {request.object, request.object + size}, suspended.context);
   }
@@ -172,20 +185,31 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
   if (!can_be_part_of_spin(kind, reply)) spins_.note_side_effect(operation.thread);
   if (kind == OperationKind::kThreadCancel) spins_.interrupt_spin(operation.request.value);
 
-  if (is_atomic_operation(kind) && operation.state != old_state) {
-    fairness_.note_progress();
+  const bool is_changed = operation.state != old_state;
+  bool is_poll = false;
+  if (is_atomic_operation(kind) && is_changed) {
+    polling_loops_.note_progress();
     sync_.clock.note_change();
   } else if (is_lock_operation(kind)) {
-    if (std::exchange(progress_.wrote_since_lock, false)) fairness_.note_progress();
-    fairness_.note_poll(operation.object);
+    if (std::exchange(progress_.wrote_since_lock, false)) polling_loops_.note_progress();
+    is_poll = true;
   } else if (is_atomic_operation(kind) || operation.request.header.wait_mode == WaitMode::kTry) {
-    fairness_.note_poll(operation.object);
+    is_poll = true;
   } else if (kind == OperationKind::kYield || kind == OperationKind::kSleep) {
     fairness_.note_yield();
+    polling_loops_.note_wait();
+  }
+  if (is_poll) polling_loops_.note_poll(operation.object);
+  if (polling_loops_.is_repeating() &&
+      polling_loops_.note_step(
+          {operation, threads_[operation.thread].context, progress_.step_count - 1,
+           progress_.step_limit - progress_.step_count, is_poll, is_changed})) {
+    fairness_.note_polling();
   }
 }
 
 void Scheduler::add_thread(ThreadId parent, ThreadId child) {
+  polling_loops_.restart_all_series();
   if (child == 1) {
     progress_.step_limit =
         std::min(uint64_t{progress_.step_count} - 1 + settings_.max_steps, kMaxStepCount);
@@ -239,7 +263,10 @@ void Scheduler::suspend_thread(ThreadId thread) {
     undo_log_.modify(blocking_threads_).erase(thread);
   }
   const auto verdict = spins_.note_arrival(thread, suspended.context, suspended.request);
-  // Two such threads enable each other, and would starve a third.
+  if (verdict == SpinDetector::Verdict::kRunning) return;
+  polling_loops_.note_wait();
+  // Two such threads enable each other, and would starve a third. One that is being confirmed would
+  // starve the waiters of its lock.
   if (verdict == SpinDetector::Verdict::kSpinningWithChanges) fairness_.note_yield();
   if (verdict == SpinDetector::Verdict::kLeftLoop) progress_.fairness_excluded_choice = true;
 }
@@ -251,6 +278,10 @@ void Scheduler::end_schedule(ThreadId thread, const Request& request) {
 
 Detector::Accessor Scheduler::get_accessor(ThreadId thread) const {
   return {thread, sync_.happens_before.get_time(thread), sync_.unfinished_threads.size() == 1};
+}
+
+const Context* Scheduler::find_context(ThreadId thread) const {
+  return sync_.unfinished_threads.contains(thread) ? &threads_[thread].context : nullptr;
 }
 
 void Scheduler::report_watched_access(AccessKind kind, AddressRange range, const Context& context) {

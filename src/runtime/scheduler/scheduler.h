@@ -8,6 +8,7 @@
 #include "control/messages.h"
 #include "runtime/detect/detector.h"
 #include "runtime/scheduler/fairness.h"
+#include "runtime/scheduler/polling_loops.h"
 #include "runtime/scheduler/spin_detector.h"
 
 namespace heddle::runtime {
@@ -36,6 +37,7 @@ class Scheduler {
     uint32_t preemption_count;
     ThreadId previous_thread;
     uint32_t spurious_event_count;
+    uint32_t starvation_check_end;  // The step after the last check for starved threads.
     bool fairness_excluded_choice;
     bool wrote_since_lock;  // Whether a shared write followed the last lock operation.
   };
@@ -68,6 +70,8 @@ class Scheduler {
 
   // For a helper that the running segment has called.
   void report_watched_access(AccessKind kind, AddressRange range, const Context& context);
+  // The running thread reads the virtual time.
+  uint64_t read_clock_ns();
 
   bool has_ended() const { return ending_.has_value(); }
   Ending get_ending() const { return *ending_; }
@@ -75,6 +79,7 @@ class Scheduler {
   const SyncState& get_sync_state() const { return sync_; }
   const SuspendedThread& get_thread(ThreadId thread) const { return threads_[thread]; }
   const ThreadSet& get_spinning_threads() const { return spins_.get_spinning_threads(); }
+  const PollingLoops& get_polling_loops() const { return polling_loops_; }
   const Detector& get_detector() const { return detector_; }
   const ScheduleSettings& get_settings() const { return settings_; }
 
@@ -101,6 +106,8 @@ class Scheduler {
   void suspend_thread(ThreadId thread);
   void end_schedule(ThreadId thread, const Request& request);
   Detector::Accessor get_accessor(ThreadId thread) const;
+  // Returns null if `thread` has ended.
+  const Context* find_context(ThreadId thread) const;
 
   // In scheduler_services.cpp. Returns nothing if the thread does not continue.
   std::optional<Word> execute_service(ThreadId thread);
@@ -109,8 +116,10 @@ class Scheduler {
   bool is_detecting_ = settings_.race_check;
   UndoLog& undo_log_;
   SyncState sync_;
-  Detector detector_{undo_log_, sync_.happens_before};
+  Detector detector_{undo_log_, sync_.happens_before,
+                     [this](ThreadId thread) { return find_context(thread); }};
   Fairness fairness_{undo_log_};
+  PollingLoops polling_loops_{undo_log_, settings_.max_steps};
   SpinDetector spins_{sync_};
 
   Progress progress_{};

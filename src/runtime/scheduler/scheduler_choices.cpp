@@ -34,7 +34,9 @@ const Choice* Scheduler::prepare_step() {
   }
   const ThreadSet enabled = candidates.ready | candidates.timing_out;
   ThreadSet schedulable = fairness_.select_schedulable(previous, enabled);
-  if ((progress_.step_count + 1) % kStarvationCheckSteps == 0) {
+  if (progress_.step_count + 1 - progress_.starvation_check_end >= kStarvationCheckSteps &&
+      !polling_loops_.is_extended()) {
+    progress_.starvation_check_end = progress_.step_count + 1;
     // A forced timeout would fail a long test with a generous deadline, so it is the last resort.
     const bool is_late = progress_.step_count > progress_.step_limit - settings_.max_steps / 2;
     const ThreadSet starved =

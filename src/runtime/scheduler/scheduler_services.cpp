@@ -4,6 +4,15 @@
 
 namespace heddle::runtime {
 
+uint64_t Scheduler::read_clock_ns() {
+  spins_.note_side_effect(progress_.previous_thread);
+  if (sync_.clock.is_polled()) {
+    fairness_.note_polling();
+    polling_loops_.note_wait();
+  }
+  return sync_.clock.read_time_ns();
+}
+
 std::optional<Word> Scheduler::execute_service(ThreadId thread) {
   const Request& request = threads_[thread].request;
   HappensBefore& happens_before = sync_.happens_before;
@@ -44,12 +53,10 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     case Service::kReportChange:
       spins_.note_change(thread, request.object, sync_.get_object(request.object));
       spins_.note_side_effect(thread);
-      fairness_.note_progress();
+      polling_loops_.note_progress();
       return 0;
     case Service::kReadClock:
-      spins_.note_side_effect(thread);
-      if (sync_.clock.is_polled()) fairness_.note_polling();
-      return sync_.clock.read_time_ns();
+      return read_clock_ns();
     case Service::kAllocatePages:
       acquire_object(block_object);
       add_heap_event(AccessKind::kAllocate, request.value);

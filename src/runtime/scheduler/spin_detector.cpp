@@ -15,7 +15,7 @@ SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, const Context&
       undo_log.modify(sets_.confirmed) = {};
       return Verdict::kLeftLoop;
     }
-    if (--undo_log.modify(history.confirmation_steps_left) != 0) return Verdict::kRunning;
+    if (--undo_log.modify(history.confirmation_steps_left) != 0) return verdict;
     undo_log.modify(sets_.confirmed).insert(thread);
   }
   if (verdict == Verdict::kRunning) return verdict;
@@ -107,6 +107,16 @@ void SpinDetector::note_change(ThreadId thread, uint64_t address, SyncObject& ob
     if (begin == history.begin) continue;
     sync_.undo_log.modify(history.begin) = begin;
     if (sets_.spinning.contains(observer) && begin > history.loop_begin) enable_thread(observer);
+  }
+}
+
+void SpinDetector::note_overlapping_change(ThreadId thread, AddressRange range) {
+  for (uint64_t address = range.begin - sizeof(Word) + 1; address < range.end; ++address) {
+    const auto entry = sync_.objects.find(address);
+    if (entry != sync_.objects.end() &&
+        address + entry->second->cell.max_access_size > range.begin) {
+      note_change(thread, address, *entry->second);
+    }
   }
 }
 

@@ -24,12 +24,15 @@ class SpinDetector {
 
   explicit SpinDetector(SyncState& sync) : sync_(sync) {}
 
-  // `thread` has reached its next visible operation.
+  // `thread` has reached its next visible operation. A spinning thread is disabled unless it is
+  // being confirmed.
   Verdict note_arrival(ThreadId thread, const Context& context, const Request& request);
   // The operation of the last arrival has been executed, on an object that held `old_state`.
   void note_step(const Operation& operation, Word old_state);
   // `thread` has changed the object at `address`.
   void note_change(ThreadId thread, uint64_t address, SyncObject& object);
+  // `thread` has changed the bytes of `range`, which other atomic objects may include.
+  void note_overlapping_change(ThreadId thread, AddressRange range);
   // `thread` has done something that an iteration of a spin cannot do.
   void note_side_effect(ThreadId thread);
   // As above, and it may end loops that poll plain memory.

@@ -3,5 +3,9 @@
 
 #include <stdlib.h>
 
-// Returns main's exit code: `result` (0 to 255) if REPORT_RESULT is set, else 0.
-static inline int report_result(int result) { return getenv("REPORT_RESULT") ? result : 0; }
+// Returns main's exit code: 0 if PASSING_RESULT is not set, else its exclusive or with `result` (0
+// to 255). Only passing schedules are merged, so a wrong merge turns another result into that one.
+static inline int report_result(int result) {
+  const char* passing_result = getenv("PASSING_RESULT");
+  return passing_result != NULL ? result ^ atoi(passing_result) : 0;
+}

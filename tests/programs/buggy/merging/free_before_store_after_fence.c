@@ -1,4 +1,4 @@
-// outcomes: pass use_after_free
+// outcomes: pass data_race use_after_free
 // Happens-before does not order the second store with the free, which writes no user byte.
 #include "test_threads.h"
 
