@@ -3,7 +3,8 @@
 
 # A tail call of free or memcpy would remove the faulty line from the stack of a finding.
 # -Wp,-U also overrides the -Wp,-D of distributions' build flags, which -U does not.
-set(HEDDLE_COMMON_COMPILE_OPTIONS -fno-optimize-sibling-calls -g -fno-lto -Wp,-U_FORTIFY_SOURCE)
+set(HEDDLE_COMMON_COMPILE_OPTIONS -fno-optimize-sibling-calls -g -fno-lto -Wp,-U_FORTIFY_SOURCE
+  -isystem{lib}/heddle/libstdcxx)
 
 # The specs file passes -fsanitize=thread to the compiler proper only, so libtsan is not linked.
 # GCC expands string functions after instrumenting, so the other options keep them as calls.
@@ -27,3 +28,20 @@ set(HEDDLE_Clang_COMPILE_OPTIONS
 # The runtime must precede every other library, so that its functions replace theirs.
 set(HEDDLE_LINK_OPTIONS
   -Wl,--push-state,--no-as-needed {lib}/libheddle_runtime.so -Wl,--pop-state,-z,now)
+
+# The out-of-line functions of libstdc++ whose accesses the runtime shows to the race detector.
+foreach(symbol IN ITEMS
+    _ZSt18_Rb_tree_incrementPSt18_Rb_tree_node_base
+    _ZSt18_Rb_tree_incrementPKSt18_Rb_tree_node_base
+    _ZSt18_Rb_tree_decrementPSt18_Rb_tree_node_base
+    _ZSt18_Rb_tree_decrementPKSt18_Rb_tree_node_base
+    _ZSt29_Rb_tree_insert_and_rebalancebPSt18_Rb_tree_node_baseS0_RS_
+    _ZSt28_Rb_tree_rebalance_for_erasePSt18_Rb_tree_node_baseRS_
+    _ZNSt8__detail15_List_node_base7_M_hookEPS0_
+    _ZNSt8__detail15_List_node_base9_M_unhookEv
+    _ZNSt8__detail15_List_node_base11_M_transferEPS0_S1_
+    _ZNSt8__detail15_List_node_base10_M_reverseEv
+    _ZNSt8__detail15_List_node_base4swapERS0_S1_
+    _ZSt11_Hash_bytesPKvmm)
+  list(APPEND HEDDLE_LINK_OPTIONS -Wl,--wrap=${symbol})
+endforeach()

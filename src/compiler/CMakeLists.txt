@@ -24,3 +24,6 @@ endfunction()
 
 heddle_add_compiler_wrapper(heddle-cc HEDDLE_CC gcc)
 heddle_add_compiler_wrapper(heddle-c++ HEDDLE_CXX g++)
+
+configure_file(libstdcxx/bits/c++config.h
+  ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/heddle/libstdcxx/bits/c++config.h COPYONLY)

@@ -22,5 +22,5 @@ target_link_options(heddle_runtime PRIVATE
 
 set_source_files_properties(access/touch_page.cpp memo/prepare_page.cpp PROPERTIES
   COMPILE_OPTIONS "-mgeneral-regs-only;-Wno-psabi")
-set_source_files_properties(guest/strings.cpp PROPERTIES
+set_source_files_properties(guest/strings.cpp guest/string_wrappers.cpp PROPERTIES
   COMPILE_OPTIONS -fno-builtin)

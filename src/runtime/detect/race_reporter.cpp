@@ -1,7 +1,5 @@
 #include "runtime/detect/race_reporter.h"
 
-#include <dlfcn.h>
-
 #include <algorithm>
 
 #include "runtime/access/marks.h"
@@ -13,10 +11,8 @@ namespace heddle::runtime {
 
 RaceReporter::RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before)
     : undo_log_(undo_log), happens_before_(happens_before) {
-  // Concurrent use of the standard streams is not a data race ([iostream.objects.overview]).
   constexpr uint64_t kStreamSize = 272;
-  for (const char* symbol : {"_ZSt4cout", "_ZSt4cerr", "_ZSt4clog"}) {
-    const uint64_t address = to_address(dlsym(RTLD_DEFAULT, symbol));
+  for (uint64_t address : guest_configuration.standard_streams) {
     ignore_range({address, address + kStreamSize});
   }
 }

@@ -8,7 +8,7 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "runtime/guest/host_calls.h"
+#include "runtime/guest/libc_wrapper.h"
 
 namespace heddle::runtime {
 
@@ -163,7 +163,7 @@ HEDDLE_EXPORT int posix_memalign(void** result, size_t alignment, size_t size) n
   if (!std::has_single_bit(alignment) || alignment < sizeof(void*)) return EINVAL;
   void* pointer = allocate_block(size, alignment);
   if (pointer == nullptr) return ENOMEM;
-  *result = pointer;
+  *check_array_write(result) = pointer;
   return 0;
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "runtime/guest/cancellation.h"
+#include "runtime/guest/libc_wrapper.h"
 
 namespace heddle::runtime {
 namespace {
@@ -48,25 +49,25 @@ timespec get_time_after(const timespec& duration) {
 }
 
 HEDDLE_EXPORT int clock_gettime(clockid_t clock, timespec* time) noexcept {
-  *time = read_clock(clock);
+  *check_array_write(time) = read_clock(clock);
   return 0;
 }
 
 HEDDLE_EXPORT int timespec_get(timespec* time, int base) noexcept {
   if (base != TIME_UTC) return 0;
-  *time = read_clock(CLOCK_REALTIME);
+  *check_array_write(time) = read_clock(CLOCK_REALTIME);
   return base;
 }
 
 HEDDLE_EXPORT int gettimeofday(timeval* time, void* /*time_zone*/) noexcept {
   const timespec now = read_clock(CLOCK_REALTIME);
-  *time = {now.tv_sec, now.tv_nsec / 1000};
+  *check_array_write(time) = {now.tv_sec, now.tv_nsec / 1000};
   return 0;
 }
 
 HEDDLE_EXPORT time_t time(time_t* result) noexcept {
   const time_t seconds = read_clock(CLOCK_REALTIME).tv_sec;
-  if (result != nullptr) *result = seconds;
+  if (result != nullptr) *check_array_write(result) = seconds;
   return seconds;
 }
 

@@ -3,6 +3,7 @@
 #include <semaphore.h>
 
 #include "runtime/guest/cancellation.h"
+#include "runtime/guest/libc_wrapper.h"
 
 namespace heddle::runtime {
 namespace {
@@ -49,6 +50,7 @@ HEDDLE_EXPORT int sem_post(sem_t* semaphore) noexcept {
 
 HEDDLE_EXPORT int sem_getvalue(sem_t* semaphore, int* value) noexcept {
   *value = call_operation(OperationKind::kAtomicLoad, semaphore, kStateSize);
+  check_array_write(value);
   return 0;
 }
 

@@ -3,8 +3,11 @@
 #include <dlfcn.h>
 
 #include <algorithm>
+#include <span>
 
+#include "runtime/guest/libc_wrapper.h"
 #include "runtime/support/modules.h"
+#include "runtime/support/system.h"
 
 namespace heddle::runtime {
 namespace {
@@ -32,6 +35,9 @@ void resolve_libc_functions() {
   resolve_function(libc.pthread_exit, "pthread_exit");
   resolve_function(libc.start_main, "__libc_start_main");
   resolve_function(libc.dlopen, "dlopen");
+  const std::span names(+__start_heddle_wrapped_names, +__stop_heddle_wrapped_names);
+  if (names.size() > libc.wrapped_functions.size()) exit_with_error("too many libc wrappers");
+  for (const WrappedName& name : names) resolve_function(get_wrapped_function(name), name.text.data());
 }
 
 void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
@@ -42,6 +48,11 @@ void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
     resolve_function(libc.get_current_exception, "_ZSt17current_exceptionv");
     resolve_function(libc.release_exception, HEDDLE_RELEASE_EXCEPTION_SYMBOL);
     resolve_function(libc.register_ready_action, HEDDLE_READY_ACTION_SYMBOL);
+    resolve_function(libc.construct_output_sentry, HEDDLE_OUTPUT_SENTRY_SYMBOL);
+    resolve_function(libc.construct_input_sentry, HEDDLE_INPUT_SENTRY_SYMBOL);
+    std::ranges::transform(std::array{"_ZSt3cin", "_ZSt4cout", "_ZSt4cerr", "_ZSt4clog"},
+                           guest_configuration.standard_streams.begin(),
+                           [](const char* name) { return to_address(dlsym(RTLD_DEFAULT, name)); });
   }
   guest_configuration.settings = settings;
   guest_configuration.is_sandboxed = is_sandboxed;

@@ -17,6 +17,8 @@
 // Marks a function that replaces the one in libc, libstdc++, libatomic or libtsan.
 #define HEDDLE_EXPORT extern "C" __attribute__((visibility("default")))
 #define HEDDLE_READY_ACTION_SYMBOL "_ZNSt13__future_base13_State_baseV211_Make_ready6_M_setEv"
+#define HEDDLE_OUTPUT_SENTRY_SYMBOL "_ZNSo6sentryC1ERSo"
+#define HEDDLE_INPUT_SENTRY_SYMBOL "_ZNSi6sentryC1ERSib"
 #define HEDDLE_RELEASE_EXCEPTION_SYMBOL "_ZNSt15__exception_ptr13exception_ptr10_M_releaseEv"
 
 namespace heddle::runtime {
@@ -75,11 +77,14 @@ struct LibcFunctions {
   void (*pthread_exit)(void*);
   int (*start_main)(int (*)(int, char**, char**), int, char**, void*, void*, void*, void*);
   void* (*dlopen)(const char*, int);
+  std::array<void*, 160> wrapped_functions;  // See libc_wrapper.h.
   // These are null in a program without libstdc++.
   void (*end_catch)();
   void (*get_current_exception)(void**);
   void (*release_exception)(void**);
   void (*register_ready_action)(ThreadExitAction*);
+  void (*construct_output_sentry)(void*, void*);
+  void (*construct_input_sentry)(void*, void*, bool);
 };
 
 // Constant once the program runs.
@@ -89,12 +94,17 @@ struct alignas(kPageSize) GuestConfiguration {
   bool is_sandboxed;
   pthread_t main_thread;
   std::array<AddressRange, 8> system_libraries;
+  // The addresses of std::cin, cout, cerr and clog. Concurrent use of them is not a data race
+  // ([iostream.objects.overview]).
+  std::array<uint64_t, 4> standard_streams;
 };
 
 struct alignas(kPageSize) GuestProcess {
   std::array<bool, 3> is_stream_redirected;
   std::array<SignalAction, 64> signal_actions;
   FreeLists shared_free_lists;
+  char* tokenizer_state;  // Where strtok continues.
+  char time_conversion_state;  // For the detectors, the static result of localtime and its relatives.
   std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
   void (*make_future_ready)(ThreadExitAction*);
 

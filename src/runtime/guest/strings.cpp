@@ -97,7 +97,6 @@ HEDDLE_EXPORT char* strdup(const char* text) { return strndup(text, PTRDIFF_MAX)
 
 HEDDLE_EXPORT char* strchr(const char* text, int character) {
   char* match = strchrnul(text, character);
-  heddle_check_read(text, match - text + 1);
   return *match == static_cast<char>(character) ? match : nullptr;
 }
 
@@ -107,7 +106,6 @@ HEDDLE_EXPORT char* strrchr(const char* text, int character) {
 
 HEDDLE_EXPORT void qsort(void* elements, size_t count, size_t element_size,
                          int (*compare)(const void*, const void*)) {
-  if (count > 1) heddle_check_write(elements, count * element_size);
   // The comparison function ignores the third argument, as in glibc's own qsort.
   qsort_r(elements, count, element_size, std::bit_cast<__compar_d_fn_t>(compare), nullptr);
 }

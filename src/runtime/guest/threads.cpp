@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "runtime/guest/cancellation.h"
+#include "runtime/guest/libc_wrapper.h"
 #include "runtime/guest/thread_keys.h"
 
 // Interfaces of glibc that no installed header declares for C++.
@@ -85,7 +86,7 @@ int join_thread(pthread_t handle, void** result, Wait wait) {
   if (thread->is_detached) return EINVAL;
   const int error = (wait.mode == WaitMode::kTry ? call_operation : call_cancellable_operation)(
       OperationKind::kThreadJoin, to_pointer(thread->id), 0, 0, wait);
-  if (error == 0 && result != nullptr) *result = thread->result;
+  if (error == 0 && result != nullptr) *check_array_write(result) = thread->result;
   return exit_if_cancelled(error);
 }
 
@@ -156,7 +157,7 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   thread.is_detached = detach_state == PTHREAD_CREATE_DETACHED;
   thread.routine = routine;
   thread.argument = argument;
-  *handle = get_thread_pointer(id);
+  *check_array_write(handle) = get_thread_pointer(id);
   call_service(Service::kRelease, to_pointer(id));  // The start of the thread acquires its TLS.
   return 0;
 }
