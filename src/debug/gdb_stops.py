@@ -24,6 +24,8 @@ def get_stop_reason(event: gdb.StopEvent) -> str | None:
     if isinstance(event, gdb.SignalEvent) and event.stop_signal in CRASH_SIGNALS:
         return "crash"
     if isinstance(event, gdb.BreakpointEvent):
+        if fault_catchpoint in event.breakpoints:
+            return "crash"
         return STOP_REASONS.get(event.breakpoints[0].location or "")
     return None
 
@@ -53,3 +55,10 @@ for function in STOP_REASONS:
     gdb.Breakpoint(function).silent = True
 gdb.events.stop.connect(report_stop)
 gdb.execute("handle SIGSYS nostop noprint pass", to_string=True)
+# The runtime emulates rdtsc (0f 31) and rdtscp (0f 01 f9), which fault with SI_KERNEL (0x80).
+gdb.execute("catch signal SIGSEGV", to_string=True)
+fault_catchpoint = gdb.breakpoints()[-1]
+fault_catchpoint.condition = (
+    "$_siginfo.si_code != 0x80"
+    " || (*(unsigned short*)$pc != 0x310f && (*(unsigned*)$pc & 0xffffff) != 0xf9010f)"
+)

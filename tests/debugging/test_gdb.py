@@ -4,7 +4,7 @@ import pytest
 
 from debugging.sources import ONE_PREEMPTION, SCENARIOS, TRANSFER
 from support.client import run_heddle
-from support.compiler import COMPILERS, compile_program
+from support.compiler import COMPILERS, compile_program, compile_text
 
 SEPARATOR = "<next command>"
 
@@ -49,6 +49,14 @@ def test_stops_at_switches_and_failure_and_reads_another_thread(compiler):
 def test_stops_at_the_faulty_access(scenario, comment):
     (stop,) = run_gdb_commands("root", [SCENARIOS.compile_binary(), scenario])
     assert SCENARIOS.find_location(comment) in stop
+
+
+def test_emulated_timestamp_counter_is_not_a_stop():
+    binary = compile_text("""
+        int main(void) { return __builtin_ia32_rdtsc() != 0; }
+    """)
+    (stop,) = run_gdb_commands("root", [binary])
+    assert "failure in thread 0" in stop
 
 
 def test_deadlock_has_a_backtrace_for_every_thread():

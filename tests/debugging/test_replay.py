@@ -96,9 +96,14 @@ def test_stored_binary_replays_after_the_original_is_deleted(client, tmp_path):
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two CPUs")
 def test_bug_with_another_trace_than_the_stored_one_diverges(client):
     binary = compile_text("""
-        #include <x86intrin.h>
+        #include <cpuid.h>
         _Atomic unsigned stored_cpu;
-        int main(void) { unsigned cpu; __rdtscp(&cpu); stored_cpu = cpu; return 1; }
+        int main(void) {
+          unsigned eax, ebx, ecx, edx;
+          __cpuid(1, eax, ebx, ecx, edx);
+          stored_cpu = ebx >> 24;  // The APIC ID.
+          return 1;
+        }
     """)
 
     def run_on_cpu(index, exit_code, *arguments):

@@ -27,24 +27,24 @@ auto parse_number(auto parse, const Character* text, const Character** end_point
   HEDDLE_WRAPPER(Result, name, const Character* text, const Character** end) { \
     return parse_number(HEDDLE_LIBC(name), text, end);                         \
   }
-#define HEDDLE_NUMBER_PARSERS(prefix, Character)        \
-  HEDDLE_INTEGER_PARSER(prefix##tol, Character)         \
-  HEDDLE_INTEGER_PARSER(prefix##toul, Character)        \
-  HEDDLE_INTEGER_PARSER(prefix##toll, Character)        \
-  HEDDLE_INTEGER_PARSER(prefix##toull, Character)       \
-  HEDDLE_INTEGER_PARSER(prefix##toimax, Character)      \
-  HEDDLE_INTEGER_PARSER(prefix##toumax, Character)      \
-  HEDDLE_FLOAT_PARSER(float, prefix##tof, Character)    \
-  HEDDLE_FLOAT_PARSER(double, prefix##tod, Character)   \
+#define HEDDLE_NUMBER_PARSERS(prefix, Character)      \
+  HEDDLE_INTEGER_PARSER(prefix##tol, Character)       \
+  HEDDLE_INTEGER_PARSER(prefix##toul, Character)      \
+  HEDDLE_INTEGER_PARSER(prefix##toll, Character)      \
+  HEDDLE_INTEGER_PARSER(prefix##toull, Character)     \
+  HEDDLE_INTEGER_PARSER(prefix##toimax, Character)    \
+  HEDDLE_INTEGER_PARSER(prefix##toumax, Character)    \
+  HEDDLE_FLOAT_PARSER(float, prefix##tof, Character)  \
+  HEDDLE_FLOAT_PARSER(double, prefix##tod, Character) \
   HEDDLE_FLOAT_PARSER(long double, prefix##told, Character)
 
 // Defines `name`, which returns static data, and its reentrant form.
-#define HEDDLE_TIME_CONVERSION(Result, name, Source, check_result)          \
-  HEDDLE_WRAPPER(Result*, name, const Source* source) {                     \
-    check_array_write(&guest_process.time_conversion_state);                \
-    return HEDDLE_LIBC(name)(check_array_read(source));                     \
-  }                                                                         \
-  HEDDLE_WRAPPER(Result*, name##_r, const Source* source, Result* result) { \
+#define HEDDLE_TIME_CONVERSION(Result, name, Source, check_result)                \
+  HEDDLE_WRAPPER(Result*, name, const Source* source) {                           \
+    check_array_write(&guest_process.time_conversion_state);                      \
+    return HEDDLE_LIBC(name)(check_array_read(source));                           \
+  }                                                                               \
+  HEDDLE_WRAPPER(Result*, name##_r, const Source* source, Result* result) {       \
     return check_result(HEDDLE_LIBC(name##_r)(check_array_read(source), result)); \
   }
 // NOLINTEND(bugprone-macro-parentheses)
@@ -65,7 +65,8 @@ HEDDLE_REPLACEMENT(double, atof, const char* text) { return wrap_strtod(text, nu
 
 HEDDLE_WRAPPER(time_t, mktime, tm* time) { return HEDDLE_LIBC(mktime)(check_array_write(time)); }
 
-HEDDLE_WRAPPER(size_t, strftime, char* buffer, size_t capacity, const char* format, const tm* time) {
+HEDDLE_WRAPPER(size_t, strftime, char* buffer, size_t capacity, const char* format,
+               const tm* time) {
   const size_t length =
       HEDDLE_LIBC(strftime)(buffer, capacity, check_string_read(format), check_array_read(time));
   check_array_write(buffer, std::min(length + 1, capacity));

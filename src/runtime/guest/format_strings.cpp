@@ -18,7 +18,9 @@ struct Conversion {
   bool is_allocating = false;
   int specifier = 0;
 
-  bool is_wide() const { return integer_size == sizeof(long) || specifier == 'S' || specifier == 'C'; }
+  bool is_wide() const {
+    return integer_size == sizeof(long) || specifier == 'S' || specifier == 'C';
+  }
 };
 
 bool is_one_of(int character, const char* set) {
@@ -72,7 +74,8 @@ class FormatParser {
   bool finish_conversion(Conversion& conversion, bool has_argument, const char* other_specifiers) {
     while (skip_one_of("h")) conversion.integer_size /= 2;
     while (skip_one_of("lLqjzZt")) {
-      conversion.is_long_double = conversion.integer_size == sizeof(long) || is_one_of(next_[-1], "Lq");
+      conversion.is_long_double =
+          conversion.integer_size == sizeof(long) || is_one_of(next_[-1], "Lq");
       conversion.integer_size = sizeof(long);
     }
     if (!skip_one_of("diuxsXobBpncCSaAeEfFgG") && !skip_one_of(other_specifiers)) return false;
@@ -166,7 +169,9 @@ void check_print_operand(const Conversion& conversion, const uint64_t* values) {
 template <typename Character>
 void check_print_arguments(const Character* format, va_list arguments) {
   if (check_string_read(format) == nullptr) return;
-  const auto has_operand = [](const Conversion& conversion) { return is_one_of(conversion.specifier, "sSn"); };
+  const auto has_operand = [](const Conversion& conversion) {
+    return is_one_of(conversion.specifier, "sSn");
+  };
   Conversion conversion;
   size_t count = 0;
   for (FormatParser parser(format); parser.parse_print_conversion(conversion);) {
@@ -181,7 +186,8 @@ void check_print_arguments(const Character* format, va_list arguments) {
   std::fill_n(values, count + 1, 0);
   for (FormatParser parser(format); parser.parse_print_conversion(conversion);) {
     if (is_floating_point(conversion) && conversion.argument_number <= count) {
-      values[conversion.argument_number] = conversion.is_long_double ? sizeof(long double) : sizeof(double);
+      values[conversion.argument_number] =
+          conversion.is_long_double ? sizeof(long double) : sizeof(double);
     }
   }
   va_list copy;
@@ -202,7 +208,8 @@ void check_scan_arguments(const Character* format, va_list arguments, int assign
   if (check_string_read(format) == nullptr) return;
   Conversion conversion;
   // Whether the call has reached a %n after the last assignment is unknown.
-  for (FormatParser parser(format); assigned_count > 0 && parser.parse_scan_conversion(conversion);) {
+  for (FormatParser parser(format);
+       assigned_count > 0 && parser.parse_scan_conversion(conversion);) {
     if (conversion.argument_number == 0) continue;
     check_scan_operand(conversion, get_scan_argument(arguments, conversion.argument_number));
     if (conversion.specifier != 'n') --assigned_count;

@@ -31,7 +31,8 @@ int check_printed_text(auto* buffer, size_t capacity, int length) {
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the parameters include type names.
 
-// The body of a variadic function, which calls `list_name` with the given arguments and its va_list.
+// The body of a variadic function, which calls `list_name` with the given arguments and its
+// va_list.
 #define HEDDLE_FORWARD_ARGUMENTS(list_name, ...)                 \
   {                                                              \
     va_list arguments;                                           \
@@ -58,10 +59,12 @@ int check_printed_text(auto* buffer, size_t capacity, int length) {
   HEDDLE_FORWARD_ARGUMENTS(list_name, source, format)
 
 // Since C99 and C++11, the headers redirect the scanf family to these names.
-#define HEDDLE_SCAN_FUNCTIONS(name, Character)                                                   \
-  HEDDLE_STANDARD_STREAM_FUNCTIONS(__isoc99_##name, __isoc99_v##name, Character, scan_checked)   \
-  HEDDLE_SOURCE_FUNCTIONS(__isoc99_f##name, __isoc99_vf##name, Character, scan_checked, void, check_stream) \
-  HEDDLE_SOURCE_FUNCTIONS(__isoc99_s##name, __isoc99_vs##name, Character, scan_checked, const Character, check_string_read)
+#define HEDDLE_SCAN_FUNCTIONS(name, Character)                                                 \
+  HEDDLE_STANDARD_STREAM_FUNCTIONS(__isoc99_##name, __isoc99_v##name, Character, scan_checked) \
+  HEDDLE_SOURCE_FUNCTIONS(__isoc99_f##name, __isoc99_vf##name, Character, scan_checked, void,  \
+                          check_stream)                                                        \
+  HEDDLE_SOURCE_FUNCTIONS(__isoc99_s##name, __isoc99_vs##name, Character, scan_checked,        \
+                          const Character, check_string_read)
 
 // NOLINTEND(bugprone-macro-parentheses)
 
@@ -77,19 +80,25 @@ HEDDLE_WRAPPER(int, vdprintf, int descriptor, const char* format, va_list argume
 }
 
 HEDDLE_WRAPPER(int, vsprintf, char* buffer, const char* format, va_list arguments) {
-  return check_printed_text(buffer, SIZE_MAX, print_checked(HEDDLE_LIBC(vsprintf), format, arguments, buffer));
+  return check_printed_text(buffer, SIZE_MAX,
+                            print_checked(HEDDLE_LIBC(vsprintf), format, arguments, buffer));
 }
 
-HEDDLE_WRAPPER(int, vsnprintf, char* buffer, size_t capacity, const char* format, va_list arguments) {
-  return check_printed_text(buffer, capacity, print_checked(HEDDLE_LIBC(vsnprintf), format, arguments, buffer, capacity));
+HEDDLE_WRAPPER(int, vsnprintf, char* buffer, size_t capacity, const char* format,
+               va_list arguments) {
+  return check_printed_text(
+      buffer, capacity, print_checked(HEDDLE_LIBC(vsnprintf), format, arguments, buffer, capacity));
 }
 
-HEDDLE_WRAPPER(int, vswprintf, wchar_t* buffer, size_t capacity, const wchar_t* format, va_list arguments) {
-  return check_printed_text(buffer, capacity, print_checked(HEDDLE_LIBC(vswprintf), format, arguments, buffer, capacity));
+HEDDLE_WRAPPER(int, vswprintf, wchar_t* buffer, size_t capacity, const wchar_t* format,
+               va_list arguments) {
+  return check_printed_text(
+      buffer, capacity, print_checked(HEDDLE_LIBC(vswprintf), format, arguments, buffer, capacity));
 }
 
 HEDDLE_WRAPPER(int, vasprintf, char** text, const char* format, va_list arguments) {
-  const int length = print_checked(HEDDLE_LIBC(vasprintf), format, arguments, check_array_write(text));
+  const int length =
+      print_checked(HEDDLE_LIBC(vasprintf), format, arguments, check_array_write(text));
   return check_printed_text(*text, SIZE_MAX, length);
 }
 

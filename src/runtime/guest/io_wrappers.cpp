@@ -31,21 +31,23 @@ ssize_t check_filled_buffer(char* buffer, ssize_t size) {
 
 }  // namespace
 
-#define HEDDLE_STREAM_FUNCTIONS(suffix)                                                          \
-  HEDDLE_WRAPPER(size_t, fread##suffix, char* buffer, size_t size, size_t count, void* stream) { \
-    const size_t read_count = HEDDLE_LIBC(fread##suffix)(buffer, size, count, check_stream(stream)); \
-    check_array_write(buffer, (read_count * size));                                              \
-    return read_count;                                                                           \
-  }                                                                                              \
-  HEDDLE_WRAPPER(size_t, fwrite##suffix, const char* buffer, size_t size, size_t count, void* stream) { \
-    check_array_read(buffer, (count * size));                                                    \
-    return HEDDLE_LIBC(fwrite##suffix)(buffer, size, count, check_stream(stream));               \
-  }                                                                                              \
-  HEDDLE_WRAPPER(char*, fgets##suffix, char* buffer, int capacity, void* stream) {               \
+#define HEDDLE_STREAM_FUNCTIONS(suffix)                                                            \
+  HEDDLE_WRAPPER(size_t, fread##suffix, char* buffer, size_t size, size_t count, void* stream) {   \
+    const size_t read_count =                                                                      \
+        HEDDLE_LIBC(fread##suffix)(buffer, size, count, check_stream(stream));                     \
+    check_array_write(buffer, (read_count * size));                                                \
+    return read_count;                                                                             \
+  }                                                                                                \
+  HEDDLE_WRAPPER(size_t, fwrite##suffix, const char* buffer, size_t size, size_t count,            \
+                 void* stream) {                                                                   \
+    check_array_read(buffer, (count * size));                                                      \
+    return HEDDLE_LIBC(fwrite##suffix)(buffer, size, count, check_stream(stream));                 \
+  }                                                                                                \
+  HEDDLE_WRAPPER(char*, fgets##suffix, char* buffer, int capacity, void* stream) {                 \
     return check_string_write(HEDDLE_LIBC(fgets##suffix)(buffer, capacity, check_stream(stream))); \
-  }                                                                                              \
-  HEDDLE_WRAPPER(int, fputs##suffix, const char* text, void* stream) {                           \
-    return HEDDLE_LIBC(fputs##suffix)(check_string_read(text), check_stream(stream));            \
+  }                                                                                                \
+  HEDDLE_WRAPPER(int, fputs##suffix, const char* text, void* stream) {                             \
+    return HEDDLE_LIBC(fputs##suffix)(check_string_read(text), check_stream(stream));              \
   }
 
 HEDDLE_STREAM_FUNCTIONS()
@@ -66,7 +68,8 @@ HEDDLE_WRAPPER(wchar_t*, fgetws, wchar_t* buffer, int capacity, void* stream) {
 // Optimized code calls this instead of getline.
 HEDDLE_WRAPPER(ssize_t, __getdelim, char** line, size_t* capacity, int delimiter, void* stream) {
   const size_t old_capacity = capacity != nullptr ? *check_array_read(capacity) : 0;
-  const ssize_t length = HEDDLE_LIBC(__getdelim)(check_array_read(line), capacity, delimiter, check_stream(stream));
+  const ssize_t length =
+      HEDDLE_LIBC(__getdelim)(check_array_read(line), capacity, delimiter, check_stream(stream));
   if (length < 0 || capacity == nullptr) return length;
   if (*capacity != old_capacity) {
     check_array_write(line);
@@ -85,26 +88,29 @@ HEDDLE_REPLACEMENT(ssize_t, getline, char** line, size_t* capacity, void* stream
 }
 
 // Defines readv or writev, and the forms with an offset.
-#define HEDDLE_POSITIONED_VECTOR_FUNCTION(name, check_access)                                    \
-  HEDDLE_WRAPPER(ssize_t, name, int descriptor, const iovec* parts, unsigned count, off_t offset) { \
-    return check_vector(check_access, {parts, count}, HEDDLE_LIBC(name)(descriptor, parts, count, offset)); \
+#define HEDDLE_POSITIONED_VECTOR_FUNCTION(name, check_access)                       \
+  HEDDLE_WRAPPER(ssize_t, name, int descriptor, const iovec* parts, unsigned count, \
+                 off_t offset) {                                                    \
+    return check_vector(check_access, {parts, count},                               \
+                        HEDDLE_LIBC(name)(descriptor, parts, count, offset));       \
   }
-#define HEDDLE_VECTOR_FUNCTIONS(name, check_access)                                              \
-  HEDDLE_WRAPPER(ssize_t, name, int descriptor, const iovec* parts, unsigned count) {            \
-    return check_vector(check_access, {parts, count}, HEDDLE_LIBC(name)(descriptor, parts, count)); \
-  }                                                                                              \
-  HEDDLE_POSITIONED_VECTOR_FUNCTION(p##name, check_access)                                       \
+#define HEDDLE_VECTOR_FUNCTIONS(name, check_access)                                   \
+  HEDDLE_WRAPPER(ssize_t, name, int descriptor, const iovec* parts, unsigned count) { \
+    return check_vector(check_access, {parts, count},                                 \
+                        HEDDLE_LIBC(name)(descriptor, parts, count));                 \
+  }                                                                                   \
+  HEDDLE_POSITIONED_VECTOR_FUNCTION(p##name, check_access)                            \
   HEDDLE_POSITIONED_VECTOR_FUNCTION(p##name##64, check_access)
 
 HEDDLE_VECTOR_FUNCTIONS(readv, heddle_check_write)
 HEDDLE_VECTOR_FUNCTIONS(writev, heddle_check_read)
 
 // The system call's handler checks the paths of the remaining functions.
-#define HEDDLE_STATUS_FUNCTION(name, File)                     \
-  HEDDLE_WRAPPER(int, name, File file, struct stat* status) {  \
-    const int result = HEDDLE_LIBC(name)(file, status);        \
-    if (result == 0) check_array_write(status);                \
-    return result;                                             \
+#define HEDDLE_STATUS_FUNCTION(name, File)                    \
+  HEDDLE_WRAPPER(int, name, File file, struct stat* status) { \
+    const int result = HEDDLE_LIBC(name)(file, status);       \
+    if (result == 0) check_array_write(status);               \
+    return result;                                            \
   }
 
 HEDDLE_STATUS_FUNCTION(stat, const char*)

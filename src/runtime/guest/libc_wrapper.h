@@ -8,7 +8,7 @@
 
 // Starts the definition of the replacement for libc's `name`, which is wrap_`name` in C++. Its name
 // enters the table from which resolve_libc_functions fills LibcFunctions::wrapped_functions.
-#define HEDDLE_WRAPPER(Result, name, ...)                                                     \
+#define HEDDLE_WRAPPER(Result, name, ...)                                                    \
   [[gnu::section("heddle_wrapped_names"), gnu::used]] const WrappedName kName_##name{#name}; \
   HEDDLE_REPLACEMENT(Result, name, __VA_ARGS__)
 

@@ -37,7 +37,8 @@ void resolve_libc_functions() {
   resolve_function(libc.dlopen, "dlopen");
   const std::span names(+__start_heddle_wrapped_names, +__stop_heddle_wrapped_names);
   if (names.size() > libc.wrapped_functions.size()) exit_with_error("too many libc wrappers");
-  for (const WrappedName& name : names) resolve_function(get_wrapped_function(name), name.text.data());
+  for (const WrappedName& name : names)
+    resolve_function(get_wrapped_function(name), name.text.data());
 }
 
 void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {

@@ -103,8 +103,9 @@ struct alignas(kPageSize) GuestProcess {
   std::array<bool, 3> is_stream_redirected;
   std::array<SignalAction, 64> signal_actions;
   FreeLists shared_free_lists;
-  char* tokenizer_state;  // Where strtok continues.
-  char time_conversion_state;  // For the detectors, the static result of localtime and its relatives.
+  char* tokenizer_state;       // Where strtok continues.
+  char time_conversion_state;  // For the detectors, the static result of localtime and its
+                               // relatives.
   std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
   void (*make_future_ready)(ThreadExitAction*);
 

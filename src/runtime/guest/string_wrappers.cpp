@@ -35,7 +35,8 @@ void check_comparison(const Character* left, const Character* right, size_t limi
 
 int fold_case(char character) { return std::tolower(static_cast<uint8_t>(character)); }
 
-// `rest` is where the tokenizer continues. It has overwritten a delimiter if that follows the token.
+// `rest` is where the tokenizer continues. It has overwritten a delimiter if that follows the
+// token.
 char* check_token(char* token, const char* rest) {
   if (check_string_read(token) == nullptr) return nullptr;
   if (char* end = token + get_length(token); end + 1 == rest) check_array_write(end);
@@ -45,36 +46,36 @@ char* check_token(char* token, const char* rest) {
 }  // namespace
 
 // NOLINTBEGIN(bugprone-macro-parentheses): Character is a type name.
-#define HEDDLE_SUBSTRING_SEARCH(name, Character)                                              \
-  HEDDLE_WRAPPER(const Character*, name, const Character* text, const Character* pattern) {   \
-    return check_search(text, HEDDLE_LIBC(name)(text, pattern),                               \
-                        get_length(check_string_read(pattern)));                              \
+#define HEDDLE_SUBSTRING_SEARCH(name, Character)                                            \
+  HEDDLE_WRAPPER(const Character*, name, const Character* text, const Character* pattern) { \
+    return check_search(text, HEDDLE_LIBC(name)(text, pattern),                             \
+                        get_length(check_string_read(pattern)));                            \
   }
-#define HEDDLE_SET_SEARCH(name, Character)                                                \
-  HEDDLE_WRAPPER(const Character*, name, const Character* text, const Character* set) {   \
-    return check_search(text, HEDDLE_LIBC(name)(text, check_string_read(set)), 1);        \
+#define HEDDLE_SET_SEARCH(name, Character)                                              \
+  HEDDLE_WRAPPER(const Character*, name, const Character* text, const Character* set) { \
+    return check_search(text, HEDDLE_LIBC(name)(text, check_string_read(set)), 1);      \
   }
-#define HEDDLE_FORWARD_SEARCH(name, Character)                                    \
-  HEDDLE_WRAPPER(const Character*, name, const Character* text, int character) {  \
-    return check_search(text, HEDDLE_LIBC(name)(text, character), 1);             \
+#define HEDDLE_FORWARD_SEARCH(name, Character)                                   \
+  HEDDLE_WRAPPER(const Character*, name, const Character* text, int character) { \
+    return check_search(text, HEDDLE_LIBC(name)(text, character), 1);            \
   }
-#define HEDDLE_BACKWARD_SEARCH(name, Character)                                   \
-  HEDDLE_WRAPPER(const Character*, name, const Character* text, int character) {  \
-    return HEDDLE_LIBC(name)(check_string_read(text), character);                 \
+#define HEDDLE_BACKWARD_SEARCH(name, Character)                                  \
+  HEDDLE_WRAPPER(const Character*, name, const Character* text, int character) { \
+    return HEDDLE_LIBC(name)(check_string_read(text), character);                \
   }
-#define HEDDLE_SCAN(name, Character)                                           \
-  HEDDLE_WRAPPER(size_t, name, const Character* text, const Character* set) {  \
-    return check_scan(text, set, HEDDLE_LIBC(name)(text, set));                \
+#define HEDDLE_SCAN(name, Character)                                          \
+  HEDDLE_WRAPPER(size_t, name, const Character* text, const Character* set) { \
+    return check_scan(text, set, HEDDLE_LIBC(name)(text, set));               \
   }
-#define HEDDLE_COMPARISON(name, Character, fold)                              \
-  HEDDLE_WRAPPER(int, name, const Character* left, const Character* right) {  \
-    check_comparison(left, right, kNoLengthLimit, fold);                      \
-    return HEDDLE_LIBC(name)(left, right);                                    \
+#define HEDDLE_COMPARISON(name, Character, fold)                             \
+  HEDDLE_WRAPPER(int, name, const Character* left, const Character* right) { \
+    check_comparison(left, right, kNoLengthLimit, fold);                     \
+    return HEDDLE_LIBC(name)(left, right);                                   \
   }
-#define HEDDLE_LIMITED_COMPARISON(name, Character, fold)                                    \
-  HEDDLE_WRAPPER(int, name, const Character* left, const Character* right, size_t limit) {  \
-    check_comparison(left, right, limit, fold);                                             \
-    return HEDDLE_LIBC(name)(left, right, limit);                                           \
+#define HEDDLE_LIMITED_COMPARISON(name, Character, fold)                                   \
+  HEDDLE_WRAPPER(int, name, const Character* left, const Character* right, size_t limit) { \
+    check_comparison(left, right, limit, fold);                                            \
+    return HEDDLE_LIBC(name)(left, right, limit);                                          \
   }
 // NOLINTEND(bugprone-macro-parentheses)
 
@@ -127,7 +128,8 @@ HEDDLE_WRAPPER(char*, memccpy, char* destination, const char* source, int byte, 
 }
 
 HEDDLE_WRAPPER(char*, stpncpy, char* destination, const char* source, size_t size) {
-  return HEDDLE_LIBC(stpncpy)(check_array_write(destination, size), check_string_read(source, size), size);
+  return HEDDLE_LIBC(stpncpy)(check_array_write(destination, size), check_string_read(source, size),
+                              size);
 }
 
 HEDDLE_WRAPPER(void, explicit_bzero, char* destination, size_t size) {
@@ -158,7 +160,9 @@ HEDDLE_REPLACEMENT(size_t, wcsnlen, const wchar_t* text, size_t limit) {
   return get_length(check_string_read(text, limit), limit);
 }
 
-HEDDLE_REPLACEMENT(size_t, wcslen, const wchar_t* text) { return get_length(check_string_read(text)); }
+HEDDLE_REPLACEMENT(size_t, wcslen, const wchar_t* text) {
+  return get_length(check_string_read(text));
+}
 
 HEDDLE_REPLACEMENT(void*, wmemmove, wchar_t* destination, const wchar_t* source, size_t count) {
   return __builtin_memmove(destination, source, count * sizeof(wchar_t));
@@ -187,7 +191,8 @@ HEDDLE_WRAPPER(wchar_t*, wcscpy, wchar_t* destination, const wchar_t* source) {
 }
 
 HEDDLE_WRAPPER(wchar_t*, wcsncpy, wchar_t* destination, const wchar_t* source, size_t count) {
-  return HEDDLE_LIBC(wcsncpy)(check_array_write(destination, count), check_string_read(source, count), count);
+  return HEDDLE_LIBC(wcsncpy)(check_array_write(destination, count),
+                              check_string_read(source, count), count);
 }
 
 HEDDLE_WRAPPER(wchar_t*, wcsncat, wchar_t* destination, const wchar_t* source, size_t limit) {

@@ -49,6 +49,8 @@ void attach_helpers(Scheduler& scheduler, std::string& output) {
   attached_output = &output;
 }
 
+Scheduler& get_attached_scheduler() { return *attached_scheduler; }
+
 bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks) {
   if (size == 0) return false;
   const AddressRange markable{kGuestMemory.begin, kGuestMemory.end - kPageSize};

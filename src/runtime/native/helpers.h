@@ -9,6 +9,7 @@ namespace heddle::runtime {
 
 // Connects the helpers to the schedule. `output` gets the end of the guest's output.
 void attach_helpers(Scheduler& scheduler, std::string& output);
+Scheduler& get_attached_scheduler();
 
 // Marks a range that the guest is about to access. Ends the segment if it is not guest memory.
 // Returns whether the range may include a watched page.

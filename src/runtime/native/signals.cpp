@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "runtime/native/segment.h"
+#include "runtime/native/timestamp_counter.h"
 #include "runtime/native/watchdog.h"
 #include "runtime/support/unwinder.h"
 
@@ -45,6 +46,10 @@ void handle_fault(int signal, siginfo_t* information, void* signal_context) {
   if (information->si_code <= 0) exit_with_error("received a signal from another process");
   if (signal == SIGTRAP && information->si_code == TRAP_TRACE) {
     return check_single_step(*static_cast<ucontext_t*>(signal_context));
+  }
+  if (signal == SIGSEGV && information->si_code == SI_KERNEL &&
+      kGuestMemory.contains(registers[REG_RSP]) && emulate_timestamp_counter(registers)) {
+    return;
   }
   if (instruction == to_address(heddle_copy_instruction)) {
     instruction = to_address(heddle_copy_failure);

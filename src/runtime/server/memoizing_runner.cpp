@@ -9,6 +9,7 @@
 #include "runtime/merge/merging_machine.h"
 #include "runtime/native/helpers.h"
 #include "runtime/native/signals.h"
+#include "runtime/native/timestamp_counter.h"
 #include "runtime/native/watchdog.h"
 #include "runtime/scheduler/schedule_driver.h"
 #include "runtime/server/schedule_runner.h"
@@ -22,6 +23,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     attach_helpers(scheduler_, discarded_output_);
     intercept_system_calls();
     start_watchdog();
+    const TimestampCounterTrap trap;  // For the native code before the snapshot.
     scheduler_.start_main(start);
     control::ScheduleResult unused;
     if (!run_sequential_steps(scheduler_, control::TraceDetail::kNone, unused)) {

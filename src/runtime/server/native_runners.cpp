@@ -11,6 +11,7 @@
 #include "runtime/native/debug_machine.h"
 #include "runtime/native/helpers.h"
 #include "runtime/native/signals.h"
+#include "runtime/native/timestamp_counter.h"
 #include "runtime/native/watchdog.h"
 #include "runtime/scheduler/schedule_driver.h"
 #include "runtime/server/schedule_runner.h"
@@ -28,6 +29,7 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
                     control::ScheduleResult& result) override {
     attach_helpers(scheduler_, result.output);
     intercept_system_calls();
+    const TimestampCounterTrap trap;
     scheduler_.start_main(start_);
     run_sequential_steps(scheduler_, request.trace_detail, result);
     finish_schedule(scheduler_, prefix, request, *this, result);

@@ -1,7 +1,6 @@
 // `scenarios NAME` runs one of several small concurrent programs.
 #include <stdio.h>
 #include <string.h>
-#include <x86intrin.h>
 
 #include "test_threads.h"
 
@@ -35,7 +34,9 @@ static void count_up(void) {
 }
 
 static void store_cycle_count(void) {
-  counter = __rdtsc();  // nondeterministic store
+  unsigned long random_value = 0;
+  __asm__ volatile("rdrand %0" : "=r"(random_value) : : "cc");
+  counter = random_value;  // nondeterministic store
 }
 
 static void write_through_null(void) {

@@ -7,7 +7,8 @@
 
 #include "test_threads.h"
 
-// Each returns a new buffer with the literal `content`. The call must access its first `size` bytes.
+// Each returns a new buffer with the literal `content`. The call must access its first `size`
+// bytes.
 #define READ(content, size) get_buffer(content, sizeof(content), size, false)
 #define WRITE(content, size) get_buffer(content, sizeof(content), size, true)
 

@@ -16,17 +16,17 @@ std::ostringstream stream;
 volatile long result;
 
 static void modify_objects() {
-  text.resize(1);                         // finding
-  numbers.insert(3);                      // finding
+  stream << 1;                                        // finding
+  numbers.insert(3);                                  // finding
   items.splice(items.begin(), items, --items.end());  // finding
-  stream << 1;                            // finding
+  text.resize(1);                                     // finding
 }
 
 static void use_objects() {
-  result = text.find('c');    // finding
+  stream << 2;                  // finding
   result = *++numbers.begin();  // finding
-  result = items.front();     // finding
-  stream << 2;                // finding
+  result = items.front();       // finding
+  result = text.find('c');      // finding
 }
 
 int main() { RUN_THREADS(modify_objects, use_objects); }
