@@ -77,7 +77,7 @@ Execution ReplayExecutor::replay_schedule(const Prefix& prefix) {
 Execution ReplayExecutor::finish_schedule(const Prefix& prefix, control::ScheduleResult& result) {
   ++schedule_count_;
   if (diverged_records_.contains(prefix)) return {diverged_records_.at(prefix)};
-  if (prefix.empty()) root_step_count_ = result.summary.step_count;
+  if (prefix.empty()) root_step_count_ = result.summary.step_count - result.extended_step_count;
   Record record = record_builder_.build_record(prefix, result);
   if (record.blocked_cause) return {std::move(record)};
 

@@ -125,6 +125,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   summary.fairness_excluded_choice =
       remove_switch_points(result.switch_points, polling_loops.list_excluded_steps()) ||
       progress.fairness_excluded_choice;
+  result.extended_step_count = polling_loops.get_extended_step_count();
   if (scheduler.has_ended()) describe_ending(scheduler, result);
   if (next_switch != prefix.end() && summary.status == control::ScheduleStatus::kExecuted) {
     if (result.detail.empty()) {
