@@ -148,7 +148,7 @@ struct ScheduleResult {
   std::vector<Step> steps;
   std::vector<Stack> step_stacks;     // Where each step's visible operation was called.
   std::vector<HighWords> high_words;  // With TraceDetail::kStepsAndStacks, by ascending step.
-  uint32_t extended_step_count = 0;  // The steps in extended polling loops, which PCT skips.
+  uint32_t extended_step_count = 0;   // The steps in extended polling loops, which PCT skips.
   uint32_t protocol_version = kProtocolVersion;  // Of the runtime. The executor sets it from Hello.
 
   void visit_fields(auto& visit) {

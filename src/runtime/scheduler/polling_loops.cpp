@@ -5,13 +5,15 @@
 namespace heddle::runtime {
 namespace {
 
-// A series repeats above `same_object_count`, and is long if it exceeds `total_count` as well.
+// A series repeats above `repetition_count` polls of one object. It is long above `total_count`
+// polls with `same_object_count` on one object.
 struct PollLimit {
   uint32_t total_count;
   uint32_t same_object_count;
+  uint32_t repetition_count;
 };
 
-constexpr std::array<PollLimit, 2> kPollLimits{{{128, 16}, {2048, 256}}};
+constexpr std::array<PollLimit, 2> kPollLimits{{{128, 16, 6}, {2048, 256, 256}}};
 
 // An extension ends after max_steps / kPollDivisor polls of one object or max_steps / kStepDivisor
 // steps.
@@ -45,7 +47,7 @@ void PollingLoops::note_poll(SyncObject& object) {
     UseCount& use = object.use_counts[index];
     ++series.poll_count;
     use = {series.number, use.series == series.number ? use.count + 1 : 1};
-    if (use.count == kPollLimits[index].same_object_count + 1) {
+    if (use.count == kPollLimits[index].repetition_count + 1) {
       undo_log_.modify(loops_[index]).is_repeating = true;
     }
   }
