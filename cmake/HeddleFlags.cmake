@@ -16,14 +16,15 @@ set(HEDDLE_GNU_COMPILE_OPTIONS
   -fno-builtin-bcmp -fno-builtin-bcopy -fno-builtin-sprintf -fno-builtin-snprintf
   -fno-optimize-strlen --param=builtin-string-cmp-inline-length=0 -mstringop-strategy=libcall)
 
-# Clang does not instrument vector accesses of more than 16 bytes. With -mcx16, Clang 14 leaves a
+# Vectorization would give several accesses one source location. With -mcx16, Clang 14 leaves a
 # locked instruction behind each 16-byte load; without it, the operations call the runtime.
 # Its capture analysis would omit members of shared stack objects (LLVM issue 132739).
 set(HEDDLE_Clang_COMPILE_OPTIONS
   -fsanitize=thread -fno-sanitize-link-runtime -fno-sanitize-thread-func-entry-exit
   -fno-vectorize -fno-slp-vectorize -Qunused-arguments -mllvm -capture-tracking-max-uses-to-explore=0
   -mno-cx16 -D__GCC_HAVE_SYNC_COMPARE_AND_SWAP_16 -Wno-atomic-alignment
-  -isystem{lib}/heddle/clang -includeheddle_builtins.h)
+  -isystem{lib}/heddle/clang -includeheddle_builtins.h
+  -fpass-plugin={lib}/heddle/clang/heddle_clang_plugin.so)
 
 # The runtime must precede every other library, so that its functions replace theirs.
 set(HEDDLE_LINK_OPTIONS

@@ -23,4 +23,49 @@ memory `xchg` that remains is suspect. The price is refusing dead code, which th
   constructor among an object's local symbols. The last proves nothing about atomics, so it only adds a
   note to the report.
 
-A hand-written `mov` in inline assembly, inside an instrumented source, remains undetectable.
+That left two silent cases: a hand-written `mov` in inline assembly, and an uninstrumented object or library
+without locked instructions.
+
+## Inline assembly
+
+| Option | Assessment |
+|---|---|
+| Refuse each statement with a memory operand or clobber | Refuses compiler barriers and `DoNotOptimize`. |
+| Check the operands by their C types | Wrong sizes: Concurrency Kit casts the operand of `movq` to `char`. Misses pointers in registers. |
+| Interpret the template at compile time | Needs a table of mnemonics, and fails on loops and on pointers that the statement advances. |
+| Rewrite the compiler's assembly output | Needs an assembler wrapper, and turns off Clang's integrated assembler. |
+| Call the runtime before each instruction that may access memory | Chosen. Zydis decodes the assembled instruction, so address, size and kind are exact. |
+
+Only the last was built. The plugins merely split the template into lines and guess. Both kinds of wrong
+guess are safe: the runtime ignores a needless hook, and the scan refuses an access without one, between the
+NOPs that mark the statement. NOPs need no relocations and survive stripping, unlike a table of addresses.
+
+The runtime emulates no instruction. It performs the equivalent atomic step, writes the old value back, and
+lets the instruction run within that step, which yields its registers and flags. The hook keeps the flags with
+`lahf` at the call site, because the translator supports no `pushfq` and treats flags as dead at a call.
+
+Making every `mov` a step would multiply the schedules of multi-precision arithmetic. Making none a step would
+report Concurrency Kit's rings as races. The rule in `docs/programs.md` separates the two, and where it guesses
+"plain" wrongly the result is a reported race, not a silent pass.
+
+A wrong guess: GNU as attaches `.loc` to the next instruction and not to `.byte`, so a hook had the previous
+source line. Each statement now starts with a `nop`.
+
+## Uninstrumented objects and libraries
+
+A note in the report did not stop a wrong "complete", so such code is now refused. The sanitizer constructor
+was weak evidence: it needs the object's file symbol, and says nothing about assembly functions. Each plugin
+now writes the hashes of the functions that it compiled into a section, and the scan compares the symbols with
+it. The price is a list of the toolchain's own functions, found with `nm` on libgcc and the start-up files.
+The checks of debug information remain only for binaries without that section.
+
+## Accesses that the compilers omit
+
+Clang needed a plugin of its own. Both plugins pass masks and indexes to one runtime function, which checks
+the enabled lanes only; checking the whole vector would report false races on the disabled ones. To find
+omissions, `<x86intrin.h>` was compiled with every inline function emitted. Of those with a pointer parameter,
+37 of 478 (GCC) and 39 of 474 (Clang) have no check: cache control, monitors, processor state, shadow stacks,
+device queues, AMX and Key Locker.
+
+GCC's forced header used to hide the size of `memcpy` from the optimizer, which put text into the output of
+`-E`. The plugin now turns the built-in into an ordinary call after the instrumentation.

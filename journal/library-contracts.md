@@ -26,17 +26,9 @@ options and the plugin added no call of a string function or range callback.
 
 Of 21 command lines in the style of build systems, `-Xlinker -E` and two forms of header precompilation failed, and are fixed.
 
-Remaining, silent:
-
-- Clang does not instrument `long double`, vectors above 16 bytes, or the read of a structure above 16 bytes that is passed by value.
-- GCC does not instrument intrinsics such as `_mm_stream_si32`. (Nor does it check the `expected` operand of a compare-exchange; the runtime does that.)
-
-Remaining, with an error when building:
-
-- Undefined symbols: the callbacks of non-default options (`__tsan_volatile_*`, `__tsan_read_write*`, `-fsanitize-coverage`),
-  fibers, `__tsan_external_*`, `__sanitizer_*` and older annotations such as `RunningOnValgrind`.
-- The wrapper recognizes Clang by its file name, and does not expand response files.
-- GCC's `-E` output contains `heddle_builtins.h`, which breaks preprocessing of a linker script as C.
+The review left gaps that [later work](invisible-synchronization.md) closed: intrinsics, Clang's odd and large accesses, the
+fiber and `__sanitizer_*` interfaces, and text in the output of `-E`. The callbacks of non-default options (`__tsan_volatile_*`,
+`__tsan_read_write*`, `-fsanitize-coverage`) remain undefined symbols, and the wrapper does not expand response files.
 
 ## glibc 2.36
 

@@ -10,6 +10,7 @@ LAYERS = [
     ["base", "proto"],
     ["http", "rpc", "sandbox", "schedule", "toml"],
     ["chunk", "control", "explorer", "metadata"],
+    ["instrumentation"],
     ["ledger", "program"],
     ["executor", "verifier"],
     ["debug", "run"],
@@ -17,8 +18,11 @@ LAYERS = [
     ["cluster", "web"],
     ["cli"],
 ]
-# These are loaded into users' programs and compilers, and link none of the libraries above.
-STANDALONE_DEPENDENCIES = {"compiler": [], "runtime": ["control", "schedule"]}
+# These run inside users' programs and compilers, and link no library above but instrumentation.
+STANDALONE_DEPENDENCIES = {
+    "compiler": ["instrumentation"],
+    "runtime": ["control", "instrumentation", "schedule"],
+}
 INCLUDE_PATTERN = re.compile(r'#include "([^/"]+)/')
 
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 #include <filesystem>
 #include <sstream>
@@ -34,10 +35,12 @@ bool is_one_of(std::string_view argument, std::initializer_list<std::string_view
 }
 
 // The runtime needs a dynamic, position-independent executable without another sanitizer.
+// The scan at submission needs its symbols. Clang's legacy pass manager would not load the plugin.
 bool is_incompatible_option(const std::string& argument) {
   return argument.starts_with("-fsanitize=") || argument.starts_with("-fno-sanitize=") ||
-         is_one_of(argument, {"-static", "-static-pie", "-static-libstdc++", "-static-libgcc",
-                              "-no-pie", "-fno-pie", "-fno-PIE", "-fno-pic", "-fno-PIC"});
+         is_one_of(argument, {"-s", "-static", "-static-pie", "-static-libstdc++", "-static-libgcc",
+                              "-no-pie", "-fno-pie", "-fno-PIE", "-fno-pic", "-fno-PIC",
+                              "-flegacy-pass-manager", "-fno-experimental-new-pass-manager"});
 }
 
 bool is_input_or_value(const std::string& argument) {
@@ -54,15 +57,29 @@ bool stops_before_linking(const Arguments& arguments) {
   });
 }
 
+// The name decides if it can, which saves a process. A name such as `cc` can be either compiler.
+bool is_clang_compiler(const std::filesystem::path& compiler) {
+  const std::string name = compiler.filename();
+  if (name.find("clang") != std::string::npos) return true;
+  if (compiler == DEFAULT_COMPILER) return false;
+  return std::system("case $(\"$" COMPILER_VARIABLE
+                     "\" --version 2>&1) in *'clang version'*) ;; *) exit 1; esac") == 0;
+}
+
 }  // namespace
 
 int main(int argument_count, char** argument_values) {
-  Arguments arguments(argument_values + 1, argument_values + argument_count);
-  std::erase_if(arguments, is_incompatible_option);
+  Arguments arguments;
+  for (int index = 1; index < argument_count; ++index) {
+    if (!is_incompatible_option(argument_values[index])) {
+      arguments.emplace_back(argument_values[index]);
+    } else if (!arguments.empty() && arguments.back() == "-Xlinker") {
+      arguments.pop_back();
+    }
+  }
   const char* configured = std::getenv(COMPILER_VARIABLE);
   const std::filesystem::path compiler =
       configured != nullptr && *configured != 0 ? configured : DEFAULT_COMPILER;
-  const bool is_clang = compiler.filename().string().find("clang") != std::string::npos;
   const std::string library_directory =
       std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path() / "lib";
 
@@ -75,7 +92,7 @@ int main(int argument_count, char** argument_values) {
   command.insert(command.end(), arguments.begin(), arguments.end());
   if (has_input) {
     append_options(command, kCommonCompileOptions, library_directory);
-    append_options(command, is_clang ? kClangCompileOptions : kGccCompileOptions,
+    append_options(command, is_clang_compiler(compiler) ? kClangCompileOptions : kGccCompileOptions,
                    library_directory);
   }
 

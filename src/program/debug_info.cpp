@@ -151,6 +151,11 @@ std::vector<Frame> DebugInfo::find_frames(uint64_t address) {
   return frames;
 }
 
+std::string DebugInfo::find_source_name(uint64_t address) const {
+  const auto unit = find_entry_at(dwarf_.get(), unit_ranges_, address);
+  return std::filesystem::path(unit ? get_string_attribute(*unit, DW_AT_name) : "").filename();
+}
+
 std::vector<std::string> DebugInfo::list_uninstrumented_atomic_sources() const {
   std::vector<std::string> sources;
   for (const Dwarf_Die& unit : list_units(dwarf_.get())) {

@@ -70,13 +70,10 @@ void ElfFile::read_symbols() {
       const int type = GELF_ST_TYPE(symbol.st_info);
       if (symbol.st_shndx == SHN_UNDEF) {
         if (header.sh_type == SHT_DYNSYM) imported_names_.push_back(name);
-      } else if (type == STT_FILE) {
-        sources_.push_back({name});
+      } else if (type == STT_NOTYPE && symbol.st_shndx != SHN_ABS) {
+        labels_.push_back({symbol.st_value, symbol.st_size, name});
       } else if (type == STT_FUNC || type == STT_OBJECT) {
         symbols_.push_back({symbol.st_value, symbol.st_size, name});
-        if (GELF_ST_BIND(symbol.st_info) == STB_LOCAL && !sources_.empty()) {
-          sources_.back().names.push_back(name);
-        }
       }
     }
   });

@@ -20,12 +20,6 @@ struct ElfSymbol {
   std::string_view name;  // Mangled.
 };
 
-// The local symbols of one object file.
-struct SourceSymbols {
-  std::string_view source_name;
-  std::vector<std::string_view> names;
-};
-
 struct CodeSection {
   uint64_t address = 0;
   std::string_view bytes;
@@ -57,7 +51,8 @@ class ElfFile {
   // Returns the defined functions and variables, by ascending address.
   const std::vector<ElfSymbol>& get_symbols() const { return symbols_; }
   const std::vector<std::string_view>& get_imported_names() const { return imported_names_; }
-  const std::vector<SourceSymbols>& get_sources() const { return sources_; }
+  // Returns the defined symbols without a type, such as the labels of assembly code.
+  const std::vector<ElfSymbol>& get_labels() const { return labels_; }
   // Returns the symbol that contains `address`, or null.
   const ElfSymbol* find_symbol(uint64_t address) const;
 
@@ -67,7 +62,7 @@ class ElfFile {
   FileDescriptor descriptor_;
   std::unique_ptr<Elf, int (*)(Elf*)> elf_;
   std::vector<ElfSymbol> symbols_;
-  std::vector<SourceSymbols> sources_;
+  std::vector<ElfSymbol> labels_;
   std::vector<std::string_view> imported_names_;
 };
 

@@ -11,11 +11,12 @@
 #include "base/hash.h"
 #include "base/text.h"
 #include "control/messages.h"
+#include "program/code_audit.h"
 #include "program/elf_file.h"
 #include "program/input_path.h"
 #include "program/shared_libraries.h"
 #include "program/suppressions.h"
-#include "program/synchronization_check.h"
+#include "program/uninstrumented_code.h"
 
 namespace heddle {
 namespace {
@@ -24,7 +25,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxInputFileCount = 10'000;
 constexpr size_t kMaxArgumentBytes = 100'000;  // Of all arguments and environment variables.
-constexpr size_t kMaxListedFunctionCount = 5;
 constexpr const char* kSearchPathVariable = "LD_LIBRARY_PATH";
 
 template <typename... Arguments>
@@ -107,10 +107,9 @@ class ProgramLoader {
       reject_program("{} has no Heddle runtime; rebuild it with heddle-c++ or heddle-cc",
                      get_command_name());
     }
-    const ElfFile runtime(runtime_entry->path);
 
     manifest.executable = add_file(path.filename(), path, executable.get_bytes());
-    check_binary(executable, manifest.executable.name, runtime);
+    binaries_.push_back({manifest.executable.name, ElfFile(path)});
     for (const SharedLibrary& library : libraries) {
       if (library.name.starts_with("libtsan.")) {
         reject_program("{} links {}; remove -fsanitize=thread from its link options",
@@ -118,15 +117,17 @@ class ProgramLoader {
       }
       manifest.libraries.push_back(add_file(library.name, library.path, read_file(library.path)));
       if (is_system_library(library.name)) continue;
-      check_binary(ElfFile(library.path), library.name, runtime);
+      binaries_.push_back({library.name, ElfFile(library.path)});
     }
-    for (const std::string& name : expand_input_paths(source_)) add_input_file(name, runtime);
-    if (!found_instrumentation_) {
+    for (const std::string& name : expand_input_paths(source_)) add_input_file(name);
+    if (std::ranges::none_of(binaries_, has_instrumentation, &NamedBinary::file)) {
       reject_program(
           "{} has no instrumented code; compile its sources, too, with heddle-c++ or "
           "heddle-cc",
           get_command_name());
     }
+    manifest.uninstrumented_functions =
+        audit_program_code(binaries_, ElfFile(runtime_entry->path), source_.allow_uninstrumented);
     return std::move(program_);
   }
 
@@ -158,56 +159,19 @@ class ProgramLoader {
     return file;
   }
 
-  void add_input_file(const std::string& name, const ElfFile& runtime) {
+  void add_input_file(const std::string& name) {
     const fs::path path = source_.base_directory / name;
     const std::string bytes = read_file(path);
     program_.manifest.input_files.push_back(add_file(name, path, bytes));
     // The program can load such a file with dlopen.
     if (bytes.starts_with("\177ELF") && matches_pattern(".so", path.filename().string())) {
-      check_binary(ElfFile(path), name, runtime);
+      binaries_.push_back({name, ElfFile(path)});
     }
-  }
-
-  void check_binary(const ElfFile& binary, const std::string& name, const ElfFile& runtime) {
-    std::vector<std::string>& accepted = program_.manifest.uninstrumented_functions;
-    std::string listing;
-    size_t refused_count = 0;
-    for (const auto& [function, action] : find_invisible_synchronization(binary, runtime)) {
-      if (is_allowed(function) || is_allowed(name)) {
-        accepted.push_back(fmt::format("{} in {}", function, name));
-      } else if (++refused_count <= kMaxListedFunctionCount) {
-        listing += fmt::format("{}{} {}", listing.empty() ? "" : ", ", function, action);
-      }
-    }
-    if (refused_count > kMaxListedFunctionCount) {
-      listing += fmt::format(", and {} more functions", refused_count - kMaxListedFunctionCount);
-    }
-    if (refused_count > 0) {
-      reject_program(
-          "{} has synchronization that Heddle cannot see: {}; compile that code with heddle-cc or "
-          "heddle-c++ and replace inline assembly with compiler atomics, or name it in "
-          "allow_uninstrumented if the test's threads do not synchronize through it",
-          name, listing);
-    }
-    if (has_instrumentation(binary)) {
-      found_instrumentation_ = true;
-      for (const std::string& source : list_uninstrumented_sources(binary)) {
-        accepted.push_back(fmt::format("all functions of {} in {}", source, name));
-      }
-    } else {
-      accepted.push_back("all functions in " + name);
-    }
-  }
-
-  bool is_allowed(const std::string& name) const {
-    return std::ranges::any_of(source_.allow_uninstrumented, [&](const std::string& pattern) {
-      return matches_pattern(pattern, name);
-    });
   }
 
   const ProgramSource& source_;
   Program program_;
-  bool found_instrumentation_ = false;
+  std::vector<NamedBinary> binaries_;
 };
 
 }  // namespace

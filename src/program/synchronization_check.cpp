@@ -3,29 +3,20 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "program/debug_info.h"
+#include "program/exempt_code.h"
 #include "program/instruction_scan.h"
+#include "program/uninstrumented_code.h"
 
 namespace heddle {
 namespace {
 
-// Whether `symbol` is in namespace testing, or instantiates a standard template for a type in it.
-bool is_google_test_symbol(const ElfSymbol& symbol) {
-  return symbol.name.starts_with("_ZN7testing") || symbol.name.starts_with("_ZNK7testing") ||
-         (symbol.name.starts_with("_ZNSt") &&
-          symbol.name.find("N7testing") != std::string_view::npos);
-}
+constexpr const char* kUnnamedFunction = "{unnamed function}";
 
 bool is_google_test_source(std::string_view name) {
   return name.starts_with("gtest") || name.starts_with("gmock");
-}
-
-// GCC and Clang give every instrumented object a constructor that calls __tsan_init.
-bool has_sanitizer_constructor(const SourceSymbols& source) {
-  return std::ranges::any_of(source.names, [](std::string_view name) {
-    return name.starts_with("_sub_I_00099_") || name == "tsan.module_ctor";
-  });
 }
 
 // Decoding restarts at each symbol, so padding or data before a function cannot hide its code.
@@ -43,20 +34,34 @@ std::vector<CodeSection> split_code_at_symbols(const ElfFile& binary) {
   return parts;
 }
 
-// GoogleTest's only atomic instructions count references to its matchers and expectations. A
-// shared_ptr function that the test also uses is linked from the test's instrumented object.
 void add_atomic_instructions(const ElfFile& binary, InvisibleSynchronization& matches) {
-  const bool has_google_test = std::ranges::any_of(binary.get_symbols(), is_google_test_symbol);
-  const auto is_exempt = [&](const ElfSymbol& symbol) {
-    return is_google_test_symbol(symbol) ||
-           (has_google_test && symbol.name.starts_with("_ZNSt16_Sp_counted_base"));
-  };
+  const ExemptCode exempt_code(binary);
   for (const CodeSection& part : split_code_at_symbols(binary)) {
-    for (const AtomicInstruction& instruction : find_atomic_instructions(part.bytes)) {
+    for (const MatchedInstruction& instruction : find_atomic_instructions(part.bytes)) {
       const ElfSymbol* symbol = binary.find_symbol(part.address + instruction.offset);
-      if (symbol != nullptr && is_exempt(*symbol)) continue;
-      matches.emplace(symbol != nullptr ? demangle_name(symbol->name) : "{unnamed function}",
+      if (symbol != nullptr && exempt_code.may_have_atomic_instructions(symbol->name)) continue;
+      matches.emplace(symbol != nullptr ? demangle_name(symbol->name) : kUnnamedFunction,
                       fmt::format("executes `{}`", instruction.mnemonic));
+    }
+  }
+}
+
+void add_assembly_accesses(const ElfFile& binary, InvisibleSynchronization& matches) {
+  std::optional<DebugInfo> debug_info;
+  for (const CodeSection& section : binary.list_code_sections()) {
+    for (const std::string_view statement : list_assembly_statements(section.bytes)) {
+      const uint64_t address = section.address + (statement.data() - section.bytes.data());
+      for (const MatchedInstruction& instruction : find_unchecked_accesses(statement)) {
+        if (!debug_info) debug_info.emplace(binary);
+        const std::vector<Frame> frames = debug_info->find_frames(address + instruction.offset);
+        const Frame& source = frames.front();
+        const std::string& function = frames.back().function;
+        matches.emplace(
+            function.empty() ? kUnnamedFunction : function,
+            fmt::format(
+                "executes `{}` in inline assembly{}", instruction.mnemonic,
+                source.file.empty() ? "" : fmt::format(" at {}:{}", source.file, source.line)));
+      }
     }
   }
 }
@@ -100,28 +105,15 @@ void add_uninstrumented_sources(const ElfFile& binary, InvisibleSynchronization&
 InvisibleSynchronization find_invisible_synchronization(const ElfFile& binary,
                                                         const ElfFile& runtime) {
   InvisibleSynchronization matches;
+  add_assembly_accesses(binary, matches);
   add_atomic_instructions(binary, matches);
-  add_concurrency_kit_accesses(binary, matches);
   add_libatomic_calls(binary, runtime, matches);
-  add_uninstrumented_sources(binary, matches);
-  return matches;
-}
-
-bool has_instrumentation(const ElfFile& binary) {
-  return std::ranges::count(binary.get_imported_names(), "__tsan_init") > 0;
-}
-
-std::set<std::string> list_uninstrumented_sources(const ElfFile& binary) {
-  if (std::ranges::none_of(binary.get_sources(), has_sanitizer_constructor)) return {};
-  std::set<std::string> names;
-  for (const SourceSymbols& source : binary.get_sources()) {
-    const std::filesystem::path name = std::filesystem::path(source.source_name).filename();
-    if (name.extension().string().starts_with(".c") && name != "crtstuff.c" &&
-        !is_google_test_source(name.string()) && !has_sanitizer_constructor(source)) {
-      names.insert(name);
-    }
+  // Without the marks of the compiler plugins, only the debug information can reveal these.
+  if (!has_function_table(binary)) {
+    add_concurrency_kit_accesses(binary, matches);
+    add_uninstrumented_sources(binary, matches);
   }
-  return names;
+  return matches;
 }
 
 }  // namespace heddle

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 
 #include "program/elf_file.h"
@@ -17,12 +16,5 @@ using InvisibleSynchronization = std::map<std::string, std::string>;
 // runtime that it will run with.
 InvisibleSynchronization find_invisible_synchronization(const ElfFile& binary,
                                                         const ElfFile& runtime);
-
-// Whether any object file in `binary` was compiled with -fsanitize=thread.
-bool has_instrumentation(const ElfFile& binary);
-
-// Returns the C and C++ sources of `binary`, GoogleTest's aside, that have no instrumentation. It
-// is empty if the local symbols were stripped.
-std::set<std::string> list_uninstrumented_sources(const ElfFile& binary);
 
 }  // namespace heddle

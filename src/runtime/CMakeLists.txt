@@ -10,7 +10,7 @@ target_compile_options(heddle_runtime PRIVATE
   -march=x86-64-v3 -mtune=generic -fno-stack-protector -fcf-protection=none -fno-plt
   $<$<COMPILE_LANGUAGE:CXX>:-fno-threadsafe-statics -fno-rtti>)
 target_compile_definitions(heddle_runtime PRIVATE NDEBUG)
-target_link_libraries(heddle_runtime PRIVATE heddle_options Zydis)
+target_link_libraries(heddle_runtime PRIVATE heddle_instrumentation Zydis)
 target_link_options(heddle_runtime PRIVATE
   -static-libstdc++
   # At exit the guest would run crtbegin's destructor, which writes to a page of the host.

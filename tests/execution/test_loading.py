@@ -75,9 +75,31 @@ def test_uninstrumented_release_store_is_refused_unless_allowed(client):
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
-def test_report_lists_sources_without_instrumentation(client, compiler):
+def test_object_without_debug_information_is_refused_unless_allowed(client, compiler):
     options = {"flags": ("-c", "-g0"), "output_name": "plain.o", "instrument": False}
     plain_object = compile_text("int get_value(int* p) { return *p; }", "plain.c", **options)
     binary = compile_text(EMPTY_PROGRAM, "main.c", compiler=compiler, flags=(plain_object,))
-    report = client.run_command("run", "--", binary, exit_codes=(0,)).stdout
-    assert re.findall(r"all functions of (\S+)", report) == ["plain.c"]
+    # A part of the executable's name does not accept its functions.
+    error = get_load_error(client, "--allow-uninstrumented", "mai", "--", binary)
+    assert "main has code without instrumentation: get_value;" in error
+
+    arguments = ("--allow-uninstrumented", "get_*", "--", binary)
+    report = client.run_command("run", *arguments, exit_codes=(0,)).stdout
+    assert re.findall(r"not switch points: (.*)", report) == ["the functions that match get_* in main"]
+
+
+def test_report_says_that_stripped_binary_is_unchecked(client):
+    binary = compile_text(EMPTY_PROGRAM, flags=("-Wl,--strip-all",))
+    assert "keep the symbols" in client.run_command("run", "--", binary, exit_codes=(0,)).stdout
+
+
+@pytest.mark.parametrize("executor", ["auto", "replay"])
+def test_instruction_that_cpu_lacks_is_not_a_crash(client, executor):
+    def run_instruction(mnemonic, exit_code):
+        binary = compile_text(f'int main(void) {{ __asm__("{mnemonic}"); }}')
+        arguments = ("run", "--executor", executor, "--", binary)
+        return client.run_command(*arguments, exit_codes=(exit_code,)).stdout
+
+    # No CPU with AVX2 has 3DNow!.
+    assert "CPU lacks an instruction" in run_instruction("femms", exit_code=3)
+    assert "crash" in run_instruction("ud2", exit_code=1)

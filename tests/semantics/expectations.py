@@ -15,7 +15,6 @@ from support.paths import PROGRAMS_DIRECTORY
 KEYS = {
     "bound",
     "cause",
-    "clang_limit",
     "flags",
     "minimum_preemptions",
     "outcomes",
@@ -80,7 +79,5 @@ def parametrize_programs(directory_name):
                 levels = []
             for level in range(4) if "HEDDLE_ALL_OPTIMIZATION_LEVELS" in os.environ else levels:
                 case = ProgramCase(source, compiler, level)
-                limit = case.values.get(f"{compiler}_limit")
-                marks = [pytest.mark.xfail(reason=limit)] if limit else []
-                parameters.append(pytest.param(case, id=f"{name}-{compiler}-O{level}", marks=marks))
+                parameters.append(pytest.param(case, id=f"{name}-{compiler}-O{level}"))
     return pytest.mark.parametrize("case", parameters)

@@ -1,6 +1,7 @@
 """Races are found in the accesses that the compilers' default instrumentation omits."""
 
 import re
+from pathlib import Path
 
 import pytest
 
@@ -20,3 +21,19 @@ def test_each_access_form_is_checked(client, tmp_path, compiler, flags):
     run = client.explore_suite(write_suite(tmp_path / "suite.toml", entries))
     bug_kinds = {name: {bug["kind"] for bug in run.get_program(name)["bugs"]} for name in names}
     assert {name: kinds for name, kinds in bug_kinds.items() if kinds != {"data_race"}} == {}
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+@pytest.mark.parametrize("optimization", ["-O0", "-O2"])
+def test_vector_and_assembly_accesses_have_exact_extents(client, tmp_path, compiler, optimization):
+    source = PROGRAMS_DIRECTORY / "fixtures/vector_accesses.c"
+    binary = compile_program(source, compiler=compiler, flags=["-rdynamic", "-mavx2", optimization])
+    has_avx512 = "avx512f" in Path("/proc/cpuinfo").read_text()
+    expected = {}
+    for name, accessed, other in re.findall(r"_ACCESS\((\w+), (\d+), (\d+)", source.read_text()):
+        if has_avx512 or not name.startswith("avx512"):
+            expected |= {f"{name}-{accessed}": {"data_race"}, f"{name}-{other}": set()}
+    entries = [{"name": key, "command": [binary, *key.split("-")], "bound": 0} for key in expected]
+    run = client.explore_suite(write_suite(tmp_path / "suite.toml", entries))
+    bug_kinds = {key: {bug["kind"] for bug in run.get_program(key)["bugs"]} for key in expected}
+    assert bug_kinds == expected

@@ -1,5 +1,6 @@
 """Verdicts do not depend on how a program is divided into objects and libraries."""
 
+import re
 import shutil
 import subprocess
 
@@ -52,11 +53,22 @@ def test_uninstrumented_atomics_are_refused(client, tmp_path, compiler, kind):
     assert "increment_counter" in result.stdout + result.stderr
 
 
+@pytest.mark.parametrize("kind", LIBRARY_KINDS)
+def test_uninstrumented_plain_moves_are_refused(client, tmp_path, compiler, kind):
+    source = "fixtures/digits_library.c"
+    library = build_library(tmp_path, source, kind, compiler=compiler, instrument=False)
+    binary = link_program("fixtures/digits_main.c", library, compiler)
+    error = client.run_command("run", "--", binary, exit_codes=(2,)).stderr
+    assert re.search(r"code without instrumentation: \w*digit", error)
+
+
 def test_state_in_uninstrumented_library(client, tmp_path, compiler):
     source = "fixtures/digits_library.c"
     library = build_library(tmp_path, source, "shared", compiler=compiler, instrument=False)
     binary = link_program("fixtures/digits_main.c", library, compiler)
-    run = explore_with_both_executors(client, tmp_path, {"command": [binary]})
+    entry = {"command": [binary], "allow_uninstrumented": ["libsubject.so"]}
+    run = explore_with_both_executors(client, tmp_path, entry)
+    assert run.get_program()["uninstrumented_functions"] == ["all functions in libsubject.so"]
     assert collect_exit_codes(run.list_records()) == {112, 121, 211}
 
 

@@ -45,7 +45,8 @@ def compile_program(*inputs, compiler="gcc", flags=("-O1",), output_name=None, i
     digest = hashlib.sha256(repr((command, compiler)).encode())
     header_directories = {INCLUDE_DIRECTORY, *(path.parent for path in paths)}
     headers = sorted(header for directory in header_directories for header in directory.glob("*.h"))
-    for path in [wrapper, *paths, *headers, *list_included_sources(paths)]:
+    plugins = sorted((BUILD_DIRECTORY / "lib/heddle" / compiler).glob("*.so"))
+    for path in [wrapper, *plugins, *paths, *headers, *list_included_sources(paths)]:
         digest.update(path.read_bytes())
     output = CACHE_DIRECTORY / digest.hexdigest()[:16] / (output_name or paths[0].stem)
 

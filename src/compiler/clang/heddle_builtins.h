@@ -3,13 +3,21 @@
 #if !defined(__ASSEMBLER__) && !defined(__HEDDLE_FAILS_SPURIOUSLY)
 #pragma clang system_header
 
-#ifdef __cplusplus
-extern "C"
+#if __clang_major__ != 14
+#error "Heddle's plugin needs Clang 14; set HEDDLE_CC and HEDDLE_CXX to that version or to GCC"
 #endif
-    int
-    __heddle_fails_spuriously(void);
 
+/* For C, the file adds no text to the output of -E. */
+#ifdef __cplusplus
+extern "C" int __heddle_fails_spuriously();
 #define __HEDDLE_FAILS_SPURIOUSLY(is_weak) ((is_weak) && __heddle_fails_spuriously())
+#else
+#define __HEDDLE_FAILS_SPURIOUSLY(is_weak)      \
+  __extension__({                               \
+    extern int __heddle_fails_spuriously(void); \
+    (is_weak) && __heddle_fails_spuriously();   \
+  })
+#endif
 
 /* Each evaluates its arguments at most once. */
 #define __HEDDLE_COMPARE_EXCHANGE(builtin, object, expected, desired, is_weak, order, \

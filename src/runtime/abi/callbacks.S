@@ -219,6 +219,8 @@ internal heddle_mark_allocated
   helper_call heddle_on_mark_allocated, ret
 internal heddle_mark_freed
   helper_call heddle_on_mark_freed, ret
+internal heddle_describe_instruction
+  helper_call heddle_on_describe_instruction, ret
 internal heddle_write_output
   helper_call heddle_on_write_output, ret
 

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "instrumentation/instruction_access.h"
 #include "runtime/native/segment.h"
 #include "runtime/native/timestamp_counter.h"
 #include "runtime/native/watchdog.h"
@@ -40,6 +41,16 @@ void handle_timer(int /*signal*/, siginfo_t* /*information*/, void* signal_conte
   }
 }
 
+// SIGILL at a valid instruction other than a trap depends on the worker, so it is no outcome.
+void exit_if_cpu_lacks_instruction(uint64_t address) {
+  const char* mnemonic = instrumentation::describe_instruction(
+                             {to_pointer<char>(address), instrumentation::kMaxInstructionLength})
+                             .mnemonic;
+  if (mnemonic == nullptr || std::string_view(mnemonic).starts_with("ud")) return;
+  print_error(std::string("heddle runtime: ") + mnemonic + ": " + kMissingInstructionCause + "\n");
+  exit_process(kMissingInstructionExitCode);
+}
+
 void handle_fault(int signal, siginfo_t* information, void* signal_context) {
   uint64_t* registers = get_registers(signal_context);
   uint64_t& instruction = registers[REG_RIP];
@@ -51,6 +62,7 @@ void handle_fault(int signal, siginfo_t* information, void* signal_context) {
       kGuestMemory.contains(registers[REG_RSP]) && emulate_timestamp_counter(registers)) {
     return;
   }
+  if (signal == SIGILL) exit_if_cpu_lacks_instruction(instruction);
   if (instruction == to_address(heddle_copy_instruction)) {
     instruction = to_address(heddle_copy_failure);
     return;

@@ -144,6 +144,8 @@ class ReplayRunner final : public ScheduleRunner {
       report.result.detail = "cannot start a process: error number " + std::to_string(-child);
     } else if (WIFSIGNALED(status)) {
       report.result.detail = "the process was killed by signal " + std::to_string(WTERMSIG(status));
+    } else if (WEXITSTATUS(status) == kMissingInstructionExitCode) {
+      report.result.detail = kMissingInstructionCause;
     } else {
       report.result.detail = "the runtime failed, or the disk of the scratch directory is full";
     }

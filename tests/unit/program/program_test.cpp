@@ -88,7 +88,7 @@ TEST(InstructionScanTest, FindsLockPrefixesAndMemoryExchanges) {
       "\x48\x87\x07"          // xchg [rdi], rax
       "\xf0\x83\x0c\x24\x01"  // lock or dword [rsp], 1
       "\xf0\x83\x0f\x00"sv;   // lock or dword [rdi], 0
-  const std::vector<AtomicInstruction> expected = {
+  const std::vector<MatchedInstruction> expected = {
       {1, "lock xadd"}, {5, "xchg"}, {8, "lock or"}, {13, "lock or"}};
   EXPECT_EQ(find_atomic_instructions(code), expected);
 }
@@ -101,6 +101,19 @@ TEST(InstructionScanTest, IgnoresFencesRegisterExchangesAndImmediates) {
       "\x91"                      // xchg ecx, eax
       "\xb8\xf0\x0f\xc1\x07"      // mov eax, 0x07c10ff0
       "\xf0"sv;                   // A truncated instruction.
+  EXPECT_TRUE(find_atomic_instructions(code).empty());
+}
+
+TEST(InstructionScanTest, FindsAccessesThatNoHookModels) {
+  const auto code =
+      "\x89\x07"                         // mov [rdi], eax
+      "\x0f\x1f\x80HDL\x01\xf3\xa6"      // A hook, and repe cmpsb
+      "\x0f\x1f\x80HDL\x01\xf0\xff\x07"  // A hook, and lock inc dword [rdi]
+      "\x89\x04\x24"                     // mov [rsp], eax
+      "\x8d\x07"                         // lea eax, [rdi]
+      "\x50"sv;                          // push rax
+  const std::vector<MatchedInstruction> expected = {{0, "mov"}, {9, "cmpsb"}};
+  EXPECT_EQ(find_unchecked_accesses(code), expected);
   EXPECT_TRUE(find_atomic_instructions(code).empty());
 }
 

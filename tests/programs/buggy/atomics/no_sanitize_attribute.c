@@ -5,7 +5,13 @@
 
 static atomic_int counter;
 
-__attribute__((no_sanitize("thread"))) static void increment_counter(void) {
+#ifdef __clang__
+#define OPT_OUT __attribute__((disable_sanitizer_instrumentation))
+#else
+#define OPT_OUT __attribute__((no_sanitize("thread")))
+#endif
+
+OPT_OUT static void increment_counter(void) {
   atomic_store_explicit(&counter, counter + 1, memory_order_release);
 }
 

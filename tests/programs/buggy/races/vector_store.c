@@ -1,5 +1,4 @@
 // A 32-byte vector store races with a write to one element.
-// clang_limit: Clang does not instrument accesses of more than 16 bytes
 // outcomes: data_race
 #include "test_threads.h"
 

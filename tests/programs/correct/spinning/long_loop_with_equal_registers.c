@@ -2,8 +2,9 @@
 // bound: 0
 #include "test_threads.h"
 
-static _Thread_local long remaining_count = 100000000;
+_Thread_local long remaining_count = 100000000;
 
-static void count_down(void) { __asm__ volatile("1: decq %0; jnz 1b" : "+m"(remaining_count)); }
+// An explicit thread-local address gets no hook.
+static void count_down(void) { __asm__ volatile("1: decq %fs:remaining_count@tpoff; jnz 1b"); }
 
 int main(void) { RUN_THREADS(count_down); }

@@ -1,5 +1,4 @@
 // Concurrency Kit's spin lock uses atomic instructions in inline assembly.
-// cause: ck_pr_|ck_spinlock|increment_counter
 #include <ck_spinlock.h>
 
 #include "test_threads.h"

@@ -1,5 +1,7 @@
 // Concurrency Kit's loads and stores are plain moves in inline assembly, and can lose an update.
-// cause: ck_pr_|increment_counter
+// outcomes: pass assertion
+// schedule_counts: 3 9 20
+// minimum_preemptions: 1
 #include <ck_pr.h>
 
 #include "test_threads.h"

@@ -1,0 +1,75 @@
+// A GCC plugin that completes the instrumentation of GCC's ThreadSanitizer pass.
+
+#include "compiler/gcc/statement_checks.h"
+#include "instrumentation/function_table.h"
+// Must be last.
+#include "compiler/gcc/gcc_headers.h"
+// Needs gcc_headers.h.
+#include <plugin-version.h>
+
+namespace {
+
+constexpr pass_data kPassData = {.type = GIMPLE_PASS,
+                                 .name = "heddle",
+                                 .tv_id = TV_NONE,
+                                 .properties_required = PROP_ssa | PROP_cfg,
+                                 .todo_flags_finish = TODO_update_ssa};
+
+class InstrumentationPass final : public gimple_opt_pass {
+ public:
+  explicit InstrumentationPass(bool is_for_optimized_code)
+      : gimple_opt_pass(kPassData, g), is_for_optimized_code_(is_for_optimized_code) {}
+
+  opt_pass* clone() override { return new InstrumentationPass(is_for_optimized_code_); }
+
+  bool gate(function* /*body*/) override {
+    return is_for_optimized_code_ == (optimize != 0) && sanitize_flags_p(SANITIZE_THREAD);
+  }
+
+  unsigned execute(function* body) override {
+    initialize_sanitizer_builtins();
+    basic_block block = nullptr;
+    FOR_EACH_BB_FN(block, body) {
+      for (auto iterator = gsi_start_bb(block); !gsi_end_p(iterator); gsi_next(&iterator)) {
+        heddle::compiler::instrument_statement(iterator);
+      }
+    }
+    gsi_commit_edge_inserts();
+    return 0;
+  }
+
+ private:
+  bool is_for_optimized_code_;
+};
+
+void write_function_table(void* /*event_data*/, void* /*user_data*/) {
+  std::vector<std::string_view> names;
+  cgraph_node* node = nullptr;
+  FOR_EACH_FUNCTION(node) {
+    if (TREE_ASM_WRITTEN(node->decl) && sanitize_flags_p(SANITIZE_THREAD, node->decl)) {
+      names.emplace_back(default_strip_name_encoding(node->asm_name()));
+    }
+  }
+  fputs(heddle::instrumentation::format_function_table(names).c_str(), asm_out_file);
+}
+
+}  // namespace
+
+int plugin_is_GPL_compatible;  // NOLINT(readability-identifier-naming): GCC requires this symbol.
+
+int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
+  if (strcmp(version->basever, gcc_version.basever) != 0) {
+    error(
+        "Heddle was built for GCC %s, but this is GCC %s; use that version or Clang "
+        "(%<HEDDLE_CC%>, %<HEDDLE_CXX%>), or rebuild Heddle",
+        gcc_version.basever, version->basever);
+    return 1;
+  }
+  for (const bool is_optimized : {false, true}) {
+    register_pass_info pass = {new InstrumentationPass(is_optimized),
+                               is_optimized ? "tsan" : "tsan0", 0, PASS_POS_INSERT_AFTER};
+    register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
+  }
+  register_callback(plugin_info->base_name, PLUGIN_FINISH_UNIT, write_function_table, nullptr);
+  return 0;
+}

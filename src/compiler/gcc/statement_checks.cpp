@@ -1,0 +1,183 @@
+#include "compiler/gcc/statement_checks.h"
+
+#include "compiler/assembly_rewriter.h"
+#include "compiler/vector_intrinsics.h"
+#include "instrumentation/lane_layout.h"
+// Must be last.
+#include "compiler/gcc/gcc_headers.h"
+
+namespace heddle::compiler {
+namespace {
+
+// Whether `operand` is an object in memory that another thread can reach.
+bool is_shared_object(tree operand) {
+  if (operand == NULL_TREE || int_size_in_bytes(TREE_TYPE(operand)) <= 0 ||
+      is_empty_type(TREE_TYPE(operand)) || TREE_CODE(operand) == BIT_FIELD_REF ||
+      (TREE_CODE(operand) == COMPONENT_REF && DECL_BIT_FIELD(TREE_OPERAND(operand, 1)))) {
+    return false;
+  }
+  tree base = get_base_address(operand);
+  if (VAR_P(base) && DECL_HARD_REGISTER(base)) return false;
+  return TREE_CODE(base) == MEM_REF ||
+         (DECL_P(base) && (is_global_var(base) || may_be_aliased(base)));
+}
+
+// A constructor, which is instrumented itself, copies the types that are TREE_ADDRESSABLE.
+bool is_shared_structure(tree operand) {
+  return is_shared_object(operand) && AGGREGATE_TYPE_P(TREE_TYPE(operand)) &&
+         !TREE_ADDRESSABLE(TREE_TYPE(operand));
+}
+
+void insert_before(gimple_stmt_iterator& iterator, gimple_seq statements) {
+  gimple_seq_set_location(statements, gimple_location(gsi_stmt(iterator)));
+  gsi_insert_seq_before(&iterator, statements, GSI_SAME_STMT);
+}
+
+void insert_after(gimple_stmt_iterator& iterator, gimple_seq statements) {
+  gimple* statement = gsi_stmt(iterator);
+  gimple_seq_set_location(statements, gimple_location(statement));
+  if (!stmt_ends_bb_p(statement)) {
+    gsi_insert_seq_after(&iterator, statements, GSI_SAME_STMT);
+  } else if (edge return_edge = find_fallthru_edge(gimple_bb(statement)->succs)) {
+    gsi_insert_seq_on_edge(return_edge, statements);
+  }
+}
+
+gimple_seq build_range_check(bool is_write, tree pointer, tree type) {
+  gimple_seq statements = nullptr;
+  tree address = force_gimple_operand(unshare_expr(pointer), &statements, true, NULL_TREE);
+  tree size = build_int_cst(ptrdiff_type_node, int_size_in_bytes(type));
+  tree callback =
+      builtin_decl_implicit(is_write ? BUILT_IN_TSAN_WRITE_RANGE : BUILT_IN_TSAN_READ_RANGE);
+  gimple_seq_add_stmt_without_update(&statements, gimple_build_call(callback, 2, address, size));
+  return statements;
+}
+
+gimple_seq build_object_check(bool is_write, tree object) {
+  mark_addressable(object);
+  return build_range_check(is_write, build_fold_addr_expr(object), TREE_TYPE(object));
+}
+
+void instrument_structure_copies(gimple_stmt_iterator& iterator, gcall* call) {
+  for (unsigned index = 0; index < gimple_call_num_args(call); ++index) {
+    tree argument = gimple_call_arg(call, index);
+    if (is_shared_structure(argument)) insert_before(iterator, build_object_check(false, argument));
+  }
+  if (!is_shared_structure(gimple_call_lhs(call))) return;
+  gimple_call_set_tail(call, false);
+  insert_after(iterator, build_object_check(true, gimple_call_lhs(call)));
+}
+
+// GCC would expand these functions after the instrumentation. The runtime checks a real call.
+void keep_library_call(gcall* call) {
+  tree callee = gimple_call_fndecl(call);
+  const built_in_function code = DECL_FUNCTION_CODE(callee);
+  if (code != BUILT_IN_MEMCPY && code != BUILT_IN_MEMMOVE && code != BUILT_IN_MEMSET) return;
+  const char* name = code == BUILT_IN_MEMSET ? "memset" : "memmove";
+  gimple_call_set_fndecl(call, build_fn_decl(name, TREE_TYPE(callee)));
+  update_stmt(call);
+}
+
+VectorShape get_vector_shape(tree type) {
+  if (!VECTOR_TYPE_P(type)) return {};
+  const auto lane_size = static_cast<unsigned>(int_size_in_bytes(TREE_TYPE(type)));
+  return {static_cast<unsigned>(int_size_in_bytes(type)) / lane_size, lane_size};
+}
+
+// Returns the address of a copy of `value`.
+tree store_in_temporary(gimple_stmt_iterator& iterator, tree value) {
+  tree temporary = create_tmp_var(TREE_TYPE(value));
+  mark_addressable(temporary);
+  insert_before(iterator, gimple_build_assign(temporary, value));
+  return build_fold_addr_expr(temporary);
+}
+
+void instrument_vector_access(gimple_stmt_iterator& iterator, gcall* call, std::string_view name,
+                              const IntrinsicSignature& signature) {
+  tree pointer = gimple_call_arg(call, signature.pointer);
+  tree data_type = signature.is_write ? TREE_TYPE(gimple_call_arg(call, signature.data))
+                                      : gimple_call_return_type(call);
+  if (signature.mask == IntrinsicSignature::kAbsent) {
+    return insert_before(iterator, build_range_check(signature.is_write, pointer, data_type));
+  }
+  tree mask = gimple_call_arg(call, signature.mask);
+  MaskedAccess access{name, signature.is_write, get_vector_shape(data_type),
+                      get_vector_shape(TREE_TYPE(mask))};
+  tree indexes_address = null_pointer_node;
+  if (signature.indexes != IntrinsicSignature::kAbsent) {
+    tree indexes = gimple_call_arg(call, signature.indexes);
+    tree scale = gimple_call_arg(call, signature.scale);
+    if (!tree_fits_uhwi_p(scale)) {
+      return error_at(gimple_location(call), "the scale must be the constant 1, 2, 4 or 8");
+    }
+    access.indexes = get_vector_shape(TREE_TYPE(indexes));
+    access.scale = tree_to_uhwi(scale);
+    indexes_address = store_in_temporary(iterator, indexes);
+  }
+  tree callback_type = build_function_type_list(void_type_node, ptr_type_node, ptr_type_node,
+                                                ptr_type_node, uint64_type_node, NULL_TREE);
+  tree callback = build_fn_decl(instrumentation::kCheckLanesFunction, callback_type);
+  tree mask_address = store_in_temporary(iterator, mask);
+  tree layout = build_int_cstu(uint64_type_node, encode_lane_layout(access));
+  insert_before(iterator, gimple_build_call(callback, 4, unshare_expr(pointer), mask_address,
+                                            indexes_address, layout));
+}
+
+void instrument_machine_builtin(gimple_stmt_iterator& iterator, gcall* call) {
+  tree callee = gimple_call_fndecl(call);
+  std::vector<tree> types;
+  for (tree list = TYPE_ARG_TYPES(TREE_TYPE(callee)); list != NULL_TREE; list = TREE_CHAIN(list)) {
+    types.push_back(TREE_VALUE(list));
+  }
+  const auto is_pointer = [&](size_t index) {
+    return index < types.size() && POINTER_TYPE_P(types[index]);
+  };
+  const std::string_view name = IDENTIFIER_POINTER(DECL_NAME(callee));
+  const IntrinsicSignature* signature = find_intrinsic_signature(name);
+  if (signature != nullptr && is_pointer(signature->pointer)) {
+    return instrument_vector_access(iterator, call, name, *signature);
+  }
+  // The others, such as streaming stores, access the whole object that a parameter points to.
+  for (size_t index = 0; index < types.size(); ++index) {
+    if (!is_pointer(index) || VOID_TYPE_P(TREE_TYPE(types[index]))) continue;
+    tree object_type = TREE_TYPE(types[index]);
+    insert_before(iterator, build_range_check(!TYPE_READONLY(object_type),
+                                              gimple_call_arg(call, index), object_type));
+  }
+}
+
+void instrument_assembly(gimple_stmt_iterator& iterator, gasm* assembly) {
+  AssemblyStatement statement{.text = gimple_asm_string(assembly),
+                              .syntax = TemplateSyntax::kGcc,
+                              .is_volatile = gimple_asm_volatile_p(assembly),
+                              .may_use_avx512 = TARGET_AVX512F};
+  const unsigned output_count = gimple_asm_noutputs(assembly);
+  const unsigned operand_count = output_count + gimple_asm_ninputs(assembly);
+  for (unsigned index = 0; index < operand_count; ++index) {
+    const bool is_output = index < output_count;
+    tree operand = is_output ? gimple_asm_output_op(assembly, index)
+                             : gimple_asm_input_op(assembly, index - output_count);
+    statement.constraints.emplace_back(TREE_STRING_POINTER(TREE_VALUE(TREE_PURPOSE(operand))));
+    if (!is_shared_object(TREE_VALUE(operand)) || !needs_operand_check(statement, index)) continue;
+    const auto insert_check = is_output ? insert_after : insert_before;
+    insert_check(iterator, build_object_check(is_output, TREE_VALUE(operand)));
+  }
+  if (const auto text = rewrite_assembly_template(statement)) {
+    assembly->string = ggc_strdup(text->c_str());
+  }
+}
+
+}  // namespace
+
+void instrument_statement(gimple_stmt_iterator& iterator) {
+  if (auto* assembly = dyn_cast<gasm*>(gsi_stmt(iterator))) instrument_assembly(iterator, assembly);
+  auto* call = dyn_cast<gcall*>(gsi_stmt(iterator));
+  if (call == nullptr || gimple_call_internal_p(call)) return;
+  instrument_structure_copies(iterator, call);
+  tree callee = gimple_call_fndecl(call);
+  if (callee == NULL_TREE) return;
+  if (fndecl_built_in_p(callee, BUILT_IN_NORMAL)) keep_library_call(call);
+  if (fndecl_built_in_p(callee, BUILT_IN_MD)) instrument_machine_builtin(iterator, call);
+}
+
+}  // namespace heddle::compiler

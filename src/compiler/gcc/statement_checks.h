@@ -1,0 +1,12 @@
+#pragma once
+
+struct gimple_stmt_iterator;
+
+namespace heddle::compiler {
+
+// Instruments what GCC's ThreadSanitizer pass omits in the statement at `iterator`: inline
+// assembly, built-in functions, and structures that a call copies as arguments or as its result.
+// The caller must commit the insertions on edges.
+void instrument_statement(gimple_stmt_iterator& iterator);
+
+}  // namespace heddle::compiler

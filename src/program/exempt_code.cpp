@@ -1,0 +1,66 @@
+#include "program/exempt_code.h"
+
+#include <algorithm>
+#include <array>
+
+namespace heddle {
+namespace {
+
+bool has_any_prefix(std::string_view name, std::initializer_list<std::string_view> prefixes) {
+  return std::ranges::any_of(prefixes, [&](auto prefix) { return name.starts_with(prefix); });
+}
+
+// Returns a C++ name from its outermost namespace on, or an empty view for another name.
+std::string_view get_qualified_name(std::string_view name) {
+  if (!name.starts_with("_Z")) return {};
+  return name.substr(std::min(name.find_first_not_of("_ZNKVROL"), name.size()));
+}
+
+bool is_standard_library_name(std::string_view name) {
+  return has_any_prefix(get_qualified_name(name), {"S", "9__gnu_cxx", "10__cxxabiv1"});
+}
+
+// The thunks of the compiler, and the code of the start-up files and of libgcc.
+bool is_toolchain_name(std::string_view name) {
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"_PROCEDURE_LINKAGE_TABLE_", "__cpu_indicator_init", "__do_global_dtors_aux",
+       "__pthread_atfork", "__sfp_handle_exceptions", "_init", "_start", "at_quick_exit", "atexit",
+       "deregister_tm_clones", "frame_dummy", "get_available_features", "has_cpu_feature",
+       "register_tm_clones", "set_cpu_feature"});
+  const bool is_arithmetic_helper = name.starts_with("__") && name.rfind('_') == 1;  // __udivti3
+  return is_arithmetic_helper || name.starts_with("_ZT") ||
+         std::ranges::find(kNames, name.substr(0, name.find('.'))) != kNames.end();
+}
+
+// Namespace testing alone could be the user's.
+bool is_unit_test_member(std::string_view name) { return name.starts_with("_ZN7testing8UnitTest"); }
+
+bool is_google_test_name(std::string_view name) {
+  return get_qualified_name(name).starts_with("7testing") ||
+         (is_standard_library_name(name) && name.find("N7testing") != std::string_view::npos);
+}
+
+}  // namespace
+
+ExemptCode::ExemptCode(const ElfFile& binary)
+    : has_google_test_(
+          std::ranges::any_of(binary.get_symbols(), is_unit_test_member, &ElfSymbol::name) ||
+          std::ranges::any_of(binary.get_imported_names(), is_unit_test_member)) {}
+
+bool ExemptCode::may_lack_instrumentation(std::string_view name) const {
+  // Static initializers run before the first thread is created.
+  if (is_toolchain_name(name) || is_standard_library_name(name) || name.starts_with("_GLOBAL__")) {
+    return true;
+  }
+  return has_google_test_ &&
+         (is_google_test_name(name) || name == "main" || name == "DeleteThreadLocalValue");
+}
+
+// GoogleTest's only atomic instructions count references to its matchers and expectations. A
+// shared_ptr function that the test also uses is linked from the test's instrumented object.
+bool ExemptCode::may_have_atomic_instructions(std::string_view name) const {
+  return has_google_test_ &&
+         (is_google_test_name(name) || name.starts_with("_ZNSt16_Sp_counted_base"));
+}
+
+}  // namespace heddle

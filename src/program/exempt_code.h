@@ -1,0 +1,23 @@
+// The code without instrumentation that a program may contain, because the test's threads do not
+// synchronize through it or because the runtime models it.
+#pragma once
+
+#include <string_view>
+
+#include "program/elf_file.h"
+
+namespace heddle {
+
+// The names are mangled.
+class ExemptCode {
+ public:
+  explicit ExemptCode(const ElfFile& binary);
+
+  bool may_lack_instrumentation(std::string_view name) const;
+  bool may_have_atomic_instructions(std::string_view name) const;
+
+ private:
+  bool has_google_test_;
+};
+
+}  // namespace heddle

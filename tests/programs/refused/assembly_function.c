@@ -1,0 +1,18 @@
+// A function in assembly outside any C function is refused only if it accesses memory.
+// cause: without instrumentation: store_flag( of \S+)?;
+#include "test_threads.h"
+
+__asm__(
+    ".pushsection .text\n"
+    "get_one: movl $1, %eax; ret; .size get_one, . - get_one\n"
+    "store_flag: movl %esi, (%rdi); ret\n"
+    ".popsection");
+
+int get_one(void);
+void store_flag(int* flag, int value);
+
+static int flag;
+
+static void set_flag(void) { store_flag(&flag, get_one()); }
+
+int main(void) { RUN_THREADS(set_flag, set_flag); }
