@@ -14,6 +14,24 @@ v1::ChangeRunRequest make_change_request(const std::string& run_id) {
   return request;
 }
 
+// Appends the runs whose IDs follow those of `runs`.
+void list_remaining_runs(ClusterConnection& connection,
+                         const std::shared_ptr<std::vector<RunInfo>>& runs,
+                         const Callback<std::vector<RunInfo>>& on_runs) {
+  v1::ListRunsRequest request;
+  if (!runs->empty()) request.set_after_run_id(runs->back().run_id);
+  const auto on_page = [&connection, runs, on_runs](Result<v1::ListRunsResponse> page) {
+    const Result<> decoded = capture_result([&] {
+      for (const std::string& bytes : page.get_value().runs()) runs->push_back(decode_run(bytes));
+    });
+    if (!decoded.is_ok()) return on_runs(decoded.get_error());
+    if (page.get_value().has_next_page()) return list_remaining_runs(connection, runs, on_runs);
+    std::ranges::sort(*runs, std::greater(), &RunInfo::submit_unix_time_ms);
+    on_runs(std::move(*runs));
+  };
+  connection.call_coordinator(kListRunsMethod, request, on_page);
+}
+
 }  // namespace
 
 Client::Client(EventLoop& loop, Transport& transport, ClientOptions options)
@@ -48,16 +66,7 @@ void Client::delete_run(const std::string& run_id, Callback<> on_done) {
 }
 
 void Client::list_runs(Callback<std::vector<RunInfo>> on_runs) {
-  connection_->call_coordinator(
-      kListRunsMethod, {}, [on_runs](Result<v1::ListRunsResponse> response) {
-        on_runs(capture_result<std::vector<RunInfo>>([&] {
-          std::vector<RunInfo> runs;
-          for (const std::string& bytes : response.get_value().runs())
-            runs.push_back(decode_run(bytes));
-          std::ranges::sort(runs, std::greater(), &RunInfo::submit_unix_time_ms);
-          return runs;
-        }));
-      });
+  list_remaining_runs(*connection_, std::make_shared<std::vector<RunInfo>>(), on_runs);
 }
 
 }  // namespace heddle

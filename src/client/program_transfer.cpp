@@ -1,26 +1,13 @@
 // The Client methods that upload and download programs.
-#include <fmt/core.h>
-
-#include <chrono>
-
 #include "base/file.h"
 #include "client/client.h"
 #include "client/cluster_connection.h"
+#include "run/run_id.h"
 
 namespace heddle {
 namespace {
 
 constexpr size_t kMaxConcurrentUploads = 8;
-
-// Returns an ID such as "20270108-5f3a9c1e42".
-std::string generate_run_id(EventLoop& loop) {
-  namespace chrono = std::chrono;
-  const chrono::year_month_day date(chrono::floor<chrono::days>(
-      chrono::sys_time<chrono::milliseconds>(chrono::milliseconds(loop.get_unix_time_ms()))));
-  return fmt::format("{:04}{:02}{:02}-{:010x}", static_cast<int>(date.year()),
-                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()),
-                     loop.generate_random_number() >> 24);
-}
 
 struct ArtifactUpload {
   struct Source {
@@ -76,7 +63,9 @@ void download_files(ClusterConnection& connection, const Program& program,
 }  // namespace
 
 void Client::submit_run(Submission submission, Callback<std::string> on_run_id) {
-  RunInfo run{generate_run_id(connection_->scope.get_loop()), std::move(submission.options)};
+  EventLoop& loop = connection_->scope.get_loop();
+  RunInfo run{make_run_id(loop.get_unix_time_ms(), loop.generate_random_number()),
+              std::move(submission.options)};
   const auto upload = std::make_shared<ArtifactUpload>(ArtifactUpload{*connection_, run.run_id});
   const Result<> validated = capture_result([&] {
     for (const auto& [name, program, limits] : submission.programs) {

@@ -27,6 +27,12 @@ RunSeal summarize_result(const SealedResult& sealed) {
 
 }  // namespace
 
+void begin_stopping(RunInfo& run, StopReason reason) {
+  run.phase = RunPhase::kStopping;
+  run.stop_reason = reason;
+  run.seal = {};
+}
+
 ActiveRun::ActiveRun(ActiveRunContext context, const RunInfo& info, bool is_inherited)
     : context_(std::move(context)),
       info_(info),
@@ -42,7 +48,6 @@ ActiveRun::ActiveRun(ActiveRunContext context, const RunInfo& info, bool is_inhe
     deadline_time_ms_ = scope_.get_time_ms() + *info.options.deadline_ms -
                         (is_inherited ? std::max<int64_t>(age_ms, 0) : 0);
   }
-  verifier_.set_previous_seal(info.seal.result_id);
   update_info(info);
   refresh_periodically();
 }
@@ -50,6 +55,7 @@ ActiveRun::ActiveRun(ActiveRunContext context, const RunInfo& info, bool is_inhe
 void ActiveRun::update_info(const RunInfo& info) {
   info_.phase = info.phase;
   info_.stop_reason = info.stop_reason;
+  info_.seal = info.seal;
   if (info.phase == RunPhase::kStopping && !stop_time_ms_) stop_time_ms_ = scope_.get_time_ms();
 }
 
@@ -91,6 +97,13 @@ void ActiveRun::start_refresh() {
     if (is_refresh_failing_) refresh_failure_time_ms_ = scope_.get_time_ms();
     is_refresh_failing_ = !is_current.is_ok();
     if (is_current.is_ok()) {
+      if (recovery_end_time_ms_ && !has_refreshed_) {
+        log_info(
+            "coverage rebuilt",
+            {{"run", info_.run_id},
+             {"chunk_count", verifier_.get_chunk_count()},
+             {"duration_ms", scope_.get_time_ms() - *recovery_end_time_ms_ + kRecoveryTimeMs}});
+      }
       has_refreshed_ = true;
       for (ProgramState& program : programs_) program.finish_refresh();
       record_throughput();
@@ -133,6 +146,7 @@ void ActiveRun::build_live_result(Callback<RunResult> on_result) {
 void ActiveRun::advance_lifecycle(bool has_live_lease) {
   if (is_transitioning_) return;
   if (stop_time_ms_) {
+    if (info_.seal.result_id.empty()) return publish_stopping_status();
     if (!has_live_lease || scope_.get_time_ms() - *stop_time_ms_ > kFlushTimeoutMs) seal_run();
     return;
   }
@@ -146,26 +160,45 @@ void ActiveRun::advance_lifecycle(bool has_live_lease) {
 void ActiveRun::stop_run(StopReason reason) {
   is_transitioning_ = true;
   change_run([reason](RunInfo& run) {
-    if (run.phase == RunPhase::kExploring) run.stop_reason = reason;
-    run.phase = RunPhase::kStopping;
+    if (run.phase == RunPhase::kExploring) begin_stopping(run, reason);
   });
+}
+
+// This result is read after the run has stopped exploring and before the seal's chunks are, so its
+// counts lie between every earlier answer and the seal.
+void ActiveRun::publish_stopping_status() {
+  is_transitioning_ = true;
+  const Callback<> on_error = std::bind_front(&ActiveRun::finish_transition, this);
+  const auto publish_result = [this](const std::string& result_id) {
+    change_run([result_id](RunInfo& run) {
+      if (run.seal.result_id.empty()) run.seal.result_id = result_id;
+    });
+  };
+  build_live_result(chain_callback<RunResult>(on_error, [=, this](const RunResult& result) {
+    context_.ledger.put_artifact(
+        info_.run_id, encode_run_result(result),
+        scope_.bind_callback(chain_callback<std::string>(on_error, publish_result)));
+  }));
 }
 
 void ActiveRun::seal_run() {
   is_transitioning_ = true;
   context_.on_seal_start(info_.run_id);
   const Callback<> on_error = std::bind_front(&ActiveRun::finish_transition, this);
-  refresh_ledger(chain_callback<bool>(on_error, [this, on_error](bool is_current) {
+  const bool was_stopping = stop_time_ms_.has_value();
+  refresh_ledger(chain_callback<bool>(on_error, [=, this](bool is_current) {
     verifier_.prepare_seal(chain_callback<SealedResult>(
         on_error,
-        [this, is_current](const SealedResult& sealed) { commit_seal(sealed, is_current); }));
+        [=, this](const SealedResult& sealed) { commit_seal(sealed, is_current, was_stopping); }));
   }));
 }
 
-void ActiveRun::commit_seal(const SealedResult& sealed, bool is_current) {
+void ActiveRun::commit_seal(const SealedResult& sealed, bool is_current, bool was_stopping) {
   RunSeal seal = summarize_result(sealed);
   // An incomplete report depends on the absence of chunks.
   if (!is_current && !seal.is_complete) return finish_transition(make_catch_up_error());
+  // While the run explores, a reader may count a chunk that this seal lacks.
+  if (!was_stopping && !seal.is_complete) return stop_run(StopReason::kNone);
   seal.finish_unix_time_ms = scope_.get_loop().get_unix_time_ms();
   log_info("sealing a run", {{"run", info_.run_id},
                              {"generation", info_.generation},

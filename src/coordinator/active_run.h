@@ -15,6 +15,9 @@ struct ActiveRunContext {
   std::function<void(const std::string& run_id)> on_seal_start;
 };
 
+// Moves `run` to the phase kStopping, with no status result yet.
+void begin_stopping(RunInfo& run, StopReason reason);
+
 class ActiveRun {
  public:
   // `is_inherited`: the run is older than this coordinator, so workers may hold unreported leases.
@@ -32,6 +35,10 @@ class ActiveRun {
   // Whether the coverage and the leases are known well enough to assign work.
   bool is_schedulable() const { return has_refreshed_ && !is_recovering(); }
   bool is_recovering() const;
+  // Whether the first refresh of an inherited run is still reading the ledger.
+  bool is_rebuilding() const {
+    return recovery_end_time_ms_ && !has_refreshed_ && !is_refresh_failing_;
+  }
   // The time since the last failed refresh.
   int64_t get_storage_uptime_ms() const;
 
@@ -50,8 +57,9 @@ class ActiveRun {
   void start_refresh();
   void record_throughput();
   void stop_run(StopReason reason);
+  void publish_stopping_status();
   void seal_run();
-  void commit_seal(const SealedResult& sealed, bool is_current);
+  void commit_seal(const SealedResult& sealed, bool is_current, bool was_stopping);
   void change_run(const std::function<void(RunInfo&)>& change);
   void finish_transition(const Result<>& result);
 

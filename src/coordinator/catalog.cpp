@@ -8,6 +8,7 @@ namespace {
 
 const std::string kRunKeyPrefix = "/heddle/runs/";
 const std::string kDrainKeyPrefix = "/heddle/drained/";
+const std::string kRevokedKeyPrefix = "/heddle/revoked/";
 
 }  // namespace
 
@@ -80,13 +81,30 @@ void Catalog::read_run(const std::string& run_id, Callback<Entry> on_entry) {
 
 void Catalog::create_run(const RunInfo& run, Callback<> on_done) {
   const std::string key = kRunKeyPrefix + run.run_id;
-  const auto on_commit = [this, run, on_done](MetadataCommit commit) {
-    if (commit.is_committed) merge_entry({run, commit.revision});
+  const std::string revoked_key = kRevokedKeyPrefix + run.run_id;
+  const auto on_revocation = [on_done](const std::optional<MetadataEntry>& revocation) {
+    if (!revocation) return on_done(std::monostate{});
+    on_done(Error(ErrorCode::kUnavailable,
+                  "the uploaded files expired before the submission; submit again"));
+  };
+  const auto on_commit = [=, this](MetadataCommit commit) {
+    if (!commit.is_committed) {
+      return metadata_.get_entry(
+          revoked_key, chain_callback<std::optional<MetadataEntry>>(on_done, on_revocation));
+    }
+    merge_entry({run, commit.revision});
     on_done(std::monostate{});
   };
   metadata_.commit_transaction(
-      {{{key, 0}}, {{key, encode_run(run)}}},
+      {{{key, 0}, {revoked_key, 0}}, {{key, encode_run(run)}}},
       scope_.bind_callback(chain_callback<MetadataCommit>(on_done, on_commit)));
+}
+
+void Catalog::revoke_run_id(const std::string& run_id, Callback<bool> on_done) {
+  metadata_.commit_transaction(
+      {{{kRunKeyPrefix + run_id, 0}}, {{kRevokedKeyPrefix + run_id, "1"}}},
+      scope_.bind_callback(chain_callback<MetadataCommit>(
+          on_done, [on_done](MetadataCommit commit) { on_done(commit.is_committed); })));
 }
 
 void Catalog::update_run(const std::string& run_id, RunMutator mutate, Callback<> on_done) {

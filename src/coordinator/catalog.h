@@ -31,10 +31,12 @@ class Catalog {
   // These are linearizable, and update the copy before their callbacks run. All but create_run and
   // erase_run fail with kNotFound for an unknown run.
   void read_run(const std::string& run_id, Callback<Entry> on_entry);
-  // Succeeds too if the run exists.
+  // Succeeds too if the run exists. Fails with kUnavailable if its ID is revoked.
   void create_run(const RunInfo& run, Callback<> on_done);
   void update_run(const std::string& run_id, RunMutator mutate, Callback<> on_done);
   void erase_run(const std::string& run_id, Callback<> on_done);
+  // Makes every later create_run of `run_id` fail. Yields false if the run exists.
+  void revoke_run_id(const std::string& run_id, Callback<bool> on_done);
 
   void set_worker_drained(const std::string& worker_name, bool is_drained, Callback<> on_done);
 

@@ -24,6 +24,7 @@ Housekeeper::Housekeeper(LedgerClient& ledger, Catalog& catalog, const Membershi
       retention_(retention),
       initial_clock_offset_ms_(ledger.get_loop().get_unix_time_ms() -
                                ledger.get_loop().get_monotonic_time_ms()),
+      upload_collector_(ledger, catalog),
       scope_(ledger.get_loop()) {
   scope_.post_task(kAuditIntervalMs, [this] { start_next_audit(); });
   scope_.post_task(kFirstRetentionDelayMs, [this] { apply_retention(); });
@@ -66,16 +67,17 @@ void Housekeeper::audit_run(const RunInfo& run, const Callback<>& on_done) {
       if (current.phase != RunPhase::kSealed || current.seal.chunk_count == chunk_count)
         return false;
       log_warning("reopening a run after a late chunk", {{"run", current.run_id}});
-      current.phase = RunPhase::kStopping;
+      begin_stopping(current, current.stop_reason);
       ++current.generation;
       return true;
     };
     catalog_.update_run(run_id, reopen_run, on_done);
   };
   audit_verifier_ = std::make_unique<RunVerifier>(ledger_, run.run_id, list_tree_limits(run));
-  audit_verifier_->refresh_chunks(
-      chain_callback<bool>(on_done, [this, on_result, on_done](bool is_current) {
+  audit_verifier_->refresh_chunks(chain_callback<bool>(
+      on_done, [=, this, sealed_count = run.seal.chunk_count](bool is_current) {
         if (!is_current) return on_done(make_catch_up_error());
+        if (audit_verifier_->get_chunk_count() == sealed_count) return on_done(std::monostate{});
         audit_verifier_->build_exact_result(chain_callback<RunResult>(on_done, on_result));
       }));
 }
@@ -118,6 +120,7 @@ void Housekeeper::apply_retention() {
   if (!membership_.is_leader() || !membership_.is_member()) return;
   ledger_.get_storage_status([this](Result<std::vector<StorageStatus>> storage_nodes) {
     find_unreported_uploads(storage_nodes.get_value());
+    upload_collector_.collect_uploads(storage_nodes.get_value());
     for (const std::string& run_id : list_expired_runs(storage_nodes.get_value())) {
       delete_run(run_id, [](const Result<>&) {});  // The next interval retries a failure.
     }

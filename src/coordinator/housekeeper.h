@@ -3,6 +3,7 @@
 
 #include "coordinator/catalog.h"
 #include "coordinator/membership.h"
+#include "coordinator/upload_collector.h"
 #include "verifier/run_verifier.h"
 
 namespace heddle {
@@ -37,6 +38,7 @@ class Housekeeper {
   // For each run with a chunk outside its seal, the number of its chunks on all storage nodes.
   std::map<std::string, uint64_t> late_copy_counts_;
   std::unique_ptr<RunVerifier> audit_verifier_;
+  UploadCollector upload_collector_;
   TaskScope scope_;
 };
 

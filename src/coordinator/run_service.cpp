@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxActiveRunCount = 256;
 constexpr size_t kMaxWaitingQueryCount = 4'096;
 constexpr int64_t kMaxQueryWaitMs = 10'000;
+constexpr size_t kRunPageBytes = size_t{4} << 20;
 
 v1::GetRunResponse make_run_response(const RunInfo& run) {
   v1::GetRunResponse response;
@@ -67,8 +68,7 @@ void RunService::submit_run(const v1::SubmitRunRequest& request, const Acknowled
 void RunService::cancel_run(const v1::ChangeRunRequest& request, const Acknowledge& respond) {
   const auto cancel = [](RunInfo& run) {
     if (run.phase != RunPhase::kExploring) return false;
-    run.phase = RunPhase::kStopping;
-    run.stop_reason = StopReason::kCancelled;
+    begin_stopping(run, StopReason::kCancelled);
     return true;
   };
   context_.catalog.update_run(request.run_id(), cancel, make_acknowledger(respond));
@@ -110,19 +110,23 @@ bool RunService::is_metadata_down() const {
   });
 }
 
-void RunService::list_runs(const v1::ClusterQuery& /*request*/,
+void RunService::list_runs(const v1::ListRunsRequest& request,
                            const Callback<v1::ListRunsResponse>& respond) {
   if (!context_.catalog.is_loaded() || !(context_.membership.is_member() || is_metadata_down())) {
     throw Error(ErrorCode::kUnavailable, "the coordinator cannot reach the metadata store");
   }
   v1::ListRunsResponse response;
-  for (const auto& [run_id, entry] : context_.catalog.get_runs()) {
-    if (entry.run.phase == RunPhase::kDeleting) continue;
-    RunInfo summary = entry.run;
+  const auto& runs = context_.catalog.get_runs();
+  auto next = runs.upper_bound(request.after_run_id());
+  for (size_t byte_count = 0; next != runs.end() && byte_count < kRunPageBytes; ++next) {
+    if (next->second.run.phase == RunPhase::kDeleting) continue;
+    RunInfo summary = next->second.run;
     summary.throughput.clear();
     for (ProgramSpec& program : summary.programs) program = {program.name, program.limits};
     response.add_runs(encode_run(summary));
+    byte_count += response.runs().rbegin()->size();
   }
+  response.set_has_next_page(next != runs.end());
   respond(std::move(response));
 }
 
@@ -168,8 +172,15 @@ void RunService::answer_running_query(uint64_t query_id) {
   const auto query = queries_.find(query_id);
   if (query == queries_.end()) return;
   ActiveRun& run = *context_.runs.at(query->second.request.run_id());
-  if (!query->second.request.include_live_result()) {
+  if (!query->second.request.include_live_result() ||
+      run.get_info().phase != RunPhase::kExploring) {
     return finish_query(query_id, make_run_response(run.get_info()));
+  }
+  if (run.is_rebuilding()) {  // The client asks the next coordinator meanwhile.
+    return finish_query(
+        query_id,
+        Error(ErrorCode::kUnavailable,
+              "the coordinator has not yet read the run from a majority of the storage nodes"));
   }
   run.build_live_result([this, query_id, &run](Result<RunResult> result) {
     if (!result.is_ok()) return finish_query(query_id, result.get_error());

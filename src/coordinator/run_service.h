@@ -52,7 +52,7 @@ class RunService {
   void cancel_run(const v1::ChangeRunRequest& request, const Acknowledge& respond);
   void resume_run(const v1::ChangeRunRequest& request, const Acknowledge& respond);
   void remove_run(const v1::ChangeRunRequest& request, const Acknowledge& respond);
-  void list_runs(const v1::ClusterQuery& request, const Callback<v1::ListRunsResponse>& respond);
+  void list_runs(const v1::ListRunsRequest& request, const Callback<v1::ListRunsResponse>& respond);
   void get_run(const v1::GetRunRequest& request, const Callback<v1::GetRunResponse>& respond);
 
   void check_active_run_limit(const std::string& run_id) const;

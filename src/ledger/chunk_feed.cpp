@@ -1,5 +1,7 @@
 #include "ledger/chunk_feed.h"
 
+#include <charconv>
+
 #include "ledger/storage_methods.h"
 
 namespace heddle {
@@ -10,15 +12,27 @@ constexpr size_t kMaxImmediateWriteBacks = 2;
 
 }  // namespace
 
-ChunkFeed::ChunkFeed(LedgerClient& ledger, std::string run_id)
+ChunkFeed::ChunkFeed(LedgerClient& ledger, std::string run_id, EventLoop::Task on_page)
     : ledger_(ledger),
       replicas_(ledger.get_replicas()),
       run_id_(std::move(run_id)),
+      on_page_(std::move(on_page)),
       listings_(replicas_.get_node_count()),
       epochs_(listings_.size(), Epoch(listings_.size())),
       errors_(listings_.size()),
       write_backs_(ledger.get_loop(), kMaxConcurrentWriteBacks),
       scope_(ledger.get_loop()) {}
+
+ChunkFeed::ChunkKey ChunkFeed::parse_chunk_key(std::string_view id) {
+  constexpr size_t kWordDigitCount = 16;
+  ChunkKey key;
+  for (uint64_t* word : {&key.first, &key.second}) {
+    const std::string_view digits = id.substr(0, kWordDigitCount);
+    std::from_chars(digits.begin(), digits.end(), *word, 16);
+    id.remove_prefix(digits.size());
+  }
+  return key;
+}
 
 void ChunkFeed::refresh_entries(const Callback<bool>& on_done) {
   list_majority(chain_callback<bool>(on_done, [this, on_done](bool is_caught_up) {
@@ -58,49 +72,61 @@ void ChunkFeed::request_page(size_t node) {
   request.set_incarnation(epochs_[node][node]);
   request.set_after_sequence(listings_[node].cursor);
   listings_[node].has_pending_request = true;
-  const auto on_page = [this, node, round = round_number_](Result<v1::ListEntriesResponse> page) {
-    NodeListing& listing = listings_[node];
-    listing.has_pending_request = false;
-    if (page.is_ok() && std::cmp_not_equal(page.get_value().epoch_size(), listings_.size())) {
-      page =
-          Error(ErrorCode::kInvalidInput,
-                replicas_.node_names[node] +
-                    " has another number of storage nodes; use the same cluster file on all nodes");
-    }
-    if (page.is_ok()) add_page(node, page.get_value());
-    errors_[node] = page.is_ok() ? "" : page.get_error().what();
-    if (!on_listed_) return;
-    if (!page.is_ok()) {
-      if (is_permanent_error(page.get_error())) {
-        return std::exchange(on_listed_, nullptr)(page.get_error());
-      }
-      listing.state = ListingState::kFailed;
-    } else if (round != round_number_ || !page.get_value().is_end()) {
-      // A request of an earlier round may predate a chunk that this refresh must include.
-      return request_page(node);
-    } else {
-      listing.state = page.get_value().is_caught_up() ? ListingState::kFinishedCaughtUp
-                                                      : ListingState::kFinished;
-    }
-    evaluate_round();
-  };
-  call_method(replicas_.transport, replicas_.node_names[node], storage_methods::kListChunks,
-              request, replicas_.timeout_ms / 2, scope_.bind_callback(on_page));
+  call_method(
+      replicas_.transport, replicas_.node_names[node], storage_methods::kListChunks, request,
+      replicas_.timeout_ms / 2,
+      scope_.bind_callback(std::bind_front(&ChunkFeed::handle_page, this, node, round_number_)));
 }
 
-void ChunkFeed::add_page(size_t node, v1::ListEntriesResponse& page) {
+void ChunkFeed::handle_page(size_t node, uint64_t round_number,
+                            Result<v1::ListEntriesResponse> page) {
+  NodeListing& listing = listings_[node];
+  listing.has_pending_request = false;
+  if (page.is_ok() && std::cmp_not_equal(page.get_value().epoch_size(), listings_.size())) {
+    page =
+        Error(ErrorCode::kInvalidInput,
+              replicas_.node_names[node] +
+                  " has another number of storage nodes; use the same cluster file on all nodes");
+  }
+  errors_[node] = page.is_ok() ? "" : page.get_error().what();
+  if (page.is_ok()) {
+    v1::ListEntriesResponse& response = page.get_value();
+    advance_cursor(node, response);
+    // A request of an earlier round may predate a chunk that this refresh must include.
+    const bool needs_next_page = round_number != round_number_ || !response.is_end();
+    if (on_listed_ && needs_next_page) request_page(node);
+    add_entries(node, response);
+    if (!on_listed_) return;
+    if (needs_next_page) return on_page_();
+    listing.state =
+        response.is_caught_up() ? ListingState::kFinishedCaughtUp : ListingState::kFinished;
+  } else {
+    if (!on_listed_) return;
+    if (is_permanent_error(page.get_error())) {
+      return std::exchange(on_listed_, nullptr)(page.get_error());
+    }
+    listing.state = ListingState::kFailed;
+  }
+  evaluate_round();
+}
+
+void ChunkFeed::advance_cursor(size_t node, const v1::ListEntriesResponse& page) {
   if (page.epoch(static_cast<int>(node)) != epochs_[node][node]) {
     // A new incarnation may have lost what the previous one listed.
-    for (auto& [id, chunk] : minority_chunks_) chunk.holders &= ~(1U << node);
+    for (auto& [key, chunk] : minority_chunks_) chunk.holders &= ~(1U << node);
   }
   epochs_[node].assign(page.epoch().begin(), page.epoch().end());
   listings_[node].cursor = page.last_sequence();
+}
+
+void ChunkFeed::add_entries(size_t node, v1::ListEntriesResponse& page) {
   for (v1::LedgerEntry& entry : *page.mutable_entries()) {
-    if (delivered_ids_.contains(entry.id())) continue;
-    MinorityChunk& chunk = minority_chunks_[entry.id()];
+    const ChunkKey key = parse_chunk_key(entry.id());
+    if (delivered_keys_.contains(key)) continue;
+    MinorityChunk& chunk = minority_chunks_[key];
     chunk.holders |= 1U << node;
-    chunk.summary = std::move(*entry.mutable_summary());
-    if (contains_quorum(epochs_, chunk.holders)) deliver_chunk(entry.id());
+    chunk.entry = {std::move(*entry.mutable_id()), std::move(*entry.mutable_summary())};
+    if (contains_quorum(epochs_, chunk.holders)) deliver_chunk(key);
   }
 }
 
@@ -126,16 +152,16 @@ std::vector<ObjectId> ChunkFeed::list_minority_chunks() const {
     if (listings_[node].state >= ListingState::kFinished) listed_nodes |= 1U << node;
   }
   std::vector<ObjectId> ids;
-  for (const auto& [id, chunk] : minority_chunks_) {
-    if ((chunk.holders & listed_nodes) != 0) ids.push_back(id);
+  for (const auto& [key, chunk] : minority_chunks_) {
+    if ((chunk.holders & listed_nodes) != 0) ids.push_back(chunk.entry.id);
   }
   return ids;
 }
 
 void ChunkFeed::write_back_chunk(const ObjectId& id, const Callback<>& on_done) {
-  if (delivered_ids_.contains(id)) return on_done(std::monostate());
+  if (delivered_keys_.contains(parse_chunk_key(id))) return on_done(std::monostate());
   const auto on_written = [this, id, on_done](const Result<>& result) {
-    if (result.is_ok()) deliver_chunk(id);
+    if (result.is_ok()) deliver_chunk(parse_chunk_key(id));
     on_done(result);
   };
   ledger_.get_chunk(run_id_, id, scope_.bind_callback([=, this](Result<std::string> bytes) {
@@ -148,11 +174,11 @@ void ChunkFeed::write_back_chunk(const ObjectId& id, const Callback<>& on_done) 
   }));
 }
 
-void ChunkFeed::deliver_chunk(const ObjectId& id) {
-  auto chunk = minority_chunks_.extract(id);
+void ChunkFeed::deliver_chunk(const ChunkKey& key) {
+  auto chunk = minority_chunks_.extract(key);
   if (!chunk) return;
-  delivered_ids_.insert(id);
-  new_entries_.push_back({std::move(chunk.key()), std::move(chunk.mapped().summary)});
+  delivered_keys_.insert(key);
+  new_entries_.push_back(std::move(chunk.mapped().entry));
 }
 
 }  // namespace heddle

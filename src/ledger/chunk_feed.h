@@ -1,9 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <string>
 #include <unordered_map>
-#include <unordered_set>
 #include <vector>
 
 #include "ledger/replica_set.h"
@@ -22,7 +23,9 @@ struct ChunkEntry {
 // Delivers each chunk of one run once, and only when it is on a majority.
 class ChunkFeed {
  public:
-  ChunkFeed(LedgerClient& ledger, std::string run_id);
+  // `on_page` runs during a refresh, so that the caller can take new entries while the next page is
+  // in flight.
+  ChunkFeed(LedgerClient& ledger, std::string run_id, EventLoop::Task on_page);
 
   // Lists a majority of the nodes to their end, and writes the chunks that only some of them have
   // back to a majority. The value tells whether that majority was caught up. One call at a time.
@@ -40,30 +43,42 @@ class ChunkFeed {
     ListingState state = ListingState::kRunning;  // In the current round.
   };
 
+  // The leading 128 bits of a chunk ID.
+  using ChunkKey = std::pair<uint64_t, uint64_t>;
+  // Unlike absl::Hash, it gives the same iteration order in every process.
+  struct ChunkKeyHash {
+    size_t operator()(const ChunkKey& key) const noexcept { return key.first; }
+  };
+
   struct MinorityChunk {
     NodeMask holders = 0;
-    std::string summary;
+    ChunkEntry entry;
   };
+
+  static ChunkKey parse_chunk_key(std::string_view id);
 
   void list_majority(Callback<bool> on_done);
   void start_round();
   void request_page(size_t node);
-  void add_page(size_t node, v1::ListEntriesResponse& page);
+  void handle_page(size_t node, uint64_t round_number, Result<v1::ListEntriesResponse> page);
+  void advance_cursor(size_t node, const v1::ListEntriesResponse& page);
+  void add_entries(size_t node, v1::ListEntriesResponse& page);
   void evaluate_round();
   // Those that a node of the listed majority has.
   std::vector<ObjectId> list_minority_chunks() const;
   void write_back_chunk(const ObjectId& id, const Callback<>& on_done);
-  void deliver_chunk(const ObjectId& id);
+  void deliver_chunk(const ChunkKey& key);
 
   LedgerClient& ledger_;
   ReplicaSet& replicas_;
   const std::string run_id_;
+  const EventLoop::Task on_page_;
   std::vector<NodeListing> listings_;
   std::vector<Epoch> epochs_;  // Of each node's last page.
   std::vector<std::string> errors_;
 
-  std::unordered_map<ObjectId, MinorityChunk> minority_chunks_;
-  std::unordered_set<ObjectId> delivered_ids_;
+  std::unordered_map<ChunkKey, MinorityChunk, ChunkKeyHash> minority_chunks_;
+  absl::flat_hash_set<ChunkKey, ChunkKeyHash> delivered_keys_;
   std::deque<ChunkEntry> new_entries_;
 
   Callback<bool> on_listed_;  // Set while a refresh is listing.

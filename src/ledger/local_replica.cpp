@@ -137,8 +137,7 @@ void LocalReplica::run_read(std::function<void(const ObjectStore&)> read, Callba
             },
             [this, release, on_done](const Result<>& result) {
               release();
-              if (!result.is_ok() && result.get_error().get_code() == ErrorCode::kCorruptData &&
-                  epoch_.size() > 1) {
+              if (!result.is_ok() && epoch_.size() > 1) {
                 failure_ = result.get_error();
                 report_failure();
               }
@@ -149,13 +148,14 @@ void LocalReplica::run_read(std::function<void(const ObjectStore&)> read, Callba
 
 void LocalReplica::compact_run(const std::string& run_id) {
   compactions_.add_operation([this, run_id](const EventLoop::Task& release) {
-    run_read([run_id](const ObjectStore& store) { store.compact_run(run_id); },
-             [release, run_id](const Result<>& result) {
-               release();
-               if (result.is_ok()) return;
-               log_warning("compaction failed",
-                           {{"run_id", run_id}, {"error", result.get_error().what()}});
-             });
+    scope_.run_blocking_task([store = store_, run_id] { store->compact_run(run_id); },
+                             [release, run_id](const Result<>& result) {
+                               release();
+                               if (result.is_ok()) return;
+                               log_warning(
+                                   "compaction failed",
+                                   {{"run_id", run_id}, {"error", result.get_error().what()}});
+                             });
   });
 }
 

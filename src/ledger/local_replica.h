@@ -15,8 +15,8 @@ namespace heddle {
 // Concurrent writes share one sync.
 class LocalReplica {
  public:
-  // `on_disk_failure` runs in a task of its own after a failed commit or a read of damaged data.
-  // The replica commits nothing after a failed commit, and must then be replaced.
+  // `on_disk_failure` runs in a task of its own after a failed commit or, with peers, a failed
+  // read. The replica commits nothing after a failed commit, and must then be replaced.
   LocalReplica(EventLoop& loop, const StorageNodeOptions& options, size_t node_index,
                std::shared_ptr<ObjectStore> store, RunStates runs,
                std::function<void(const Error&)> on_disk_failure);

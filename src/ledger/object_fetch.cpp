@@ -7,11 +7,11 @@
 namespace heddle {
 namespace {
 
-// After this long without a response, the next node is asked too.
-constexpr int64_t kHedgeDelayMs = 250;
-// The delay for an artifact, if the preferred node has just answered. That node is then busy rather
-// than down: all workers download a new program at once, and early hedges would triple the load.
-constexpr int64_t kBusyHedgeDelayMs = 3'000;
+// Limits of the time without a response after which the next node is asked too.
+constexpr int64_t kMinHedgeDelayMs = 15;
+constexpr int64_t kMaxHedgeDelayMs = 3'000;
+// The lower limit for the first read, and before a third node is asked.
+constexpr int64_t kDefaultHedgeDelayMs = 250;
 
 struct FetchedBatch {
   std::vector<FetchedObject> objects;
@@ -74,10 +74,13 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
       request->add_ids(ids_[index]);
     }
     const auto self = shared_from_this();
-    const Callback<FetchedBatch> on_batch = [self, node,
-                                             round = round_](Result<FetchedBatch> batch) {
-      if (self->round_.number == round.number) self->handle_batch(node, std::move(batch));
-    };
+    const Callback<FetchedBatch> on_batch =
+        [self, node, round = round_,
+         start_time_ms = replicas_.get_time_ms()](Result<FetchedBatch> batch) {
+          if (self->round_.number != round.number) return;
+          if (batch.is_ok()) self->record_read_time(self->replicas_.get_time_ms() - start_time_ms);
+          self->handle_batch(node, std::move(batch));
+        };
     replicas_.transport.send_request(
         replicas_.node_names[node],
         (run_id_.empty() ? storage_methods::kGetBlocks : storage_methods::kGetChunks).path,
@@ -99,16 +102,22 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
     });
   }
 
+  // The delay follows the recent reads. A dead host resets no connection, and a core is idle until
+  // it has its program. But when all workers download at once, early hedges would triple the load.
   int64_t choose_hedge_delay_ms() const {
-    const bool has_recent_response =
-        replicas_.last_fetch_time_ms > replicas_.get_time_ms() - kHedgeDelayMs;
-    return run_id_.empty() && has_recent_response ? kBusyHedgeDelayMs : kHedgeDelayMs;
+    if (!replicas_.peak_read_time_ms) return kDefaultHedgeDelayMs;
+    const int64_t min_delay_ms = round_.asked_count > 1 ? kDefaultHedgeDelayMs : kMinHedgeDelayMs;
+    return std::clamp(4 * *replicas_.peak_read_time_ms, min_delay_ms, kMaxHedgeDelayMs);
+  }
+
+  void record_read_time(int64_t duration_ms) {
+    replicas_.peak_read_time_ms =
+        std::max(duration_ms, replicas_.peak_read_time_ms.value_or(0) * 7 / 8);
   }
 
   void handle_batch(size_t node, Result<FetchedBatch> batch) {
     if (batch.is_ok() && !batch.get_value().objects.empty()) {
       replicas_.preferred_node_index = node;
-      replicas_.last_fetch_time_ms = replicas_.get_time_ms();
       std::ranges::move(batch.get_value().objects, std::back_inserter(objects_));
       return fetch_remainder();
     }

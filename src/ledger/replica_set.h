@@ -30,7 +30,7 @@ class ReplicaSet {
   const int64_t timeout_ms;
   std::vector<uint64_t> unanswered_write_bytes;  // By node.
   size_t preferred_node_index;                   // The node that answered the last read first.
-  std::optional<int64_t> last_fetch_time_ms;     // When it answered.
+  std::optional<int64_t> peak_read_time_ms;      // A decaying maximum over the recent reads.
   OperationQueue block_uploads;
   OperationQueue block_downloads;
   TaskScope scope;

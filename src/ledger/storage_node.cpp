@@ -243,6 +243,7 @@ class StorageNode::Service {
       replica.adopt_incarnation(peer_index, request.incarnation());
     }
     v1::ExchangeEpochResponse response;
+    response.set_is_caught_up(is_caught_up());
     set_epoch(response);
     for (const auto& [run_id, run] : replica.get_runs()) {
       if (run.last_sequence() > request.merged_sequence()) *response.add_runs() = run;

@@ -1,1 +1,1 @@
-heddle_add_component(run SOURCES run.cpp LIBRARIES heddle_base heddle_schedule)
+heddle_add_component(run SOURCES run.cpp run_id.cpp LIBRARIES heddle_base heddle_schedule)

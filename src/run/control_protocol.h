@@ -29,7 +29,7 @@ inline constexpr Method<v1::ChangeRunRequest, v1::ControlAcknowledgement> kResum
     "/heddle.v1.Coordinator/ResumeRun", kClientRole};
 inline constexpr Method<v1::ChangeRunRequest, v1::ControlAcknowledgement> kRemoveRunMethod{
     "/heddle.v1.Coordinator/RemoveRun", kClientRole};
-inline constexpr Method<v1::ClusterQuery, v1::ListRunsResponse> kListRunsMethod{
+inline constexpr Method<v1::ListRunsRequest, v1::ListRunsResponse> kListRunsMethod{
     "/heddle.v1.Coordinator/ListRuns", kClientRole};
 inline constexpr Method<v1::ClusterQuery, v1::GetNodesResponse> kGetNodesMethod{
     "/heddle.v1.Coordinator/GetNodes", kClientRole};

@@ -103,7 +103,7 @@ struct RunInfo {
   uint64_t request_id = 0;  // Of the submission or resume that started this generation.
   int64_t submit_unix_time_ms = 0;
   int64_t start_unix_time_ms = 0;  // Of the submission or the last resume.
-  RunSeal seal;                    // Current only if is_sealed().
+  RunSeal seal;                    // If is_sealed(). While stopping, result_id is the status.
   std::vector<ThroughputSample> throughput;
 
   bool is_sealed() const { return phase >= RunPhase::kSealed; }

@@ -6,6 +6,9 @@ namespace heddle {
 
 ProgramCoverage::ProgramCoverage(const TreeLimits& limits)
     : limits_(limits),
+      correction_(
+          chunk_set_,
+          [this](uint32_t pass) -> const RangeSet& { return get_stored_coverage(pass).covered; }),
       last_pass_(std::min(limits.bound, limits.max_switches.value_or(limits.bound))) {}
 
 ProgramCoverage::PassState& ProgramCoverage::get_pass(const ChunkScope& scope) {
@@ -41,6 +44,30 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
   if (!records.blocked_sample_cause.empty()) blocked_sample_cause_ = records.blocked_sample_cause;
   has_blocked_record_ |= !records.blocked_prefixes.empty();
 
+  CorrectionCandidate candidate{scope.pass};
+  candidate.has_ancestors_in_range =
+      record_count > records.begin_path.size() + records.tally.schedule_count;
+  PassState& pass = get_pass(scope);
+  if (!records.blocked_prefixes.empty() || !pass.coverage.covered.get_ranges(range).empty()) {
+    if (is_coverage) correction_.add_chunk(extent_offset, candidate, range, false);
+    return add_partial_chunk(id, summary, extent_offset);
+  }
+  pass.coverage.covered.insert(range);
+  pass.coverage.blocked.erase(range);
+  count_piece(pass, range, records);
+  if (is_coverage) {
+    const bool has_predecessor = pass.pieces.add_whole_extent(range, extent_offset);
+    correction_.add_chunk(extent_offset, candidate, range, has_predecessor);
+    correction_.add_piece(extent_offset, scope.pass, range);
+  }
+  return std::nullopt;
+}
+
+Overlap ProgramCoverage::add_partial_chunk(const ObjectId& id, const ChunkSummary& summary,
+                                           size_t extent_offset) {
+  const ChunkScope& scope = summary.header.scope;
+  const KeyRange& range = summary.header.range;
+  const RangeSummary& records = summary.records;
   PassState& pass = get_pass(scope);
   PassCoverage& coverage = pass.coverage;
   RangeSet blocked;
@@ -55,15 +82,14 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
       plan_repetition(pass, repeated, overlap);
     }
     for (KeyRange& piece : coverage.covered.get_gaps(executed)) {
-      pass.extent_offsets.emplace(piece.begin, extent_offset);
+      if (scope.kind == ChunkKind::kCoverage) {
+        pass.pieces.add_piece(piece, extent_offset);
+        correction_.add_piece(extent_offset, scope.pass, piece);
+      }
       overlap.new_ranges.push_back(std::move(piece));
     }
     coverage.covered.insert(executed);
     coverage.blocked.erase(executed);
-  }
-  if (!overlap.new_ranges.empty() && overlap.new_ranges.front() == range) {
-    count_piece(pass, range, records);
-    return std::nullopt;
   }
   pass.totals.tally.merge_examples(records.tally);
   return overlap;
@@ -74,12 +100,9 @@ void ProgramCoverage::plan_repetition(PassState& pass, const KeyRange& range,
   std::ranges::move(pass.repeated.get_gaps(range), std::back_inserter(overlap.repeated_ranges));
   pass.repeated.insert(range);
   if (overlap.scope.kind == ChunkKind::kSample) return;
-  auto piece = std::prev(pass.extent_offsets.upper_bound(range.begin));
-  while (piece != pass.extent_offsets.end() && piece->first < range.end) {
-    overlap.chunk_ids.push_back(chunk_set_.get_extent(piece->second).id);
-    KeyRange piece_range{piece->first};
-    if (++piece != pass.extent_offsets.end()) piece_range.end = piece->first;
-    overlap.compared_ranges.push_back(intersect_ranges(piece_range, range));
+  for (PieceIndex::Piece& piece : pass.pieces.find_pieces(range, chunk_set_)) {
+    overlap.chunk_ids.push_back(std::move(piece.chunk_id));
+    overlap.compared_ranges.push_back(std::move(piece.range));
   }
 }
 
@@ -128,14 +151,17 @@ void ProgramCoverage::check_passes() {
 }
 
 const PassCoverage& ProgramCoverage::get_coverage(uint32_t pass) const {
-  static const PassCoverage kNoCoverage;
   static const PassCoverage kFullCoverage = [] {
     PassCoverage coverage;
     coverage.covered.insert({});
     return coverage;
   }();
   if (pass == 0 && samples_) return samples_->coverage;
-  if (pass > last_pass_) return kFullCoverage;
+  return pass > last_pass_ ? kFullCoverage : get_stored_coverage(pass);
+}
+
+const PassCoverage& ProgramCoverage::get_stored_coverage(uint32_t pass) const {
+  static const PassCoverage kNoCoverage;
   const auto entry = passes_.find(pass);
   return entry == passes_.end() ? kNoCoverage : entry->second.coverage;
 }

@@ -6,7 +6,9 @@
 #include <optional>
 
 #include "verifier/chunk_set.h"
+#include "verifier/count_correction.h"
 #include "verifier/overlap.h"
+#include "verifier/piece_index.h"
 #include "verifier/run_verifier.h"
 
 namespace heddle {
@@ -14,6 +16,8 @@ namespace heddle {
 class ProgramCoverage {
  public:
   explicit ProgramCoverage(const TreeLimits& limits);
+  ProgramCoverage(const ProgramCoverage&) = delete;
+  ProgramCoverage& operator=(const ProgramCoverage&) = delete;
 
   // If this returns an overlap, apply_overlap must follow before the next check_passes.
   std::optional<Overlap> add_chunk(const ObjectId& id, const ChunkSummary& summary);
@@ -24,6 +28,7 @@ class ProgramCoverage {
 
   const TreeLimits& get_limits() const { return limits_; }
   const ChunkSet& get_chunk_set() const { return chunk_set_; }
+  CountCorrection& get_correction() { return correction_; }
   const PassCoverage& get_coverage(uint32_t pass) const;
   bool has_bug() const { return has_bug_; }
   bool has_divergence() const { return has_divergence_; }
@@ -43,7 +48,7 @@ class ProgramCoverage {
   struct PassState {
     PassCoverage coverage;
     RangeSet repeated;
-    std::map<Prefix, size_t> extent_offsets;  // By the begin key of each piece.
+    PieceIndex pieces;
     // The ancestors' hashes at each piece boundary whose other side is not yet covered.
     std::map<Prefix, std::vector<uint64_t>> open_boundaries;
     RangeSummary totals;
@@ -52,7 +57,10 @@ class ProgramCoverage {
   };
 
   PassState& get_pass(const ChunkScope& scope);
+  const PassCoverage& get_stored_coverage(uint32_t pass) const;
   const PassState* find_covered_pass(uint32_t pass) const;
+  // Adds a chunk that overlaps covered keys or has blocked subtrees.
+  Overlap add_partial_chunk(const ObjectId& id, const ChunkSummary& summary, size_t extent_offset);
   void count_piece(PassState& pass, const KeyRange& range, const RangeSummary& summary);
   void compare_boundary(PassState& pass, const Prefix& key, const std::vector<uint64_t>& path);
   void plan_repetition(PassState& pass, const KeyRange& range, Overlap& overlap) const;
@@ -61,6 +69,7 @@ class ProgramCoverage {
   TreeLimits limits_;
   ChunkSet chunk_set_;
   std::map<uint32_t, PassState> passes_;
+  CountCorrection correction_;
   std::optional<PassState> samples_;
   std::string blocked_sample_cause_;  // The latest one.
   std::vector<DivergedPrefix> diverged_samples_;

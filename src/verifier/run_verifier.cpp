@@ -5,28 +5,14 @@
 #include "ledger/chunk_feed.h"
 #include "schedule/binary_codec.h"
 #include "verifier/chunk_stream.h"
-#include "verifier/program_coverage.h"
+#include "verifier/result_builder.h"
 
 namespace heddle {
 namespace {
 
-// Large, because each task waits behind the other work of a busy loop.
-constexpr size_t kSummariesPerTask = 16384;
 constexpr size_t kMaxConcurrentOverlaps = 16;
 constexpr size_t kMaxConcurrentAudits = 16;
-// The live result of a diverged program is recomputed at most this often, relative to its cost.
-constexpr int64_t kAuditReuseFactor = 10;
-
-// Without a divergence, both results are lower bounds of the explored schedules.
-void raise_counts(const ProgramResult& previous, ProgramResult& result) {
-  std::vector<uint64_t>& counts = result.schedule_counts_by_preemptions;
-  const std::vector<uint64_t>& previous_counts = previous.schedule_counts_by_preemptions;
-  for (size_t pass = 0; pass < std::min(counts.size(), previous_counts.size()); ++pass) {
-    if (previous_counts[pass] <= counts[pass]) continue;
-    result.schedule_count += previous_counts[pass] - counts[pass];
-    counts[pass] = previous_counts[pass];
-  }
-}
+constexpr size_t kMaxConcurrentChunkSetUploads = 8;
 
 }  // namespace
 
@@ -36,12 +22,16 @@ class RunVerifier::State {
       : ledger_(ledger),
         run_id_(std::move(run_id)),
         programs_(limits.begin(), limits.end()),
-        audits_(limits.size()),
-        feed_(ledger, run_id_),
+        feed_(ledger, run_id_, [this] { add_new_chunks(); }),
         calls_(ledger.get_loop(), 1),
         overlap_queue_(ledger.get_loop(), kMaxConcurrentOverlaps),
         audit_queue_(ledger.get_loop(), kMaxConcurrentAudits),
-        scope_(ledger.get_loop()) {}
+        upload_queue_(ledger.get_loop(), kMaxConcurrentChunkSetUploads),
+        scope_(ledger.get_loop()) {
+    for (ProgramCoverage& program : programs_) {
+      builders_.emplace_back(ledger.get_replicas(), scope_, run_id_, program);
+    }
+  }
 
   const ProgramCoverage& get_program(uint32_t index) const { return programs_.at(index); }
 
@@ -61,63 +51,69 @@ class RunVerifier::State {
 
   void refresh_chunks(const Callback<bool>& on_done) {
     feed_.refresh_entries([this, on_done](const Result<bool>& listing) {
-      add_new_chunks([listing, on_done](const Result<>& result) {
-        result.is_ok() ? on_done(listing) : on_done(result.get_error());
-      });
+      if (const Result<> added = add_new_chunks(); !added.is_ok())
+        return on_done(added.get_error());
+      resolve_overlaps(chain_callback(on_done, [=](std::monostate) { on_done(listing); }));
     });
   }
 
-  template <bool kIsExact>
+  template <auto kBuildProgramResult>
   void build_result(const Callback<RunResult>& on_result) {
-    resolve_overlaps([this, on_result](const Result<>& resolution) {
-      if (!resolution.is_ok()) return on_result(resolution.get_error());
+    resolve_overlaps(chain_callback(on_result, [this, on_result](std::monostate) {
       const auto result = std::make_shared<RunResult>();
       result->programs.resize(programs_.size());
       const auto build_program = [this, result](size_t index, const Callback<>& on_done) {
-        build_program_result(index, kIsExact, result->programs[index], on_done);
+        std::invoke(kBuildProgramResult, builders_[index],
+                    chain_callback<ProgramResult>(on_done, [=](ProgramResult program) {
+                      result->programs[index] = std::move(program);
+                      on_done(std::monostate());
+                    }));
       };
-      run_operations(audit_queue_, programs_.size(), build_program, [=](const Result<>& status) {
-        status.is_ok() ? on_result(std::move(*result)) : on_result(status.get_error());
-      });
-    });
+      run_operations(
+          audit_queue_, programs_.size(), build_program,
+          chain_callback(on_result, [=](std::monostate) { on_result(std::move(*result)); }));
+    }));
   }
 
-  void set_previous_seal(std::string artifact_id) { previous_seal_id_ = std::move(artifact_id); }
+  // Chunk sets only grow, so their sizes identify them while later calls proceed.
+  struct SealContents {
+    RunResult result;
+    std::vector<size_t> chunk_set_sizes;
+  };
 
-  void build_live_result(const Callback<RunResult>& on_result) {
-    if (previous_seal_id_.empty()) return build_result<false>(on_result);
-    const auto load_result = [this, on_result](Result<std::string> bytes) {
-      const Result<> loaded = capture_result(
-          [&] { previous_results_ = decode_run_result(bytes.get_value()).programs; });
-      if (!loaded.is_ok()) return on_result(loaded.get_error());
-      previous_seal_id_.clear();
-      build_result<false>(on_result);
+  void build_seal_contents(const Callback<SealContents>& on_contents) {
+    build_result<&ResultBuilder::build_exact_result>(
+        chain_callback<RunResult>(on_contents, [=, this](RunResult result) {
+          SealContents contents{std::move(result)};
+          for (const ProgramCoverage& program : programs_) {
+            contents.chunk_set_sizes.push_back(program.get_chunk_set().get_bytes().size());
+          }
+          on_contents(std::move(contents));
+        }));
+  }
+
+  void store_seal(const Callback<SealedResult>& on_sealed, SealContents seal_contents) {
+    const auto contents = std::make_shared<SealContents>(std::move(seal_contents));
+    contents->result.chunk_set_ids.resize(programs_.size());
+    const auto store_chunk_set = [this, contents](size_t index, const Callback<>& on_done) {
+      store_artifact(
+          programs_[index].get_chunk_set().get_bytes().substr(0, contents->chunk_set_sizes[index]),
+          chain_callback<std::string>(on_done, [=](const std::string& id) {
+            contents->result.chunk_set_ids[index] = id;
+            on_done(std::monostate());
+          }));
     };
-    ledger_.get_artifact(previous_seal_id_, scope_.bind_callback(load_result));
+    const auto store_result = [=, this](std::monostate) {
+      store_artifact(encode_run_result(contents->result),
+                     chain_callback<std::string>(on_sealed, [=](const std::string& id) {
+                       on_sealed(SealedResult{id, std::move(contents->result)});
+                     }));
+    };
+    run_operations(upload_queue_, programs_.size(), store_chunk_set,
+                   chain_callback(on_sealed, store_result));
   }
 
-  void prepare_seal(const Callback<SealedResult>& on_sealed) {
-    build_result<true>([this, on_sealed](Result<RunResult> exact) {
-      if (!exact.is_ok()) return on_sealed(exact.get_error());
-      const auto result = std::make_shared<RunResult>(std::move(exact.get_value()));
-      result->chunk_set_ids.resize(programs_.size());
-      const auto store_chunk_set = [this, result](size_t index, const Callback<>& on_done) {
-        store_artifact(programs_[index].get_chunk_set().get_bytes(), [=](Result<std::string> id) {
-          if (!id.is_ok()) return on_done(id.get_error());
-          result->chunk_set_ids[index] = id.get_value();
-          on_done(std::monostate());
-        });
-      };
-      run_operations(audit_queue_, programs_.size(), store_chunk_set,
-                     [=, this](const Result<>& status) {
-                       if (!status.is_ok()) return on_sealed(status.get_error());
-                       store_artifact(encode_run_result(*result), [=](Result<std::string> id) {
-                         if (!id.is_ok()) return on_sealed(id.get_error());
-                         on_sealed(SealedResult{id.get_value(), std::move(*result)});
-                       });
-                     });
-    });
-  }
+  uint64_t get_chunk_count() const { return chunk_count_; }
 
   void stream_listing(const ListingRequest& request, const Callback<>& on_done) {
     if (request.program_index >= programs_.size()) {
@@ -138,35 +134,29 @@ class RunVerifier::State {
   }
 
  private:
-  struct CachedAudit {
-    AuditResult result;
-    size_t chunk_set_size = 0;
-    int64_t reusable_until_ms = 0;
-  };
-
   void store_artifact(std::string bytes, Callback<std::string> on_id) {
     ledger_.put_artifact(run_id_, std::move(bytes), scope_.bind_callback(std::move(on_id)));
   }
 
-  void add_new_chunks(const Callback<>& on_done) {
-    std::deque<ChunkEntry>& entries = feed_.get_new_entries();
-    try {
-      for (size_t count = 0; count < kSummariesPerTask && !entries.empty(); ++count) {
-        add_chunk(entries.front());
-        entries.pop_front();
+  // An entry that fails stays in the feed, so the next call fails too.
+  Result<> add_new_chunks() {
+    return capture_result([this] {
+      ChunkSummary summary;  // Reused for the capacity of its vectors.
+      for (std::deque<ChunkEntry>& entries = feed_.get_new_entries(); !entries.empty();
+           entries.pop_front()) {
+        BinaryReader reader(entries.front().summary);
+        reader(summary);
+        require_valid(reader.empty(), "a chunk summary has trailing bytes");
+        add_chunk(entries.front().id, summary);
       }
-    } catch (const Error& error) {
-      return on_done(error);
-    }
-    if (entries.empty()) return resolve_overlaps(on_done);
-    scope_.post_task(0, [this, on_done] { add_new_chunks(on_done); });
+    });
   }
 
-  void add_chunk(const ChunkEntry& entry) {
-    const auto summary = decode_fields<ChunkSummary>(entry.summary);
+  void add_chunk(const ObjectId& id, const ChunkSummary& summary) {
     const uint32_t program_index = summary.header.scope.program_index;
     if (program_index >= programs_.size()) return;
-    if (auto overlap = programs_[program_index].add_chunk(entry.id, summary)) {
+    ++chunk_count_;
+    if (auto overlap = programs_[program_index].add_chunk(id, summary)) {
       overlaps_.push_back(std::move(*overlap));
     }
   }
@@ -201,62 +191,17 @@ class RunVerifier::State {
                   }));
   }
 
-  void build_program_result(size_t index, bool is_exact, ProgramResult& result,
-                            const Callback<>& on_done) {
-    const ProgramCoverage& program = programs_[index];
-    try {
-      result = program.make_result(program.count_schedules(), program.merge_tallies());
-    } catch (const Error& error) {
-      return on_done(error);
-    }
-    const bool needs_audit = program.has_divergence() ||
-                             (result.is_complete ? program.has_uncompared_records() : is_exact);
-    if (!needs_audit) {
-      if (!result.is_complete && index < previous_results_.size()) {
-        raise_counts(previous_results_[index], result);
-      }
-      return on_done(std::monostate());
-    }
-    update_audit(index, is_exact, [=, this, &program, &result](const Result<>& status) {
-      const AuditResult& audit = audits_[index].result;
-      if (status.is_ok()) result = program.make_result(audit.counts, audit.tally);
-      on_done(status);
-    });
-  }
-
-  void update_audit(size_t index, bool is_exact, const Callback<>& on_done) {
-    const ProgramCoverage& program = programs_[index];
-    const std::string& chunk_set_bytes = program.get_chunk_set().get_bytes();
-    ReplicaSet& replicas = ledger_.get_replicas();
-    const int64_t start_ms = replicas.get_time_ms();
-    CachedAudit& cached = audits_[index];
-    const bool is_recent =
-        cached.result.counts.divergence_count > 0 && start_ms < cached.reusable_until_ms;
-    if (cached.chunk_set_size == chunk_set_bytes.size() || (is_recent && !is_exact)) {
-      return on_done(std::monostate());
-    }
-    audit_chunk_set(
-        replicas, scope_, {run_id_, program.get_limits(), chunk_set_bytes},
-        [=, &cached, &replicas, size = chunk_set_bytes.size()](Result<AuditResult> audit) {
-          if (!audit.is_ok()) return on_done(audit.get_error());
-          const int64_t end_ms = replicas.get_time_ms();
-          cached = {std::move(audit.get_value()), size,
-                    end_ms + kAuditReuseFactor * (end_ms - start_ms)};
-          on_done(std::monostate());
-        });
-  }
-
   LedgerClient& ledger_;
   const std::string run_id_;
   std::vector<ProgramCoverage> programs_;
-  std::vector<CachedAudit> audits_;
-  std::string previous_seal_id_;  // Empty once previous_results_ is loaded.
-  std::vector<ProgramResult> previous_results_;
+  std::vector<ResultBuilder> builders_;
+  uint64_t chunk_count_ = 0;
   std::list<Overlap> overlaps_;
   ChunkFeed feed_;
   OperationQueue calls_;
   OperationQueue overlap_queue_;
   OperationQueue audit_queue_;
+  OperationQueue upload_queue_;
   TaskScope scope_;
 };
 
@@ -277,24 +222,23 @@ bool RunVerifier::has_bug(uint32_t program_index) const {
   return state_->get_program(program_index).has_bug();
 }
 
-bool RunVerifier::has_divergence(uint32_t program_index) const {
-  return state_->get_program(program_index).has_divergence();
-}
-
-void RunVerifier::set_previous_seal(std::string artifact_id) {
-  state_->set_previous_seal(std::move(artifact_id));
-}
+uint64_t RunVerifier::get_chunk_count() const { return state_->get_chunk_count(); }
 
 void RunVerifier::build_live_result(Callback<RunResult> on_result) {
-  state_->enqueue_call<RunResult>(&State::build_live_result, std::move(on_result));
+  state_->enqueue_call<RunResult>(&State::build_result<&ResultBuilder::build_live_result>,
+                                  std::move(on_result));
 }
 
 void RunVerifier::build_exact_result(Callback<RunResult> on_result) {
-  state_->enqueue_call<RunResult>(&State::build_result<true>, std::move(on_result));
+  state_->enqueue_call<RunResult>(&State::build_result<&ResultBuilder::build_exact_result>,
+                                  std::move(on_result));
 }
 
 void RunVerifier::prepare_seal(Callback<SealedResult> on_sealed) {
-  state_->enqueue_call<SealedResult>(&State::prepare_seal, std::move(on_sealed));
+  auto store_seal = std::bind_front(&State::store_seal, state_.get(), on_sealed);
+  state_->enqueue_call<State::SealContents>(
+      &State::build_seal_contents,
+      chain_callback<State::SealContents>(std::move(on_sealed), std::move(store_seal)));
 }
 
 void RunVerifier::stream_listing(ListingRequest request, Callback<> on_done) {

@@ -58,21 +58,18 @@ class RunVerifier {
   // The coverage summary. The samples of a sampling run are in pass 0.
   const PassCoverage& get_coverage(uint32_t program_index, uint32_t pass) const;
   bool has_bug(uint32_t program_index) const;
-  // Whether a record diverged, or two records of one prefix are known to differ.
-  bool has_divergence(uint32_t program_index) const;
+  uint64_t get_chunk_count() const;
 
-  // The result for live status. It reads no chunk unless a program has a divergence. For an
-  // unfinished program it omits schedules that are so far stored only as ancestors, and its
-  // unexplored_prefix_count is provisional.
+  // The result for live status. Its schedule counts are exact, except that they can include the
+  // subtrees of divergences that it does not list. For an unfinished program, the other counts are
+  // provisional. It reads few chunks unless a program has a divergence.
   void build_live_result(Callback<RunResult> on_result);
-
-  // For a resumed run: keeps the live counts from falling below those of this sealed result.
-  void set_previous_seal(std::string artifact_id);
 
   // The exact result of the refreshed chunks. It streams the chunks of each incomplete program.
   void build_exact_result(Callback<RunResult> on_result);
 
   // Stores the exact result and its chunk sets as artifacts, for the sealing compare-and-swap.
+  // Later calls do not wait for the uploads.
   void prepare_seal(Callback<SealedResult> on_sealed);
 
   // Streams the output of `heddle schedules` or `heddle unexplored`.

@@ -1,6 +1,7 @@
 """Checks a recorded history against the promises. It uses nothing but the events."""
 
 from collections import Counter, defaultdict
+from itertools import zip_longest
 
 
 def list_violations(events):
@@ -39,14 +40,15 @@ def _check_reports(events):
 def _check_statuses(events):
     """Counts never fall or exceed the space, and only the whole space is complete.
 
-    The status requests of one run must not overlap, and its programs must be deterministic.
+    The events come from `status`, `report` and `schedules`; the last omits trailing zero counts.
+    The requests of one run must not overlap, and its programs must be deterministic.
     """
     references = _get_references_by_run_id(events)
     previous_counts = {}
     for event in events["status"]:
         run_id, counts = event["run_id"], event["counts"]
         previous = previous_counts.get(run_id, counts)
-        if any(map(int.__lt__, counts, previous)):
+        if any(count < earlier for count, earlier in zip_longest(counts, previous, fillvalue=0)):
             yield f"the counts of run {run_id} fell from {previous} to {counts}"
         previous_counts[run_id] = counts
         if run_id not in references:

@@ -2,11 +2,17 @@
 
 import hashlib
 import json
+import re
 import threading
 import time
+from collections import Counter
+from functools import partial
+from itertools import cycle
 
 from support.background_run import wait_until
 from support.client import remove_run_details
+
+LISTED_PROGRAM_PATTERN = re.compile(r'^\{"program":"program_(\d+)"', re.MULTILINE)
 
 
 class History:
@@ -52,9 +58,9 @@ class RecordingClient:
         self._history.record_event("submission", run_id=output.strip(), suite=suite_path.stem)
         return output.strip()
 
-    def get_status(self, run_id):
+    def get_status(self, run_id, subcommand="status"):
         start_time = time.time()
-        output = self.run_command("status", "--format", "json", run_id)
+        output = self.run_command(subcommand, "--format", "json", run_id)
         if output is None:
             return None
         report = json.loads(output)
@@ -66,11 +72,29 @@ class RecordingClient:
             counts=[program["schedule_count"] for program in report["programs"]],
         )
 
-    def poll_status(self, run_id, condition):
-        """Returns the first status that satisfies `condition`."""
+    def record_listed_counts(self, run_id):
+        output = self.run_command("schedules", "--format", "json", run_id)
+        if output is not None:
+            counts = Counter(map(int, LISTED_PROGRAM_PATTERN.findall(output)))
+            assert counts.total() == output.count("\n")
+            self._history.record_event(
+                "status",
+                run_id=run_id,
+                status="listed",
+                counts=[counts[index] for index in range(max(counts, default=0) + 1)],
+            )
+
+    def poll_status(self, run_id, condition, reads_records=False):
+        """Returns the first status that satisfies `condition`.
+
+        With `reads_records`, a report or a listing precedes each status request.
+        """
+        readers = cycle([partial(self.get_status, subcommand="report"), self.record_listed_counts])
 
         def get_matching_status():
             time.sleep(0.3)
+            if reads_records:
+                next(readers)(run_id)
             status = self.get_status(run_id)
             return status if status and condition(status) else None
 

@@ -48,6 +48,8 @@ def isolate_worker(harness):
         chunk_ids_at_expiry = list_spooled_chunk_ids()
         late_chunk_ids = wait_until(lambda: list_spooled_chunk_ids() - chunk_ids_at_expiry)
         assert client.poll_status(run_id, bool)["counts"] == isolated_counts
+        client.record_listed_counts(run_id)
+        assert client.poll_status(run_id, bool, reads_records=True)["counts"] == isolated_counts
 
     wait_until(
         lambda: late_chunk_ids <= {event["chunk_id"] for event in cluster.list_acknowledgements()}

@@ -32,6 +32,7 @@ def test_correct_history_has_no_violation():
     [
         ("command", {"exit_code": 2}, "exited with 2"),
         ("second_status", {"counts": [4]}, "fell from [5] to [4]"),
+        ("second_status", {"status": "listed", "counts": []}, "fell from [5] to []"),
         ("second_status", {"counts": [10]}, "running with [10] of [9]"),
         ("second_status", {"status": "complete"}, "complete with [7] of [9]"),
         ("report", {"kind": "other"}, "no final report"),

@@ -88,11 +88,15 @@ void PromiseChecker::check_result(const ProgramResult& result) const {
 }
 
 void PromiseChecker::check_majority_storage(const ProgramResult& result) const {
+  const auto min_counts = count_by_preemptions(&ScheduleState::must_be_counted);
   const auto durable_counts = count_by_preemptions(&ScheduleState::is_durable);
   const auto convergent_counts = count_by_preemptions(
       [](const ScheduleState& state) { return state.is_durable && !state.must_be_excluded; });
   for (uint32_t pass = 0; pass <= bound_; ++pass) {
     const uint64_t count = result.schedule_counts_by_preemptions[pass];
+    check_promise("P1", count >= min_counts[pass],
+                  "{} schedules with {} preemptions count, but {} were acknowledged", count, pass,
+                  min_counts[pass]);
     check_promise("P1 or P2", count <= durable_counts[pass],
                   "{} schedules with {} preemptions count, but {} distinct ones are on a majority",
                   count, pass, durable_counts[pass]);
@@ -139,14 +143,10 @@ void PromiseChecker::check_bugs_and_divergences(const ProgramResult& result) con
 
 void PromiseChecker::check_exact_result(const ProgramResult& result) const {
   check_result(result);
-  const auto min_counts = count_by_preemptions(&ScheduleState::must_be_counted);
   const auto max_counts = count_by_preemptions(
       [](const ScheduleState& state) { return state.is_durable && !state.must_be_excluded; });
   for (uint32_t pass = 0; pass <= bound_; ++pass) {
     const uint64_t count = result.schedule_counts_by_preemptions[pass];
-    check_promise("P1", count >= min_counts[pass],
-                  "{} schedules with {} preemptions count, but {} were acknowledged", count, pass,
-                  min_counts[pass]);
     check_promise("P4", count <= max_counts[pass],
                   "{} schedules with {} preemptions count, but {} are outside divergent subtrees",
                   count, pass, max_counts[pass]);

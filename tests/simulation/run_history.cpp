@@ -5,6 +5,15 @@
 #include "simulation/violation.h"
 
 namespace heddle {
+namespace {
+
+std::set<Prefix> get_flagged_prefixes(const ProgramResult& result) {
+  std::set<Prefix> prefixes;
+  for (const DivergedPrefix& diverged : result.divergences) prefixes.insert(diverged.prefix);
+  return prefixes;
+}
+
+}  // namespace
 
 RunHistory::RunHistory(std::string run_id, std::vector<SimulatedProgram> programs,
                        RunOptions options, LedgerHistory& ledger)
@@ -39,13 +48,17 @@ void RunHistory::check_report(const RunReport& report, bool is_exact,
     } else {
       make_checker(report, index).check_result(result);
     }
+    const uint64_t count = result.schedule_count + result.sample_count;
+    if (result.divergence_count <= kMaxListedDivergences) {
+      check_count_never_falls(index, get_flagged_prefixes(result), count);
+    }
+    record_count(index, get_flagged_prefixes(result), count);
   }
   check_promise("P3",
                 !report.run.is_sealed() ||
                     report.run.seal.is_complete ==
                         std::ranges::all_of(report.result.programs, &ProgramResult::is_complete),
                 "the status of run {} contradicts those of its programs", run_id_);
-  check_count_never_falls(report, is_exact);
   if (report.run.is_sealed()) check_stop_reason(report);
 }
 
@@ -82,25 +95,37 @@ void RunHistory::check_final_samples(
                 "run {} reports {} diverged samples", run_id_, result.divergence_count);
 }
 
-// A live status omits the schedules that are stored only as ancestors, so the exact count of a
-// running run is a lower limit for later exact counts only. Every other count limits all later
-// ones.
-void RunHistory::check_count_never_falls(const RunReport& report, bool is_exact) {
-  for (size_t index = 0; index < programs_.size(); ++index) {
-    const ProgramResult& result = report.result.programs[index];
-    ReportedCounts& reported = reported_counts_[index];
-    if (result.divergences != reported.divergences ||
-        result.divergence_count > kMaxListedDivergences) {
-      reported = {result.divergences};
-    }
-    const uint64_t count = result.schedule_count + result.sample_count;
-    const uint64_t min_count = is_exact ? reported.min_exact_count : reported.min_live_count;
-    check_promise("monotonic count", count >= min_count,
-                  "the count of program {} of run {} fell from {} to {}", index, run_id_, min_count,
-                  count);
-    reported.min_exact_count = std::max(reported.min_exact_count, count);
-    if (!is_exact || report.run.is_sealed()) reported.min_live_count = count;
+// A count may be below an earlier one only if its answer flags a prefix that the earlier one did
+// not.
+void RunHistory::check_count_never_falls(uint32_t program_index,
+                                         const std::set<Prefix>& flagged_prefixes,
+                                         uint64_t count) const {
+  for (const auto& [earlier_prefixes, earlier_count] : reported_counts_[program_index]) {
+    check_promise(
+        "monotonic count",
+        count >= earlier_count || !std::ranges::includes(earlier_prefixes, flagged_prefixes),
+        "the count of program {} of run {} fell from {} to {}", program_index, run_id_,
+        earlier_count, count);
   }
+}
+
+void RunHistory::record_count(uint32_t program_index, const std::set<Prefix>& flagged_prefixes,
+                              uint64_t count) {
+  uint64_t& highest_count = reported_counts_[program_index][flagged_prefixes];
+  highest_count = std::max(highest_count, count);
+}
+
+// A listing of schedules flags nothing, so it may be shorter if storage has a divergence that
+// `report` did not flag.
+void RunHistory::check_listed_count(const RunReport& report, uint32_t program_index,
+                                    std::string_view listing) {
+  const uint64_t count = std::ranges::count(listing, '\n');
+  std::set<Prefix> diverged_prefixes;
+  for (const auto& [prefix, copies] : ledger_.get_records(run_id_, program_index)) {
+    if (copies.size() > 1 || copies.front().record.divergence) diverged_prefixes.insert(prefix);
+  }
+  check_count_never_falls(program_index, diverged_prefixes, count);
+  record_count(program_index, get_flagged_prefixes(report.result.programs[program_index]), count);
 }
 
 void RunHistory::check_schedule_listing(const RunReport& report, uint32_t program_index,

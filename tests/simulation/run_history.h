@@ -23,6 +23,9 @@ class RunHistory {
   // The listing was requested after `report` was checked.
   void check_schedule_listing(const RunReport& report, uint32_t program_index,
                               std::string_view listing);
+  // As check_schedule_listing, but the listing may be of a later generation than `report`.
+  void check_listed_count(const RunReport& report, uint32_t program_index,
+                          std::string_view listing);
   void check_sealed_listings(const RunReport& report, uint32_t program_index,
                              const SealedListings& listings);
 
@@ -36,17 +39,16 @@ class RunHistory {
   bool is_deletion_requested = false;
 
  private:
-  // Since the last change of one program's divergences.
-  struct ReportedCounts {
-    std::vector<DivergedPrefix> divergences;
-    uint64_t min_live_count = 0;
-    uint64_t min_exact_count = 0;
-  };
+  // The highest count of one program so far, by the prefixes that its answer flagged as diverged.
+  using ReportedCounts = std::map<std::set<Prefix>, uint64_t>;
 
   PromiseChecker make_checker(const RunReport& report, uint32_t program_index);
   void check_sample_result(const RunReport& report, uint32_t program_index) const;
   void check_stop_reason(const RunReport& report) const;
-  void check_count_never_falls(const RunReport& report, bool is_exact);
+  void check_count_never_falls(uint32_t program_index, const std::set<Prefix>& flagged_prefixes,
+                               uint64_t count) const;
+  void record_count(uint32_t program_index, const std::set<Prefix>& flagged_prefixes,
+                    uint64_t count);
 
   const std::string run_id_;
   const std::vector<SimulatedProgram> programs_;

@@ -145,9 +145,10 @@ void Workload::query_listings(RunHistory& run) {
   for (uint32_t index = 0; index < run.get_program_count(); ++index) {
     if (index != drawn_index && !expects_availability_) continue;
     const auto schedules = read_listing(run, index, ListingKind::kSchedules);
+    if (schedules) run.check_listed_count(*report, index, *schedules);
     const auto unexplored =
         report->run.is_sealed() ? read_listing(run, index, ListingKind::kUnexplored) : std::nullopt;
-    const auto later_report = call_client<RunReport>(&Client::get_status, run);
+    const auto later_report = read_report(run, false);
     if (!schedules || !later_report || later_report->run.generation != report->run.generation) {
       return;
     }

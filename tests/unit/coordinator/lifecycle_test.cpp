@@ -1,6 +1,7 @@
 // All times in these tests are simulated.
 #include <sstream>
 
+#include "run/control_protocol.h"
 #include "unit/coordinator/report_checks.h"
 
 namespace heddle {
@@ -179,6 +180,90 @@ TEST(LifecycleTest, DeletesOnlySealedRuns) {
   EXPECT_EQ(get_error_code(delete_run), ErrorCode::kNotFound);
   cluster.simulation.run_for(1'000);
   EXPECT_EQ(cluster.get_cluster_status().storage_nodes[0].object_count, 0);
+}
+
+TEST(LifecycleTest, StatusOfAStoppingRunDoesNotWaitForTheSeal) {
+  SimulatedCluster cluster;
+  const std::string run_id = cluster.submit_run({kLargeProgram});
+  cluster.simulation.run_for(10'000);
+  const uint64_t listed_count = read_prefixes(cluster, run_id, ListingKind::kSchedules).size();
+  cluster.get_node("worker-0").set_paused(true);  // The seal waits for its results.
+  cluster.cancel_run(run_id);
+  const RunReport status = cluster.get_status(run_id);
+  EXPECT_EQ(status.run.phase, RunPhase::kStopping);
+  EXPECT_GE(status.result.programs[0].schedule_count, listed_count);
+  EXPECT_GE(cluster.wait_for_run(run_id).run.seal.schedule_count,
+            status.result.programs[0].schedule_count);
+}
+
+TEST(LifecycleTest, ListsRunsInPages) {
+  SimulatedCluster cluster({.storage_count = 1, .coordinator_count = 1, .worker_count = 0});
+  Submission submission = cluster.make_submission({kSmallProgram});
+  submission.programs.resize(kMaxProgramsPerRun / 2, submission.programs.front());
+  for (size_t index = 0; index < submission.programs.size(); ++index) {
+    submission.programs[index].name = std::string(190, 'x') + std::to_string(index);
+  }
+  std::vector<std::string> expected_ids;
+  while (expected_ids.size() < 25) {
+    expected_ids.insert(expected_ids.begin(),
+                        cluster.simulation
+                            .await_result<std::string>(std::bind_front(
+                                &Client::submit_run, &cluster.get_client(), submission))
+                            .get_value());
+    cluster.simulation.run_for(1);
+  }
+  size_t page_count = 0;
+  cluster.simulation.observe_call = [&](const ObservedCall& call) {
+    page_count += call.path.ends_with("ListRuns") ? 1 : 0;
+  };
+  EXPECT_EQ(list_run_ids(cluster), expected_ids);
+  EXPECT_EQ(page_count, 2);
+}
+
+// Uploads a program while the client reaches no coordinator. Returns the request that was lost.
+std::string interrupt_submission(SimulatedCluster& cluster) {
+  std::string request;
+  cluster.simulation.observe_call = [&](const ObservedCall& call) {
+    if (call.path == kSubmitRunMethod.path) request = call.request;
+  };
+  for (const std::string& name : cluster.coordinator_names)
+    cluster.simulation.block_link("client", name);
+  EXPECT_EQ(get_error_code([&] { cluster.submit_run({kLargeProgram}); }), ErrorCode::kUnavailable);
+  cluster.simulation.heal_network();
+  cluster.simulation.observe_call = nullptr;
+  return request;
+}
+
+size_t count_stored_runs(SimulatedCluster& cluster) {
+  return cluster.get_cluster_status().storage_nodes[0].bytes_by_run.size();
+}
+
+TEST(LifecycleTest, DeletesAnUnsubmittedUploadAndRefusesItsLateSubmission) {
+  SimulatedCluster cluster({.storage_count = 1, .coordinator_count = 1, .worker_count = 0});
+  const std::string run_id = cluster.submit_run({kSmallProgram});
+  const std::string request = interrupt_submission(cluster);
+  cluster.simulation.run_for(3'000'000);
+  EXPECT_EQ(count_stored_runs(cluster), 2);
+  cluster.simulation.run_for(800'000);
+  EXPECT_EQ(count_stored_runs(cluster), 1);
+  EXPECT_FALSE(cluster.simulation
+                   .await_result<std::string>([&](auto on_response) {
+                     cluster.get_node("client").send_request("coordinator-0", kSubmitRunMethod.path,
+                                                             request, 1'000, on_response);
+                   })
+                   .is_ok());
+  EXPECT_EQ(list_run_ids(cluster), std::vector{run_id});
+}
+
+TEST(LifecycleTest, ANewCoordinatorDeletesAnOldUnsubmittedUpload) {
+  SimulatedCluster cluster({.storage_count = 1, .coordinator_count = 1, .worker_count = 1});
+  cluster.get_node("client").jump_clock(int64_t{-48} * 3'600'000);
+  cluster.simulation.run_for(2'000);
+  interrupt_submission(cluster);
+  EXPECT_EQ(count_stored_runs(cluster), 1);
+  cluster.start_node("coordinator-0");
+  cluster.simulation.run_for(70'000);
+  EXPECT_EQ(count_stored_runs(cluster), 0);
 }
 
 TEST(LifecycleTest, RetentionDeletesByAge) {

@@ -25,7 +25,7 @@ struct ChunkListing {
 };
 
 ChunkListing list_chunks(StorageCluster& cluster) {
-  ChunkFeed feed(cluster.ledger, "run");
+  ChunkFeed feed(cluster.ledger, "run", [] {});
   ChunkListing listing{
       cluster.simulation.await_result<bool>([&](auto on_done) { feed.refresh_entries(on_done); })};
   for (const ChunkEntry& entry : feed.get_new_entries()) listing.ids.insert(entry.id);
@@ -116,6 +116,29 @@ TEST(StorageTest, CatchesUpFromEmptyOldAndCorruptDisks) {
   EXPECT_EQ(list_chunks(cluster).ids.size(), 4203U);
 }
 
+TEST(StorageTest, OneOfFiveNodesCatchesUpFromThreePeers) {
+  StorageCluster cluster(5);
+  put_chunks(cluster, 0, 3);
+  cluster.stop_node(4);
+  cluster.wipe_and_restart_node(0);
+  cluster.simulation.run_for(5'000);
+  EXPECT_TRUE(cluster.get_status(0).is_caught_up);
+  EXPECT_EQ(cluster.get_status(0).object_count, 3U);
+}
+
+TEST(StorageTest, FailedReadReopensTheStore) {
+  StorageCluster cluster(3);
+  put_chunks(cluster, 0, 3);
+  cluster.simulation.run_for(5'000);
+  cluster.disks[0]->set_failing(true);
+  EXPECT_EQ(list_chunks(cluster).ids.size(), 3U);
+  cluster.simulation.run_for(100);
+  EXPECT_EQ(cluster.get_status(0).error, "injected disk failure");
+  cluster.disks[0]->set_failing(false);
+  cluster.simulation.run_for(5'000);
+  EXPECT_TRUE(cluster.get_status(0).is_caught_up);
+}
+
 TEST(StorageTest, ScrubReplacesDamagedObject) {
   StorageCluster cluster(3);
   put_chunks(cluster, 0, 1);
@@ -169,6 +192,21 @@ TEST(StorageTest, PausedNodeDelaysNeitherWritesNorListings) {
   put_chunks(cluster, 0, 20);
   EXPECT_EQ(list_chunks(cluster).ids.size(), 20U);
   EXPECT_LT(cluster.simulation.get_time_ms() - start_ms, 100);
+}
+
+TEST(StorageTest, DeadHostDelaysAReadByAFewSimulatedMilliseconds) {
+  for (const std::string name : {"storage-0", "storage-1", "storage-2"}) {
+    StorageCluster cluster(3);
+    put_chunks(cluster, 0, 1);
+    cluster.simulation.run_for(100);
+    const auto read_chunk = std::bind_front(&LedgerClient::get_chunk, &cluster.ledger, "run",
+                                            compute_content_hash(make_numbered_chunk(0)));
+    cluster.simulation.await_result<std::string>(read_chunk).get_value();
+    cluster.simulation.isolate_node(name);
+    const int64_t start_ms = cluster.simulation.get_time_ms();
+    cluster.simulation.await_result<std::string>(read_chunk).get_value();
+    EXPECT_LT(cluster.simulation.get_time_ms() - start_ms, 20);
+  }
 }
 
 TEST(StorageTest, RepairFillsNodeAfterFullAndFailingDisk) {

@@ -122,6 +122,14 @@ struct ExpectedResult {
     }
   }
 
+  // A live result may not yet know of a conflict between ancestor records.
+  void check_live_counts(const ProgramResult& actual) const {
+    if (actual.divergence_count == divergence_count) {
+      EXPECT_EQ(actual.schedule_counts_by_preemptions, counts);
+    }
+    EXPECT_GE(actual.schedule_count, uint64_t(std::ranges::count(schedules, '\n')));
+  }
+
   void check_result(const ProgramResult& actual) const {
     EXPECT_EQ(actual.is_complete, unexplored.empty());
     EXPECT_EQ(actual.schedule_counts_by_preemptions, counts);
@@ -212,11 +220,12 @@ bool check_random_run(uint32_t seed) {
   for (size_t index = 0; index < ranges.size(); ++index) {
     put_faulty_range(run, tree, ranges[index], index == faulty_index ? fault : ChunkFault::kNone,
                      random);
-    if (draw_number(4) == 0) run.build_live_result();
+    if (draw_number(4) == 0) ExpectedResult(run).check_live_counts(run.build_live_result());
   }
 
   const ExpectedResult expected(run);
   const ProgramResult live = run.build_live_result();
+  expected.check_live_counts(live);
   if (live.is_complete || fault == ChunkFault::kNone) expected.check_result(live);
   const RunResult sealed = decode_run_result(encode_run_result(run.seal_result()));
   expected.check_result(sealed.programs[0]);
@@ -262,17 +271,30 @@ TEST(VerifierTest, IgnoresChunksOfOtherLimits) {
   EXPECT_EQ(run.read_listing({ListingKind::kUnexplored}), "root\tpending\n");
 }
 
-TEST(VerifierTest, LiveCountAfterResumeIncludesSealedAncestors) {
+TEST(VerifierTest, LiveCountOfDivergedProgramGrowsBetweenAudits) {
+  const std::vector<Record> tree =
+      enumerate_synthetic_records({.thread_count = 3, .operation_count = 2}, {.bound = 1});
+  std::vector<Record> conflicting_tree = tree;
+  ++std::ranges::find(conflicting_tree.rbegin(), conflicting_tree.rend(), 0U,
+                      &Record::preemption_count)
+        ->fingerprint;
   VerifiedRun run({.bound = 1});
-  run.put_range(get_small_tree(), 1, {{}, parse_prefix("2:2")});
-  const uint64_t primary_count = run.build_live_result().schedule_count;
-  const SealedResult sealed =
-      run.cluster.simulation
-          .await_result<SealedResult>([&](auto on_sealed) { run.verifier.prepare_seal(on_sealed); })
-          .get_value();
-  ASSERT_GT(sealed.result.programs[0].schedule_count, primary_count);
-  run.verifier.set_previous_seal(sealed.artifact_id);
-  EXPECT_EQ(run.build_live_result().schedule_count, sealed.result.programs[0].schedule_count);
+  run.put_range(tree, 0);
+  run.put_range(conflicting_tree, 0);
+  // A slow audit is reused for ten times as long.
+  run.cluster.client_node.max_blocking_delay_us = 1'000'000;
+  run.build_live_result();
+  run.cluster.client_node.max_blocking_delay_us = 50;
+
+  constexpr size_t kChunkCount = 20;
+  Prefix end_key = get_end_key();
+  for (size_t index = kChunkCount; index-- > 0;) {
+    const Prefix& begin_key = tree[tree.size() * index / kChunkCount].prefix;
+    run.put_range(tree, 1, {begin_key, std::exchange(end_key, begin_key)});
+    const ProgramResult live = run.build_live_result();
+    EXPECT_EQ(live.divergence_count, 1U);
+    EXPECT_EQ(live.schedule_counts_by_preemptions, ExpectedResult(run).counts);
+  }
 }
 
 TEST(VerifierTest, RealRecordSupersedesBlockedOne) {
@@ -295,7 +317,6 @@ TEST(VerifierTest, LateConflictChangesNextSealButNotSealedListing) {
   const RunResult first_seal = run.seal_result();
   run.put_range({{.fingerprint = 1}}, 0);
   const ProgramResult result = run.seal_result().programs[0];
-  EXPECT_TRUE(run.verifier.has_divergence(0));
   EXPECT_EQ(result.schedule_count, 0U);
   EXPECT_EQ(result.divergences.at(0).divergence.step, std::nullopt);
   EXPECT_EQ(run.read_listing({.chunk_set_id = first_seal.chunk_set_ids[0]}),
