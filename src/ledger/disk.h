@@ -19,8 +19,8 @@ struct DiskMutation {
   std::string value;  // For kDeleteRange, the exclusive end key.
 };
 
-// Thread-safe; calls block. A failure throws kCorruptData if the stored data is damaged, and
-// kUnavailable otherwise.
+// Thread-safe; calls block. A failure throws kCorruptData if the stored data is damaged or
+// stays unreadable after a reopening, and kUnavailable otherwise.
 class Disk {
  public:
   // Returns false to end the scan. It must not call the disk.

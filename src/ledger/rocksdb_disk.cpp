@@ -4,6 +4,7 @@
 #include <rocksdb/table.h>
 
 #include <array>
+#include <atomic>
 #include <cstdio>
 #include <filesystem>
 #include <mutex>
@@ -53,6 +54,14 @@ rocksdb::Options make_database_options() {
   return options;
 }
 
+// Whether a read failed with EIO. RocksDB keeps the system call and errno only as text.
+bool is_read_error(const rocksdb::Status& status) {
+  const std::string text = status.ToString();
+  const auto contains = [&](std::string_view part) { return text.find(part) != std::string::npos; };
+  return contains(std::generic_category().message(EIO)) &&
+         (contains("While pread") || contains("While reading"));
+}
+
 class RocksDbDisk final : public Disk {
  public:
   explicit RocksDbDisk(std::filesystem::path path, bool is_only_copy = false)
@@ -61,6 +70,7 @@ class RocksDbDisk final : public Disk {
   void open_store() override {
     const std::unique_lock lock(mutex_);
     database_.reset();
+    is_read_error_damage_ = has_read_error_.exchange(false);
     try {
       open_database();
     } catch (const Error& error) {
@@ -164,6 +174,7 @@ class RocksDbDisk final : public Disk {
 
   // Rebuilds the database's metadata from its readable files. Returns whether it then opens.
   bool open_damaged_database() {
+    is_read_error_damage_ = true;
     if (rocksdb::RepairDB(path_, make_database_options()).ok()) {
       database_ = open_read_only_database();
     }
@@ -179,6 +190,7 @@ class RocksDbDisk final : public Disk {
 
   void replace_database() {
     database_.reset();
+    has_read_error_ = is_read_error_damage_ = false;
     if (std::filesystem::exists(path_)) {
       std::filesystem::rename(path_, get_damaged_path(count_damaged_stores()));
     }
@@ -204,9 +216,11 @@ class RocksDbDisk final : public Disk {
     return lock;
   }
 
-  void check_status(const rocksdb::Status& status, const char* action) const {
+  void check_status(const rocksdb::Status& status, const char* action) {
     if (status.ok()) return;
-    const bool is_damaged = status.IsCorruption() || status.IsPathNotFound();
+    if (is_read_error(status)) has_read_error_ = true;
+    const bool is_damaged = status.IsCorruption() || status.IsPathNotFound() ||
+                            (is_read_error_damage_ && is_read_error(status));
     throw Error(is_damaged ? ErrorCode::kCorruptData : ErrorCode::kUnavailable,
                 fmt::format("cannot {} store {}: {}", action, path_.string(), status.ToString()));
   }
@@ -215,6 +229,8 @@ class RocksDbDisk final : public Disk {
   const bool is_only_copy_;
   std::shared_mutex mutex_;  // Held exclusively while database_ is replaced.
   std::unique_ptr<rocksdb::DB> database_;
+  std::atomic<bool> has_read_error_ = false;  // Since the store was last opened.
+  bool is_read_error_damage_ = false;         // A read error preceded that opening.
 };
 
 }  // namespace

@@ -1,10 +1,32 @@
 #include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <random>
 
 #include "base/file.h"
 #include "base/hash.h"
 #include "ledger/object_store.h"
+
+namespace {
+
+constexpr off_t kBadSectorOffset = 100'000;
+std::atomic<ino_t> bad_sector_inode = 0;
+
+}  // namespace
+
+// Replaces libc's function for RocksDB.
+extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  struct stat attributes {};
+  if (fstat(descriptor, &attributes) == 0 && attributes.st_ino == bad_sector_inode &&
+      offset <= kBadSectorOffset && kBadSectorOffset < offset + static_cast<off_t>(size)) {
+    errno = EIO;
+    return -1;
+  }
+  return syscall(SYS_pread64, descriptor, buffer, size, offset);
+}
 
 namespace heddle {
 namespace {
@@ -71,6 +93,35 @@ TEST(RocksDbDiskTest, OnlyCopyKeepsTheWritesAfterADamagedLogRecord) {
   const RunStates runs = store.open_store(false);
   EXPECT_FALSE(runs.contains("damaged"));
   EXPECT_TRUE(runs.contains("later"));
+}
+
+TEST(RocksDbDiskTest, ReadErrorThatSurvivesReopeningIsDamage) {
+  const TemporaryDirectory directory;
+  ObjectStore store(make_rocksdb_disk(directory.get_path()));
+  store.open_store(false);
+  store.commit_writes({make_random_block_write("unreadable", 0)});
+  store.open_store(false);
+  for (const auto& file : std::filesystem::directory_iterator(directory.get_path() / "store")) {
+    struct stat attributes {};
+    if (file.path().extension() == ".sst" && stat(file.path().c_str(), &attributes) == 0) {
+      bad_sector_inode = attributes.st_ino;
+    }
+  }
+  store.commit_writes({make_random_block_write("intact", 1)});
+  for (const ErrorCode expected_code : {ErrorCode::kUnavailable, ErrorCode::kCorruptData}) {
+    try {
+      store.open_store(false);
+      store.scrub_objects("");
+      ADD_FAILURE() << "the read error was not detected";
+    } catch (const Error& error) {
+      EXPECT_EQ(error.get_code(), expected_code) << error.what();
+    }
+  }
+  const RunStates runs = store.open_store(true);
+  EXPECT_TRUE(runs.contains("intact"));
+  EXPECT_FALSE(runs.contains("unreadable"));
+  EXPECT_EQ(store.scrub_objects(""), "");
+  bad_sector_inode = 0;
 }
 
 TEST(RocksDbDiskTest, DetectsDamagedFilesAndSalvagesTheOthers) {
