@@ -106,7 +106,7 @@ SliceResult RangeExecution::run_slice(ExecutorSession& session) {
       warm_up.cpu_time_us + session.get_cpu_time_since_us(start_cpu_time_us);
 
   const KeyRange remaining = walk_->get_remaining_range();
-  SliceResult result{{}, lease_.executed_count() - start_count, remaining.empty()};
+  SliceResult result{{}, lease_.executed_count() - start_count, remaining.empty(), elapsed_us};
   const bool is_due =
       std::cmp_greater_equal(chunk_statistics_.busy_time_us, chunk_interval_ms_ * 1000);
   if (remaining.begin > chunk_begin_key_ &&

@@ -37,6 +37,7 @@ struct SliceResult {
   std::string chunk;  // May be empty.
   uint64_t executed_count = 0;
   bool is_finished = false;  // If so, the range has no further chunk.
+  int64_t busy_time_us = 0;
 };
 
 // Thread-safe. The mutex is released during executor calls, so that the event loop can split the

@@ -140,6 +140,7 @@ class Worker::Service final : public SlotObserver {
     HeldLease& lease = leases_.at(lease_id);
     executed_count_ += slice.executed_count;
     executed_counter_.add_value(static_cast<double>(slice.executed_count));
+    busy_time_counter_.add_value(static_cast<double>(slice.busy_time_us) / 1e6);
     if (!slice.chunk.empty()) {
       ++lease.unacknowledged_chunk_count;
       spool_.add_chunk(lease_id, std::move(slice.chunk));
@@ -208,6 +209,7 @@ class Worker::Service final : public SlotObserver {
   std::string fault_;
   int64_t fault_end_time_ms_ = 0;
   uint64_t executed_count_ = 0;
+  Counter busy_time_counter_{"heddle_worker_busy_seconds_total", "Slot time spent executing."};
   Counter executed_counter_{"heddle_worker_schedules_total",
                             "Schedules executed, ancestor replays included."};
 };
