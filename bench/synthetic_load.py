@@ -24,6 +24,7 @@ from typing import Any, NamedTuple
 STORAGE_NODE_NAMES = ("storage-0", "storage-1", "storage-2")
 COORDINATOR_NAMES = ("coordinator-0", "coordinator-1")
 WORKERS_PER_GENERATOR = 50
+REBUILD_PATTERN = re.compile(r'"coverage rebuilt" .* chunk_count="(\d+)" duration_ms="(\d+)"')
 
 Report = dict[str, Any]
 
@@ -49,7 +50,10 @@ def parse_arguments() -> argparse.Namespace:
     add_argument("--phase-seconds", type=float, default=15, help="time between injected faults")
     add_argument("--storage-fault", action="store_true", help="kill and restart a storage node")
     add_argument(
-        "--failover-at", type=int, metavar="COUNT", help="kill each coordinator after COUNT records"
+        "--failover-at",
+        type=int,
+        metavar="COUNT",
+        help="wait for COUNT records before any fault, and kill each coordinator",
     )
     add_argument(
         "--bin-directory",
@@ -216,10 +220,11 @@ def measure_run(cluster: LoadedCluster, options: argparse.Namespace) -> bool:
         with cluster.measure_phase("ramp-up"):
             cluster.submit_run(options)
             time.sleep(options.phase_seconds)
+        if options.failover_at is not None:
+            cluster.wait_for_count(options.failover_at)
         if options.storage_fault:
             inject_storage_fault(cluster, options.phase_seconds)
         if options.failover_at is not None:
-            cluster.wait_for_count(options.failover_at)
             inject_coordinator_faults(cluster, options.phase_seconds)
         report = cluster.wait_for_count(float("inf"))
     seal_time = time.time()
@@ -242,8 +247,13 @@ def measure_run(cluster: LoadedCluster, options: argparse.Namespace) -> bool:
     print(f"disk bytes per record and replica: {int(disk_usage.split()[0]) / schedule_count:.1f}")
     print(f"last result to sealed report: {seal_time - max(acknowledgements)[0] / 1e3:.1f} s")
     print(f"status: median {status_seconds[len(status_seconds) // 2]:.2f} s", end=", ")
+    print(f"99th percentile {status_seconds[len(status_seconds) * 99 // 100]:.2f} s", end=", ")
     print(f"maximum {status_seconds[-1]:.2f} s of {len(status_seconds)} calls")
     print(f"schedules: {listed_count:,} lines, {listed_count / listing_seconds:,.0f} lines/s")
+    for name in COORDINATOR_NAMES:
+        log = (cluster.directory / name / "log").read_text()
+        for chunk_count, duration_ms in REBUILD_PATTERN.findall(log):
+            print(f"{name} read {int(chunk_count):,} chunks in {int(duration_ms) / 1e3:.1f} s")
     print(f"peak memory in MiB: {cluster.peak_memory_mib}")
 
     counts = [program["schedule_count"] for program in report["programs"]]
