@@ -44,6 +44,8 @@ The runtime emulates no instruction. It performs the equivalent atomic step, wri
 lets the instruction run within that step, which yields its registers and flags. The hook keeps the flags with
 `lahf` at the call site, because the translator supports no `pushfq` and treats flags as dead at a call.
 
+A hooked plain access costs about 26 ns (10 million `incq` in a program started directly, one run on 2 shared cores).
+
 Making every `mov` a step would multiply the schedules of multi-precision arithmetic. Making none a step would
 report Concurrency Kit's rings as races. The rule in `docs/programs.md` separates the two, and where it guesses
 "plain" wrongly the result is a reported race, not a silent pass.

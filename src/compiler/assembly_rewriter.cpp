@@ -43,6 +43,12 @@ OperandLocation get_operand_location(const AssemblyStatement& statement, size_t 
              : OperandLocation::kRegisterOrMemory;
 }
 
+// A locked instruction on a stack slot is the usual substitute for mfence.
+bool is_fence(const AssemblyLine& line) {
+  return starts_with_any(line.mnemonic, {"mfence", "lfence", "sfence"}) ||
+         (line.has_lock_prefix && contains_any(line.operands, {"rsp)"}));
+}
+
 OperandLocation get_access_location(const AssemblyStatement& statement, const AssemblyLine& line) {
   if (starts_with_any(line.mnemonic, {".", "lea", "nop", "prefetch", "j", "call"})) {
     return OperandLocation::kRegister;
@@ -51,7 +57,7 @@ OperandLocation get_access_location(const AssemblyStatement& statement, const As
                                      starts_with_any(line.mnemonic, {"movs", "stos", "lods"});
   const bool has_address =
       contains_any(line.operands, {"(", "["}) && !contains_any(line.operands, {"rsp)", "%st("});
-  if (is_string_instruction || has_address) return OperandLocation::kMemory;
+  if (is_string_instruction || has_address || is_fence(line)) return OperandLocation::kMemory;
   OperandLocation location = OperandLocation::kRegister;
   for (const size_t index : line.operand_indexes) {
     location = std::max(location, get_operand_location(statement, index));
@@ -93,7 +99,7 @@ bool depends_on_code_size(const AssemblyLine& line) {
 bool is_synchronization(const std::vector<AssemblyLine>& lines,
                         const std::vector<MemoryLine>& memory_lines) {
   const auto is_ordering = [](const AssemblyLine& line) {
-    return line.has_lock_prefix || line.mnemonic.ends_with("fence") || line.mnemonic == "pause";
+    return line.has_lock_prefix || is_fence(line) || line.mnemonic == "pause";
   };
   const auto is_exchange = [](const MemoryLine& memory_line) {
     return memory_line.line->mnemonic.starts_with("xchg");
@@ -138,7 +144,9 @@ std::optional<std::string> rewrite_assembly_template(const AssemblyStatement& st
   size_t copied_size = 0;
   for (const auto& [line, location] : memory_lines) {
     text += statement.text.substr(copied_size, line->offset - copied_size);
-    text += location == OperandLocation::kMemory ? format_hook(hook_kind) : format_marker(kChecked);
+    text += location == OperandLocation::kMemory
+                ? format_hook(hook_kind | (is_fence(*line) ? kFence : 0))
+                : format_marker(kChecked);
     copied_size = line->offset;
   }
   return text.append(statement.text.substr(copied_size)) + '\n' + format_marker(kEnd);

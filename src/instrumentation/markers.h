@@ -29,6 +29,7 @@ enum MarkerKind : uint8_t {
   kChecked = 8,                             // Compiled code checks the next instruction's operand.
   kBegin = 16,
   kEnd = 32,
+  kFence = 64,  // With kHooked: the next instruction is a memory fence.
 };
 
 // These skip the red zone, and keep the status flags in ax because translated calls lose them.

@@ -85,7 +85,9 @@ def test_object_without_debug_information_is_refused_unless_allowed(client, comp
 
     arguments = ("--allow-uninstrumented", "get_*", "--", binary)
     report = client.run_command("run", *arguments, exit_codes=(0,)).stdout
-    assert re.findall(r"not switch points: (.*)", report) == ["the functions that match get_* in main"]
+    assert re.findall(r"not switch points: (.*)", report) == [
+        "the functions that match get_* in main"
+    ]
 
 
 def test_report_says_that_stripped_binary_is_unchecked(client):

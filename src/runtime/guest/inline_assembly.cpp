@@ -24,6 +24,7 @@ struct HookFrame {
 extern "C" {
 // A helper; see native/instruction_cache.cpp.
 void heddle_describe_instruction(const void* instruction, InstructionAccess* access);
+void __tsan_atomic_thread_fence(int order);
 void __tsan_read_range(void* address, long size);
 void __tsan_write_range(void* address, long size);
 }
@@ -38,6 +39,9 @@ class HookedInstruction {
   }
 
   void model_access() const {
+    if ((code_[-1] & instrumentation::kFence) != 0) {
+      return __tsan_atomic_thread_fence(__ATOMIC_SEQ_CST);
+    }
     switch (access_.form) {
       case AccessForm::kNone:
       case AccessForm::kUnsupported:  // Submission has refused it, or the user has accepted it.
