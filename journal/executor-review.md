@@ -20,7 +20,7 @@ suspicion was written as a small program. Each program below failed before its f
 The first five rows have one origin: the argument for merging treated atomic operations as fully described
 by their replies, and the detectors as independent of the order.
 
-The programs in `correct/hidden_state` could not find these defects. They report their result as an exit
+The programs in `correct/hidden_state` could not find these defects. They reported their result as an exit
 code other than 0, and only passing traces are merged. `random_memory.c` therefore exits with 0 and stores
 its digest in an atomic. Before the fixes, 2 of its first 12 batches had differing records.
 
@@ -40,10 +40,3 @@ marks, runs in the race filter, rollback or `munmap`.
 After the fixes to merging, 960 seeds of `random_memory.c` gave identical records without a defect and
 with a data race, and every race was reported. With a use after free, 7 of the 160 batches had a seed that
 neither executor reported. Its only accesses were 32-byte vectors, which Clang does not instrument.
-
-## Remaining imprecision
-
-A relaxed write after a release fence is recorded with the fence's time, so that reference counts with
-fences have no false race. A thread that acquires that fence through another object is then also
-considered ordered after the write. Both executors report such a race only in the schedules where the
-plain access or the free comes first.

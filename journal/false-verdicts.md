@@ -40,8 +40,26 @@ schedule sets should follow the core rules exactly. With 8,191 steps, no schedul
 affected. A longer one with two runnable threads has on the order of 100 million schedules at bound 2.
 The price is that a background thread that increments forever gives 32,761 schedules at bound 2.
 
+## Limits that were removed later
+
+| Verdict | Cause | Remedy |
+|---|---|---|
+| False race | Clocks belonged to start addresses, so a load of one half did not acquire a store of the whole word. Such a store did not enable a spinner either. | Clocks per byte would slow every operation. Bytes are partitioned into cells that split on demand, and an ordinary atomic is one cell. The partition is in the undo log; one that outlived a schedule would make records depend on a worker's history. |
+| Missed race | A relaxed write had the time of the preceding release fence, so that reference counts with fences could free their object. | It has its own time and a list of readers, which is consulted only on a conflict. A second clock component was rejected: it would order `fence; x = 1; flag = 1` before a free of `x`. |
+| Missed race | The reporter forgot a free when the block was allocated again. | The free stays as an earlier write. |
+| Missed race | libc and libstdc++.so access memory for the program. | Wrappers, tested at the last byte of each range and at the byte after it. `std::string` is instantiated in the program. |
+| Missed bug | Use after return. | Other threads are suspended, so their stack pointers are known and no function entry needs instrumentation. Merging treats a move of the stack pointer as a write. |
+| Missed bug | Any thread could unlock a normal mutex, a spin lock or a read lock. | Reported. |
+| Divergence | `rdtsc` was real. | It faults (`PR_SET_TSC`) and reads the virtual clock. |
+
 ## Left as limits
 
-Overlapping atomics of different sizes give a false race, because clocks belong to start addresses. The
-standard does not define such accesses, and clocks per byte would slow every atomic operation.
+- **An ordered stale access after reuse** cannot be told from a valid one without the pointer's provenance.
+  A quarantine would find it and hide ABA bugs.
+- **Reuse across threads.** With a shared free list, every allocation would depend on the order of all
+  threads, which defeats memoization and merging, and its happens-before edges would hide races. An ABA bug
+  that dereferences the freed node is reported as a use after free or a race under any policy.
+- **255 threads.** Stored switch points are sets of 256 threads, and the number 255 in a stored prefix is a
+  spurious failure. Reusing the numbers of ended threads would break their definition as creation order.
+
 `docs/support.md` has the other limits.

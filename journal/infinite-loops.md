@@ -36,4 +36,6 @@ outside the operand. The access callbacks use `btc` on a register, so no instrum
 proven. No verdict was wrong, and a test with the default limit would only have been slow.
 `volatile_flag.c` now sets a limit that cannot be reached, so it ends only if the probe works.
 
-A loop with a counter never repeats and still runs to the limit.
+A loop with a counter never repeats and still runs to the limit. Under `auto` that segment is memoized like
+any other, so the cost is per distinct input and not per schedule: at a limit of 100 million accesses, 36
+hanging schedules of 125 took 0.95 s of CPU time in total, and one replay of such a schedule about 0.28 s.

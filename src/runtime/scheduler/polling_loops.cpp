@@ -90,6 +90,11 @@ bool PollingLoops::advance_loop(size_t index, const Step& step) {
     loop.site_mask |= site_bit;
   }
   const uint32_t use_count = step.is_poll ? step.operation.object.use_counts[index].count : 0;
+  const bool is_long = series_[index].poll_count > kPollLimits[index].total_count;
+  // A scan of several objects repeats only from its third round.
+  if (step.is_poll && use_count <= 2 && !is_long) {
+    undo_log_.modify(loop).first_repeated_step = step.number + 1;
+  }
   if (use_count <= kPollLimits[index].same_object_count) return false;
   if (loop.is_extended) {
     return use_count > max_steps_ / kPollDivisor ||
@@ -97,7 +102,7 @@ bool PollingLoops::advance_loop(size_t index, const Step& step) {
   }
   const uint64_t identity = combine_hashes(site, step.operation.request.object);
   if (identity > loop.identity) undo_log_.modify(loop.identity) = identity;
-  if (series_[index].poll_count <= kPollLimits[index].total_count) return false;
+  if (!is_long) return false;
   undo_log_.modify(loop).is_extended = can_extend(loop, step);
   return !loop.is_extended;
 }

@@ -66,7 +66,7 @@ class PollingLoops {
     uint64_t site_mask;  // One bit per hash of a site.
     uint64_t identity;   // The highest hash of a site with a repeated object.
     uint32_t first_step;
-    uint32_t first_repeated_step;  // Follows the last step at a new site.
+    uint32_t first_repeated_step;  // Follows the last step at a new site or object.
     bool is_repeating;
     bool is_extended;
   };
