@@ -66,9 +66,10 @@ class NodeProcess {
     transport_.connect_to_nodes();  // Otherwise the first run waits for all workers' handshakes.
     auto options = make_options<WorkerOptions>();
     options.slot_count = node_.job_count != 0 ? node_.job_count : get_default_job_count();
-    const Worker worker(
-        loop_, transport_,
-        make_system_environment(node_.directory / "data", node_.shared_cache_directory), options);
+    const auto environment =
+        make_system_environment(node_.directory / "data", node_.shared_cache_directory);
+    cache_loaded_libraries(environment->get_artifact_store());
+    const Worker worker(loop_, transport_, environment, options);
     run_loop();
   }
 

@@ -1,10 +1,16 @@
 #include "worker/system_environment.h"
 
+#include <link.h>
+
 #include <ctime>
 
+#include "base/error.h"
 #include "base/file.h"
+#include "base/hash.h"
+#include "base/log.h"
 #include "executor/factory.h"
 #include "explorer/estimator.h"
+#include "program/shared_libraries.h"
 
 namespace heddle {
 namespace {
@@ -85,6 +91,24 @@ std::shared_ptr<WorkerEnvironment> make_system_environment(
     const std::filesystem::path& shared_cache_directory) {
   return std::make_shared<SystemEnvironment>(std::filesystem::absolute(data_directory),
                                              shared_cache_directory);
+}
+
+void cache_loaded_libraries(FileStore& artifacts) try {
+  using Paths = std::vector<std::filesystem::path>;
+  Paths paths;
+  dl_iterate_phdr(
+      [](dl_phdr_info* library, size_t /*size*/, void* output) {
+        static_cast<Paths*>(output)->emplace_back(library->dlpi_name);
+        return 0;
+      },
+      &paths);
+  for (const std::filesystem::path& path : paths) {
+    if (!is_system_library(path.filename().string())) continue;
+    const std::string bytes = read_file(path);
+    artifacts.write_file(compute_content_hash(bytes), bytes);
+  }
+} catch (const Error& error) {
+  log_warning("cannot cache the system libraries", {{"cause", error.what()}});
 }
 
 }  // namespace heddle

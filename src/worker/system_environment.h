@@ -14,4 +14,8 @@ std::shared_ptr<WorkerEnvironment> make_system_environment(
     const std::filesystem::path& data_directory,
     const std::filesystem::path& shared_cache_directory = {});
 
+// Copies the system libraries of this process into `artifacts`. Programs that were built on the
+// same distribution have the same ones, which are most of a new worker's first download.
+void cache_loaded_libraries(FileStore& artifacts);
+
 }  // namespace heddle

@@ -1,4 +1,6 @@
+import hashlib
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -20,6 +22,13 @@ def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("local cluster")
     with start_cluster(directory, "--workers", len(WORKER_NAMES), "--etcd", 3) as started_cluster:
         yield started_cluster
+
+
+def test_new_worker_has_its_own_libc_in_the_artifact_cache(cluster):
+    mappings = Path(f"/proc/{cluster.get_process_id('worker-3')}/maps").read_text().split()
+    libc_path = Path(next(field for field in mappings if field.endswith("/libc.so.6")))
+    libc_hash = hashlib.sha256(libc_path.read_bytes()).hexdigest()
+    assert (cluster.directory / "worker-3/data/artifacts" / libc_hash).is_file()
 
 
 def test_report_survives_the_loss_of_one_node_of_each_role(cluster, client, counter_program):
