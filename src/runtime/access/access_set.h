@@ -75,6 +75,13 @@ struct PageAccess {
   PageRange get_pages() const { return {page, page + page_count}; }
 };
 
+// A single access to watched memory.
+struct WatchedAccess {
+  AccessKind kind;
+  uint32_t stack_index;  // In the detector's StackTable.
+  AddressRange range;
+};
+
 // `range` must be within one line. `mask` stores the mask of its bytes.
 inline PageAccess make_line_access(AccessKind kind, AddressRange range, uint64_t& mask) {
   mask = ~(kAllBits << range.size()) << (range.begin % kLineSize);

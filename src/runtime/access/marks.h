@@ -41,10 +41,7 @@ struct PageTracker {
     bool is_watched;           // Accesses go to the RaceReporter as well.
   };
 
-  void watch_page(uint64_t page) { has_watched_pages = statuses[page].is_watched = true; }
-
   PageTable<PageStatus> statuses;
-  bool has_watched_pages = false;
   TouchedPage* touched_pages = reinterpret_cast<TouchedPage*>(reserve_host_memory(4 * kGibibyte));
   uint64_t touched_page_count = 0;
   // Runs before the segment's first access to the first `size` bytes of a page. Must not use vector

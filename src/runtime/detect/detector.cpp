@@ -9,7 +9,28 @@
 
 namespace heddle::runtime {
 
-void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess> accesses) {
+void Detector::watch_page(uint64_t page) {
+  page_tracker->statuses[page].is_watched = true;
+  watched_.insert(page, kAllGranules);
+}
+
+bool Detector::watch_granules(const GranuleSet& granules) {
+  for (const auto& [page, members] : granules.get_granules_by_page()) {
+    if ((members & filter_.get_freed_granules(page)).any()) return false;
+  }
+  for (const auto& [page, members] : granules.get_granules_by_page())
+    watched_.insert(page, members);
+  return true;
+}
+
+void Detector::resume_after_rollback() {
+  if (!unwatched_suspects_.empty()) unwatched_suspects_ = {};
+  reporter_.resume_after_rollback();
+}
+
+void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess> accesses,
+                           std::span<const WatchedAccess> watched_accesses) {
+  for (const WatchedAccess& access : watched_accesses) report_access(accessor, access);
   // The writes of a segment include its frees, which are never ignored.
   if (ignore_depths_[accessor.thread] <= 0) return filter_accesses(accessor, accesses);
   for (const PageAccess& access : accesses) {
@@ -19,30 +40,37 @@ void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess>
 
 void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                                   const Context& context) {
-  const bool is_plain = kind == AccessKind::kRead || kind == AccessKind::kWrite;
-  if (is_plain && ignore_depths_[accessor.thread] > 0) return;
+  if (!watched_.intersects(range)) return;
+  load_stack_(accessor.thread, context);
+  const auto& [trace, stack_index] = stacks_.intern_stack(context);
+  if (access_handler_) return access_handler_({kind, stack_index, range}, trace);
   const size_t finding_count = get_findings().size();
-  const RaceReporter::Access access{accessor.thread, accessor.time, accessor.fenced_write, kind,
-                                    range};
-  const uint64_t owner = get_area_owner(range.begin);
-  if (owner < kMaxThreadCount && owner != accessor.thread && is_dead_address(owner, range.begin)) {
-    reporter_.add_use_after_return(access, context, owner);
-  } else {
-    reporter_.add_access(access, context);
-  }
+  report_access(accessor, {kind, stack_index, range});
   if (get_findings().size() != finding_count) notify_debugger(heddle_on_failure, context);
+}
+
+void Detector::report_access(const Accessor& accessor, const WatchedAccess& watched_access) {
+  const RaceReporter::Access access{watched_access, accessor.thread, accessor.time,
+                                    accessor.fenced_write};
+  const bool is_plain = access.kind == AccessKind::kRead || access.kind == AccessKind::kWrite;
+  if (is_plain && ignore_depths_[accessor.thread] > 0) return;
+  const uint64_t address = access.range.begin;
+  const uint64_t owner = get_area_owner(address);
+  if (owner < kMaxThreadCount && owner != accessor.thread && is_dead_address(owner, address)) {
+    reporter_.add_use_after_return(access, owner);
+  } else {
+    reporter_.add_access(access, watched_);
+  }
 }
 
 void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                                  const Context& context) {
-  bool is_watched = false;
   for (uint64_t begin = range.begin, end = 0; begin < range.end; begin = end) {
     end = std::min(range.end, align_up(begin + 1, kLineSize));
     const PageAccess access = make_line_access(kind, {begin, end}, *undo_log_.allocate<uint64_t>());
     filter_accesses(accessor, {&access, 1});
-    is_watched |= page_tracker->statuses[access.page].is_watched;
   }
-  if (is_watched) add_watched_access(accessor, kind, range, context);
+  add_watched_access(accessor, kind, range, context);
 }
 
 void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
@@ -56,7 +84,7 @@ void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, Address
                           pages.size()};
   filter_accesses(accessor, {&access, 1});
   if (kind == AccessKind::kFree) filter_.set_pages_freed(pages, true);
-  if (page_tracker->has_watched_pages) add_watched_access(accessor, kind, range, context);
+  add_watched_access(accessor, kind, range, context);
 }
 
 void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
@@ -65,15 +93,15 @@ void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAcc
     const uint64_t owner = get_area_owner(access.page * kPageSize);
     if (owner < kMaxThreadCount && owner != accessor.thread) filter_stack_access(owner, access);
   }
-  for (const PageRange& pages : filter_.get_suspect_pages()) {
+  for (const auto& [pages, granules] : filter_.get_suspects()) {
     for (uint64_t page = pages.begin; page < pages.end; ++page) {
       // The system libraries protect their own data by atomics that are not instrumented.
-      if (!page_tracker->statuses[page].is_watched && !is_in_system_library(page * kPageSize)) {
-        suspect_pages_.insert(page);
-      }
+      if (is_in_system_library(page * kPageSize)) continue;
+      ++undo_log_.modify(suspect_access_count_);
+      unwatched_suspects_.insert(page, granules & ~watched_.get_members(page));
     }
   }
-  filter_.get_suspect_pages().clear();
+  filter_.get_suspects().clear();
 }
 
 void Detector::filter_stack_access(ThreadId owner, const PageAccess& access) {
@@ -81,13 +109,17 @@ void Detector::filter_stack_access(ThreadId owner, const PageAccess& access) {
   const uint64_t first_line = std::countr_zero(access.bytes.lines);
   const uint64_t first_address = access.page * kPageSize + first_line * kLineSize +
                                  std::countr_zero(access.bytes.get_mask(first_line));
-  if (first_address < dead_end) filter_.get_suspect_pages().push_back(access.get_pages());
+  if (first_address < dead_end) {
+    filter_.get_suspects().push_back({access.get_pages(), get_granules(access.bytes)});
+  }
 }
 
 bool Detector::is_dead_address(ThreadId owner, uint64_t address) const {
   const Context* context = find_context_(owner);
-  return get_dead_range(owner, context).contains(address) &&
-         (context == nullptr || is_on_original_stack(owner, *context));
+  if (!get_dead_range(owner, context).contains(address)) return false;
+  if (context == nullptr) return true;
+  load_stack_(owner, *context);
+  return is_on_original_stack(owner, *context);
 }
 
 }  // namespace heddle::runtime

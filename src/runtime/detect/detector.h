@@ -1,9 +1,8 @@
 // Detection of data races, use after free and use after return in one schedule: the filter on every
-// access, and the reporter on the watched pages.
+// access, and the reporter on the watched granules.
 #pragma once
 
 #include <functional>
-#include <set>
 #include <span>
 
 #include "runtime/detect/race_filter.h"
@@ -16,15 +15,33 @@ class Detector {
   using Accessor = RaceFilter::Accessor;
   // Returns where a thread is suspended, or null if it has ended.
   using ContextLookup = std::function<const Context*(ThreadId)>;
+  // Makes a thread's stack readable at its address.
+  using StackLoader = std::function<void(ThreadId, const Context&)>;
+  using AccessHandler = std::function<void(const WatchedAccess&, const StackTrace&)>;
 
-  Detector(UndoLog& undo_log, const HappensBefore& happens_before, ContextLookup find_context)
+  Detector(UndoLog& undo_log, const HappensBefore& happens_before, ContextLookup find_context,
+           StackLoader load_stack)
       : undo_log_(undo_log),
         find_context_(std::move(find_context)),
+        load_stack_(std::move(load_stack)),
         filter_(undo_log, happens_before),
-        reporter_(undo_log, happens_before) {}
+        reporter_(undo_log, happens_before, stacks_) {}
+
+  // These two must precede all accesses to the watched memory by which a finding can come about.
+  // The callbacks of native code report the accesses to a watched page. For other granules, the
+  // Machine must supply SegmentResult::watched_accesses.
+  void watch_page(uint64_t page);
+  // Returns false, and watches nothing, if one of `granules` is freed.
+  bool watch_granules(const GranuleSet& granules);
+  const GranuleSet& get_watched_granules() const { return watched_; }
+  // Unless `handler` is null, it gets the watched accesses instead of the reporter.
+  void divert_watched_accesses(AccessHandler handler) { access_handler_ = std::move(handler); }
+
+  void resume_after_rollback();
 
   // The accesses of a finished segment.
-  void add_segment(const Accessor& accessor, std::span<const PageAccess> accesses);
+  void add_segment(const Accessor& accessor, std::span<const PageAccess> accesses,
+                   std::span<const WatchedAccess> watched_accesses);
   // An access of the running segment that may touch a watched page.
   void add_watched_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                           const Context& context);
@@ -44,21 +61,27 @@ class Detector {
   void ignore_range(AddressRange range) { reporter_.ignore_range(range); }
 
   // If there are any, the findings are incomplete: run the schedule again with them watched.
-  const std::set<uint64_t>& get_unwatched_suspect_pages() const { return suspect_pages_; }
-  void clear_suspect_pages() { suspect_pages_.clear(); }
+  const GranuleSet& get_unwatched_suspects() const { return unwatched_suspects_; }
+  bool has_suspect_access() const { return suspect_access_count_ != 0; }
   const std::vector<control::RawFinding>& get_findings() const { return reporter_.get_findings(); }
 
  private:
+  void report_access(const Accessor& accessor, const WatchedAccess& watched_access);
   void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
   void filter_stack_access(ThreadId owner, const PageAccess& access);
   bool is_dead_address(ThreadId owner, uint64_t address) const;
 
   UndoLog& undo_log_;
   const ContextLookup find_context_;
+  const StackLoader load_stack_;
+  AccessHandler access_handler_;
+  StackTable stacks_;
   RaceFilter filter_;
   RaceReporter reporter_;
   std::array<int64_t, kMaxThreadCount> ignore_depths_{};
-  std::set<uint64_t> suspect_pages_;
+  GranuleSet watched_;
+  GranuleSet unwatched_suspects_;
+  uint64_t suspect_access_count_ = 0;
 };
 
 }  // namespace heddle::runtime

@@ -1,24 +1,6 @@
 #include "runtime/detect/race_filter.h"
 
 namespace heddle::runtime {
-namespace {
-
-constexpr std::array<uint64_t, 4> kWholePageFreed{kAllBits, kAllBits, kAllBits, kAllBits};
-
-// Returns a bit for each 16 bytes of the page that have a byte in `bytes`.
-std::array<uint64_t, 4> get_granules(const ByteSet& bytes) {
-  if (bytes.is_whole_page()) return kWholePageFreed;
-  std::array<uint64_t, 4> granules{};
-  for_each_bit(bytes.lines, [&](uint64_t line) {
-    constexpr uint64_t kHighBits = 0x8000'8000'8000'8000;
-    const uint64_t mask = bytes.get_mask(line);
-    const uint64_t is_nonzero = mask | ((mask & ~kHighBits) + ~kHighBits);
-    granules[line / 16] |= __builtin_ia32_pext_di(is_nonzero, kHighBits) << (line % 16 * 4);
-  });
-  return granules;
-}
-
-}  // namespace
 
 void RaceFilter::add_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
   // Where accesses of `gap_kind` are known not to race with a run.
@@ -31,7 +13,11 @@ void RaceFilter::add_accesses(const Accessor& accessor, std::span<const PageAcce
     const bool is_in_gap =
         access.kind == gap_kind && gap.contains(pages.begin) && pages.end <= gap.end;
     if (is_recorded && !is_in_gap && (is_run || runs_.may_contain(access.page))) {
-      gap = runs_.find_conflicts(accessor.thread, gap_kind = access.kind, pages, suspect_pages_);
+      const size_t suspect_count = suspects_.size();
+      gap = runs_.find_conflicts(accessor.thread, gap_kind = access.kind, pages, suspects_);
+      for (PageGranules& suspect : std::span(suspects_).subspan(suspect_count)) {
+        suspect.granules = get_granules(access.bytes);
+      }
     }
     if (is_run) {
       add_run(accessor, access);
@@ -51,7 +37,7 @@ void RaceFilter::set_pages_freed(PageRange pages, bool is_freed) {
 void RaceFilter::add_run(const Accessor& accessor, const PageAccess& access) {
   const PageRange pages = access.get_pages();
   freed_pages_.for_each_member(pages, [&](uint64_t page) {
-    suspect_pages_.push_back({page, page + 1});
+    suspects_.push_back({{page, page + 1}});
   });
   pages_with_records_.for_each_member(
       pages, [&](uint64_t page) { check_page(accessor.thread, page, access); });
@@ -60,8 +46,10 @@ void RaceFilter::add_run(const Accessor& accessor, const PageAccess& access) {
 
 void RaceFilter::add_page_access(const Accessor& accessor, uint64_t page,
                                  const PageAccess& access) {
-  if (access.kind == AccessKind::kUseAfterFree || freed_pages_.contains(page)) {
-    suspect_pages_.push_back({page, page + 1});
+  if (access.kind == AccessKind::kUseAfterFree) {
+    suspects_.push_back({{page, page + 1}});
+  } else if (freed_pages_.contains(page)) {
+    suspects_.push_back({{page, page + 1}, get_granules(access.bytes)});
   } else if (access.kind == AccessKind::kAllocate || access.kind == AccessKind::kFree) {
     pages_with_records_.insert(page);
     set_freed(records_[page], access.bytes, access.kind == AccessKind::kFree);
@@ -75,39 +63,38 @@ void RaceFilter::add_page_access(const Accessor& accessor, uint64_t page,
 
 void RaceFilter::check_page(ThreadId thread, uint64_t page, const PageAccess& access) {
   const PageRecord& record = records_[page];
-  bool is_suspect = has_conflict(record, thread, access);
-  if (record.freed != nullptr) {
-    const FreedBits granules = get_granules(access.bytes);
-    for (size_t index = 0; index < granules.size(); ++index) {
-      is_suspect |= (granules[index] & (*record.freed)[index]) != 0;
-    }
-  }
-  if (is_suspect) suspect_pages_.push_back({page, page + 1});
+  Granules suspects = find_conflicts(record, thread, access);
+  if (record.freed != nullptr) suspects |= get_granules(access.bytes) & *record.freed;
+  if (suspects.any()) suspects_.push_back({{page, page + 1}, suspects});
+}
+
+Granules RaceFilter::get_freed_granules(uint64_t page) const {
+  if (freed_pages_.contains(page)) return kAllGranules;
+  return records_[page].freed != nullptr ? *records_[page].freed : Granules{};
 }
 
 void RaceFilter::set_freed(PageRecord& record, const ByteSet& bytes, bool is_freed) {
   if (bytes.is_whole_page()) {
-    undo_log_.modify(record.freed) = is_freed ? &kWholePageFreed : nullptr;
+    undo_log_.modify(record.freed) = is_freed ? &kAllGranules : nullptr;
     return;
   }
-  FreedBits* updated = undo_log_.allocate<FreedBits>();
-  const FreedBits granules = get_granules(bytes);
-  for (size_t index = 0; index < granules.size(); ++index) {
-    const uint64_t previous = record.freed != nullptr ? (*record.freed)[index] : 0;
-    (*updated)[index] = is_freed ? previous | granules[index] : previous & ~granules[index];
-  }
+  auto* updated = undo_log_.allocate<Granules>();
+  const Granules granules = get_granules(bytes);
+  const Granules previous = record.freed != nullptr ? *record.freed : Granules{};
+  *updated = is_freed ? previous | granules : previous & ~granules;
   undo_log_.modify(record.freed) = updated;
 }
 
-bool RaceFilter::has_conflict(const PageRecord& record, ThreadId thread,
-                              const PageAccess& access) const {
+Granules RaceFilter::find_conflicts(const PageRecord& record, ThreadId thread,
+                                    const PageAccess& access) const {
   uint64_t conflicting_lines = 0;
   for (size_t kind = 0; kind < kRecordedKindCount; ++kind) {
     if (are_conflicting(static_cast<AccessKind>(kind), access.kind)) {
       conflicting_lines |= record.lines[kind];
     }
   }
-  if ((conflicting_lines & access.bytes.lines) == 0) return false;
+  if ((conflicting_lines & access.bytes.lines) == 0) return {};
+  Granules conflicts;
   for (const History* history = record.histories; history != nullptr; history = history->next) {
     if ((history->entries.lines & access.bytes.lines) == 0 ||
         !are_conflicting(history->kind, access.kind)) {
@@ -118,11 +105,11 @@ bool RaceFilter::has_conflict(const PageRecord& record, ThreadId thread,
          entry = entry->older) {
       if (entry->bytes.intersects(access.bytes) &&
           !happens_before_.has_observed(thread, entry->fenced_write)) {
-        return true;
+        conflicts |= get_granules(entry->bytes) & get_granules(access.bytes);
       }
     }
   }
-  return false;
+  return conflicts;
 }
 
 void RaceFilter::append_entry(PageRecord& record, const Accessor& accessor,

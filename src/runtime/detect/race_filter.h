@@ -1,6 +1,6 @@
-// Finds the pages on which a schedule may have a data race or a use after free, from the access
+// Finds the granules on which a schedule may have a data race or a use after free, from the access
 // sets of its segments. It misses none, but knows no source location; the RaceReporter supplies
-// those when the schedule runs again with these pages watched.
+// those when the schedule runs again with these granules watched.
 #pragma once
 
 #include <array>
@@ -28,8 +28,10 @@ class RaceFilter {
   // For a heap block of whole pages.
   void set_pages_freed(PageRange pages, bool is_freed);
 
-  // The pages of suspect accesses. The caller may clear the list.
-  std::vector<PageRange>& get_suspect_pages() { return suspect_pages_; }
+  Granules get_freed_granules(uint64_t page) const;
+
+  // Where accesses are suspect. The caller may clear the list.
+  std::vector<PageGranules>& get_suspects() { return suspects_; }
 
  private:
   static constexpr size_t kRecordedKindCount = 4;  // kRead to kAtomicWrite.
@@ -52,20 +54,18 @@ class RaceFilter {
     History* next;
   };
 
-  // A bit per 16 bytes.
-  using FreedBits = std::array<uint64_t, 4>;
-
   struct PageRecord {
     std::array<uint64_t, kRecordedKindCount> lines;  // Per kind, over all threads.
     History* histories;
-    const FreedBits* freed;  // Null if nothing is freed.
+    const Granules* freed;  // Null if nothing is freed.
   };
 
   void add_run(const Accessor& accessor, const PageAccess& access);
   void add_page_access(const Accessor& accessor, uint64_t page, const PageAccess& access);
   void check_page(ThreadId thread, uint64_t page, const PageAccess& access);
   void set_freed(PageRecord& record, const ByteSet& bytes, bool is_freed);
-  bool has_conflict(const PageRecord& record, ThreadId thread, const PageAccess& access) const;
+  Granules find_conflicts(const PageRecord& record, ThreadId thread,
+                          const PageAccess& access) const;
   void append_entry(PageRecord& record, const Accessor& accessor, const PageAccess& access);
 
   UndoLog& undo_log_;
@@ -74,7 +74,7 @@ class RaceFilter {
   PageBitmap pages_with_records_;  // Of all schedules so far.
   PageBitmap freed_pages_;
   RunHistory runs_;
-  std::vector<PageRange> suspect_pages_;
+  std::vector<PageGranules> suspects_;
 };
 
 }  // namespace heddle::runtime

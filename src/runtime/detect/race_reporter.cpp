@@ -2,19 +2,41 @@
 
 #include <algorithm>
 
-#include "runtime/access/marks.h"
 #include "runtime/guest/state.h"
 
 extern "C" const char __ehdr_start[], __etext[];  // The bounds of the runtime's code.
 
 namespace heddle::runtime {
 
-RaceReporter::RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before)
-    : undo_log_(undo_log), happens_before_(happens_before) {
+RaceReporter::RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before,
+                           const StackTable& stacks)
+    : undo_log_(undo_log), happens_before_(happens_before), stacks_(stacks) {
   constexpr uint64_t kStreamSize = 272;
   for (uint64_t address : guest_configuration.standard_streams) {
     ignore_range({address, address + kStreamSize});
   }
+}
+
+void RaceReporter::resume_after_rollback() {
+  for (; word_changes_.size() > word_change_count_; word_changes_.pop_back()) {
+    const auto first_saved = saved_accesses_.end() - word_changes_.back().access_count;
+    word_changes_.back().accesses->assign(first_saved, saved_accesses_.end());
+    saved_accesses_.erase(first_saved, saved_accesses_.end());
+  }
+  for (; findings_.size() > finding_count_; findings_.pop_back()) {
+    reported_stack_pairs_.erase(stack_pairs_of_findings_.back());
+    stack_pairs_of_findings_.pop_back();
+  }
+}
+
+std::vector<RaceReporter::WordAccess>& RaceReporter::modify_word(uint64_t word_address) {
+  std::vector<WordAccess>& accesses = words_[word_address];
+  if (undo_log_.is_logging()) {
+    word_changes_.push_back({&accesses, std::ssize(accesses)});
+    saved_accesses_.insert(saved_accesses_.end(), accesses.begin(), accesses.end());
+    ++undo_log_.modify(word_change_count_);
+  }
+  return accesses;
 }
 
 void RaceReporter::ignore_range(AddressRange range) {
@@ -30,20 +52,24 @@ bool RaceReporter::is_ignored(uint64_t address) const {
   return false;
 }
 
-RaceReporter::WordAccess RaceReporter::make_word_access(const Access& access,
-                                                        const Context& context) {
-  return {access.thread, access.time, access.fenced_write, stacks_.intern_stack(context),
+RaceReporter::WordAccess RaceReporter::make_word_access(const Access& access) {
+  return {access.thread, access.time, access.fenced_write, access.stack_index,
           access.kind,   0,           access.range.size()};
 }
 
+// The caller must add a finding if the result is true.
 bool RaceReporter::is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index) {
-  return findings_.size() < kMaxFindingCount &&
-         reported_stack_pairs_.emplace(stack_index, earlier_stack_index).second;
+  if (findings_.size() == kMaxFindingCount) return false;
+  const auto [stack_pair, is_new] =
+      reported_stack_pairs_.insert({stack_index, earlier_stack_index});
+  if (!is_new) return false;
+  stack_pairs_of_findings_.push_back(stack_pair);
+  ++undo_log_.modify(finding_count_);
+  return true;
 }
 
-void RaceReporter::add_use_after_return(const Access& access, const Context& context,
-                                        ThreadId owner) {
-  const WordAccess current = make_word_access(access, context);
+void RaceReporter::add_use_after_return(const Access& access, ThreadId owner) {
+  const WordAccess current = make_word_access(access);
   if (!is_new_finding(current.stack_index, UINT32_MAX)) return;
   const control::FindingSite site = describe_access(current, access.range.begin);
   findings_.push_back({.kind = Outcome::kUseAfterFree,
@@ -53,29 +79,27 @@ void RaceReporter::add_use_after_return(const Access& access, const Context& con
                        .sites = {site}});
 }
 
-void RaceReporter::add_access(const Access& access, const Context& context) {
-  WordAccess current = make_word_access(access, context);
+void RaceReporter::add_access(const Access& access, const GranuleSet& watched) {
+  WordAccess current = make_word_access(access);
   // The system libraries order their own blocks by atomics that are not instrumented. The program's
   // allocations may have one such frame: operator new.
   const bool is_allocation = access.kind == AccessKind::kAllocate;
   const bool is_checked = (!is_allocation && access.kind != AccessKind::kFree) ||
                           !is_called_by_system_library(current.stack_index, is_allocation ? 2 : 1);
-  for (uint64_t begin = access.range.begin; begin < access.range.end;) {
-    if (!page_tracker->statuses[begin / kPageSize].is_watched) {
-      begin = align_up(begin + 1, kPageSize);
-      continue;
+  watched.for_each_part(access.range, [&](AddressRange part) {
+    for (uint64_t begin = part.begin; begin < part.end;) {
+      const uint64_t word_address = begin / 8 * 8;
+      const uint64_t end = std::min(part.end, word_address + 8);
+      current.byte_mask = ((1U << (end - begin)) - 1) << (begin - word_address);
+      if (is_allocation) {
+        record_allocation(word_address, is_checked);
+      } else {
+        if (is_checked) check_word(word_address, current);
+        record_word(word_address, current);
+      }
+      begin = end;
     }
-    const uint64_t word_address = begin / 8 * 8;
-    const uint64_t end = std::min(access.range.end, word_address + 8);
-    current.byte_mask = ((1U << (end - begin)) - 1) << (begin - word_address);
-    if (is_allocation) {
-      record_allocation(word_address, is_checked);
-    } else {
-      if (is_checked) check_word(word_address, current);
-      record_word(word_address, current);
-    }
-    begin = end;
-  }
+  });
 }
 
 void RaceReporter::check_word(uint64_t word_address, const WordAccess& current) {
@@ -104,7 +128,7 @@ void RaceReporter::check_word(uint64_t word_address, const WordAccess& current) 
 // An access through a pointer to the previous block may follow. It races with the free unless that
 // happens before it.
 void RaceReporter::record_allocation(uint64_t word_address, bool keeps_free) {
-  std::vector<WordAccess>& accesses = words_[word_address];
+  std::vector<WordAccess>& accesses = modify_word(word_address);
   if (keeps_free && !accesses.empty() && accesses.front().kind == AccessKind::kFree) {
     accesses.front().kind = AccessKind::kAllocate;
   } else {
@@ -114,7 +138,7 @@ void RaceReporter::record_allocation(uint64_t word_address, bool keeps_free) {
 
 void RaceReporter::record_word(uint64_t word_address, const WordAccess& current) {
   if (current.kind == AccessKind::kUseAfterFree) return;
-  std::vector<WordAccess>& accesses = words_[word_address];
+  std::vector<WordAccess>& accesses = modify_word(word_address);
   if (current.kind == AccessKind::kFree) accesses.clear();
   const bool is_freed = !accesses.empty() && accesses.front().kind == AccessKind::kFree;
   if (is_freed) return;

@@ -1,13 +1,13 @@
-// Checks each access to the watched pages, and reports data races and uses after free with the
-// stacks of both sides. Its findings are the same for any watched set that includes the pages that
-// the RaceFilter suspects.
+// Checks each access to the watched granules, and reports data races and uses after free with the
+// stacks of both sides. Its findings are the same for any watched set that includes the granules
+// that the RaceFilter suspects.
 #pragma once
 
 #include <set>
 #include <unordered_map>
 #include <vector>
 
-#include "runtime/access/access_set.h"
+#include "runtime/detect/granule_set.h"
 #include "runtime/detect/happens_before.h"
 #include "runtime/detect/stack_table.h"
 
@@ -18,22 +18,23 @@ class RaceReporter {
   // With more distinct findings, suppressions could hide the ones that were dropped.
   static constexpr size_t kMaxFindingCount = 16'384;
 
-  struct Access {
+  struct Access : WatchedAccess {
     ThreadId thread;
     uint32_t time;
     FencedWriteId fenced_write;
-    AccessKind kind;
-    AddressRange range;
   };
 
-  RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before);
+  RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before, const StackTable& stacks);
+
+  // Forgets the accesses and findings that the undo log has rolled back.
+  void resume_after_rollback();
 
   // Later races that start in `range` are not reported.
   void ignore_range(AddressRange range);
 
   // Ignores the parts of the range that are not watched.
-  void add_access(const Access& access, const Context& context);
-  void add_use_after_return(const Access& access, const Context& context, ThreadId owner);
+  void add_access(const Access& access, const GranuleSet& watched);
+  void add_use_after_return(const Access& access, ThreadId owner);
 
   const std::vector<control::RawFinding>& get_findings() const { return findings_; }
 
@@ -55,7 +56,16 @@ class RaceReporter {
     const IgnoredRange* next;
   };
 
-  WordAccess make_word_access(const Access& access, const Context& context);
+  using StackPairs = std::set<std::pair<uint32_t, uint32_t>>;
+
+  // A word's accesses before a change are the last `access_count` of saved_accesses_.
+  struct WordChange {
+    std::vector<WordAccess>* accesses;
+    int64_t access_count;
+  };
+
+  static WordAccess make_word_access(const Access& access);
+  std::vector<WordAccess>& modify_word(uint64_t word_address);
   bool is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index);
   bool is_ignored(uint64_t address) const;
   void check_word(uint64_t word_address, const WordAccess& current);
@@ -68,10 +78,17 @@ class RaceReporter {
   UndoLog& undo_log_;
   const HappensBefore& happens_before_;
   const IgnoredRange* ignored_ranges_ = nullptr;
-  StackTable stacks_;
+  const StackTable& stacks_;
   std::unordered_map<uint64_t, std::vector<WordAccess>> words_;
-  std::set<std::pair<uint32_t, uint32_t>> reported_stack_pairs_;
+  StackPairs reported_stack_pairs_;
   std::vector<control::RawFinding> findings_;
+  std::vector<StackPairs::iterator> stack_pairs_of_findings_;
+
+  // The undo log restores the counts, and resume_after_rollback the containers.
+  uint64_t finding_count_ = 0;
+  uint64_t word_change_count_ = 0;
+  std::vector<WordChange> word_changes_;
+  std::vector<WordAccess> saved_accesses_;
 };
 
 }  // namespace heddle::runtime

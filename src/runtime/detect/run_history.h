@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "runtime/detect/granule_set.h"
 #include "runtime/detect/happens_before.h"
 #include "runtime/detect/page_bitmap.h"
 
@@ -28,7 +29,7 @@ class RunHistory {
   // Appends to `conflicts` where the access races with a run. If it races with none, returns the
   // widest range around `pages` for which that holds as well; otherwise an empty range.
   PageRange find_conflicts(ThreadId thread, AccessKind kind, PageRange pages,
-                           std::vector<PageRange>& conflicts) const {
+                           std::vector<PageGranules>& conflicts) const {
     PageRange gap = kPageFlags;
     const size_t conflict_count = conflicts.size();
     for (ThreadId other = 0; other < thread_limit_; ++other) {
@@ -42,7 +43,7 @@ class RunHistory {
           gap.end = std::min(gap.end, run->pages.begin);
         } else {
           conflicts.push_back(
-              {std::max(pages.begin, run->pages.begin), std::min(pages.end, run->pages.end)});
+              {{std::max(pages.begin, run->pages.begin), std::min(pages.end, run->pages.end)}});
         }
       }
     }

@@ -13,16 +13,17 @@ bool is_trace_on_stack(const StackTrace& trace) {
 
 }  // namespace
 
-uint32_t StackTable::intern_stack(const Context& context) {
+const StackTable::KnownTrace& StackTable::intern_stack(const Context& context) {
   std::vector<KnownTrace>& candidates = traces_by_rip_and_rsp_[{context.rip, context.rsp}];
   for (const KnownTrace& candidate : candidates) {
-    if (is_trace_on_stack(candidate.trace)) return candidate.index;
+    if (is_trace_on_stack(candidate.trace)) return candidate;
   }
   StackTrace trace = unwind_stack(context);
   const auto [entry, is_new] = indexes_.try_emplace(trace.addresses, stacks_.size());
   if (is_new) stacks_.push_back(&entry->first);
-  if (is_trace_on_stack(trace)) candidates.push_back({std::move(trace), entry->second});
-  return entry->second;
+  last_trace_ = {std::move(trace), entry->second};
+  if (is_trace_on_stack(last_trace_.trace)) candidates.push_back(last_trace_);
+  return last_trace_;
 }
 
 }  // namespace heddle::runtime

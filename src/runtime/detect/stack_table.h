@@ -11,16 +11,17 @@ namespace heddle::runtime {
 
 class StackTable {
  public:
-  // The stack of `context` must be current in memory.
-  uint32_t intern_stack(const Context& context);
-  const control::Stack& get_stack(uint32_t index) const { return *stacks_[index]; }
-
- private:
   struct KnownTrace {
     StackTrace trace;
     uint32_t index;
   };
 
+  // The stack of `context` must be current in memory. The result is valid until the next call.
+  const KnownTrace& intern_stack(const Context& context);
+  const control::Stack& get_stack(uint32_t index) const { return *stacks_[index]; }
+
+ private:
+  KnownTrace last_trace_;
   std::map<std::pair<uint64_t, uint64_t>, std::vector<KnownTrace>> traces_by_rip_and_rsp_;
   std::map<control::Stack, uint32_t> indexes_;
   std::vector<const control::Stack*> stacks_;

@@ -20,7 +20,8 @@ constexpr uint64_t kMaxOverflowBytes = 256 * kMebibyte;
 
 }  // namespace
 
-void MemoizingMachine::take_snapshot() {
+void MemoizingMachine::take_snapshot(Detector& detector) {
+  watched_accesses_.emplace(detector, *this, memory_);
   has_snapshot_ = true;
   memory_.start_tracking();
   fixed_host_bytes_ = get_host_allocated_bytes();
@@ -31,16 +32,24 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
                                                    Word reply) {
   if (!has_snapshot_) return NativeMachine::run_segment(thread, context, reply);
   const SegmentKey key{reply, context, thread};
+  const uint64_t position = memory_.get_position();
   SegmentCache::Item* item = find_item(key);
-  if (item != nullptr) {
+  const bool is_reused = item != nullptr;
+  if (is_reused) {
     ++reuse_count_;
-    item->entry.apply_outputs(memory_);
   } else if (is_cache_overflowing()) {
     // A free block serves only its own size class. The worker starts a new process.
     if (get_free_bytes() > kMaxOverflowBytes / 2) exit_with_error("the cache is fragmented");
     return request_replay("a schedule that does not fit into the cache");
   } else {
     item = &record_segment(key);
+  }
+  const SegmentResult* result = &item->entry.get_result();
+  if (watched_accesses_->has_watched_access(item->entry)) {
+    memory_.roll_back(position);
+    result = &apply_watched_entry(item->entry);
+  } else if (is_reused) {
+    item->entry.apply_outputs(memory_);
   }
   if (item->unexported_tick_count != 0 && shared_cache_.has_peers()) {
     shared_cache_.export_entry(item->entry, std::exchange(item->unexported_tick_count, 0));
@@ -49,9 +58,18 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
                           [&](PageRange pages) { return item->entry.touches_pages(pages); })) {
     return request_replay("an access to unmapped memory");
   }
-  const SegmentResult& result = item->entry.get_result();
-  return result.request.header.service == Service::kSystemCall ? simulate_system_call(result)
-                                                               : result;
+  return result->request.header.service == Service::kSystemCall ? simulate_system_call(*result)
+                                                                : *result;
+}
+
+const SegmentResult& MemoizingMachine::apply_watched_entry(const SegmentEntry& entry) {
+  edited_result_ = entry.get_result();
+  if (edited_result_.request.header.service >= Service::kHang) {
+    return request_replay("a suspect access in a segment that does not finish");
+  }
+  edited_result_.watched_accesses = watched_accesses_->list_accesses(entry);
+  entry.apply_outputs(memory_);
+  return edited_result_;
 }
 
 SegmentCache::Item* MemoizingMachine::find_item(const SegmentKey& key) {
@@ -138,6 +156,7 @@ void MemoizingMachine::load_memory(AddressRange range) {
 
 void MemoizingMachine::shrink_cache() {
   PageStore& store = memory_.get_store();
+  watched_accesses_->clear_lists();
   do {
     cache_.evict_entries();
     cache_.mark_contents(store);

@@ -4,6 +4,7 @@
 
 #include "runtime/memo/segment_cache.h"
 #include "runtime/memo/shared_segment_cache.h"
+#include "runtime/memo/watched_access_cache.h"
 #include "runtime/native/native_machine.h"
 #include "runtime/translate/translator.h"
 
@@ -12,7 +13,7 @@ namespace heddle::runtime {
 class MemoizingMachine : public NativeMachine {
  public:
   // Until this call the machine is a NativeMachine. The state at the call is position 0.
-  void take_snapshot();
+  void take_snapshot(Detector& detector);
 
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
   bool read_word(uint64_t address, uint32_t size, Word& value) override;
@@ -33,6 +34,7 @@ class MemoizingMachine : public NativeMachine {
  private:
   SegmentCache::Item* find_item(const SegmentKey& key);
   SegmentCache::Item& record_segment(const SegmentKey& key);
+  const SegmentResult& apply_watched_entry(const SegmentEntry& entry);
   const SegmentResult& simulate_system_call(const SegmentResult& result);
   uint64_t get_cache_bytes();
   // Resident memory that evicted entries have left.
@@ -44,6 +46,7 @@ class MemoizingMachine : public NativeMachine {
   VersionedMemory memory_;
   SegmentCache cache_;
   SharedSegmentCache shared_cache_{memory_};
+  std::optional<WatchedAccessCache> watched_accesses_;
   Translator translator_;
   AccessCollector translated_collector_;
   SegmentResult edited_result_;

@@ -149,6 +149,17 @@ void SegmentEntry::apply_outputs(VersionedMemory& memory) const {
   }
 }
 
+void SegmentEntry::prepare_native_run(VersionedMemory& memory) const {
+  const auto log_line = [&](uint64_t address) { memory.write_line(address, Line::fill(0), 0); };
+  for (const LineImage& image : input_lines_) memory.load_page(image.address / kPageSize);
+  for (const PageImage& image : input_pages_) memory.load_page(image.page);
+  for (const LineImage& image : output_lines_) log_line(image.address);
+  for (const PageOutput& output : output_pages_) {
+    for_each_bit(output.bytes.lines,
+                 [&](uint64_t line) { log_line(output.page * kPageSize + line * kLineSize); });
+  }
+}
+
 SegmentEntry::LineView SegmentEntry::view_line(const PageImage& image, uint64_t line) {
   if ((image.bytes.lines >> line & 1) == 0) return {};
   return {image.bytes.get_mask(line), image.content->bytes + line * kLineSize};

@@ -74,6 +74,9 @@ class SegmentEntry {
   const SegmentKey& get_key() const { return key_; }
   bool matches_inputs(const SegmentKey& key, VersionedMemory& memory) const;
   void apply_outputs(VersionedMemory& memory) const;
+  // Loads the inputs and logs the outputs, so that the segment can run untracked and be rolled
+  // back.
+  void prepare_native_run(VersionedMemory& memory) const;
   bool touches_pages(PageRange pages) const;
   const SegmentResult& get_result() const { return result_; }
 

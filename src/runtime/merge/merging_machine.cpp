@@ -150,8 +150,8 @@ void MergingMachine::clear_traces() {
 void MergingMachine::check_accesses(const RaceFilter::Accessor& accessor,
                                     std::span<const PageAccess> accesses) {
   conflict_filter_.add_accesses(accessor, accesses);
-  if (!conflict_filter_.get_suspect_pages().empty()) mark_inexact();
-  conflict_filter_.get_suspect_pages().clear();
+  if (!conflict_filter_.get_suspects().empty()) mark_inexact();
+  conflict_filter_.get_suspects().clear();
 }
 
 // Whether the detector reports a free of an object after a fenced write depends on the order of

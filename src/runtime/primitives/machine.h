@@ -19,6 +19,7 @@ struct SegmentResult {
   bool has_shared_write = false;  // An instrumented write outside the thread's own stack.
   std::span<const PageAccess>
       machine_accesses;  // All reads and writes, if the code was translated.
+  std::span<const WatchedAccess> watched_accesses;  // If the segment is memoized.
 };
 
 // The write of an operation to its object.
@@ -46,6 +47,11 @@ class Machine {
 
   // Lets the host read `range` directly, until the next call of another function.
   virtual void load_memory(AddressRange range) = 0;
+
+  void load_stack(ThreadId thread, const Context& context) {
+    const AddressRange stack = get_stack_range(thread);
+    load_memory({context.rsp, stack.contains(context.rsp) ? stack.end : context.rsp + kMebibyte});
+  }
 
   // `context` is where the thread's last segment ended. Returns 0 for a stack other than its own.
   virtual uint64_t hash_stack_top(ThreadId thread, const Context& context) {

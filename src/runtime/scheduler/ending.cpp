@@ -133,9 +133,7 @@ void describe_final_request(const Scheduler& scheduler, control::ScheduleResult&
 
 control::Stack get_thread_stack(const Scheduler& scheduler, ThreadId thread) {
   const Context& context = scheduler.get_thread(thread).context;
-  const AddressRange stack = get_stack_range(thread);
-  scheduler.get_sync_state().machine.load_memory(
-      {context.rsp, stack.contains(context.rsp) ? stack.end : context.rsp + kMebibyte});
+  scheduler.get_sync_state().machine.load_stack(thread, context);
   return unwind_stack(context).addresses;
 }
 

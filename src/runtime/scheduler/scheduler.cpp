@@ -48,7 +48,7 @@ void Scheduler::start_main(const Context& context) {
 
 void Scheduler::resume_after_rollback() {
   ending_.reset();
-  detector_.clear_suspect_pages();
+  detector_.resume_after_rollback();
 }
 
 control::Step Scheduler::execute_step(ThreadId thread) {
@@ -230,7 +230,9 @@ void Scheduler::run_thread(ThreadId thread, Word reply) {
     const SegmentResult& segment = sync_.machine.run_segment(thread, suspended.context, reply);
     suspended.context = segment.context;
     suspended.request = segment.request;
-    if (is_detecting_) detector_.add_segment(get_accessor(thread), segment.accesses);
+    if (is_detecting_) {
+      detector_.add_segment(get_accessor(thread), segment.accesses, segment.watched_accesses);
+    }
     if (segment.has_shared_write) {
       spins_.note_shared_write(thread);
       sync_.clock.note_change();

@@ -80,6 +80,7 @@ class Scheduler {
   const SuspendedThread& get_thread(ThreadId thread) const { return threads_[thread]; }
   const ThreadSet& get_spinning_threads() const { return spins_.get_spinning_threads(); }
   const PollingLoops& get_polling_loops() const { return polling_loops_; }
+  Detector& get_detector() { return detector_; }
   const Detector& get_detector() const { return detector_; }
   const ScheduleSettings& get_settings() const { return settings_; }
 
@@ -117,7 +118,8 @@ class Scheduler {
   UndoLog& undo_log_;
   SyncState sync_;
   Detector detector_{undo_log_, sync_.happens_before,
-                     [this](ThreadId thread) { return find_context(thread); }};
+                     [this](ThreadId thread) { return find_context(thread); },
+                     std::bind_front(&Machine::load_stack, &sync_.machine)};
   Fairness fairness_{undo_log_};
   PollingLoops polling_loops_{undo_log_, settings_.max_steps};
   SpinDetector spins_{sync_};

@@ -30,11 +30,11 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       obstacle_ = "a program with one thread";
     } else if (machine_.get_snapshot_obstacle() != nullptr) {
       obstacle_ = machine_.get_snapshot_obstacle();
-    } else if (has_suspect_pages()) {
+    } else if (has_unwatched_suspects()) {
       obstacle_ = kSuspectedFinding;
     }
     first_step_ = scheduler_.get_progress().step_count;
-    machine_.take_snapshot();
+    machine_.take_snapshot(scheduler_.get_detector());
     machine_.record_first_arrival(scheduler_.get_thread(0).request);
     undo_log_.start_logging();
     begin_step();
@@ -54,13 +54,17 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     merge_policy_.add_schedule(end_step - std::min(step, end_step),
                                __builtin_ia32_rdtsc() - start_ticks);
     previous_prefix_ = request.sample.depth != 0 ? result.sampled_prefix : prefix;
-    if (has_suspect_pages()) request_replay(kSuspectedFinding, result);
+    if (!has_unwatched_suspects() || result.summary.status == control::ScheduleStatus::kNeedsReplay)
+      return;
+    if (!watch_suspects()) return request_replay(kSuspectedFinding, result);
+    execute_schedule(0, prefix, request, result = {});
+    if (has_unwatched_suspects()) request_replay(kSuspectedFinding, result);
   }
 
   void begin_step() override {
     // A schedule that shares a suspect access must execute it again, to be suspected too.
     // Nor can a schedule continue from the end of another.
-    if (has_suspect_pages() || scheduler_.has_ended() ||
+    if (has_unwatched_suspects() || scheduler_.has_ended() ||
         first_step_ + checkpoints_.size() != scheduler_.get_progress().step_count) {
       return;
     }
@@ -71,6 +75,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   using Mode = MergingMachine::Mode;
 
   static constexpr const char* kSuspectedFinding = "a possible data race or use after free";
+
+  static constexpr uint64_t kMaxWatchedGranuleCount = kMebibyte / kGranuleSize;
 
   struct Checkpoint {
     UndoLog::Position host_position;
@@ -85,8 +91,18 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     return result.summary.status == control::ScheduleStatus::kExecuted && result.findings.empty();
   }
 
-  bool has_suspect_pages() const {
-    return !scheduler_.get_detector().get_unwatched_suspect_pages().empty();
+  bool has_unwatched_suspects() const {
+    return !scheduler_.get_detector().get_unwatched_suspects().empty();
+  }
+
+  // Of the accesses before the snapshot, only a free can be part of a finding.
+  bool watch_suspects() {
+    Detector& detector = scheduler_.get_detector();
+    const GranuleSet suspects = detector.get_unwatched_suspects();
+    if (detector.get_watched_granules().size() + suspects.size() > kMaxWatchedGranuleCount)
+      return false;
+    return_to_step(0);
+    return detector.watch_granules(suspects);
   }
 
   void maintain_caches() {
@@ -120,7 +136,9 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     set_mode(is_merging_ ? Mode::kRecord : Mode::kOff);
     finish_schedule(scheduler_, prefix, request, *this, result);
     result.summary.is_reused = machine_.get_reuse_count() != reuse_count;
-    if (has_passed(result) && !has_suspect_pages()) machine_.certify_recorded_trace();
+    if (has_passed(result) && !scheduler_.get_detector().has_suspect_access()) {
+      machine_.certify_recorded_trace();
+    }
   }
 
   void set_mode(Mode mode) {

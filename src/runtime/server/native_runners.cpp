@@ -37,7 +37,7 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
     result.summary.modified_files = machine_.has_modified_files();
   }
 
-  const Detector& get_detector() const { return scheduler_.get_detector(); }
+  Detector& get_detector() { return scheduler_.get_detector(); }
 
  protected:
   const Context start_;
@@ -55,7 +55,7 @@ class DebugRunner final : public SingleScheduleRunner<DebugMachine> {
                     control::ScheduleResult& result) override {
     for (uint64_t address : request.watched_addresses) {
       if (kGuestMemory.contains(address)) {
-        page_tracker->watch_page(address / kPageSize);
+        get_detector().watch_page(address / kPageSize);
       }
     }
     SingleScheduleRunner::run_schedule(prefix, request, result);
@@ -84,7 +84,7 @@ class ReplayRunner final : public ScheduleRunner {
   void run_schedule(const Prefix& prefix, const control::BatchRequest& request,
                     control::ScheduleResult& result) override {
     bool is_rerun = std::exchange(pending_rerun_, std::nullopt) == prefix;
-    if (!is_rerun && watched_pages_.size() > kMaxRetainedPageCount) set_watched_pages({});
+    if (!is_rerun && watched_pages_.size() > kMaxRetainedPageCount) watched_pages_.clear();
     while (true) {
       ChildReport report = run_child(prefix, request);
       result = std::move(report.result);
@@ -94,9 +94,8 @@ class ReplayRunner final : public ScheduleRunner {
         result.detail = "two runs of the schedule access different memory";
         return;
       }
-      std::vector<uint64_t>& pages = report.suspect_pages;
-      pages.insert(pages.end(), watched_pages_.begin(), watched_pages_.end());
-      set_watched_pages(std::move(pages));
+      watched_pages_.insert(watched_pages_.end(), report.suspect_pages.begin(),
+                            report.suspect_pages.end());
       if (result.summary.modified_files) {
         result.summary.status = control::ScheduleStatus::kNeedsRerun;
         pending_rerun_ = prefix;
@@ -115,12 +114,6 @@ class ReplayRunner final : public ScheduleRunner {
 
     void visit_fields(auto& visit) { visit(result, suspect_pages); }
   };
-
-  void set_watched_pages(std::vector<uint64_t> pages) {
-    for (uint64_t page : watched_pages_) page_tracker->statuses[page].is_watched = false;
-    watched_pages_ = std::move(pages);
-    for (uint64_t page : watched_pages_) page_tracker->watch_page(page);
-  }
 
   ChildReport run_child(const Prefix& prefix, const control::BatchRequest& request) {
     int sockets[2] = {-1, -1};
@@ -156,9 +149,12 @@ class ReplayRunner final : public ScheduleRunner {
     call_kernel(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
     start_watchdog();
     ChildReport report;
+    Detector& detector = child_runner_.get_detector();
+    for (uint64_t page : watched_pages_) detector.watch_page(page);
     child_runner_.run_schedule(prefix, request, report.result);
-    const std::set<uint64_t>& pages = child_runner_.get_detector().get_unwatched_suspect_pages();
-    report.suspect_pages.assign(pages.begin(), pages.end());
+    for (const auto& [page, granules] : detector.get_unwatched_suspects().get_granules_by_page()) {
+      report.suspect_pages.push_back(page);
+    }
     exit_process(control::send_message(control::kControlDescriptor, report) ? 0 : 1);
   }
 

@@ -19,6 +19,7 @@ class UndoLog {
 
   // Changes made before this call cannot be undone.
   void start_logging() { is_logging_ = true; }
+  bool is_logging() const { return is_logging_; }
 
   // Returns `value` for modification.
   template <typename Type>
