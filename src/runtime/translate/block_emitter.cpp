@@ -151,7 +151,7 @@ class BlockEmitter {
   void emit_callback(size_t index) {
     const PlannedInstruction& planned = plan_.instructions[index];
     const Instruction& instruction = *planned.instruction;
-    if (instruction.is_guessed_callback()) {
+    if (!planned.is_straight()) {
       hot_.emit_bytes(
           {0x48, 0x83, 0xfe, static_cast<uint8_t>(instruction.callback->size)});  // cmp rsi
       cache_.emit_exit({TranslatorExit::Kind::kLink, instruction.target,
@@ -172,7 +172,7 @@ class BlockEmitter {
     int8_t count = 0;
     for (counted_end_ = index; counted_end_ < plan_.instructions.size(); ++counted_end_) {
       const Instruction& instruction = *plan_.instructions[counted_end_].instruction;
-      if (counted_end_ != index && !instruction.is_straight()) break;
+      if (counted_end_ != index && !plan_.instructions[counted_end_].is_straight()) break;
       if (instruction.flow == Flow::kCallback) ++count;
     }
     hot_.emit_operation(kSubtract, to_memory(get_control_block().access_budget), count, 8);

@@ -35,7 +35,9 @@ class MarkPlanner {
 
   void plan_instruction(PlannedInstruction& planned) {
     const Instruction& instruction = *planned.instruction;
-    if (!instruction.is_straight()) announced_.clear();
+    planned.is_guess_proven =
+        instruction.is_guessed_callback() && values_.get_value(kRsi) == instruction.callback->size;
+    if (!planned.is_straight()) announced_.clear();
     if (instruction.flow == Flow::kCallback) {
       const AccessCallback& callback = *instruction.callback;
       const Access access{values_.get_value(kRdi), callback.size, &planned.marks[0]};

@@ -17,6 +17,15 @@ struct PlannedInstruction {
   bool is_branch_taken = false;
   // For a branch or jump: its target is the instruction at BlockPlan::loop_index.
   bool closes_loop = false;
+  // For a guessed callback: the path has set rsi to its size.
+  bool is_guess_proven = false;
+
+  // Whether translated code cannot leave the block here.
+  bool is_straight() const {
+    return instruction->flow == Flow::kNext ||
+           (instruction->flow == Flow::kCallback &&
+            (is_guess_proven || !instruction->is_guessed_callback()));
+  }
 };
 
 struct BlockPlan {

@@ -213,6 +213,11 @@ void add_value_operation(const DecodedInstruction& decoded, Instruction& instruc
     instruction.immediate = decoded.mnemonic << 16 | destination.size << 8 | source.size;
     return;
   }
+  if (is_move && is_immediate && destination.size == 32 && instruction.destination != kNoRegister) {
+    instruction.value_operation = ValueOperation::kMove;
+    instruction.immediate &= UINT32_MAX;
+    return;
+  }
   if (destination.size != 64 || decoded.address_width != 64) return;
   static constexpr std::pair<ZydisMnemonic, ValueOperation> kOperations[] = {
       {ZYDIS_MNEMONIC_MOV, ValueOperation::kMove},

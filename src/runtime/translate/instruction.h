@@ -87,10 +87,6 @@ struct Instruction {
   std::span<const MemoryOperand> get_operands() const { return {operands.data(), operand_count}; }
   // The callback applies only if rsi is its size. Otherwise execution continues at `target`.
   bool is_guessed_callback() const { return flow == Flow::kCallback && target != 0; }
-  // Whether translated code cannot leave the block here.
-  bool is_straight() const {
-    return flow == Flow::kNext || (flow == Flow::kCallback && target == 0);
-  }
   bool falls_through() const {
     return flow == Flow::kNext || flow == Flow::kBranch || flow == Flow::kCallback ||
            flow == Flow::kHelper || flow == Flow::kRepeatedString;

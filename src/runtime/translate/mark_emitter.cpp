@@ -18,28 +18,29 @@ class MarkEmitter {
   void emit_all(uint8_t marks) {
     const bool saves_flags = (dead_state_ & kAllFlags) != kAllFlags;
     if (saves_flags) emit_flag_save();
-    address_ = allocate_register();
-    temporary_ = allocate_register();
-    emit_address();
     if (operand_.size <= 8 && std::has_single_bit(operand_.size)) {
       emit_checked_update(marks);
     } else {
       emit_unconditional_update(marks);
     }
-    for (Register reg : {address_, temporary_}) {
-      if ((dead_state_ & to_state(reg)) == 0) cache_.hot.emit_load(reg, get_save_slot(reg));
-    }
     if (saves_flags) emit_flag_restore();
   }
 
  private:
-  Register allocate_register() {
-    const StateSet available = 0xffff & ~(to_state(kRsp) | to_state(address_));
+  // Takes no register of the operand, so its address stays available.
+  Register allocate_register(Assembler& assembler) const {
+    const StateSet available =
+        0xffff & ~(to_state(kRsp) | to_state(address_) | to_state(temporary_) |
+                   to_state(operand_.memory.base) | to_state(operand_.memory.index));
     const StateSet dead = available & dead_state_;
     const auto reg =
         static_cast<Register>(std::bit_width(dead != 0 ? dead : available & 0xfff) - 1);
-    if (dead == 0) cache_.hot.emit_store(get_save_slot(reg), reg);
+    if (dead == 0) assembler.emit_store(get_save_slot(reg), reg);
     return reg;
+  }
+
+  void release_register(Assembler& assembler, Register reg) const {
+    if ((dead_state_ & to_state(reg)) == 0) assembler.emit_load(reg, get_save_slot(reg));
   }
 
   void emit_flag_save() {
@@ -58,41 +59,48 @@ class MarkEmitter {
     hot.emit_load(kRax, get_save_slot(kRax));
   }
 
-  void emit_address() {
-    Assembler& hot = cache_.hot;
+  void load_address(Assembler& assembler) {
+    address_ = allocate_register(assembler);
     if (operand_.absolute_address != 0) {
-      hot.emit_move_immediate(address_, operand_.absolute_address);
+      assembler.emit_move_immediate(address_, operand_.absolute_address);
     } else {
-      hot.emit_load_address(address_, operand_.memory);
+      assembler.emit_load_address(address_, operand_.memory);
     }
     if (operand_.is_thread_local)
-      hot.emit_add(address_, to_memory(get_control_block().thread_pointer));
+      assembler.emit_add(address_, to_memory(get_control_block().thread_pointer));
   }
 
   // Skips the update if the bytes have the marks already. Stack slots and globals nearly always do,
   // so their update is out of line.
   void emit_checked_update(uint8_t marks) {
     Assembler& hot = cache_.hot;
-    const bool is_repeated = operand_.absolute_address != 0 || operand_.is_thread_local ||
-                             (operand_.memory.base == kRsp && operand_.memory.index == kNoRegister);
+    Assembler& cold = cache_.cold;
+    const bool is_static = operand_.absolute_address != 0 || operand_.is_thread_local;
+    const bool is_repeated =
+        is_static || (operand_.memory.base == kRsp && operand_.memory.index == kNoRegister);
+    temporary_ = allocate_register(hot);
+    if (is_static) load_address(hot);
     emit_missing_marks(hot, 0, operand_.size, marks);
+    const uint64_t branch = hot.emit_branch(is_repeated ? kNotZero : kZero, cold.get_address());
+
+    Assembler& update = is_repeated ? cold : hot;
+    if (!is_static) load_address(update);
+    emit_update(update, 0, operand_.size, marks);
+    emit_flags(update);
+    if (!is_static) release_register(update, address_);
     if (is_repeated) {
-      Assembler& cold = cache_.cold;
-      hot.emit_branch(kNotZero, cold.get_address());
-      emit_update(cold, 0, operand_.size, marks);
-      emit_flags(cold);
-      cold.emit_branch(kNotZero, hot.get_address());
+      cold.emit_jump(hot.get_address());
     } else {
-      const uint64_t skip = hot.emit_branch(kZero, 0);
-      emit_update(hot, 0, operand_.size, marks);
-      emit_flags(hot);
-      Assembler::patch_jump(skip, hot.emit_branch(kZero, cache_.cold.get_address()));
+      Assembler::patch_jump(branch, hot.get_address());
     }
-    emit_page_touch();
+    if (is_static) release_register(hot, address_);
+    release_register(hot, temporary_);
   }
 
   void emit_unconditional_update(uint8_t marks) {
     Assembler& hot = cache_.hot;
+    temporary_ = allocate_register(hot);
+    load_address(hot);
     for (int32_t offset = 0; offset < operand_.size;) {
       const uint32_t size = std::min(std::bit_floor<uint32_t>(operand_.size - offset), 8U);
       emit_missing_marks(hot, offset, size, marks);
@@ -100,12 +108,14 @@ class MarkEmitter {
       offset += static_cast<int32_t>(size);
     }
     emit_flags(hot);
-    hot.emit_branch(kZero, cache_.cold.get_address());
-    emit_page_touch();
+    release_register(hot, address_);
+    release_register(hot, temporary_);
   }
 
   Memory get_shadow_operand(int32_t offset) const {
-    return {.base = address_, .displacement = offset, .is_shadow = true};
+    Memory shadow = address_ != kNoRegister ? Memory{address_, offset} : operand_.memory;
+    shadow.is_shadow = true;
+    return shadow;
   }
 
   // Leaves the marks that the bytes lack in the temporary register, and sets the zero flag if none.
@@ -128,19 +138,23 @@ class MarkEmitter {
     assembler.emit_or(get_shadow_operand(offset), temporary_, size);
   }
 
-  // Flags the line, leaves the page number in the address register, and tests the page's flag.
+  // Flags the line, and touches the page unless it has its flag. Changes the address register.
   void emit_flags(Assembler& assembler) const {
     assembler.emit_shift_right(address_, 6);
     assembler.emit_store_immediate({address_}, 1, 1);
     assembler.emit_shift_right(address_, 6);
     assembler.emit_operation(kCompare, {address_}, 0, 1);
-  }
 
-  void emit_page_touch() {
     Assembler& cold = cache_.cold;
+    const bool is_cold = &assembler == &cold;
+    const uint64_t branch = assembler.emit_branch(is_cold ? kNotZero : kZero, cold.get_address());
     cold.emit_store(to_memory(get_control_block().helper_argument), address_);
     CodeCache::emit_helper_call(cold, cache_.touch_page_function);
-    cold.emit_jump(cache_.hot.get_address());
+    if (is_cold) {
+      Assembler::patch_jump(branch, cold.get_address());
+    } else {
+      cold.emit_jump(branch);
+    }
   }
 
   CodeCache& cache_;
