@@ -24,3 +24,8 @@ The first version plotted the difference between consecutive one-second samples.
 on synthetic data. On a real run with 2 cores it showed spikes of 65,000 schedules/s between zeros,
 at a true rate near 8,000, because each core stores a chunk about every 8 s. It now plots a 16 s
 moving average.
+
+## Scale
+
+With synthetic data (`build/tests/synthetic_reports TEXT serve`), headless Chromium shows a run of 50
+programs, or 1,000 workers, within 0.2 to 0.6 s of navigation, on 2 shared AMD EPYC cores.

@@ -22,7 +22,8 @@ command that occupies every core, so the server stops and seals it first, and `r
 
 ## Start-up time
 
-Medians of three alternating series of 21 runs, new data directory, idle 32-core AMD EPYC virtual machine:
+Wall time of `heddle run -- ./counter 2 2` (32 schedules) in a new data directory; an existing one saves about 20 ms.
+Medians of three alternating series of 21 runs, on an idle 32-core AMD EPYC virtual machine, restricted with `taskset`:
 
 | Commit | 2 cores | 32 cores |
 |---|---|---|

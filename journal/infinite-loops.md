@@ -39,3 +39,15 @@ proven. No verdict was wrong, and a test with the default limit would only have 
 A loop with a counter never repeats and still runs to the limit. Under `auto` that segment is memoized like
 any other, so the cost is per distinct input and not per schedule: at a limit of 100 million accesses, 36
 hanging schedules of 125 took 0.95 s of CPU time in total, and one replay of such a schedule about 0.28 s.
+
+## Cost of hangs
+
+Two threads do 10 atomic operations each, and 6 of the 420 schedules traverse a cyclic list forever.
+The figures are the `cpu_seconds` of one `heddle run --jobs 1` each, on an AMD EPYC core.
+
+| Work per operation | Executor | Without hangs | With hangs |
+|---|---|---|---|
+| 1.5 million updates | `auto` | 6.98 | 6.95 |
+| 1.5 million updates | `replay` | 82.3 | 84.1 |
+| None | `auto` | 0.05 | 0.17 |
+| None | `replay` | 0.96 | 1.30 |

@@ -57,3 +57,8 @@ Both overstated the ratio.
   compare-exchange recomputes the chained checksum. Native runs are now pinned to one core.
 - Pinning through Python's `preexec_fn` replaces `vfork` by `fork`, and charged about 5 ms to each
   run. It showed because programs with no data took 6 to 9 ms. The child now inherits the affinity.
+
+## The skew of `failover`
+
+In `failover_2`, the root's subtrees have from 20 to 4,793,908 schedules. Its root schedules
+have 18 to 38 switch points; those of the other nightly programs have 108 to 1,431.
