@@ -37,3 +37,27 @@ One wrong guess: under `max_switches` the last level is known from its parents, 
 The counts were right, and the time for `lease_table` was 1.1 core-seconds against a true 219. Nearly
 all schedules are on the last level, and there they cost 7 ms instead of 37 µs. The estimator now
 runs a sample of that level too and weights each level's cost by its size, which gives 634.
+
+## Counts of the full-size trees
+
+`heddle estimate --jobs 2` of release e4369ce ran twice on each configuration with a known count.
+
+| Configurations with a known count | Source of the count |
+|---|---|
+| All 12 of `bench.toml` | A complete run |
+| The 30 of `nightly.toml` with `max_switches` | Running every schedule that has children |
+| 5 of the other 20, one per program | A complete run at the smallest data size |
+
+All 94 estimates of these 47 lay between 0.87 and 1.08 times the true count. The 35 nightly counts
+range from 9.1 to 13.6 million.
+
+## The cost of a schedule
+
+Release e4369ce timed the probes, which gave 1 to 5.3 times the CPU time of a complete run on 8 cores.
+Consecutive probes share almost no prefix, so each restores and executes more than a worker does, and
+the one-time translation was multiplied by the tree's size. The cost now comes from short walks, in
+CPU time, with the warm-up counted once per core. [The manual](../docs/estimation.md#accuracy) has the result.
+
+That leaves programs whose segment cache fills over minutes. On 8 cores, `log_append` runs 209
+schedules/s in its first 3% and averages 5.8 core-ms, about 1,400/s. No measurement of a few seconds
+sees that, and we do not extrapolate, because the cost of a program whose work never repeats does not fall.

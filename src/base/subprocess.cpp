@@ -12,7 +12,6 @@
 #include "base/file.h"
 
 namespace heddle {
-namespace {
 
 std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
   std::vector<char*> pointers;
@@ -21,8 +20,6 @@ std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
   pointers.push_back(nullptr);
   return pointers;
 }
-
-}  // namespace
 
 pid_t spawn_process(const ProcessOptions& options) {
   const std::string& program = options.command.at(0);

@@ -20,6 +20,9 @@ struct ProcessOptions {
   bool starts_session = false;  // Detaches the child from the terminal and its signals.
 };
 
+// Returns a null-terminated array, as execve(2) takes. It points into `strings`.
+std::vector<char*> make_pointer_array(const std::vector<std::string>& strings);
+
 // Starts a child with default signal dispositions and an empty signal mask. Throws Error.
 pid_t spawn_process(const ProcessOptions& options);
 

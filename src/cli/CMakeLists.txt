@@ -1,14 +1,12 @@
 find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
 
 add_executable(heddle
   cluster_commands.cpp command_line.cpp command_support.cpp estimate_command.cpp
   interrupt_handler.cpp main.cpp progress_display.cpp query_commands.cpp replay_command.cpp
   run_commands.cpp submission.cpp)
 target_compile_definitions(heddle PRIVATE HEDDLE_VERSION="${PROJECT_VERSION}")
-# Nothing here is performance-critical, and CLI11 and nlohmann-json are slow to optimize.
+# Nothing here is performance-critical, and CLI11 is slow to optimize.
 target_compile_options(heddle PRIVATE -O0)
 target_link_libraries(heddle PRIVATE
-  heddle_cluster heddle_executor heddle_explorer heddle_suite heddle_web CLI11::CLI11
-  nlohmann_json::nlohmann_json)
+  heddle_cluster heddle_executor heddle_explorer heddle_suite heddle_web CLI11::CLI11)
 target_link_options(heddle PRIVATE LINKER:--as-needed)

@@ -11,7 +11,7 @@
 #include "cluster/local_cluster.h"
 #include "cluster/node.h"
 #include "report/cluster_json.h"
-#include "report/description.h"
+#include "report/cluster_text.h"
 #include "report/text_table.h"
 
 namespace heddle {
@@ -27,31 +27,6 @@ bool is_cluster_available(const ClusterStatus& status) {
       std::ranges::count_if(status.storage_nodes, &StorageStatus::is_serving);
   return 2 * serving_count > status.storage_nodes.size() &&
          std::ranges::any_of(status.coordinators, &CoordinatorStatus::is_ready);
-}
-
-std::string format_cluster_status_text(const ClusterStatus& status) {
-  TextTable rows = {{"NODE", "HEALTH", "DETAILS"}};
-  const auto add_row = [&](const std::string& name, std::string_view health,
-                           const std::string& error, const std::string& load) {
-    rows.push_back({name, std::string(health), error.empty() ? load : error});
-  };
-  for (const StorageStatus& node : status.storage_nodes) {
-    add_row(node.node_name, get_health_name(node), node.error,
-            fmt::format("{} MiB used, {} MiB available", format_count(node.used_bytes >> 20),
-                        format_count(node.available_bytes >> 20)));
-  }
-  for (const CoordinatorStatus& node : status.coordinators) {
-    add_row(
-        node.node_name, get_health_name(node), node.error,
-        node.is_ready ? format_quantity(node.partition_count, "partition") : "waiting for etcd");
-  }
-  for (const WorkerStatus& node : status.workers) {
-    add_row(node.node_name, get_health_name(node.health), node.fault,
-            fmt::format("{} of {} busy, {}/s", node.busy_slot_count,
-                        format_quantity(node.slot_count, "core"),
-                        format_quantity(node.schedules_per_second, "schedule")));
-  }
-  return format_text_table(rows);
 }
 
 }  // namespace
@@ -82,6 +57,18 @@ ExitCode execute_cluster_init(const Arguments& arguments) {
   return ExitCode::kSuccess;
 }
 
+ExitCode execute_cluster_rotate(const Arguments& arguments) {
+  const ClusterConfig config = load_cluster_config(get_cluster_file(arguments));
+  get_cluster_authority(config).discard_certificates();
+  get_etcd_authority(config).discard_certificates();
+  issue_missing_certificates(config);
+  export_bundles(config, config.path.parent_path());
+  print_message(
+      "all certificates are replaced; distribute the new bundles and restart every node, which "
+      "accepts the old certificates until then");
+  return ExitCode::kSuccess;
+}
+
 ExitCode execute_cluster_up(const Arguments& arguments) {
   const ClusterConfig config = start_local_cluster(
       arguments.cluster_directory, arguments.node_counts, arguments.start_timeout_ms);
@@ -96,14 +83,9 @@ ExitCode execute_cluster_down(const Arguments& arguments) {
 }
 
 ExitCode execute_cluster_status(const Arguments& arguments) {
-  const ClusterConfig config = load_cluster_config(get_cluster_file(arguments));
-  auto status = Connection(config).call_client<ClusterStatus>(&Client::get_cluster_status);
-  // Coordinators know only the workers that have contacted them.
-  for (const std::string& name : config.list_node_names(NodeRole::kWorker)) {
-    if (std::ranges::count(status.workers, name, &WorkerStatus::node_name) == 0) {
-      status.workers.push_back({.node_name = name, .health = WorkerHealth::kUnreachable});
-    }
-  }
+  Connection connection(load_cluster_config(get_cluster_file(arguments)));
+  const auto status = await_result<ClusterStatus>(
+      connection.get_loop(), std::bind_front(&Connection::query_cluster_status, &connection));
   print_output(arguments.format == "json" ? format_cluster_status_json(status)
                                           : format_cluster_status_text(status));
   return is_cluster_available(status) ? ExitCode::kSuccess : ExitCode::kUnavailable;

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <charconv>
+#include <set>
 
 #include "base/duration.h"
 #include "base/text.h"
@@ -94,7 +95,7 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     try {
       root_.parse(std::vector(std::make_reverse_iterator(separator), words.rend()));
       if (!command_) throw CLI::RequiredError("A subcommand");
-      if (separator != words.end() && !selected_app_->get_option_no_throw("--env")) {
+      if (separator != words.end() && !apps_with_program_.contains(selected_app_)) {
         throw CLI::ExtrasError(std::vector(separator, words.end()));
       }
     } catch (const CLI::ParseError& error) {
@@ -177,6 +178,7 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
 
   void add_program_options(CLI::App& app, bool includes_tree_limits) {
     ProgramOptions& options = arguments_.suite_options.program;
+    apps_with_program_.insert(&app);
     app.option_defaults()->group("Program options");
     for (const IntegerOption& option : kIntegerOptions) {
       if (!includes_tree_limits && (option.key == "bound" || option.key == "max_switches"))
@@ -351,6 +353,8 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
         cluster, "init", execute_cluster_init,
         "Write the configuration and certificates for a list of hosts",
         {"production host1 host2 host3", "production db1 db2 db3 --workers build1,build2,build3"});
+    CLI::App& rotate = add_command(cluster, "rotate", execute_cluster_rotate,
+                                   "Replace the authorities and all certificates", {"production"});
     CLI::App& up = add_command(cluster, "up", execute_cluster_up,
                                "Start a cluster on this machine, or restart its stopped nodes",
                                {"local --workers 4"});
@@ -359,7 +363,7 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     CLI::App& status =
         add_command(cluster, "status", execute_cluster_status, "Show the health of every node",
                     {"local", "--cluster cluster.toml --format json"});
-    for (CLI::App* app : {&init, &up, &down, &status}) {
+    for (CLI::App* app : {&init, &rotate, &up, &down, &status}) {
       add_string_option(*app, "DIR", "", "The directory of cluster.toml",
                         arguments_.cluster_directory)
           ->required(app != &status);
@@ -399,6 +403,7 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
   Arguments& arguments_;
   CLI::App root_{"Runs every thread interleaving of a C or C++ test, up to a preemption bound.",
                  "heddle"};
+  std::set<const CLI::App*> apps_with_program_;  // Those that accept -- PROGRAM [ARGS...].
   CLI::App* selected_app_ = nullptr;
   Command command_ = nullptr;
 };

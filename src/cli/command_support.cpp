@@ -35,12 +35,18 @@ void print_message(std::string_view message) {
   std::fprintf(stderr, "heddle: %s\n", escape_terminal_lines(message).c_str());
 }
 
+bool is_unused_data_directory(const Arguments& arguments) {
+  return arguments.cluster_file.empty() &&
+         !std::filesystem::exists(std::filesystem::path(arguments.data_directory) /
+                                  kMetadataFileName);
+}
+
 Connection open_connection(const Arguments& arguments) {
   if (!arguments.cluster_file.empty()) {
     return Connection(load_cluster_config(arguments.cluster_file));
   }
   const std::filesystem::path directory = arguments.data_directory;
-  if (!arguments.run_id.empty() && !std::filesystem::exists(directory / kMetadataFileName)) {
+  if (!arguments.run_id.empty() && is_unused_data_directory(arguments)) {
     throw Error(ErrorCode::kNotFound,
                 fmt::format("run {} does not exist: {} holds no runs; give the run's --data-dir or "
                             "--cluster",

@@ -13,6 +13,9 @@ bool print_output(std::string_view text);
 // Writes "heddle: MESSAGE" to standard error, with control characters escaped.
 void print_message(std::string_view message);
 
+// Whether the target is a data directory to which no run was ever submitted.
+bool is_unused_data_directory(const Arguments& arguments);
+
 // Connects to --cluster, or else to the embedded server of --data-dir.
 Connection open_connection(const Arguments& arguments);
 

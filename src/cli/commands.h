@@ -29,6 +29,7 @@ ExitCode execute_estimate(const Arguments& arguments);
 
 // cluster_commands.cpp
 ExitCode execute_cluster_init(const Arguments& arguments);
+ExitCode execute_cluster_rotate(const Arguments& arguments);
 ExitCode execute_cluster_up(const Arguments& arguments);
 ExitCode execute_cluster_down(const Arguments& arguments);
 ExitCode execute_cluster_status(const Arguments& arguments);

@@ -1,72 +1,89 @@
 #include <fmt/core.h>
 
-#include <atomic>
-#include <cmath>
-#include <future>
-#include <nlohmann/json.hpp>
+#include <algorithm>
 
-#include "base/duration.h"
+#include "base/clock.h"
+#include "base/parallel.h"
 #include "base/text.h"
 #include "cli/command_support.h"
 #include "cli/commands.h"
 #include "executor/factory.h"
-#include "explorer/estimator.h"
-#include "report/description.h"
-#include "report/text_table.h"
+#include "explorer/schedule_cost.h"
+#include "report/estimate_report.h"
 
 namespace heddle {
 namespace {
 
-constexpr double kSecondsPerHour = 3600;
+// The count takes at most 1.5 times its budget, and the cost gets the rest.
+constexpr int64_t kCountBudgetMs = 4'000;
+constexpr int64_t kProgramBudgetMs = 8'500;
 
-struct ProgramEstimate {
-  std::string name;
-  TreeLimits limits;
+struct Measurement {
   TreeEstimate tree;
+  ScheduleCost cost;
 };
 
-struct SuiteEstimate {
-  std::vector<ProgramEstimate> programs;
-  uint32_t core_count = 0;
-  int64_t available_time_ms = 0;
+Measurement measure_program(Executor& executor, const TreeLimits& limits, uint64_t seed) {
+  const int64_t start_time_us = get_steady_time_us();
+  const auto get_cpu_seconds = [&, start_us = get_thread_cpu_time_us()] {
+    return executor.get_cpu_seconds() +
+           1e-6 * static_cast<double>(get_thread_cpu_time_us() - start_us);
+  };
+  TreeEstimate tree = estimate_tree(executor, limits, {kCountBudgetMs, seed});
+  const int64_t remaining_ms = kProgramBudgetMs - (get_steady_time_us() - start_time_us) / 1000;
+  const ScheduleCost cost = measure_schedule_cost(
+      executor, limits, tree, {.time_budget_ms = remaining_ms, .get_cpu_seconds = get_cpu_seconds});
+  return {std::move(tree), cost};
+}
 
-  double get_core_seconds() const {
-    double total = 0;
-    for (const auto& program : programs) total += program.tree.get_core_seconds(program.limits);
-    return total;
+// Each core that works on the program warms up. A core joins only if that much work remains.
+TreeEstimate merge_measurements(std::span<const Measurement> measurements, const TreeLimits& limits,
+                                double max_core_count) {
+  std::vector<TreeEstimate> trees;
+  ScheduleCost mean;
+  for (const auto& [tree, cost] : measurements) {
+    trees.push_back(tree);
+    mean.seconds_per_schedule +=
+        cost.seconds_per_schedule / static_cast<double>(measurements.size());
+    mean.warm_up_seconds += cost.warm_up_seconds / static_cast<double>(measurements.size());
   }
-};
+  TreeEstimate merged = merge_estimates(trees);
+  const double schedule_count = merged.get_schedule_count(limits);
+  const double warm_up_seconds =
+      std::clamp(schedule_count * mean.seconds_per_schedule, mean.warm_up_seconds,
+                 max_core_count * mean.warm_up_seconds);
+  merged.core_seconds_per_schedule = mean.seconds_per_schedule + warm_up_seconds / schedule_count;
+  return merged;
+}
 
-// Probes on this machine, with `thread_count` executors at a time.
-std::vector<ProgramEstimate> estimate_programs(const Submission& submission, size_t thread_count) {
+// Probes on this machine, for a run on `core_count` cores.
+std::vector<ProgramEstimate> estimate_programs(const Submission& submission, uint32_t core_count) {
+  const size_t thread_count = std::min(core_count, get_default_job_count());
   const std::vector<SubmittedProgram>& programs = submission.programs;
   const size_t seed_count = std::max<size_t>(thread_count / programs.size(), 1);
   const ExecutorKind kind =
       submission.options.use_replay_executor ? ExecutorKind::kReplay : ExecutorKind::kAuto;
   const TemporaryDirectory work_directory;
-  std::vector<TreeEstimate> trees(programs.size() * seed_count);
-  std::atomic<size_t> next_index = 0;
-  const auto probe_trees = [&] {
-    for (size_t index = next_index++; index < trees.size(); index = next_index++) {
-      const SubmittedProgram& program = programs[index / seed_count];
-      try {
-        trees[index] =
-            estimate_tree(*create_executor(program.program, kind, work_directory.get_path()),
-                          program.limits, {.seed = index % seed_count});
-      } catch (const Error& error) {
-        next_index = trees.size();
-        throw Error(error.get_code(), "program " + quote_text(program.name) + ": " + error.what());
-      }
+  std::vector<Measurement> measurements(programs.size() * seed_count);
+  run_in_parallel(measurements.size(), thread_count, [&](size_t index) {
+    const SubmittedProgram& program = programs[index / seed_count];
+    try {
+      measurements[index] =
+          measure_program(*create_executor(program.program, kind, work_directory.get_path()),
+                          program.limits, index % seed_count);
+    } catch (const Error& error) {
+      throw Error(error.get_code(), "program " + quote_text(program.name) + ": " + error.what());
     }
-  };
-  std::vector<std::future<void>> threads(thread_count);
-  for (auto& thread : threads) thread = std::async(std::launch::async, probe_trees);
-  for (auto& thread : threads) thread.get();
+  });
 
+  const double cores_per_program = std::max(1.0, core_count / static_cast<double>(programs.size()));
   std::vector<ProgramEstimate> estimates;
   for (const SubmittedProgram& program : programs) {
-    const auto program_trees = std::span(trees).subspan(estimates.size() * seed_count, seed_count);
-    estimates.push_back({program.name, program.limits, merge_estimates(program_trees)});
+    const auto program_measurements =
+        std::span(measurements).subspan(estimates.size() * seed_count, seed_count);
+    estimates.push_back(
+        {program.name, program.limits,
+         merge_measurements(program_measurements, program.limits, cores_per_program)});
   }
   return estimates;
 }
@@ -87,72 +104,6 @@ uint32_t get_target_core_count(const Arguments& arguments) {
   return core_count;
 }
 
-std::string format_estimated_count(const TreeEstimate& tree, const TreeLimits& limits) {
-  const double count = tree.get_schedule_count(limits);
-  const std::string qualifier = tree.is_lower_bound ? "over " : (tree.is_exact ? "" : "about ");
-  return qualifier +
-         (count < 1e15 ? format_count(std::llround(count)) : fmt::format("{:.1e}", count));
-}
-
-std::string format_wall_time(double seconds) {
-  constexpr double kSecondsPerCentury = 36'500 * 24 * kSecondsPerHour;
-  return seconds > kSecondsPerCentury ? "over 100 years"
-                                      : format_duration(std::llround(seconds * 1000));
-}
-
-std::string format_estimate_text(const SuiteEstimate& suite) {
-  TextTable rows = {{"PROGRAM", "LIMITS", "SCHEDULES", "CORE-HOURS", "WALL TIME"}};
-  const double available_core_seconds = suite.available_time_ms / 1000.0 * suite.core_count;
-  std::string warnings;
-  for (const auto& [name, limits, tree] : suite.programs) {
-    for (TreeLimits row{0, limits.max_switches}; row.bound <= limits.bound; ++row.bound) {
-      const double core_seconds = tree.get_core_seconds(row);
-      rows.push_back({name, describe_limits(row), format_estimated_count(tree, row),
-                      fmt::format("{:.3g}", core_seconds / kSecondsPerHour),
-                      format_wall_time(core_seconds / suite.core_count)});
-    }
-    if (tree.get_core_seconds(limits) > available_core_seconds) {
-      warnings += fmt::format(
-          "{}: {}\n", escape_terminal_text(name),
-          describe_oversized_tree(find_fitting_limits(tree, limits, available_core_seconds)));
-    }
-  }
-  return fmt::format("{}\nTotal: {:.3g} core-hours, {} on {}; the time limit is {}.\n{}",
-                     format_text_table(rows), suite.get_core_seconds() / kSecondsPerHour,
-                     format_wall_time(suite.get_core_seconds() / suite.core_count),
-                     format_quantity(suite.core_count, "core"),
-                     format_duration(suite.available_time_ms), warnings);
-}
-
-nlohmann::ordered_json convert_estimate(const TreeEstimate& tree, const TreeLimits& limits) {
-  const double count = std::round(tree.get_schedule_count(limits));
-  nlohmann::ordered_json object = {{"bound", limits.bound},
-                                   {"schedule_count", count},
-                                   {"core_hours", tree.get_core_seconds(limits) / kSecondsPerHour}};
-  if (count < 1e15) object["schedule_count"] = static_cast<uint64_t>(count);
-  return object;
-}
-
-std::string format_estimate_json(const SuiteEstimate& suite) {
-  using Json = nlohmann::ordered_json;
-  Json document = {{"format_version", 1},
-                   {"core_count", suite.core_count},
-                   {"core_hours", suite.get_core_seconds() / kSecondsPerHour},
-                   {"wall_seconds", suite.get_core_seconds() / suite.core_count}};
-  for (const auto& [name, limits, tree] : suite.programs) {
-    Json program = {{"name", name},
-                    {"max_switches", limits.max_switches ? Json(*limits.max_switches) : Json()},
-                    {"is_exact", tree.is_exact},
-                    {"is_lower_bound", tree.is_lower_bound}};
-    program.update(convert_estimate(tree, limits));
-    for (uint32_t bound = 0; bound <= limits.bound; ++bound) {
-      program["bounds"].push_back(convert_estimate(tree, {bound, limits.max_switches}));
-    }
-    document["programs"].push_back(program);
-  }
-  return document.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
-}
-
 }  // namespace
 
 ExitCode execute_estimate(const Arguments& arguments) {
@@ -160,7 +111,7 @@ ExitCode execute_estimate(const Arguments& arguments) {
   check_machine_support();
   const uint32_t core_count = get_target_core_count(arguments);
   const SuiteEstimate suite{
-      .programs = estimate_programs(submission, std::min(core_count, get_default_job_count())),
+      .programs = estimate_programs(submission, core_count),
       .core_count = core_count,
       .available_time_ms = submission.options.deadline_ms.value_or(kDefaultFinishHorizonMs)};
   print_output(arguments.format == "json" ? format_estimate_json(suite)

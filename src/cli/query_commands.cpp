@@ -1,13 +1,9 @@
 // The commands that only read runs.
-#include <fmt/chrono.h>
-
-#include "base/text.h"
 #include "cli/command_support.h"
 #include "cli/commands.h"
 #include "cluster/credentials.h"
 #include "report/cluster_json.h"
-#include "report/description.h"
-#include "report/text_table.h"
+#include "report/cluster_text.h"
 #include "web/client_views.h"
 
 namespace heddle {
@@ -28,19 +24,6 @@ ExitCode print_listing(const Arguments& arguments, ListingKind kind) {
     connection.call_client(&Client::stream_listing, arguments.run_id, request);
   }
   return ExitCode::kSuccess;
-}
-
-std::string format_run_list_text(const std::vector<RunInfo>& runs) {
-  TextTable rows = {{"RUN ID", "SUBMITTED", "SUITE", "STATUS", "SCHEDULES", "BUGS", "LIMITS"}};
-  for (const RunInfo& run : runs) {
-    rows.push_back({run.run_id,
-                    fmt::format("{:%F %R}", fmt::localtime(run.submit_unix_time_ms / 1000)),
-                    run.options.label, std::string(get_status_name(run.get_status())),
-                    run.is_sealed() ? format_count(run.seal.schedule_count) : "-",
-                    run.is_sealed() ? format_count(run.seal.bug_count) : "-",
-                    run.options.sample ? "random samples" : describe_run_limits(run)});
-  }
-  return format_text_table(rows);
 }
 
 }  // namespace
@@ -67,8 +50,10 @@ ExitCode execute_unexplored(const Arguments& arguments) {
 }
 
 ExitCode execute_list(const Arguments& arguments) {
-  const auto runs =
-      open_connection(arguments).call_client<std::vector<RunInfo>>(&Client::list_runs);
+  std::vector<RunInfo> runs;
+  if (!is_unused_data_directory(arguments)) {
+    runs = open_connection(arguments).call_client<std::vector<RunInfo>>(&Client::list_runs);
+  }
   print_output(arguments.format == "json" ? format_run_list_json(runs)
                                           : format_run_list_text(runs));
   return ExitCode::kSuccess;
@@ -83,7 +68,8 @@ ExitCode execute_dashboard(const Arguments& arguments) {
                    get_cluster_authority(config).get_authority_path()};
   }
   Connection connection = open_connection(arguments);
-  serve_dashboard(connection.get_loop(), connection.get_client(), options);
+  serve_dashboard(connection.get_loop(), connection.get_client(),
+                  std::bind_front(&Connection::query_cluster_status, &connection), options);
 }
 
 }  // namespace heddle

@@ -2,7 +2,8 @@
 
 #include "cli/command_support.h"
 #include "cli/commands.h"
-#include "debug/trace.h"
+#include "debug/debugger.h"
+#include "debug/trace_format.h"
 #include "report/description.h"
 #include "schedule/outcome.h"
 
@@ -54,7 +55,7 @@ ExitCode execute_replay(const Arguments& arguments) {
                     ? capture_trace(target.program, prefix)
                     : capture_trace(target.program, prefix, bug->fingerprint);
   check_reproduction(target.reported_bugs, trace.record);
-  print_output(arguments.format == "json" ? format_trace_json(trace) + "\n"
+  print_output(arguments.format == "json" ? format_trace_json(trace)
                                           : format_trace_text(trace, !arguments.shows_all_steps));
   if (arguments.uses_gdb) debug_schedule(target.program, prefix, arguments.gdb_arguments);
   if (trace.record.divergence) return ExitCode::kIncomplete;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/parallel.h"
+#include "base/subprocess.h"
 #include "base/text.h"
 #include "executor/google_test.h"
 
@@ -20,16 +22,31 @@ ScheduleSettings make_schedule_settings(const ProgramOptions& options) {
   return settings;
 }
 
-void add_program(const SuiteProgram& entry, Submission& submission) {
+Program load_entry(const SuiteProgram& entry) {
+  const ProgramOptions& options = entry.options;
+  return load_program({.base_directory = entry.base_directory,
+                       .command = entry.command,
+                       .files = options.files,
+                       .environment = options.environment,
+                       .settings = make_schedule_settings(options),
+                       .suppressions_file = options.suppressions.value(),
+                       .allow_uninstrumented = options.allow_uninstrumented});
+}
+
+// Calls `function`, and adds the position of `entry` in the suite file to its errors.
+void call_with_location(const SuiteProgram& entry, const std::function<void()>& function) {
+  try {
+    function();
+  } catch (const Error& error) {
+    if (entry.location.empty()) throw;
+    throw Error(error.get_code(), fmt::format("{}: program {}: {}", entry.location,
+                                              quote_text(entry.name), error.what()));
+  }
+}
+
+void add_program(const SuiteProgram& entry, Program program, Submission& submission) {
   const ProgramOptions& options = entry.options;
   const TreeLimits limits{static_cast<uint32_t>(options.bound.value()), options.max_switches};
-  Program program = load_program({.base_directory = entry.base_directory,
-                                  .command = entry.command,
-                                  .files = options.files,
-                                  .environment = options.environment,
-                                  .settings = make_schedule_settings(options),
-                                  .suppressions_file = options.suppressions.value(),
-                                  .allow_uninstrumented = options.allow_uninstrumented});
   if (!options.gtest.value()) {
     submission.programs.push_back({entry.name, std::move(program), limits});
     return;
@@ -50,14 +67,15 @@ Submission load_submission(const Suite& suite) {
   options.priority = suite.options.priority.value_or(options.priority);
   options.fail_fast = suite.options.fail_fast.value_or(false);
   options.use_replay_executor = suite.options.executor == "replay";
-  for (const SuiteProgram& entry : suite.programs) {
-    try {
-      add_program(entry, submission);
-    } catch (const Error& error) {
-      if (entry.location.empty()) throw;
-      throw Error(error.get_code(), fmt::format("{}: program {}: {}", entry.location,
-                                                quote_text(entry.name), error.what()));
-    }
+  const std::vector<SuiteProgram>& entries = suite.programs;
+  std::vector<Program> programs(entries.size());
+  run_in_parallel(entries.size(), get_available_core_count(), [&](size_t index) {
+    call_with_location(entries[index], [&] { programs[index] = load_entry(entries[index]); });
+  });
+  for (size_t index = 0; index < entries.size(); ++index) {
+    call_with_location(entries[index], [&] {
+      add_program(entries[index], std::move(programs[index]), submission);
+    });
   }
   return submission;
 }

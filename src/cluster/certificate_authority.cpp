@@ -104,6 +104,12 @@ void sign_certificate(X509* certificate, const std::vector<std::string>& server_
   check_openssl(X509_sign(certificate, issuer_key, EVP_sha256()) > 0);
 }
 
+bool is_issued_by(const std::string& certificate_path, const std::string& authority_key_path) {
+  return X509_verify(read_pem(certificate_path, PEM_read_bio_X509, X509_free).get(),
+                     read_pem(authority_key_path, PEM_read_bio_PrivateKey, EVP_PKEY_free).get()) ==
+         1;
+}
+
 }  // namespace
 
 std::string CertificateAuthority::get_certificate_path(const std::string& name) const {
@@ -140,6 +146,23 @@ void CertificateAuthority::create_certificate(const std::string& name,
   });
   write_pem(get_certificate_path(name), 0644,
             [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
+}
+
+// ca.key stays until it is replaced, so that an interrupted rotation can be repeated.
+void CertificateAuthority::discard_certificates() const {
+  if (!std::filesystem::exists(get_key_path(kAuthorityName))) {
+    throw Error(ErrorCode::kInvalidInput,
+                get_key_path(kAuthorityName) +
+                    " does not exist; name the directory of `heddle cluster init`, not a bundle");
+  }
+  for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+    const std::string name = entry.path().stem();
+    if (entry.path().extension() != ".crt" || name == kAuthorityName) continue;
+    if (!is_issued_by(entry.path(), get_key_path(kAuthorityName))) continue;
+    std::filesystem::remove(get_certificate_path(name));
+    std::filesystem::remove(get_key_path(name));
+  }
+  std::filesystem::remove(get_authority_path());
 }
 
 TlsIdentity CertificateAuthority::load_identity(const std::string& name) const {

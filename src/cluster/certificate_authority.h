@@ -20,6 +20,10 @@ class CertificateAuthority {
   void issue_certificate(const std::string& name, std::string_view role_name,
                          const std::vector<std::string>& server_names) const;
 
+  // Removes the certificates of the authority and of all holders, and the holders' keys, so that
+  // issue_certificate creates a new authority. Throws kInvalidInput if ca.key is absent.
+  void discard_certificates() const;
+
   TlsIdentity load_identity(const std::string& name) const;
 
   // Copies what load_identity(name) reads, and so no other private key.

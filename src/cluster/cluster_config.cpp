@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <set>
 
+#include "base/address.h"
 #include "base/duration.h"
 #include "base/file.h"
 #include "base/subprocess.h"
@@ -27,20 +27,13 @@ bool is_node_name(std::string_view name) {
          name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string::npos;
 }
 
-bool is_address(std::string_view text) {
-  const size_t colon = text.rfind(':');
-  if (colon == std::string::npos) return false;
-  uint16_t port = 0;
-  return std::from_chars(text.begin() + colon + 1, text.end(), port).ptr == text.end() &&
-         port != 0 && is_host_name(text.substr(0, colon));
-}
-
 // The key is required unless it has a default.
 std::string read_address(const TomlTable& table, std::string_view key,
                          const std::optional<std::string>& default_address) {
   const std::optional<std::string> address = table.get_string(key);
   if (!address && default_address) return *default_address;
-  if (!is_address(address.value_or(""))) {
+  const std::optional<NetworkAddress> parsed = parse_network_address(address.value_or(""));
+  if (!parsed || parsed->port == 0) {
     table.throw_error(key, fmt::format("this node needs {} = \"HOST:PORT\"", key));
   }
   return *address;
@@ -116,18 +109,6 @@ uint32_t get_default_job_count() { return std::min(get_available_core_count(), k
 
 std::string_view get_node_role_name(NodeRole role) {
   return kNodeRoleNames.at(static_cast<size_t>(role));
-}
-
-bool is_host_name(std::string_view text) {
-  if (text.starts_with('[')) {
-    return text.ends_with(']') &&
-           text.find_first_not_of("0123456789abcdefABCDEF:.", 1) == text.size() - 1;
-  }
-  return !text.empty() && text[0] != '.' && text[0] != '-' &&
-         std::ranges::all_of(text, [](unsigned char character) {
-           return std::isalnum(character) || character == '.' || character == '-' ||
-                  character == '_';
-         });
 }
 
 const NodeConfig& ClusterConfig::get_node(const std::string& name) const {

@@ -56,7 +56,4 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path);
 // Appends `nodes` to the cluster file, which is created if necessary.
 void add_cluster_nodes(const std::filesystem::path& path, const std::vector<NodeConfig>& nodes);
 
-// Whether `text` is a DNS name, an IPv4 address or a bracketed IPv6 address.
-bool is_host_name(std::string_view text);
-
 }  // namespace heddle

@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "base/address.h"
 #include "base/file.h"
 #include "base/text.h"
 

@@ -1,12 +1,17 @@
 #include "cluster/connection.h"
 
+#include <algorithm>
+
+#include "base/task_scope.h"
 #include "cluster/credentials.h"
 #include "cluster/embedded_server.h"
+#include "cluster/etcd_health.h"
 
 namespace heddle {
 
 Connection::Connection(const ClusterConfig& config)
-    : transport_(loop_, config.get_addresses({NodeRole::kStorage, NodeRole::kCoordinator}),
+    : config_(config),
+      transport_(loop_, config.get_addresses({NodeRole::kStorage, NodeRole::kCoordinator}),
                  get_cluster_authority(config).load_identity(kClientCertificateName)),
       client_(loop_, transport_,
               {.coordinator_names = config.list_node_names(NodeRole::kCoordinator),
@@ -23,5 +28,29 @@ Connection::Connection(std::unique_ptr<EmbeddedSession> session)
                .storage_node_names = {kEmbeddedStorageName},
                // Nothing restarts a dead embedded server during a session.
                .reconnect_timeout_ms = ClientOptions().timeout_ms}) {}
+
+void Connection::query_cluster_status(const Callback<ClusterStatus>& on_status) {
+  if (!config_) return client_.get_cluster_status(on_status);
+  const auto status = std::make_shared<ClusterStatus>();
+  const auto members = std::make_shared<EtcdStatus>();
+  const Callback<> on_part = join_callbacks(2, [=, this](const Result<>&) {
+    status->etcd_members = std::move(*members);
+    // Coordinators know only the workers that have contacted them.
+    for (const std::string& name : config_->list_node_names(NodeRole::kWorker)) {
+      if (std::ranges::count(status->workers, name, &WorkerStatus::node_name) == 0) {
+        status->workers.push_back({.node_name = name, .health = WorkerHealth::kUnreachable});
+      }
+    }
+    on_status(std::move(*status));
+  });
+  const auto store_part = [on_part](auto target) {
+    return [=](auto part) {
+      *target = std::move(part.get_value());
+      on_part(std::monostate());
+    };
+  };
+  client_.get_cluster_status(store_part(status));
+  request_etcd_status(transport_, *config_, store_part(members));
+}
 
 }  // namespace heddle

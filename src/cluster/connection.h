@@ -28,12 +28,16 @@ class Connection {
     });
   }
 
+  // As Client::get_cluster_status, with every node of the cluster file.
+  void query_cluster_status(const Callback<ClusterStatus>& on_status);
+
   // On one machine, makes the run stop if this process dies. A cluster's run continues.
   void attach_run(const std::string& run_id) const {
     if (session_) session_->attach_run(run_id);
   }
 
  private:
+  std::optional<ClusterConfig> config_;  // Either this or session_ is set.
   std::unique_ptr<EmbeddedSession> session_;
   SystemEventLoop loop_;
   GrpcTransport transport_;

@@ -1,5 +1,6 @@
 #include "cluster/credentials.h"
 
+#include "base/address.h"
 #include "rpc/handler_table.h"
 
 namespace heddle {
@@ -7,10 +8,6 @@ namespace {
 
 // Every node serves its metrics under this name, so that one scrape configuration fits all.
 constexpr char kMetricsServerName[] = "metrics.heddle";
-
-std::string get_address_host(const std::string& address) {
-  return address.substr(0, address.rfind(':'));
-}
 
 // Copies the cluster file to `directory` and returns the locations within that bundle.
 ClusterConfig create_bundle(const ClusterConfig& config, const std::filesystem::path& directory) {
@@ -37,9 +34,9 @@ void issue_missing_certificates(const ClusterConfig& config) {
   for (const NodeConfig& node : config.nodes) {
     const std::string_view role_name = get_node_role_name(node.role);
     if (node.role == NodeRole::kEtcd) {
-      etcd_authority.issue_certificate(
-          node.name, role_name,
-          {node.name, get_address_host(node.address), get_address_host(node.peer_address)});
+      etcd_authority.issue_certificate(node.name, role_name,
+                                       {node.name, parse_network_address(node.address).value().host,
+                                        parse_network_address(node.peer_address).value().host});
     } else {
       cluster_authority.issue_certificate(node.name, role_name, {node.name, kMetricsServerName});
     }

@@ -12,14 +12,13 @@
 #include "cluster/cluster_plan.h"
 #include "cluster/connection.h"
 #include "cluster/credentials.h"
+#include "cluster/etcd_health.h"
 #include "cluster/pid_file.h"
-#include "metadata/etcd_metadata_store.h"
 
 namespace heddle {
 namespace {
 
 constexpr std::chrono::milliseconds kNodePollInterval(50);
-constexpr int kPollsBeforeKill = 40;
 
 std::optional<pid_t> get_node_process(const NodeConfig& node) {
   return get_pid_file_holder(node.directory / "pid");
@@ -85,19 +84,15 @@ class ClusterLauncher {
     }
   }
 
-  // A linearizable read succeeds only on a member that has a leader and has caught up.
-  bool is_etcd_member_ready(const NodeConfig& node) {
-    EtcdMetadataStore member(connection_.get_loop(), {{node.name, node.address}},
-                             get_etcd_authority(config_).load_identity(node.name));
-    return await_result<bool>(connection_.get_loop(), [&](const Callback<bool>& on_done) {
-      member.get_entry("health", [on_done](const auto& entry) { on_done(entry.is_ok()); });
-    });
-  }
-
   std::set<std::string> list_unready_nodes() {
     const int64_t max_heartbeat_age_ms = get_time_ms() - last_start_time_ms_;
     const auto status = connection_.call_client<ClusterStatus>(&Client::get_cluster_status);
+    const auto members = await_result<EtcdStatus>(connection_.get_loop(), [&](auto on_status) {
+      probe_etcd_members(connection_.get_loop(), config_,
+                         config_.list_node_names(NodeRole::kEtcd).front(), on_status);
+    });
     std::map<std::string, bool> is_ready;
+    for (const auto& node : members) is_ready[node.node_name] = node.health == EtcdHealth::kHealthy;
     for (const auto& node : status.coordinators) is_ready[node.node_name] = node.is_ready;
     for (const auto& node : status.storage_nodes) is_ready[node.node_name] = node.is_caught_up;
     for (const auto& node : status.workers) {
@@ -105,7 +100,6 @@ class ClusterLauncher {
     }
     std::set<std::string> names;
     for (const NodeConfig& node : config_.nodes) {
-      if (node.role == NodeRole::kEtcd) is_ready[node.name] = is_etcd_member_ready(node);
       if (!is_ready[node.name] || !get_node_process(node)) names.insert(node.name);
     }
     return names;
@@ -117,14 +111,14 @@ class ClusterLauncher {
   int64_t last_start_time_ms_ = 0;
 };
 
-// Returns whether any node was running.
-bool signal_nodes(const ClusterConfig& config, int signal_number) {
+// Returns whether any node was running. After SIGTERM, etcd would wait to hand over its leadership.
+bool kill_nodes(const ClusterConfig& config) {
   bool is_any_running = false;
   for (const NodeConfig& node : config.nodes) {
     const std::optional<pid_t> process_id = get_node_process(node);
     if (!process_id) continue;
     is_any_running = true;
-    if (kill(*process_id, signal_number) != 0 && errno != ESRCH) {
+    if (kill(*process_id, SIGKILL) != 0 && errno != ESRCH) {
       throw_system_error("stop " + node.name);
     }
   }
@@ -154,11 +148,7 @@ ClusterConfig start_local_cluster(const std::filesystem::path& directory,
 }
 
 void stop_local_cluster(const ClusterConfig& config) {
-  signal_nodes(config, SIGTERM);
-  for (int poll_count = 0; signal_nodes(config, poll_count < kPollsBeforeKill ? SIGCONT : SIGKILL);
-       ++poll_count) {
-    std::this_thread::sleep_for(kNodePollInterval);
-  }
+  while (kill_nodes(config)) std::this_thread::sleep_for(kNodePollInterval);
 }
 
 }  // namespace heddle

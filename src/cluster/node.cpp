@@ -7,6 +7,7 @@
 #include "base/subprocess.h"
 #include "base/system_event_loop.h"
 #include "cluster/credentials.h"
+#include "cluster/etcd_health.h"
 #include "cluster/etcd_member.h"
 #include "cluster/metrics_server.h"
 #include "cluster/pid_file.h"
@@ -58,6 +59,7 @@ class NodeProcess {
     options.worker_names = config_.list_node_names(NodeRole::kWorker);
     options.retention = {config_.retention_age_ms, config_.retention_disk_bytes};
     const Coordinator coordinator(loop_, transport_, metadata, options);
+    serve_etcd_status(loop_, transport_, config_, node_.name);
     run_loop();
   }
 

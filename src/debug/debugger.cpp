@@ -1,5 +1,7 @@
 // gdb attaches to a test process that waits for its request, instead of starting it. The process
 // thus has the same sandbox and the same addresses as in a run.
+#include "debug/debugger.h"
+
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <unistd.h>
@@ -10,7 +12,6 @@
 
 #include "base/error.h"
 #include "base/subprocess.h"
-#include "debug/trace.h"
 #include "executor/factory.h"
 #include "executor/record_builder.h"
 #include "executor/test_process.h"

@@ -50,23 +50,4 @@ struct Trace {
 Trace capture_trace(const Program& program, const Prefix& prefix,
                     std::optional<uint64_t> expected_fingerprint = std::nullopt);
 
-// Runs `prefix` under gdb on this process's terminal and returns when gdb exits. gdb stops at each
-// forced switch and at the failure. It gets `gdb_arguments` last; their -ex commands run at the
-// first stop.
-void debug_schedule(const Program& program, const Prefix& prefix,
-                    const std::vector<std::string>& gdb_arguments = {});
-
-// Returns the interleaving with a column per thread, then the findings and the program's output.
-std::string format_trace_text(const Trace& trace, bool fold_steps = true);
-
-// Returns a JSON object with these fields:
-//   format_version, prefix, outcome ("diverged" too), preemption_count, thread_count, step_count,
-//   steps: [{index, thread, operation, object, value, memory_order, location, function, is_forced,
-//            is_preemption}],
-//   findings: [{kind, location, message,
-//               sites: [{thread, description, object, stack: [{function, file, line, module}]}]}],
-//   divergence: null or {step, expected, actual}, output.
-// With `fold_steps`, `steps` omits the steps that the text folds, which leaves gaps in `index`.
-std::string format_trace_json(const Trace& trace, bool fold_steps = false);
-
 }  // namespace heddle

@@ -1,12 +1,10 @@
-#include <nlohmann/json.hpp>
-
+#include "base/json.h"
+#include "debug/trace_format.h"
 #include "debug/trace_summary.h"
 #include "schedule/outcome.h"
 
 namespace heddle {
 namespace {
-
-using Json = nlohmann::ordered_json;
 
 constexpr int kTraceFormatVersion = 1;
 
@@ -38,17 +36,15 @@ Json convert_site(const TraceSite& site) {
 }
 
 Json convert_finding(const TraceFinding& entry) {
-  Json sites = Json::array();
-  for (const TraceSite& site : entry.sites) sites.push_back(convert_site(site));
   return {{"kind", get_outcome_name(entry.finding.kind)},
           {"location", entry.finding.location},
           {"message", entry.finding.message},
-          {"sites", std::move(sites)}};
+          {"sites", build_json_array(entry.sites, convert_site)}};
 }
 
 Json convert_divergence(const std::optional<Divergence>& divergence) {
   if (!divergence) return nullptr;
-  return {{"step", divergence->step ? Json(*divergence->step) : Json(nullptr)},
+  return {{"step", convert_optional(divergence->step)},
           {"expected", divergence->expected},
           {"actual", divergence->actual}};
 }
@@ -62,9 +58,6 @@ std::string format_trace_json(const Trace& trace, bool fold_steps) {
     if (display[index] != StepDisplay::kShown) continue;
     steps.push_back(convert_step(index, trace.steps[index]));
   }
-  Json findings = Json::array();
-  for (const TraceFinding& finding : trace.findings) findings.push_back(convert_finding(finding));
-
   const Json document = {{"format_version", kTraceFormatVersion},
                          {"prefix", format_prefix(trace.record.prefix)},
                          {"outcome", get_trace_outcome_name(trace)},
@@ -72,10 +65,10 @@ std::string format_trace_json(const Trace& trace, bool fold_steps) {
                          {"thread_count", count_trace_threads(trace)},
                          {"step_count", trace.steps.size()},
                          {"steps", std::move(steps)},
-                         {"findings", std::move(findings)},
+                         {"findings", build_json_array(trace.findings, convert_finding)},
                          {"divergence", convert_divergence(trace.record.divergence)},
                          {"output", trace.output}};
-  return document.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
+  return serialize_json(document, -1);
 }
 
 }  // namespace heddle

@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "base/text.h"
+#include "debug/trace_format.h"
 #include "debug/trace_summary.h"
 #include "schedule/outcome.h"
 

@@ -68,6 +68,7 @@ SandboxOptions TestProcess::make_sandbox_options() const {
   SandboxOptions options{.command = manifest.arguments,
                          .readable_paths = image_.get_readable_paths(),
                          .writable_directory = scratch_.get_root(),
+                         .max_disk_bytes = uint64_t{manifest.settings.memory_limit_mib} << 20,
                          .working_directory = scratch_.get_working_directory(),
                          .permits_debugger = mode_ == control::Mode::kDebug};
   options.command.insert(options.command.begin(),
@@ -202,8 +203,16 @@ void TestProcess::stop_process() {
 }
 
 void TestProcess::fail_process(std::string_view cause) {
+  const ProcessExit exit = reap_process();
+  if (exit.exceeded_disk_quota) {
+    scratch_.reset_content();
+    throw Error(ErrorCode::kUnavailable,
+                fmt::format("the program's files exceed memory_limit_mib ({}) or half of the free "
+                            "disk space; write less, raise the limit or add space",
+                            image_.get_manifest().settings.memory_limit_mib));
+  }
   throw Error(ErrorCode::kUnavailable,
-              fmt::format("the test process {} (exit code {})", cause, reap_process().exit_code));
+              fmt::format("the test process {} (exit code {})", cause, exit.exit_code));
 }
 
 void TestProcess::cancel_execution() {

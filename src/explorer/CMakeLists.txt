@@ -1,3 +1,3 @@
 heddle_add_component(explorer
-  SOURCES estimator.cpp sample_walk.cpp subtree_size.cpp tree_walk.cpp
+  SOURCES estimator.cpp sample_walk.cpp schedule_cost.cpp subtree_size.cpp tree_walk.cpp
   LIBRARIES heddle_schedule)

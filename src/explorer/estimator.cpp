@@ -6,7 +6,6 @@
 #include "explorer/estimator.h"
 
 #include <algorithm>
-#include <chrono>
 #include <cmath>
 #include <map>
 #include <random>
@@ -22,6 +21,7 @@ constexpr double kMaxSampleWidth = 1024;
 // The size model overstates differences between subtrees, so its influence is damped.
 constexpr double kImportanceExponent = 0.6;
 constexpr uint32_t kProbeBatchBudgetMs = 20;
+constexpr int kRepresentativeCount = 16;
 constexpr double kMaxEstimatedCount = 1e200;
 
 struct WeightedRecord {
@@ -83,6 +83,20 @@ void sample_children(const std::vector<Candidate>& candidates, double width, dou
   }
 }
 
+// Returns the keys at equally spaced quantiles of the weight. `position` is uniform in [0, 1).
+std::set<PassKey> select_representatives(const std::map<PassKey, double>& weights,
+                                         double position) {
+  double total_weight = 0;
+  for (const auto& [key, weight] : weights) total_weight += weight;
+  std::set<PassKey> representatives;
+  for (const auto& [key, weight] : weights) {
+    position += kRepresentativeCount * weight / total_weight;
+    if (position >= 1) representatives.insert(key);
+    position -= std::floor(position);
+  }
+  return representatives;
+}
+
 class TreeProber {
  public:
   TreeProber(Executor& executor, const TreeLimits& limits, const EstimateOptions& options)
@@ -124,6 +138,10 @@ class TreeProber {
     return merge_estimates(descents);
   }
 
+  std::set<PassKey> draw_representatives() {
+    return select_representatives(probe_weights_, std::uniform_real_distribution<>()(random_));
+  }
+
  private:
   int64_t get_elapsed_us() const { return options_.get_time_us() - start_time_us_; }
 
@@ -142,6 +160,8 @@ class TreeProber {
       for (const WeightedRecord& entry : level) {
         total_time_us += entry.weight * level_time_us / static_cast<double>(level.size());
         total_weight += entry.weight;
+        probe_weights_[{entry.record.preemption_count, entry.record.prefix}] +=
+            entry.weight * width;
       }
       if (level.size() < sample.prefixes.size() && !is_at_last_level(estimate)) {
         estimate.is_exact = false;
@@ -204,6 +224,7 @@ class TreeProber {
   const EstimateOptions& options_;
   int64_t start_time_us_;
   std::mt19937_64 random_;
+  std::map<PassKey, double> probe_weights_;  // Each descent counts in proportion to its width.
 };
 
 }  // namespace
@@ -219,13 +240,12 @@ double TreeEstimate::get_schedule_count(const TreeLimits& limits) const {
   return total;
 }
 
-int64_t get_steady_time_us() {
-  return std::chrono::steady_clock::now().time_since_epoch() / std::chrono::microseconds(1);
-}
-
 TreeEstimate estimate_tree(Executor& executor, const TreeLimits& limits,
                            const EstimateOptions& options) {
-  return TreeProber(executor, limits, options).run_descents();
+  TreeProber prober(executor, limits, options);
+  TreeEstimate estimate = prober.run_descents();
+  estimate.representatives = prober.draw_representatives();
+  return estimate;
 }
 
 TreeEstimate merge_estimates(std::span<const TreeEstimate> estimates) {

@@ -3,13 +3,22 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
+#include "base/clock.h"
 #include "explorer/executor.h"
 #include "schedule/tree.h"
 
 namespace heddle {
+
+struct PassKey {
+  uint32_t pass = 0;
+  Prefix prefix;
+
+  auto operator<=>(const PassKey&) const = default;
+};
 
 struct TreeEstimate {
   // The estimated number of schedules by prefix length, then by preemption count.
@@ -18,6 +27,7 @@ struct TreeEstimate {
   uint64_t executed_count = 0;           // The schedules that the probes ran.
   bool is_exact = false;                 // Every schedule that has children was run.
   bool is_lower_bound = false;           // The time ran out before a probe reached a leaf.
+  std::set<PassKey> representatives;     // A few probes, about uniform over all schedules.
 
   // `limits` must not exceed the limits of the estimation.
   double get_schedule_count(const TreeLimits& limits) const;
@@ -25,8 +35,6 @@ struct TreeEstimate {
     return get_schedule_count(limits) * core_seconds_per_schedule;
   }
 };
-
-int64_t get_steady_time_us();
 
 struct EstimateOptions {
   int64_t time_budget_ms = 6'000;  // It ends earlier once the estimate is exact or stable.

@@ -184,4 +184,11 @@ std::vector<RangePiece> TreeWalk::propose_pieces(size_t max_piece_count) const {
   return pieces;
 }
 
+size_t choose_batch_size(double schedule_time_us) {
+  // Long enough to amortize a call; a split discards at most this much work per tree level.
+  constexpr double kBatchTimeUs = 2'000;
+  constexpr double kMaxScheduleCount = 512;
+  return static_cast<size_t>(std::clamp(kBatchTimeUs / schedule_time_us, 1.0, kMaxScheduleCount));
+}
+
 }  // namespace heddle

@@ -66,4 +66,7 @@ class TreeWalk final : public RangeWalk {
   std::vector<Prefix> batch_prefixes_;  // It never shrinks, so that its buffers are reused.
 };
 
+// A batch amortizes the executor call, but departs from key order, which costs cache hits.
+size_t choose_batch_size(double schedule_time_us);
+
 }  // namespace heddle

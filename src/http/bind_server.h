@@ -2,27 +2,26 @@
 
 #include <httplib.h>
 
-#include <charconv>
 #include <string>
 
+#include "base/address.h"
 #include "base/error.h"
 #include "base/text.h"
 
 namespace heddle {
 
-// Binds `server`, which accepts no request bodies, to `address` ("host:port"; port 0 selects a free
-// one) and returns the bound address. Throws kInvalidInput or kUnavailable.
+// Port 0 stands for any free port. Throws kInvalidInput.
+inline NetworkAddress parse_listen_address(const std::string& address) {
+  if (const auto parsed = parse_network_address(address)) return *parsed;
+  throw Error(ErrorCode::kInvalidInput,
+              "invalid listen address " + quote_text(address) + "; expected HOST:PORT");
+}
+
+// Binds `server`, which accepts no request bodies, to `address` and returns the bound address.
+// Throws kInvalidInput or kUnavailable.
 inline std::string bind_http_server(httplib::Server& server, const std::string& address) {
-  const size_t colon = address.rfind(':');
-  const char* const address_end = address.data() + address.size();
-  uint16_t port = 0;
-  const auto [port_end, error] = std::from_chars(address.data() + (colon + 1), address_end, port);
-  if (colon == 0 || colon == std::string::npos || error != std::errc() || port_end != address_end) {
-    throw Error(ErrorCode::kInvalidInput,
-                "invalid listen address " + quote_text(address) + "; expected HOST:PORT");
-  }
-  const std::string host =
-      address.starts_with('[') ? address.substr(1, colon - 2) : address.substr(0, colon);
+  const auto [name, port] = parse_listen_address(address);
+  const std::string host = name.starts_with('[') ? name.substr(1, name.size() - 2) : name;
 
   server.set_payload_max_length(0);
   // An idle connection would occupy a thread of the pool.
@@ -39,7 +38,7 @@ inline std::string bind_http_server(httplib::Server& server, const std::string& 
                 "cannot listen on " + quote_text(address) +
                     "; check that the address is local and that the port is free");
   }
-  return address.substr(0, colon + 1) + std::to_string(bound_port);
+  return name + ":" + std::to_string(bound_port);
 }
 
 }  // namespace heddle

@@ -1,7 +1,7 @@
 #include "report/cluster_json.h"
 
+#include "base/json.h"
 #include "report/description.h"
-#include "report/json_support.h"
 
 namespace heddle {
 namespace {
@@ -18,6 +18,10 @@ Json build_listed_run_json(const RunInfo& run) {
           {"wall_seconds", convert_to_seconds(get_wall_time_ms(run))},
           {"schedule_count", run.is_sealed() ? Json(run.seal.schedule_count) : Json()},
           {"bug_count", run.is_sealed() ? Json(run.seal.bug_count) : Json()}};
+}
+
+Json build_etcd_member_json(const EtcdMemberStatus& node) {
+  return {{"name", node.node_name}, {"health", get_health_name(node)}, {"error", node.error}};
 }
 
 Json build_storage_node_json(const StorageStatus& node) {
@@ -62,6 +66,7 @@ std::string format_run_list_json(const std::vector<RunInfo>& runs) {
 std::string format_cluster_status_json(const ClusterStatus& status) {
   const Json json = {
       {"format_version", kReportFormatVersion},
+      {"etcd_members", build_json_array(status.etcd_members, build_etcd_member_json)},
       {"storage_nodes", build_json_array(status.storage_nodes, build_storage_node_json)},
       {"coordinators", build_json_array(status.coordinators, build_coordinator_json)},
       {"workers", build_json_array(status.workers, build_worker_json)}};
@@ -76,6 +81,11 @@ std::string_view get_health_name(const StorageStatus& node) {
 std::string_view get_health_name(const CoordinatorStatus& node) {
   if (!node.is_reachable) return "unreachable";
   return node.is_ready ? "healthy" : "recovering";
+}
+
+std::string_view get_health_name(const EtcdMemberStatus& node) {
+  constexpr std::array kNames{"healthy", "recovering", "unreachable", "unknown"};
+  return kNames.at(static_cast<size_t>(node.health));
 }
 
 }  // namespace heddle

@@ -9,6 +9,9 @@
 
 namespace heddle {
 
+// The format_version of the JSON that the commands print.
+inline constexpr int kReportFormatVersion = 1;
+
 enum class ReportFormat { kText, kJson, kJunit, kHtml };
 
 // Returns format_trace_json of a schedule of the run. It may throw.

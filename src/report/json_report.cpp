@@ -1,7 +1,7 @@
 #include "report/json_report.h"
 
+#include "base/json.h"
 #include "report/description.h"
-#include "report/json_support.h"
 #include "schedule/outcome.h"
 
 namespace heddle {

@@ -13,19 +13,9 @@
 namespace heddle {
 namespace {
 
-// XML 1.0 cannot represent control characters, invalid UTF-8, U+FFFE or U+FFFF.
-std::string replace_non_xml_characters(std::string_view text) {
-  std::string result = escape_terminal_lines(text);
-  for (const std::string_view character : {"\xef\xbf\xbe", "\xef\xbf\xbf"}) {
-    for (size_t offset = 0; (offset = result.find(character, offset)) != std::string::npos;) {
-      result.replace(offset, character.size(), "\ufffd");
-    }
-  }
-  return result;
-}
-
+// XML 1.0 cannot represent what escape_terminal_lines replaces.
 void append_text_attribute(pugi::xml_node element, const char* name, std::string_view value) {
-  element.append_attribute(name) = replace_non_xml_characters(value).c_str();
+  element.append_attribute(name) = escape_terminal_lines(value).c_str();
 }
 
 void append_time_attribute(pugi::xml_node element, double seconds) {
@@ -40,7 +30,7 @@ void append_test_case(pugi::xml_node suite, const RunReport& report, size_t inde
   append_text_attribute(test_case, "name", report.run.programs[index].name);
   append_time_attribute(test_case, static_cast<double>(result.statistics.cpu_time_us) / 1e6);
 
-  const std::string text = replace_non_xml_characters(format_program_text(report, index, options));
+  const std::string text = escape_terminal_lines(format_program_text(report, index, options));
   if (!result.bugs.empty()) {
     const BugGroup& bug = result.bugs.front();
     pugi::xml_node failure = test_case.append_child("failure");

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <vector>
 
 namespace heddle {
 
@@ -11,7 +12,10 @@ struct ProcessActivity {
   bool is_busy = false;    // Whether a process is runnable or waits for a disk.
 };
 
-// Sums over the processes in `process_group`. Reads all of /proc, so call it rarely.
+// Reads all of /proc, so call it rarely.
+std::vector<pid_t> list_group_processes(pid_t process_group);
+
+// Sums over list_group_processes(process_group).
 ProcessActivity measure_group_activity(pid_t process_group);
 
 }  // namespace heddle

@@ -34,14 +34,6 @@ constexpr rlim_t kStackLimitBytes = 8 << 20;
 constexpr rlim_t kDescriptorLimit = 1024;
 constexpr size_t kLaunchStackBytes = 64 << 10;
 
-std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers(strings.size() + 1);
-  for (size_t index = 0; index < strings.size(); ++index) {
-    pointers[index] = const_cast<char*>(strings[index].c_str());
-  }
-  return pointers;
-}
-
 // The child shares this object and all other memory with its suspended parent until execve, so a
 // start costs the same in a worker of any size. It must not allocate or take locks.
 struct Launch {

@@ -32,6 +32,7 @@ SandboxedProcess::SandboxedProcess(const SandboxOptions& options) {
     sigset_t all_signals;
     sigfillset(&all_signals);
     pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
+    DiskQuota quota(options.writable_directory, options.max_disk_bytes);
     LaunchedProcess process;
     try {
       process = launch_process(options);
@@ -48,7 +49,7 @@ SandboxedProcess::SandboxedProcess(const SandboxOptions& options) {
     } else {
       log_warning("ptrace is unavailable, so addresses differ from those on other workers");
     }
-    supervise_process(std::move(process.listener));
+    supervise_process(std::move(process.listener), quota);
   });
   try {
     launch_result.get();
@@ -63,13 +64,20 @@ SandboxedProcess::~SandboxedProcess() {
   wait_for_exit();
 }
 
-void SandboxedProcess::supervise_process(FileDescriptor listener) {
+void SandboxedProcess::supervise_process(FileDescriptor listener, DiskQuota& quota) {
   std::array<pollfd, 2> sources = {{{process_descriptor_.get(), POLLIN}, {listener.get(), POLLIN}}};
   auto& [exit_source, request_source] = sources;
+  bool exceeded_disk_quota = false;
+  const auto enforce_quota = [&](uint64_t requested_bytes) {
+    exceeded_disk_quota = exceeded_disk_quota || quota.is_exceeded(process_id_, requested_bytes);
+    if (exceeded_disk_quota) kill(-process_id_, SIGKILL);
+    return !exceeded_disk_quota;
+  };
   while (exit_source.revents == 0) {
-    if (poll(sources.data(), sources.size(), -1) < 0) continue;
+    if (poll(sources.data(), sources.size(), DiskQuota::kCheckIntervalMs) < 0) continue;
+    enforce_quota(0);
     if ((request_source.revents & POLLIN) != 0) {
-      answer_signal_request(listener.get(), process_id_);
+      answer_supervised_call(listener.get(), process_id_, enforce_quota);
     } else if ((request_source.revents & POLLHUP) != 0) {
       request_source.fd = -1;
     }
@@ -80,7 +88,8 @@ void SandboxedProcess::supervise_process(FileDescriptor listener) {
   rusage usage{};
   wait4(process_id_, &status, 0, &usage);
   exit_ = {WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status),
-           convert_to_seconds(usage.ru_utime) + convert_to_seconds(usage.ru_stime)};
+           convert_to_seconds(usage.ru_utime) + convert_to_seconds(usage.ru_stime),
+           exceeded_disk_quota};
 }
 
 void SandboxedProcess::kill_process() const {

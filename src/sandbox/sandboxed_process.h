@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "sandbox/disk_quota.h"
 
 namespace heddle {
 
@@ -20,6 +21,7 @@ struct SandboxOptions {
   std::map<int, int> descriptors;        // The child's descriptor numbers, mapped to the parent's.
   std::vector<std::filesystem::path> readable_paths;
   std::filesystem::path writable_directory;
+  uint64_t max_disk_bytes = UINT64_MAX;  // What it may add to `writable_directory`; see DiskQuota.
   std::filesystem::path working_directory;
   bool permits_debugger = false;  // Lets the caller's other children attach under Yama.
 };
@@ -27,6 +29,7 @@ struct SandboxOptions {
 struct ProcessExit {
   int exit_code = 0;  // 128 plus the signal number if a signal ended the process.
   double cpu_seconds = 0;
+  bool exceeded_disk_quota = false;  // If set, it was killed for that.
 };
 
 // The process and its descendants form a process group, which ends with the process. The process
@@ -45,7 +48,7 @@ class SandboxedProcess {
   ProcessExit wait_for_exit();
 
  private:
-  void supervise_process(FileDescriptor listener);
+  void supervise_process(FileDescriptor listener, DiskQuota& quota);
 
   pid_t process_id_ = 0;
   FileDescriptor process_descriptor_;

@@ -28,7 +28,7 @@ constexpr const char* kFileCalls =
     "close_range dup dup2 dup3 creat stat fstat lstat newfstatat statx statfs fstatfs access "
     "faccessat faccessat2 readlink readlinkat getdents getdents64 getcwd chdir fchdir umask mkdir "
     "mkdirat rmdir unlink unlinkat rename renameat renameat2 link linkat symlink symlinkat mknod "
-    "mknodat ftruncate fallocate fadvise64 readahead fsync fdatasync sync_file_range flock "
+    "mknodat ftruncate fadvise64 readahead fsync fdatasync sync_file_range flock "
     "sendfile copy_file_range";
 
 constexpr const char* kEventCalls =
@@ -53,7 +53,9 @@ constexpr const char* kSignalAndTimeCalls =
 constexpr const char* kIgnoredCalls =
     "chmod fchmod fchmodat chown fchown lchown fchownat utime utimes utimensat sched_setaffinity";
 
-constexpr const char* kSupervisedCalls = "kill tkill tgkill rt_sigqueueinfo rt_tgsigqueueinfo";
+// fallocate could fill the disk between two periodic checks of the quota.
+constexpr const char* kSupervisedCalls =
+    "kill tkill tgkill rt_sigqueueinfo rt_tgsigqueueinfo fallocate";
 
 // glibc falls back to clone and openat, whose flags a filter can read.
 constexpr const char* kUnimplementedCalls = "clone3 openat2";
@@ -125,6 +127,15 @@ std::string compile_filter() {
   return read_descriptor(buffer.get(), "the system call filter");
 }
 
+bool is_permitted_call(const seccomp_data& call, pid_t process_group,
+                       const std::function<bool(uint64_t)>& permit_allocation) {
+  if (call.nr == SCMP_SYS(fallocate)) {
+    return (call.args[1] & FALLOC_FL_PUNCH_HOLE) != 0 || permit_allocation(call.args[3]);
+  }
+  const auto target = static_cast<pid_t>(call.args[0]);
+  return target > 0 && getpgid(target) == process_group;
+}
+
 }  // namespace
 
 const std::string& get_system_call_filter() {
@@ -133,13 +144,13 @@ const std::string& get_system_call_filter() {
   return *kFilter;
 }
 
-void answer_signal_request(int listener, pid_t process_group) {
+void answer_supervised_call(int listener, pid_t process_group,
+                            const std::function<bool(uint64_t)>& permit_allocation) {
   seccomp_notif request{};
   // Both calls fail only if the requesting thread was interrupted or killed.
   if (ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &request) != 0) return;
-  const auto target = static_cast<pid_t>(request.data.args[0]);
   seccomp_notif_resp response{.id = request.id};
-  if (target > 0 && getpgid(target) == process_group) {
+  if (is_permitted_call(request.data, process_group, permit_allocation)) {
     response.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
   } else {
     response.error = -EPERM;

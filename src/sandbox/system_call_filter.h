@@ -7,6 +7,8 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
+#include <functional>
 #include <string>
 
 namespace heddle {
@@ -14,7 +16,9 @@ namespace heddle {
 // Returns the filter as an array of sock_filter. Install it with SECCOMP_FILTER_FLAG_NEW_LISTENER.
 const std::string& get_system_call_filter();
 
-// Answers one pending request on `listener`: a signal may go only to `process_group`.
-void answer_signal_request(int listener, pid_t process_group);
+// Answers one pending request on `listener`. A signal may go only to `process_group`, and fallocate
+// proceeds only if `permit_allocation` returns true for its length.
+void answer_supervised_call(int listener, pid_t process_group,
+                            const std::function<bool(uint64_t)>& permit_allocation);
 
 }  // namespace heddle

@@ -106,9 +106,7 @@ ProgramOptions get_default_program_options() {
 
 Suite read_suite_file(const std::filesystem::path& path, const SuiteOptions& overrides) {
   const TomlTable table = TomlTable::parse_file(path);
-  Suite suite{.label = path.filename(),
-
-              .options = read_suite_options(table)};
+  Suite suite{.label = path.filename(), .options = read_suite_options(table)};
   override_value(suite.options.deadline_ms, overrides.deadline_ms);
   override_value(suite.options.priority, overrides.priority);
   override_value(suite.options.fail_fast, overrides.fail_fast);
@@ -133,7 +131,6 @@ Suite read_suite_file(const std::filesystem::path& path, const SuiteOptions& ove
 Suite make_command_suite(const std::vector<std::string>& command, const SuiteOptions& overrides) {
   const std::string name = get_default_program_name(command);
   return {.label = name,
-
           .options = overrides,
           .programs = {{.name = name,
                         .command = command,

@@ -1,6 +1,6 @@
 #include "verifier/listing_writer.h"
 
-#include <fmt/core.h>
+#include <fmt/compile.h>
 
 #include <nlohmann/json.hpp>
 
@@ -17,40 +17,52 @@ std::string format_json_line(const Json& object) {
   return object.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
 }
 
-std::string format_record_json(const std::string& program_name, const Record& record) {
-  Json findings = Json::array();
-  for (const Finding& finding : record.findings) {
-    findings.push_back({{"kind", get_outcome_name(finding.kind)},
-                        {"location", finding.location},
-                        {"message", finding.message}});
+std::string format_findings_json(const std::vector<Finding>& findings) {
+  if (findings.empty()) return "[]";
+  Json array = Json::array();
+  for (const Finding& finding : findings) {
+    array.push_back({{"kind", get_outcome_name(finding.kind)},
+                     {"location", finding.location},
+                     {"message", finding.message}});
   }
-  Json switch_points = Json::array();
-  for (const SwitchPointSpan& span : record.switch_points) {
-    Json alternatives = Json::array();
-    for (const ThreadId thread : span.alternatives) alternatives.push_back(thread);
-    switch_points.push_back({{"first_step", span.first_step},
-                             {"step_count", span.step_count},
-                             {"alternatives", std::move(alternatives)},
-                             {"is_preemption", span.is_preemption}});
+  return format_json_line(array);
+}
+
+// Only text from the program goes through a Json value, which is ten times slower.
+void append_record_json(std::string_view program_name_json, const Record& record,
+                        std::string& lines) {
+  fmt::memory_buffer line;
+  const fmt::appender output(line);
+  fmt::format_to(
+      output,
+      FMT_COMPILE(R"({{"program":{},"prefix":"{}","preemption_count":{},"outcome":"{}",)"
+                  R"("fingerprint":"{:016x}","findings":{},"matched_suppressions":{},)"
+                  R"("reached_step_limit":{},"fairness_excluded_choice":{},"switch_points":[)"),
+      program_name_json, format_prefix(record.prefix), record.preemption_count,
+      get_outcome_name(record.get_outcome()), record.fingerprint,
+      format_findings_json(record.findings),
+      record.matched_suppressions.empty() ? "[]" : format_json_line(record.matched_suppressions),
+      record.reached_step_limit, record.fairness_excluded_choice);
+  for (std::string_view separator; const SwitchPointSpan& span : record.switch_points) {
+    fmt::format_to(output, FMT_COMPILE(R"({}{{"first_step":{},"step_count":{},"alternatives":[)"),
+                   std::exchange(separator, ","), span.first_step, span.step_count);
+    for (std::string_view comma; const ThreadId thread : span.alternatives) {
+      fmt::format_to(output, FMT_COMPILE("{}{}"), std::exchange(comma, ","), thread);
+    }
+    fmt::format_to(output, FMT_COMPILE(R"(],"is_preemption":{}}})"), span.is_preemption);
   }
-  return format_json_line({{"program", program_name},
-                           {"prefix", format_prefix(record.prefix)},
-                           {"preemption_count", record.preemption_count},
-                           {"outcome", get_outcome_name(record.get_outcome())},
-                           {"fingerprint", fmt::format("{:016x}", record.fingerprint)},
-                           {"findings", std::move(findings)},
-                           {"matched_suppressions", record.matched_suppressions},
-                           {"reached_step_limit", record.reached_step_limit},
-                           {"fairness_excluded_choice", record.fairness_excluded_choice},
-                           {"switch_points", std::move(switch_points)}});
+  lines.append(line.data(), line.size()).append("]}");
 }
 
 }  // namespace
 
+ListingWriter::ListingWriter(ListingRequest request)
+    : request_(std::move(request)), program_name_json_(format_json_line(request_.program_name)) {}
+
 void ListingWriter::write_schedule(const EncodedRecord& record) {
   if (request_.kind != ListingKind::kSchedules || is_closed_) return;
   if (request_.is_json) {
-    lines_ += format_record_json(request_.program_name, record.decode_record());
+    append_record_json(program_name_json_, record.decode_record(), lines_);
   } else {
     append_prefix(record.prefix, lines_);
     lines_ += '\t';
@@ -65,9 +77,8 @@ void ListingWriter::write_unexplored(const Prefix& prefix, UnexploredState state
   static constexpr std::array kStateNames = {"pending", "diverged", "blocked"};
   const char* state_name = kStateNames.at(static_cast<size_t>(state));
   if (request_.is_json) {
-    lines_ += format_json_line({{"program", request_.program_name},
-                                {"prefix", format_prefix(prefix)},
-                                {"state", state_name}});
+    lines_ += fmt::format(R"({{"program":{},"prefix":"{}","state":"{}"}})", program_name_json_,
+                          format_prefix(prefix), state_name);
   } else {
     append_prefix(prefix, lines_);
     lines_ += '\t';

@@ -10,7 +10,7 @@ namespace heddle {
 // Formats the lines of a listing and passes them to ListingRequest::write_lines in large pieces.
 class ListingWriter {
  public:
-  explicit ListingWriter(ListingRequest request) : request_(std::move(request)) {}
+  explicit ListingWriter(ListingRequest request);
 
   // Whether the consumer has ended the listing.
   bool is_closed() const { return is_closed_; }
@@ -25,6 +25,7 @@ class ListingWriter {
   void finish_line();
 
   const ListingRequest request_;
+  const std::string program_name_json_;
   std::string lines_;
   bool is_closed_ = false;
 };

@@ -52,7 +52,7 @@ std::unique_ptr<httplib::Server> create_server(const DashboardOptions& options) 
                 "cannot load the certificate " + quote_text(tls->certificate_path) +
                     " and the key " + quote_text(tls->key_path) + "; expected matching PEM files");
   }
-  const std::string host = options.listen_address.substr(0, options.listen_address.rfind(':'));
+  const std::string host = parse_listen_address(options.listen_address).host;
   if (host != "127.0.0.1" && host != "[::1]" && host != "localhost") {
     throw Error(ErrorCode::kInvalidInput,
                 "listen address " + quote_text(options.listen_address) +

@@ -16,9 +16,6 @@ namespace {
 constexpr int64_t kMinSliceTimeUs = 5'000;
 constexpr int64_t kMaxSliceTimeUs = 200'000;
 constexpr uint32_t kCallTimeBudgetMs = 20;
-// Long enough to amortize a call; a split discards at most this much work per tree level.
-constexpr double kBatchTimeUs = 2'000;
-constexpr double kMaxBatchSize = 512;
 constexpr double kRateDecayTimeUs = 500'000;
 constexpr uint32_t kMaxAttemptsPerSchedule = 2;
 // Per level of the tree. A smaller piece would cost more in ancestor replays than it saves.
@@ -124,8 +121,7 @@ void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::m
   if (unbatched_call_count_ > 0) {
     --unbatched_call_count_;
   } else if (session.get_schedule_time_us() > 0) {
-    batch_size = static_cast<size_t>(
-        std::clamp(kBatchTimeUs / session.get_schedule_time_us(), 1.0, kMaxBatchSize));
+    batch_size = choose_batch_size(session.get_schedule_time_us());
   }
   const int64_t start_time_us = session.environment->get_monotonic_time_us();
   walk_->plan_batch(batch_size);

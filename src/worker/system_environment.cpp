@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "base/clock.h"
 #include "base/error.h"
 #include "base/file.h"
 #include "base/hash.h"
@@ -70,11 +71,7 @@ class SystemEnvironment final : public WorkerEnvironment {
         shared_cache_directory_);
   }
 
-  uint64_t get_thread_cpu_time_us() override {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return time.tv_sec * 1'000'000 + time.tv_nsec / 1'000;
-  }
+  uint64_t get_thread_cpu_time_us() override { return heddle::get_thread_cpu_time_us(); }
   int64_t get_monotonic_time_us() override { return get_steady_time_us(); }
 
  private:

@@ -88,3 +88,8 @@ def test_closed_pipe_is_silent_and_full_disk_is_an_error(client, counter_program
     with open(write_end, "wb") as closed_pipe, open("/dev/full", "wb") as full_disk:
         assert subprocess.run(command, stdout=closed_pipe).returncode == 0
         assert subprocess.run(command, stdout=full_disk).returncode == 4
+
+
+def test_list_creates_no_data_directory(tmp_path):
+    result = run_heddle("list", "--format", "json", cwd=tmp_path, exit_codes=(0,))
+    assert (json.loads(result.stdout)["runs"], os.listdir(tmp_path)) == ([], [])

@@ -1,11 +1,14 @@
 """Every port of a cluster requires a certificate, and each host gets only its own keys."""
 
+import shutil
+import signal
 import socket
 import ssl
 
 import pytest
 
-from support.client import run_heddle
+from support.background_run import start_run
+from support.client import Client, run_heddle
 from support.local_cluster import start_cluster
 
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes.fromhex("000000040000000000")
@@ -44,11 +47,15 @@ def fetch_response(node, port_key, context):
             return b""
 
 
+def list_ports(cluster):
+    return [(node, key) for node in cluster.list_nodes() for key in PORT_KEYS if key in node]
+
+
 def test_every_port_requires_a_certificate_of_its_authority(cluster):
     client_context = make_tls_context(cluster.directory / "certificates/client")
     worker_context = make_tls_context(cluster.directory / "certificates/worker-0")
     etcd_context = make_tls_context(cluster.directory / "certificates/etcd/coordinator-0")
-    ports = [(node, key) for node in cluster.list_nodes() for key in PORT_KEYS if key in node]
+    ports = list_ports(cluster)
     assert len(ports) == 7
     for node, key in ports:
         is_etcd = node["role"] == "etcd"
@@ -91,3 +98,29 @@ def test_init_gives_each_host_only_its_own_keys(tmp_path):
     run_heddle("cluster", "init", tmp_path, exit_codes=(0,))
     assert list_keys(tmp_path / "hosts/f.invalid") == {"worker-2"}
     assert (tmp_path / "hosts/f.invalid/certificates/ca.crt").read_text() == authority
+
+
+def test_rotation_refuses_the_old_certificates_and_keeps_the_runs(cluster, counter_program):
+    certificates = cluster.directory / "certificates"
+    stems = (certificates / "client", certificates / "worker-0", certificates / "etcd/etcd-0")
+    old_contexts = [make_tls_context(stem) for stem in stems]
+    foreign_certificate = shutil.copy(certificates / "etcd/ca.crt", certificates / "dashboard.crt")
+    cluster.signal_node("worker-0", signal.SIGSTOP)
+    run_id = start_run(cluster.client, "--", counter_program, 2, 2)
+
+    run_heddle("cluster", "rotate", cluster.directory, exit_codes=(0,))
+    cluster.stop_nodes()
+    cluster.start_nodes()
+
+    for node, key in list_ports(cluster):
+        assert not any(fetch_response(node, key, context) for context in old_contexts)
+    bundle_client = Client("--cluster", cluster.directory / "client/cluster.toml")
+    assert bundle_client.read_report("wait", run_id).get_program()["schedule_count"] == 32
+    assert foreign_certificate.exists()
+
+
+def test_rotation_leaves_a_bundle_unchanged(tmp_path):
+    run_heddle("cluster", "init", tmp_path, "a.invalid", exit_codes=(0,))
+    result = run_heddle("cluster", "rotate", tmp_path / "client", exit_codes=(2,))
+    assert "not a bundle" in result.stderr
+    assert list_keys(tmp_path / "client") == {"client"}

@@ -49,17 +49,20 @@ def test_report_survives_the_loss_of_one_node_of_each_role(cluster, client, coun
     expected = client.read_report("run", *arguments)
     assert remove_run_details(run.report) == remove_run_details(expected.report)
 
-    assert cluster.get_health()["storage-0"] == "unreachable"
+    health = cluster.get_health()
+    assert health["storage-0"] == health["etcd-0"] == "unreachable"
+    wait_until(lambda: cluster.get_health()["etcd-1"] == "healthy")
     surviving_process_id = cluster.get_process_id("storage-1")
     cluster.start_nodes()
     assert cluster.get_process_id("storage-1") == surviving_process_id
-    assert list(cluster.get_health().values()) == ["healthy"] * 9
+    assert list(cluster.get_health().values()) == ["healthy"] * 12
 
 
 def test_runs_survive_a_restart_of_the_cluster(cluster, lost_update_program):
     run = cluster.client.explore_program(lost_update_program)
     cluster.stop_nodes()
     run_heddle("cluster", "status", cluster.directory, exit_codes=(4,))
+    assert cluster.get_health()["etcd-0"] == "unknown"
     cluster.start_nodes()
     assert cluster.client.read_report("report", run.run_id).report == run.report
     prefix = run.get_program()["bugs"][0]["prefix"]

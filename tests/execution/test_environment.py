@@ -125,3 +125,25 @@ def test_stored_library_is_used_instead_of_the_installed_one(client, tmp_path, l
     shutil.copy(compile_text("int value = 1;", flags=("-shared", "-fPIC")), library)
     client.run_command("replay", "--prefix", "root", run.run_id, exit_codes=(0,))
     assert client.explore_program(binary).exit_code == 1
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        'write(open("log", O_WRONLY | O_CREAT | O_APPEND, 0600), data, sizeof data)',
+        "write(fileno(tmpfile()), data, sizeof data)",
+        'posix_fallocate(creat("log", 0600), 0, 64 << 20)',
+    ],
+    ids=["named", "unlinked", "preallocated"],
+)
+def test_files_beyond_the_quota_block_the_schedule(client, statement):
+    binary = compile_text(f"""
+        #include <fcntl.h>
+        #include <stdio.h>
+        #include <unistd.h>
+        char data[4 << 20];
+        int main(void) {{ for (int index = 0; index < 150; ++index) {statement}; }}
+    """)
+    run = client.explore_program(binary, options=["--memory-limit-mib", 32])
+    assert (run.exit_code, run.get_program()["bugs"]) == (3, [])
+    assert "files exceed memory_limit_mib (32)" in run.get_program()["blocked"][0]["cause"]

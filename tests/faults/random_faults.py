@@ -110,7 +110,9 @@ def submit_runs(client, suite_path, options, stop_event):
         if run_count % 3 == 0:
             client.poll_status(run_id, lambda status: any(status["counts"]), reads_records=True)
             client.repeat_command("cancel", run_id)
-            client.poll_status(run_id, lambda status: status["status"] != "running", reads_records=True)
+            client.poll_status(
+                run_id, lambda status: status["status"] != "running", reads_records=True
+            )
             client.repeat_command("resume", "--detach", run_id)
         client.poll_status(run_id, lambda status: status["status"] != "running", reads_records=True)
         wait_until(lambda run_id=run_id: client.record_final_report(run_id))

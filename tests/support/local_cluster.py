@@ -36,8 +36,8 @@ class LocalCluster:
         """Returns the health of each node that `heddle cluster status` lists, by name."""
         arguments = ("cluster", "status", self.directory, "--format", "json")
         status = json.loads(run_heddle(*arguments, exit_codes=(0, 4)).stdout)
-        nodes = status["storage_nodes"] + status["coordinators"] + status["workers"]
-        return {node["name"]: node["health"] for node in nodes}
+        roles = ("etcd_members", "storage_nodes", "coordinators", "workers")
+        return {node["name"]: node["health"] for role in roles for node in status[role]}
 
 
 @contextmanager

@@ -7,7 +7,7 @@
 #include <map>
 
 #include "base/error.h"
-#include "debug/trace.h"
+#include "debug/trace_format.h"
 #include "web/dashboard_server.h"
 
 namespace heddle {
@@ -99,6 +99,7 @@ ClusterStatus make_cluster_status(const std::string& text) {
                        .storage_nodes = {{"storage-0", true, true, true},
                                          {"storage-1", true, true, false},
                                          {"storage-2", false, false, false, text}}};
+  status.etcd_members = {{"etcd-0", EtcdHealth::kRecovering, text}};
   for (int index = 1; index < kWorkerCount; ++index) {
     status.workers.push_back({"worker-" + std::to_string(index), {}, "", 1, 1, 70});
   }

@@ -106,6 +106,7 @@ def test_dashboard_shows_1000_workers_with_unhealthy_ones_first(browser, dashboa
         "recovering",
         "unreachable",
     ]
+    assert read_texts(browser, ".card:nth-child(3) td") == ["etcd-0", "recovering", MARKUP_TEXT]
     assert read_texts(browser, ".card:last-child td")[:2] == [MARKUP_TEXT, "faulty"]
     check_page(browser)
 

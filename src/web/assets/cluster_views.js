@@ -64,11 +64,12 @@ function createWorkerCard(workers) {
       `The table has ${listedWorkers.length} workers, unhealthy ones first. heddle cluster status lists all.`));
 }
 
-function createNodeView({ storage_nodes, coordinators, workers }) {
+function createNodeView({ etcd_members, storage_nodes, coordinators, workers }) {
   return createElement("div", { class: "stack" },
     createCard("Storage nodes", createNodeTable(storage_nodes, ["Used", "Available", "Objects"], (node) =>
       [formatBytes(node.used_bytes), formatBytes(node.available_bytes), formatCount(node.object_count)])),
     createCard("Coordinators", createNodeTable(coordinators, ["Partitions", "Ranges granted"], (node) =>
       [formatCount(node.partition_count), formatCount(node.granted_range_count)])),
+    etcd_members.length > 0 && createCard("etcd", createNodeTable(etcd_members, [], () => [])),
     createWorkerCard(workers));
 }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "explorer/schedule_cost.h"
 #include "support/synthetic_executor.h"
 
 namespace heddle {
@@ -64,6 +65,27 @@ TEST(EstimatorTest, ReportsALowerBoundIfNoProbeReachesALeaf) {
 
 TEST(EstimatorTest, RefusesAProgramWhoseRootIsBlocked) {
   EXPECT_THROW(estimate_program({.blocked_period = 1}, {2}), Error);
+}
+
+// A schedule takes 1 ms after a sibling and 20 ms otherwise, and the first one takes 1 s more.
+TEST(EstimatorTest, CostIsThatOfAWalkAndSeparatesTheWarmUp) {
+  const SyntheticProgram program{.thread_count = 8, .operation_count = 5};
+  const TreeLimits limits{2, 2};
+  int64_t time_us = 0;
+  SyntheticExecutor executor(program, [&, previous = Prefix()](const Prefix& prefix) mutable {
+    const bool is_sibling = !prefix.empty() && !previous.empty() && prefix[0] == previous[0];
+    time_us += (time_us == 0 ? 1'000'000 : 0) + (is_sibling ? 1'000 : 20'000);
+    previous = prefix;
+  });
+  const auto get_time_us = [&] { return time_us; };
+  const TreeEstimate estimate = estimate_tree(executor, limits, {.get_time_us = get_time_us});
+  ASSERT_GT(estimate.core_seconds_per_schedule, 0.005);
+
+  const ScheduleCost cost = measure_schedule_cost(
+      executor, limits, estimate,
+      {8'000, get_time_us, [&] { return 1e-6 * static_cast<double>(time_us); }});
+  EXPECT_NEAR(cost.seconds_per_schedule, 0.0015, 0.0005);
+  EXPECT_GT(cost.warm_up_seconds, 1);
 }
 
 TEST(EstimatorTest, SuggestsLimitsThatFitTheAvailableTime) {

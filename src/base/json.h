@@ -10,8 +10,6 @@ namespace heddle {
 
 using Json = nlohmann::ordered_json;
 
-inline constexpr int kReportFormatVersion = 1;
-
 template <typename Value>
 Json convert_optional(const std::optional<Value>& value) {
   return value ? Json(*value) : Json();
