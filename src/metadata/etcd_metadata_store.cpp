@@ -144,14 +144,6 @@ void EtcdMetadataStore::read_pages(const std::string& prefix,
       });
 }
 
-void EtcdMetadataStore::list_entries(const std::string& prefix,
-                                     Callback<std::vector<MetadataEntry>> on_done) {
-  read_snapshot(prefix, [on_done](Result<MetadataUpdate> snapshot) {
-    if (!snapshot.is_ok()) return on_done(snapshot.get_error());
-    on_done(std::move(snapshot.get_value().entries));
-  });
-}
-
 // One attempt only: a repeat of an applied transaction would report that its conditions failed.
 void EtcdMetadataStore::commit_transaction(MetadataTransaction transaction,
                                            Callback<MetadataCommit> on_done) {

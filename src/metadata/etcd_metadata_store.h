@@ -12,8 +12,6 @@ class EtcdMetadataStore final : public MetadataStore {
   EtcdMetadataStore(EventLoop& loop, const NodeAddresses& members, const TlsIdentity& identity);
 
   void get_entry(const std::string& key, Callback<std::optional<MetadataEntry>> on_done) override;
-  void list_entries(const std::string& prefix,
-                    Callback<std::vector<MetadataEntry>> on_done) override;
   void commit_transaction(MetadataTransaction transaction,
                           Callback<MetadataCommit> on_done) override;
   void grant_lease(int64_t ttl_ms, Callback<MetadataLeaseId> on_done) override;

@@ -133,11 +133,6 @@ void MemoryMetadataStore::get_entry(const std::string& key,
   run_operation(std::move(on_done), [&] { return database_.get_entry(key); });
 }
 
-void MemoryMetadataStore::list_entries(const std::string& prefix,
-                                       Callback<std::vector<MetadataEntry>> on_done) {
-  run_operation(std::move(on_done), [&] { return database_.list_entries(prefix); });
-}
-
 void MemoryMetadataStore::commit_transaction(MetadataTransaction transaction,
                                              Callback<MetadataCommit> on_done) {
   run_operation(std::move(on_done), [&] { return database_.commit_transaction(transaction); });

@@ -62,10 +62,6 @@ class MetadataStore {
   virtual void get_entry(const std::string& key,
                          Callback<std::optional<MetadataEntry>> on_done) = 0;
 
-  // Yields the entries whose keys start with `prefix`, in key order.
-  virtual void list_entries(const std::string& prefix,
-                            Callback<std::vector<MetadataEntry>> on_done) = 0;
-
   // Fails with kNotFound if a put names a lease that has ended.
   virtual void commit_transaction(MetadataTransaction transaction,
                                   Callback<MetadataCommit> on_done) = 0;

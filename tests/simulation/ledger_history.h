@@ -5,8 +5,8 @@
 #include <set>
 
 #include "chunk/chunk.h"
-#include "ledger/memory_disk.h"
 #include "schedule/record.h"
+#include "support/memory_disk.h"
 
 namespace heddle {
 

@@ -20,10 +20,6 @@ class RemoteMetadataStore final : public MetadataStore {
   void get_entry(const std::string& key, Callback<std::optional<MetadataEntry>> on_done) override {
     send_operation(&MetadataDatabase::get_entry, key, std::move(on_done));
   }
-  void list_entries(const std::string& prefix,
-                    Callback<std::vector<MetadataEntry>> on_done) override {
-    send_operation(&MetadataDatabase::list_entries, prefix, std::move(on_done));
-  }
   void commit_transaction(MetadataTransaction transaction,
                           Callback<MetadataCommit> on_done) override {
     send_operation(&MetadataDatabase::commit_transaction, transaction, std::move(on_done));

@@ -1,6 +1,6 @@
 # Optimized, unlike the tests, because benchmarks and experiments use them too.
 heddle_add_component(test_support
-  SOURCES simulated_network.cpp synthetic_executor.cpp
+  SOURCES memory_disk.cpp simulated_network.cpp synthetic_executor.cpp
   LIBRARIES heddle_schedule)
 target_include_directories(heddle_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 set_target_properties(heddle_test_support PROPERTIES EXCLUDE_FROM_ALL ON)

@@ -4,9 +4,9 @@
 #include "base/file.h"
 #include "client/client.h"
 #include "coordinator/coordinator.h"
-#include "ledger/memory_disk.h"
 #include "ledger/storage_node.h"
 #include "metadata/memory_metadata_store.h"
+#include "support/memory_disk.h"
 #include "support/simulated_environment.h"
 #include "worker/worker.h"
 

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "ledger/memory_disk.h"
 #include "ledger/storage_node.h"
+#include "support/memory_disk.h"
 #include "support/simulated_network.h"
 #include "verifier/run_verifier.h"
 

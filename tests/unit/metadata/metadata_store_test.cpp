@@ -72,11 +72,11 @@ void check_transactions(StoreDriver& driver) {
   const MetadataCommit commit = driver.commit_transaction(creation);
   EXPECT_TRUE(commit.is_committed);
   EXPECT_FALSE(driver.commit_transaction(creation).is_committed);
-  const auto entries =
-      driver.call_store<std::vector<MetadataEntry>>(&MetadataStore::list_entries, "a/");
-  ASSERT_EQ(entries.size(), 2U);
-  EXPECT_EQ(entries[1].value, "y");
-  EXPECT_EQ(entries[1].revision, commit.revision);
+  const auto entry =
+      driver.call_store<std::optional<MetadataEntry>>(&MetadataStore::get_entry, "a/2");
+  ASSERT_TRUE(entry);
+  EXPECT_EQ(entry->value, "y");
+  EXPECT_EQ(entry->revision, commit.revision);
 
   driver.start_watch();
   driver.expect_watched_values({{"a/1", "x"}, {"a/2", "y"}});

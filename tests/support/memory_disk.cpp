@@ -1,4 +1,4 @@
-#include "ledger/memory_disk.h"
+#include "support/memory_disk.h"
 
 #include "base/error.h"
 
