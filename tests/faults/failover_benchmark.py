@@ -85,13 +85,23 @@ def measure_failover(harness, suite_path, node_name, is_silent):
     )
 
 
+def limit_workers_to_one_core(cluster):
+    """Otherwise the workers share all cores, and one worker's stall only speeds up the others."""
+    config = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(re.sub(r"role = .worker.\n", r"\g<0>jobs = 1\n", config))
+    cluster.kill_processes(*cluster.list_names("worker"))
+    cluster.start_processes(*cluster.list_names("worker"))
+    cluster.wait_until_healthy()
+
+
 def run_failover_benchmark(harness):
+    limit_workers_to_one_core(harness.cluster)
     # Short programs make the workers depend on a coordinator several times a second.
     program_count = PROGRAMS_PER_WORKER * len(harness.cluster.list_names("worker"))
     suite_path = harness.write_suite("short_programs", [(3, 2)] * program_count)
     print(f"The rate before the death, its share in each {WINDOW_SECONDS} s after it,")
     print("and the longest time without an acknowledged chunk:")
-    for node_name in ("coordinator-0", "coordinator-1", "storage-0", "storage-1", "storage-2"):
+    for node_name in ("coordinator-0", "coordinator-1", "storage-0", "storage-1"):
         measure_failover(harness, suite_path, None, False)
         for is_silent in (False, True):
             measure_failover(harness, suite_path, node_name, is_silent)
