@@ -148,12 +148,14 @@ void Workload::query_listings(RunHistory& run) {
     if (schedules) run.check_listed_count(*report, index, *schedules);
     const auto unexplored =
         report->run.is_sealed() ? read_listing(run, index, ListingKind::kUnexplored) : std::nullopt;
-    const auto later_report = read_report(run, false);
+    const uint64_t acknowledgement_count = ledger_.get_acknowledgement_count();
+    const auto later_report = call_client<RunReport>(&Client::get_status, run);
     if (!schedules || !later_report || later_report->run.generation != report->run.generation) {
       return;
     }
     unexplored ? run.check_sealed_listings(*report, index, {*schedules, *unexplored})
                : run.check_schedule_listing(*report, index, *schedules);
+    run.check_report(*later_report, false, acknowledgement_count);
   }
 }
 
