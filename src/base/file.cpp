@@ -8,6 +8,7 @@
 #include <array>
 #include <cerrno>
 
+#include "base/directory_tree.h"
 #include "base/error.h"
 
 namespace heddle {
@@ -108,9 +109,6 @@ TemporaryDirectory::TemporaryDirectory(const std::filesystem::path& parent) {
   path_ = path;
 }
 
-TemporaryDirectory::~TemporaryDirectory() {
-  std::error_code ignored;
-  std::filesystem::remove_all(path_, ignored);
-}
+TemporaryDirectory::~TemporaryDirectory() { remove_directory_tree(path_); }
 
 }  // namespace heddle

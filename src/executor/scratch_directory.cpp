@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/directory_tree.h"
 #include "program/input_path.h"
 
 namespace heddle {
@@ -45,7 +46,9 @@ void ScratchDirectory::reset_content() const {
     const FileDescriptor directory = open_subdirectory(get_root(), level);
     for (const auto& entry : std::filesystem::directory_iterator(get_descriptor_path(directory))) {
       if (level == working_subdirectory_ || entry.path().filename() != kLevelName) {
-        std::filesystem::remove_all(entry.path());
+        if (const std::error_code error = remove_directory_tree(entry.path())) {
+          throw std::filesystem::filesystem_error("cannot remove", entry.path(), error);
+        }
       }
     }
     if (level.empty()) break;

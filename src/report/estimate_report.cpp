@@ -22,6 +22,13 @@ std::string format_estimated_count(const TreeEstimate& tree, const TreeLimits& l
          (count < 1e15 ? format_count(std::llround(count)) : fmt::format("{:.1e}", count));
 }
 
+std::string format_core_hours(double core_seconds) {
+  const double hours = core_seconds / kSecondsPerHour;
+  if (hours < 0.001) return "under 0.001";
+  return hours >= 100 && hours < 1e15 ? format_count(std::llround(hours))
+                                      : fmt::format("{:.3g}", hours);
+}
+
 std::string format_wall_time(double seconds) {
   constexpr double kSecondsPerCentury = 36'500 * 24 * kSecondsPerHour;
   return seconds > kSecondsPerCentury ? "over 100 years"
@@ -47,7 +54,7 @@ std::string format_estimate_text(const SuiteEstimate& suite) {
     for (TreeLimits row{0, limits.max_switches}; row.bound <= limits.bound; ++row.bound) {
       const double core_seconds = tree.get_core_seconds(row);
       rows.push_back({name, describe_limits(row), format_estimated_count(tree, row),
-                      fmt::format("{:.3g}", core_seconds / kSecondsPerHour),
+                      format_core_hours(core_seconds),
                       format_wall_time(core_seconds / suite.core_count)});
     }
     if (tree.get_core_seconds(limits) > available_core_seconds) {
@@ -56,8 +63,8 @@ std::string format_estimate_text(const SuiteEstimate& suite) {
           describe_oversized_tree(find_fitting_limits(tree, limits, available_core_seconds)));
     }
   }
-  return fmt::format("{}\nTotal: {:.3g} core-hours, {} on {}; the time limit is {}.\n{}",
-                     format_text_table(rows), suite.get_core_seconds() / kSecondsPerHour,
+  return fmt::format("{}\nTotal: {} core-hours, {} on {}; the time limit is {}.\n{}",
+                     format_text_table(rows), format_core_hours(suite.get_core_seconds()),
                      format_wall_time(suite.get_core_seconds() / suite.core_count),
                      format_quantity(suite.core_count, "core"),
                      format_duration(suite.available_time_ms), warnings);

@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "base/clock.h"
+#include "base/directory_tree.h"
 #include "base/error.h"
 #include "base/file.h"
 #include "base/hash.h"
@@ -55,8 +56,7 @@ class SystemEnvironment final : public WorkerEnvironment {
         artifacts_(data_directory / "artifacts", 0500),
         work_directory_(data_directory / "work"),
         shared_cache_directory_(std::move(shared_cache_directory)) {
-    std::error_code ignored_error;  // Leftovers of a crash only waste space.
-    std::filesystem::remove_all(work_directory_, ignored_error);
+    remove_directory_tree(work_directory_);  // Leftovers of a crash only waste space.
     std::filesystem::create_directories(work_directory_);
   }
 

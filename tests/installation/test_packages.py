@@ -62,3 +62,12 @@ def test_first_bug_report(user, binary_directories, kind):
         "ticket_test/TicketTest.TicketsAscend": 0,
         "ticket_test/TicketTest.ConcurrentTicketsDiffer": 1,
     }
+
+
+def test_inaccessible_scratch_directories_are_removed_without_root(user, binary_directories):
+    source = '#include <sys/stat.h>\nint main() { return mkdir("a", 0300) || mkdir("a/b", 0); }'
+    (user.home / "modes.c").write_text(source)
+    directory = binary_directories["tarball"]
+    user.run_command(directory / "heddle-cc", "modes.c", "-o", "modes")
+    user.run_command(directory / "heddle", "run", "--executor=replay", "--", "./modes")
+    assert list(user.home.glob(".heddle/worker/work/*/a")) == []
