@@ -52,6 +52,10 @@ The price is that a background thread that increments forever gives 32,761 sched
 | Missed bug | Any thread could unlock a normal mutex, a spin lock or a read lock. | Reported. |
 | Divergence | `rdtsc` was real. | It faults (`PR_SET_TSC`) and reads the virtual clock. |
 
+Together with the new rule for [polling loops](spin-loops.md), these left `examples/bench.toml` at the same
+schedule counts and cost: 440 to 455 CPU seconds against 447 to 457, in three alternating runs on 32 cores.
+A counter program without work took 7.1 to 10.4 s against 5.9 to 9.2 s; the host was too noisy to tell.
+
 ## Left as limits
 
 - **An ordered stale access after reuse** cannot be told from a valid one without the pointer's provenance.

@@ -25,6 +25,9 @@ loaded 2-core machine:
 | 1 | 909, 0.07 s | 125, 1.3 s | 55, 0.8 s |
 | 2 | 328,395, 23 s | 9,083, 63 s | 2,533, 23 s |
 
+With its default of 10,000 polls, moodycamel's blocking queue goes from 16,432 schedules in 0.9 s to 1,915
+in 5.9 s.
+
 Keeping 7 iterations dropped the later slots of a loop that scans an array and also polls one stop flag, so
 a new object keeps its switch point too. PCT would put nearly all its priority changes into the 16,666
 steps, so it skips them.
