@@ -61,6 +61,19 @@ std::string format_alternative_names(const std::vector<std::string>& server_name
   return text;
 }
 
+bool has_server_names(const std::string& path, const std::vector<std::string>& server_names) {
+  if (server_names.empty()) return true;
+  const auto certificate = read_pem(path, PEM_read_bio_X509, X509_free);
+  const std::string names = format_alternative_names(server_names);
+  const auto expected =
+      take_ownership(X509V3_EXT_conf_nid(nullptr, nullptr, NID_subject_alt_name, names.c_str()),
+                     X509_EXTENSION_free);
+  X509_EXTENSION* actual = X509_get_ext(
+      certificate.get(), X509_get_ext_by_NID(certificate.get(), NID_subject_alt_name, -1));
+  return actual != nullptr && ASN1_OCTET_STRING_cmp(X509_EXTENSION_get_data(actual),
+                                                    X509_EXTENSION_get_data(expected.get())) == 0;
+}
+
 OpenSslPointer<X509> make_certificate(const std::string& common_name, EVP_PKEY* key) {
   auto owner = take_ownership(X509_new(), X509_free);
   X509* certificate = owner.get();
@@ -129,7 +142,8 @@ void CertificateAuthority::issue_certificate(const std::string& name, std::strin
 void CertificateAuthority::create_certificate(const std::string& name,
                                               const std::string& common_name,
                                               const std::vector<std::string>& server_names) const {
-  if (std::filesystem::exists(get_certificate_path(name))) return;
+  const std::string path = get_certificate_path(name);
+  if (std::filesystem::exists(path) && has_server_names(path, server_names)) return;
   std::filesystem::create_directories(directory_);
   const auto key = take_ownership(EVP_EC_gen("P-256"), EVP_PKEY_free);
   const auto certificate = make_certificate(common_name, key.get());
@@ -144,8 +158,7 @@ void CertificateAuthority::create_certificate(const std::string& name,
   write_pem(get_key_path(name), 0600, [&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
-  write_pem(get_certificate_path(name), 0644,
-            [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
+  write_pem(path, 0644, [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
 }
 
 // ca.key stays until it is replaced, so that an interrupted rotation can be repeated.

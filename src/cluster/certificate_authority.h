@@ -16,7 +16,8 @@ class CertificateAuthority {
       : directory_(std::move(directory)) {}
 
   // Creates the files of `name`, and of the authority, unless they exist. `server_names` are the
-  // DNS names and IP addresses that the holder may serve under.
+  // DNS names and IP addresses that the holder may serve under; a certificate with other names is
+  // replaced.
   void issue_certificate(const std::string& name, std::string_view role_name,
                          const std::vector<std::string>& server_names) const;
 

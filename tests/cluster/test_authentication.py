@@ -100,6 +100,20 @@ def test_init_gives_each_host_only_its_own_keys(tmp_path):
     assert (tmp_path / "hosts/f.invalid/certificates/ca.crt").read_text() == authority
 
 
+def test_init_reissues_only_the_certificate_of_a_moved_etcd_member(tmp_path):
+    def read_certificates():
+        run_heddle("cluster", "init", tmp_path, exit_codes=(0,))
+        return {path: path.read_text() for path in tmp_path.glob("certificates/**/*.crt")}
+
+    run_heddle("cluster", "init", tmp_path, "a.invalid", exit_codes=(0,))
+    old_certificates = read_certificates()
+    cluster_file = tmp_path / "cluster.toml"
+    cluster_file.write_text(cluster_file.read_text().replace("a.invalid", "b.invalid"))
+    ((path, text),) = read_certificates().items() - old_certificates.items()
+    assert path.name == "etcd-0.crt"
+    assert b"b.invalid" in ssl.PEM_cert_to_DER_cert(text)
+
+
 def test_rotation_refuses_the_old_certificates_and_keeps_the_runs(cluster, counter_program):
     certificates = cluster.directory / "certificates"
     stems = (certificates / "client", certificates / "worker-0", certificates / "etcd/etcd-0")
