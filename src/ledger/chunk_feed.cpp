@@ -9,8 +9,22 @@ namespace {
 
 constexpr size_t kMaxConcurrentWriteBacks = 32;
 constexpr size_t kMaxImmediateWriteBacks = 2;
+constexpr size_t kPrefetchDistance = 8;
 
 }  // namespace
+
+// A response whose entries share one buffer, so that the loop has almost nothing to free.
+struct ChunkFeed::Page {
+  struct Chunk {
+    ChunkKey key;
+    std::string_view id;
+    std::string_view summary;
+  };
+
+  v1::ListChunksResponse response;
+  std::shared_ptr<std::string> entry_bytes = std::make_shared<std::string>();
+  std::vector<Chunk> chunks;
+};
 
 ChunkFeed::ChunkFeed(LedgerClient& ledger, std::string run_id, EventLoop::Task on_page)
     : ledger_(ledger),
@@ -32,6 +46,26 @@ ChunkFeed::ChunkKey ChunkFeed::parse_chunk_key(std::string_view id) {
     id.remove_prefix(digits.size());
   }
   return key;
+}
+
+ChunkFeed::Page ChunkFeed::parse_page(const std::string& response_bytes) {
+  const auto response =
+      std::move(parse_message<v1::ListEntriesResponse>(response_bytes).get_value());
+  Page page;
+  *page.response.mutable_epoch() = response.epoch();
+  page.response.set_last_sequence(response.last_sequence());
+  page.response.set_is_end(response.is_end());
+  page.response.set_is_caught_up(response.is_caught_up());
+  page.entry_bytes->reserve(response_bytes.size());  // Appending must not move the buffer.
+  const auto copy_bytes = [&buffer = *page.entry_bytes](const std::string& bytes) {
+    const size_t offset = buffer.size();
+    return std::string_view(buffer.append(bytes)).substr(offset);
+  };
+  for (const v1::LedgerEntry& entry : response.entries()) {
+    page.chunks.push_back(
+        {parse_chunk_key(entry.id()), copy_bytes(entry.id()), copy_bytes(entry.summary())});
+  }
+  return page;
 }
 
 void ChunkFeed::refresh_entries(const Callback<bool>& on_done) {
@@ -72,17 +106,21 @@ void ChunkFeed::request_page(size_t node) {
   request.set_incarnation(epochs_[node][node]);
   request.set_after_sequence(listings_[node].cursor);
   listings_[node].has_pending_request = true;
-  call_method(
-      replicas_.transport, replicas_.node_names[node], storage_methods::kListChunks, request,
-      replicas_.timeout_ms / 2,
-      scope_.bind_callback(std::bind_front(&ChunkFeed::handle_page, this, node, round_number_)));
+  const auto on_response = [this, node, round_number = round_number_](Result<std::string> bytes) {
+    scope_.run_blocking_task<Page>(
+        [bytes = std::move(bytes)]() mutable { return parse_page(bytes.get_value()); },
+        std::bind_front(&ChunkFeed::handle_page, this, node, round_number));
+  };
+  replicas_.transport.send_request(replicas_.node_names[node], storage_methods::kListChunks.path,
+                                   request.SerializeAsString(), replicas_.timeout_ms / 2,
+                                   scope_.bind_callback(on_response));
 }
 
-void ChunkFeed::handle_page(size_t node, uint64_t round_number,
-                            Result<v1::ListEntriesResponse> page) {
+void ChunkFeed::handle_page(size_t node, uint64_t round_number, Result<Page> page) {
   NodeListing& listing = listings_[node];
   listing.has_pending_request = false;
-  if (page.is_ok() && std::cmp_not_equal(page.get_value().epoch_size(), listings_.size())) {
+  if (page.is_ok() &&
+      std::cmp_not_equal(page.get_value().response.epoch_size(), listings_.size())) {
     page =
         Error(ErrorCode::kInvalidInput,
               replicas_.node_names[node] +
@@ -90,12 +128,12 @@ void ChunkFeed::handle_page(size_t node, uint64_t round_number,
   }
   errors_[node] = page.is_ok() ? "" : page.get_error().what();
   if (page.is_ok()) {
-    v1::ListEntriesResponse& response = page.get_value();
+    const v1::ListChunksResponse& response = page.get_value().response;
     advance_cursor(node, response);
     // A request of an earlier round may predate a chunk that this refresh must include.
     const bool needs_next_page = round_number != round_number_ || !response.is_end();
     if (on_listed_ && needs_next_page) request_page(node);
-    add_entries(node, response);
+    add_entries(node, page.get_value());
     if (!on_listed_) return;
     if (needs_next_page) return on_page_();
     listing.state =
@@ -110,7 +148,7 @@ void ChunkFeed::handle_page(size_t node, uint64_t round_number,
   evaluate_round();
 }
 
-void ChunkFeed::advance_cursor(size_t node, const v1::ListEntriesResponse& page) {
+void ChunkFeed::advance_cursor(size_t node, const v1::ListChunksResponse& page) {
   if (page.epoch(static_cast<int>(node)) != epochs_[node][node]) {
     // A new incarnation may have lost what the previous one listed.
     for (auto& [key, chunk] : minority_chunks_) chunk.holders &= ~(1U << node);
@@ -119,13 +157,17 @@ void ChunkFeed::advance_cursor(size_t node, const v1::ListEntriesResponse& page)
   listings_[node].cursor = page.last_sequence();
 }
 
-void ChunkFeed::add_entries(size_t node, v1::ListEntriesResponse& page) {
-  for (v1::LedgerEntry& entry : *page.mutable_entries()) {
-    const ChunkKey key = parse_chunk_key(entry.id());
+void ChunkFeed::add_entries(size_t node, const Page& page) {
+  for (size_t index = 0; index < page.chunks.size(); ++index) {
+    if (index + kPrefetchDistance < page.chunks.size()) {
+      delivered_keys_.prefetch(page.chunks[index + kPrefetchDistance].key);
+      minority_chunks_.prefetch(page.chunks[index + kPrefetchDistance].key);
+    }
+    const auto& [key, id, summary] = page.chunks[index];
     if (delivered_keys_.contains(key)) continue;
     MinorityChunk& chunk = minority_chunks_[key];
+    if (!chunk.entry.page_bytes) chunk.entry = {id, summary, page.entry_bytes};
     chunk.holders |= 1U << node;
-    chunk.entry = {std::move(*entry.mutable_id()), std::move(*entry.mutable_summary())};
     if (contains_quorum(epochs_, chunk.holders)) deliver_chunk(key);
   }
 }
@@ -153,8 +195,9 @@ std::vector<ObjectId> ChunkFeed::list_minority_chunks() const {
   }
   std::vector<ObjectId> ids;
   for (const auto& [key, chunk] : minority_chunks_) {
-    if ((chunk.holders & listed_nodes) != 0) ids.push_back(chunk.entry.id);
+    if ((chunk.holders & listed_nodes) != 0) ids.emplace_back(chunk.entry.id);
   }
+  std::ranges::sort(ids);
   return ids;
 }
 
@@ -175,10 +218,11 @@ void ChunkFeed::write_back_chunk(const ObjectId& id, const Callback<>& on_done) 
 }
 
 void ChunkFeed::deliver_chunk(const ChunkKey& key) {
-  auto chunk = minority_chunks_.extract(key);
-  if (!chunk) return;
+  const auto chunk = minority_chunks_.find(key);
+  if (chunk == minority_chunks_.end()) return;
   delivered_keys_.insert(key);
-  new_entries_.push_back(std::move(chunk.mapped().entry));
+  new_entries_.push_back(std::move(chunk->second.entry));
+  minority_chunks_.erase(chunk);
 }
 
 }  // namespace heddle

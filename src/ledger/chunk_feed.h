@@ -1,10 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "ledger/replica_set.h"
@@ -12,12 +12,13 @@
 namespace heddle {
 
 namespace v1 {
-class ListEntriesResponse;
+class ListChunksResponse;
 }
 
 struct ChunkEntry {
-  ObjectId id;
-  std::string summary;  // An encoded ChunkSummary.
+  std::string_view id;
+  std::string_view summary;                       // An encoded ChunkSummary.
+  std::shared_ptr<const std::string> page_bytes;  // The storage of the views.
 };
 
 // Delivers each chunk of one run once, and only when it is on a majority.
@@ -45,26 +46,25 @@ class ChunkFeed {
 
   // The leading 128 bits of a chunk ID.
   using ChunkKey = std::pair<uint64_t, uint64_t>;
-  // Unlike absl::Hash, it gives the same iteration order in every process.
-  struct ChunkKeyHash {
-    size_t operator()(const ChunkKey& key) const noexcept { return key.first; }
-  };
 
   struct MinorityChunk {
     NodeMask holders = 0;
     ChunkEntry entry;
   };
 
+  struct Page;
+
   static ChunkKey parse_chunk_key(std::string_view id);
+  static Page parse_page(const std::string& response_bytes);
 
   void list_majority(Callback<bool> on_done);
   void start_round();
   void request_page(size_t node);
-  void handle_page(size_t node, uint64_t round_number, Result<v1::ListEntriesResponse> page);
-  void advance_cursor(size_t node, const v1::ListEntriesResponse& page);
-  void add_entries(size_t node, v1::ListEntriesResponse& page);
+  void handle_page(size_t node, uint64_t round_number, Result<Page> page);
+  void advance_cursor(size_t node, const v1::ListChunksResponse& page);
+  void add_entries(size_t node, const Page& page);
   void evaluate_round();
-  // Those that a node of the listed majority has.
+  // Those that a node of the listed majority has, sorted.
   std::vector<ObjectId> list_minority_chunks() const;
   void write_back_chunk(const ObjectId& id, const Callback<>& on_done);
   void deliver_chunk(const ChunkKey& key);
@@ -77,8 +77,8 @@ class ChunkFeed {
   std::vector<Epoch> epochs_;  // Of each node's last page.
   std::vector<std::string> errors_;
 
-  std::unordered_map<ChunkKey, MinorityChunk, ChunkKeyHash> minority_chunks_;
-  absl::flat_hash_set<ChunkKey, ChunkKeyHash> delivered_keys_;
+  absl::flat_hash_map<ChunkKey, MinorityChunk> minority_chunks_;
+  absl::flat_hash_set<ChunkKey> delivered_keys_;
   std::deque<ChunkEntry> new_entries_;
 
   Callback<bool> on_listed_;  // Set while a refresh is listing.

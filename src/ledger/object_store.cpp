@@ -40,6 +40,39 @@ std::string summarize_written_chunk(const StoreWrite& write) {
   return bytes;
 }
 
+// Appends the Protobuf encoding of one element of ListEntriesResponse.entries.
+void append_chunk_entry(std::string_view id, std::string_view summary, std::string& entries) {
+  const auto make_tag = [](uint32_t field_number) { return field_number << 3 | 2; };
+  BinaryWriter{entries}(make_tag(v1::ListEntriesResponse::kEntriesFieldNumber),
+                        encode_fields(make_tag(v1::LedgerEntry::kIdFieldNumber), id,
+                                      make_tag(v1::LedgerEntry::kSummaryFieldNumber), summary));
+}
+
+// Calls add_entry(page, kind, id, summary) for the log entries in (after_sequence, last_sequence]
+// until it returns false.
+template <typename Page>
+Page read_log_page(Disk& disk, const std::string& run_id, uint64_t after_sequence,
+                   uint64_t last_sequence, auto add_entry) {
+  Page page;
+  page.set_last_sequence(last_sequence);
+  const auto visit_entry = [&](std::string_view, std::string_view value) {
+    uint64_t sequence = 0;
+    ObjectKind kind{};
+    std::string_view id;
+    std::string_view summary;
+    BinaryReader{value}(sequence, kind, id, summary);
+    if (add_entry(page, kind, id, summary)) return true;
+    page.set_last_sequence(sequence);
+    return false;
+  };
+  if (after_sequence < last_sequence) {
+    disk.scan_range(make_log_key(run_id, after_sequence + 1),
+                    make_log_key(run_id, last_sequence + 1), visit_entry);
+  }
+  page.set_is_end(page.last_sequence() == last_sequence);
+  return page;
+}
+
 }  // namespace
 
 v1::StorageObject decode_stored_object(const ObjectId& id, std::string_view value) {
@@ -237,36 +270,34 @@ v1::GetObjectsResponse ObjectStore::read_objects(const v1::GetObjectsRequest& re
   return response;
 }
 
-v1::ListEntriesResponse ObjectStore::list_entries(const std::string& run_id,
-                                                  uint64_t after_sequence, uint64_t last_sequence,
-                                                  bool lists_summaries) const {
-  v1::ListEntriesResponse response;
-  response.set_last_sequence(last_sequence);
+v1::ListChunksResponse ObjectStore::list_chunks(const std::string& run_id, uint64_t after_sequence,
+                                                uint64_t last_sequence) const {
+  std::string entries;
+  const auto add_entry = [&](v1::ListChunksResponse&, ObjectKind kind, std::string_view id,
+                             std::string_view summary) {
+    if (kind == ObjectKind::kChunk) append_chunk_entry(id, summary, entries);
+    return entries.size() < kPageBytes;
+  };
+  auto page = read_log_page<v1::ListChunksResponse>(*disk_, run_id, after_sequence, last_sequence,
+                                                    add_entry);
+  page.MergeFromString(entries);
+  return page;
+}
+
+v1::ListEntriesResponse ObjectStore::list_objects(const std::string& run_id,
+                                                  uint64_t after_sequence,
+                                                  uint64_t last_sequence) const {
   size_t byte_count = 0;
-  const auto add_entry = [&](std::string_view, std::string_view value) {
-    uint64_t sequence = 0;
-    ObjectKind kind{};
-    std::string_view id;
-    std::string_view summary;
-    BinaryReader{value}(sequence, kind, id, summary);
-    if (lists_summaries && kind != ObjectKind::kChunk) return true;
-    v1::LedgerEntry& entry = *response.add_entries();
+  const auto add_entry = [&](v1::ListEntriesResponse& page, ObjectKind kind, std::string_view id,
+                             std::string_view summary) {
+    v1::LedgerEntry& entry = *page.add_entries();
     entry.set_kind(static_cast<uint32_t>(kind));
     entry.set_id(id.data(), id.size());
-    if (lists_summaries) entry.set_summary(summary.data(), summary.size());
-    byte_count += value.size();
-    const bool is_below_entry_limit =
-        lists_summaries || response.entries_size() < kRepairPageEntryCount;
-    if (is_below_entry_limit && byte_count < kPageBytes) return true;
-    response.set_last_sequence(sequence);
-    return false;
+    byte_count += summary.size();
+    return page.entries_size() < kRepairPageEntryCount && byte_count < kPageBytes;
   };
-  if (after_sequence < last_sequence) {
-    disk_->scan_range(make_log_key(run_id, after_sequence + 1),
-                      make_log_key(run_id, last_sequence + 1), add_entry);
-  }
-  response.set_is_end(response.last_sequence() == last_sequence);
-  return response;
+  return read_log_page<v1::ListEntriesResponse>(*disk_, run_id, after_sequence, last_sequence,
+                                                add_entry);
 }
 
 std::string ObjectStore::scrub_objects(const std::string& cursor) const {

@@ -56,10 +56,12 @@ class ObjectStore {
   // Reads the chunks of request.run_id, or artifact objects if that is empty.
   v1::GetObjectsResponse read_objects(const v1::GetObjectsRequest& request) const;
 
-  // Lists one page of the entries in (after_sequence, last_sequence]: either the chunks with their
-  // summaries, or all objects without.
-  v1::ListEntriesResponse list_entries(const std::string& run_id, uint64_t after_sequence,
-                                       uint64_t last_sequence, bool lists_summaries) const;
+  // These list one page of the entries in (after_sequence, last_sequence]: the chunks with their
+  // summaries, and all objects without.
+  v1::ListChunksResponse list_chunks(const std::string& run_id, uint64_t after_sequence,
+                                     uint64_t last_sequence) const;
+  v1::ListEntriesResponse list_objects(const std::string& run_id, uint64_t after_sequence,
+                                       uint64_t last_sequence) const;
 
   // Verifies a few megabytes from `cursor` on. Returns the next cursor, or "" at the end.
   std::string scrub_objects(const std::string& cursor) const;

@@ -112,6 +112,7 @@ class RocksDbDisk final : public Disk {
     const rocksdb::Slice upper_bound(end_key);
     rocksdb::ReadOptions options;
     options.iterate_upper_bound = &upper_bound;
+    options.fill_cache = false;
     const std::unique_ptr<rocksdb::Iterator> entry(database_->NewIterator(options));
     entry->Seek(begin_key);
     while (entry->Valid() && visit(entry->key().ToStringView(), entry->value().ToStringView())) {

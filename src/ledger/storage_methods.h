@@ -10,7 +10,8 @@ inline constexpr uint32_t kReaderRoles = kClientRole | kCoordinatorRole;
 
 using PutMethod = Method<v1::PutObjectRequest, v1::PutObjectResponse>;
 using GetMethod = Method<v1::GetObjectsRequest, v1::GetObjectsResponse>;
-using ListMethod = Method<v1::ListEntriesRequest, v1::ListEntriesResponse>;
+template <typename Response>
+using ListMethod = Method<v1::ListEntriesRequest, Response>;
 
 // Readers put chunks too, when they write one back to a majority.
 inline constexpr PutMethod kPutChunk{"/heddle.v1.Storage/PutChunk", kReaderRoles | kWorkerRole};
@@ -19,9 +20,11 @@ inline constexpr GetMethod kGetChunks{"/heddle.v1.Storage/GetChunks", kReaderRol
 inline constexpr GetMethod kGetBlocks{"/heddle.v1.Storage/GetBlocks",
                                       kReaderRoles | kStorageRole | kWorkerRole};
 // Lists chunks with their summaries.
-inline constexpr ListMethod kListChunks{"/heddle.v1.Storage/ListChunks", kReaderRoles};
+inline constexpr ListMethod<v1::ListChunksResponse> kListChunks{"/heddle.v1.Storage/ListChunks",
+                                                                kReaderRoles};
 // Lists all objects without summaries, during recovery too.
-inline constexpr ListMethod kListObjects{"/heddle.v1.Storage/ListObjects", kStorageRole};
+inline constexpr ListMethod<v1::ListEntriesResponse> kListObjects{"/heddle.v1.Storage/ListObjects",
+                                                                  kStorageRole};
 inline constexpr Method<v1::ExchangeEpochRequest, v1::ExchangeEpochResponse> kExchangeEpoch{
     "/heddle.v1.Storage/ExchangeEpoch", kStorageRole};
 inline constexpr Method<v1::DeleteStoredRunRequest, v1::PutObjectResponse> kDeleteRun{

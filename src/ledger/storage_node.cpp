@@ -39,8 +39,10 @@ class StorageNode::Service {
     register_method(storage_methods::kPutBlock, &Service::put_object<false>);
     register_method(storage_methods::kGetChunks, &Service::get_objects<true>);
     register_method(storage_methods::kGetBlocks, &Service::get_objects<false>);
-    register_method(storage_methods::kListChunks, &Service::list_entries<true>);
-    register_method(storage_methods::kListObjects, &Service::list_entries<false>);
+    register_method(storage_methods::kListChunks,
+                    &Service::list_entries<&ObjectStore::list_chunks, v1::ListChunksResponse>);
+    register_method(storage_methods::kListObjects,
+                    &Service::list_entries<&ObjectStore::list_objects, v1::ListEntriesResponse>);
     register_method(storage_methods::kExchangeEpoch, &Service::exchange_epoch);
     register_method(storage_methods::kDeleteRun, &Service::delete_run);
     register_method(storage_methods::kGetStatus, &Service::report_status);
@@ -208,19 +210,18 @@ class StorageNode::Service {
         respond);
   }
 
-  template <bool kListsSummaries>
-  void list_entries(v1::ListEntriesRequest& request,
-                    const Callback<v1::ListEntriesResponse>& respond) {
+  template <auto kListPage, typename Response>
+  void list_entries(v1::ListEntriesRequest& request, const Callback<Response>& respond) {
+    constexpr bool kListsSummaries = std::is_same_v<Response, v1::ListChunksResponse>;
     LocalReplica& replica = kListsSummaries ? get_serving_replica() : get_open_replica();
     const v1::StoredRunState& run = replica.get_run(request.run_id());
     if (run.is_deleted()) throw make_deleted_run_error(request.run_id());
     if (request.incarnation() != replica.get_incarnation()) request.set_after_sequence(0);
-    replica.read_store<v1::ListEntriesResponse>(
+    replica.read_store<Response>(
         [request, last_sequence = run.last_sequence()](const ObjectStore& store) {
-          return store.list_entries(request.run_id(), request.after_sequence(), last_sequence,
-                                    kListsSummaries);
+          return (store.*kListPage)(request.run_id(), request.after_sequence(), last_sequence);
         },
-        [this, respond, is_caught_up = is_caught_up()](Result<v1::ListEntriesResponse> response) {
+        [this, respond, is_caught_up = is_caught_up()](Result<Response> response) {
           if (response.is_ok()) {
             response.get_value().set_is_caught_up(is_caught_up);
             set_epoch(response.get_value());

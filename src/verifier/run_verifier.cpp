@@ -147,7 +147,7 @@ class RunVerifier::State {
         BinaryReader reader(entries.front().summary);
         reader(summary);
         require_valid(reader.empty(), "a chunk summary has trailing bytes");
-        add_chunk(entries.front().id, summary);
+        add_chunk(ObjectId(entries.front().id), summary);
       }
     });
   }

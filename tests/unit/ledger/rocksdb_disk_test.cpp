@@ -52,7 +52,7 @@ TEST(RocksDbDiskTest, KeepsObjectsAcrossReopeningAndReleasesDeletedSpace) {
     store.commit_writes({make_random_block_write("deleted", seed)});
   }
   ASSERT_EQ(store.open_store(false).at("deleted").object_count(), 10U);
-  EXPECT_EQ(store.list_entries("deleted", 4, 11, false).entries_size(), 7);
+  EXPECT_EQ(store.list_objects("deleted", 4, 11).entries_size(), 7);
   EXPECT_EQ(store.scrub_objects(""), "");
   EXPECT_GT(store.get_usage().used_bytes, 2'000'000U);
 

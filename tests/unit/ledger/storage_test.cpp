@@ -28,7 +28,7 @@ ChunkListing list_chunks(StorageCluster& cluster) {
   ChunkFeed feed(cluster.ledger, "run", [] {});
   ChunkListing listing{
       cluster.simulation.await_result<bool>([&](auto on_done) { feed.refresh_entries(on_done); })};
-  for (const ChunkEntry& entry : feed.get_new_entries()) listing.ids.insert(entry.id);
+  for (const ChunkEntry& entry : feed.get_new_entries()) listing.ids.emplace(entry.id);
   return listing;
 }
 
