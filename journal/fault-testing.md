@@ -49,8 +49,9 @@ Runs still continue and complete. Three nodes behave as before.
 ## Wrong guesses
 
 - The first monotonicity check compared all counts, and failed on 2 of 100 seeds: `report` of a running run counts schedules
-  stored only as ancestors, and `status` does not. Making `status` exact would read every chunk twice a second. The check now
-  exempts exactly that pair, and docs/promises.md states it.
+  stored only as ancestors, and `status` did not. The check was then relaxed for that pair, in the belief that an exact `status`
+  would read every chunk twice a second. Both were wrong: [few chunks suffice](incremental-verification.md#exact-live-counts).
+  The check is strict again, and covers listings too.
 - The first defect script accepted any violation. One "detection" was really the lost-heartbeat defect above, which also
   failed without the mutation. Each defect must now break its own promise.
 - An off-by-one at a range boundary was expected to give a wrong count. It cannot: storage refuses a chunk that omits a record

@@ -23,7 +23,7 @@ fails at seed 50, 20 and 26 of its 1,200.
 ## Wrong guesses
 
 - A sealed incomplete report counts schedules stored only as ancestors, and summaries do not, so the
-  count could fall after `resume`. Live counts now start from the previous seal.
+  count could fall after `resume`. Starting from the previous seal fixed only that case.
 - The first paced load runs reached 300,000 to 617,000 of 550,000 offered records/s per phase and used
   27 cores. The generator slept once per record. With sleeps of 50 ms it offers 750,000/s, and all
   processes together use 15 cores.
@@ -32,7 +32,40 @@ fails at seed 50, 20 and 26 of its 1,200.
   took 6.2 s late in a run of 354,000 chunks, and 21.9 s late in one of 798,000. Larger pages and tasks
   did not bring that below 10 s; their gain alone was not measured.
 
+## Exact live counts
+
+`status` could still be below an earlier `report` or listing of the running run.
+
+| Option | Assessment |
+|---|---|
+| Omit ancestor-only schedules from reports too | Rejected. An acknowledged result would be missing, and listings would not be closed under ancestors. |
+| Publish each reported count as a floor | Rejected. Every listing would write to etcd, which may be down. |
+| Put the ancestors into the summaries | Rejected. It changes a stored format, and an early pass can consist mostly of ancestors. |
+| Read the chunks that can hold an uncounted schedule | Chosen. A chunk that continues another has no new ancestor below its range, and has none in its range where the lower passes are covered. |
+
+Two more ways to fall came to light. A diverged program's `status` reused an old audit; it now adds
+the newer schedules outside the flagged subtrees. A listing could include chunks that the seal of a
+stopping run omitted; it now confirms, as `report` does, that the run still explores.
+
+`status` used to wait for the seal of a stopping run, which takes 26 s for 507 million records. Letting
+each `status` invalidate a seal in progress could starve the seal. The leader instead publishes one
+result between the stop and the seal's read.
+
+## Rebuild time
+
+A checkpoint looked necessary, but was not built. It would hold every chunk's extent, so it would still
+be linear in the chunks and would be stored again and again. Its listing cursors would also be void
+after any restart of a storage node. The time was in allocations and cache misses.
+
+| Change | Result |
+|---|---|
+| Before | 21.9 s for 798,000 chunks, on 8 shared cores |
+| The next page is requested before one is processed; 16-byte keys; a direct path for a chunk without overlap; one map entry per lease instead of per chunk | 6.6 to 7.8 s for 1 million chunks on 32 cores, but 8.4 s for 558,000 on a slower, saturated VM. The machines differ from the first row, and the four were not measured separately. |
+| Pages are parsed off the loop into one buffer; flat hash tables with prefetching; storage nodes encode entries directly | Loop time per chunk from 5.0-7.8 to 2.5-3.2 microseconds, for 198,000 chunks on 2 shared cores |
+
+In the first 1.6 s after a restart, most of a coordinator's CPU time goes to the TLS handshakes of 600 workers.
+
 ## Open
 
-A checkpoint of the per-pass state as an artifact, or longer chunk intervals in long runs, would
-shorten the rebuild. Neither is built.
+With 600 workers sending a chunk every 30 ms, over 200 times a night's rate, `status` timed out on a
+32-core VM. The cause was not investigated.
