@@ -40,3 +40,28 @@ marks, runs in the race filter, rollback or `munmap`.
 After the fixes to merging, 960 seeds of `random_memory.c` gave identical records without a defect and
 with a data race, and every race was reported. With a use after free, 7 of the 160 batches had a seed that
 neither executor reported. Its only accesses were 32-byte vectors, which Clang does not instrument.
+
+## Second review
+
+It covered polling loops, overlapping atomics, fenced writes, use after return, `rdtsc`, inline assembly, the
+shared cache, memoized racy schedules and the callbacks of all sizes. Again all tests passed before it, and each
+program failed before its fix.
+
+| Program | Effect | Cause | Fix |
+|---|---|---|---|
+| `write_before_snapshot`, `page_write_before_snapshot` | False pass of `auto` | The snapshot follows the whole step that creates the first thread. The filter suspected main's writes in that step, but the rerun started at the snapshot, so the reporter never saw them. | A granule that has a history at the snapshot is not watched, and its suspects use `replay`. |
+| `destruction_after_return` | Missed finding in `auto` | Certification ordered a return only with machine accesses. `sem_destroy` makes none. | Reported accesses to another thread's stack are checked too, and so are reported reads of atomically written bytes. |
+| `dead_flags_in_spin` | 49 schedules instead of 43 | The hook of inline assembly saved the status flags on the stack. Dead flags differ in translated code, so a spin was detected one iteration later. | The flags are saved in TLS. |
+| `torn_read_before_waiting_loop` | False pass of both executors | The sites of a loop were bits of one word. A colliding new instruction counted as a repetition and lost its switch point. | The set of sites is exact. |
+| `updates_after_bounded_loop` | False hang in both | Only a poll or a thread switch ended an extension, which suspends the check for starved threads. | It ends 2,048 steps after the last repeated poll. |
+| `lock_in_former_atomic` | False race in both | Splitting the cell of a former atomic replaced the clock of a lock in its upper half. | The clocks are merged. |
+
+The comparison of the root hid the first and third defect in the first versions of their programs: if the root
+differs, `auto` changes to `replay`. A test of `auto` must have its defect in another schedule.
+
+The random programs missed the first defect because main made no access. Now it does, and both default batches
+of `test_random_races.py` fail without the fix. They also copy structures of 3 to 64 bytes, and
+`random_memory.c` has overlapping atomics, inline assembly and polling loops.
+
+The shared cache declared a limit on the size of an entry but did not apply it, so an entry above 96 MiB would
+have been written past its lane. This was found by reading and has no test.

@@ -23,11 +23,19 @@ STANDALONE_DEPENDENCIES = {
     "compiler": ["instrumentation"],
     "runtime": ["control", "instrumentation", "schedule"],
 }
-INCLUDE_PATTERN = re.compile(r'#include "([^/"]+)/')
+# The subdirectories of runtime, lowest first.
+RUNTIME_LAYERS = [
+    *("abi", "support", "guest", "access", "detect", "primitives"),
+    *("scheduler", "native", "translate", "memo", "merge", "server"),
+]
+INCLUDE_PATTERN = re.compile(r'#include "((?:runtime/)?[^/"]+)/')
 
 
 def get_permitted_directories(directory: str) -> set[str]:
     """Returns an empty set for a directory that has no layer."""
+    if directory in (runtime_directories := [f"runtime/{name}" for name in RUNTIME_LAYERS]):
+        lower_directories = runtime_directories[: runtime_directories.index(directory)]
+        return {directory, *lower_directories, *STANDALONE_DEPENDENCIES["runtime"]}
     if directory in STANDALONE_DEPENDENCIES:
         return {directory, *STANDALONE_DEPENDENCIES[directory]}
     permitted = {directory}
@@ -43,6 +51,8 @@ def list_violations(source_directory: Path) -> Iterator[str]:
         if path.suffix not in (".h", ".cpp", ".S"):
             continue
         directory = path.relative_to(source_directory).parts[0]
+        if directory == "runtime":
+            directory += f"/{path.parent.name}"
         permitted = get_permitted_directories(directory)
         for line_number, line in enumerate(path.read_text().splitlines(), start=1):
             match = INCLUDE_PATTERN.match(line)

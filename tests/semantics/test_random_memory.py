@@ -16,7 +16,7 @@ def compare_batch(client, directory, batch_index, defect, bound):
     binary = compile_program(
         "fixtures/random_memory.c",
         compiler=COMPILERS[batch_index % 2],
-        flags=[f"-O{(2 + batch_index // 2) % 4}", "-mavx2"],
+        flags=[f"-O{(2 + batch_index // 2) % 4}", "-mavx2", "-mcx16"],
     )
     programs = [
         {"name": f"seed_{seed}", "command": [binary, seed, defect], "bound": bound}

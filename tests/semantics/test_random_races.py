@@ -25,12 +25,17 @@ typedef char Bytes1;
 typedef short Bytes2 __attribute__((aligned(1)));
 typedef long Bytes8 __attribute__((aligned(1)));
 #define AT(offset, size) (*(volatile Bytes##size*)(bytes + offset))
+#define COPY(destination, source, size) ({ \\
+  struct { char bytes[size]; } *from = (void*)(source), *to = (void*)(destination); \\
+  *to = *from; __asm__ volatile("" ::: "memory"); 0; })
 #define READ(offset, size) \\
   (size == 1 ? AT(offset, 1) : size == 2 ? AT(offset, 2) : size == 8 ? AT(offset, 8) \\
+   : size <= 64 ? COPY(copy, bytes + offset, size) \\
    : !memcpy(copy, bytes + offset, (volatile size_t){size}))
 #define WRITE(offset, size) \\
   if (size == 1) AT(offset, 1) = 1; else if (size == 2) AT(offset, 2) = 1; \\
-  else if (size == 8) AT(offset, 8) = 1; else memset(bytes + offset, 1, (volatile size_t){size})
+  else if (size == 8) AT(offset, 8) = 1; else if (size <= 64) COPY(bytes + offset, copy, size); \\
+  else memset(bytes + offset, 1, (volatile size_t){size})
 """
 STATEMENTS = C_STATEMENTS | {
     "load": "value = atomic_load_explicit(&variables[{0}], memory_order_{1});",
@@ -47,7 +52,7 @@ STATEMENTS = C_STATEMENTS | {
 
 def make_access(generator, boundary):
     """Returns an access that starts or ends near `boundary`, which separates lines or pages."""
-    size = generator.choice([1, 2, 8, 8, 100, 4096, 5000])
+    size = generator.choice([1, 2, 8, 8, generator.randint(3, 64), 100, 4096, 5000])
     offset = boundary + generator.randint(-2, 2) - generator.choice([0, size // 2, size])
     return generator.choice(["read", "write"]), offset, size
 
@@ -86,6 +91,8 @@ def make_case(seed):
         functions = range(1, generator.choice([3, 4]))
         boundary = generator.choice([8192, 8192 + 64])
         program = [[(name, function) for name in ("create", "join") for function in functions]]
+        if seed % 2:  # In the step that creates the first thread, or in a later one.
+            program[0].insert(generator.randint(1, 2), make_access(generator, boundary))
         program += [make_function(generator, boundary) for _ in functions]
         bound = 4 - len(functions)
         schedules = generate_schedules(program, bound, process_class=RaceCheckedProcess)

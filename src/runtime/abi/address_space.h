@@ -52,6 +52,10 @@ struct ThreadRegion {
     return {begin + thread * slot_size, begin + (thread + 1) * slot_size};
   }
   constexpr AddressRange get_range() const { return {begin, begin + kMaxThreadCount * slot_size}; }
+  // The result is at least kMaxThreadCount for an address outside the region.
+  constexpr uint64_t get_slot_index(uint64_t address) const {
+    return (address - begin) / slot_size;
+  }
 };
 
 inline constexpr ThreadRegion kThreadAreas{0x6000'0000'0000, 128 * kMebibyte};

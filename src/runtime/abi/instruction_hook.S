@@ -42,6 +42,13 @@
   .endr
 .endm
 
+// The status flags of the hook's caller. They may be dead, and then differ between native and
+// translated code, so they must stay out of the stack that spin detection compares.
+.section .tbss, "awT", @nobits
+.balign 8
+saved_status_flags:
+  .zero 8
+
 .text
 
 exported __heddle_hook_instruction
@@ -55,6 +62,10 @@ exported __heddle_hook_instruction
   .cfi_rel_offset rbx, 24
   mov %rsp, %rbx
   .cfi_def_cfa_register rbx
+  mov saved_status_flags@gottpoff(%rip), %rsi
+  mov %rax, %fs:(%rsi)
+  mov CALLER_RAX(%rsp), %rax
+  mov %rax, (%rsp)
   lea CALLER_RSP(%rsp), %rax
   mov %rax, RSP_SLOT(%rsp)
   // lodsb reveals the direction flag. The translator does not support pushfq.
@@ -80,6 +91,8 @@ exported __heddle_hook_instruction
   .cfi_def_cfa_register rsp
   for_each_register restore_register
   .cfi_restore rbx
+  mov saved_status_flags@gottpoff(%rip), %rax
+  mov %fs:(%rax), %rax
   add $RETURN_SLOT, %rsp
   .cfi_def_cfa_offset CALLER_RSP - RETURN_SLOT
   ret

@@ -16,7 +16,7 @@ void Detector::watch_page(uint64_t page) {
 
 bool Detector::watch_granules(const GranuleSet& granules) {
   for (const auto& [page, members] : granules.get_granules_by_page()) {
-    if ((members & filter_.get_freed_granules(page)).any()) return false;
+    if ((members & filter_.find_granules_with_history(page)).any()) return false;
   }
   for (const auto& [page, members] : granules.get_granules_by_page())
     watched_.insert(page, members);
@@ -55,9 +55,9 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
   const bool is_plain = access.kind == AccessKind::kRead || access.kind == AccessKind::kWrite;
   if (is_plain && ignore_depths_[accessor.thread] > 0) return;
   const uint64_t address = access.range.begin;
-  const uint64_t owner = get_area_owner(address);
-  if (owner < kMaxThreadCount && owner != accessor.thread && is_dead_address(owner, address)) {
-    reporter_.add_use_after_return(access, owner);
+  const std::optional<ThreadId> owner = find_other_owner(accessor.thread, address);
+  if (owner && is_dead_address(*owner, address)) {
+    reporter_.add_use_after_return(access, *owner);
   } else {
     reporter_.add_access(access, watched_);
   }
@@ -90,8 +90,9 @@ void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, Address
 void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
   filter_.add_accesses(accessor, accesses);
   for (const PageAccess& access : accesses) {
-    const uint64_t owner = get_area_owner(access.page * kPageSize);
-    if (owner < kMaxThreadCount && owner != accessor.thread) filter_stack_access(owner, access);
+    if (const auto owner = find_other_owner(accessor.thread, access.page * kPageSize)) {
+      filter_stack_access(*owner, access);
+    }
   }
   for (const auto& [pages, granules] : filter_.get_suspects()) {
     for (uint64_t page = pages.begin; page < pages.end; ++page) {

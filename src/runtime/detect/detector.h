@@ -31,7 +31,8 @@ class Detector {
   // The callbacks of native code report the accesses to a watched page. For other granules, the
   // Machine must supply SegmentResult::watched_accesses.
   void watch_page(uint64_t page);
-  // Returns false, and watches nothing, if one of `granules` is freed.
+  // Returns false, and watches nothing, if a past access to one of `granules` can be part of a
+  // finding.
   bool watch_granules(const GranuleSet& granules);
   const GranuleSet& get_watched_granules() const { return watched_; }
   // Unless `handler` is null, it gets the watched accesses instead of the reporter.

@@ -68,9 +68,16 @@ void RaceFilter::check_page(ThreadId thread, uint64_t page, const PageAccess& ac
   if (suspects.any()) suspects_.push_back({{page, page + 1}, suspects});
 }
 
-Granules RaceFilter::get_freed_granules(uint64_t page) const {
-  if (freed_pages_.contains(page)) return kAllGranules;
-  return records_[page].freed != nullptr ? *records_[page].freed : Granules{};
+Granules RaceFilter::find_granules_with_history(uint64_t page) const {
+  if (freed_pages_.contains(page) || runs_.contains(page)) return kAllGranules;
+  const PageRecord& record = records_[page];
+  Granules granules = record.freed != nullptr ? *record.freed : Granules{};
+  for (const History* history = record.histories; history != nullptr; history = history->next) {
+    for (const auto* entry = history->entries.newest; entry != nullptr; entry = entry->older) {
+      granules |= get_granules(entry->bytes);
+    }
+  }
+  return granules;
 }
 
 void RaceFilter::set_freed(PageRecord& record, const ByteSet& bytes, bool is_freed) {

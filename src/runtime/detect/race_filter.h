@@ -28,7 +28,8 @@ class RaceFilter {
   // For a heap block of whole pages.
   void set_pages_freed(PageRange pages, bool is_freed);
 
-  Granules get_freed_granules(uint64_t page) const;
+  // Returns the granules that are freed, or whose accesses so far may race with a later one.
+  Granules find_granules_with_history(uint64_t page) const;
 
   // Where accesses are suspect. The caller may clear the list.
   std::vector<PageGranules>& get_suspects() { return suspects_; }

@@ -26,6 +26,15 @@ class RunHistory {
 
   bool may_contain(uint64_t page) const { return pages_in_runs_.contains(page); }
 
+  bool contains(uint64_t page) const {
+    for (ThreadId thread = 0; thread < thread_limit_; ++thread) {
+      for (const Run* run = newest_runs_[thread]; run != nullptr; run = run->older) {
+        if (run->pages.contains(page)) return true;
+      }
+    }
+    return false;
+  }
+
   // Appends to `conflicts` where the access races with a run. If it races with none, returns the
   // widest range around `pages` for which that holds as well; otherwise an empty range.
   PageRange find_conflicts(ThreadId thread, AccessKind kind, PageRange pages,

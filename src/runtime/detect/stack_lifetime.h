@@ -2,15 +2,17 @@
 // part is a use after return.
 #pragma once
 
+#include <optional>
+
 #include "runtime/abi/transitions.h"
-#include "runtime/access/access_set.h"
-#include "runtime/support/undo_log.h"
 
 namespace heddle::runtime {
 
-// Returns the thread whose area contains `address`, or at least kMaxThreadCount if there is none.
-constexpr uint64_t get_area_owner(uint64_t address) {
-  return (address - kThreadAreas.begin) / kThreadAreas.slot_size;
+// Returns the thread whose area contains `address`, unless that is `accessor`.
+constexpr std::optional<ThreadId> find_other_owner(ThreadId accessor, uint64_t address) {
+  const uint64_t owner = kThreadAreas.get_slot_index(address);
+  if (owner >= kMaxThreadCount || owner == accessor) return std::nullopt;
+  return owner;
 }
 
 // `context` is where `thread` is suspended, or null if it has ended. A thread is suspended in a
@@ -24,11 +26,5 @@ constexpr AddressRange get_dead_range(ThreadId thread, const Context* context) {
 // Returns false if `context` may be on a coroutine's stack that is a local array of `thread`. The
 // frames below that array are live.
 bool is_on_original_stack(ThreadId thread, const Context& context);
-
-AddressRange get_static_tls_range(ThreadId thread);
-
-// Removes a part of a page, or else all whole pages, from the start of `range` and returns the
-// access to them. `undo_log` stores the masks.
-PageAccess take_page_access(AccessKind kind, AddressRange& range, UndoLog& undo_log);
 
 }  // namespace heddle::runtime

@@ -15,10 +15,9 @@ using instrumentation::InstructionAccess;
 
 // The frame of abi/instruction_hook.S.
 struct HookFrame {
-  std::array<uint64_t, 16> registers;  // The element for rax holds the status flags.
-  int64_t direction;                   // Of string instructions: 1 or -1.
+  std::array<uint64_t, 16> registers;
+  int64_t direction;  // Of string instructions: 1 or -1.
   const uint8_t* return_address;
-  uint64_t rax;
 };
 
 extern "C" {
@@ -73,7 +72,7 @@ class HookedInstruction {
     if (number == kNoRegisterNumber) return 0;
     if (number == kRipNumber) return to_address(code_) + access_.length;
     if (number >= kAhNumber) return read_register(number - kAhNumber) >> 8;
-    return number == kRaxNumber ? frame_.rax : frame_.registers[number];
+    return frame_.registers[number];
   }
 
   int get_bit_count() const { return 8 * access_.size; }
@@ -113,7 +112,7 @@ class HookedInstruction {
 
   Word get_expected_value() const {
     if (access_.update != OperationKind::kAtomicCompareExchange) return 0;
-    if (!access_.uses_register_pairs) return frame_.rax;
+    if (!access_.uses_register_pairs) return read_register(instrumentation::kRaxNumber);
     return read_register_pair(instrumentation::kRdxNumber, instrumentation::kRaxNumber);
   }
 

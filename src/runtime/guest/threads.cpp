@@ -48,10 +48,7 @@ DescriptorHeader& get_own_descriptor() { return *to_pointer<DescriptorHeader>(pt
 
 void create_descriptor(ThreadId thread) {
   const uint64_t address = get_thread_pointer(thread);
-  size_t tls_size = 0;
-  size_t tls_alignment = 0;
-  _dl_get_tls_static_info(&tls_size, &tls_alignment);
-  if (tls_size > address - get_stack_range(thread).end) {
+  if (get_static_tls_range(thread).begin < get_stack_range(thread).end) {
     end_schedule(Service::kRefuse, "more than 32 MiB of thread-local storage");
   }
   auto* descriptor = to_pointer<DescriptorHeader>(address);
@@ -101,10 +98,17 @@ int run_main(int /*argument_count*/, char** /*arguments*/, char** /*environment*
 
 }  // namespace
 
+AddressRange get_static_tls_range(ThreadId thread) {
+  size_t size = 0;
+  size_t alignment = 0;
+  _dl_get_tls_static_info(&size, &alignment);
+  return {get_thread_pointer(thread) - size, get_thread_pointer(thread)};
+}
+
 GuestThread* find_thread(pthread_t handle) {
   if (handle == guest_configuration.main_thread) return &get_guest_thread(0);
   if (!kThreadAreas.get_range().contains(handle)) return nullptr;
-  const ThreadId thread = (handle - kThreadAreas.begin) / kThreadAreas.slot_size;
+  const ThreadId thread = kThreadAreas.get_slot_index(handle);
   return handle == get_thread_pointer(thread) ? &get_guest_thread(thread) : nullptr;
 }
 

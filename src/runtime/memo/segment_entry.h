@@ -32,7 +32,7 @@ struct WordSelector {
 
   // Uses the low 8 bits of `byte_mask`.
   static WordSelector select_bytes(uint64_t address, uint64_t byte_mask) {
-    return {address, _pdep_u64(byte_mask, 0x0101'0101'0101'0101) * 0xff};
+    return {address, expand_byte_mask(byte_mask)};
   }
   uint64_t read_value(const uint8_t* word) const {
     uint64_t value = 0;

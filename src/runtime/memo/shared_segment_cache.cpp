@@ -16,7 +16,6 @@ constexpr uint64_t kNewPageTickCount = 4'000;
 // The value of an inner node has this flag, a bit per selected byte and the word's address.
 constexpr uint64_t kInnerNodeFlag = uint64_t{1} << 63;
 constexpr int kSelectorAddressBitCount = 48;
-constexpr uint64_t kLowBitOfEachByte = 0x0101'0101'0101'0101;
 
 uint64_t encode_selector(const WordSelector& selector) {
   return kInnerNodeFlag | selector.address |
@@ -71,6 +70,7 @@ void SharedSegmentCache::export_entry(const SegmentEntry& entry, uint64_t run_ti
 
   std::string encoding = entry.encode_entry(memory_.get_store());
   encoding.resize(align_up(encoding.size() + sizeof(ContentHash), SharedStore::kBlobAlignment));
+  if (encoding.size() > SharedStore::kMaxBlobBytes) return;
   const ContentHash checksum = hash_encoding(encoding);
   std::memcpy(&encoding[encoding.size() - sizeof checksum], &checksum, sizeof checksum);
   const uint64_t location = store_.append_blob(encoding);

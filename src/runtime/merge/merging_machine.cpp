@@ -3,8 +3,31 @@
 #include <utility>
 
 #include "runtime/detect/stack_lifetime.h"
+#include "runtime/guest/threads.h"
 
 namespace heddle::runtime {
+namespace {
+
+// Removes a part of a page, or else all whole pages, from the start of `range` and returns the
+// access to them. `undo_log` stores the masks.
+PageAccess take_page_access(AccessKind kind, AddressRange& range, UndoLog& undo_log) {
+  const uint64_t page = range.begin / kPageSize;
+  const uint64_t first_byte = range.begin % kPageSize;
+  if (const uint64_t page_count = range.size() / kPageSize; first_byte == 0 && page_count != 0) {
+    range.begin += page_count * kPageSize;
+    return {page, kind, {kAllBits}, page_count};
+  }
+  range.begin = std::min(range.end, (page + 1) * kPageSize);
+  const uint64_t last_byte = (range.begin - 1) % kPageSize;
+  const uint64_t line_count = last_byte / kLineSize - first_byte / kLineSize + 1;
+  uint64_t* masks = undo_log.allocate<uint64_t>(line_count);
+  std::fill_n(masks, line_count, kAllBits);
+  masks[0] <<= first_byte % kLineSize;
+  masks[line_count - 1] &= kAllBits >> (kLineSize - 1 - last_byte % kLineSize);
+  return {page, kind, {kAllBits >> (kLinesPerPage - line_count) << first_byte / kLineSize, masks}};
+}
+
+}  // namespace
 
 MergingMachine::MergingMachine(UndoLog& undo_log, const HappensBefore& happens_before)
     : undo_log_(undo_log), happens_before_(happens_before) {}
@@ -50,7 +73,7 @@ const SegmentResult& MergingMachine::record_event(ThreadId thread, const Context
         ranges.back().begin, AccessKind::kWrite, {kAllBits}, ranges.back().size()};
     check_accesses(accessor, {&unmapping, 1});
   }
-  check_reported_writes(accessor, result);
+  check_reported_accesses(accessor, result);
   check_lifetime_changes(accessor, context, result);
 
   Event event{key,
@@ -154,20 +177,23 @@ void MergingMachine::check_accesses(const RaceFilter::Accessor& accessor,
   conflict_filter_.get_suspects().clear();
 }
 
-// Whether the detector reports a free of an object after a fenced write depends on the order of
-// relaxed operations, which no clock shows. The machine code of a free does not write the object.
-void MergingMachine::check_reported_writes(const RaceFilter::Accessor& accessor,
-                                           const SegmentResult& result) {
-  const auto check_write = [&](const PageAccess& access) {
-    if (access.kind == AccessKind::kWrite && words_.has_written_bytes(access))
+// The detector also sees accesses that the machine code does not make, such as a free. Two of its
+// verdicts depend on an order that no clock shows: after a fenced write, and on another's stack.
+void MergingMachine::check_reported_accesses(const RaceFilter::Accessor& accessor,
+                                             const SegmentResult& result) {
+  const auto check_access = [&](const PageAccess& access) {
+    if ((access.kind == AccessKind::kRead || access.kind == AccessKind::kWrite) &&
+        (find_other_owner(accessor.thread, access.page * kPageSize) ||
+         words_.has_written_bytes(access))) {
       check_accesses(accessor, {&access, 1});
+    }
   };
-  std::ranges::for_each(result.accesses, check_write);
+  std::ranges::for_each(result.accesses, check_access);
   if (const Request& request = result.request; request.header.service == Service::kFreePages) {
-    check_write({request.object / kPageSize,
-                 AccessKind::kWrite,
-                 {kAllBits},
-                 static_cast<uint64_t>(request.value) / kPageSize});
+    check_access({request.object / kPageSize,
+                  AccessKind::kWrite,
+                  {kAllBits},
+                  static_cast<uint64_t>(request.value) / kPageSize});
   }
 }
 
@@ -197,12 +223,11 @@ void MergingMachine::check_word_access(const RaceFilter::Accessor& accessor, Acc
 }
 
 void MergingMachine::note_stack_write(ThreadId writer, uint64_t address) {
-  if (!kThreadAreas.get_range().contains(address)) return;
-  const ThreadId owner = (address - kThreadAreas.begin) / kThreadAreas.slot_size;
-  if (owner == writer || shared_stacks_.contains(owner) ||
-      !get_stack_range(owner).contains(address))
+  const std::optional<ThreadId> owner = find_other_owner(writer, address);
+  if (!owner || shared_stacks_.contains(*owner) || !get_stack_range(*owner).contains(address)) {
     return;
-  shared_stacks_.insert(owner);
+  }
+  shared_stacks_.insert(*owner);
   has_new_shared_stack_ = true;
 }
 

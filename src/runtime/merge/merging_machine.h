@@ -56,7 +56,7 @@ class MergingMachine final : public MemoizingMachine {
   const SegmentResult& record_event(ThreadId thread, const Context& context, const EventKey& key);
   void append_event(ThreadId thread, const Event& event);
   void check_accesses(const RaceFilter::Accessor& accessor, std::span<const PageAccess> accesses);
-  void check_reported_writes(const RaceFilter::Accessor& accessor, const SegmentResult& result);
+  void check_reported_accesses(const RaceFilter::Accessor& accessor, const SegmentResult& result);
   void check_lifetime_changes(const RaceFilter::Accessor& accessor, const Context& start,
                               const SegmentResult& result);
   void check_word_access(const RaceFilter::Accessor& accessor, AccessKind kind, AddressRange range);

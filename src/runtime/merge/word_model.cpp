@@ -1,6 +1,6 @@
 #include "runtime/merge/word_model.h"
 
-#include <immintrin.h>
+#include "runtime/support/line.h"
 
 namespace heddle::runtime {
 namespace {
@@ -12,8 +12,7 @@ uint64_t get_word_mask(uint64_t address, uint32_t size) {
 uint64_t get_bit_offset(uint64_t address) { return address % sizeof(Word) * 8; }
 
 Word expand_word_mask(uint64_t mask) {
-  constexpr uint64_t kLowBits = 0x0101'0101'0101'0101;
-  return (Word{_pdep_u64(mask >> 8, kLowBits)} << 64 | _pdep_u64(mask, kLowBits)) * UINT8_MAX;
+  return Word{expand_byte_mask(mask >> 8)} << 64 | expand_byte_mask(mask);
 }
 
 }  // namespace

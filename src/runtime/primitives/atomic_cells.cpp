@@ -14,7 +14,8 @@ uint64_t& get_cell_mask(SyncState& sync, uint64_t address) {
 void split_cell(SyncState& sync, uint64_t address, uint8_t size) {
   SyncObject& lower = sync.get_object(address);
   SyncObject& upper = sync.undo_log.modify(sync.get_object(address + size));
-  upper.clock = lower.clock;
+  // In reused memory, the object may be a lock by now, which must keep its clock.
+  sync.happens_before.merge_clock(upper.clock, lower.clock);
   upper.fenced_write = lower.fenced_write;
   upper.cell = {.size = static_cast<uint8_t>(lower.cell.size - size), .is_overlapped = true};
   sync.undo_log.modify(lower.cell) = {size, lower.cell.max_access_size, true};

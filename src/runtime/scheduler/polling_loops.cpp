@@ -19,6 +19,8 @@ constexpr std::array<PollLimit, 2> kPollLimits{{{128, 16, 6}, {2048, 256, 256}}}
 // steps.
 constexpr uint32_t kPollDivisor = 60;
 constexpr uint32_t kStepDivisor = 16;
+// An extended loop has ended after this many steps without a poll of a repeated object.
+constexpr uint32_t kMaxPollDistance = 2048;
 
 // Of more idle steps than this in a bounded loop, only the last kKeptTailStepCount stay switch
 // points. Two loops of 10,000 polls would have 800 million schedules at bound 2.
@@ -54,16 +56,21 @@ void PollingLoops::note_poll(SyncObject& object) {
 }
 
 void PollingLoops::note_wait() {
-  if (loops_[0].site_mask != 0 && idle_steps_.begin >= loops_[0].first_step) {
+  if (loops_[0].first_repeated_step != 0 && idle_steps_.begin >= loops_[0].first_step) {
     close_idle_steps(kPollLimits[0].total_count);
   }
 }
 
 bool PollingLoops::note_step(const Step& step) {
   if (is_extended()) ++undo_log_.modify(extended_step_count_);
+  const uint64_t site = combine_hashes(step.context.rip, step.context.rsp);
+  SeriesNumbers& site_series = series_by_site_[site];
   for (size_t index = 0; index < loops_.size(); ++index) {
     const Loop& loop = loops_[index];
-    if (!loop.is_repeating || !advance_loop(index, step)) continue;
+    if (!loop.is_repeating) continue;
+    const bool is_new_site = site_series[index] != series_[index].number + 1;
+    if (is_new_site) undo_log_.modify(site_series)[index] = series_[index].number + 1;
+    if (!advance_loop(index, step, site, is_new_site)) continue;
     if (loop.is_extended) push_front(waiting_loop_identities_, loop.identity);
     push_front(excluded_steps_, {loop.first_repeated_step, step.number + 1});
     restart_all_series();
@@ -81,13 +88,11 @@ bool PollingLoops::note_step(const Step& step) {
 }
 
 // Returns whether loop `index` is a waiting loop.
-bool PollingLoops::advance_loop(size_t index, const Step& step) {
+bool PollingLoops::advance_loop(size_t index, const Step& step, uint64_t site, bool is_new_site) {
   Loop& loop = loops_[index];
-  const uint64_t site = combine_hashes(step.context.rip, step.context.rsp);
-  if (const uint64_t site_bit = uint64_t{1} << site % 64; (loop.site_mask & site_bit) == 0) {
-    undo_log_.modify(loop).first_repeated_step = step.number + 1;
-    if (loop.site_mask == 0) loop.first_step = step.number;
-    loop.site_mask |= site_bit;
+  if (is_new_site) {
+    if (undo_log_.modify(loop).first_repeated_step == 0) loop.first_step = step.number;
+    loop.first_repeated_step = step.number + 1;
   }
   const uint32_t use_count = step.is_poll ? step.operation.object.use_counts[index].count : 0;
   const bool is_long = series_[index].poll_count > kPollLimits[index].total_count;
@@ -95,7 +100,13 @@ bool PollingLoops::advance_loop(size_t index, const Step& step) {
   if (step.is_poll && use_count <= 2 && !is_long) {
     undo_log_.modify(loop).first_repeated_step = step.number + 1;
   }
-  if (use_count <= kPollLimits[index].same_object_count) return false;
+  if (use_count <= kPollLimits[index].same_object_count) {
+    if (loop.is_extended && step.number - loop.last_poll_step > kMaxPollDistance) {
+      restart_series(index);
+    }
+    return false;
+  }
+  undo_log_.modify(loop.last_poll_step) = step.number;
   if (loop.is_extended) {
     return use_count > max_steps_ / kPollDivisor ||
            step.number - loop.first_step > max_steps_ / kStepDivisor;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <array>
+#include <unordered_map>
 #include <vector>
 
 #include "runtime/primitives/primitive.h"
@@ -63,13 +64,16 @@ class PollingLoops {
   // A series from the step at which it repeats an object. A site is an instruction address with a
   // stack pointer.
   struct Loop {
-    uint64_t site_mask;  // One bit per hash of a site.
-    uint64_t identity;   // The highest hash of a site with a repeated object.
+    uint64_t identity;        // The highest hash of a site with a repeated object.
+    uint64_t last_poll_step;  // Of a repeated object.
     uint32_t first_step;
-    uint32_t first_repeated_step;  // Follows the last step at a new site or object.
+    // Follows the last step at a new site or object. 0 before the first step.
+    uint32_t first_repeated_step;
     bool is_repeating;
     bool is_extended;
   };
+
+  using SeriesNumbers = std::array<uint32_t, 2>;
 
   template <typename Value>
   struct ListNode {
@@ -83,7 +87,7 @@ class PollingLoops {
     undo_log_.modify(series) = {series.number + 1, 0};
     if (loops_[index].is_repeating) undo_log_.modify(loops_[index]) = {};
   }
-  bool advance_loop(size_t index, const Step& step);
+  bool advance_loop(size_t index, const Step& step, uint64_t site, bool is_new_site);
   bool can_extend(const Loop& loop, const Step& step) const;
   void close_idle_steps(uint32_t max_kept_count);
   template <typename Value>
@@ -94,6 +98,8 @@ class PollingLoops {
   // The polls of one thread: [0] since it last made progress, [1] since it began to run.
   std::array<PollSeries, 2> series_{};
   std::array<Loop, 2> loops_{};
+  // By the hash of a site, 1 + the number of the last series whose loop had a step there.
+  std::unordered_map<uint64_t, SeriesNumbers> series_by_site_;
   // The latest consecutive steps that repeat a site and an object and change no object.
   StepRange idle_steps_{};
   uint64_t extended_step_count_ = 0;

@@ -95,7 +95,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     return !scheduler_.get_detector().get_unwatched_suspects().empty();
   }
 
-  // Of the accesses before the snapshot, only a free can be part of a finding.
+  // Fails if a finding may involve code before the snapshot: a free, or an access of main in the
+  // step that creates the first thread.
   bool watch_suspects() {
     Detector& detector = scheduler_.get_detector();
     const GranuleSet suspects = detector.get_unwatched_suspects();

@@ -7,6 +7,13 @@
 
 namespace heddle::runtime {
 
+inline constexpr uint64_t kLowBitOfEachByte = 0x0101'0101'0101'0101;
+
+// Returns the bits of the bytes that the low 8 bits of `mask` select.
+inline uint64_t expand_byte_mask(uint64_t mask) {
+  return _pdep_u64(mask, kLowBitOfEachByte) * UINT8_MAX;
+}
+
 struct Line {
   __m256i low;
   __m256i high;

@@ -45,10 +45,6 @@ class UndoLog {
 
   Position get_position() const { return position_; }
 
-  uint64_t get_size_bytes() const {
-    return (position_.log_top - start_.log_top) + (position_.arena_top - start_.arena_top);
-  }
-
   void roll_back(Position target) {
     for (uint8_t* top = position_.log_top; top != target.log_top;) {
       Trailer trailer;
@@ -69,8 +65,7 @@ class UndoLog {
     uint64_t size;
   };
 
-  const Position start_{reserve_host_memory(64 * kGibibyte), reserve_host_memory(64 * kGibibyte)};
-  Position position_ = start_;
+  Position position_{reserve_host_memory(64 * kGibibyte), reserve_host_memory(64 * kGibibyte)};
   bool is_logging_ = false;
 };
 

@@ -27,8 +27,6 @@ class ValueTracker {
     uint64_t address;
     uint64_t size;
     uint64_t value;
-
-    bool operator==(const KnownBytes&) const = default;
   };
 
   uint64_t create_unknown();
