@@ -8,6 +8,8 @@
 namespace heddle {
 namespace {
 
+constexpr uint64_t kRunPageBytes = uint64_t{4} << 20;
+
 v1::ChangeRunRequest make_change_request(const std::string& run_id) {
   v1::ChangeRunRequest request;
   request.set_run_id(run_id);
@@ -19,6 +21,7 @@ void list_remaining_runs(ClusterConnection& connection,
                          const std::shared_ptr<std::vector<RunInfo>>& runs,
                          const Callback<std::vector<RunInfo>>& on_runs) {
   v1::ListRunsRequest request;
+  request.set_page_bytes(kRunPageBytes);
   if (!runs->empty()) request.set_after_run_id(runs->back().run_id);
   const auto on_page = [&connection, runs, on_runs](Result<v1::ListRunsResponse> page) {
     const Result<> decoded = capture_result([&] {

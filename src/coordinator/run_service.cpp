@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kMaxActiveRunCount = 256;
 constexpr size_t kMaxWaitingQueryCount = 4'096;
 constexpr int64_t kMaxQueryWaitMs = 10'000;
-constexpr size_t kRunPageBytes = size_t{4} << 20;
 
 v1::GetRunResponse make_run_response(const RunInfo& run) {
   v1::GetRunResponse response;
@@ -117,8 +116,9 @@ void RunService::list_runs(const v1::ListRunsRequest& request,
   }
   v1::ListRunsResponse response;
   const auto& runs = context_.catalog.get_runs();
+  const uint64_t page_bytes = request.has_page_bytes() ? request.page_bytes() : UINT64_MAX;
   auto next = runs.upper_bound(request.after_run_id());
-  for (size_t byte_count = 0; next != runs.end() && byte_count < kRunPageBytes; ++next) {
+  for (size_t byte_count = 0; next != runs.end() && byte_count < page_bytes; ++next) {
     if (next->second.run.phase == RunPhase::kDeleting) continue;
     RunInfo summary = next->second.run;
     summary.throughput.clear();
