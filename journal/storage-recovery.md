@@ -51,4 +51,5 @@ One 2 s window after a storage host's death had 77% of the earlier schedule rate
 |---|---|
 | 250 ms | The stall above. When all workers download at once, every read is slower than that, and the load triples. |
 | 3 s if the node has just answered | No extra load, but a death during a download would stall the core for 3 s. |
-| Four times the slowest recent read, 15 ms to 3 s | Chosen. The first window has 377 to 388 schedules; windows without a fault have 379 to 395. |
+| Four times the slowest recent response, 15 ms to 3 s | The first window has 377 to 388 schedules; windows without a fault have 379 to 395. But with slow disks, one of 16 workers downloaded a file twice. |
+| Eight times the slowest recent read, its wait for the first node included | Chosen. The delay after fast reads is the same, and no file is downloaded twice in that test. |

@@ -53,13 +53,14 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
   struct Round {
     uint64_t number = 0;
     size_t first_node = 0;
+    int64_t start_time_ms = 0;
     size_t asked_count = 0;
     size_t failed_count = 0;
     size_t absent_count = 0;  // Caught-up nodes that lack the next object.
   };
 
   void start_round() {
-    round_ = {round_.number + 1, replicas_.preferred_node_index};
+    round_ = {round_.number + 1, replicas_.preferred_node_index, replicas_.get_time_ms()};
     ask_next_node();
   }
 
@@ -74,13 +75,13 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
       request->add_ids(ids_[index]);
     }
     const auto self = shared_from_this();
-    const Callback<FetchedBatch> on_batch =
-        [self, node, round = round_,
-         start_time_ms = replicas_.get_time_ms()](Result<FetchedBatch> batch) {
-          if (self->round_.number != round.number) return;
-          if (batch.is_ok()) self->record_read_time(self->replicas_.get_time_ms() - start_time_ms);
-          self->handle_batch(node, std::move(batch));
-        };
+    const Callback<FetchedBatch> on_batch = [self, node,
+                                             round = round_](Result<FetchedBatch> batch) {
+      if (self->round_.number != round.number) return;
+      if (batch.is_ok())
+        self->record_read_time(self->replicas_.get_time_ms() - round.start_time_ms);
+      self->handle_batch(node, std::move(batch));
+    };
     replicas_.transport.send_request(
         replicas_.node_names[node],
         (run_id_.empty() ? storage_methods::kGetBlocks : storage_methods::kGetChunks).path,
@@ -107,7 +108,7 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
   int64_t choose_hedge_delay_ms() const {
     if (!replicas_.peak_read_time_ms) return kDefaultHedgeDelayMs;
     const int64_t min_delay_ms = round_.asked_count > 1 ? kDefaultHedgeDelayMs : kMinHedgeDelayMs;
-    return std::clamp(4 * *replicas_.peak_read_time_ms, min_delay_ms, kMaxHedgeDelayMs);
+    return std::clamp(8 * *replicas_.peak_read_time_ms, min_delay_ms, kMaxHedgeDelayMs);
   }
 
   void record_read_time(int64_t duration_ms) {
