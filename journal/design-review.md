@@ -15,7 +15,7 @@ examples and experiments were not read.
 | Does logic stand twice? | A search for repeated runs of lines found 96 pairs, 88 of them only alike in shape. Reading found the real ones: `HOST:PORT` parsing four times, clock readings and `argv` construction. | One copy of each is in `base`. |
 | Is there dead code? | Unused log levels, a replacement in JUnit output that never matched, and an in-memory disk that only tests used. | Removed, or moved to `tests/support`. |
 
-## Faults that reading found
+## Faults
 
 All are fixed.
 
@@ -26,6 +26,7 @@ All are fixed.
   a function could accept the whole executable.
 - `heddle list` created a data directory, and the dashboard omitted workers that never connected.
 - `cluster init` kept an etcd certificate for the member's old address.
+- Adjacent seeds of `heddle sample` shared all schedules but one. Three seeds gave equal bug counts.
 - Without root, a scratch directory of mode 0 could not be removed. The tests had run as root.
 
 ## Time per command

@@ -17,7 +17,9 @@ struct PassKey {
   uint32_t pass = 0;
   Prefix prefix;
 
-  auto operator<=>(const PassKey&) const = default;
+  bool operator<(const PassKey& other) const {
+    return pass != other.pass ? pass < other.pass : prefix < other.prefix;
+  }
 };
 
 struct TreeEstimate {

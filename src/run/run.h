@@ -17,7 +17,7 @@ inline constexpr size_t kMaxProgramsPerRun = 2'000;
 inline constexpr uint32_t kMaxRunBound = 1'000;
 inline constexpr uint32_t kMaxRunPriority = 1'000;
 
-// The parameters of a PCT search. Schedule number N uses the seed `seed` + N.
+// The parameters of a PCT search.
 struct SampleSpec {
   uint32_t sample_count = 10'000;  // Per program.
   uint32_t depth = 5;

@@ -79,6 +79,16 @@ def test_sample_is_never_complete(client, counter_program):
     assert (run.exit_code, run.get_program()["schedule_count"]) == (3, 0)
 
 
+def test_adjacent_seeds_give_independent_samples(client, lost_update_program):
+    failure_counts = []
+    for seed in range(4):
+        options = ("--count", 4_000, "--seed", seed)
+        run = client.read_report("sample", *options, "--", lost_update_program)
+        failure_counts.append(run.get_program()["bugs"][0]["schedule_count"])
+    # A shift of the sample by one schedule per seed would change the count by at most 3.
+    assert max(failure_counts) - min(failure_counts) > 3
+
+
 @pytest.mark.parametrize("subcommand", ["schedules", "report"])
 def test_closed_pipe_is_silent_and_full_disk_is_an_error(client, counter_program, subcommand):
     run_id = client.explore_program(counter_program, 2, 1).run_id
