@@ -55,11 +55,34 @@ source line. Each statement now starts with a `nop`.
 
 ## Uninstrumented objects and libraries
 
-A note in the report did not stop a wrong "complete", so such code is now refused. The sanitizer constructor
+A note in the report did not stop a wrong "complete", so such code must be identified. The sanitizer constructor
 was weak evidence: it needs the object's file symbol, and says nothing about assembly functions. Each plugin
 now writes the hashes of the functions that it compiled into a section, and the scan compares the symbols with
 it. The price is a list of the toolchain's own functions, found with `nm` on libgcc and the start-up files.
 The checks of debug information remain only for binaries without that section.
+
+## Monitoring instead of refusal
+
+Refusing all such code also refused a test that only calls `crc32`, and the allow list then checked nothing.
+The translator already sees every operand, so each schedule is now checked. If happens-before orders every
+conflict that involves the code, switch points inside it could add no behaviour.
+
+| Option | Assessment |
+|---|---|
+| Mark the accesses in the executor's own process | `replay` has no translator, so the records would differ. |
+| A second memoizing process alone | Its filter cannot tell whose access is suspect. It would block ordinary and suppressed races, and every schedule that uses a file. |
+| A forked, translated run alone | Exact, but translates the code again for each schedule. |
+| The second as a filter for the third | Chosen. |
+
+The shadow byte has no two free bits. The forked run memoizes nothing, so it reserves the input and output
+marks for monitored code. A second race filter gets all instrumented accesses as atomic ones, which leaves
+exactly the conflicts that involve monitored code.
+
+A blocked schedule loses its findings. Keeping them would report a false race on the payload of a correct
+plain-move queue and a false hang for its consumer, and would call a run complete if every schedule failed.
+
+Standard templates had been exempt. At `-O0` an object's only shared access can be inside `std::exchange`, so
+they are monitored, unless they are the only uninstrumented code in a binary that has GoogleTest.
 
 ## Accesses that the compilers omit
 

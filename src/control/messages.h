@@ -36,6 +36,25 @@ enum class Mode : uint8_t {
   // heddle_on_forced_switch() and heddle_on_failure() on the thread concerned. The debugger must
   // pass SIGSYS to the process.
   kDebug,
+  // These two check the program's uninstrumented code, and read a list of MonitoredModule after
+  // Configuration. The first is kMemoize with the accesses of that code in the race filter; any
+  // suspect access gives kNeedsReplay. The second is kReplay without findings; it gives kRefused if
+  // threads communicate through that code.
+  kMonitorMemoize,
+  kMonitorReplay,
+};
+
+inline constexpr uint32_t kMinMonitorProtocolVersion = 2;
+
+constexpr bool is_monitor_mode(Mode mode) {
+  return mode == Mode::kMonitorMemoize || mode == Mode::kMonitorReplay;
+}
+
+struct MonitoredModule {
+  std::string name;                  // The file name; empty for the executable.
+  std::vector<uint64_t> boundaries;  // As in MonitoredCode of program/manifest.h.
+
+  void visit_fields(auto& visit) { visit(name, boundaries); }
 };
 
 struct Hello {

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "executor/auto_executor.h"
+#include "executor/monitoring_executor.h"
 #include "executor/replay_executor.h"
 
 namespace heddle {
@@ -56,11 +57,16 @@ class LazyExecutor final : public Executor {
     const std::lock_guard lock(mutex_);
     if (is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");
     if (executor_) return *executor_;
+    std::unique_ptr<Executor> executor;
     if (kind_ == ExecutorKind::kAuto) {
-      executor_ = std::make_unique<AutoExecutor>(*image_, shared_cache_directory_);
+      executor = std::make_unique<AutoExecutor>(*image_, shared_cache_directory_);
     } else {
-      executor_ = std::make_unique<ReplayExecutor>(*image_);
+      executor = std::make_unique<ReplayExecutor>(*image_);
     }
+    if (!program_.manifest.monitored_code.empty()) {
+      executor = std::make_unique<MonitoringExecutor>(*image_, std::move(executor));
+    }
+    executor_ = std::move(executor);
     return *executor_;
   }
 

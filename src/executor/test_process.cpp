@@ -154,6 +154,21 @@ std::vector<control::ScheduleResult> TestProcess::run_batch(const control::Batch
   return results;
 }
 
+bool TestProcess::send_configuration() const {
+  const Manifest& manifest = image_.get_manifest();
+  if (!control::send_message(socket_.get(), control::Configuration{mode_, manifest.settings},
+                             protocol_version_)) {
+    return false;
+  }
+  if (!control::is_monitor_mode(mode_)) return true;
+  std::vector<control::MonitoredModule> modules;
+  modules.reserve(manifest.monitored_code.size());
+  for (const MonitoredCode& code : manifest.monitored_code) {
+    modules.push_back({code.library_name, code.boundaries});
+  }
+  return control::send_message(socket_.get(), modules, protocol_version_);
+}
+
 std::vector<control::ScheduleResult> TestProcess::exchange_batch(
     const control::BatchRequest& request) {
   const ScheduleSettings& settings = image_.get_manifest().settings;
@@ -161,9 +176,12 @@ std::vector<control::ScheduleResult> TestProcess::exchange_batch(
   if (is_scratch_modified_) scratch_.reset_content();
   is_scratch_modified_ = false;
 
-  is_configured_ = is_configured_ ||
-                   control::send_message(socket_.get(), control::Configuration{mode_, settings},
-                                         protocol_version_);
+  if (control::is_monitor_mode(mode_) && protocol_version_ < control::kMinMonitorProtocolVersion) {
+    return {
+        {.summary = {.status = control::ScheduleStatus::kRefused},
+         .detail = "the program links the runtime of an earlier release, which cannot check it"}};
+  }
+  is_configured_ = is_configured_ || send_configuration();
   if (!is_configured_ || !control::send_message(socket_.get(), request, protocol_version_)) {
     fail_process("did not accept a request");
   }

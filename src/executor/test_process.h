@@ -39,6 +39,7 @@ class TestProcess {
  private:
   SandboxOptions make_sandbox_options() const;
   std::vector<control::ScheduleResult> exchange_batch(const control::BatchRequest& request);
+  bool send_configuration() const;
   void receive_or_fail(auto& message);
   ProcessExit reap_process();
   [[noreturn]] void fail_process(std::string_view cause);

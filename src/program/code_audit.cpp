@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/error.h"
+#include "program/exempt_code.h"
 #include "program/suppressions.h"
 #include "program/synchronization_check.h"
 #include "program/uninstrumented_code.h"
@@ -14,17 +16,26 @@ namespace {
 
 constexpr size_t kMaxListedFunctionCount = 5;
 
-void refuse_functions(const NamedBinary& binary, std::string_view cause,
-                      std::vector<std::string> functions, std::string_view remedy) {
-  if (functions.empty()) return;
+std::string join_functions(std::vector<std::string> functions) {
   if (const size_t count = functions.size(); count > kMaxListedFunctionCount) {
     functions.resize(kMaxListedFunctionCount);
     functions.push_back(fmt::format("and {} more functions", count - kMaxListedFunctionCount));
   }
-  throw Error(ErrorCode::kInvalidInput,
-              fmt::format("{} has {}: {}; {}, or name it in allow_uninstrumented if the test's "
-                          "threads do not synchronize through it",
-                          binary.name, cause, fmt::join(functions, ", "), remedy));
+  return fmt::format("{}", fmt::join(functions, ", "));
+}
+
+// Returns the boundaries of all addresses outside `excluded_ranges`, which maps begin to end.
+std::vector<uint64_t> complement_ranges(const std::multimap<uint64_t, uint64_t>& excluded_ranges) {
+  std::vector<uint64_t> boundaries{0};
+  for (const auto& [begin, end] : excluded_ranges) {
+    if (begin <= boundaries.back()) {
+      boundaries.back() = std::max(boundaries.back(), end);
+    } else {
+      boundaries.insert(boundaries.end(), {begin, end});
+    }
+  }
+  boundaries.push_back(UINT64_MAX);
+  return boundaries;
 }
 
 class CodeAudit {
@@ -47,16 +58,19 @@ class CodeAudit {
         refused.push_back(fmt::format("{} {}", function, action));
       }
     }
-    refuse_functions(binary, "synchronization that Heddle cannot see", refused,
-                     "compile that code with heddle-cc or heddle-c++ and replace inline assembly "
-                     "with compiler atomics or intrinsics");
+    if (refused.empty()) return;
+    throw Error(
+        ErrorCode::kInvalidInput,
+        fmt::format("{} has synchronization that Heddle cannot see: {}; compile that code "
+                    "with heddle-cc or heddle-c++ and replace inline assembly with compiler "
+                    "atomics or intrinsics, or name it in allow_uninstrumented if the "
+                    "test's threads do not synchronize through it",
+                    binary.name, join_functions(refused)));
   }
 
   void check_instrumentation(const NamedBinary& binary) {
     if (is_uninstrumented_library(binary)) {
-      accept_code("all functions", binary);
-      if (is_binary_allowed(binary)) return;
-      check_functions(binary, list_used_exports(binary.file, imported_names_));
+      check_library(binary);
     } else if (has_instrumentation(binary.file) && !has_function_table(binary.file)) {
       accept_code("any assembly code or uninstrumented object (rebuild it for a check)", binary);
     } else if (binary.file.read_section(".symtab").empty()) {
@@ -64,11 +78,12 @@ class CodeAudit {
     } else if (is_binary_allowed(binary)) {
       accept_code("any uninstrumented object", binary);
     } else {
-      check_functions(binary, list_uninstrumented_functions(binary.file));
+      check_functions(binary);
     }
   }
 
   const std::vector<std::string>& get_accepted_code() const { return accepted_code_; }
+  const std::vector<MonitoredCode>& get_monitored_code() const { return monitored_code_; }
 
  private:
   bool is_uninstrumented_library(const NamedBinary& binary) const {
@@ -87,24 +102,57 @@ class CodeAudit {
                                    : find_pattern(binary.name) != nullptr;
   }
 
-  // The report names the pattern, since a library can have thousands of functions.
-  void check_functions(const NamedBinary& binary, const UninstrumentedFunctions& functions) {
-    std::vector<std::string> refused;
+  // Any function of a library may call any other, so it is monitored or accepted as a whole.
+  void check_library(const NamedBinary& library) {
+    std::vector<std::string> functions = list_used_exports(library.file, imported_names_);
+    const size_t allowed_count = std::erase_if(
+        functions, [&](const std::string& name) { return find_pattern(name) != nullptr; });
+    if (is_binary_allowed(library) ||
+        (functions.empty() && (allowed_count != 0 || ExemptCode(library.file).has_google_test()))) {
+      return accept_code("all functions", library);
+    }
+    monitor_code(functions.empty() ? "all functions" : join_functions(functions), library,
+                 {0, UINT64_MAX});
+  }
+
+  // One uninstrumented function makes all unidentified code of its binary monitored, since it may
+  // call that code.
+  void check_functions(const NamedBinary& binary) {
+    std::set<std::string> names;
+    std::set<std::string> template_names;
     std::set<std::string> matched_patterns;
-    for (const auto& [function, source_name] : functions) {
-      const std::string* pattern = find_pattern(function);
-      if (pattern == nullptr) pattern = find_pattern(source_name);
+    std::multimap<uint64_t, uint64_t> excluded_ranges;
+    for (const UninstrumentedFunction& function : list_uninstrumented_functions(binary.file)) {
+      const std::string* pattern = find_pattern(function.name);
+      if (pattern == nullptr) pattern = find_pattern(function.source_name);
       if (pattern != nullptr) {
         matched_patterns.insert(*pattern);
+        excluded_ranges.emplace(function.begin_address, function.end_address);
       } else {
-        refused.push_back(source_name.empty() ? function : function + " of " + source_name);
+        const std::string origin =
+            function.source_name.empty() ? "" : " of " + function.source_name;
+        (function.is_standard_template ? template_names : names).insert(function.name + origin);
       }
     }
-    refuse_functions(binary, "code without instrumentation", refused,
-                     "rebuild that code from C or C++ with heddle-cc or heddle-c++");
+    // The report names the pattern, since a library can have thousands of functions.
     for (const std::string& pattern : matched_patterns) {
       accept_code("the functions that match " + pattern, binary);
     }
+    // GoogleTest's archives instantiate standard templates too.
+    if (names.empty() && !ExemptCode(binary.file).has_google_test()) names = template_names;
+    if (names.empty()) return;
+    for (const ElfSymbol& symbol : list_unmonitored_symbols(binary.file)) {
+      excluded_ranges.emplace(symbol.address, symbol.address + symbol.size);
+    }
+    monitor_code(join_functions({names.begin(), names.end()}), binary,
+                 complement_ranges(excluded_ranges));
+  }
+
+  void monitor_code(std::string_view description, const NamedBinary& binary,
+                    std::vector<uint64_t> boundaries) {
+    monitored_code_.push_back({&binary == &executable_ ? "" : binary.name,
+                               fmt::format("{} in {}", description, binary.name),
+                               std::move(boundaries)});
   }
 
   void accept_code(std::string_view description, const NamedBinary& binary) {
@@ -115,17 +163,18 @@ class CodeAudit {
   const std::vector<std::string>& patterns_;
   std::set<std::string_view> imported_names_;
   std::vector<std::string> accepted_code_;
+  std::vector<MonitoredCode> monitored_code_;
 };
 
 }  // namespace
 
-std::vector<std::string> audit_program_code(const std::vector<NamedBinary>& binaries,
-                                            const ElfFile& runtime,
-                                            const std::vector<std::string>& allowed_patterns) {
+void audit_program_code(const std::vector<NamedBinary>& binaries, const ElfFile& runtime,
+                        const std::vector<std::string>& allowed_patterns, Manifest& manifest) {
   CodeAudit audit(binaries, allowed_patterns);
   for (const NamedBinary& binary : binaries) audit.check_synchronization(binary, runtime);
   for (const NamedBinary& binary : binaries) audit.check_instrumentation(binary);
-  return audit.get_accepted_code();
+  manifest.uninstrumented_functions = audit.get_accepted_code();
+  manifest.monitored_code = audit.get_monitored_code();
 }
 
 }  // namespace heddle

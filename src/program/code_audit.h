@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "program/elf_file.h"
+#include "program/manifest.h"
 
 namespace heddle {
 
@@ -13,11 +14,10 @@ struct NamedBinary {
   ElfFile file;
 };
 
-// `binaries` are the executable and then its libraries, without the system libraries. Returns the
-// descriptions of the accepted code, for the report. Throws kInvalidInput for code that can hide
-// synchronization and that none of `allowed_patterns` matches.
-std::vector<std::string> audit_program_code(const std::vector<NamedBinary>& binaries,
-                                            const ElfFile& runtime,
-                                            const std::vector<std::string>& allowed_patterns);
+// `binaries` are the executable and then its libraries, without the system libraries. Sets
+// `uninstrumented_functions` and `monitored_code` of `manifest`. Throws kInvalidInput for an
+// invisible atomic operation in code that none of `allowed_patterns` matches.
+void audit_program_code(const std::vector<NamedBinary>& binaries, const ElfFile& runtime,
+                        const std::vector<std::string>& allowed_patterns, Manifest& manifest);
 
 }  // namespace heddle

@@ -16,10 +16,6 @@ std::string_view get_qualified_name(std::string_view name) {
   return name.substr(std::min(name.find_first_not_of("_ZNKVROL"), name.size()));
 }
 
-bool is_standard_library_name(std::string_view name) {
-  return has_any_prefix(get_qualified_name(name), {"S", "9__gnu_cxx", "10__cxxabiv1"});
-}
-
 // The thunks of the compiler, and the code of the start-up files and of libgcc.
 bool is_toolchain_name(std::string_view name) {
   static constexpr auto kNames = std::to_array<std::string_view>(
@@ -42,6 +38,10 @@ bool is_google_test_name(std::string_view name) {
 
 }  // namespace
 
+bool is_standard_library_name(std::string_view name) {
+  return has_any_prefix(get_qualified_name(name), {"S", "9__gnu_cxx", "10__cxxabiv1"});
+}
+
 ExemptCode::ExemptCode(const ElfFile& binary)
     : has_google_test_(
           std::ranges::any_of(binary.get_symbols(), is_unit_test_member, &ElfSymbol::name) ||
@@ -49,9 +49,10 @@ ExemptCode::ExemptCode(const ElfFile& binary)
 
 bool ExemptCode::may_lack_instrumentation(std::string_view name) const {
   // Static initializers run before the first thread is created.
-  if (is_toolchain_name(name) || is_standard_library_name(name) || name.starts_with("_GLOBAL__")) {
-    return true;
-  }
+  return is_toolchain_name(name) || name.starts_with("_GLOBAL__") || is_google_test_code(name);
+}
+
+bool ExemptCode::is_google_test_code(std::string_view name) const {
   return has_google_test_ &&
          (is_google_test_name(name) || name == "main" || name == "DeleteThreadLocalValue");
 }

@@ -8,11 +8,15 @@
 
 namespace heddle {
 
-// The names are mangled.
+// All names are mangled.
+bool is_standard_library_name(std::string_view name);
+
 class ExemptCode {
  public:
   explicit ExemptCode(const ElfFile& binary);
 
+  bool has_google_test() const { return has_google_test_; }
+  bool is_google_test_code(std::string_view name) const;
   bool may_lack_instrumentation(std::string_view name) const;
   bool may_have_atomic_instructions(std::string_view name) const;
 

@@ -53,6 +53,12 @@ std::string encode_manifest(const Manifest& manifest) {
   for (const auto& name : manifest.uninstrumented_functions) {
     message.add_uninstrumented_functions(name);
   }
+  for (const MonitoredCode& code : manifest.monitored_code) {
+    auto& entry = *message.add_monitored_code();
+    entry.set_library_name(code.library_name);
+    entry.set_description(code.description);
+    entry.mutable_boundaries()->Add(code.boundaries.begin(), code.boundaries.end());
+  }
 
   // The binding stops compiling when ScheduleSettings gains a field that the identity would omit.
   const auto& [max_step_accesses, max_steps, step_cpu_limit_ms, memory_limit_mib, max_output_bytes,
@@ -97,6 +103,11 @@ Manifest decode_manifest(std::string_view bytes) {
   manifest.suppressions.assign(message.suppressions().begin(), message.suppressions().end());
   manifest.uninstrumented_functions.assign(message.uninstrumented_functions().begin(),
                                            message.uninstrumented_functions().end());
+  for (const auto& code : message.monitored_code()) {
+    manifest.monitored_code.push_back({code.library_name(),
+                                       code.description(),
+                                       {code.boundaries().begin(), code.boundaries().end()}});
+  }
   manifest.settings = {.max_step_accesses = message.max_step_accesses(),
                        .max_steps = message.max_steps(),
                        .step_cpu_limit_ms = message.step_cpu_limit_ms(),

@@ -20,6 +20,17 @@ struct ProgramFile {
   bool operator==(const ProgramFile&) const = default;
 };
 
+// The uninstrumented code of one binary, through which the threads of a schedule must not
+// communicate.
+struct MonitoredCode {
+  std::string library_name;  // Empty for the executable.
+  std::string description;   // Such as "crc32 in libz.so.1".
+  // The begin and end of each range of code, as ascending addresses in the file.
+  std::vector<uint64_t> boundaries;
+
+  bool operator==(const MonitoredCode&) const = default;
+};
+
 struct Manifest {
   ProgramFile executable;
   std::vector<ProgramFile> libraries;  // All shared libraries, and the loader as kLoaderName.
@@ -28,10 +39,10 @@ struct Manifest {
   std::map<std::string, std::string> environment;
   ScheduleSettings settings;
   std::vector<std::string> suppressions;  // Rules such as "race:Queue::get_size".
-  // The functions with invisible atomic operations that the user's allow list matched, and the
-  // libraries and sources without instrumentation. Reports list them, since they contain no switch
-  // points.
+  // The uninstrumented code that is not monitored, because the user's allow list matched it or
+  // because its binary does not identify it. Reports list it.
   std::vector<std::string> uninstrumented_functions;
+  std::vector<MonitoredCode> monitored_code;
 
   bool operator==(const Manifest&) const = default;
 };

@@ -126,8 +126,8 @@ class ProgramLoader {
           "heddle-cc",
           get_command_name());
     }
-    manifest.uninstrumented_functions =
-        audit_program_code(binaries_, ElfFile(runtime_entry->path), source_.allow_uninstrumented);
+    audit_program_code(binaries_, ElfFile(runtime_entry->path), source_.allow_uninstrumented,
+                       manifest);
     return std::move(program_);
   }
 

@@ -108,8 +108,9 @@ InvisibleSynchronization find_invisible_synchronization(const ElfFile& binary,
   add_assembly_accesses(binary, matches);
   add_atomic_instructions(binary, matches);
   add_libatomic_calls(binary, runtime, matches);
-  // Without the marks of the compiler plugins, only the debug information can reveal these.
-  if (!has_function_table(binary)) {
+  // A partly instrumented binary without the marks of the compiler plugins is not monitored, so
+  // only its debug information can reveal these.
+  if (has_instrumentation(binary) && !has_function_table(binary)) {
     add_concurrency_kit_accesses(binary, matches);
     add_uninstrumented_sources(binary, matches);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <optional>
 
 #include "instrumentation/function_table.h"
@@ -20,6 +21,10 @@ std::vector<uint64_t> read_sorted_function_table(const ElfFile& binary) {
   return hashes;
 }
 
+bool is_in_table(const std::vector<uint64_t>& table, const ElfSymbol& symbol) {
+  return std::ranges::binary_search(table, instrumentation::hash_function_name(symbol.name));
+}
+
 // Returns the symbols and labels outside all instrumented or exempt functions, by address.
 std::map<uint64_t, ElfSymbol> list_unknown_symbols(const ElfFile& binary) {
   const std::vector<uint64_t> table = read_sorted_function_table(binary);
@@ -28,8 +33,7 @@ std::map<uint64_t, ElfSymbol> list_unknown_symbols(const ElfFile& binary) {
   std::vector<ElfSymbol> known;
   for (const auto* symbols : {&binary.get_symbols(), &binary.get_labels()}) {
     for (const ElfSymbol& symbol : *symbols) {
-      if (exempt_code.may_lack_instrumentation(symbol.name) ||
-          std::ranges::binary_search(table, instrumentation::hash_function_name(symbol.name))) {
+      if (exempt_code.may_lack_instrumentation(symbol.name) || is_in_table(table, symbol)) {
         known.push_back(symbol);
       } else {
         unknown.emplace(symbol.address, symbol);
@@ -61,37 +65,46 @@ bool has_function_table(const ElfFile& binary) {
   return !binary.read_section(instrumentation::kFunctionTableSection).empty();
 }
 
-UninstrumentedFunctions list_uninstrumented_functions(const ElfFile& binary) {
+std::vector<ElfSymbol> list_unmonitored_symbols(const ElfFile& binary) {
+  const std::vector<uint64_t> table = read_sorted_function_table(binary);
+  const ExemptCode exempt_code(binary);
+  std::vector<ElfSymbol> symbols = binary.get_symbols();
+  std::erase_if(symbols, [&](const ElfSymbol& symbol) {
+    return !is_in_table(table, symbol) && !exempt_code.is_google_test_code(symbol.name);
+  });
+  return symbols;
+}
+
+std::vector<UninstrumentedFunction> list_uninstrumented_functions(const ElfFile& binary) {
   const std::vector<CodeSection> sections = binary.list_code_sections();
   std::optional<DebugInfo> debug_info;
-  UninstrumentedFunctions functions;
+  std::vector<UninstrumentedFunction> functions;
   for (const auto& [address, symbol] : list_unknown_symbols(binary)) {
     for (const CodeSection& section : sections) {
       const uint64_t offset = address - section.address;
-      if (offset >= section.bytes.size() ||
-          find_unchecked_accesses(section.bytes.substr(offset, get_code_size(binary, symbol)))
-              .empty()) {
-        continue;
-      }
+      if (offset >= section.bytes.size()) continue;
+      const std::string_view code = section.bytes.substr(offset, get_code_size(binary, symbol));
+      if (find_unchecked_accesses(code).empty()) continue;
       if (!debug_info) debug_info.emplace(binary);
-      functions.emplace(demangle_name(symbol.name.substr(0, symbol.name.find('.'))),
-                        debug_info->find_source_name(address));
+      functions.push_back({demangle_name(symbol.name.substr(0, symbol.name.find('.'))),
+                           debug_info->find_source_name(address), address, address + code.size(),
+                           is_standard_library_name(symbol.name)});
     }
   }
   return functions;
 }
 
-UninstrumentedFunctions list_used_exports(const ElfFile& library,
-                                          const std::set<std::string_view>& imported_names) {
+std::vector<std::string> list_used_exports(const ElfFile& library,
+                                           const std::set<std::string_view>& imported_names) {
   const ExemptCode exempt_code(library);
-  UninstrumentedFunctions functions;
+  std::set<std::string> names;
   for (const ElfSymbol& symbol : library.get_symbols()) {
-    if (imported_names.contains(symbol.name) &&
+    if (imported_names.contains(symbol.name) && !is_standard_library_name(symbol.name) &&
         !exempt_code.may_lack_instrumentation(symbol.name)) {
-      functions.emplace(demangle_name(symbol.name), "");
+      names.insert(demangle_name(symbol.name));
     }
   }
-  return functions;
+  return {names.begin(), names.end()};
 }
 
 }  // namespace heddle

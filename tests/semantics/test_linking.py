@@ -1,6 +1,5 @@
 """Verdicts do not depend on how a program is divided into objects and libraries."""
 
-import re
 import shutil
 import subprocess
 
@@ -54,15 +53,16 @@ def test_uninstrumented_atomics_are_refused(client, tmp_path, compiler, kind):
 
 
 @pytest.mark.parametrize("kind", LIBRARY_KINDS)
-def test_uninstrumented_plain_moves_are_refused(client, tmp_path, compiler, kind):
+def test_state_in_monitored_library(client, tmp_path, compiler, kind):
     source = "fixtures/digits_library.c"
     library = build_library(tmp_path, source, kind, compiler=compiler, instrument=False)
     binary = link_program("fixtures/digits_main.c", library, compiler)
-    error = client.run_command("run", "--", binary, exit_codes=(2,)).stderr
-    assert re.search(r"code without instrumentation: \w*digit", error)
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary]})
+    assert run.get_program()["status"] == "complete"
+    assert collect_exit_codes(run.list_records()) == {112, 121, 211}
 
 
-def test_state_in_uninstrumented_library(client, tmp_path, compiler):
+def test_state_in_allowed_library(client, tmp_path, compiler):
     source = "fixtures/digits_library.c"
     library = build_library(tmp_path, source, "shared", compiler=compiler, instrument=False)
     binary = link_program("fixtures/digits_main.c", library, compiler)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/access/marks.h"
+#include "runtime/detect/conflict_monitor.h"
 #include "runtime/detect/stack_lifetime.h"
 #include "runtime/guest/state.h"
 #include "runtime/support/debugger_hooks.h"
@@ -31,8 +32,11 @@ void Detector::resume_after_rollback() {
 void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess> accesses,
                            std::span<const WatchedAccess> watched_accesses) {
   for (const WatchedAccess& access : watched_accesses) report_access(accessor, access);
+  if (ignore_depths_[accessor.thread] <= 0) {
+    if (monitor_ != nullptr) monitor_->add_monitored_accesses(accessor);
+    return filter_accesses(accessor, accesses);
+  }
   // The writes of a segment include its frees, which are never ignored.
-  if (ignore_depths_[accessor.thread] <= 0) return filter_accesses(accessor, accesses);
   for (const PageAccess& access : accesses) {
     if (access.kind != AccessKind::kRead) filter_accesses(accessor, {&access, 1});
   }
@@ -88,6 +92,7 @@ void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, Address
 }
 
 void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
+  if (monitor_ != nullptr) monitor_->add_instrumented_accesses(accessor, accesses);
   filter_.add_accesses(accessor, accesses);
   for (const PageAccess& access : accesses) {
     if (const auto owner = find_other_owner(accessor.thread, access.page * kPageSize)) {

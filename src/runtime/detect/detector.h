@@ -10,6 +10,8 @@
 
 namespace heddle::runtime {
 
+class ConflictMonitor;
+
 class Detector {
  public:
   using Accessor = RaceFilter::Accessor;
@@ -37,6 +39,8 @@ class Detector {
   const GranuleSet& get_watched_granules() const { return watched_; }
   // Unless `handler` is null, it gets the watched accesses instead of the reporter.
   void divert_watched_accesses(AccessHandler handler) { access_handler_ = std::move(handler); }
+  // `monitor` then gets all accesses too.
+  void attach_monitor(ConflictMonitor& monitor) { monitor_ = &monitor; }
 
   void resume_after_rollback();
 
@@ -76,6 +80,7 @@ class Detector {
   const ContextLookup find_context_;
   const StackLoader load_stack_;
   AccessHandler access_handler_;
+  ConflictMonitor* monitor_ = nullptr;
   StackTable stacks_;
   RaceFilter filter_;
   RaceReporter reporter_;

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "runtime/access/monitored_code.h"
 #include "runtime/access/range_marks.h"
 #include "runtime/guest/state.h"
 #include "runtime/native/segment.h"
@@ -26,6 +27,7 @@ void count_accesses(uint64_t size) {
 
 void track_access(const void* pointer, uint64_t size, uint8_t marks, AccessKind kind) {
   const uint64_t address = to_address(pointer);
+  if (monitor_marking == MonitorMarking::kExclusive) marks &= ~(kTouched | kInput | kWritten);
   if (mark_guest_range(address, size, marks)) {
     attached_scheduler->report_watched_access(kind, {address, address + size}, get_helper_caller());
   }

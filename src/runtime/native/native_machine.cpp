@@ -7,8 +7,13 @@ namespace heddle::runtime {
 
 const SegmentResult& NativeMachine::run_segment(ThreadId thread, const Context& context,
                                                 Word reply) {
-  result_ = execute_segment(thread, context, reply, context.rip, collector_);
-  if (mapped_thread_count_ > 1) collector_.retain_masks();
+  return run_code(thread, context, reply, context.rip);
+}
+
+SegmentResult& NativeMachine::run_code(ThreadId thread, const Context& context, Word reply,
+                                       uint64_t code) {
+  result_ = execute_segment(thread, context, reply, code, collector_);
+  if (has_created_thread()) collector_.retain_masks();
   if (result_.request.header.service == Service::kSystemCall) handle_system_call();
   return result_;
 }

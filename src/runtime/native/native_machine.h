@@ -18,6 +18,11 @@ class NativeMachine : public Machine {
   const char* get_snapshot_obstacle() const { return snapshot_obstacle_; }
 
  protected:
+  // Runs a segment from `code`, which is context.rip or its translation.
+  SegmentResult& run_code(ThreadId thread, const Context& context, Word reply, uint64_t code);
+  const AccessCollector& get_collector() const { return collector_; }
+  bool has_created_thread() const { return mapped_thread_count_ > 1; }
+
   // Replaces the request for `call` by one that returns `value`.
   static void set_system_call_result(const SystemCall& call, int64_t value, SegmentResult& result);
 

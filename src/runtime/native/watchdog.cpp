@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "runtime/access/monitored_code.h"
 #include "runtime/guest/state.h"
 #include "runtime/native/cycle_probe.h"
 #include "runtime/support/system.h"
@@ -39,8 +40,10 @@ bool is_memory_exhausted() {
 
 [[noreturn]] void report_cpu_limit(bool is_translated) {
   // Translated code may have been interrupted between marking a byte and listing its page, so its
-  // process cannot go on.
-  if (is_translated) exit_with_error("a step exceeds step_cpu_limit_ms");
+  // process cannot run another schedule. A process with exclusive marks runs only one.
+  if (is_translated && monitor_marking != MonitorMarking::kExclusive) {
+    exit_with_error("a step exceeds step_cpu_limit_ms");
+  }
   abandon_segment(Service::kHang, "the code after this operation exceeds step_cpu_limit_ms",
                   get_control_block().context.rip - 1);
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/access/monitored_code.h"
 #include "runtime/guest/state.h"
 #include "runtime/merge/merge_policy.h"
 #include "runtime/merge/merging_machine.h"
@@ -98,6 +99,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   // Fails if a finding may involve code before the snapshot: a free, or an access of main in the
   // step that creates the first thread.
   bool watch_suspects() {
+    // Monitored code has no callbacks that could report a watched access.
+    if (monitor_marking != MonitorMarking::kOff) return false;
     Detector& detector = scheduler_.get_detector();
     const GranuleSet suspects = detector.get_unwatched_suspects();
     if (detector.get_watched_granules().size() + suspects.size() > kMaxWatchedGranuleCount)

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "control/wire.h"
+#include "runtime/detect/conflict_monitor.h"
 #include "runtime/guest/state.h"
 #include "runtime/native/debug_machine.h"
 #include "runtime/native/helpers.h"
@@ -16,6 +17,7 @@
 #include "runtime/scheduler/schedule_driver.h"
 #include "runtime/server/schedule_runner.h"
 #include "runtime/support/debugger_hooks.h"
+#include "runtime/translate/monitoring_machine.h"
 
 namespace heddle::runtime {
 namespace {
@@ -38,6 +40,16 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
   }
 
   Detector& get_detector() { return scheduler_.get_detector(); }
+
+  // Returns the pages that a second run must watch to complete the result.
+  virtual std::vector<uint64_t> list_suspect_pages() {
+    std::vector<uint64_t> pages;
+    for (const auto& [page, granules] :
+         get_detector().get_unwatched_suspects().get_granules_by_page()) {
+      pages.push_back(page);
+    }
+    return pages;
+  }
 
  protected:
   const Context start_;
@@ -75,8 +87,39 @@ class DebugRunner final : public SingleScheduleRunner<DebugMachine> {
   }
 };
 
+class MonitoringRunner final : public SingleScheduleRunner<MonitoringMachine> {
+ public:
+  using SingleScheduleRunner::SingleScheduleRunner;
+
+  void run_schedule(const Prefix& prefix, const control::BatchRequest& request,
+                    control::ScheduleResult& result) override {
+    get_detector().attach_monitor(monitor_);
+    SingleScheduleRunner::run_schedule(prefix, request, result);
+    result.findings.clear();
+    if (const char* refusal = find_refusal()) {
+      result.summary.status = control::ScheduleStatus::kRefused;
+      result.detail = refusal;
+    }
+  }
+
+  std::vector<uint64_t> list_suspect_pages() override { return {}; }
+
+ private:
+  const char* find_refusal() {
+    if (monitor_.has_conflict()) {
+      return "threads share memory through it without synchronization that Heddle can see";
+    }
+    const bool may_wait = machine_.has_hung_after_monitored_read() &&
+                          scheduler_.get_sync_state().unfinished_threads.size() > 1;
+    return may_wait ? "a step that does not end may be polling memory through it" : nullptr;
+  }
+
+  ConflictMonitor monitor_{undo_log_, happens_before_, machine_.get_monitored_accesses()};
+};
+
 // Runs each schedule in a child process. Pages stay watched from one schedule to the next, so a
 // recurring race rarely needs a second run.
+template <typename ChildRunner>
 class ReplayRunner final : public ScheduleRunner {
  public:
   explicit ReplayRunner(const Context& start) : child_runner_(start) {}
@@ -152,13 +195,11 @@ class ReplayRunner final : public ScheduleRunner {
     Detector& detector = child_runner_.get_detector();
     for (uint64_t page : watched_pages_) detector.watch_page(page);
     child_runner_.run_schedule(prefix, request, report.result);
-    for (const auto& [page, granules] : detector.get_unwatched_suspects().get_granules_by_page()) {
-      report.suspect_pages.push_back(page);
-    }
+    report.suspect_pages = child_runner_.list_suspect_pages();
     exit_process(control::send_message(control::kControlDescriptor, report) ? 0 : 1);
   }
 
-  SingleScheduleRunner<NativeMachine> child_runner_;
+  ChildRunner child_runner_;
   std::vector<uint64_t> watched_pages_;
   std::optional<Prefix> pending_rerun_;
 };
@@ -166,7 +207,11 @@ class ReplayRunner final : public ScheduleRunner {
 }  // namespace
 
 std::unique_ptr<ScheduleRunner> create_replay_runner(const Context& start) {
-  return std::make_unique<ReplayRunner>(start);
+  return std::make_unique<ReplayRunner<SingleScheduleRunner<NativeMachine>>>(start);
+}
+
+std::unique_ptr<ScheduleRunner> create_monitoring_replay_runner(const Context& start) {
+  return std::make_unique<ReplayRunner<MonitoringRunner>>(start);
 }
 
 std::unique_ptr<ScheduleRunner> create_native_runner(const Context& start) {

@@ -19,6 +19,7 @@ class ScheduleRunner {
 // `start` is the context in which the program starts.
 std::unique_ptr<ScheduleRunner> create_replay_runner(const Context& start);
 std::unique_ptr<ScheduleRunner> create_memoizing_runner(const Context& start);
+std::unique_ptr<ScheduleRunner> create_monitoring_replay_runner(const Context& start);
 // These two run one schedule only, in this process.
 std::unique_ptr<ScheduleRunner> create_native_runner(const Context& start);
 std::unique_ptr<ScheduleRunner> create_debug_runner(const Context& start);

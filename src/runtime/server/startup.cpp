@@ -7,6 +7,7 @@
 
 #include "control/wire.h"
 #include "runtime/access/marks.h"
+#include "runtime/access/monitored_code.h"
 #include "runtime/guest/state.h"
 #include "runtime/native/signals.h"
 #include "runtime/native/watchdog.h"
@@ -67,8 +68,20 @@ uint64_t get_cpu_time_us() {
 }
 
 std::unique_ptr<ScheduleRunner> create_runner(control::Mode mode, const Context& start) {
-  if (mode == control::Mode::kMemoize) return create_memoizing_runner(start);
+  if (mode == control::Mode::kMemoize || mode == control::Mode::kMonitorMemoize) {
+    return create_memoizing_runner(start);
+  }
+  if (mode == control::Mode::kMonitorReplay) return create_monitoring_replay_runner(start);
   return mode == control::Mode::kDebug ? create_debug_runner(start) : create_replay_runner(start);
+}
+
+void receive_monitored_code(control::Mode mode) {
+  std::vector<control::MonitoredModule> modules;
+  if (!control::receive_message(kControlDescriptor, modules)) {
+    exit_with_error("the executor sent no list of monitored code");
+  }
+  monitor_code(modules, mode == control::Mode::kMonitorReplay ? MonitorMarking::kExclusive
+                                                              : MonitorMarking::kAsInstrumented);
 }
 
 [[noreturn]] void serve_executor(const Context& start) {
@@ -76,6 +89,10 @@ std::unique_ptr<ScheduleRunner> create_runner(control::Mode mode, const Context&
   if (!control::send_message(kControlDescriptor, control::Hello{}) ||
       !control::receive_message(kControlDescriptor, configuration)) {
     exit_with_error("HEDDLE_CONTROL is set, but no executor answers");
+  }
+  if (control::is_monitor_mode(configuration.mode)) {
+    receive_monitored_code(configuration.mode);
+    configuration.settings.race_check = true;
   }
   configure_guest(configuration.settings, true);
   const std::unique_ptr<ScheduleRunner> runner = create_runner(configuration.mode, start);

@@ -28,7 +28,7 @@ AddressRange get_loaded_range(const dl_phdr_info& object, const Elf64_Phdr& head
 }
 
 bool has_name_stem(const control::Module& module, const char* stem) {
-  return std::string_view(module.path).substr(module.path.rfind('/') + 1).starts_with(stem);
+  return get_module_name(module).starts_with(stem);
 }
 
 }  // namespace
@@ -46,6 +46,10 @@ std::vector<control::Module> list_modules() {
     modules.push_back(module);
   }
   return modules;
+}
+
+std::string_view get_module_name(const control::Module& module) {
+  return std::string_view(module.path).substr(module.path.rfind('/') + 1);
 }
 
 bool is_library_loaded(const char* stem) {

@@ -1,6 +1,7 @@
 // The ELF objects that are loaded into the process.
 #pragma once
 
+#include <string_view>
 #include <vector>
 
 #include "control/messages.h"
@@ -9,6 +10,8 @@
 namespace heddle::runtime {
 
 std::vector<control::Module> list_modules();
+// Returns the file name, which is empty for the executable.
+std::string_view get_module_name(const control::Module& module);
 
 // Returns whether the file name of a module starts with `stem`.
 bool is_library_loaded(const char* stem);

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "runtime/access/marks.h"
+#include "runtime/access/monitored_code.h"
 #include "runtime/translate/mark_emitter.h"
 
 namespace heddle::runtime {
@@ -65,7 +66,9 @@ class BlockEmitter {
     state &= deferred_.state;
     if ((state & kReturnSlot) != 0) {
       const MemoryOperand slot{.memory = {kRsp, -8}, .size = 8};
-      emit_marks(cache_, slot, kTouched | kWritten, find_dead_state(address));
+      if (const uint8_t marks = get_write_marks(address)) {
+        emit_marks(cache_, slot, marks, find_dead_state(address));
+      }
       hot_.emit_push(cache_.add_constant(deferred_.return_address));
       hot_.emit_load_address(kRsp, {kRsp, 8});
     }

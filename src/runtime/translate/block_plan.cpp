@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/access/marks.h"
+#include "runtime/access/monitored_code.h"
 #include "runtime/translate/value_tracker.h"
 
 namespace heddle::runtime {
@@ -45,7 +46,7 @@ class MarkPlanner {
       if (planned.marks[0] != 0) announced_.push_back({access, get_byte_mask(callback.size)});
     } else if (instruction.flow != Flow::kRepeatedString) {
       for (size_t index = 0; index < instruction.operand_count; ++index) {
-        plan_operand(instruction.operands[index], planned.marks[index]);
+        plan_operand(instruction.address, instruction.operands[index], planned.marks[index]);
       }
     }
     // The allocator's helpers remove marks.
@@ -71,14 +72,14 @@ class MarkPlanner {
     uint8_t marks;
   };
 
-  void plan_operand(const MemoryOperand& operand, uint8_t& marks) {
+  void plan_operand(uint64_t instruction_address, const MemoryOperand& operand, uint8_t& marks) {
     if (operand.size == 0) return;
     const Access access{values_.get_address(operand), operand.size, &marks};
     if (operand.is_read && !code_.is_constant(operand.absolute_address)) {
-      add_marks(access, kTouched);
-      if (marks != 0) marks |= kInput;
+      add_marks(access, get_read_marks(instruction_address));
+      if ((marks & kTouched) != 0) marks |= kInput;
     }
-    if (operand.is_written) add_marks(access, kTouched | kWritten);
+    if (operand.is_written) add_marks(access, get_write_marks(instruction_address));
     for (Announcement& callback : announced_) {
       const uint64_t offset = access.address - callback.address;
       if (offset >= callback.size || offset + access.size > callback.size) continue;

@@ -1,6 +1,7 @@
 #include "runtime/translate/translator.h"
 
 #include "runtime/access/marks.h"
+#include "runtime/access/monitored_code.h"
 #include "runtime/native/helpers.h"
 #include "runtime/native/segment.h"
 #include "runtime/native/watchdog.h"
@@ -13,8 +14,10 @@ Translator* active_translator = nullptr;
 
 void mark_repeated_string(const Instruction& instruction, const ScratchRegisters& registers) {
   const uint64_t size = std::min(registers.rcx, kGuestBegin) * instruction.operands[0].size;
-  if (instruction.operand_count == 2) mark_guest_range(registers.rsi, size, kTouched | kInput);
-  mark_guest_range(registers.rdi, size, kTouched | kWritten);
+  const uint8_t read_marks = get_read_marks(instruction.address);
+  if (read_marks == 0) return;
+  if (instruction.operand_count == 2) mark_guest_range(registers.rsi, size, read_marks | kInput);
+  mark_guest_range(registers.rdi, size, get_write_marks(instruction.address));
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
-// A function in assembly outside any C function is refused only if it accesses memory.
-// cause: without instrumentation: store_flag( of \S+)?;
+// A function in assembly outside any C function is monitored only if it accesses memory.
+// cause: without instrumentation \(store_flag( of \S+)? in \w+\): threads share
 #include "test_threads.h"
 
 __asm__(

@@ -21,7 +21,8 @@ Manifest make_manifest() {
           .arguments = {"--threads", "\xff"},
           .environment = {{"LOG_LEVEL", "error"}},
           .suppressions = {"race:get_size"},
-          .uninstrumented_functions = {"count in libstats.so"}};
+          .uninstrumented_functions = {"count in libstats.so"},
+          .monitored_code = {{"libz.so.1", "crc32 in libz.so.1", {0, UINT64_MAX}}}};
 }
 
 TEST(ManifestTest, EveryFieldRoundTripsAndChangesTheIdentity) {
@@ -34,6 +35,7 @@ TEST(ManifestTest, EveryFieldRoundTripsAndChangesTheIdentity) {
       [](Manifest& manifest) { manifest.environment["LOG_LEVEL"] = "info"; },
       [](Manifest& manifest) { manifest.suppressions.clear(); },
       [](Manifest& manifest) { manifest.uninstrumented_functions.clear(); },
+      [](Manifest& manifest) { ++manifest.monitored_code[0].boundaries[0]; },
       [](Manifest& manifest) { ++manifest.settings.max_step_accesses; },
       [](Manifest& manifest) { ++manifest.settings.max_steps; },
       [](Manifest& manifest) { ++manifest.settings.step_cpu_limit_ms; },

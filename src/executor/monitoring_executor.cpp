@@ -1,0 +1,147 @@
+#include "executor/monitoring_executor.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/error.h"
+#include "base/text.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxCausePartBytes = 800;
+
+std::string make_cause_part(std::string_view text) {
+  return escape_terminal_lines(text.substr(0, kMaxCausePartBytes));
+}
+
+std::string describe_monitored_code(const Manifest& manifest) {
+  std::string text;
+  for (const MonitoredCode& code : manifest.monitored_code) {
+    text += (text.empty() ? "" : "; ") + code.description;
+  }
+  return make_cause_part(text);
+}
+
+bool is_explored(const Record& record) { return !record.divergence && !record.blocked_cause; }
+
+// A hang can end the memoizing process.
+bool is_filterable(const Record& record) {
+  return is_explored(record) && record.get_outcome() != Outcome::kHang;
+}
+
+bool has_same_steps(const control::ScheduleResult& result, const Record& record) {
+  return result.summary.status == control::ScheduleStatus::kExecuted &&
+         result.summary.fingerprint == record.fingerprint;
+}
+
+}  // namespace
+
+MonitoringExecutor::MonitoringExecutor(const ProgramImage& image,
+                                       std::unique_ptr<Executor> executor)
+    : executor_(std::move(executor)),
+      code_description_(describe_monitored_code(image.get_manifest())),
+      memoizing_monitor_(image, control::Mode::kMonitorMemoize),
+      forking_monitor_(image, control::Mode::kMonitorReplay) {}
+
+std::vector<Execution> MonitoringExecutor::execute_schedules(std::span<const Prefix> prefixes,
+                                                             uint32_t time_budget_ms) {
+  std::vector<Execution> executions = executor_->execute_schedules(
+      prefixes.first(std::min(prefixes.size(), max_batch_size_)), time_budget_ms);
+  const size_t executed_count = executions.size();
+  check_executions(executions, time_budget_ms);
+  if (executions.size() < executed_count || executed_count == max_batch_size_) {
+    max_batch_size_ = executions.size() + executions.size() / 2 + 1;
+  }
+  return executions;
+}
+
+Execution MonitoringExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
+  std::vector<Execution> executions{executor_->sample_schedule(seed, depth)};
+  check_executions(executions, 0);
+  return std::move(executions.front());
+}
+
+void MonitoringExecutor::check_executions(std::vector<Execution>& executions,
+                                          uint32_t time_budget_ms) {
+  using Clock = std::chrono::steady_clock;
+  const std::vector<bool> suspects = filter_executions(executions, time_budget_ms);
+  const auto deadline = Clock::now() + std::chrono::milliseconds(time_budget_ms);
+  size_t index = 0;
+  try {
+    for (; index < suspects.size(); ++index) {
+      if (!suspects[index]) continue;
+      if (index != 0 && Clock::now() >= deadline) break;
+      const Record& record = executions[index].record;
+      const std::optional<std::string> violation = find_violation(record);
+      if (!violation) continue;
+      const std::string cause = fmt::format(
+          "code without instrumentation ({}): {}; rebuild that code with heddle-cc or heddle-c++, "
+          "or name it in allow_uninstrumented to leave it unchecked",
+          code_description_, *violation);
+      executions[index] = {{.prefix = record.prefix, .blocked_cause = cause}};
+    }
+  } catch (const Error&) {
+    // The caller attributes a failure to the first prefix, so a later one ends the batch.
+    if (index == 0) throw;
+  }
+  executions.resize(index);
+}
+
+std::vector<bool> MonitoringExecutor::filter_executions(std::span<const Execution> executions,
+                                                        uint32_t time_budget_ms) {
+  control::BatchRequest request{.time_budget_ms = time_budget_ms};
+  for (const Execution& execution : executions) {
+    if (is_filterable(execution.record)) request.prefixes.push_back(execution.record.prefix);
+  }
+  std::vector<control::ScheduleResult> results;
+  try {
+    if (!request.prefixes.empty()) results = memoizing_monitor_.run_batch(request);
+  } catch (const Error&) {
+    results.assign(request.prefixes.size(), {{.status = control::ScheduleStatus::kNeedsReplay}});
+  }
+  std::vector<bool> suspects;
+  auto result = results.begin();
+  for (const Execution& execution : executions) {
+    const Record& record = execution.record;
+    if (is_filterable(record) && result == results.end()) break;
+    suspects.push_back(is_filterable(record) ? !has_same_steps(*result++, record)
+                                             : is_explored(record));
+  }
+  return suspects;
+}
+
+std::optional<std::string> MonitoringExecutor::find_violation(const Record& record) {
+  const control::ScheduleResult result =
+      forking_monitor_.run_schedule(record.prefix, control::TraceDetail::kNone);
+  if (has_same_steps(result, record)) return std::nullopt;
+  const std::string detail = make_cause_part(result.detail);
+  switch (result.summary.status) {
+    case control::ScheduleStatus::kRefused:
+      return detail;
+    case control::ScheduleStatus::kNeedsReplay:
+      return fmt::format("it cannot be checked in a schedule that executes {}", detail);
+    case control::ScheduleStatus::kExecuted:
+    case control::ScheduleStatus::kDiverged:
+      return "the schedule has other steps when its writes are visible, as in a loop that changes "
+             "memory only through it";
+    default:
+      throw Error(ErrorCode::kUnavailable, fmt::format("schedule {} could not be monitored: {}",
+                                                       format_prefix(record.prefix), detail));
+  }
+}
+
+double MonitoringExecutor::get_cpu_seconds() const {
+  return executor_->get_cpu_seconds() + memoizing_monitor_.get_cpu_seconds() +
+         forking_monitor_.get_cpu_seconds();
+}
+
+void MonitoringExecutor::cancel_execution() {
+  executor_->cancel_execution();
+  memoizing_monitor_.cancel_execution();
+  forking_monitor_.cancel_execution();
+}
+
+}  // namespace heddle

@@ -1,0 +1,94 @@
+"""A program with uninstrumented code is complete unless its threads communicate through it."""
+
+import pytest
+
+from support.compiler import compile_program, compile_text
+from support.executors import compare_executors
+
+CONFLICT_CAUSE = "threads share memory through it"
+OUTCOMES_BY_SCENARIO = {
+    "computation": "pass",
+    "zlib": "pass",
+    "mutex": "pass",
+    "file": "pass",
+    "data_race": "data_race",
+    "crash": "crash",
+}
+CAUSES_BY_SCENARIO = {
+    "queue": CONFLICT_CAUSE,
+    "lost_update": CONFLICT_CAUSE,
+    "string_instruction": CONFLICT_CAUSE,
+    "instrumented_store": CONFLICT_CAUSE,
+    "preemption": CONFLICT_CAUSE,
+    "waiting_loop": "a step that does not end",
+    "counting_loop": "other steps when its writes are visible",
+    "unsupported_instruction": "cannot be checked in a schedule that executes pushfq",
+}
+
+
+def build_program(library_name):
+    flags = ["-O2", "-c"]
+    if library_name == "libplain.so":
+        flags = ["-O0", "-shared", "-fPIC", "-Wl,-soname,libplain.so"]
+    library = compile_program(
+        "fixtures/monitored_library.c", flags=flags, output_name=library_name, instrument=False
+    )
+    link_flags = ["-O1", "-lz", f"-Wl,-rpath,{library.parent}"]
+    return compile_program("fixtures/monitored_main.c", library, flags=link_flags)
+
+
+@pytest.fixture(params=["plain.o", "libplain.so"])
+def binary(request):
+    return build_program(request.param)
+
+
+def make_entry(binary, scenario, **settings):
+    return {"name": scenario, "command": [binary, scenario], "bound": 1} | settings
+
+
+def test_code_without_hidden_communication_is_complete(client, tmp_path, binary):
+    (tmp_path / "rules.txt").write_text("race:store_hash\n")
+    entries = [make_entry(binary, scenario) for scenario in OUTCOMES_BY_SCENARIO]
+    entries += [
+        make_entry(binary, "data_race", name="suppressed", suppressions="rules.txt"),
+        make_entry(binary, "preemption", bound=0),
+        make_entry(binary, "queue", allow_uninstrumented=["monitored_library.c", "libplain.so"]),
+    ]
+    comparison = compare_executors(client, tmp_path, entries)
+    for name in (entry["name"] for entry in entries):
+        program = comparison.run.get_program(name)
+        assert program["status"] == "complete", program
+        outcomes = {record["outcome"] for record in comparison.check_program(name)}
+        assert outcomes == {OUTCOMES_BY_SCENARIO.get(name, "pass")}, name
+
+
+def test_hidden_communication_is_blocked(client, tmp_path, binary):
+    entries = [make_entry(binary, scenario) for scenario in CAUSES_BY_SCENARIO]
+    entries.append(make_entry(binary, "queue", name="no_race_check", race_check=False))
+    comparison = compare_executors(client, tmp_path, entries)
+    for name in (entry["name"] for entry in entries):
+        comparison.check_program(name)
+        program = comparison.run.get_program(name)
+        assert (program["status"], program["bugs"]) == ("incomplete", []), name
+        assert program["blocked"] == comparison.reference_run.get_program(name)["blocked"]
+        (blocked,) = program["blocked"]
+        assert CAUSES_BY_SCENARIO.get(name, CONFLICT_CAUSE) in blocked["cause"], name
+        assert "increment_count" in blocked["cause"]
+
+
+def test_standard_template_of_uninstrumented_object_is_monitored(client):
+    plain_object = compile_text(
+        "#include <utility>\nint exchange_value(int* value) { return std::exchange(*value, 1); }",
+        file_name="exchange.cpp",
+        flags=("-c", "-O0", "-fomit-frame-pointer"),
+        output_name="exchange.o",
+        instrument=False,
+    )
+    main_source = """#include "test_threads.h"
+        int exchange_value(int* value);
+        static int value;
+        static void call_library() { exchange_value(&value); }
+        int main() { RUN_THREADS(call_library, call_library); }"""
+    run = client.explore_program(compile_text(main_source, "main.cpp", flags=(plain_object,)))
+    (blocked,) = run.get_program()["blocked"]
+    assert CONFLICT_CAUSE in blocked["cause"]
