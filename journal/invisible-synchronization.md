@@ -78,6 +78,10 @@ The shadow byte has no two free bits. The forked run memoizes nothing, so it res
 marks for monitored code. A second race filter gets all instrumented accesses as atomic ones, which leaves
 exactly the conflicts that involve monitored code.
 
+Three threads that each add 12 results of `crc32` to an atomic took 21.6 s of CPU time for 355,572 schedules,
+against 9.2 s with zlib accepted. With a data race in every schedule, so that each is forked, 626 schedules
+took 4.2 s against 0.5 s (one run each, `--jobs 1`, 2 shared cores).
+
 A blocked schedule loses its findings. Keeping them would report a false race on the payload of a correct
 plain-move queue and a false hang for its consumer, and would call a run complete if every schedule failed.
 

@@ -36,11 +36,13 @@ bool is_one_of(std::string_view argument, std::initializer_list<std::string_view
 
 // The runtime needs a dynamic, position-independent executable without another sanitizer.
 // The scan at submission needs its symbols. Clang's legacy pass manager would not load the plugin.
+// All threads would share the coverage counters.
 bool is_incompatible_option(const std::string& argument) {
   return argument.starts_with("-fsanitize=") || argument.starts_with("-fno-sanitize=") ||
          is_one_of(argument, {"-s", "-static", "-static-pie", "-static-libstdc++", "-static-libgcc",
                               "-no-pie", "-fno-pie", "-fno-PIE", "-fno-pic", "-fno-PIC",
-                              "-flegacy-pass-manager", "-fno-experimental-new-pass-manager"});
+                              "-flegacy-pass-manager", "-fno-experimental-new-pass-manager",
+                              "--coverage", "-coverage", "-fprofile-arcs"});
 }
 
 bool is_input_or_value(const std::string& argument) {

@@ -73,7 +73,7 @@ def test_state_in_allowed_library(client, tmp_path, compiler):
 
 
 @pytest.mark.parametrize(
-    "flags", ["-flto", "-fno-pie -no-pie", "-s", "-fno-plt -Wl,-z,now -Xlinker -E"]
+    "flags", ["-flto", "-fno-pie -no-pie", "-s --coverage", "-fno-plt -Wl,-z,now -Xlinker -E"]
 )
 def test_link_options(client, tmp_path, compiler, flags):
     sources = ("fixtures/increment_main.c", "fixtures/increment_library.c")

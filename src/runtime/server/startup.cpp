@@ -114,7 +114,6 @@ void receive_monitored_code(control::Mode mode) {
 
 [[noreturn]] void run_host() {
   const Context start = get_control_block().context;
-  page_tracker = new PageTracker;
   map_thread_area(0);
   install_signal_handlers();
   create_watchdog();
@@ -124,12 +123,25 @@ void receive_monitored_code(control::Mode mode) {
   run_standalone(start);
 }
 
+// The program's ifunc resolvers are instrumented and run before all constructors. The loader
+// relocates the runtime first, so this resolver precedes them. It cannot call libc.
+extern "C" decltype(&run_host) heddle_prepare_callbacks() {
+  // The loader calls a resolver once per relocation.
+  if (page_tracker == nullptr) {
+    map_address_space();
+    page_tracker = new PageTracker;
+    get_control_block().access_budget = INT64_MAX;
+  }
+  return run_host;
+}
+
+[[gnu::ifunc("heddle_prepare_callbacks")]] void enter_host();
+
 [[gnu::constructor(101)]] void start_runtime(int /*argument_count*/, char** /*arguments*/,
                                              char** environment) {
   resolve_libc_functions();
-  map_address_space();
   initial_environment = environment;
-  heddle_start_host(run_host, to_address(reserve_host_memory(kHostStackSize)) + kHostStackSize);
+  heddle_start_host(enter_host, to_address(reserve_host_memory(kHostStackSize)) + kHostStackSize);
 }
 
 }  // namespace

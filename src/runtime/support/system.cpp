@@ -16,9 +16,12 @@ uint64_t next_host_address = kHostMemory.begin;
 void map_region(AddressRange range, int protection = PROT_READ | PROT_WRITE) {
   const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
   if (call_kernel(SYS_mmap, range.begin, range.size(), protection, flags, -1, 0) < 0) {
-    exit_with_error(
-        "cannot reserve address space; it needs `ulimit -v unlimited`, a finite `ulimit -s` and "
-        "vm.overcommit_memory 0 or 1");
+    // A constant, because strlen is not resolved yet.
+    constexpr std::string_view kMessage =
+        "heddle runtime: cannot reserve address space; it needs `ulimit -v unlimited`, a finite "
+        "`ulimit -s` and vm.overcommit_memory 0 or 1\n";
+    print_error(kMessage);
+    exit_process(kRuntimeFailureExitCode);
   }
 }
 
