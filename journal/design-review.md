@@ -56,3 +56,22 @@ The JSON listing built a document per record, and now writes text.
 | The dashboard does not compare a replay with the stored fingerprint | `heddle replay` does. |
 | The transport and the coordinator each check a protocol version | Released workers send both. |
 | `count_children` and `MetadataStore::revoke_lease` have callers only in tests | Each is a few lines. The second lets the store's test end a lease without waiting. |
+
+## `src/runtime` and `src/instrumentation`
+
+The subdirectories of `runtime` had no cycle, but nothing enforced that. `scripts/check_layers.py` now checks the
+order of the table in [runtime.md](../docs/runtime.md).
+
+| Finding | Change |
+|---|---|
+| Three files computed the thread of an address, and three functions tested for another thread's area. | `ThreadRegion::get_slot_index` and `find_other_owner`. |
+| Two files declared and called glibc's query for the size of static TLS. | `get_static_tls_range` in `guest/threads`. |
+| `memo` and `merge` each expanded a byte mask to bits. | `expand_byte_mask` in `support/line.h`. |
+| `detect/stack_lifetime` split ranges into accesses, which only `merge` needs. | Moved to `merge`. |
+| `UndoLog::get_size_bytes`, a comparison in `ValueTracker` and a limit of `SharedStore` were unused. | The first two are removed, and the limit applies. |
+
+Left as they are:
+
+- Three files call Zydis: the translator, the model of inline assembly and the cycle probe. They need different
+  properties of an instruction, and share only the two calls that decode it.
+- The host reads `guest/state.h`, which holds both the constant configuration and the guest's mutable state.

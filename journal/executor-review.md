@@ -53,10 +53,11 @@ program failed before its fix.
 | `destruction_after_return` | Missed finding in `auto` | Certification ordered a return only with machine accesses. `sem_destroy` makes none. | Reported accesses to another thread's stack are checked too, and so are reported reads of atomically written bytes. |
 | `dead_flags_in_spin` | 49 schedules instead of 43 | The hook of inline assembly saved the status flags on the stack. Dead flags differ in translated code, so a spin was detected one iteration later. | The flags are saved in TLS. |
 | `torn_read_before_waiting_loop` | False pass of both executors | The sites of a loop were bits of one word. A colliding new instruction counted as a repetition and lost its switch point. | The set of sites is exact. |
+| `torn_read_through_accessor` | False pass of both executors | After a long bounded loop, a load of a new object at a known instruction counted as part of the next waiting loop. | The first 64 such polls stay switch points. |
 | `updates_after_bounded_loop` | False hang in both | Only a poll or a thread switch ended an extension, which suspends the check for starved threads. | It ends 2,048 steps after the last repeated poll. |
 | `lock_in_former_atomic` | False race in both | Splitting the cell of a former atomic replaced the clock of a lock in its upper half. | The clocks are merged. |
 
-The comparison of the root hid the first and third defect in the first versions of their programs: if the root
+The comparison of the root hid the defect in the first versions of `dead_flags_in_spin`: if the root
 differs, `auto` changes to `replay`. A test of `auto` must have its defect in another schedule.
 
 The random programs missed the first defect because main made no access. Now it does, and both default batches

@@ -21,6 +21,8 @@ constexpr uint32_t kPollDivisor = 60;
 constexpr uint32_t kStepDivisor = 16;
 // An extended loop has ended after this many steps without a poll of a repeated object.
 constexpr uint32_t kMaxPollDistance = 2048;
+// Of a long loop that keeps polling new objects, only this many of those polls count as new.
+constexpr uint32_t kMaxNewObjectPollCount = 64;
 
 // Of more idle steps than this in a bounded loop, only the last kKeptTailStepCount stay switch
 // points. Two loops of 10,000 polls would have 800 million schedules at bound 2.
@@ -97,8 +99,9 @@ bool PollingLoops::advance_loop(size_t index, const Step& step, uint64_t site, b
   const uint32_t use_count = step.is_poll ? step.operation.object.use_counts[index].count : 0;
   const bool is_long = series_[index].poll_count > kPollLimits[index].total_count;
   // A scan of several objects repeats only from its third round.
-  if (step.is_poll && use_count <= 2 && !is_long) {
+  if (step.is_poll && use_count <= 2 && loop.new_object_poll_count < kMaxNewObjectPollCount) {
     undo_log_.modify(loop).first_repeated_step = step.number + 1;
+    if (is_long) ++loop.new_object_poll_count;
   }
   if (use_count <= kPollLimits[index].same_object_count) {
     if (loop.is_extended && step.number - loop.last_poll_step > kMaxPollDistance) {

@@ -69,6 +69,7 @@ class PollingLoops {
     uint32_t first_step;
     // Follows the last step at a new site or object. 0 before the first step.
     uint32_t first_repeated_step;
+    uint32_t new_object_poll_count;  // Since the loop is long.
     bool is_repeating;
     bool is_extended;
   };
