@@ -117,7 +117,7 @@ bool SegmentEntry::matches_inputs(const SegmentKey& key, VersionedMemory& memory
     if (!has_equal_bytes(memory.read_bytes(image.address), image.bytes, image.mask)) return false;
   }
   for (const PageImage& image : input_pages_) {
-    if (memory.get_content(image.page) == image.content) continue;
+    if (memory.get_content(image.page) == image.content || image.content == nullptr) continue;
     const uint8_t* current = memory.read_bytes(image.page * kPageSize);
     for (uint64_t lines = image.bytes.lines; lines != 0; lines &= lines - 1) {
       const uint64_t line = std::countr_zero(lines);
@@ -161,7 +161,7 @@ void SegmentEntry::prepare_native_run(VersionedMemory& memory) const {
 }
 
 SegmentEntry::LineView SegmentEntry::view_line(const PageImage& image, uint64_t line) {
-  if ((image.bytes.lines >> line & 1) == 0) return {};
+  if ((image.bytes.lines >> line & 1) == 0 || image.content == nullptr) return {};
   return {image.bytes.get_mask(line), image.content->bytes + line * kLineSize};
 }
 

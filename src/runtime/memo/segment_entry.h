@@ -62,11 +62,16 @@ class SegmentEntry {
   // Returns null for a page that is not available.
   using PageFinder = std::function<const PageContent*(const ContentHash&)>;
 
-  // Decoding has two stages, since only an entry whose inputs match needs its output pages.
   std::string encode_entry(const PageStore& store) const;
-  static std::optional<SegmentEntry> decode_inputs(std::string_view encoding,
-                                                   const PageFinder& find_page);
-  bool decode_outputs(const PageFinder& find_page);
+  // The result lacks its pages, since the first few usually show that it does not apply.
+  // matches_inputs and find_difference ignore the input pages that are missing.
+  static SegmentEntry decode_entry(std::string_view encoding);
+  bool has_all_inputs() const {
+    return input_pages_.empty() || input_pages_.back().content != nullptr;
+  }
+  // These return false if a page is not available.
+  bool load_more_inputs(const PageFinder& find_page);
+  bool load_outputs(const PageFinder& find_page);
   // A decoded entry must pass these before matches_inputs and apply_outputs respectively.
   bool has_writable_inputs(VersionedMemory& memory) const;
   bool has_writable_outputs(VersionedMemory& memory) const;
@@ -140,7 +145,7 @@ class SegmentEntry {
   std::vector<PageAccess> accesses_;
   std::vector<PageAccess> machine_accesses_;
   std::vector<uint64_t> masks_;
-  std::vector<ContentHash> content_hashes_;  // Between the stages of decoding.
+  std::vector<ContentHash> content_hashes_;  // Of a decoded entry, until load_outputs.
 };
 
 }  // namespace heddle::runtime

@@ -21,8 +21,7 @@ std::string SegmentEntry::encode_entry(const PageStore& store) const {
   return std::move(encoder.bytes);
 }
 
-std::optional<SegmentEntry> SegmentEntry::decode_inputs(std::string_view encoding,
-                                                        const PageFinder& find_page) {
+SegmentEntry SegmentEntry::decode_entry(std::string_view encoding) {
   SegmentEntry entry;
   const uint64_t* masks = nullptr;
   control::Decoder decoder;
@@ -40,15 +39,21 @@ std::optional<SegmentEntry> SegmentEntry::decode_inputs(std::string_view encodin
   entry.result_.accesses = entry.accesses_;
   entry.result_.machine_accesses = entry.machine_accesses_;
 
-  auto hash = entry.content_hashes_.begin();
-  for (PageImage& image : entry.input_pages_) {
-    image.content = find_page(*hash++);
-    if (image.content == nullptr) return std::nullopt;
-  }
+  for (PageImage& image : entry.input_pages_) image.content = nullptr;
   return entry;
 }
 
-bool SegmentEntry::decode_outputs(const PageFinder& find_page) {
+bool SegmentEntry::load_more_inputs(const PageFinder& find_page) {
+  size_t index =
+      std::ranges::find(input_pages_, nullptr, &PageImage::content) - input_pages_.begin();
+  for (const size_t end = std::min(4 * index + 4, input_pages_.size()); index < end; ++index) {
+    input_pages_[index].content = find_page(content_hashes_[index]);
+    if (input_pages_[index].content == nullptr) return false;
+  }
+  return true;
+}
+
+bool SegmentEntry::load_outputs(const PageFinder& find_page) {
   const std::vector<ContentHash> hashes = std::move(content_hashes_);
   auto hash = hashes.begin() + std::ssize(input_pages_);
   for (PageOutput& output : output_pages_) {

@@ -36,11 +36,14 @@ ContentHash hash_encoding(std::string_view encoding) {
 
 std::optional<SegmentEntry> SharedSegmentCache::import_entry(const SegmentKey& key) {
   const Leaf leaf = find_leaf(key, nullptr);
-  std::optional<SegmentEntry> entry = read_inputs(leaf.location);
-  if (!entry || !entry->has_writable_inputs(memory_) || !entry->matches_inputs(key, memory_)) {
-    return std::nullopt;
+  std::optional<SegmentEntry> entry = read_entry(leaf.location);
+  if (!entry || !entry->has_writable_inputs(memory_)) return std::nullopt;
+  bool is_available = true;
+  for (; is_available; is_available = entry->load_more_inputs(find_page_)) {
+    if (!entry->matches_inputs(key, memory_)) return std::nullopt;
+    if (entry->has_all_inputs()) break;
   }
-  if (!entry->decode_outputs([&](const ContentHash& hash) { return import_page(hash); })) {
+  if (!is_available || !entry->load_outputs(find_page_)) {
     store_.set_value(kNodes, leaf.path_hash, 0);
     return std::nullopt;
   }
@@ -63,9 +66,11 @@ void SharedSegmentCache::export_entry(const SegmentEntry& entry, uint64_t run_ti
   }
   const Leaf leaf = find_leaf(entry.get_key(), &entry);
   std::optional<SegmentEntry::Difference> difference;
-  if (const std::optional<SegmentEntry> sibling = read_inputs(leaf.location)) {
-    difference = entry.find_difference(*sibling);
-    if (!difference) return;
+  if (std::optional<SegmentEntry> sibling = read_entry(leaf.location)) {
+    do {
+      difference = entry.find_difference(*sibling);
+      if (!difference && sibling->has_all_inputs()) return;
+    } while (!difference && sibling->load_more_inputs(find_page_));
   }
 
   std::string encoding = entry.encode_entry(memory_.get_store());
@@ -93,7 +98,7 @@ SharedSegmentCache::Leaf SharedSegmentCache::find_leaf(const SegmentKey& key,
   }
 }
 
-std::optional<SegmentEntry> SharedSegmentCache::read_inputs(uint64_t location) {
+std::optional<SegmentEntry> SharedSegmentCache::read_entry(uint64_t location) {
   encoding_.resize(SharedStore::get_blob_size(location));
   if (encoding_.empty() || !store_.read_blob(location, encoding_.data())) return std::nullopt;
   const ContentHash checksum = hash_encoding(encoding_);
@@ -101,8 +106,7 @@ std::optional<SegmentEntry> SharedSegmentCache::read_inputs(uint64_t location) {
           std::string_view(reinterpret_cast<const char*>(&checksum), sizeof checksum))) {
     return std::nullopt;
   }
-  return SegmentEntry::decode_inputs(encoding_,
-                                     [&](const ContentHash& hash) { return import_page(hash); });
+  return SegmentEntry::decode_entry(encoding_);
 }
 
 const PageContent* SharedSegmentCache::import_page(const ContentHash& hash) {

@@ -30,12 +30,14 @@ class SharedSegmentCache {
 
   // `entry` supplies the words that it has read, unless it is null.
   Leaf find_leaf(const SegmentKey& key, const SegmentEntry* entry);
-  std::optional<SegmentEntry> read_inputs(uint64_t location);
+  std::optional<SegmentEntry> read_entry(uint64_t location);
   const PageContent* import_page(const ContentHash& hash);
   bool is_exported(const PageContent* content) const;
 
   VersionedMemory& memory_;
   SharedStore store_;
+  const SegmentEntry::PageFinder find_page_ =
+      std::bind_front(&SharedSegmentCache::import_page, this);
   std::string encoding_;  // Of the entry that was read last.
 };
 
