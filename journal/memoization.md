@@ -30,6 +30,12 @@ pointer), and the translator reproduces them wherever a liveness analysis cannot
 `__tsan_read_range`, which took the slow helper path. Treating word-sized ranges as ordinary callbacks,
 together with run-based race checks, took `commit_index` from 4,236 to 16,832 schedules in 4 CPU-seconds.
 
+The same held for structures: `order_book` copies 12-byte orders and spent 59% of its time in the range
+helper. With a callback for every size up to 64 bytes, its first run fell from 390 to 174 ms, and a replay
+from 384 to 196 ms. Checking the marks without computing the address first, and joining a structure's
+callback with its moves, gave about 3% more, which is within the noise. The access counter was suspected of
+forming a dependency chain through memory, but a decrement costs 0.15 ns on this CPU.
+
 **Tried and dropped.** Link-time optimization and a loop-free `ThreadSet`, on 4 threads x 12 operations
 without work: 11.9 and 14.8 µs per schedule against 13.7 and 16.3, which is within the noise.
 
