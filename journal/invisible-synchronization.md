@@ -85,6 +85,9 @@ took 4.2 s against 0.5 s (one run each, `--jobs 1`, 2 shared cores).
 A blocked schedule loses its findings. Keeping them would report a false race on the payload of a correct
 plain-move queue and a false hang for its consumer, and would call a run complete if every schedule failed.
 
+A wrong guess: that the snapshot precedes all concurrency. It follows the step that creates the first thread,
+so the filter passed a queue that main filled in that step. That step is now translated too.
+
 Standard templates had been exempt. At `-O0` an object's only shared access can be inside `std::exchange`, so
 they are monitored, unless they are the only uninstrumented code in a binary that has GoogleTest.
 

@@ -16,6 +16,15 @@ std::string_view get_qualified_name(std::string_view name) {
   return name.substr(std::min(name.find_first_not_of("_ZNKVROL"), name.size()));
 }
 
+// libgcc names these by operation, machine modes and operand count, as in __udivti3.
+bool is_arithmetic_helper(std::string_view name) {
+  static constexpr auto kModes = std::to_array<std::string_view>(
+      {"si", "di", "ti", "hf", "sf", "df", "xf", "tf", "hc", "sc", "dc", "xc", "tc"});
+  if (!name.starts_with("__") || name.rfind('_') != 1) return false;
+  name = name.substr(0, name.find_last_not_of("234") + 1);
+  return std::ranges::any_of(kModes, [&](auto mode) { return name.ends_with(mode); });
+}
+
 // The thunks of the compiler, and the code of the start-up files and of libgcc.
 bool is_toolchain_name(std::string_view name) {
   static constexpr auto kNames = std::to_array<std::string_view>(
@@ -23,8 +32,7 @@ bool is_toolchain_name(std::string_view name) {
        "__pthread_atfork", "__sfp_handle_exceptions", "_init", "_start", "at_quick_exit", "atexit",
        "deregister_tm_clones", "frame_dummy", "get_available_features", "has_cpu_feature",
        "register_tm_clones", "set_cpu_feature"});
-  const bool is_arithmetic_helper = name.starts_with("__") && name.rfind('_') == 1;  // __udivti3
-  return is_arithmetic_helper || name.starts_with("_ZT") ||
+  return is_arithmetic_helper(name) || name.starts_with("_ZT") ||
          std::ranges::find(kNames, name.substr(0, name.find('.'))) != kNames.end();
 }
 

@@ -19,6 +19,7 @@ CAUSES_BY_SCENARIO = {
     "lost_update": CONFLICT_CAUSE,
     "string_instruction": CONFLICT_CAUSE,
     "instrumented_store": CONFLICT_CAUSE,
+    "first_step_of_main": CONFLICT_CAUSE,
     "preemption": CONFLICT_CAUSE,
     "waiting_loop": "a step that does not end",
     "counting_loop": "other steps when its writes are visible",

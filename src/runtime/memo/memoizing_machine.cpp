@@ -5,6 +5,7 @@
 #include <cstring>
 #include <utility>
 
+#include "runtime/access/monitored_code.h"
 #include "runtime/native/segment.h"
 #include "runtime/support/host_allocator.h"
 
@@ -30,7 +31,12 @@ void MemoizingMachine::take_snapshot(Detector& detector) {
 
 const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Context& context,
                                                    Word reply) {
-  if (!has_snapshot_) return NativeMachine::run_segment(thread, context, reply);
+  if (!has_snapshot_) {
+    // The step that creates the first thread precedes the snapshot, and can race with that thread.
+    const bool is_monitored = monitor_marking != MonitorMarking::kOff && has_created_thread();
+    return run_code(thread, context, reply,
+                    is_monitored ? translator_.get_translation(context.rip) : context.rip);
+  }
   const SegmentKey key{reply, context, thread};
   const uint64_t position = memory_.get_position();
   SegmentCache::Item* item = find_item(key);

@@ -1,18 +1,18 @@
 // A function in assembly outside any C function is monitored only if it accesses memory.
-// cause: without instrumentation \(store_flag( of \S+)? in \w+\): threads share
+// cause: without instrumentation \(__store( of \S+)? in \w+\): threads share
 #include "test_threads.h"
 
 __asm__(
     ".pushsection .text\n"
     "get_one: movl $1, %eax; ret; .size get_one, . - get_one\n"
-    "store_flag: movl %esi, (%rdi); ret\n"
+    "__store: movl %esi, (%rdi); ret\n"
     ".popsection");
 
 int get_one(void);
-void store_flag(int* flag, int value);
+void __store(int* flag, int value);
 
 static int flag;
 
-static void set_flag(void) { store_flag(&flag, get_one()); }
+static void set_flag(void) { __store(&flag, get_one()); }
 
 int main(void) { RUN_THREADS(set_flag, set_flag); }
