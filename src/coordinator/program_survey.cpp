@@ -174,7 +174,9 @@ void summarize_leases(ProgramSurvey& survey) {
   }
   if (!startup_times_ms.empty()) {
     program.schedule_time_ms = static_cast<double>(startup_times_ms.size()) / schedules_per_ms;
-    survey.startup_ms = std::ranges::min(startup_times_ms);
+    const auto upper_quartile = startup_times_ms.begin() + std::ssize(startup_times_ms) * 3 / 4;
+    std::ranges::nth_element(startup_times_ms, upper_quartile);
+    survey.startup_ms = *upper_quartile;
   }
   if (is_size_known && !program.is_finished &&
       survey.open_passes.back().pass + 1 == program.passes.size()) {

@@ -63,7 +63,7 @@ struct ProgramSurvey {
   // Whether a higher pass waits until the size of a range in an open pass is known.
   bool awaits_estimate = false;
   bool awaits_refresh = false;  // Whether an open pass lacks only verification.
-  int64_t startup_ms = 0;       // Of a cold executor.
+  int64_t startup_ms = 0;       // Of a cold executor on one of the slower workers.
   std::set<std::string> failing_workers;
 };
 

@@ -10,6 +10,7 @@ namespace {
 constexpr int64_t kSplitTimeoutMs = kHeartbeatIntervalMs + 250;
 // A lower pass preempts a higher one only for this much work per slot.
 constexpr int64_t kPreemptionPieceMs = 2'000;
+constexpr int64_t kMinStartupsPerColdPiece = 4;
 
 bool owns_key(const ProgramSurvey& survey, const RoundContext& context, const Prefix& key) {
   return context.membership.owns_partition(survey.program->get_partition_number(key));
@@ -68,6 +69,12 @@ class GrantPlanner {
     int64_t get_next_piece_ms() const { return remaining_ms / (piece_count + 1); }
   };
 
+  // A range cannot be split while its executor starts, so a short one would delay the finish. A
+  // cold slot that gets no range warms up by itself.
+  int64_t get_min_duration_ms(const SlotHandle& slot) const {
+    return slot.get_report().is_warm() ? 0 : kMinStartupsPerColdPiece * survey_.startup_ms;
+  }
+
   void grant_free_ranges(const PassSurvey& pass) {
     const PassState& state = survey_.program->passes[pass.pass];
     for (const FreeRange& free : pass.free_ranges) {
@@ -76,6 +83,9 @@ class GrantPlanner {
                !has_attempted_range(state, candidate.worker->get_name(), free.range);
       });
       if (slot == idle_slots_.end()) continue;
+      if (!free.is_retry && free.duration_ms && *free.duration_ms < get_min_duration_ms(*slot)) {
+        continue;
+      }
       if (!free.duration_ms && !slot->get_report().is_warm() && finishing_slot_count_ > 0) {
         --finishing_slot_count_;
         continue;
@@ -113,8 +123,7 @@ class GrantPlanner {
     }
   }
 
-  // Gives each idle slot to the lease whose pieces then remain longest. A cold slot needs a piece
-  // that outlasts the start of its executor; otherwise it first warms up without a range.
+  // Gives each idle slot to the lease whose pieces then remain longest.
   void plan_splits(const PassSurvey& pass, int64_t min_piece_ms) {
     if (idle_slots_.empty()) return;
     std::vector<Split> heap;
@@ -128,9 +137,8 @@ class GrantPlanner {
     }
     std::ranges::make_heap(heap, {}, &Split::get_next_piece_ms);
     while (!heap.empty() && !idle_slots_.empty()) {
-      const int64_t startup_ms =
-          idle_slots_.front().get_report().is_warm() ? 0 : survey_.startup_ms;
-      if (heap.front().get_next_piece_ms() < std::max(min_piece_ms, 2 * startup_ms)) return;
+      const int64_t min_duration_ms = get_min_duration_ms(idle_slots_.front());
+      if (heap.front().get_next_piece_ms() < std::max(min_piece_ms, min_duration_ms)) return;
       std::ranges::pop_heap(heap, {}, &Split::get_next_piece_ms);
       Split& split = heap.back();
       if (split.piece_count >= split.handle.lease->report.max_piece_count()) {

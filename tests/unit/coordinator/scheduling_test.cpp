@@ -42,6 +42,25 @@ TEST(SchedulingTest, StartsAllExecutorsOfAProgramInParallel) {
             16 * program.startup_time_us + 20'000'000);
 }
 
+TEST(SchedulingTest, ASlowStartOfAnExecutorDoesNotDelayTheFinish) {
+  SimulatedCluster cluster({.worker_count = 1});
+  SimulatedProgram program = kSmallProgram;
+  program.schedule_time_us = 4'000;
+  program.startup_time_us = 200'000;
+  const auto start_slow_worker = [&](const std::string& name) {
+    cluster.start_node(name);
+    cluster.get_environment(name).slowdown = 25;
+  };
+  const std::string run_id = cluster.submit_run({program});
+  cluster.simulation.run_for(1'000);
+  start_slow_worker("worker-1");
+  cluster.simulation.run_for(6'000);
+  start_slow_worker("worker-2");
+  const RunReport report = cluster.wait_for_run(run_id);
+  expect_complete(report, kSmallCount);
+  EXPECT_LT(get_wall_time_ms(report), 12'000);  // The new worker's executor needs until then.
+}
+
 TEST(SchedulingTest, AFreeSlotPrefersALongProgramToANearlyFinishedOne) {
   PlacementProblem problem{
       .runs = {{}},
