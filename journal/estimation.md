@@ -61,3 +61,7 @@ CPU time, with the warm-up counted once per core. [The manual](../docs/estimatio
 That leaves programs whose segment cache fills over minutes. On 8 cores, `log_append` runs 209
 schedules/s in its first 3% and averages 5.8 core-ms, about 1,400/s. No measurement of a few seconds
 sees that, and we do not extrapolate, because the cost of a program whose work never repeats does not fall.
+
+We expected the worker's batch size to help, since larger batches run costly shallow schedules early.
+It removed a severalfold error on a synthetic tree. On `log_append` the ratio went from 8.0 to 11.7 on 2 cores
+and from 2.2 to 5.0 on 8, in single runs between which the executor also changed.
