@@ -16,6 +16,18 @@ v1::ChangeRunRequest make_change_request(const std::string& run_id) {
   return request;
 }
 
+// Sends `request` so that it has no effect after any later resume.
+template <typename MethodType>
+void send_conditional_change(ClusterConnection& connection, const MethodType& method,
+                             const v1::ChangeRunRequest& request, const Callback<>& on_done) {
+  const auto on_run = [=, &connection](const RunReport& report) {
+    v1::ChangeRunRequest conditional_request = request;
+    conditional_request.set_observed_request_id(report.run.request_id);
+    connection.send_command(method, conditional_request, on_done);
+  };
+  connection.query_run(request.run_id(), 0, false, chain_callback<RunReport>(on_done, on_run));
+}
+
 // Appends the runs whose IDs follow those of `runs`.
 void list_remaining_runs(ClusterConnection& connection,
                          const std::shared_ptr<std::vector<RunInfo>>& runs,
@@ -43,7 +55,7 @@ Client::Client(EventLoop& loop, Transport& transport, ClientOptions options)
 Client::~Client() = default;
 
 void Client::cancel_run(const std::string& run_id, Callback<> on_done) {
-  connection_->send_command(kCancelRunMethod, make_change_request(run_id), std::move(on_done));
+  send_conditional_change(*connection_, kCancelRunMethod, make_change_request(run_id), on_done);
 }
 
 void Client::resume_run(const std::string& run_id, ResumeOptions options, Callback<> on_done) {
@@ -52,7 +64,7 @@ void Client::resume_run(const std::string& run_id, ResumeOptions options, Callba
   if (options.bound) request.set_bound(*options.bound);
   if (options.deadline_ms) request.set_deadline_ms(*options.deadline_ms);
   if (options.max_slots) request.set_max_slots(*options.max_slots);
-  connection_->send_command(kResumeRunMethod, request, std::move(on_done));
+  send_conditional_change(*connection_, kResumeRunMethod, request, on_done);
 }
 
 // The query tells an unknown run from one that an attempt with a lost response has deleted.

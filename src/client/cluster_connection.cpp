@@ -63,9 +63,44 @@ void ClusterConnection::query_run(const std::string& run_id, int64_t max_wait_ms
   request.set_run_id(run_id);
   request.set_max_wait_ms(max_wait_ms);
   request.set_include_live_result(include_live_result);
-  call_coordinator(kGetRunMethod, request, [on_report](Result<v1::GetRunResponse> response) {
-    on_report(capture_result<RunReport>([&] { return decode_run_response(response.get_value()); }));
+  send_run_query(request, on_report);
+}
+
+void ClusterConnection::send_run_query(const v1::GetRunRequest& request,
+                                       const Callback<RunReport>& on_report) {
+  call_coordinator(kGetRunMethod, request, [=, this](Result<v1::GetRunResponse> response) {
+    auto report =
+        capture_result<RunReport>([&] { return decode_run_response(response.get_value()); });
+    if (!report.is_ok() || !response.get_value().is_cached_run())
+      return on_report(std::move(report));
+    confirm_cached_run(report.get_value().run, [=, this](const Result<>& confirmed) {
+      if (confirmed.is_ok()) return on_report(report);
+      v1::GetRunRequest uncached_request = request;
+      uncached_request.set_forbids_cached_run(true);
+      send_run_query(uncached_request, on_report);
+    });
   });
+}
+
+// Some coordinator knows of each change that any client has seen, or that any seal depends on.
+void ClusterConnection::confirm_cached_run(const RunInfo& run, const Callback<>& on_done) {
+  v1::GetRunRequest request;
+  request.set_protocol_version(kControlProtocolVersion);
+  request.set_run_id(run.run_id);
+  const auto on_response = [generation = run.generation, phase = run.phase,
+                            on_answer = join_callbacks(options.coordinator_names.size(), on_done)](
+                               Result<v1::GetRunResponse> response) {
+    on_answer(capture_result([&] {
+      const RunInfo other = decode_run(response.get_value().run());
+      if (other.generation != generation || other.phase != phase) {
+        throw Error(ErrorCode::kUnavailable, "the coordinators disagree about run " + other.run_id);
+      }
+    }));
+  };
+  for (const std::string& name : options.coordinator_names) {
+    call_method(transport, name, kGetRunMethod, request, options.timeout_ms / 2,
+                scope.bind_callback(on_response));
+  }
 }
 
 }  // namespace heddle

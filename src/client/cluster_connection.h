@@ -60,6 +60,9 @@ class ClusterConnection {
   };
 
   void send_attempt(const std::shared_ptr<Call>& call);
+  void send_run_query(const v1::GetRunRequest& request, const Callback<RunReport>& on_report);
+  // Succeeds if all coordinators have the generation and the phase of `run`.
+  void confirm_cached_run(const RunInfo& run, const Callback<>& on_done);
 
   size_t coordinator_index_ = 0;
 };

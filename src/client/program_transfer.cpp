@@ -93,7 +93,8 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
         if (uploaded.is_ok())
           return connection_->send_command(kSubmitRunMethod, request, on_submitted);
         upload->sources_by_hash.clear();
-        on_submitted(uploaded);
+        const bool is_deleted = uploaded.get_error().get_code() == ErrorCode::kNotFound;
+        on_submitted(is_deleted ? make_expired_upload_error() : uploaded.get_error());
       });
   for (size_t count = 0; count < kMaxConcurrentUploads; ++count)
     upload_artifacts(upload, on_uploaded);

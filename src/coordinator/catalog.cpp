@@ -9,6 +9,9 @@ namespace {
 const std::string kRunKeyPrefix = "/heddle/runs/";
 const std::string kDrainKeyPrefix = "/heddle/drained/";
 const std::string kRevokedKeyPrefix = "/heddle/revoked/";
+// Written together with each run, so its revision is that of the latest creation or update.
+const std::string kLastRunChangeKey = "/heddle/last_run_change";
+constexpr int64_t kErasedIdRevocationMs = int64_t{24} * 3'600'000;
 
 }  // namespace
 
@@ -64,6 +67,18 @@ void Catalog::merge_entry(const Entry& entry) {
   on_change_();
 }
 
+void Catalog::check_runs_are_current(Callback<> on_done) {
+  const auto on_last_change = [this, on_done](const std::optional<MetadataEntry>& last_change) {
+    if (is_loaded_ && (!last_change || last_change->revision <= watched_revision_)) {
+      return on_done(std::monostate{});
+    }
+    on_done(Error(ErrorCode::kUnavailable, "the coordinator lags behind the metadata store"));
+  };
+  metadata_.get_entry(
+      kLastRunChangeKey,
+      scope_.bind_callback(chain_callback<std::optional<MetadataEntry>>(on_done, on_last_change)));
+}
+
 void Catalog::read_run(const std::string& run_id, Callback<Entry> on_entry) {
   const auto on_stored = [this, run_id, on_entry](Result<std::optional<MetadataEntry>> stored) {
     auto entry = capture_result<Entry>([&] {
@@ -84,8 +99,7 @@ void Catalog::create_run(const RunInfo& run, Callback<> on_done) {
   const std::string revoked_key = kRevokedKeyPrefix + run.run_id;
   const auto on_revocation = [on_done](const std::optional<MetadataEntry>& revocation) {
     if (!revocation) return on_done(std::monostate{});
-    on_done(Error(ErrorCode::kUnavailable,
-                  "the uploaded files expired before the submission; submit again"));
+    on_done(make_expired_upload_error());
   };
   const auto on_commit = [=, this](MetadataCommit commit) {
     if (!commit.is_committed) {
@@ -96,7 +110,7 @@ void Catalog::create_run(const RunInfo& run, Callback<> on_done) {
     on_done(std::monostate{});
   };
   metadata_.commit_transaction(
-      {{{key, 0}, {revoked_key, 0}}, {{key, encode_run(run)}}},
+      {{{key, 0}, {revoked_key, 0}}, {{key, encode_run(run)}, {kLastRunChangeKey, run.run_id}}},
       scope_.bind_callback(chain_callback<MetadataCommit>(on_done, on_commit)));
 }
 
@@ -120,7 +134,7 @@ void Catalog::update_run(const std::string& run_id, RunMutator mutate, Callback<
     };
     const std::string key = kRunKeyPrefix + run_id;
     metadata_.commit_transaction(
-        {{{key, entry.revision}}, {{key, encode_run(entry.run)}}},
+        {{{key, entry.revision}}, {{key, encode_run(entry.run)}, {kLastRunChangeKey, run_id}}},
         scope_.bind_callback(chain_callback<MetadataCommit>(on_done, on_commit)));
   };
   read_run(run_id, chain_callback<Entry>(on_done, on_entry));
@@ -131,9 +145,14 @@ void Catalog::erase_run(const std::string& run_id, Callback<> on_done) {
     runs_.erase(run_id);
     on_done(std::monostate{});
   };
-  metadata_.commit_transaction(
-      {.deleted_keys = {kRunKeyPrefix + run_id}},
-      scope_.bind_callback(chain_callback<MetadataCommit>(on_done, on_commit)));
+  const auto on_lease = [=, this](MetadataLeaseId lease_id) {
+    metadata_.commit_transaction(
+        {.puts = {{kRevokedKeyPrefix + run_id, "1", lease_id}},
+         .deleted_keys = {kRunKeyPrefix + run_id}},
+        scope_.bind_callback(chain_callback<MetadataCommit>(on_done, on_commit)));
+  };
+  metadata_.grant_lease(kErasedIdRevocationMs,
+                        scope_.bind_callback(chain_callback<MetadataLeaseId>(on_done, on_lease)));
 }
 
 void Catalog::set_worker_drained(const std::string& worker_name, bool is_drained,

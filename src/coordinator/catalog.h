@@ -28,12 +28,17 @@ class Catalog {
   const RunInfo* find_run(const std::string& run_id) const;
   const std::set<std::string>& get_drained_workers() const { return drained_workers_; }
 
+  // Succeeds if get_runs has every creation and update that preceded the call. Fails with
+  // kUnavailable otherwise.
+  void check_runs_are_current(Callback<> on_done);
+
   // These are linearizable, and update the copy before their callbacks run. All but create_run and
   // erase_run fail with kNotFound for an unknown run.
   void read_run(const std::string& run_id, Callback<Entry> on_entry);
   // Succeeds too if the run exists. Fails with kUnavailable if its ID is revoked.
   void create_run(const RunInfo& run, Callback<> on_done);
   void update_run(const std::string& run_id, RunMutator mutate, Callback<> on_done);
+  // Also revokes the ID for a day, so that a delayed attempt to submit the run cannot recreate it.
   void erase_run(const std::string& run_id, Callback<> on_done);
   // Makes every later create_run of `run_id` fail. Yields false if the run exists.
   void revoke_run_id(const std::string& run_id, Callback<bool> on_done);

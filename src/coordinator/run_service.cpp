@@ -21,6 +21,27 @@ v1::GetRunResponse make_run_response(const RunInfo& run) {
   return response;
 }
 
+bool is_superseded(const v1::ChangeRunRequest& request, const RunInfo& run) {
+  return request.has_observed_request_id() && request.observed_request_id() != run.request_id;
+}
+
+v1::ListRunsResponse make_run_page(const Catalog& catalog, const v1::ListRunsRequest& request) {
+  v1::ListRunsResponse response;
+  const auto& runs = catalog.get_runs();
+  const uint64_t page_bytes = request.has_page_bytes() ? request.page_bytes() : UINT64_MAX;
+  auto next = runs.upper_bound(request.after_run_id());
+  for (size_t byte_count = 0; next != runs.end() && byte_count < page_bytes; ++next) {
+    if (next->second.run.phase == RunPhase::kDeleting) continue;
+    RunInfo summary = next->second.run;
+    summary.throughput.clear();
+    for (ProgramSpec& program : summary.programs) program = {program.name, program.limits};
+    response.add_runs(encode_run(summary));
+    byte_count += response.runs().rbegin()->size();
+  }
+  response.set_has_next_page(next != runs.end());
+  return response;
+}
+
 }  // namespace
 
 void check_control_version(uint32_t version) {
@@ -65,8 +86,8 @@ void RunService::submit_run(const v1::SubmitRunRequest& request, const Acknowled
 }
 
 void RunService::cancel_run(const v1::ChangeRunRequest& request, const Acknowledge& respond) {
-  const auto cancel = [](RunInfo& run) {
-    if (run.phase != RunPhase::kExploring) return false;
+  const auto cancel = [request](RunInfo& run) {
+    if (run.phase != RunPhase::kExploring || is_superseded(request, run)) return false;
     begin_stopping(run, StopReason::kCancelled);
     return true;
   };
@@ -80,6 +101,10 @@ void RunService::resume_run(const v1::ChangeRunRequest& request, const Acknowled
       throw Error(ErrorCode::kNotFound, "run " + run.run_id + " is deleted");
     }
     if (run.request_id == request.request_id()) return false;
+    if (is_superseded(request, run)) {
+      throw Error(ErrorCode::kUnavailable,
+                  "another command resumed run " + run.run_id + " meanwhile; repeat this one");
+    }
     run.request_id = request.request_id();
     ++run.generation;
     run.phase = RunPhase::kExploring;
@@ -111,23 +136,8 @@ bool RunService::is_metadata_down() const {
 
 void RunService::list_runs(const v1::ListRunsRequest& request,
                            const Callback<v1::ListRunsResponse>& respond) {
-  if (!context_.catalog.is_loaded() || !(context_.membership.is_member() || is_metadata_down())) {
-    throw Error(ErrorCode::kUnavailable, "the coordinator cannot reach the metadata store");
-  }
-  v1::ListRunsResponse response;
-  const auto& runs = context_.catalog.get_runs();
-  const uint64_t page_bytes = request.has_page_bytes() ? request.page_bytes() : UINT64_MAX;
-  auto next = runs.upper_bound(request.after_run_id());
-  for (size_t byte_count = 0; next != runs.end() && byte_count < page_bytes; ++next) {
-    if (next->second.run.phase == RunPhase::kDeleting) continue;
-    RunInfo summary = next->second.run;
-    summary.throughput.clear();
-    for (ProgramSpec& program : summary.programs) program = {program.name, program.limits};
-    response.add_runs(encode_run(summary));
-    byte_count += response.runs().rbegin()->size();
-  }
-  response.set_has_next_page(next != runs.end());
-  respond(std::move(response));
+  context_.catalog.check_runs_are_current(chain_callback(
+      respond, [=, this](std::monostate) { respond(make_run_page(context_.catalog, request)); }));
 }
 
 void RunService::get_run(const v1::GetRunRequest& request,
@@ -136,8 +146,13 @@ void RunService::get_run(const v1::GetRunRequest& request,
     throw Error(ErrorCode::kUnavailable, "the coordinator has too many waiting clients");
   }
   const auto active = context_.runs.find(request.run_id());
-  if (active != context_.runs.end() && is_metadata_down()) {
-    return add_query({request, respond, active->second->get_info().generation});
+  if (active != context_.runs.end() && !request.forbids_cached_run() && is_metadata_down()) {
+    const auto respond_cached =
+        chain_callback<v1::GetRunResponse>(respond, [respond](v1::GetRunResponse response) {
+          response.set_is_cached_run(true);
+          respond(std::move(response));
+        });
+    return add_query({request, respond_cached, active->second->get_info().generation});
   }
   context_.catalog.read_run(
       request.run_id(),

@@ -56,7 +56,7 @@ class RunService {
   void get_run(const v1::GetRunRequest& request, const Callback<v1::GetRunResponse>& respond);
 
   void check_active_run_limit(const std::string& run_id) const;
-  // Whether no coordinator can reach the metadata store, so that the catalog cannot be stale.
+  // Whether some worker knows of no coordinator that reaches the metadata store.
   bool is_metadata_down() const;
   void add_query(RunQuery query);
   void answer_running_query(uint64_t query_id);

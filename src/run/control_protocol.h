@@ -53,4 +53,9 @@ inline bool is_same_program(const v1::ProgramReference& left, const v1::ProgramR
          left.run_id() == right.run_id();
 }
 
+inline Error make_expired_upload_error() {
+  return {ErrorCode::kUnavailable,
+          "the uploaded files expired before the submission; submit again"};
+}
+
 }  // namespace heddle

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "simulation/remote_metadata_store.h"
+#include "support/remote_metadata_store.h"
 
 namespace heddle {
 

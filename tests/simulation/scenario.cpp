@@ -6,9 +6,9 @@
 #include "base/log_handler.h"
 #include "base/task_scope.h"
 #include "simulation/fault_injector.h"
-#include "simulation/remote_metadata_store.h"
 #include "simulation/violation.h"
 #include "simulation/workload.h"
+#include "support/remote_metadata_store.h"
 
 namespace heddle {
 namespace {

@@ -11,6 +11,6 @@ heddle_add_component(chunk_fixtures
 set_target_properties(heddle_chunk_fixtures PROPERTIES EXCLUDE_FROM_ALL ON)
 
 heddle_add_component(simulated_cluster
-  SOURCES simulated_cluster.cpp simulated_environment.cpp
+  SOURCES remote_metadata_store.cpp simulated_cluster.cpp simulated_environment.cpp
   LIBRARIES heddle_client heddle_coordinator heddle_metadata heddle_test_support heddle_worker)
 set_target_properties(heddle_simulated_cluster PROPERTIES EXCLUDE_FROM_ALL ON)

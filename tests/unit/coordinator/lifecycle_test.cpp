@@ -16,14 +16,6 @@ std::multiset<Prefix> read_prefixes(SimulatedCluster& cluster, const std::string
   return prefixes;
 }
 
-std::vector<std::string> list_run_ids(SimulatedCluster& cluster) {
-  auto runs = cluster.simulation.await_result<std::vector<RunInfo>>(
-      std::bind_front(&Client::list_runs, &cluster.get_client()));
-  std::vector<std::string> run_ids;
-  for (const RunInfo& run : runs.get_value()) run_ids.push_back(run.run_id);
-  return run_ids;
-}
-
 TEST(LifecycleTest, ATinyRunWaitsForNoTimer) {
   SimulatedCluster cluster(
       {.storage_count = 1, .coordinator_count = 1, .worker_count = 1, .worker = {.slot_count = 4}});

@@ -36,6 +36,14 @@ inline uint64_t count_executions_during(SimulatedCluster& cluster, int64_t durat
   return count_executions(cluster) - start_count;
 }
 
+inline std::vector<std::string> list_run_ids(SimulatedCluster& cluster) {
+  auto runs = cluster.simulation.await_result<std::vector<RunInfo>>(
+      std::bind_front(&Client::list_runs, &cluster.get_client()));
+  std::vector<std::string> run_ids;
+  for (const RunInfo& run : runs.get_value()) run_ids.push_back(run.run_id);
+  return run_ids;
+}
+
 inline std::optional<ErrorCode> get_error_code(const std::function<void()>& operation) {
   try {
     operation();

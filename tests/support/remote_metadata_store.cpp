@@ -1,4 +1,4 @@
-#include "simulation/remote_metadata_store.h"
+#include "support/remote_metadata_store.h"
 
 #include "base/task_scope.h"
 
