@@ -35,7 +35,10 @@ PromiseChecker RunHistory::make_checker(const RunReport& report, uint32_t progra
 
 void RunHistory::check_report(const RunReport& report, bool is_exact,
                               uint64_t acknowledgement_count) {
+  check_generation(report.run);
   if (report.run.phase == RunPhase::kExploring) {
+    check_promise("cancel", !is_cancel_confirmed || has_unconfirmed_resume,
+                  "run {} explores after a confirmed cancel", run_id_);
     required_acknowledgement_count_ = acknowledgement_count;
   }
   is_exact |= report.run.is_sealed();
@@ -137,6 +140,17 @@ void RunHistory::check_sealed_listings(const RunReport& report, uint32_t program
                                        const SealedListings& listings) {
   make_checker(report, program_index)
       .check_sealed_result(report.result.programs[program_index], listings);
+}
+
+void RunHistory::check_generation(const RunInfo& run) {
+  const std::optional<RunInfo> previous = std::exchange(previous_run_, run);
+  if (!previous || run.generation > previous->generation) return;
+  check_promise("invariant 4", run.generation == previous->generation,
+                "the generation of run {} fell to {}", run_id_, run.generation);
+  check_promise(
+      "invariant 4",
+      !previous->is_sealed() || (run.is_sealed() && run.seal.result_id == previous->seal.result_id),
+      "the sealed generation {} of run {} changed", run.generation, run_id_);
 }
 
 void RunHistory::check_stop_reason(const RunReport& report) const {

@@ -35,8 +35,11 @@ class RunHistory {
   // Whether a late conflicting record must have reopened the sealed `report`.
   bool has_unreported_conflict(const RunReport& report);
 
-  bool is_cancel_requested = false;
+  bool is_cancel_requested = false;  // Since the last confirmed resume.
+  bool is_cancel_confirmed = false;  // Since the last requested resume.
+  bool has_unconfirmed_resume = false;
   bool is_deletion_requested = false;
+  bool is_deletion_confirmed = false;
 
  private:
   // The highest count of one program so far, by the prefixes that its answer flagged as diverged.
@@ -44,6 +47,7 @@ class RunHistory {
 
   PromiseChecker make_checker(const RunReport& report, uint32_t program_index);
   void check_sample_result(const RunReport& report, uint32_t program_index) const;
+  void check_generation(const RunInfo& run);
   void check_stop_reason(const RunReport& report) const;
   void check_count_never_falls(uint32_t program_index, const std::set<Prefix>& flagged_prefixes,
                                uint64_t count) const;
@@ -58,6 +62,7 @@ class RunHistory {
   // Every answer must reflect the chunks that were acknowledged while the run was known to explore.
   uint64_t required_acknowledgement_count_ = 0;
   std::vector<ReportedCounts> reported_counts_;
+  std::optional<RunInfo> previous_run_;
 };
 
 }  // namespace heddle

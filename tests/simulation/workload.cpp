@@ -1,5 +1,6 @@
 #include "simulation/workload.h"
 
+#include <algorithm>
 #include <sstream>
 
 #include "base/log.h"
@@ -10,6 +11,7 @@ namespace {
 
 // A run has at most a few minutes of work for one core.
 constexpr int64_t kSealTimeoutMs = 20 * 60'000;
+constexpr int64_t kOldUploadAgeMs = int64_t{3} * 24 * 3'600'000;
 
 }  // namespace
 
@@ -77,6 +79,8 @@ std::optional<Value> Workload::call_client(auto method, const RunHistory& run, a
       kSealTimeoutMs);
   if (result.is_ok()) {
     ++answer_count_;
+    check_promise("deletion", !run.is_deletion_confirmed, "the deleted run {} answers a request",
+                  run.get_run_id());
     return std::move(result.get_value());
   }
   const Error& error = result.get_error();
@@ -94,6 +98,8 @@ void Workload::send_requests(int64_t duration_ms) {
     if (simulation_.draw_boolean(0.3)) cluster_.start_node("client");
     if (runs_.empty() || (std::ssize(runs_) < max_run_count_ && simulation_.draw_boolean(0.2))) {
       submit_run();
+    } else if (simulation_.draw_boolean(0.1)) {
+      check_run_list();
     } else {
       RunHistory& run = runs_[simulation_.draw_integer(0, std::ssize(runs_) - 1)];
       const int64_t index = simulation_.draw_integer(0, std::ssize(enabled_requests_) - 1);
@@ -107,6 +113,8 @@ void Workload::submit_run() {
   std::vector<SimulatedProgram> programs(simulation_.draw_integer(1, 3));
   for (SimulatedProgram& program : programs) program = draw_program();
   const RunOptions options = draw_run_options();
+  // A new leader deletes an unsubmitted upload at once if its run ID has an old date.
+  if (simulation_.draw_boolean(0.3)) cluster_.get_node("client").jump_clock(-kOldUploadAgeMs);
   try {
     runs_.emplace_back(cluster_.submit_run(programs, options), programs, options, ledger_);
   } catch (const Error& error) {
@@ -162,21 +170,26 @@ void Workload::query_listings(RunHistory& run) {
 void Workload::cancel_run(RunHistory& run) {
   log_info("cancelling", {{"run", run.get_run_id()}});
   run.is_cancel_requested = true;
-  call_client(&Client::cancel_run, run);
+  if (call_client(&Client::cancel_run, run)) run.is_cancel_confirmed = true;
 }
 
 void Workload::resume_run(RunHistory& run) {
   log_info("resuming", {{"run", run.get_run_id()}});
   ResumeOptions options;
   if (simulation_.draw_boolean(0.5)) options.bound = kMaxSimulatedBound;
-  call_client(&Client::resume_run, run, options);
+  run.is_cancel_confirmed = false;
+  if (call_client(&Client::resume_run, run, options)) {
+    run.is_cancel_requested = run.has_unconfirmed_resume = false;
+  } else {
+    run.has_unconfirmed_resume = true;
+  }
 }
 
 void Workload::delete_run(RunHistory& run) {
   const std::optional<RunReport> report = read_report(run, false);
   if (!report || !report->run.is_sealed()) return;
   run.is_deletion_requested = true;
-  call_client(&Client::delete_run, run);
+  if (call_client(&Client::delete_run, run)) run.is_deletion_confirmed = true;
 }
 
 void Workload::finish_runs() {
@@ -229,6 +242,20 @@ void Workload::check_nothing_is_omitted(const RunHistory& run, const RunReport& 
 void Workload::check_run_list() {
   auto listed_runs = simulation_.await_result<std::vector<RunInfo>>(
       std::bind_front(&Client::list_runs, &cluster_.get_client()));
+  if (!listed_runs.is_ok()) {
+    return check_promise(
+        "availability",
+        listed_runs.get_error().get_code() == ErrorCode::kUnavailable && !expects_availability_,
+        "the run list failed: {}", listed_runs.get_error().what());
+  }
+  for (const RunHistory& run : runs_) {
+    const auto count =
+        std::ranges::count(listed_runs.get_value(), run.get_run_id(), &RunInfo::run_id);
+    check_promise("P5", count == 1 || run.is_deletion_requested,
+                  "the accepted run {} is listed {} times", run.get_run_id(), count);
+    check_promise("deletion", count == 0 || !run.is_deletion_confirmed,
+                  "the deleted run {} is listed", run.get_run_id());
+  }
   std::set<std::string> labels;
   for (const RunInfo& run : listed_runs.get_value()) {
     check_promise("idempotent submission", labels.insert(run.options.label).second,
