@@ -18,7 +18,8 @@ def parse_arguments():
     parser.add_argument("--workers", type=int, default=2, help="for random and failover_benchmark")
     parser.add_argument("--seed", type=int, default=1, help="selects the random faults")
     parser.add_argument("--seconds", type=float, default=1800, help="how long faults are started")
-    parser.add_argument("--heavy-load", action="store_true", help="three clients instead of one")
+    parser.add_argument("--heavy-load", action="store_true", help="eight clients instead of two")
+    parser.add_argument("--retention-seconds", type=int, default=1200, help="the retention_age")
     arguments = parser.parse_args()
     if os.getpid() != 1:
         parser.error("this changes the network and the mounts, so it needs private namespaces")
@@ -29,7 +30,7 @@ def run_scenario(arguments):
     directory = arguments.directory.resolve()
     directory.mkdir(parents=True)
     worker_count = 1 if arguments.scenario in SCENARIOS else arguments.workers
-    harness = Harness(directory, worker_count)
+    harness = Harness(directory, worker_count, arguments.retention_seconds)
     if arguments.scenario == "random":
         run_random_faults(harness, arguments.seed, arguments.seconds, arguments.heavy_load)
     elif arguments.scenario == "failover_benchmark":

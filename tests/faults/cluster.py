@@ -1,9 +1,13 @@
 """A cluster of real processes, each with a network namespace and a disk of its own."""
 
+import os
 import re
 import subprocess
 import time
+from collections import defaultdict
+from contextlib import suppress
 from datetime import datetime
+from pathlib import Path
 
 from faults.disk import Disk
 from faults.network import Network
@@ -25,9 +29,10 @@ CHUNK_KEY_PATTERN = re.compile(r"^d\S+/c\w{16}(\w{64})", re.MULTILINE)
 
 
 class FaultCluster(LocalCluster):
-    def __init__(self, directory, history, worker_count):
+    def __init__(self, directory, history, worker_count, retention_seconds):
         super().__init__(directory)
         self.history = history
+        self.retention_seconds = retention_seconds
         counts = {"etcd": 3, "storage": 3, "coordinator": 2, "worker": worker_count}
         self.node_names = [f"{role}-{index}" for role in counts for index in range(counts[role])]
         self.network = Network(self.node_names)
@@ -36,6 +41,12 @@ class FaultCluster(LocalCluster):
             for role, option in INIT_OPTIONS.items()
         ]
         run_heddle("cluster", "init", directory, *options, exit_codes=(0,))
+        self.add_worker_setting('shared_cache_directory = "shared_cache"')
+        self.cluster_file.write_text(
+            f'retention_age = "{retention_seconds}s"\n'
+            + re.sub(r"(?m)^retention_age.*\n", "", self.cluster_file.read_text())
+        )
+        history.record_event("configuration", retention_seconds=retention_seconds)
         self.disks = {name: Disk(directory / name / "data") for name in self.node_names}
         self._processes = {}
         self.start_processes(*self.node_names)
@@ -43,6 +54,11 @@ class FaultCluster(LocalCluster):
 
     def list_names(self, role):
         return [name for name in self.node_names if name.startswith(role)]
+
+    def add_worker_setting(self, line):
+        """Adds `line` to each worker's table. It applies from the worker's next start."""
+        config = self.cluster_file.read_text()
+        self.cluster_file.write_text(re.sub(r"role = .worker.\n", rf"\g<0>{line}\n", config))
 
     def start_processes(self, *names):
         self.history.record_event("start", nodes=names)
@@ -62,6 +78,29 @@ class FaultCluster(LocalCluster):
 
     def get_process_id(self, node_name):
         return self._processes[node_name].pid
+
+    def signal_test_processes(self, worker_name, signal_number):
+        """Sends the signal to all descendants of the worker, but not to the worker."""
+        children_by_parent = defaultdict(list)
+        for entry in filter(str.isdigit, os.listdir("/proc")):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                fields = Path("/proc", entry, "stat").read_text().rpartition(")")[2].split()
+                children_by_parent[int(fields[1])].append(int(entry))
+        process_ids = children_by_parent[self.get_process_id(worker_name)]
+        while process_ids:
+            process_id = process_ids.pop()
+            process_ids += children_by_parent[process_id]
+            with suppress(ProcessLookupError):
+                os.kill(process_id, signal_number)
+
+    def list_sharing_workers(self):
+        """Returns the workers that now have a cache of segments in common with another worker."""
+        names = {str(process.pid): name for name, process in self._processes.items()}
+        names_by_program = defaultdict(set)
+        for link in (self.directory / "shared_cache").glob("*"):
+            with suppress(FileNotFoundError, KeyError):
+                names_by_program[link.stem].add(names[link.readlink().parts[2]])
+        return {name for group in names_by_program.values() if len(group) > 1 for name in group}
 
     def cut_power(self, *names):
         self.history.record_event("power_loss", nodes=names)
@@ -84,6 +123,9 @@ class FaultCluster(LocalCluster):
 
         wait_until(is_healthy)
 
+    def read_log(self, name):
+        return (self.directory / name / "log").read_text(errors="replace")
+
     def list_acknowledgements(self):
         """Returns what the nodes have logged as acknowledged by a majority."""
         return [
@@ -94,9 +136,7 @@ class FaultCluster(LocalCluster):
                 "chunk_id": chunk_id,
             }
             for name in self.node_names
-            for timestamp, run_id, chunk_id in ACKNOWLEDGEMENT_PATTERN.findall(
-                (self.directory / name / "log").read_text(errors="replace")
-            )
+            for timestamp, run_id, chunk_id in ACKNOWLEDGEMENT_PATTERN.findall(self.read_log(name))
         ]
 
     def record_stored_chunks(self):

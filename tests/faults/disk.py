@@ -6,7 +6,7 @@ import shutil
 import struct
 import subprocess
 
-DISK_BYTES = 1 << 30
+DISK_BYTES = 4 << 30
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
@@ -55,7 +55,9 @@ class Disk:
         assert shutil.disk_usage(self.directory).free < DISK_BYTES // 100
 
     def release_space(self):
+        """Frees the blocks durably, so that a later power loss does not fill the disk again."""
         (self.directory / "filler").unlink()
+        subprocess.run(["sync", self.directory], check=True)
 
     def _format_image(self):
         self._image_path.unlink(missing_ok=True)

@@ -87,8 +87,7 @@ def measure_failover(harness, suite_path, node_name, is_silent):
 
 def limit_workers_to_one_core(cluster):
     """Otherwise the workers share all cores, and one worker's stall only speeds up the others."""
-    config = cluster.cluster_file.read_text()
-    cluster.cluster_file.write_text(re.sub(r"role = .worker.\n", r"\g<0>jobs = 1\n", config))
+    cluster.add_worker_setting("jobs = 1")
     cluster.kill_processes(*cluster.list_names("worker"))
     cluster.start_processes(*cluster.list_names("worker"))
     cluster.wait_until_healthy()

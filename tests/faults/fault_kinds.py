@@ -28,6 +28,22 @@ def pause_nodes(cluster, names):
 
 
 @contextmanager
+def kill_test_processes(cluster, names):
+    for name in names:
+        cluster.signal_test_processes(name, signal.SIGKILL)
+    yield
+
+
+@contextmanager
+def pause_test_processes(cluster, names):
+    for name in names:
+        cluster.signal_test_processes(name, signal.SIGSTOP)
+    yield
+    for name in names:
+        cluster.signal_test_processes(name, signal.SIGCONT)
+
+
+@contextmanager
 def block_links(cluster, links):
     cluster.network.block_links(links)
     yield

@@ -4,7 +4,8 @@ from collections import Counter
 
 from faults.checker import list_violations
 from faults.cluster import FaultCluster
-from faults.history import History, RecordingClient
+from faults.history import History
+from faults.recording_client import FULL_VARIANT, RecordingClient
 from support.client import Client, write_suite
 from support.compiler import compile_program
 
@@ -13,10 +14,12 @@ SLOW_EXECUTION = ("--executor", "replay")
 
 
 class Harness:
-    def __init__(self, directory, worker_count):
+    def __init__(self, directory, worker_count, retention_seconds):
         self.directory = directory
         self.history = History(directory / "history.jsonl")
-        self.cluster = FaultCluster(directory / "cluster", self.history, worker_count)
+        self.cluster = FaultCluster(
+            directory / "cluster", self.history, worker_count, retention_seconds
+        )
         self.client = RecordingClient(self.cluster.client, self.history)
 
     def write_suite(self, name, counter_sizes, bound=2):
@@ -24,19 +27,19 @@ class Harness:
         commands = [[compile_program("buggy/atomics/lost_update.c")]]
         counter_program = compile_program("fixtures/counter.c")
         commands += [[counter_program, *size] for size in counter_sizes]
+        return self.write_commands(name, commands, bound)
+
+    def write_commands(self, name, commands, bound=2):
+        """Returns a suite with one program per command."""
         programs = [
             {"name": f"program_{index}", "command": command}
             for index, command in enumerate(commands)
         ]
         return write_suite(self.directory / f"{name}.toml", programs, bound=bound)
 
-    def record_reference(self, suite_path):
-        """Runs the suite on one machine without faults. Later runs must give the same result."""
-        client = Client("--data-dir", self.directory / "reference")
-        run = client.explore_suite(suite_path)
-        assert (run.report["status"], run.exit_code) == ("complete", 1)
-        recorder = RecordingClient(client, self.history)
-        assert recorder.record_final_report(run.run_id, "reference", suite=suite_path.stem)
+    def record_reference(self, suite_path, variant=FULL_VARIANT):
+        reference_client = Client("--data-dir", self.directory / "reference")
+        self.client.record_reference(reference_client, suite_path, variant)
 
     def check_history(self):
         """Stops the cluster, which must have no fault left, and checks the promises."""

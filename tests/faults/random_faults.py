@@ -1,6 +1,7 @@
 """Overlapping random faults while clients submit runs and query them."""
 
 import random
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,12 +13,15 @@ from faults.fault_kinds import (
     fail_disks,
     fill_disks,
     kill_nodes,
+    kill_test_processes,
     partition_nodes,
     pause_nodes,
+    pause_test_processes,
     restore_old_disk,
     wipe_disk,
 )
-from faults.harness import SLOW_EXECUTION
+from faults.loads import prepare_loads
+from faults.workload import Workload, finish_unattended_runs
 from support.background_run import wait_until
 
 MAX_CONCURRENT_FAULTS = 3
@@ -40,6 +44,8 @@ FAULT_KINDS = (
     (fail_disks, "worker-0", 1, 1),
     (wipe_disk, "storage", 1, 1),
     (restore_old_disk, "storage", 1, 1),
+    (kill_test_processes, "worker", 1, 2),
+    (pause_test_processes, "worker", 1, 2),
 )
 
 
@@ -69,7 +75,11 @@ class FaultRunner:
             self._wait_for_recovery()
             self._recovering_name = names[0]
         self._cluster.history.record_event(
-            "fault", name=fault.__name__, nodes=names, duration_seconds=duration_seconds
+            "fault",
+            name=fault.__name__,
+            nodes=names,
+            duration_seconds=duration_seconds,
+            hits_shared_cache=not self._cluster.list_sharing_workers().isdisjoint(names),
         )
         stack = ExitStack()
         stack.enter_context(fault(self._cluster, names))
@@ -101,42 +111,66 @@ class FaultRunner:
         wait_until(is_recovered)
 
 
-def submit_runs(client, suite_path, options, stop_event):
-    """Runs the suite repeatedly and polls its status. Cancels and resumes every third run."""
-    run_count = 0
-    while not stop_event.is_set():
-        run_id = wait_until(lambda: client.submit_run(suite_path, *options))
-        run_count += 1
-        if run_count % 3 == 0:
-            client.poll_status(run_id, lambda status: any(status["counts"]), reads_records=True)
-            client.repeat_command("cancel", run_id)
-            client.poll_status(
-                run_id, lambda status: status["status"] != "running", reads_records=True
-            )
-            client.repeat_command("resume", "--detach", run_id)
-        client.poll_status(run_id, lambda status: status["status"] != "running", reads_records=True)
-        wait_until(lambda run_id=run_id: client.record_final_report(run_id))
-
-
 def run_random_faults(harness, seed, duration_seconds, is_heavy_load):
-    loads = [(harness.write_suite("small", [(2, 4), (3, 4)]), SLOW_EXECUTION)]
-    if is_heavy_load:
-        loads += [(harness.write_suite("medium", [(3, 8), (4, 3)]), SLOW_EXECUTION)]
-        loads += [(harness.write_suite("large", [(4, 6)]), ())]
-    for suite_path, _ in loads:
-        harness.record_reference(suite_path)
-
+    cluster = harness.cluster
+    workloads = [
+        Workload(harness.client, load, random.Random(f"{seed}/{index}"))
+        for index, load in enumerate(prepare_loads(harness, is_heavy_load))
+    ]
     generator = random.Random(seed)
-    runner = FaultRunner(harness.cluster)
+    faults = generate_faults(cluster, generator)
+    runner = FaultRunner(cluster)
     stop_event = threading.Event()
-    executor = ThreadPoolExecutor()
-    clients = [executor.submit(submit_runs, harness.client, *load, stop_event) for load in loads]
+    executor = ThreadPoolExecutor(len(workloads))
+    clients = [executor.submit(workload.send_requests, stop_event) for workload in workloads]
+
     end_time = time.monotonic() + duration_seconds
-    faults = generate_faults(harness.cluster, generator)
+    disk_read_time = time.monotonic()
     while time.monotonic() < end_time and not any(client.done() for client in clients):
         runner.wait_for_seconds(generator.uniform(0, 5))
         runner.start_fault(*next(faults))
+        # The disks are read before retention may remove a chunk.
+        if time.monotonic() - disk_read_time > 0.8 * cluster.retention_seconds:
+            runner.end_faults()
+            cluster.wait_until_healthy()
+            disk_read_time = time.monotonic()
+            with cut_power(cluster, cluster.list_names("storage")):
+                cluster.record_stored_chunks()
     stop_event.set()
     runner.end_faults()
     for client in clients:
         client.result()
+    finish_unattended_runs(harness.client, harness.history)
+    print_coverage(harness)
+
+
+def print_coverage(harness):
+    """Prints how often the run reached the cases that depend on timing."""
+    cluster, list_events = harness.cluster, harness.history.list_events
+    logs = "".join(map(cluster.read_log, cluster.list_names("coordinator")))
+    commands = list_events("command")
+    deleted_run_ids = {event["run_id"] for event in commands if event["subcommand"] == "delete"}
+    coverage = {
+        "schedules in final reports": sum(event["record_count"] for event in list_events("report")),
+        "incomplete seals": sum(
+            any(program["status"] == "incomplete" for program in event["reported"])
+            for event in list_events("seal")
+        ),
+        "faults of workers that shared segments": sum(
+            event["hits_shared_cache"] for event in list_events("fault")
+        ),
+        "deleted runs": len(deleted_run_ids),
+        "expired runs": len(
+            set(re.findall(r'deleting a run" run="(\S+)"', logs)) - deleted_run_ids
+        ),
+        "deleted unsubmitted uploads": logs.count("a run that was never submitted"),
+        "slowest refusal of a submission in seconds": max(
+            (
+                round(event["time"] - event["start_time"], 1)
+                for event in commands
+                if (event["subcommand"], event["exit_code"]) == ("run", 4)
+            ),
+            default=None,
+        ),
+    }
+    print("coverage:", coverage)

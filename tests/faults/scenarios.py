@@ -48,7 +48,7 @@ def isolate_worker(harness):
         chunk_ids_at_expiry = list_spooled_chunk_ids()
         late_chunk_ids = wait_until(lambda: list_spooled_chunk_ids() - chunk_ids_at_expiry)
         assert client.poll_status(run_id, bool)["counts"] == isolated_counts
-        client.record_listed_counts(run_id)
+        client.read_schedules(run_id)
         assert client.poll_status(run_id, bool, reads_records=True)["counts"] == isolated_counts
 
     wait_until(

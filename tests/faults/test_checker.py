@@ -4,43 +4,127 @@ import pytest
 
 from faults.checker import list_violations
 
-RESULT = {"report": {"programs": [{"schedule_count": 9}]}, "record_count": 9, "record_digest": "d"}
+REPORT = {"status": "complete", "programs": [{"schedule_count": 9}]}
+RESULT = {"variant": "bound 2", "report": REPORT, "record_count": 9, "record_digest": "d"}
+SAMPLE_RESULT = RESULT | {"variant": "sample", "report": REPORT | {"status": "incomplete"}}
+ON_MAJORITY = {"0": ["c"], "1": [], "2": ["c"]}
+ON_MINORITY = {"0": ["c", "c"], "1": [], "2": []}
+
+
+def make_command(subcommand, exit_code=0):
+    fields = {"subcommand": subcommand, "options": ["--detach"], "exit_code": exit_code}
+    return {"kind": "command", "error": "", **fields}
+
+
+def make_status(status, count, generation=1, **fields):
+    defaults = {"variant": "bound 2", "stop_reason": None, "has_bug": False, "verdict": None}
+    state = {"status": status, "counts": [count], "generation": generation, "digest": status}
+    return {"kind": "status", **defaults, **state, **fields}
+
+
 CORRECT_EVENTS = {
+    "configuration": {"kind": "configuration", "retention_seconds": 100},
     "reference": {"kind": "reference", "suite": "suite", **RESULT},
-    "command": {"kind": "command", "arguments": ["run"], "exit_code": 4, "error": ""},
-    "submission": {"kind": "submission", "suite": "suite"},
+    "sample_reference": {"kind": "reference", "suite": "suite", **SAMPLE_RESULT},
+    "refusal": make_command("run", 4) | {"run_id": None},
+    "request": {"kind": "request", "label": "label", "suite": "suite", "options": []},
+    "submission": {"kind": "submission", "label": "label"},
+    "list": {"kind": "list", "run_ids": ["run"], "labels": ["label"]},
     "acknowledgement": {"kind": "acknowledgement", "chunk_id": "c"},
-    "first_status": {"kind": "status", "status": "running", "counts": [5]},
-    "second_status": {"kind": "status", "status": "running", "counts": [7]},
+    "status_command": make_command("status"),
+    "first_status": make_status("running", 5),
+    "listing": {"kind": "listing", "counts": [6], "defect_counts": {"duplicates": 0}},
+    "second_status": make_status("running", 7),
+    "cancel": make_command("cancel"),
+    "stopped_status": make_status("incomplete", 8, stop_reason="cancelled", verdict=3),
+    "seal": {"kind": "seal", "reported": [{"bugs": []}], "derived": [{"bugs": []}]},
+    "resume": make_command("resume"),
+    "resumed_status": make_status("running", 8, 2),
+    "complete_status": make_status("complete", 9, 2, verdict=0),
+    "last_status": make_status("complete", 9, 2),
     "report": {"kind": "report", **RESULT},
-    "disks": {"kind": "disks", "chunk_ids_by_node": {"0": ["c"], "1": [], "2": ["c"]}},
+    "replay_command": make_command("replay", 1),
+    "replay": {"kind": "replay", "bug": ["crash", "a.c:1"], "findings": [["crash", "a.c:1"]]},
+    "disks": {"kind": "disks", "chunk_ids_by_node": ON_MAJORITY},
+    "delete": make_command("delete"),
+    "command_after_delete": make_command("status", 2),
+    "list_after_delete": {"kind": "list", "run_ids": [], "labels": []},
+    "disks_after_delete": {"kind": "disks", "chunk_ids_by_node": ON_MINORITY},
 }
+REMOVED = {"kind": "other"}
+UNFINISHED = {"complete_status": REMOVED, "last_status": REMOVED}
 
 
-def check_events(events):
+def check_changed_history(changes):
     return list_violations(
-        {"time": index, "run_id": "run", **event} for index, event in enumerate(events.values())
+        {"start_time": index - 0.5, "time": index, "run_id": "run"} | event | changes.get(name, {})
+        for index, (name, event) in enumerate(CORRECT_EVENTS.items())
     )
 
 
 def test_correct_history_has_no_violation():
-    assert check_events(CORRECT_EVENTS) == []
+    assert check_changed_history({}) == []
+
+
+def test_expired_run_may_vanish():
+    changes = {"delete": REMOVED, "disks": {"chunk_ids_by_node": ON_MINORITY}}
+    assert len(check_changed_history(changes)) == 4
+    assert check_changed_history(changes | {"configuration": {"retention_seconds": 18}}) == []
 
 
 @pytest.mark.parametrize(
-    ("event_name", "changes", "expected_text"),
+    ("changes", "expected_text"),
     [
-        ("command", {"exit_code": 2}, "exited with 2"),
-        ("second_status", {"counts": [4]}, "fell from [5] to [4]"),
-        ("second_status", {"status": "listed", "counts": []}, "fell from [5] to []"),
-        ("second_status", {"counts": [10]}, "running with [10] of [9]"),
-        ("second_status", {"status": "complete"}, "complete with [7] of [9]"),
-        ("report", {"kind": "other"}, "no final report"),
-        ("report", {"report": {}}, "has the report"),
-        ("report", {"record_digest": "e"}, "has the record_digest"),
-        ("disks", {"chunk_ids_by_node": {"0": ["c", "c"], "1": [], "2": []}}, "on 1 disks"),
+        ({"refusal": {"exit_code": 2}}, "run exited with 2"),
+        ({"refusal": {"exit_code": 1}}, "run exited with 1"),
+        ({"status_command": {"exit_code": -11}}, "status exited with -11"),
+        ({"status_command": {"exit_code": 3}}, "status exited with 3"),
+        ({"replay_command": {"exit_code": 0}}, "replay exited with 0"),
+        (
+            {
+                "delete": make_command("report", 2),
+                "list_after_delete": REMOVED,
+                "disks_after_delete": REMOVED,
+                "command_after_delete": REMOVED,
+            },
+            "was accepted, but report exited with 2",
+        ),
+        ({"command_after_delete": {"exit_code": 0}}, "was removed, but answered"),
+        ({"second_status": {"counts": [5]}}, "fell from [6] to [5]"),
+        ({"listing": {"counts": []}}, "fell from [5] to []"),
+        ({"resumed_status": {"counts": [7]}}, "fell from [8] to [7]"),
+        ({"resumed_status": {"counts": [10]}, **UNFINISHED}, "running with [10] of [9]"),
+        ({"resumed_status": {"status": "complete"}, **UNFINISHED}, "complete with [8] of [9]"),
+        ({"last_status": {"variant": "sample"}}, "complete with [9] of [9]"),
+        ({"listing": {"defect_counts": {"duplicates": 1}}}, "lists 1 duplicates"),
+        ({"seal": {"derived": [{"bugs": ["crash"]}]}}, "its schedules imply"),
+        ({"last_status": {"digest": "other"}}, "changed the sealed report"),
+        ({"last_status": make_status("running", 9, 2)}, "changed the sealed report"),
+        ({"resume": {"exit_code": 4}, "last_status": {"generation": 1}}, "returned to generation"),
+        ({"last_status": {"generation": 3}}, "generation 3 after 1 resumes"),
+        ({"stopped_status": REMOVED, "resumed_status": {"generation": 1}}, "generation 1 after 1"),
+        ({"cancel": REMOVED}, "stop reason cancelled"),
+        ({"stopped_status": {"stop_reason": None}}, "stop reason None"),
+        ({"stopped_status": {"stop_reason": "deadline"}}, "stop reason deadline"),
+        (
+            {"resumed_status": {"status": "incomplete", "stop_reason": "cancelled"}, **UNFINISHED},
+            "stop reason cancelled",
+        ),
+        ({"stopped_status": {"verdict": 0}}, "incomplete with the exit code 0"),
+        ({"complete_status": {"has_bug": True}}, "complete with the exit code 0"),
+        ({"first_status": {"verdict": 3}}, "running with the exit code 3"),
+        ({"replay": {"findings": [["crash", "a.c:2"]]}}, "its replay found"),
+        ({"report": REMOVED}, "no final report"),
+        ({"report": {"report": {}}}, "has the report"),
+        ({"report": {"record_digest": "e"}}, "has the record_digest"),
+        ({"list": {"run_ids": [], "labels": []}}, "lacks the accepted run"),
+        ({"list": {"run_ids": ["run", "run"], "labels": ["label"] * 2}}, "has a run twice"),
+        ({"list": {"run_ids": ["run", "copy"], "labels": ["label"] * 2}}, "created the runs"),
+        ({"list_after_delete": CORRECT_EVENTS["list"]}, "has the deleted run"),
+        ({"disks": {"chunk_ids_by_node": ON_MINORITY}}, "chunk c is on 1 disks"),
+        ({"disks_after_delete": {"chunk_ids_by_node": ON_MAJORITY}}, "deleted run is on 2 disks"),
     ],
 )
-def test_violation_is_found(event_name, changes, expected_text):
-    (violation,) = check_events(CORRECT_EVENTS | {event_name: CORRECT_EVENTS[event_name] | changes})
+def test_violation_is_found(changes, expected_text):
+    (violation,) = check_changed_history(changes)
     assert expected_text in violation
