@@ -46,6 +46,24 @@ The first full run passed 9,970 of 10,000 seeds.
 The stricter catch-up rule has a cost: if three or more of 5 nodes restart while one stays down, counts wait until it returns.
 Runs still continue and complete. Three nodes behave as before.
 
+## The smaller promises
+
+The first harness used only `run`, `status`, `cancel`, `resume` and `wait`, mostly with the replay executor, and its reference
+came from the executor under test. A second reading of the documents added `list`, `delete`, retention, `replay`, `unexplored`,
+sampling, exit codes and generations. Reading the coordinator against them found five defects, and the harness a sixth. Each has a
+test in `stale_state_test.cpp` that failed before its fix.
+
+| Defect | Fix |
+|---|---|
+| `list` came from the coordinator's copy of the catalog, which could lack an accepted run. | Each change also writes one fixed key. `list` reads its revision, and requires that the copy has reached it. |
+| A coordinator without etcd reported a sealed run as running, as soon as one worker could not reach the other coordinator. | Such an answer is flagged, and the client uses it only if all coordinators agree. Refusing it always was rejected, because it hides progress during an outage of etcd. |
+| A delayed `cancel` stopped a resumed run. A delayed `resume` restored an old bound. | Both name the last resume that their client saw. |
+| A delayed submission recreated a deleted run, without its files. | A deleted ID stays revoked for a day, under a lease, so that the metadata store does not grow. |
+| An upload that expired while in progress ended with exit code 2 and "has been deleted". | It is refused with exit code 4. |
+
+With the new checks, the unfixed code still passed the first 300 simulation seeds: the defects need two or three faults in a
+particular order.
+
 ## Wrong guesses
 
 - The first monotonicity check compared all counts, and failed on 2 of 100 seeds: `report` of a running run counts schedules
@@ -56,6 +74,8 @@ Runs still continue and complete. Three nodes behave as before.
   failed without the mutation. Each defect must now break its own promise.
 - An off-by-one at a range boundary was expected to give a wrong count. It cannot: storage refuses a chunk that omits a record
   of its range, so the defect shows as a run that never ends.
+- A storage node that never recovered looked like a defect. The harness had not synced the removal of the file that filled its
+  disk, so the next power loss restored it.
 - A fix that adds one message changes every later random draw. That a failing seed passes afterwards proves little, so each
   round of fixes was followed by a new sweep, and the last one by all 10,000 seeds.
 - Two failover measurements were too noisy to use: polled status counts (0% to 165% per window), and acknowledged chunks per
