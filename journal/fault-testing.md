@@ -61,7 +61,7 @@ test in `stale_state_test.cpp` that failed before its fix.
 | A delayed submission recreated a deleted run, without its files. | A deleted ID stays revoked for a day, under a lease, so that the metadata store does not grow. |
 | An upload that expired while in progress ended with exit code 2 and "has been deleted". | It is refused with exit code 4. |
 
-With the new checks, the unfixed code still passed the first 300 simulation seeds: the defects need two or three faults in a
+With the new checks, the unfixed code still passed the first 360 simulation seeds: the defects need two or three faults in a
 particular order.
 
 ## Wrong guesses

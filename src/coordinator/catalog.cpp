@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/text.h"
+#include "run/control_protocol.h"
 
 namespace heddle {
 namespace {
