@@ -9,7 +9,7 @@ of pass and the tail.
 
 ## Options
 
-All figures are simulated, by `experiments/distribution` with seed 0; docs/scaling.md has the model.
+All figures are simulated, by `experiments/distribution` with seed 0; its README has the model.
 Only splitting stores and verifies its results. The alternatives are idealized, which favours them.
 
 | Strategy | 32 workers, 0.37M schedules | 1,000 workers, 11.4M schedules | Calls at 1,000 workers | Central state |
@@ -50,6 +50,24 @@ heartbeat to every coordinator, failover is a change of one predicate, and takes
 metadata lease. The price is that more coordinators spread the grants and add availability, but do
 not lower the heartbeat load. Deferring the heartbeat after an acknowledgement while the worker is
 busy lowered the peak from 12,164 to 10,822 calls per second, less than the fifth that we expected.
+
+We later profiled a coordinator. With 1,000 simulated workers, scheduling rounds took 40% of a core:
+each is linear in the workers, and any heartbeat started one while a slot was idle. With 32 real
+workers, gRPC and the kernel's thread wake-ups took over 60% of the process, and our code 12%. So we
+limited both rates instead of sharding:
+
+- A heartbeat that only renews the long poll starts no round, and rounds are 2.5 times further apart.
+  The whole simulation of `skewed-small` went from 18.8 to 8.6 CPU-seconds, with longer slices too.
+- The shortest piece is 1 ms per busy slot instead of 0.25 ms per slot. The simulated peak fell from
+  10,822 to 8,438 heartbeats per second.
+- The price, where CPU time is free, is a longer tail: `skewed` on 1,000 workers fell from 97.0% to 95.4%.
+- Abseil's lock order check is off. We did not measure that alone.
+
+We considered sending urgent heartbeats only to the owner of the lease's partition, and did not build
+it. All coordinators plan for all partitions so that their plans agree. With views a second apart, each
+can leave an idle slot to the other. Planning for one's own partitions alone avoids that, but splits
+short ranges while another partition has long ones, and under skew one partition has all the load
+anyway. On 600 real machines a coordinator used 0.35 cores, so the design is far from its limit there.
 
 Heartbeats carry no acknowledged cursor, since the ledger's coverage is the same information,
 verified. Expired ranges are reassigned last, but not from the far end: by then the pass is in its
