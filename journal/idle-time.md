@@ -23,12 +23,12 @@ slot's timeline. On a host that ran the suite in 24.8 s, at 93.3%:
 | At a change of pass, slots idled for up to 0.8 s. A heartbeat to one coordinator could contain a new estimate, and the worker then believed that all had it | Only the end of a slice marks an estimate as announced | These stalls were 1.4% of `log_append` on 8 workers |
 | Ranges below six schedules were not split, and a schedule with cache misses takes 50 ms | The limit is 1.5 schedules per tree level | Not measured alone |
 | A slice lasted 20 ms | It grows from 5 to 200 ms | Not measured alone |
-| Free slots went to programs that were about to finish | Those come last | Executor starts of the ten cheap programs fell from about 66 to 37, together with the shared cache |
+| Free slots went to programs that were about to finish | Those come last | Not measured alone |
 
 Together, in three alternating runs: the suite went to 95.3 to 95.7% (40.5 to 42.0 s before; 39.4, 40.0
 and, on a busy host, 45.2 s after), and `failover` from 1.8 to 1.9 s to 1.4 to 1.5 s.
 
-Then the shared segment cache cut the suite to a quarter of its time. The same second of loss is now
+Then the shared segment cache cut the suite to about 10 s. Its second of loss is now
 11%. For 95% it would have to be half a second, and the submission (0.3 s), the seal and exit (0.15 s)
 and the ancestor replays (0.15 s) alone exceed that. What remains besides: a change of program waits
 55 ms for the old executor to end, a grant takes 9 ms on saturated cores, and when one of the last two
@@ -40,7 +40,7 @@ doubled the heartbeats of 1,000 simulated workers. A test now counts them.
 ## Locality
 
 We suspected placement of tripling the cost of `log_append`, which took 259 CPU-seconds on 8 workers and
-over 700 on 32. Those figures were from different hosts. On one host it took 244 on 8 workers and 407
-on 32; in the suite it took 325 there and 790 on the other, while `lease_table` took 330 on both. The
-tree has about 36 first-level steps, so 32 slots get one each however they are split. We did not
-build range affinity; sharing the cache brought it to 120.
+over 700 on 32. Most of that gap depends on the host. On one host it took 244 on 8 workers and 407
+on 32; in the suite it took 325 there and 790 on another, while `lease_table` took 330 on both. The
+root has only about 250 children, so 32 slots get few neighbours each however they are split. We did
+not build range affinity; sharing the cache brought it to 128.

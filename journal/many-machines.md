@@ -25,7 +25,7 @@ machines. With faults, 100 workers took 3.7% longer than the lost cores explain,
 - **The storage nodes are busier than the coordinators**, at every size. We had expected the reverse,
   from synthetic workers on a saturated machine.
 - **A partition costs more than its lease timeout in a short run.** Workers that are cut off finish
-  their ranges and then idle: 45 of the 60 did so within the minute. In a run of hours, ranges are
+  their ranges and then idle: about 45 of the 60 did so within the minute. In a run of hours, ranges are
   longer than that.
 - **A download can starve a ledger read.** While 1,000 workers fetched 6 GB from two storage nodes, one
   coordinator's listing timed out, and it gave up its partitions for 3 s. Nothing was lost, and we left
