@@ -31,7 +31,8 @@ def group_sources(build_directory: Path) -> dict[Unit, list[Path]]:
     sources = defaultdict(list)
     for entry in json.loads((build_directory / "compile_commands.json").read_text()):
         source = Path(entry["file"])
-        if source.suffix != ".cpp" or source.is_relative_to(build_directory):
+        # For a UNITY_BUILD target, CMake lists only a .cxx file that includes the sources.
+        if source.suffix != (".cxx" if source.is_relative_to(build_directory) else ".cpp"):
             continue
         target = re.findall(r"CMakeFiles/([^/]+)\.dir", entry["command"])[0]
         words = shlex.split(entry["command"].replace("-isystem ", "-isystem"))
