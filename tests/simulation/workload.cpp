@@ -13,6 +13,15 @@ namespace {
 constexpr int64_t kSealTimeoutMs = 20 * 60'000;
 constexpr int64_t kOldUploadAgeMs = int64_t{3} * 24 * 3'600'000;
 
+bool is_blocked_by_full_disk(const RunReport& report) {
+  for (const ProgramResult& program : report.result.programs) {
+    for (const auto& group : program.blocked_groups) {
+      if (group.cause == "No space left on device") return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Workload::Workload(SimulatedCluster& cluster, LedgerHistory& ledger)
@@ -198,7 +207,10 @@ void Workload::finish_runs() {
   for (RunHistory& run : runs_) {
     if (run.is_deletion_requested) continue;
     RunReport report = wait_for_seal(run);
-    if (report.run.stop_reason != StopReason::kNone) {
+    // Invariant 6: what the only worker could not run stays blocked, with its cause, until a
+    // resume.
+    if (report.run.stop_reason != StopReason::kNone ||
+        (cluster_.worker_names.size() == 1 && is_blocked_by_full_disk(report))) {
       resume_run(run);
       report = wait_for_seal(run);
     }
