@@ -63,7 +63,10 @@ def summarize_report(report, unexplored_lines):
             "schedule_count": program["schedule_count"],
             "schedule_counts_by_preemptions": program["schedule_counts_by_preemptions"],
             "unexplored_prefix_count": program["unexplored_prefix_count"],
-            "unexplored_digest": compute_digest(repr(sorted(unexplored[index]))),
+            "unexplored_digest": compute_digest(
+                repr(sorted(prefix for prefix, _ in unexplored[index]))
+            ),
+            "unexplained_state_counts": _count_unexplained_states(program, unexplored[index]),
             "bugs": sorted(
                 [bug["kind"], bug["location"], bug["schedule_count"], bug["preemption_count"]]
                 for bug in program["bugs"]
@@ -94,6 +97,15 @@ def derive_report_summary(lines, reference, bound):
     ]
 
 
+def _count_unexplained_states(program, unexplored):
+    """A prefix is pending, or is blocked by a fault whose cause the report gives (invariant 6)."""
+    counts = Counter(state for _, state in unexplored if state != "pending")
+    counts["blocked"] -= sum(
+        group["prefix_count"] for group in program["blocked"] if group["cause"]
+    )
+    return {state: count for state, count in counts.items() if count != 0}
+
+
 def _derive_program_summary(records, frontier, bound):
     counts = Counter(record.preemption_count for record in records)
     preemption_counts_by_bug = defaultdict(list)
@@ -101,7 +113,7 @@ def _derive_program_summary(records, frontier, bound):
         for group in record.bug_groups:
             preemption_counts_by_bug[group].append(record.preemption_count)
     open_bound = min((record.preemption_count for record in frontier), default=bound + 1)
-    unexplored = sorted((record.prefix, "pending") for record in frontier)
+    unexplored = sorted(record.prefix for record in frontier)
     return {
         "status": "incomplete" if frontier else "complete",
         "completed_bound": open_bound - 1 if open_bound > 0 else None,
@@ -109,6 +121,7 @@ def _derive_program_summary(records, frontier, bound):
         "schedule_counts_by_preemptions": [counts[index] for index in range(bound + 1)],
         "unexplored_prefix_count": len(frontier),
         "unexplored_digest": compute_digest(repr(unexplored)),
+        "unexplained_state_counts": {},
         "bugs": sorted(
             [*group, len(values), min(values)] for group, values in preemption_counts_by_bug.items()
         ),

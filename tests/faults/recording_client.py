@@ -151,6 +151,7 @@ class RecordingClient:
             self._history.record_event(
                 "seal",
                 run_id=run_id,
+                blocked=[program["blocked"] for program in report["programs"]],
                 reported=listings.summarize_report(report, unexplored.splitlines()),
                 derived=listings.derive_report_summary(
                     records.splitlines(), self._get_records(run_id), report["programs"][0]["bound"]

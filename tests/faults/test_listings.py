@@ -27,6 +27,7 @@ PROGRAM_REPORT = {
     "schedule_counts_by_preemptions": [1, 1, 0],
     "unexplored_prefix_count": 2,
     "bugs": [BUG],
+    "blocked": [],
 }
 
 
@@ -76,3 +77,11 @@ def test_wrong_unexplored_listing_is_inconsistent():
     assert not is_consistent({}, ["2:1"])
     assert not is_consistent({}, ["2:1", "1:1,3:0", "2:1,4:0"])
     assert not is_consistent({}, state="blocked")
+
+
+def test_blocked_prefixes_need_a_cause_in_the_report():
+    group = {"cause": "No space left on device", "prefix_count": 2}
+    assert is_consistent({"blocked": [group]}, state="blocked")
+    assert not is_consistent({"blocked": [group]})
+    assert not is_consistent({"blocked": [group]}, state="diverged")
+    assert not is_consistent({"blocked": [group | {"cause": ""}]}, state="blocked")
