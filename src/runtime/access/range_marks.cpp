@@ -13,8 +13,8 @@ using Vector = long long __attribute__((vector_size(32)));
 constexpr uint8_t kCheckedAccess = kCheckedRead | kCheckedWrite;
 
 // Updates as many whole `Bytes` as `shadow` has, and advances it. A wider update than the access
-// would have to wait for the stores of the neighbours' marks. Returns whether any of the bytes had a
-// checked access before.
+// would have to wait for the stores of the neighbours' marks. Returns whether any of the bytes had
+// a checked access before.
 template <typename Bytes>
 bool update_marks(AddressRange& shadow, uint8_t marks) {
   if (shadow.size() < sizeof(Bytes)) return false;
