@@ -78,8 +78,8 @@ particular order.
   disk, so the next power loss restored it.
 - With the wider workload, 6 of 3,000 seeds ended with schedules that the only worker's full disk had blocked. Retrying the
   download for two minutes made them pass, but broke the unit test that requires such a run to end within 5 s. No system can
-  satisfy both. Invariant 6 sides with the unit test, so the simulation now requires that cause and a successful `resume`,
-  for clusters of one worker only.
+  satisfy both. Invariant 6 sides with the unit test, and 2 more of 10,000 seeds had two workers that both failed. The
+  simulation now accepts blocked schedules if three workers, or all, really failed, and then requires one `resume` to finish them.
 - A fix that adds one message changes every later random draw. That a failing seed passes afterwards proves little, so each
   round of fixes was followed by a new sweep, and the last one by all 10,000 seeds.
 - Two failover measurements were too noisy to use: polled status counts (0% to 165% per window), and acknowledged chunks per
