@@ -1,4 +1,5 @@
 #include <csignal>
+#include <cstdio>
 #include <cstdlib>
 
 #include "cli/arguments.h"
@@ -33,5 +34,8 @@ int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   // Without a DNS server, gRPC's default resolver, c-ares, times out on names in /etc/hosts.
   setenv("GRPC_DNS_RESOLVER", "native", /*overwrite=*/0);
-  return static_cast<int>(heddle::run_command_line({argv + 1, argv + argc}));
+  const heddle::ExitCode exit_code = heddle::run_command_line({argv + 1, argv + argc});
+  // A thread of gRPC may still be connecting, and OpenSSL's exit handler would free its state.
+  std::fflush(nullptr);
+  std::_Exit(static_cast<int>(exit_code));
 }
