@@ -46,3 +46,35 @@ output, so the cache holds only a few schedules, and applying a segment costs as
 
 **Not built.** Reuse within a segment, per loop or per function. It would help a final verification that
 visits the same entries in a new order, which is what limits `lease_table`.
+
+## Measurements before release e4369ce
+
+They used `perf`, edited sources or a comparison by hand, so no command of the repository reproduces them.
+
+| Program | Native | Empty callbacks | Replay | First `auto` run | Translated code per schedule |
+|---|---|---|---|---|---|
+| `log_append` | 54 | 63 | 123 | 117 | 2.0 (first half of the tree) |
+| `lease_table` | 60 | 94 | 165 | 123 | 3.5 (first third of the tree) |
+| `work_stealing` | 65 | 108 | 172 | 180 | 0.10 |
+| `commit_index` | 51 | 78 | 115 | 133 | 0.023 |
+| `log_shipping` | 64 | 213 | 295 | 225 | 0.005 |
+| `failover` | 59 | 96 | 123 | 89 | 0.011 |
+| `mpmc_ring` | 50 | 99 | 126 | 125 | 0.053 |
+| `buffer_pool` | 61 | 104 | 143 | 106 | 0.003 |
+| `hazard_pointer` | 79 | 252 | 415 | 249 | below 0.001 |
+| `epoch_reclamation` | 63 | 105 | 156 | 140 | below 0.001 |
+| `seqlock` | 40 | 78 | 115 | 94 | 0.005 |
+| `deduplication` | 66 | 162 | 207 | 257 | 0.001 |
+
+These are CPU milliseconds on one worker. The middle columns are one whole run: with access callbacks
+that do nothing, with all checks, and with all checks while translating and recording. The last column,
+from `perf`, is the work that memoizing whole segments cannot avoid. A memoized step costs about 0.7 µs
+with its share of the restore, and [restoring](snapshots.md) a line 20 to 120 ns.
+
+Six of the [library tests](../docs/validation.md#third-party-libraries), changed to exit with 0, have 317 to
+4,123 schedules and no work. On one core of a loaded machine their ratio was 3.8 to 21, start-up included, and
+0.8 to 1.2 under `replay`. A native run of these is mostly process start, which `replay` partly avoids.
+
+Replaying all of `examples/bench.toml` takes 16 core-hours. With `heddle schedules --format json`, 34,326
+replayed records at its full data sizes and all 349,894 at minimal sizes were compared with those of `auto`.
+None differed. That executor neither shared segments nor memoized racy schedules.

@@ -11,7 +11,7 @@ need both stacks, and both executors must report the same.
 
 The chosen design needs no shadow call stack, so function entry and exit are not instrumented.
 
-The cost against empty callbacks is in [docs/performance.md](../docs/performance.md). Marks are needed
+The cost against empty callbacks is in [memoization.md](memoization.md). Marks are needed
 for memoization and spin detection too, so `--no-race-check` saves only the filter.
 
 ## Racy schedules
