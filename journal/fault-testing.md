@@ -80,6 +80,10 @@ particular order.
   download for two minutes made them pass, but broke the unit test that requires such a run to end within 5 s. No system can
   satisfy both. Invariant 6 sides with the unit test, and 2 more of 10,000 seeds had two workers that both failed. The
   simulation now accepts blocked schedules if three workers, or all, really failed, and then requires one `resume` to finish them.
+- The first 30-minute run with retention reported 738 acknowledged chunks on no disk. They belonged to seven runs whose submissions
+  were never confirmed to a client. All were on three disks at the earlier reading, and retention deleted each run more than its
+  1,200 s after the seal. The checker let only confirmed runs expire, which no shorter run could show. With the same rule for
+  all listed runs, the recorded history has no violation; the run itself was not repeated.
 - A fix that adds one message changes every later random draw. That a failing seed passes afterwards proves little, so each
   round of fixes was followed by a new sweep, and the last one by all 10,000 seeds.
 - Two failover measurements were too noisy to use: polled status counts (0% to 165% per window), and acknowledged chunks per

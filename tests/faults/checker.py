@@ -217,9 +217,23 @@ def _check_run_lists(events, runs):
             yield f"the submission of {label} created the runs {sorted(run_ids)}"
 
 
+def _get_expiry_times(events):
+    """Covers each listed run, also one whose client was killed before it learned the run ID."""
+    (configuration,) = events["configuration"]
+    request_times = {event["label"]: event["time"] for event in events["request"]}
+    return {
+        run_id: request_times.get(label, math.inf) + configuration["retention_seconds"]
+        for event in events["list"]
+        for label, run_id in zip(event["labels"], event["run_ids"], strict=True)
+    }
+
+
 def _check_stored_chunks(events, runs):
     """P1: a majority of the disks has each acknowledged chunk, exactly until its run is removed."""
     runs_by_id = {run.run_id: run for run in runs}
+    removal_times = _get_expiry_times(events) | {
+        run.run_id: run.earliest_removal_time for run in runs
+    }
     for disks in events["disks"]:
         stores = disks["chunk_ids_by_node"].values()
         copy_counts = Counter(chunk_id for store in stores for chunk_id in set(store))
@@ -228,7 +242,7 @@ def _check_stored_chunks(events, runs):
             if 2 * copy_count > len(stores):
                 if run and run.deletion_time < disks["time"]:
                     yield f"chunk {event['chunk_id']} of a deleted run is on {copy_count} disks"
-            elif event["time"] <= disks["time"] < (run.earliest_removal_time if run else math.inf):
+            elif event["time"] <= disks["time"] < removal_times.get(event["run_id"], math.inf):
                 yield f"acknowledged chunk {event['chunk_id']} is on {copy_count} disks"
 
 

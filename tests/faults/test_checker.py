@@ -72,6 +72,15 @@ def test_expired_run_may_vanish():
     assert check_changed_history(changes | {"configuration": {"retention_seconds": 18}}) == []
 
 
+def test_unconfirmed_run_keeps_its_chunks_until_it_expires():
+    changes = {"submission": REMOVED, "disks": {"chunk_ids_by_node": ON_MINORITY}}
+    for retention_seconds, violation_count in ((100, 2), (19, 1), (18, 0)):
+        configuration = {"configuration": {"retention_seconds": retention_seconds}}
+        assert check_changed_history(changes | configuration) == (
+            ["acknowledged chunk c is on 1 disks"] * violation_count
+        )
+
+
 @pytest.mark.parametrize(
     ("changes", "expected_text"),
     [
