@@ -36,7 +36,9 @@ def isolate_worker(harness):
     cluster, client = harness.cluster, harness.client
     suite_path = harness.write_suite("endless", [(12, 5)], bound=5)
     run_id = wait_until(lambda: client.submit_run(suite_path, *SLOW_EXECUTION))
-    client.poll_status(run_id, lambda status: status["counts"][1] > 100)
+    # A cut-off worker gets no further range, so it must hold one that outlasts the lease. The first
+    # two partitions of pass 0 have 209 schedules together, and each of the others has millions.
+    client.poll_status(run_id, lambda status: status["counts"][1] > 1000)
 
     def list_spooled_chunk_ids():
         paths = (cluster.disks["worker-0"].directory / "spool").glob("*.chunk")
