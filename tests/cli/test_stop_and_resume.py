@@ -8,9 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from support.background_run import (
-    list_slow_run_schedules,
+    ENDLESS_BOUND,
+    FINITE_BOUND,
+    list_counter_schedules,
+    make_counter_run_arguments,
     make_endless_run_arguments,
-    make_slow_run_arguments,
     start_run,
     wait_for_schedules,
     wait_until,
@@ -19,31 +21,28 @@ from support.client import COMMAND_TIMEOUT_SECONDS, Client
 from support.paths import BINARY_DIRECTORY
 
 
-def list_path_from_root(prefix):
-    switches = [] if prefix == "root" else prefix.split(",")
-    return [",".join(switches[:length]) or "root" for length in range(len(switches) + 1)]
-
-
-def check_partition_and_resume(client, run_id):
-    expected = list_slow_run_schedules()
-    run = client.read_report("report", run_id)
+def check_partition(run, bound):
+    """Asserts that the explored schedules and the unexplored subtrees partition the tree."""
     assert run.report["status"] == "incomplete"
     explored = run.list_schedules()
     unexplored = [prefix for prefix, _ in run.list_unexplored()]
     assert run.get_program()["schedule_count"] == len(explored)
-    assert run.get_program()["unexplored_prefix_count"] == len(unexplored)
-    assert set(unexplored) <= {prefix for prefix, *_ in expected}
-    subtrees = [
-        schedule
-        for schedule in expected
-        for ancestor in list_path_from_root(schedule[0])
-        for _ in range(unexplored.count(ancestor))
-    ]
-    assert sorted(explored + subtrees) == expected
+    assert run.get_program()["unexplored_prefix_count"] == len(unexplored) > 0
+    explored_prefixes = {schedule.prefix for schedule in explored}
+    expected = list_counter_schedules(bound, parent_prefixes=explored_prefixes)
+    assert explored == [schedule for schedule in expected if schedule[0] in explored_prefixes]
+    assert unexplored == [prefix for prefix, *_ in expected if prefix not in explored_prefixes]
 
-    resumed = client.read_report("resume", run_id)
+
+def check_resume_completes(client, run_id, *options):
+    resumed = client.read_report("resume", run_id, *options)
     assert resumed.exit_code == 0
-    assert resumed.list_schedules() == expected
+    assert resumed.list_schedules() == list_counter_schedules(FINITE_BOUND)
+
+
+def check_stopped_endless_run(client, run_id):
+    check_partition(client.read_report("report", run_id), ENDLESS_BOUND)
+    check_resume_completes(client, run_id, "--bound", FINITE_BOUND)
 
 
 @contextmanager
@@ -62,21 +61,21 @@ def start_foreground_run(client, arguments):
 
 
 def test_interrupt_prints_an_exact_report(client, counter_program):
-    with start_foreground_run(client, make_slow_run_arguments(counter_program)) as started:
+    with start_foreground_run(client, make_endless_run_arguments(counter_program)) as started:
         process, run_id = started
         os.killpg(process.pid, signal.SIGINT)
         output, _ = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
     assert process.returncode == 3
     assert json.loads(output) == client.read_report("report", run_id).report
-    check_partition_and_resume(client, run_id)
+    check_stopped_endless_run(client, run_id)
 
 
 def test_killed_server_leaves_a_resumable_run(client, counter_program, tmp_path):
-    run_id = start_run(client, "--jobs", 1, *make_slow_run_arguments(counter_program))
+    run_id = start_run(client, "--jobs", 1, *make_endless_run_arguments(counter_program))
     count = wait_for_schedules(client, run_id).get_program()["schedule_count"]
     os.kill(int((tmp_path / "data/server/pid").read_text()), signal.SIGKILL)
     assert client.read_report("status", run_id).get_program()["schedule_count"] >= count
-    check_partition_and_resume(client, run_id)
+    check_stopped_endless_run(client, run_id)
 
 
 def test_killed_command_stops_its_run(client, counter_program):
@@ -90,8 +89,16 @@ def test_deadline_stops_a_run(client, counter_program):
     run = client.read_report(
         "run", "--deadline", "300ms", *make_endless_run_arguments(counter_program)
     )
-    assert run.exit_code == 3
-    assert len(run.list_unexplored()) == run.get_program()["unexplored_prefix_count"] > 0
+    assert (run.exit_code, run.report["stop_reason"]) == (3, "deadline")
+    check_partition(run, ENDLESS_BOUND)
+
+
+def test_resume_ends_the_deadline_and_keeps_the_bound(client, counter_program):
+    # The worker shares the coordinator's event loop, so it cannot run far past the deadline.
+    arguments = make_counter_run_arguments(counter_program, FINITE_BOUND)
+    run = client.read_report("run", "--deadline", "1ms", *arguments)
+    check_partition(run, FINITE_BOUND)
+    check_resume_completes(client, run.run_id)
 
 
 def test_other_commands_work_beside_a_detached_run(client, counter_program, tmp_path):

@@ -1,12 +1,13 @@
 import hashlib
-import signal
 from pathlib import Path
 
 import pytest
 
 from support.background_run import (
-    list_slow_run_schedules,
-    make_slow_run_arguments,
+    FINITE_BOUND,
+    list_counter_schedules,
+    make_counter_run_arguments,
+    make_endless_run_arguments,
     start_run,
     wait_for_schedules,
     wait_until,
@@ -31,22 +32,26 @@ def test_new_worker_has_its_own_libc_in_the_artifact_cache(cluster):
     assert (cluster.directory / "worker-3/data/artifacts" / libc_hash).is_file()
 
 
-def test_report_survives_the_loss_of_one_node_of_each_role(cluster, client, counter_program):
-    arguments = make_slow_run_arguments(counter_program)
-    run_id = start_run(cluster.client, *arguments)
+def test_report_survives_the_loss_of_nodes_of_each_role(cluster, client, counter_program):
+    run_id = start_run(cluster.client, *make_endless_run_arguments(counter_program))
     wait_for_schedules(cluster.client, run_id)
-    for name in WORKER_NAMES:
-        cluster.signal_node(name, signal.SIGSTOP)
-    status_at_kill = cluster.client.read_report("status", run_id).report["status"]
-    for name in ("etcd-0", "storage-0", "coordinator-0", "worker-0"):
+    for name in ("etcd-0", "storage-0", "coordinator-0", *WORKER_NAMES[:-1]):
         cluster.signal_node(name)
-    for name in WORKER_NAMES[1:]:
-        cluster.signal_node(name, signal.SIGCONT)
 
-    run = cluster.client.read_report("wait", run_id)
-    assert (status_at_kill, run.exit_code) == ("running", 0)
-    assert run.list_schedules() == list_slow_run_schedules()
-    expected = client.read_report("run", *arguments)
+    def get_schedule_counts():
+        status = cluster.client.read_report("status", run_id)
+        return status.get_program()["schedule_counts_by_preemptions"]
+
+    # `resume` discards all leases, so the run must recover the lost ranges before it.
+    expected_schedules = list_counter_schedules(FINITE_BOUND)
+    count_after_kill = sum(get_schedule_counts())
+    wait_until(lambda: sum(get_schedule_counts()) > count_after_kill)
+    wait_until(lambda: sum(get_schedule_counts()[: FINITE_BOUND + 1]) == len(expected_schedules))
+
+    run = cluster.client.read_report("resume", run_id, "--bound", FINITE_BOUND)
+    assert run.exit_code == 0
+    assert run.list_schedules() == expected_schedules
+    expected = client.read_report("run", *make_counter_run_arguments(counter_program, FINITE_BOUND))
     assert remove_run_details(run.report) == remove_run_details(expected.report)
 
     health = cluster.get_health()

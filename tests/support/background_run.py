@@ -3,7 +3,11 @@
 import time
 
 from support.client import COMMAND_TIMEOUT_SECONDS
-from support.enumerator import enumerate_schedules, make_counter_program
+from support.enumerator import generate_schedules, make_counter_program
+
+COUNTER_SIZE = (4, 3)  # The thread count, and the operation count of each thread.
+FINITE_BOUND = 1  # 1,855 schedules.
+ENDLESS_BOUND = 12  # More than 10^9 schedules.
 
 
 def wait_until(condition):
@@ -15,17 +19,19 @@ def wait_until(condition):
     return value
 
 
-def make_slow_run_arguments(counter_program):
-    """Returns the arguments of a run that stores its first results after 4% of its work."""
-    return ("--executor", "replay", "--bound", 1, "--", counter_program, 4, 3)
-
-
-def list_slow_run_schedules():
-    return enumerate_schedules(make_counter_program(4, 3), bound=1)
+def make_counter_run_arguments(counter_program, bound):
+    return ("--executor", "replay", "--bound", bound, "--", counter_program, *COUNTER_SIZE)
 
 
 def make_endless_run_arguments(counter_program):
-    return ("--executor", "replay", "--bound", 5, "--", counter_program, 12, 5)
+    """No delay of the test lets this run finish. `resume --bound FINITE_BOUND` completes it."""
+    return make_counter_run_arguments(counter_program, ENDLESS_BOUND)
+
+
+def list_counter_schedules(bound, parent_prefixes=None):
+    """Returns the sorted schedules of the runs above. See generate_schedules."""
+    program = make_counter_program(*COUNTER_SIZE)
+    return sorted(generate_schedules(program, bound, parent_prefixes=parent_prefixes))
 
 
 def start_run(client, *arguments):

@@ -25,14 +25,16 @@ def enumerate_schedules(program, bound, max_switches=None):
     return sorted(generate_schedules(program, bound, max_switches))
 
 
-def generate_schedules(program, bound, max_switches=None, process_class=None):
+def generate_schedules(program, bound, max_switches=None, process_class=None, parent_prefixes=None):
+    """With the set `parent_prefixes`, only those schedules have children."""
     pending = [({}, 0)]
     while pending:
         switches, preemption_count = pending.pop()
         outcome, alternatives = _execute_schedule((process_class or Process)(program), switches)
-        prefix = ",".join(f"{step}:{thread}" for step, thread in switches.items())
-        yield prefix or "root", preemption_count, outcome
-        if len(switches) == max_switches:
+        prefix = ",".join(f"{step}:{thread}" for step, thread in switches.items()) or "root"
+        yield prefix, preemption_count, outcome
+        is_parent = parent_prefixes is None or prefix in parent_prefixes
+        if not is_parent or len(switches) == max_switches:
             continue
         last_step = max(switches, default=-1)
         for step, thread, is_preemption in alternatives:
