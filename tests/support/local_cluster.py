@@ -32,10 +32,14 @@ class LocalCluster:
     def signal_node(self, node_name, signal_number=signal.SIGKILL):
         os.kill(self.get_process_id(node_name), signal_number)
 
-    def get_health(self):
-        """Returns the health of each node that `heddle cluster status` lists, by name."""
+    def get_status(self):
+        """Returns the JSON output of `heddle cluster status`."""
         arguments = ("cluster", "status", self.directory, "--format", "json")
-        status = json.loads(run_heddle(*arguments, exit_codes=(0, 4)).stdout)
+        return json.loads(run_heddle(*arguments, exit_codes=(0, 4)).stdout)
+
+    def get_health(self):
+        """Returns the health of each node, by name."""
+        status = self.get_status()
         roles = ("etcd_members", "storage_nodes", "coordinators", "workers")
         return {node["name"]: node["health"] for role in roles for node in status[role]}
 
