@@ -109,10 +109,16 @@ def stop_etcd_majority(harness):
     cluster, client = harness.cluster, harness.client
     suite_path = harness.write_suite("finite", [(3, 2)])
     harness.record_reference(suite_path)
+
+    def is_run_known_to_all_coordinators():
+        return all(node["partition_count"] > 0 for node in cluster.get_status()["coordinators"])
+
     with kill_nodes(cluster, ["etcd-0"]):
         with pause_nodes(cluster, ["worker-0"]):
             run_id = wait_until(lambda: client.submit_run(suite_path))
             client.poll_status(run_id, bool)
+            # The watches moved from etcd-0, so a coordinator may not know the run yet.
+            wait_until(is_run_known_to_all_coordinators)
             cluster.kill_processes("etcd-1")
         check_submission_is_refused(harness, suite_path)
         wait_until(cluster.list_acknowledgements)
