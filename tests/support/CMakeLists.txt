@@ -14,3 +14,6 @@ heddle_add_component(simulated_cluster
   SOURCES remote_metadata_store.cpp simulated_cluster.cpp simulated_environment.cpp
   LIBRARIES heddle_client heddle_coordinator heddle_metadata heddle_test_support heddle_worker)
 set_target_properties(heddle_simulated_cluster PROPERTIES EXCLUDE_FROM_ALL ON)
+
+heddle_add_component(unit_test_main SOURCES unit_test_main.cpp LIBRARIES GTest::gtest)
+set_target_properties(heddle_unit_test_main PROPERTIES EXCLUDE_FROM_ALL ON)
