@@ -8,6 +8,7 @@ from xml.etree import ElementTree
 import pytest
 
 from support.client import remove_run_details, run_heddle, write_suite
+from support.compiler import compile_text
 from support.paths import BINARY_DIRECTORY
 
 
@@ -103,3 +104,20 @@ def test_closed_pipe_is_silent_and_full_disk_is_an_error(client, counter_program
 def test_list_creates_no_data_directory(tmp_path):
     result = run_heddle("list", "--format", "json", cwd=tmp_path, exit_codes=(0,))
     assert (json.loads(result.stdout)["runs"], os.listdir(tmp_path)) == ([], [])
+
+
+def test_exit_does_not_free_the_state_of_openssl():
+    """A thread of gRPC may still use that state."""
+    source = """
+        #include <openssl/crypto.h>
+        #include <unistd.h>
+        static void report_cleanup(void) { _exit(99); }
+        __attribute__((constructor)) static void add_handler(void) {
+          OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CONFIG, NULL);
+          OPENSSL_atexit(report_cleanup);
+        }
+    """
+    library = compile_text(source, flags=("-shared", "-fPIC", "-lcrypto"), instrument=False)
+    environment = os.environ | {"LD_PRELOAD": str(library)}
+    assert subprocess.run(["true"], env=environment).returncode == 99
+    assert "protocol" in run_heddle("--version", env=environment, exit_codes=(0,)).stdout
