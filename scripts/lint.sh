@@ -14,10 +14,10 @@ check_files sh shellcheck .ci/run
 /usr/bin/python3 -m mypy .
 /usr/bin/python3 scripts/check_layers.py src
 
-# Debian 12 has no ruff package.
+# Debian 12 has no ruff package. Another version could format differently.
 PATH=$PWD/build/tools/bin:$PATH
 if ! command -v ruff >/dev/null && command -v micromamba >/dev/null; then
-  micromamba create --yes --quiet --prefix "$PWD/build/tools" --channel conda-forge ruff
+  micromamba create --yes --quiet --prefix "$PWD/build/tools" --channel conda-forge ruff=0.16.9
 fi
 if command -v ruff >/dev/null || [[ -v CI ]]; then
   ruff check

@@ -142,7 +142,11 @@ def test_files_beyond_the_quota_block_the_schedule(client, statement):
         #include <stdio.h>
         #include <unistd.h>
         char data[4 << 20];
-        int main(void) {{ for (int index = 0; index < 150; ++index) {statement}; }}
+        int main(void) {{
+          for (int index = 0; index < 150; ++index) {statement};
+          // The quota is measured periodically. Unless it kills the process, this ends as a hang.
+          for (unsigned long count = 0;; ++count) __asm__ volatile("" : "+r"(count));
+        }}
     """)
     run = client.explore_program(binary, options=["--memory-limit-mib", 32])
     assert (run.exit_code, run.get_program()["bugs"]) == (3, [])

@@ -1,5 +1,6 @@
 """A cluster of processes on loopback, started by `heddle cluster up`."""
 
+import fcntl
 import json
 import os
 import signal
@@ -7,6 +8,7 @@ import tomllib
 from contextlib import contextmanager
 
 from support.client import Client, run_heddle
+from support.paths import BUILD_DIRECTORY
 
 
 class LocalCluster:
@@ -45,11 +47,20 @@ class LocalCluster:
 
 
 @contextmanager
+def reserve_loopback_ports():
+    """Excludes the clusters of other test processes, which could take a stopped node's port."""
+    with open(BUILD_DIRECTORY / "loopback_ports.lock", "w") as lock_file:
+        fcntl.lockf(lock_file, fcntl.LOCK_EX)
+        yield
+
+
+@contextmanager
 def start_cluster(directory, *options):
     """Yields a running LocalCluster. `options` are those of `heddle cluster up`."""
     cluster = LocalCluster(directory)
-    try:
-        cluster.start_nodes(*options)
-        yield cluster
-    finally:
-        cluster.stop_nodes()
+    with reserve_loopback_ports():
+        try:
+            cluster.start_nodes(*options)
+            yield cluster
+        finally:
+            cluster.stop_nodes()

@@ -17,7 +17,8 @@ ROUTES = ("/?", "/api/runs?", "/api/nodes?", "/api/run?run=complete&", "/api/tra
 
 def send_request(connection, path):
     """Returns the status and the body of the response to GET `path`."""
-    connection.request("GET", path)
+    # The server would close a persistent connection after a delay between two requests.
+    connection.request("GET", path, headers={"Connection": "close"})
     with connection.getresponse() as response:
         return response.status, response.read()
 

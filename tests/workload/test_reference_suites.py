@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from support.client import write_suite
+from support.local_cluster import reserve_loopback_ports
 from support.paths import BINARY_DIRECTORY, BUILD_DIRECTORY, SOURCE_DIRECTORY
 
 EXAMPLES_DIRECTORY = BUILD_DIRECTORY / "examples"
@@ -34,7 +35,8 @@ def run_benchmark(tmp_path, programs, *options):
 
 def test_benchmark_programs_pass_with_one_forced_switch(tmp_path):
     programs = [entry | {"max_switches": 1} for entry in load_small_programs("bench.toml")]
-    exit_code, results = run_benchmark(tmp_path, programs, "--single-run", "--cluster")
+    with reserve_loopback_ports():
+        exit_code, results = run_benchmark(tmp_path, programs, "--single-run", "--cluster")
     rows, total = results["programs"], results["total"]
     assert (exit_code, len(rows)) == (0, 12)
     assert total["schedule_count"] == sum(row["schedule_count"] for row in rows)
