@@ -23,7 +23,7 @@ Connection::Connection(std::unique_ptr<EmbeddedSession> session)
                  {{kEmbeddedCoordinatorName, session_->get_rpc_address()},
                   {kEmbeddedStorageName, session_->get_rpc_address()}},
                  std::nullopt),
-      client_(loop_, transport_,
+      client_(loop_, local_transport_,
               {.coordinator_names = {kEmbeddedCoordinatorName},
                .storage_node_names = {kEmbeddedStorageName},
                // Nothing restarts a dead embedded server during a session.

@@ -5,6 +5,7 @@
 #include "cluster/cluster_config.h"
 #include "cluster/embedded_session.h"
 #include "rpc/grpc_transport.h"
+#include "rpc/local_transport.h"
 
 namespace heddle {
 
@@ -41,6 +42,7 @@ class Connection {
   std::unique_ptr<EmbeddedSession> session_;
   SystemEventLoop loop_;
   GrpcTransport transport_;
+  LocalTransport local_transport_{loop_, transport_};
   Client client_;
 };
 

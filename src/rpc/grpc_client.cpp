@@ -16,19 +16,22 @@ namespace heddle {
 namespace {
 
 grpc::ChannelArguments make_channel_arguments(const std::string& node_name,
+                                              const std::string& address,
                                               bool keeps_idle_connection_alive) {
   grpc::ChannelArguments arguments;
   // The certificate must name the node, whatever address or proxy leads to it.
   arguments.SetSslTargetNameOverride(node_name);
   arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 5'000);
+  // The kernel reports the death of a Unix socket's peer, so a silent one is only paused.
+  const bool is_local = address.starts_with("unix:");
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, is_local ? INT32_MAX : 5'000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 10'000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, keeps_idle_connection_alive);
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 1'000);
   // Despite its name, this is the timeout of one connection attempt, handshake included.
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 8'000);
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, is_local ? 3'600'000 : 8'000);
   arguments.SetInt(GRPC_ARG_DNS_MIN_TIME_BETWEEN_RESOLUTIONS_MS, 1'000);
   arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
@@ -61,7 +64,7 @@ struct GrpcClient::State : std::enable_shared_from_this<State> {
     if (!channel) {
       channel = grpc::CreateCustomChannel(
           addresses.at(node_name), credentials,
-          make_channel_arguments(node_name, keeps_idle_connections_alive));
+          make_channel_arguments(node_name, addresses.at(node_name), keeps_idle_connections_alive));
     }
     return channel;
   }
