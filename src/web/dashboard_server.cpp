@@ -47,7 +47,8 @@ std::unique_ptr<httplib::Server> create_server(const DashboardOptions& options) 
   if (const auto& tls = options.tls) {
     auto server = std::make_unique<httplib::SSLServer>(
         tls->certificate_path.c_str(), tls->key_path.c_str(), tls->client_authority_path.c_str());
-    if (server->is_valid()) return server;
+    // Loading compares the key with the certificate only if both have the same algorithm.
+    if (server->is_valid() && SSL_CTX_check_private_key(server->ssl_context()) == 1) return server;
     throw Error(ErrorCode::kInvalidInput,
                 "cannot load the certificate " + quote_text(tls->certificate_path) +
                     " and the key " + quote_text(tls->key_path) + "; expected matching PEM files");

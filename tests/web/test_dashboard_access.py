@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from support.client import run_heddle
 from support.local_cluster import start_cluster
 from support.paths import BINARY_DIRECTORY
 from web.synthetic import SYNTHETIC_REPORTS
@@ -75,6 +76,9 @@ def test_tls_requires_a_certificate_with_the_client_role(
     subprocess.run(openssl_command, capture_output=True, check=True)
     command = [BINARY_DIRECTORY / "heddle", "dashboard", "--listen", "127.0.0.1:0"]
     command += ["--cluster", cluster_directory / "cluster.toml"]
+    other_key = cluster_directory / "certificates/client.key"
+    mismatch = [*command[1:], "--tls-certificate", certificate, "--tls-key", other_key]
+    assert "expected matching PEM files" in run_heddle(*mismatch, exit_codes=(2,)).stderr
     url = urlsplit(start_dashboard(*command, "--tls-certificate", certificate, "--tls-key", key))
 
     def request_nodes(holder_name):
