@@ -54,6 +54,14 @@ std::optional<std::string> make_premature_free_key(const control::RawFinding& ra
   return fmt::format("{} {} {}", raw.sites[0].thread, raw.sites[1].thread, raw.message);
 }
 
+// The stored records of version 1 have locations in these frames, and a resumed run must repeat
+// them.
+void restore_version_1_frames(std::vector<Frame>& frames) {
+  for (Frame& frame : frames) {
+    if (frame.file.find(kTargetHeaderDirectory) != std::string::npos) frame.is_system = false;
+  }
+}
+
 }  // namespace
 
 Record make_diverged_record(Prefix prefix, Divergence divergence) {
@@ -85,7 +93,9 @@ ResolvedFinding RecordBuilder::symbolize_finding(const control::RawFinding& raw)
   for (size_t index = 0; index < raw.sites.size(); ++index) {
     if (!is_grouping_site(raw, index)) continue;
     const control::FindingSite& site = raw.sites[index];
-    const std::string location = format_location(symbolizer_.resolve_stack(site.stack));
+    std::vector<Frame> frames = symbolizer_.resolve_stack(site.stack);
+    if (protocol_version_ == 1) restore_version_1_frames(frames);
+    const std::string location = format_location(frames);
     if (!location.empty()) locations.insert(location);
     if (raw.sites.size() == 1) continue;
 
@@ -113,6 +123,7 @@ const ResolvedFinding& RecordBuilder::resolve_finding(const control::RawFinding&
 }
 
 Record RecordBuilder::build_record(Prefix prefix, control::ScheduleResult& result) {
+  protocol_version_ = result.protocol_version;
   const control::ScheduleSummary& summary = result.summary;
   if (summary.status == control::ScheduleStatus::kDiverged) {
     const auto forced =
@@ -124,7 +135,13 @@ Record RecordBuilder::build_record(Prefix prefix, control::ScheduleResult& resul
     return make_diverged_record(std::move(prefix), {summary.step_count, expected, result.detail});
   }
   if (summary.status == control::ScheduleStatus::kRefused) {
-    return {.prefix = std::move(prefix), .blocked_cause = make_record_text(result.detail)};
+    std::string cause = result.detail;
+    // A finding whose message is the detail locates the refused operation.
+    if (!result.findings.empty() && result.findings.front().message == result.detail) {
+      const std::string& location = resolve_finding(result.findings.front()).finding.location;
+      if (!location.empty()) cause += " at " + location;
+    }
+    return {.prefix = std::move(prefix), .blocked_cause = make_record_text(cause)};
   }
   if (summary.status != control::ScheduleStatus::kExecuted) {
     throw Error(ErrorCode::kUnavailable,

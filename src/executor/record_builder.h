@@ -35,6 +35,7 @@ class RecordBuilder {
   Symbolizer& symbolizer_;
   const std::vector<std::string>& suppressions_;
   std::unordered_map<std::string, ResolvedFinding> findings_by_encoding_;
+  uint32_t protocol_version_ = control::kProtocolVersion;  // Of the program's runtime.
 };
 
 Record make_diverged_record(Prefix prefix, Divergence divergence);

@@ -16,6 +16,7 @@ constexpr size_t kMaxStackDepth = 64;
 // third-party header may well be the code under test.
 bool is_system_header(const std::string& path) {
   return path.find("/include/c++/") != std::string::npos ||
+         path.find(kTargetHeaderDirectory) != std::string::npos ||
          path.find("/lib/heddle/") != std::string::npos || path.ends_with("/heddle_builtins.h") ||
          path.starts_with("/usr/include/x86_64-linux-gnu/bits/") ||
          path.starts_with("/usr/include/bits/") || path.starts_with("/usr/lib/");

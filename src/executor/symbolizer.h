@@ -14,6 +14,9 @@
 
 namespace heddle {
 
+// A part of the path of libstdc++'s headers for one target, which hold the calls of std::mutex.
+inline constexpr const char* kTargetHeaderDirectory = "/include/x86_64-linux-gnu/c++/";
+
 // Not thread-safe. Opens each file on first use.
 class Symbolizer {
  public:

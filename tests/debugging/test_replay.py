@@ -44,6 +44,15 @@ def test_deadlock_shows_who_holds_and_awaits_each_mutex():
     assert SCENARIOS.find_location("awaits left") in text
 
 
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_deadlock_on_a_standard_mutex_has_the_line_of_the_caller(compiler):
+    text = "#include <mutex>\nstd::mutex mutex;\nint main() { mutex.lock();\nmutex.lock(); }\n"
+    binary = compile_text(text, "relock.cpp", compiler=compiler)
+    trace = run_heddle("replay", "--prefix", "root", "--", binary, exit_codes=(1,)).stdout
+    assert "deadlock at relock.cpp:4" in trace
+    assert "relock.cpp:3" in trace
+
+
 def test_race_has_both_stacks():
     (finding,) = json.loads(replay_scenario("race", "root", 1, "--format", "json"))["findings"]
     read, write = finding["sites"]

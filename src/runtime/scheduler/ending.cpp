@@ -104,6 +104,10 @@ void describe_final_request(const Scheduler& scheduler, control::ScheduleResult&
     result.summary.status = status;
     result.detail = std::move(detail);
   };
+  const auto refuse_operation = [&](const std::string& operation) {
+    set_status(ScheduleStatus::kRefused, "not supported: " + operation);
+    add_finding(Outcome::kCrash, result.detail);  // It only carries the stack.
+  };
   const auto signal = static_cast<int>(value);
   switch (request.header.service) {
     case Service::kNone:
@@ -115,15 +119,14 @@ void describe_final_request(const Scheduler& scheduler, control::ScheduleResult&
     case Service::kCrash:
       if (signal == 0) return add_finding(Outcome::kCrash, text);
       if (signal != SIGABRT && has_signal_handler(machine, signal)) {
-        return set_status(
-            ScheduleStatus::kRefused,
-            "not supported: a signal handler (sigaction) for " + describe_signal(signal, operand));
+        return refuse_operation("a signal handler (sigaction) for " +
+                                describe_signal(signal, operand));
       }
       return add_finding(Outcome::kCrash, describe_signal(signal, operand));
     case Service::kHang:
       return result.findings.push_back({Outcome::kHang, text, "", {{thread, "", 0, {value}}}});
     case Service::kRefuse:
-      return set_status(ScheduleStatus::kRefused, "not supported: " + text);
+      return refuse_operation(text);
     default:
       return set_status(ScheduleStatus::kNeedsReplay, text);
   }
