@@ -63,11 +63,16 @@ class ProgramCase:
         return entry | tomllib.loads(self.values.get("settings", ""))
 
 
+def has_one_compiler(source):
+    """Returns whether `source` takes so long to compile that one compiler is the default."""
+    return source.parent.name in ("cpp", "libraries") or source.match("public_reports/*.cpp")
+
+
 def parametrize_programs(directory_name):
     """Passes `case` for each program below tests/programs/`directory_name` and each compiler.
 
     The program's name selects one of -O0 to -O3, and one compiler for the C++ directories.
-    HEDDLE_ALL_OPTIMIZATION_LEVELS selects all combinations.
+    HEDDLE_ALL_OPTIMIZATION_LEVELS selects all combinations, and the fixed C++ public reports.
     """
     directory = PROGRAMS_DIRECTORY / directory_name
     parameters = []
@@ -75,7 +80,9 @@ def parametrize_programs(directory_name):
         name = source.relative_to(directory).with_suffix("")
         for index, compiler in enumerate(COMPILERS):
             levels = [(zlib.crc32(source.name.encode()) + 2 * index) % 4]
-            if source.parent.name in ("cpp", "libraries") and levels[0] % 2 != index:
+            if has_one_compiler(source) and levels[0] % 2 != index:
+                levels = []
+            if source.match("correct/public_reports/*.cpp"):
                 levels = []
             for level in range(4) if "HEDDLE_ALL_OPTIMIZATION_LEVELS" in os.environ else levels:
                 case = ProgramCase(source, compiler, level)

@@ -18,12 +18,12 @@ INCLUDE_DIRECTORY = PROGRAMS_DIRECTORY / "include"
 
 
 def list_included_sources(paths):
-    """Returns the .c files that the .c files among `paths` include."""
+    """Returns the sources that the sources among `paths` include."""
     return [
         path.parent / name
         for path in paths
-        if path.suffix == ".c"
-        for name in re.findall(r'^#include "(.*\.c)"', path.read_text(), re.MULTILINE)
+        if path.suffix in (".c", ".cpp")
+        for name in re.findall(r'^#include "(.*\.c(?:pp)?)"', path.read_text(), re.MULTILINE)
     ]
 
 

@@ -24,8 +24,7 @@ namespace heddle::runtime {
 namespace {
 
 constexpr std::string_view kTemporaryDirectory = "/tmp";
-constexpr std::string_view kScratchDirectory = "/proc/self/fd/202";
-static_assert(control::kScratchDescriptor == 202);
+static_assert(control::kScratchDescriptor == 202, "kScratchDirectory contains this number");
 
 using PathBuffer = std::array<char, 512>;
 
@@ -96,11 +95,28 @@ bool is_system_path(std::string_view path) {
          });
 }
 
+// The program must see these symbolic links as directories, since their targets differ between
+// workers. Otherwise realpath would resolve them.
+bool is_directory_alias(std::string_view path) {
+  return path == kScratchDirectory || path == "/proc/self" || path == "/proc/self/fd/201";
+}
+
 // Truncates `tail` to fit.
 const char* concatenate_text(PathBuffer& buffer, std::string_view head, std::string_view tail) {
   char* end = buffer.data() + head.copy(buffer.data(), head.size());
   end[tail.copy(end, buffer.size() - head.size() - 1)] = 0;
   return buffer.data();
+}
+
+// Returns the path that the kernel gets for the program's `path`, which ends with a null character.
+const char* translate_path(std::string_view path, PathBuffer& buffer) {
+  if (path == kTemporaryDirectory) path = kScratchDirectory;
+  if (is_directory_alias(path)) return concatenate_text(buffer, path, "/.");
+  if (is_in_directory(path, kTemporaryDirectory) &&
+      path.size() + kScratchDirectory.size() < buffer.size()) {
+    return concatenate_text(buffer, kScratchDirectory, path.substr(kTemporaryDirectory.size()));
+  }
+  return path.data();
 }
 
 int64_t call_kernel_for_guest(const SystemCall& call, bool is_step) {
@@ -114,10 +130,8 @@ int64_t forward_path_call(SystemCall& call, uint32_t path_arguments) {
   uint64_t& argument = call.arguments[std::countr_zero(path_arguments)];
   const std::string_view path = argument != 0 ? to_pointer<char>(argument) : "";
   PathBuffer buffer;
-  if (guest_configuration.is_sandboxed && is_in_directory(path, kTemporaryDirectory) &&
-      path.size() + kScratchDirectory.size() < buffer.size()) {
-    argument = to_address(
-        concatenate_text(buffer, kScratchDirectory, path.substr(kTemporaryDirectory.size())));
+  if (guest_configuration.is_sandboxed && !path.empty()) {
+    argument = to_address(translate_path(path, buffer));
   }
   path_arguments &= path_arguments - 1;
   const int64_t result = path_arguments != 0 ? forward_path_call(call, path_arguments)

@@ -1,8 +1,13 @@
 #pragma once
 
+#include <string_view>
+
 #include "runtime/abi/request.h"
 
 namespace heddle::runtime {
+
+// The program's name for the scratch directory, whose real path differs between workers.
+inline constexpr std::string_view kScratchDirectory = "/proc/self/fd/202";
 
 // Passes `call` to the kernel and returns its result. A call on a file that the program's threads
 // can share is a step. In the sandbox, /tmp stands for the scratch directory, and a file that the

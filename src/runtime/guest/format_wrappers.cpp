@@ -102,7 +102,21 @@ HEDDLE_WRAPPER(int, vasprintf, char** text, const char* format, va_list argument
   return check_printed_text(*text, SIZE_MAX, length);
 }
 
+// The system log is the schedule's output. libc's versions would open a socket.
+HEDDLE_REPLACEMENT(void, openlog, const char* /*identity*/, int /*options*/, int /*facility*/) {}
+
+HEDDLE_REPLACEMENT(int, vsyslog, int /*priority*/, const char* format, va_list arguments) {
+  std::array<char, 1024> message{};
+  wrap_vsnprintf(message.data(), message.size(), format, arguments);
+  const size_t length = get_length(message.data());
+  message[length] = '\n';
+  heddle_write_output(message.data(), length + 1);
+  return 0;
+}
+
 // clang-format off
+HEDDLE_REPLACEMENT(int, syslog, int priority, const char* format, ...)
+    HEDDLE_FORWARD_ARGUMENTS(vsyslog, priority, format)
 HEDDLE_REPLACEMENT(int, dprintf, int descriptor, const char* format, ...)
     HEDDLE_FORWARD_ARGUMENTS(vdprintf, descriptor, format)
 HEDDLE_REPLACEMENT(int, sprintf, char* buffer, const char* format, ...)

@@ -42,6 +42,12 @@ HEDDLE_EXPORT int sched_getcpu() noexcept {
   return static_cast<int>(current_thread_id % kVirtualCpuCount);
 }
 
+HEDDLE_EXPORT int getcpu(unsigned* cpu, unsigned* node) noexcept {
+  if (cpu != nullptr) *cpu = sched_getcpu();
+  if (node != nullptr) *node = 0;
+  return 0;
+}
+
 HEDDLE_EXPORT long sysconf(int name) noexcept {
   switch (name) {
     case _SC_NPROCESSORS_CONF:

@@ -3,6 +3,7 @@
 
 #include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -91,11 +92,29 @@ CallResult emulate_scheduling_call(const SystemCall& call) {
     case SYS_sched_getparam:
       *get_pointer<sched_param>(call, 1) = {};
       return 0;
+    case SYS_getpriority:
+      return PRIO_MAX;  // The kernel's encoding of the nice value 0.
     case SYS_sched_getscheduler:
     case SYS_sched_setscheduler:
     case SYS_sched_setparam:
     case SYS_sched_setaffinity:
     case SYS_setpriority:
+      return 0;
+    default:
+      return std::nullopt;
+  }
+}
+
+CallResult emulate_thread_name_call(const SystemCall& call) {
+  auto& name = get_guest_thread().name;
+  char* text = get_pointer<char>(call, 1);
+  switch (static_cast<int>(call.arguments[0])) {
+    case PR_SET_NAME:
+      name = {};
+      copy_unchecked(name.data(), text, strnlen(text, name.size() - 1));
+      return 0;
+    case PR_GET_NAME:
+      copy_unchecked(text, name.data(), name.size());
       return 0;
     default:
       return std::nullopt;
@@ -119,13 +138,12 @@ CallResult emulate_identity_call(const SystemCall& call) {
     case SYS_uname:
       *get_pointer<utsname>(call, 0) = {"Linux", "heddle", "6.1.0", "1", "x86_64"};
       return 0;
-    case SYS_getcwd: {  // The scratch directory's real path differs between workers.
-      constexpr char kPath[] = "/proc/self/cwd";
-      if (!guest_configuration.is_sandboxed) return std::nullopt;
-      if (call.arguments[1] < sizeof kPath) return -ERANGE;
-      copy_unchecked(get_pointer<char>(call, 0), kPath, sizeof kPath);
-      return sizeof kPath;
-    }
+    case SYS_getcpu:
+      return getcpu(get_pointer<unsigned>(call, 0), get_pointer<unsigned>(call, 1));
+    case SYS_get_mempolicy:  // As in a kernel without NUMA.
+      return -ENOSYS;
+    case SYS_prctl:
+      return emulate_thread_name_call(call);
     case SYS_times:
       if (auto* usage = get_pointer<tms>(call, 0)) *usage = {};
       return static_cast<int64_t>(call_service(Service::kReadClock)) / kClockTickNs;

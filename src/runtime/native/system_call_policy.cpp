@@ -9,6 +9,8 @@
 #include <cerrno>
 #include <initializer_list>
 
+#include "runtime/guest/files.h"
+#include "runtime/guest/state.h"
 #include "runtime/support/modules.h"
 #include "runtime/support/system.h"
 
@@ -73,10 +75,11 @@ constexpr uint64_t kWritingCalls[] = {
     SYS_renameat2, SYS_link,      SYS_linkat,    SYS_symlink,  SYS_symlinkat,       SYS_chmod,
     SYS_fchmod,    SYS_fchmodat,  SYS_utimensat};
 
-// They affect only durability, residency or the process's name, and succeed without effect.
+// They affect only durability, residency or the process's attributes, and succeed without effect.
 constexpr uint64_t kIgnoredCalls[] = {
-    SYS_fsync, SYS_fdatasync, SYS_sync_file_range, SYS_sync,       SYS_syncfs, SYS_msync,
-    SYS_mlock, SYS_munlock,   SYS_mlockall,        SYS_munlockall, SYS_prctl};
+    SYS_fsync, SYS_fdatasync, SYS_sync_file_range, SYS_sync,         SYS_syncfs,
+    SYS_msync, SYS_mlock,     SYS_munlock,         SYS_mlockall,     SYS_munlockall,
+    SYS_prctl, SYS_mlock2,    SYS_mbind,           SYS_set_mempolicy};
 
 struct RefusedCall {
   uint64_t number;
@@ -149,6 +152,27 @@ int64_t truncate_through_descriptor(const SystemCall& call) {
   return value;
 }
 
+// Executes getcwd, and replaces the real path of the scratch directory by kScratchDirectory.
+int64_t get_working_directory(const SystemCall& call) {
+  const auto read_link = [](const char* path) {
+    std::string target(PATH_MAX, 0);
+    target.resize(std::max<int64_t>(call_kernel(SYS_readlink, path, target.data(), PATH_MAX), 0));
+    return target;
+  };
+  std::string path = read_link("/proc/self/cwd");
+  std::string alias(kScratchDirectory);
+  std::string ancestor = read_link(alias.c_str());
+  while (!ancestor.empty() && !(path + "/").starts_with(ancestor + "/")) {
+    ancestor.resize(ancestor.rfind('/'));
+    alias += "/..";
+  }
+  path.replace(0, ancestor.size(), alias);
+  const size_t size = path.size() + 1;
+  if (call.arguments[1] < size) return -ERANGE;
+  if (!heddle_copy_or_fail(to_pointer(call.arguments[0]), path.c_str(), size)) return -EFAULT;
+  return static_cast<int64_t>(size);
+}
+
 bool makes_constants_writable(const SystemCall& call) {
   if (call.number != SYS_mprotect || (call.arguments[2] & PROT_WRITE) == 0) return false;
   return std::ranges::any_of(list_constant_ranges(), [&](const AddressRange& range) {
@@ -160,6 +184,9 @@ bool makes_constants_writable(const SystemCall& call) {
 
 SystemCallResult execute_system_call(SystemCall call) {
   if (is_call_in(kIgnoredCalls, call.number)) return {};
+  if (call.number == SYS_getcwd && guest_configuration.is_sandboxed) {
+    return {.value = get_working_directory(call)};
+  }
   SystemCallResult result{.modifies_files = is_call_in(kWritingCalls, call.number)};
   if (!result.modifies_files && !is_call_in(kReadingCalls, call.number)) {
     return {.refusal = get_call_name(call.number)};

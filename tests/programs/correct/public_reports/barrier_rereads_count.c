@@ -1,0 +1,3 @@
+// The included program has no bug when FIXED is defined.
+#define FIXED
+#include "../../buggy/public_reports/barrier_rereads_count.c"

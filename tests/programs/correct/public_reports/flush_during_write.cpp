@@ -1,0 +1,4 @@
+// The included program has no bug when FIXED is defined.
+// bound: 1
+#define FIXED
+#include "../../buggy/public_reports/flush_during_write.cpp"
