@@ -42,6 +42,11 @@ SpinDetector::Verdict SpinDetector::find_loop(ThreadId thread, const Context& co
   StackHashes& hashes = sync_.undo_log.modify(history.visits[history.end % kMaxLoopLength].stack);
   hashes = {sync_.machine.hash_stack_top(thread, context), 0};
 
+  // In a counting loop the history is full, and only the pending visit has `hash`.
+  if (history.end - history.begin > kMaxLoopLength / 8 &&
+      std::count(history.hashes.begin(), history.hashes.end(), hash) == 1) {
+    return Verdict::kRunning;
+  }
   for (uint64_t number = history.end; number-- > history.begin;) {
     if (history.hashes[number % kMaxLoopLength] != hash) continue;
     sync_.machine.note_stack_comparison(thread);
