@@ -37,6 +37,35 @@ programs ends, its slots start the other.
 The first version of the second change never marked an estimate as announced. It passed every test, and
 doubled the heartbeats of 1,000 simulated workers. A test now counts them.
 
+## A third attempt at 95%
+
+Temporary log lines gave each slot's state over time. Milliseconds per slot, in three runs of 11.1 to
+11.3 s at 88.6 to 91.6%:
+
+| Loss | Before | After the changes that stayed (two runs of 9.5 s on another host) |
+|---|---|---|
+| Process start, loading, upload and submission | 184 to 399 | 180 to 210 |
+| Downloads | 55 to 124 | 61 to 65 |
+| Waiting for the old executor to end | 27 to 82 | 0 to 1 |
+| Waiting for a range | 147 to 196 | 151 to 184 |
+| The estimator | 21 to 30 | 23 to 27 |
+| After the slot's last range | 256 to 275 | 272 to 455 |
+
+| Change | Result |
+|---|---|
+| Free the old executor in the background. Slots that leave a shared cache together waited for each other, up to 200 ms | Kept. The freeing still uses CPU time beside the next program |
+| Do not count the root's cached record as an ancestor replay | Kept, since nothing runs: 5,620 to 5,250 replays |
+| Keep idle executors until the seal, which their exits delayed by 100 ms | Dropped. The seal took 25 ms, and the client's own exit then took 100 ms, since it frees memory too |
+| Keep them for 300 ms after the last range | Dropped unmeasured. Without a cluster the command waits for the executors' end, which would start later |
+| 32 concurrent uploads instead of 8; split ranges of 2 schedules; warm up after 5 ms instead of 30 | Dropped. Together 89.6 and 90.1%, against 89.1 and 90.9% |
+
+The tail is a few schedules long: the last keys have the earliest switches, so nothing of them is memoized
+and each takes 100 ms, and a sampled replay takes 165 ms. With 1.5% of ancestor replays, 95% of a 10 s run
+leaves 350 ms for all rows above. We found no design for that. Runs of two minutes reach 98%.
+
+Huge pages for the host allocator were also tried, since the kernel takes a tenth of the CPU time. On a sample
+of `log_append_1` they gave 10.3 and 11.5 ms per schedule against 7.7 and 8.7, on a loaded machine.
+
 ## Locality
 
 We suspected placement of tripling the cost of `log_append`, which took 259 CPU-seconds on 8 workers and

@@ -59,13 +59,12 @@ v1::SlotReport ExecutionSlot::build_report() const {
 
 void ExecutionSlot::start_next_step() {
   if (is_step_running_) return;
+  if (session_ && is_session_stale_ && !range_ && estimate_budget_ms_ == 0) release_session();
   is_step_running_ = true;
   if (estimate_budget_ms_ > 0) {
     run_estimate();
   } else if (range_ && (!context_.spool.is_full() || range_->is_finished())) {
     run_slice();
-  } else if (session_ && is_session_stale_) {
-    release_session();
   } else if (!session_ && assignment_.has_program()) {
     prepare_session();
   } else if (std::exchange(is_warm_up_due_, false) && is_prepared() && !is_warm_) {
@@ -80,12 +79,11 @@ void ExecutionSlot::finish_step() {
   start_next_step();
 }
 
+// The next program does not wait for this. Slots that leave a shared cache together take turns to
+// free its memory, for up to 200 ms.
 void ExecutionSlot::release_session() {
   scope_.run_blocking_task([session = std::move(session_)] { session->executor.reset(); },
-                           [this](const Result<>&) {
-                             manifest_.reset();
-                             finish_step();
-                           });
+                           [pinned_manifest = std::move(manifest_)](const Result<>&) {});
 }
 
 void ExecutionSlot::prepare_session() {

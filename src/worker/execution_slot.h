@@ -1,5 +1,5 @@
 // One worker core. It keeps the executor of its assigned program across ranges and passes, and
-// runs one asynchronous step at a time: release, prepare, warm up, estimate, or a slice.
+// runs one asynchronous step at a time: prepare, warm up, estimate, or a slice.
 #pragma once
 
 #include "worker/artifact_cache.h"

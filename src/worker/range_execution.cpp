@@ -134,11 +134,13 @@ void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::m
 
   if (executions.is_ok()) {
     const size_t executed_count = executions.get_value().size();
-    // A started executor has the root's record, so that call says nothing about the rate.
+    // A started executor has the root's record, so that call runs no schedule.
     const bool is_cached_root =
         !is_sampling_ && lease_.executed_count() == 0 && session.startup_time_us;
     accept_executions(session, std::move(executions.get_value()));
-    if (!is_cached_root) {
+    if (is_cached_root) {
+      chunk_statistics_.ancestor_replay_count = 0;
+    } else {
       session.record_batch(executed_count,
                            session.environment->get_monotonic_time_us() - start_time_us);
     }

@@ -99,10 +99,12 @@ void cache_loaded_libraries(FileStore& artifacts) try {
         return 0;
       },
       &paths);
+  const std::map<std::string, uint64_t> cached_sizes = artifacts.list_file_sizes();
   for (const std::filesystem::path& path : paths) {
     if (!is_system_library(path.filename().string())) continue;
     const std::string bytes = read_file(path);
-    artifacts.write_file(compute_content_hash(bytes), bytes);
+    const std::string hash = compute_content_hash(bytes);
+    if (!cached_sizes.contains(hash)) artifacts.write_file(hash, bytes);
   }
 } catch (const Error& error) {
   log_warning("cannot cache the system libraries", {{"cause", error.what()}});
