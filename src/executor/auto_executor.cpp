@@ -1,7 +1,6 @@
 #include "executor/auto_executor.h"
 
 #include <algorithm>
-#include <chrono>
 #include <tuple>
 
 #include "base/error.h"
@@ -28,40 +27,32 @@ AutoExecutor::AutoExecutor(const ProgramImage& image,
 
 std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> prefixes,
                                                        uint32_t time_budget_ms) {
-  using Clock = std::chrono::steady_clock;
   if (!select_memoization()) return replay_.execute_schedules(prefixes, time_budget_ms);
   if (prefixes.front().empty()) return {replay_.get_root_execution()};
 
-  prefixes = prefixes.first(isolated_count_ > 0 ? 1 : std::min(prefixes.size(), max_batch_size_));
+  prefixes =
+      prefixes.first(isolated_count_ > 0 ? 1 : batch_limiter_.limit_batch_size(prefixes.size()));
   control::BatchRequest request{{prefixes.begin(), prefixes.end()}, time_budget_ms};
   std::vector<control::ScheduleResult> results = run_memoized_batch(request);
 
-  // The replays have a time budget of their own, since stopping discards memoized results.
-  const auto deadline = Clock::now() + std::chrono::milliseconds(time_budget_ms);
   const size_t sampled_index = costs_.is_check_due() ? random_() % results.size() : SIZE_MAX;
   std::vector<Execution> executions;
   executions.reserve(results.size());
-  for (size_t index = 0; index < results.size() && state_ == State::kMemoizing; ++index) {
-    try {
-      if (has_memoized_record(results[index])) {
-        executions.push_back(finish_memoized_schedule(std::move(request.prefixes[index]),
-                                                      results[index], index == sampled_index));
-      } else if (index == 0 || Clock::now() < deadline) {
-        executions.push_back(std::move(replay_.execute_schedules({&prefixes[index], 1}, 0)[0]));
-        last_fallback_cause_ = results[index].detail.substr(0, kMaxLoggedCauseBytes);
-        ++costs_.fallback_count;
-      } else {
-        break;
-      }
-    } catch (const Error&) {
-      // A failure throws only for the first prefix, so the caller knows which schedule failed.
-      if (index == 0) throw;
-      break;
+  const auto finish_result = [&](size_t index, const auto& is_within_budget) {
+    if (state_ != State::kMemoizing) return false;
+    if (has_memoized_record(results[index])) {
+      executions.push_back(finish_memoized_schedule(std::move(request.prefixes[index]),
+                                                    results[index], index == sampled_index));
+      return true;
     }
-  }
-  if (executions.size() < results.size() || executions.size() == max_batch_size_) {
-    max_batch_size_ = 2 * executions.size();
-  }
+    if (!is_within_budget()) return false;
+    executions.push_back(std::move(replay_.execute_schedules({&prefixes[index], 1}, 0)[0]));
+    last_fallback_cause_ = results[index].detail.substr(0, kMaxLoggedCauseBytes);
+    ++costs_.fallback_count;
+    return true;
+  };
+  // The replays have a time budget of their own, since stopping discards memoized results.
+  batch_limiter_.finish_results(results.size(), time_budget_ms, finish_result);
   return executions;
 }
 

@@ -10,6 +10,7 @@
 #include <string>
 #include <tuple>
 
+#include "executor/batch_limiter.h"
 #include "executor/memoization_policy.h"
 #include "executor/replay_executor.h"
 #include "executor/shared_cache_lane.h"
@@ -48,9 +49,8 @@ class AutoExecutor final : public Executor {
   std::string last_fallback_cause_;
   std::map<BugKey, ExampleRank, std::less<>> best_examples_;
   std::minstd_rand random_{std::random_device{}()};
+  BatchLimiter batch_limiter_;
 
-  // Follows the number of results that fit the time budget, so that few are computed in vain.
-  size_t max_batch_size_ = SIZE_MAX;
   // After the memoizer dies in a batch, this many schedules run alone to isolate the cause.
   size_t isolated_count_ = 0;
 };

@@ -2,27 +2,20 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-#include <chrono>
-
 #include "base/error.h"
-#include "base/text.h"
+#include "executor/record_builder.h"
 
 namespace heddle {
 namespace {
 
 constexpr size_t kMaxCausePartBytes = 800;
 
-std::string make_cause_part(std::string_view text) {
-  return escape_terminal_lines(text.substr(0, kMaxCausePartBytes));
-}
-
 std::string describe_monitored_code(const Manifest& manifest) {
   std::string text;
   for (const MonitoredCode& code : manifest.monitored_code) {
     text += (text.empty() ? "" : "; ") + code.description;
   }
-  return make_cause_part(text);
+  return make_record_text(text, kMaxCausePartBytes);
 }
 
 bool is_explored(const Record& record) { return !record.divergence && !record.blocked_cause; }
@@ -49,12 +42,8 @@ MonitoringExecutor::MonitoringExecutor(const ProgramImage& image,
 std::vector<Execution> MonitoringExecutor::execute_schedules(std::span<const Prefix> prefixes,
                                                              uint32_t time_budget_ms) {
   std::vector<Execution> executions = executor_->execute_schedules(
-      prefixes.first(std::min(prefixes.size(), max_batch_size_)), time_budget_ms);
-  const size_t executed_count = executions.size();
+      prefixes.first(batch_limiter_.limit_batch_size(prefixes.size())), time_budget_ms);
   check_executions(executions, time_budget_ms);
-  if (executions.size() < executed_count || executed_count == max_batch_size_) {
-    max_batch_size_ = executions.size() + executions.size() / 2 + 1;
-  }
   return executions;
 }
 
@@ -66,28 +55,23 @@ Execution MonitoringExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
 
 void MonitoringExecutor::check_executions(std::vector<Execution>& executions,
                                           uint32_t time_budget_ms) {
-  using Clock = std::chrono::steady_clock;
   const std::vector<bool> suspects = filter_executions(executions, time_budget_ms);
-  const auto deadline = Clock::now() + std::chrono::milliseconds(time_budget_ms);
-  size_t index = 0;
-  try {
-    for (; index < suspects.size(); ++index) {
-      if (!suspects[index]) continue;
-      if (index != 0 && Clock::now() >= deadline) break;
-      const Record& record = executions[index].record;
-      const std::optional<std::string> violation = find_violation(record);
-      if (!violation) continue;
+  const auto check_execution = [&](size_t index, const auto& is_within_budget) {
+    if (index == suspects.size()) return false;
+    if (!suspects[index]) return true;
+    if (!is_within_budget()) return false;
+    const Record& record = executions[index].record;
+    if (const std::optional<std::string> violation = find_violation(record)) {
       const std::string cause = fmt::format(
-          "code without instrumentation ({}): {}; rebuild that code with heddle-cc or heddle-c++, "
-          "or name it in allow_uninstrumented to leave it unchecked",
+          "code without instrumentation ({}): {}; rebuild that code with heddle-cc or heddle-c++ "
+          "and keep its symbols, or name it in allow_uninstrumented to leave it unchecked",
           code_description_, *violation);
       executions[index] = {{.prefix = record.prefix, .blocked_cause = cause}};
     }
-  } catch (const Error&) {
-    // The caller attributes a failure to the first prefix, so a later one ends the batch.
-    if (index == 0) throw;
-  }
-  executions.resize(index);
+    return true;
+  };
+  executions.resize(
+      batch_limiter_.finish_results(executions.size(), time_budget_ms, check_execution));
 }
 
 std::vector<bool> MonitoringExecutor::filter_executions(std::span<const Execution> executions,
@@ -117,7 +101,7 @@ std::optional<std::string> MonitoringExecutor::find_violation(const Record& reco
   const control::ScheduleResult result =
       forking_monitor_.run_schedule(record.prefix, control::TraceDetail::kNone);
   if (has_same_steps(result, record)) return std::nullopt;
-  const std::string detail = make_cause_part(result.detail);
+  const std::string detail = make_record_text(result.detail, kMaxCausePartBytes);
   switch (result.summary.status) {
     case control::ScheduleStatus::kRefused:
       return detail;

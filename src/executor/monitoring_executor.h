@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "executor/batch_limiter.h"
 #include "executor/test_process.h"
 #include "explorer/executor.h"
 
@@ -37,8 +38,7 @@ class MonitoringExecutor final : public Executor {
   const std::string code_description_;
   TestProcess memoizing_monitor_;
   TestProcess forking_monitor_;
-  // Follows the number of checks that fit the time budget, so that few executions are discarded.
-  size_t max_batch_size_ = SIZE_MAX;
+  BatchLimiter batch_limiter_;
 };
 
 }  // namespace heddle

@@ -15,16 +15,9 @@ namespace {
 
 constexpr size_t kMaxCachedFindingCount = 4096;
 constexpr size_t kMaxRecordFindingCount = 64;
-constexpr size_t kMaxRecordTextBytes = 2000;
 // In libstdc++ 12, std::atomic<std::shared_ptr>::load unlocks with a relaxed operation. The
 // standard promises the program that this is no race.
 constexpr const char* kStandardLibraryRule = "race_top:bits/shared_ptr_atomic.h";
-
-// Records hold bounded, valid UTF-8, whatever the program put into its messages.
-std::string make_record_text(std::string_view text) {
-  return escape_terminal_lines(text.substr(0, kMaxRecordTextBytes)) +
-         (text.size() > kMaxRecordTextBytes ? "..." : "");
-}
 
 bool is_memory_finding(const control::RawFinding& raw) {
   return raw.kind == Outcome::kDataRace || raw.kind == Outcome::kUseAfterFree;
@@ -63,6 +56,10 @@ void restore_version_1_frames(std::vector<Frame>& frames) {
 }
 
 }  // namespace
+
+std::string make_record_text(std::string_view text, size_t max_bytes) {
+  return escape_terminal_lines(text.substr(0, max_bytes)) + (text.size() > max_bytes ? "..." : "");
+}
 
 Record make_diverged_record(Prefix prefix, Divergence divergence) {
   return {.prefix = std::move(prefix),

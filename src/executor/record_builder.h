@@ -10,6 +10,11 @@
 
 namespace heddle {
 
+inline constexpr size_t kMaxRecordTextBytes = 2000;
+
+// Records hold bounded, valid UTF-8, whatever the program put into its messages.
+std::string make_record_text(std::string_view text, size_t max_bytes = kMaxRecordTextBytes);
+
 struct ResolvedFinding {
   Finding finding;
   std::string suppression;  // The rule that suppresses the finding, if any.
