@@ -7,21 +7,25 @@ set(HEDDLE_COMMON_COMPILE_OPTIONS -fno-optimize-sibling-calls -g -fno-lto -Wp,-U
   -isystem{lib}/heddle/libstdcxx)
 
 # The specs file passes -fsanitize=thread to the compiler proper only, so libtsan is not linked.
-# GCC expands string functions after instrumenting, so the other options keep them as calls.
+# GCC expands string functions after instrumenting, so several options keep them as calls.
+# Loop-invariant motion would execute conditional loads unconditionally, which gives false races.
+# With -fipa-ra, a caller would keep AVX-512 values in registers that a callee's hook does not save.
+# The cold part of a partitioned function would lack the marker of instrumented code.
 set(HEDDLE_GNU_COMPILE_OPTIONS
   -specs={lib}/heddle/gcc/instrument.specs -isystem{lib}/heddle/gcc -includeheddle_builtins.h
   -fplugin={lib}/heddle/gcc/heddle_gcc_plugin.so
   -fno-builtin-memcmp -fno-builtin-mempcpy -fno-builtin-bzero -fno-builtin-strcpy
   -fno-builtin-stpcpy -fno-builtin-strncpy -fno-builtin-strcat -fno-builtin-strncat
   -fno-builtin-bcmp -fno-builtin-bcopy -fno-builtin-sprintf -fno-builtin-snprintf
-  -fno-optimize-strlen --param=builtin-string-cmp-inline-length=0 -mstringop-strategy=libcall)
+  -fno-optimize-strlen --param=builtin-string-cmp-inline-length=0 -mstringop-strategy=libcall
+  -fno-tree-loop-im -fno-ipa-ra -fno-reorder-blocks-and-partition)
 
 # Vectorization would give several accesses one source location. With -mcx16, Clang 14 leaves a
 # locked instruction behind each 16-byte load; without it, the operations call the runtime.
-# Its capture analysis would omit members of shared stack objects (LLVM issue 132739).
 set(HEDDLE_Clang_COMPILE_OPTIONS
   -fsanitize=thread -fno-sanitize-link-runtime -fno-sanitize-thread-func-entry-exit
-  -fno-vectorize -fno-slp-vectorize -Qunused-arguments -mllvm -capture-tracking-max-uses-to-explore=0
+  -fsanitize-thread-atomics -fsanitize-thread-memory-access
+  -fno-vectorize -fno-slp-vectorize -Qunused-arguments
   -mno-cx16 -D__GCC_HAVE_SYNC_COMPARE_AND_SWAP_16 -Wno-atomic-alignment
   -isystem{lib}/heddle/clang -includeheddle_builtins.h
   -fpass-plugin={lib}/heddle/clang/heddle_clang_plugin.so)

@@ -56,10 +56,25 @@ source line. Each statement now starts with a `nop`.
 ## Uninstrumented objects and libraries
 
 A note in the report did not stop a wrong "complete", so such code must be identified. The sanitizer constructor
-was weak evidence: it needs the object's file symbol, and says nothing about assembly functions. Each plugin
-now writes the hashes of the functions that it compiled into a section, and the scan compares the symbols with
-it. The price is a list of the toolchain's own functions, found with `nm` on libgcc and the start-up files.
-The checks of debug information remain only for binaries without that section.
+was weak evidence: it needs the object's file symbol, and says nothing about assembly functions. The scan
+needs a list of the toolchain's own functions, found with `nm` on libgcc and the start-up files, and evidence for the rest:
+
+| Option | Assessment |
+|---|---|
+| A section with the hashes of the instrumented functions' names | Built first, and wrong. A racing library passed without a note if its static function had the name of an instrumented one, if the linker took an inline function from it, or if local symbols were discarded. |
+| A section with their addresses | Not built. It needs relocations into sections that the linker may discard, and an IR pass cannot name a function's end. |
+| A marker in each function's code | Chosen. It stays with the copy that the linker keeps. GCC puts it after the last instruction; under Clang it is a NOP at the entry. |
+
+Code outside all symbols now counts as uninstrumented. A wrong guess: that padding is always NOPs or `int3`. gold and mold
+use zeros, which decode as `add %al,(%rax)`.
+
+### Stripped and old binaries
+
+Both used to be "complete" with a note, and a lost update in an uninstrumented object passed in both. Refusing them would break
+workflows of release 0.1.0. Monitoring all their code would turn each ordinary race into a blocked schedule, so the monitor now
+omits the bytes that instrumentation reported in the same segment: the race detector sees every conflict on those. Neither kind of
+binary is a special case any more, and the checks of debug information are deleted. The price is the time of monitoring, and a
+blocked schedule instead of a reported hang for a step that never ends.
 
 ## Monitoring instead of refusal
 

@@ -30,6 +30,41 @@ The review left gaps that [later work](invisible-synchronization.md) closed: int
 fiber and `__sanitizer_*` interfaces, and text in the output of `-E`. The callbacks of non-default options (`__tsan_volatile_*`,
 `__tsan_read_write*`, `-fsanitize-coverage`) remain undefined symbols, and the wrapper does not expand response files.
 
+### The plugins, the assembly rewriter and the monitor
+
+Sources: `gcc/tsan.cc` and LLVM's `ThreadSanitizer.cpp`, in public copies of later releases than the installed ones. Each
+suspicion was therefore tried on the installed compilers, and each row was reproduced. The optimizer's transformations and the
+template syntax were probed with programs, not read. `test_optimizations.py`, `test_code_identification.py` and
+`test_monitoring.py` in `tests/semantics` hold most cases. The wrong assumption was that optimized code has only the source's
+accesses: both sanitizer passes run after optimizations that add loads.
+
+| Verdict | Fault | Fix |
+|---|---|---|
+| False pass | Instrumented functions were identified by name. | [A marker](invisible-synchronization.md#uninstrumented-objects-and-libraries) |
+| False pass | With `-no-pie` from a response file, a race on a global variable was missed. | Submission refuses the executable. |
+| False pass | Any library with GoogleTest's symbols and no imported function was accepted. | Only GoogleTest's own libraries are. |
+| False pass | LLVM omits a read before a write of the same address, even across an acquire. | A call of `llvm.donothing` before each atomic operation |
+| False pass | A weak compare-exchange that bypassed the forced header's macros never failed spuriously. | The plugin adds the failure. |
+| False pass | Clang's `-fno-sanitize-thread-atomics` and `-memory-access` were obeyed. | The opposite options follow. |
+| False pass | GCC expands `__builtin_strncpy` and `__builtin_mempcpy` despite `-fno-builtin-`; `__strcpy_chk` had no wrapper. | Real calls, and wrappers |
+| False pass | `%a1` is a memory operand. Beside an `"=rm"` operand it had no hook and passed the scan. | The lexer knows the modifier. |
+| False hang | Monitored code that polled a flag on its own stack was not blocked. | Any monitored read counts. |
+| Miscompilation | With `-fipa-ra`, an AVX-512 caller kept `zmm0` across a callee whose hook saves only `ymm0`. | `-fno-ipa-ra` |
+| False race | GCC's loop-invariant motion hoists `if (c[i]) sum += global`. | `-fno-tree-loop-im` |
+| False race | GCC merges `p->a == 1 && p->c == 2` into one load that covers `p->b`. | Only the bytes in the mask are checked. |
+| False race | LLVM loads both variables of `c ? a : b`, and speculates in loop and argument promotion. | One load of the selected address; both promotions are off. |
+| Refusal | `{AT&T\|Intel}` with `-masm=intel`; an access after any `.byte`; Clang's atomic minimum, maximum and floating-point addition | Modelled |
+
+Read, and then tested: the monitor skipped the regions of `AnnotateIgnoreReadsBegin`.
+
+Wrong guesses, all of which behaved correctly: `-fhoist-adjacent-loads`, bit-field comparisons, `-Og`, `asm goto`, flag outputs,
+named operands and `%=`.
+
+Remaining: GCC's merged load also covers the right operand of a short-circuit condition, which no option prevents and the
+plugin cannot undo. Instrumenting before all optimization would avoid every other speculative load, but was not built: each
+callback would make a local object escape. The monitor still omits standard templates that are the only uninstrumented code
+beside GoogleTest, and a step in inline assembly does not preserve MMX registers (both read).
+
 ## glibc 2.36
 
 Method: 33 calls at the edges of the threading interface, natively and under the runtime. Timed waits accepted a `tv_nsec` of a

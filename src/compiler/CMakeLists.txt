@@ -27,7 +27,7 @@ heddle_add_compiler_plugin(gcc ${gcc_plugin_directory}/include
 execute_process(COMMAND llvm-config-14 --includedir COMMAND_ERROR_IS_FATAL ANY
   OUTPUT_VARIABLE llvm_include_directory OUTPUT_STRIP_TRAILING_WHITESPACE)
 heddle_add_compiler_plugin(clang ${llvm_include_directory}
-  clang/plugin.cpp clang/instruction_checks.cpp)
+  clang/plugin.cpp clang/access_rewriter.cpp clang/instruction_checks.cpp)
 
 function(heddle_add_compiler_wrapper name variable default_compiler)
   add_executable(${name} compiler_wrapper.cpp)

@@ -23,8 +23,25 @@ size_t measure_string_literal(std::string_view text) {
   return index + 1;
 }
 
-// Returns the length of the comment, string literal or dialect syntax at the start of `text`. Of
-// the alternatives in {AT&T|Intel}, the first stands for both.
+// Returns the length of the dialect delimiter at the start of `text`, with the alternative that the
+// compiler omits.
+size_t measure_dialect_syntax(std::string_view text, TemplateSyntax syntax) {
+  const bool is_gcc = syntax.escape == TemplateSyntax::kGcc;
+  const std::string_view opening = is_gcc ? "{" : "$(";
+  const std::string_view separator = is_gcc ? "|" : "$|";
+  const std::string_view closing = is_gcc ? "}" : "$)";
+  if (text.starts_with(opening)) {
+    return syntax.is_intel ? std::min({text.find(separator), text.find(closing), text.size()}) +
+                                 separator.size()
+                           : opening.size();
+  }
+  if (text.starts_with(separator) && text.find(closing) < text.find(opening)) {
+    return text.find(closing);
+  }
+  return text.starts_with(closing) ? closing.size() : 0;
+}
+
+// Returns the length of the comment, string literal or dialect syntax at the start of `text`.
 size_t measure_ignored_text(std::string_view text, TemplateSyntax syntax) {
   const auto measure_until = [&](std::string_view end) {
     return std::min(text.find(end, 1), text.size());
@@ -33,12 +50,7 @@ size_t measure_ignored_text(std::string_view text, TemplateSyntax syntax) {
   if (text.starts_with("/*")) return measure_until("*/") + 2;
   if (text.starts_with('"')) return measure_string_literal(text);
   if (text.starts_with('\t') || text.starts_with('\r')) return 1;
-  if (syntax == TemplateSyntax::kGcc) {
-    if (text.starts_with('|') && text.find('}') < text.find('{')) return measure_until("}");
-    return text.starts_with('{') || text.starts_with('}') ? 1 : 0;
-  }
-  if (text.starts_with("$|")) return measure_until("$)");
-  return text.starts_with("$(") || text.starts_with("$)") ? 2 : 0;
+  return measure_dialect_syntax(text, syntax);
 }
 
 // Returns a text of the same length in which only spaces separate words and only ';' ends a line.
@@ -60,16 +72,17 @@ std::string normalize_template(std::string_view text, TemplateSyntax syntax) {
 }
 
 // A reference is %1 or %k1 for GCC, and $1 or ${1:k} for LLVM.
-std::vector<size_t> list_operand_indexes(const std::string& operands, TemplateSyntax syntax) {
-  const char escape = static_cast<char>(syntax);
-  std::vector<size_t> indexes;
+void parse_operand_references(AssemblyLine& line, char escape) {
+  const std::string& operands = line.operands;
   for (size_t offset = 0; offset + 1 < operands.size(); ++offset) {
     if (operands[offset] != escape || operands[++offset] == escape) continue;
     const auto first = static_cast<unsigned char>(operands[offset]);
     const char* digits = &operands[offset] + (first == '{' || std::isalpha(first) != 0 ? 1 : 0);
-    if (*digits >= '0' && *digits <= '9') indexes.push_back(std::strtoul(digits, nullptr, 10));
+    if (*digits < '0' || *digits > '9') continue;
+    char* suffix = nullptr;
+    line.operand_indexes.push_back(std::strtoul(digits, &suffix, 10));
+    line.has_address_modifier |= first == 'a' || std::string_view(suffix).starts_with(":a}");
   }
-  return indexes;
 }
 
 }  // namespace
@@ -91,7 +104,7 @@ std::vector<AssemblyLine> split_assembly_template(std::string_view text, Templat
     line->has_lock_prefix |= line->mnemonic == "lock";
     if (is_instruction_prefix(line->mnemonic)) continue;
     line->operands = source.substr(end, source.find(';', end) - end);
-    line->operand_indexes = list_operand_indexes(line->operands, syntax);
+    parse_operand_references(*line, syntax.escape);
     end += line->operands.size();
     lines.push_back(*line);
     line.reset();

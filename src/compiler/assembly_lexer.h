@@ -8,8 +8,13 @@
 
 namespace heddle::compiler {
 
-// The character that starts a reference to an operand.
-enum class TemplateSyntax : char { kGcc = '%', kLlvm = '$' };
+struct TemplateSyntax {
+  // The character that starts a reference to an operand.
+  enum Escape : char { kGcc = '%', kLlvm = '$' };
+
+  Escape escape = kGcc;
+  bool is_intel = false;  // Selects the second alternative of {AT&T|Intel}.
+};
 
 // All text is in lower case, without comments and string literals.
 struct AssemblyLine {
@@ -17,6 +22,7 @@ struct AssemblyLine {
   std::string mnemonic;  // Or the name of a directive.
   std::string operands;
   std::vector<size_t> operand_indexes;  // Of the statement's operands that `operands` refers to.
+  bool has_address_modifier = false;    // As in %a1, which prints a register as a memory operand.
   bool has_lock_prefix = false;
   bool has_label_after_prefix = false;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstdlib>
 
 #include "instrumentation/markers.h"
 
@@ -43,10 +44,14 @@ OperandLocation get_operand_location(const AssemblyStatement& statement, size_t 
              : OperandLocation::kRegisterOrMemory;
 }
 
+bool has_stack_address(const AssemblyLine& line) {
+  return contains_any(line.operands, {"rsp)", "[rsp"});
+}
+
 // A locked instruction on a stack slot is the usual substitute for mfence.
 bool is_fence(const AssemblyLine& line) {
   return starts_with_any(line.mnemonic, {"mfence", "lfence", "sfence"}) ||
-         (line.has_lock_prefix && contains_any(line.operands, {"rsp)"}));
+         (line.has_lock_prefix && has_stack_address(line));
 }
 
 OperandLocation get_access_location(const AssemblyStatement& statement, const AssemblyLine& line) {
@@ -55,8 +60,9 @@ OperandLocation get_access_location(const AssemblyStatement& statement, const As
   }
   const bool is_string_instruction = line.operands.find_first_not_of(' ') == std::string::npos &&
                                      starts_with_any(line.mnemonic, {"movs", "stos", "lods"});
-  const bool has_address =
-      contains_any(line.operands, {"(", "["}) && !contains_any(line.operands, {"rsp)", "%st("});
+  const bool has_address = line.has_address_modifier ||
+                           (contains_any(line.operands, {"(", "["}) && !has_stack_address(line) &&
+                            !contains_any(line.operands, {"%st("}));
   if (is_string_instruction || has_address || is_fence(line)) return OperandLocation::kMemory;
   OperandLocation location = OperandLocation::kRegister;
   for (const size_t index : line.operand_indexes) {
@@ -65,12 +71,25 @@ OperandLocation get_access_location(const AssemblyStatement& statement, const As
   return location;
 }
 
+// Whether `line` is a data directive whose last byte may be a prefix of the next instruction.
+bool may_end_with_prefix(const AssemblyLine& line) {
+  if (line.mnemonic != ".byte")
+    return starts_with_any(line.mnemonic, {".word", ".short", ".value"});
+  constexpr std::string_view kLegacyPrefixes = "\x26\x2e\x36\x3e\x64\x65\x66\x67\xf0\xf2\xf3";
+  constexpr unsigned kRexHighNibble = 4;
+  char* suffix = nullptr;
+  const uint8_t byte = std::strtoul(&line.operands[line.operands.rfind(',') + 1], &suffix, 0);
+  const bool is_expression = std::string_view(suffix).find_first_not_of(' ') != std::string::npos;
+  return is_expression || byte >> 4 == kRexHighNibble ||
+         kLegacyPrefixes.find(static_cast<char>(byte)) != std::string_view::npos;
+}
+
 // Returns the instructions that may access memory and before which code can be inserted.
 std::vector<MemoryLine> list_memory_lines(const AssemblyStatement& statement,
                                           const std::vector<AssemblyLine>& lines) {
   std::vector<MemoryLine> memory_lines;
   bool is_in_code_section = true;
-  bool follows_raw_bytes = false;  // They may be a prefix of the instruction.
+  bool may_follow_prefix = false;
   for (const AssemblyLine& line : lines) {
     if (starts_with_any(line.mnemonic, {".section", ".pushsection", ".data"})) {
       is_in_code_section = contains_any(line.operands, {".text"});
@@ -78,11 +97,11 @@ std::vector<MemoryLine> list_memory_lines(const AssemblyStatement& statement,
       is_in_code_section = true;
     }
     const OperandLocation location = get_access_location(statement, line);
-    if (location != OperandLocation::kRegister && is_in_code_section && !follows_raw_bytes &&
+    if (location != OperandLocation::kRegister && is_in_code_section && !may_follow_prefix &&
         !line.has_label_after_prefix) {
       memory_lines.push_back({&line, location});
     }
-    follows_raw_bytes = starts_with_any(line.mnemonic, {".byte", ".word", ".short", ".value"});
+    may_follow_prefix = may_end_with_prefix(line);
   }
   return memory_lines;
 }
@@ -116,10 +135,6 @@ std::string format_bytes(std::string_view bytes) {
   return directive;
 }
 
-std::string format_marker(int kind) {
-  return format_bytes(std::string(kMarkerPrefix) + static_cast<char>(kind));
-}
-
 // The call uses the GOT, since lazy binding through the PLT would change registers.
 std::string format_hook(int kind) {
   return format_bytes(kHookPrologue) + format_bytes("\xff\x15") +
@@ -128,6 +143,8 @@ std::string format_hook(int kind) {
 }
 
 }  // namespace
+
+std::string format_marker(int kind) { return format_bytes(encode_marker(kind)); }
 
 std::optional<std::string> rewrite_assembly_template(const AssemblyStatement& statement) {
   const std::vector<AssemblyLine> lines = split_assembly_template(statement.text, statement.syntax);

@@ -15,11 +15,14 @@ namespace heddle::compiler {
 
 struct AssemblyStatement {
   std::string_view text;
-  TemplateSyntax syntax = TemplateSyntax::kGcc;
+  TemplateSyntax syntax;
   std::vector<std::string_view> constraints;  // By operand index.
   bool is_volatile = false;
   bool may_use_avx512 = false;  // In the enclosing function.
 };
+
+// Returns the assembler directive for the marker with the MarkerKind flags `kind`.
+std::string format_marker(int kind);
 
 // Returns the new template, or nothing for a statement without instructions and directives.
 std::optional<std::string> rewrite_assembly_template(const AssemblyStatement& statement);

@@ -5,6 +5,8 @@
 //     kHookPrologue; call __heddle_hook_instruction; kHookEpilogue; marker(kHooked | ...)
 //     an instruction that accesses memory
 //   marker(kEnd)
+//
+// Each function that a plugin has instrumented also contains marker(kFunction).
 #pragma once
 
 // For abi/instruction_hook.S.
@@ -14,6 +16,7 @@
 
 #ifndef __ASSEMBLER__
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 namespace heddle::instrumentation {
@@ -30,7 +33,12 @@ enum MarkerKind : uint8_t {
   kBegin = 16,
   kEnd = 32,
   kFence = 64,  // With kHooked: the next instruction is a memory fence.
+  kFunction = 128,
 };
+
+inline std::string encode_marker(int kind) {
+  return std::string(kMarkerPrefix) + static_cast<char>(kind);
+}
 
 // These skip the red zone, and keep the status flags in ax because translated calls lose them.
 // lea -128(%rsp), %rsp; push %rax; lahf; seto %al

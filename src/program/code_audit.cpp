@@ -71,10 +71,6 @@ class CodeAudit {
   void check_instrumentation(const NamedBinary& binary) {
     if (is_uninstrumented_library(binary)) {
       check_library(binary);
-    } else if (has_instrumentation(binary.file) && !has_function_table(binary.file)) {
-      accept_code("any assembly code or uninstrumented object (rebuild it for a check)", binary);
-    } else if (binary.file.read_section(".symtab").empty()) {
-      accept_code("any uninstrumented object (keep the symbols for a check)", binary);
     } else if (is_binary_allowed(binary)) {
       accept_code("any uninstrumented object", binary);
     } else {
@@ -108,7 +104,7 @@ class CodeAudit {
     const size_t allowed_count = std::erase_if(
         functions, [&](const std::string& name) { return find_pattern(name) != nullptr; });
     if (is_binary_allowed(library) ||
-        (functions.empty() && (allowed_count != 0 || ExemptCode(library.file).has_google_test()))) {
+        (functions.empty() && (allowed_count != 0 || is_google_test_library(library.name)))) {
       return accept_code("all functions", library);
     }
     monitor_code(functions.empty() ? "all functions" : join_functions(functions), library,
@@ -121,8 +117,8 @@ class CodeAudit {
     std::set<std::string> names;
     std::set<std::string> template_names;
     std::set<std::string> matched_patterns;
-    std::multimap<uint64_t, uint64_t> excluded_ranges;
-    for (const UninstrumentedFunction& function : list_uninstrumented_functions(binary.file)) {
+    auto [excluded_ranges, functions] = classify_code(binary.file);
+    for (const UninstrumentedFunction& function : functions) {
       const std::string* pattern = find_pattern(function.name);
       if (pattern == nullptr) pattern = find_pattern(function.source_name);
       if (pattern != nullptr) {
@@ -141,9 +137,6 @@ class CodeAudit {
     // GoogleTest's archives instantiate standard templates too.
     if (names.empty() && !ExemptCode(binary.file).has_google_test()) names = template_names;
     if (names.empty()) return;
-    for (const ElfSymbol& symbol : list_unmonitored_symbols(binary.file)) {
-      excluded_ranges.emplace(symbol.address, symbol.address + symbol.size);
-    }
     monitor_code(join_functions({names.begin(), names.end()}), binary,
                  complement_ranges(excluded_ranges));
   }

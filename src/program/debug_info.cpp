@@ -105,20 +105,6 @@ Frame get_call_site(Dwarf_Die unit, Dwarf_Die call) {
           .line = static_cast<int>(get_number_attribute(call, DW_AT_call_line))};
 }
 
-// Whether `unit` uses a C11 atomic type or has code from the header behind std::atomic.
-bool uses_atomics(Dwarf_Die unit) {
-  const auto is_atomic = [](Dwarf_Die& child) { return dwarf_tag(&child) == DW_TAG_atomic_type; };
-  if (find_child_entry(unit, is_atomic)) return true;
-  Dwarf_Lines* lines = nullptr;
-  size_t line_count = 0;
-  if (dwarf_getsrclines(&unit, &lines, &line_count) != 0) return false;
-  for (size_t index = 0; index < line_count; ++index) {
-    const char* path = dwarf_linesrc(dwarf_onesrcline(lines, index), nullptr, nullptr);
-    if (path != nullptr && std::string_view(path).ends_with("/bits/atomic_base.h")) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 DebugInfo::DebugInfo(const ElfFile& file)
@@ -154,20 +140,6 @@ std::vector<Frame> DebugInfo::find_frames(uint64_t address) {
 std::string DebugInfo::find_source_name(uint64_t address) const {
   const auto unit = find_entry_at(dwarf_.get(), unit_ranges_, address);
   return std::filesystem::path(unit ? get_string_attribute(*unit, DW_AT_name) : "").filename();
-}
-
-std::vector<std::string> DebugInfo::list_uninstrumented_atomic_sources() const {
-  std::vector<std::string> sources;
-  for (const Dwarf_Die& unit : list_units(dwarf_.get())) {
-    const std::string_view producer = get_string_attribute(unit, DW_AT_producer);
-    const bool has_options =
-        producer.starts_with("GNU C") && producer.find(" -") != std::string_view::npos;
-    if (has_options && producer.find("-fsanitize=thread") == std::string_view::npos &&
-        uses_atomics(unit)) {
-      sources.emplace_back(get_string_attribute(unit, DW_AT_name));
-    }
-  }
-  return sources;
 }
 
 }  // namespace heddle

@@ -35,10 +35,6 @@ class DebugInfo {
   // Returns the file name of the compilation unit at `address`, or an empty string.
   std::string find_source_name(uint64_t address) const;
 
-  // Returns the source files that use atomics and that GCC compiled without -fsanitize=thread.
-  // Clang does not record its options.
-  std::vector<std::string> list_uninstrumented_atomic_sources() const;
-
  private:
   const ElfFile& file_;
   std::unique_ptr<Dwarf, int (*)(Dwarf*)> dwarf_;

@@ -39,6 +39,12 @@ std::string_view get_table_string(Elf* elf, size_t section_index, size_t offset)
   return text != nullptr ? text : "";
 }
 
+std::string_view get_section_name(Elf* elf, const GElf_Shdr& header) {
+  size_t name_table_index = 0;
+  elf_getshdrstrndx(elf, &name_table_index);
+  return get_table_string(elf, name_table_index, header.sh_name);
+}
+
 }  // namespace
 
 ElfFile::ElfFile(const std::filesystem::path& path)
@@ -89,6 +95,10 @@ std::string_view ElfFile::get_bytes() const {
   return {data, size};
 }
 
+bool ElfFile::is_position_independent() const {
+  return elf64_getehdr(elf_.get())->e_type == ET_DYN;
+}
+
 std::string_view ElfFile::get_interpreter() const {
   const std::string_view bytes = get_bytes();
   GElf_Phdr header;
@@ -119,17 +129,16 @@ std::vector<CodeSection> ElfFile::list_code_sections() const {
   std::vector<CodeSection> sections;
   visit_sections(elf_.get(), [&](Elf_Scn* section, const GElf_Shdr& header) {
     if ((header.sh_flags & SHF_EXECINSTR) == 0) return;
-    sections.push_back({header.sh_addr, get_section_bytes(section)});
+    sections.push_back(
+        {header.sh_addr, get_section_bytes(section), get_section_name(elf_.get(), header)});
   });
   return sections;
 }
 
 std::string_view ElfFile::read_section(std::string_view name) const {
-  size_t name_table_index = 0;
-  elf_getshdrstrndx(elf_.get(), &name_table_index);
   std::string_view bytes;
   visit_sections(elf_.get(), [&](Elf_Scn* section, const GElf_Shdr& header) {
-    if (get_table_string(elf_.get(), name_table_index, header.sh_name) != name) return;
+    if (get_section_name(elf_.get(), header) != name) return;
     if ((header.sh_flags & SHF_COMPRESSED) != 0) elf_compress(section, 0, 0);
     bytes = get_section_bytes(section);
   });

@@ -23,6 +23,7 @@ struct ElfSymbol {
 struct CodeSection {
   uint64_t address = 0;
   std::string_view bytes;
+  std::string_view name;
 };
 
 struct DynamicEntry {
@@ -40,6 +41,7 @@ class ElfFile {
 
   Elf* get_handle() const { return elf_.get(); }
   std::string_view get_bytes() const;
+  bool is_position_independent() const;
 
   // Returns the dynamic loader's path as a part of get_bytes(), or an empty view.
   std::string_view get_interpreter() const;

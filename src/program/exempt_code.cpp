@@ -6,10 +6,6 @@
 namespace heddle {
 namespace {
 
-bool has_any_prefix(std::string_view name, std::initializer_list<std::string_view> prefixes) {
-  return std::ranges::any_of(prefixes, [&](auto prefix) { return name.starts_with(prefix); });
-}
-
 // Returns a C++ name from its outermost namespace on, or an empty view for another name.
 std::string_view get_qualified_name(std::string_view name) {
   if (!name.starts_with("_Z")) return {};
@@ -28,8 +24,8 @@ bool is_arithmetic_helper(std::string_view name) {
 // The thunks of the compiler, and the code of the start-up files and of libgcc.
 bool is_toolchain_name(std::string_view name) {
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"_PROCEDURE_LINKAGE_TABLE_", "__cpu_indicator_init", "__do_global_dtors_aux",
-       "__pthread_atfork", "__sfp_handle_exceptions", "_init", "_start", "at_quick_exit", "atexit",
+      {"__cpu_indicator_init", "__do_global_dtors_aux", "__pthread_atfork",
+       "__sfp_handle_exceptions", "_init", "_start", "at_quick_exit", "atexit",
        "deregister_tm_clones", "frame_dummy", "get_available_features", "has_cpu_feature",
        "register_tm_clones", "set_cpu_feature"});
   return is_arithmetic_helper(name) || name.starts_with("_ZT") ||
@@ -46,8 +42,14 @@ bool is_google_test_name(std::string_view name) {
 
 }  // namespace
 
+bool is_google_test_library(std::string_view file_name) {
+  return file_name.starts_with("libgtest") || file_name.starts_with("libgmock");
+}
+
 bool is_standard_library_name(std::string_view name) {
-  return has_any_prefix(get_qualified_name(name), {"S", "9__gnu_cxx", "10__cxxabiv1"});
+  name = get_qualified_name(name);
+  return name.starts_with('S') || name.starts_with("9__gnu_cxx") ||
+         name.starts_with("10__cxxabiv1");
 }
 
 ExemptCode::ExemptCode(const ElfFile& binary)

@@ -8,7 +8,9 @@
 
 namespace heddle {
 
-// All names are mangled.
+bool is_google_test_library(std::string_view file_name);
+
+// All names below are mangled.
 bool is_standard_library_name(std::string_view name);
 
 class ExemptCode {

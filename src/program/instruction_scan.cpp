@@ -83,13 +83,11 @@ std::vector<MatchedInstruction> find_unchecked_accesses(std::string_view code) {
 
 std::vector<std::string_view> list_assembly_statements(std::string_view code) {
   using namespace instrumentation;
-  const auto find_marker = [&](MarkerKind kind, size_t offset) {
-    return code.find(std::string(kMarkerPrefix) + static_cast<char>(kind), offset);
-  };
   std::vector<std::string_view> statements;
   size_t end = 0;
-  for (size_t begin = 0; (begin = find_marker(kBegin, end)) != std::string_view::npos;) {
-    end = find_marker(kEnd, begin);
+  for (size_t begin = 0;
+       (begin = code.find(encode_marker(kBegin), end)) != std::string_view::npos;) {
+    end = code.find(encode_marker(kEnd), begin);
     statements.push_back(code.substr(begin, end - begin));
   }
   return statements;

@@ -87,6 +87,14 @@ std::set<std::string> expand_input_paths(const ProgramSource& source) {
   return names;
 }
 
+// The runtime of release 0.1.0 cannot check uninstrumented code, so that of this installation
+// replaces it.
+bool is_runtime_without_monitor(const SharedLibrary& library) {
+  return library.name == kRuntimeLibraryName &&
+         std::ranges::count(ElfFile(library.path).get_symbols(), "__heddle_hook_instruction",
+                            &ElfSymbol::name) == 0;
+}
+
 class ProgramLoader {
  public:
   explicit ProgramLoader(const ProgramSource& source) : source_(source) {}
@@ -144,12 +152,21 @@ class ProgramLoader {
     if (executable.get_interpreter().empty()) {
       reject_program("{} is a shared library; name an executable", get_command_name());
     }
+    // The race detector does not cover the low addresses at which it would be loaded.
+    if (!executable.is_position_independent()) {
+      reject_program("{} is not position-independent; rebuild it without -no-pie and -fno-pie",
+                     get_command_name());
+    }
     LibraryQuery query{path, executable.get_interpreter(), source_.base_directory};
     if (source_.environment.contains(kSearchPathVariable)) {
       query.search_path = source_.environment.at(kSearchPathVariable);
     } else if (const char* inherited = std::getenv(kSearchPathVariable)) {
       query.search_path = inherited;
     }
+    std::vector<SharedLibrary> libraries = list_shared_libraries(query);
+    if (std::ranges::none_of(libraries, is_runtime_without_monitor)) return libraries;
+    const fs::path own_directory = get_executable_path().parent_path().parent_path() / "lib";
+    query.search_path.insert(0, own_directory.string() + (query.search_path.empty() ? "" : ":"));
     return list_shared_libraries(query);
   }
 
@@ -161,12 +178,7 @@ class ProgramLoader {
 
   void add_input_file(const std::string& name) {
     const fs::path path = source_.base_directory / name;
-    const std::string bytes = read_file(path);
-    program_.manifest.input_files.push_back(add_file(name, path, bytes));
-    // The program can load such a file with dlopen.
-    if (bytes.starts_with("\177ELF") && matches_pattern(".so", path.filename().string())) {
-      binaries_.push_back({name, ElfFile(path)});
-    }
+    program_.manifest.input_files.push_back(add_file(name, path, read_file(path)));
   }
 
   const ProgramSource& source_;

@@ -8,16 +8,11 @@
 #include "program/debug_info.h"
 #include "program/exempt_code.h"
 #include "program/instruction_scan.h"
-#include "program/uninstrumented_code.h"
 
 namespace heddle {
 namespace {
 
 constexpr const char* kUnnamedFunction = "{unnamed function}";
-
-bool is_google_test_source(std::string_view name) {
-  return name.starts_with("gtest") || name.starts_with("gmock");
-}
 
 // Decoding restarts at each symbol, so padding or data before a function cannot hide its code.
 std::vector<CodeSection> split_code_at_symbols(const ElfFile& binary) {
@@ -66,19 +61,6 @@ void add_assembly_accesses(const ElfFile& binary, InvisibleSynchronization& matc
   }
 }
 
-// Concurrency Kit's loads and stores are plain moves in inline assembly, so only their names in the
-// debug information reveal them.
-void add_concurrency_kit_accesses(const ElfFile& binary, InvisibleSynchronization& matches) {
-  const std::string_view names = binary.read_section(".debug_str");
-  for (const std::string_view stem : {"ck_pr_md_load_", "ck_pr_md_store_"}) {
-    for (size_t index = names.find(stem); index != std::string_view::npos;
-         index = names.find(stem, index + 1)) {
-      matches.emplace(names.substr(index, names.find('\0', index) - index),
-                      "accesses shared memory in inline assembly");
-    }
-  }
-}
-
 void add_libatomic_calls(const ElfFile& binary, const ElfFile& runtime,
                          InvisibleSynchronization& matches) {
   const std::vector<ElfSymbol>& modelled = runtime.get_symbols();
@@ -91,15 +73,6 @@ void add_libatomic_calls(const ElfFile& binary, const ElfFile& runtime,
   }
 }
 
-// An atomic load or a release store compiles to a plain move, which the instruction scan accepts.
-void add_uninstrumented_sources(const ElfFile& binary, InvisibleSynchronization& matches) {
-  for (const std::string& source : DebugInfo(binary).list_uninstrumented_atomic_sources()) {
-    const std::string name = std::filesystem::path(source).filename();
-    if (is_google_test_source(name)) continue;
-    matches.emplace("{functions of " + name + "}", "uses atomics without instrumentation");
-  }
-}
-
 }  // namespace
 
 InvisibleSynchronization find_invisible_synchronization(const ElfFile& binary,
@@ -108,12 +81,6 @@ InvisibleSynchronization find_invisible_synchronization(const ElfFile& binary,
   add_assembly_accesses(binary, matches);
   add_atomic_instructions(binary, matches);
   add_libatomic_calls(binary, runtime, matches);
-  // A partly instrumented binary without the marks of the compiler plugins is not monitored, so
-  // only its debug information can reveal these.
-  if (has_instrumentation(binary) && !has_function_table(binary)) {
-    add_concurrency_kit_accesses(binary, matches);
-    add_uninstrumented_sources(binary, matches);
-  }
   return matches;
 }
 

@@ -1,11 +1,9 @@
 #include "program/uninstrumented_code.h"
 
 #include <algorithm>
-#include <cstring>
-#include <map>
 #include <optional>
 
-#include "instrumentation/function_table.h"
+#include "instrumentation/markers.h"
 #include "program/debug_info.h"
 #include "program/exempt_code.h"
 #include "program/instruction_scan.h"
@@ -13,46 +11,72 @@
 namespace heddle {
 namespace {
 
-std::vector<uint64_t> read_sorted_function_table(const ElfFile& binary) {
-  const std::string_view bytes = binary.read_section(instrumentation::kFunctionTableSection);
-  std::vector<uint64_t> hashes(bytes.size() / sizeof(uint64_t));
-  bytes.copy(reinterpret_cast<char*>(hashes.data()), hashes.size() * sizeof(uint64_t));
-  std::sort(hashes.begin(), hashes.end());
-  return hashes;
+// A function, or the bytes between two symbols.
+struct CodePart {
+  uint64_t address = 0;
+  std::string_view bytes;
+  std::vector<std::string_view> names;  // Of the symbols at `address`.
+  bool has_declared_size = false;
+};
+
+// Sorted by ascending address, then by descending size.
+std::vector<ElfSymbol> list_symbols_and_labels(const ElfFile& binary) {
+  std::vector<ElfSymbol> symbols = binary.get_symbols();
+  symbols.insert(symbols.end(), binary.get_labels().begin(), binary.get_labels().end());
+  std::stable_sort(symbols.begin(), symbols.end(), [](const auto& left, const auto& right) {
+    return std::pair(left.address, right.size) < std::pair(right.address, left.size);
+  });
+  return symbols;
 }
 
-bool is_in_table(const std::vector<uint64_t>& table, const ElfSymbol& symbol) {
-  return std::ranges::binary_search(table, instrumentation::hash_function_name(symbol.name));
-}
-
-// Returns the symbols and labels outside all instrumented or exempt functions, by address.
-std::map<uint64_t, ElfSymbol> list_unknown_symbols(const ElfFile& binary) {
-  const std::vector<uint64_t> table = read_sorted_function_table(binary);
-  const ExemptCode exempt_code(binary);
-  std::map<uint64_t, ElfSymbol> unknown;
-  std::vector<ElfSymbol> known;
-  for (const auto* symbols : {&binary.get_symbols(), &binary.get_labels()}) {
-    for (const ElfSymbol& symbol : *symbols) {
-      if (exempt_code.may_lack_instrumentation(symbol.name) || is_in_table(table, symbol)) {
-        known.push_back(symbol);
-      } else {
-        unknown.emplace(symbol.address, symbol);
-      }
+// The parts cover `section`. Assembly code often has no .size directive, and then extends to the
+// next symbol.
+std::vector<CodePart> split_section(const CodeSection& section,
+                                    const std::vector<ElfSymbol>& symbols) {
+  std::vector<CodePart> parts;
+  CodePart rest{section.address, section.bytes};
+  const auto split_rest = [&](uint64_t size, bool has_declared_size) {
+    size = std::min(size, rest.bytes.size());
+    parts.push_back(
+        {rest.address, rest.bytes.substr(0, size), std::move(rest.names), has_declared_size});
+    rest = {rest.address + size, rest.bytes.substr(size)};
+  };
+  for (const ElfSymbol& symbol : symbols) {
+    if (!parts.empty() && symbol.address == parts.back().address) {
+      parts.back().names.push_back(symbol.name);
+    } else if (const uint64_t offset = symbol.address - rest.address; offset < rest.bytes.size()) {
+      if (offset != 0) split_rest(offset, false);
+      rest.names.push_back(symbol.name);
+      if (symbol.size != 0) split_rest(symbol.size, true);
     }
   }
-  for (const ElfSymbol& symbol : known) {
-    unknown.erase(unknown.lower_bound(symbol.address),
-                  unknown.lower_bound(std::max(symbol.address, symbol.address + symbol.size)));
-  }
-  return unknown;
+  parts.push_back(std::move(rest));
+  return parts;
 }
 
-// Assembly code often has no .size directive. It then extends to the next function.
-uint64_t get_code_size(const ElfFile& binary, const ElfSymbol& symbol) {
-  if (symbol.size != 0) return symbol.size;
-  const std::vector<ElfSymbol>& symbols = binary.get_symbols();
-  const auto next = std::ranges::upper_bound(symbols, symbol.address, {}, &ElfSymbol::address);
-  return next == symbols.end() ? std::string_view::npos : next->address - symbol.address;
+// Omits the linker's stubs, which have no symbols and read only constant addresses.
+std::vector<CodePart> list_code_parts(const ElfFile& binary) {
+  const std::vector<ElfSymbol> symbols = list_symbols_and_labels(binary);
+  std::vector<CodePart> parts;
+  for (const CodeSection& section : binary.list_code_sections()) {
+    if (section.name.starts_with(".plt") || section.name == ".iplt") continue;
+    for (CodePart& part : split_section(section, symbols)) parts.push_back(std::move(part));
+  }
+  return parts;
+}
+
+// gold and mold fill the space between functions with zeros, which decode as accesses.
+bool may_access_shared_memory(std::string_view code) {
+  code.remove_prefix(std::min(code.find_first_not_of('\0'), code.size()));
+  const size_t padding_offset = code.find_last_not_of('\0') + 1;
+  const std::vector<MatchedInstruction> accesses = find_unchecked_accesses(code);
+  return !accesses.empty() && accesses.front().offset < padding_offset;
+}
+
+UninstrumentedFunction describe_code_part(const CodePart& part, const DebugInfo& debug_info) {
+  const std::string_view name = part.names.empty() ? "{functions without symbols}" : part.names[0];
+  return {demangle_name(name.substr(0, name.find('.'))), debug_info.find_source_name(part.address),
+          part.address, part.address + part.bytes.size(), is_standard_library_name(name)};
 }
 
 }  // namespace
@@ -61,37 +85,31 @@ bool has_instrumentation(const ElfFile& binary) {
   return std::ranges::count(binary.get_imported_names(), "__tsan_init") > 0;
 }
 
-bool has_function_table(const ElfFile& binary) {
-  return !binary.read_section(instrumentation::kFunctionTableSection).empty();
-}
-
-std::vector<ElfSymbol> list_unmonitored_symbols(const ElfFile& binary) {
-  const std::vector<uint64_t> table = read_sorted_function_table(binary);
+CodeClassification classify_code(const ElfFile& binary) {
   const ExemptCode exempt_code(binary);
-  std::vector<ElfSymbol> symbols = binary.get_symbols();
-  std::erase_if(symbols, [&](const ElfSymbol& symbol) {
-    return !is_in_table(table, symbol) && !exempt_code.is_google_test_code(symbol.name);
-  });
-  return symbols;
-}
-
-std::vector<UninstrumentedFunction> list_uninstrumented_functions(const ElfFile& binary) {
-  const std::vector<CodeSection> sections = binary.list_code_sections();
+  const auto is_google_test = [&](auto name) { return exempt_code.is_google_test_code(name); };
+  const auto is_exempt = [&](auto name) { return exempt_code.may_lack_instrumentation(name); };
+  const std::string marker = instrumentation::encode_marker(instrumentation::kFunction);
   std::optional<DebugInfo> debug_info;
-  std::vector<UninstrumentedFunction> functions;
-  for (const auto& [address, symbol] : list_unknown_symbols(binary)) {
-    for (const CodeSection& section : sections) {
-      const uint64_t offset = address - section.address;
-      if (offset >= section.bytes.size()) continue;
-      const std::string_view code = section.bytes.substr(offset, get_code_size(binary, symbol));
-      if (find_unchecked_accesses(code).empty()) continue;
-      if (!debug_info) debug_info.emplace(binary);
-      functions.push_back({demangle_name(symbol.name.substr(0, symbol.name.find('.'))),
-                           debug_info->find_source_name(address), address, address + code.size(),
-                           is_standard_library_name(symbol.name)});
+  CodeClassification result;
+  for (const CodePart& part : list_code_parts(binary)) {
+    const auto exclude_code = [&](std::string_view code) {
+      const uint64_t address = part.address + (code.data() - part.bytes.data());
+      result.unmonitored_ranges.emplace(address, address + code.size());
+    };
+    if (std::ranges::any_of(part.names, is_google_test) ||
+        (part.has_declared_size && part.bytes.find(marker) != std::string_view::npos)) {
+      exclude_code(part.bytes);
+      continue;
     }
+    for (const std::string_view code : list_assembly_statements(part.bytes)) exclude_code(code);
+    if (std::ranges::any_of(part.names, is_exempt) || !may_access_shared_memory(part.bytes)) {
+      continue;
+    }
+    if (!debug_info) debug_info.emplace(binary);
+    result.uninstrumented_functions.push_back(describe_code_part(part, *debug_info));
   }
-  return functions;
+  return result;
 }
 
 std::vector<std::string> list_used_exports(const ElfFile& library,

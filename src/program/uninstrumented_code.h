@@ -2,6 +2,7 @@
 // of them is an ordinary move, so only a run can tell whether threads communicate through it.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <string_view>
@@ -19,18 +20,18 @@ struct UninstrumentedFunction {
   bool is_standard_template = false;
 };
 
+struct CodeClassification {
+  // From begin to end address: the instrumented functions and inline assembly, and GoogleTest.
+  std::multimap<uint64_t, uint64_t> unmonitored_ranges;
+  // The other code that is not exempt and accesses memory other than the stack.
+  std::vector<UninstrumentedFunction> uninstrumented_functions;
+};
+
 // Whether any object file in `binary` was compiled with -fsanitize=thread.
 bool has_instrumentation(const ElfFile& binary);
 
-// Whether `binary` has the list of instrumented functions that the compiler plugins write.
-bool has_function_table(const ElfFile& binary);
-
-// Returns the functions in that list, and those of GoogleTest.
-std::vector<ElfSymbol> list_unmonitored_symbols(const ElfFile& binary);
-
-// Returns the functions of `binary` that are not in that list and that access memory other than the
-// stack, by ascending address.
-std::vector<UninstrumentedFunction> list_uninstrumented_functions(const ElfFile& binary);
+// A function counts as instrumented if it has a symbol and contains the compiler plugins' marker.
+CodeClassification classify_code(const ElfFile& binary);
 
 // Returns the functions and variables of `library` that are among `imported_names`, without
 // exempt code and standard templates.

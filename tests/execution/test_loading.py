@@ -85,9 +85,10 @@ def test_report_names_allowed_functions(client, compiler):
     ]
 
 
-def test_report_says_that_stripped_binary_is_unchecked(client):
-    binary = compile_text(EMPTY_PROGRAM, flags=("-Wl,--strip-all",))
-    assert "keep the symbols" in client.run_command("run", "--", binary, exit_codes=(0,)).stdout
+def test_executable_with_fixed_address(client, tmp_path):
+    (tmp_path / "options").write_text("-no-pie")
+    binary = compile_text(EMPTY_PROGRAM, flags=(f"@{tmp_path}/options",))
+    assert "is not position-independent" in get_load_error(client, "--", binary)
 
 
 @pytest.mark.parametrize("executor", ["auto", "replay"])

@@ -22,6 +22,8 @@ CAUSES_BY_SCENARIO = {
     "first_step_of_main": CONFLICT_CAUSE,
     "preemption": CONFLICT_CAUSE,
     "waiting_loop": "a step that does not end",
+    "waiting_on_stack": "a step that does not end",
+    "ignored_region": CONFLICT_CAUSE,
     "counting_loop": "other steps when its writes are visible",
     "unsupported_instruction": "cannot be checked in a schedule that executes pushfq",
 }
@@ -35,25 +37,34 @@ def build_program(library_name):
         "fixtures/monitored_library.c", flags=flags, output_name=library_name, instrument=False
     )
     link_flags = ["-O1", "-lz", f"-Wl,-rpath,{library.parent}"]
+    if library_name == "stripped.o":
+        link_flags.append("-Wl,--strip-all")
     return compile_program("fixtures/monitored_main.c", library, flags=link_flags)
 
 
-@pytest.fixture(params=["plain.o", "libplain.so"])
-def binary(request):
-    return build_program(request.param)
+@pytest.fixture(params=["plain.o", "stripped.o", "libplain.so"])
+def library_name(request):
+    return request.param
+
+
+@pytest.fixture
+def binary(library_name):
+    return build_program(library_name)
 
 
 def make_entry(binary, scenario, **settings):
     return {"name": scenario, "command": [binary, scenario], "bound": 1} | settings
 
 
-def test_code_without_hidden_communication_is_complete(client, tmp_path, binary):
-    (tmp_path / "rules.txt").write_text("race:store_hash\n")
+def test_code_without_hidden_communication_is_complete(client, tmp_path, binary, library_name):
+    patterns = {"plain.o": "monitored_library.c", "stripped.o": binary.name}
+    pattern = patterns.get(library_name, library_name)
+    (tmp_path / "rules.txt").write_text(f"race:{binary.name}\n")
     entries = [make_entry(binary, scenario) for scenario in OUTCOMES_BY_SCENARIO]
     entries += [
         make_entry(binary, "data_race", name="suppressed", suppressions="rules.txt"),
         make_entry(binary, "preemption", bound=0),
-        make_entry(binary, "queue", allow_uninstrumented=["monitored_library.c", "libplain.so"]),
+        make_entry(binary, "queue", allow_uninstrumented=[pattern]),
     ]
     comparison = compare_executors(client, tmp_path, entries)
     for name in (entry["name"] for entry in entries):
@@ -63,7 +74,8 @@ def test_code_without_hidden_communication_is_complete(client, tmp_path, binary)
         assert outcomes == {OUTCOMES_BY_SCENARIO.get(name, "pass")}, name
 
 
-def test_hidden_communication_is_blocked(client, tmp_path, binary):
+def test_hidden_communication_is_blocked(client, tmp_path, binary, library_name):
+    code_name = "functions without symbols" if library_name == "stripped.o" else "increment_count"
     entries = [make_entry(binary, scenario) for scenario in CAUSES_BY_SCENARIO]
     entries.append(make_entry(binary, "queue", name="no_race_check", race_check=False))
     comparison = compare_executors(client, tmp_path, entries)
@@ -74,7 +86,7 @@ def test_hidden_communication_is_blocked(client, tmp_path, binary):
         assert program["blocked"] == comparison.reference_run.get_program(name)["blocked"]
         (blocked,) = program["blocked"]
         assert CAUSES_BY_SCENARIO.get(name, CONFLICT_CAUSE) in blocked["cause"], name
-        assert "increment_count" in blocked["cause"]
+        assert code_name in blocked["cause"]
 
 
 def test_standard_template_of_uninstrumented_object_is_monitored(client):

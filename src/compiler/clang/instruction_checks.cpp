@@ -132,8 +132,9 @@ void instrument_assembly(llvm::CallBase& call, const llvm::InlineAsm& assembly) 
       call.getFunction()->getFnAttribute("target-features").getValueAsString();
   llvm::SmallVector<llvm::StringRef> constraints;
   llvm::StringRef(assembly.getConstraintString()).split(constraints, ',');
+  const bool is_intel = assembly.getDialect() == llvm::InlineAsm::AD_Intel;
   const AssemblyStatement statement{.text = assembly.getAsmString(),
-                                    .syntax = TemplateSyntax::kLlvm,
+                                    .syntax = {TemplateSyntax::kLlvm, is_intel},
                                     .constraints = {constraints.begin(), constraints.end()},
                                     .is_volatile = assembly.hasSideEffects(),
                                     .may_use_avx512 = features.contains("+avx512f")};

@@ -3,9 +3,11 @@
 #include <llvm/IR/InstIterator.h>
 #include <llvm/Passes/PassBuilder.h>
 #include <llvm/Passes/PassPlugin.h>
+#include <llvm/Support/CommandLine.h>
 
+#include "compiler/clang/access_rewriter.h"
 #include "compiler/clang/instruction_checks.h"
-#include "instrumentation/function_table.h"
+#include "instrumentation/markers.h"
 
 namespace {
 
@@ -13,23 +15,38 @@ struct InstrumentationPass : llvm::PassInfoMixin<InstrumentationPass> {
   static bool isRequired() { return true; }
 
   static llvm::PreservedAnalyses run(llvm::Module& unit, llvm::ModuleAnalysisManager& /*manager*/) {
-    std::vector<std::string_view> names;
+    llvm::Constant* marker = llvm::ConstantDataArray::getString(
+        unit.getContext(), encode_marker(heddle::instrumentation::kFunction), false);
     for (llvm::Function& function : unit) {
       if (function.isDeclarationForLinker()) continue;
-      names.push_back(llvm::GlobalValue::dropLLVMManglingEscape(function.getName()));
+      function.setPrologueData(marker);
       // This attribute would also hide the function's atomic loads and stores from the scheduler.
       function.removeFnAttr(llvm::Attribute::DisableSanitizerInstrumentation);
+      heddle::compiler::rewrite_accesses(function);
       for (llvm::Instruction& instruction : make_early_inc_range(instructions(function))) {
         heddle::compiler::instrument_instruction(instruction);
       }
     }
-    unit.appendModuleInlineAsm(heddle::instrumentation::format_function_table(names));
     return llvm::PreservedAnalyses::none();
   }
 };
 
-// Clang adds the sanitizer passes at the same extension point, after those of plugins.
+void set_llvm_option(llvm::StringRef name, llvm::StringRef value) {
+  llvm::cl::Option* option = llvm::cl::getRegisteredOptions()[name];
+  option->reset();
+  option->addOccurrence(0, name, value);
+}
+
 void register_pass(llvm::PassBuilder& builder) {
+  // The capture analysis would omit members of shared stack objects (LLVM issue 132739).
+  set_llvm_option("capture-tracking-max-uses-to-explore", "0");
+  // Both promotions would execute conditional loads unconditionally, which gives false races.
+  set_llvm_option("disable-licm-promotion", "true");
+  builder.getPassInstrumentationCallbacks()->registerShouldRunOptionalPassCallback(
+      [](llvm::StringRef name, const llvm::Any& /*code*/) {
+        return name != "ArgumentPromotionPass";
+      });
+  // Clang adds the sanitizer passes at the same extension point, after those of plugins.
   builder.registerOptimizerLastEPCallback(
       [](llvm::ModulePassManager& manager, llvm::OptimizationLevel /*level*/) {
         manager.addPass(InstrumentationPass());

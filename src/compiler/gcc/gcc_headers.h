@@ -16,7 +16,6 @@
 #include <ssa.h>
 #include <attribs.h>
 #include <asan.h>
-#include <cgraph.h>
-#include <output.h>
+#include <target.h>
 #include <diagnostic-core.h>
 // clang-format on

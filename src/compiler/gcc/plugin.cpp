@@ -1,7 +1,10 @@
 // A GCC plugin that completes the instrumentation of GCC's ThreadSanitizer pass.
 
+#include <utility>
+
+#include "compiler/assembly_rewriter.h"
 #include "compiler/gcc/statement_checks.h"
-#include "instrumentation/function_table.h"
+#include "instrumentation/markers.h"
 // Must be last.
 #include "compiler/gcc/gcc_headers.h"
 // Needs gcc_headers.h.
@@ -42,15 +45,13 @@ class InstrumentationPass final : public gimple_opt_pass {
   bool is_for_optimized_code_;
 };
 
-void write_function_table(void* /*event_data*/, void* /*user_data*/) {
-  std::vector<std::string_view> names;
-  cgraph_node* node = nullptr;
-  FOR_EACH_FUNCTION(node) {
-    if (TREE_ASM_WRITTEN(node->decl) && sanitize_flags_p(SANITIZE_THREAD, node->decl)) {
-      names.emplace_back(default_strip_name_encoding(node->asm_name()));
-    }
-  }
-  fputs(heddle::instrumentation::format_function_table(names).c_str(), asm_out_file);
+void (*write_target_epilogue)(FILE*) = nullptr;
+
+// The marker follows the function's last instruction, so it never runs.
+void write_marked_epilogue(FILE* output) {
+  write_target_epilogue(output);
+  if (!sanitize_flags_p(SANITIZE_THREAD)) return;
+  fputs(heddle::compiler::format_marker(heddle::instrumentation::kFunction).c_str(), output);
 }
 
 }  // namespace
@@ -70,6 +71,6 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
                                is_optimized ? "tsan" : "tsan0", 0, PASS_POS_INSERT_AFTER};
     register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
   }
-  register_callback(plugin_info->base_name, PLUGIN_FINISH_UNIT, write_function_table, nullptr);
+  write_target_epilogue = std::exchange(targetm.asm_out.function_epilogue, write_marked_epilogue);
   return 0;
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/access/monitored_code.h"
+
 namespace heddle::runtime {
 namespace {
 
@@ -45,8 +47,12 @@ inline void AccessCollector::PageMarks::add_line(uint64_t line, const Line& mark
   const uint64_t write_mask = get_marked_bytes<kCheckedWrite>(marks);
   const uint64_t allocated_mask = get_marked_bytes<kAllocated>(marks);
   const uint64_t freed_mask = get_marked_bytes<kFreed>(marks);
-  input.add_line(line, get_marked_bytes<kInput>(marks));
-  written.add_line(line, get_marked_bytes<kWritten>(marks));
+  // Instrumented code is monitored if it cannot be identified. The accesses that it reports are
+  // left to the race detector.
+  const uint64_t monitor_mask = monitor_marking == MonitorMarking::kExclusive ? kAllBits : 0;
+  input.add_line(line,
+                 get_marked_bytes<kInput>(marks) & ~((read_mask | write_mask) & monitor_mask));
+  written.add_line(line, get_marked_bytes<kWritten>(marks) & ~(write_mask & monitor_mask));
   accessed[0].add_line(line, allocated_mask);
   accessed[1].add_line(line, read_mask & ~write_mask);
   // A free is a write, and an allocation may hide a free of the same segment.

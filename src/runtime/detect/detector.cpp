@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/access/marks.h"
+#include "runtime/access/monitored_code.h"
 #include "runtime/detect/conflict_monitor.h"
 #include "runtime/detect/stack_lifetime.h"
 #include "runtime/guest/state.h"
@@ -32,7 +33,8 @@ void Detector::resume_after_rollback() {
 void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess> accesses,
                            std::span<const WatchedAccess> watched_accesses) {
   for (const WatchedAccess& access : watched_accesses) report_access(accessor, access);
-  if (ignore_depths_[accessor.thread] <= 0) {
+  // An annotation that ignores races does not make the accesses of monitored code switch points.
+  if (ignore_depths_[accessor.thread] <= 0 || monitor_marking != MonitorMarking::kOff) {
     if (monitor_ != nullptr) monitor_->add_monitored_accesses(accessor);
     return filter_accesses(accessor, accesses);
   }

@@ -130,4 +130,34 @@ HEDDLE_EXPORT void* __memset_chk(void* destination, int byte, size_t size, size_
   return __builtin_memset(destination, byte, check_capacity(size, capacity));
 }
 
+HEDDLE_EXPORT void* __mempcpy_chk(void* destination, const void* source, size_t size,
+                                  size_t capacity) {
+  return mempcpy(destination, source, check_capacity(size, capacity));
+}
+
+HEDDLE_EXPORT char* __stpcpy_chk(char* destination, const char* source, size_t capacity) {
+  check_capacity(strlen(source) + 1, capacity);
+  return stpcpy(destination, source);
+}
+
+HEDDLE_EXPORT char* __strcpy_chk(char* destination, const char* source, size_t capacity) {
+  __stpcpy_chk(destination, source, capacity);
+  return destination;
+}
+
+HEDDLE_EXPORT char* __strncpy_chk(char* destination, const char* source, size_t size,
+                                  size_t capacity) {
+  return strncpy(destination, source, check_capacity(size, capacity));
+}
+
+HEDDLE_EXPORT char* __strncat_chk(char* destination, const char* source, size_t limit,
+                                  size_t capacity) {
+  check_capacity(strlen(destination) + strnlen(source, limit) + 1, capacity);
+  return strncat(destination, source, limit);
+}
+
+HEDDLE_EXPORT char* __strcat_chk(char* destination, const char* source, size_t capacity) {
+  return __strncat_chk(destination, source, PTRDIFF_MAX, capacity);
+}
+
 }  // namespace heddle::runtime

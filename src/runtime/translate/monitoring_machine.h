@@ -13,7 +13,7 @@ class MonitoringMachine final : public NativeMachine {
 
   // Of the last segment. The reference and the masks stay valid.
   const std::vector<PageAccess>& get_monitored_accesses() const { return monitored_accesses_; }
-  // Whether the last segment hung after monitored code read memory outside the thread's stack.
+  // Whether the last segment hung after monitored code read memory.
   bool has_hung_after_monitored_read() const { return has_hung_after_monitored_read_; }
 
  private:

@@ -1,0 +1,147 @@
+#include "compiler/clang/access_rewriter.h"
+
+#include <llvm/IR/IRBuilder.h>
+#include <llvm/IR/InstIterator.h>
+#include <llvm/Transforms/Utils/BasicBlockUtils.h>
+
+namespace heddle::compiler {
+namespace {
+
+using Update = llvm::AtomicRMWInst;
+
+llvm::LoadInst* create_atomic_load(llvm::IRBuilder<>& builder, llvm::Type* type,
+                                   llvm::Value* pointer, llvm::Align alignment,
+                                   llvm::AtomicOrdering ordering) {
+  llvm::LoadInst* load = builder.CreateAlignedLoad(type, pointer, alignment);
+  load->setAtomic(ordering);
+  return load;
+}
+
+// For an operation that the macros of heddle_builtins.h do not cover: one on an _Atomic type in
+// C++, or in a file of the option -include.
+void add_spurious_failure(llvm::AtomicCmpXchgInst& exchange) {
+  llvm::IRBuilder<> builder(&exchange);
+  llvm::CallInst* fails = builder.CreateCall(
+      exchange.getModule()->getOrInsertFunction("__heddle_fails_spuriously", builder.getInt32Ty()));
+  llvm::Instruction* failure_branch = nullptr;
+  llvm::Instruction* exchange_branch = nullptr;
+  llvm::SplitBlockAndInsertIfThenElse(builder.CreateIsNotNull(fails), &exchange, &failure_branch,
+                                      &exchange_branch);
+  llvm::PHINode* result = llvm::PHINode::Create(exchange.getType(), 2, "", &exchange);
+  exchange.replaceAllUsesWith(result);
+  exchange.moveBefore(exchange_branch);
+  exchange.setWeak(false);
+  result->addIncoming(&exchange, exchange.getParent());
+
+  builder.SetInsertPoint(failure_branch);
+  llvm::Value* value = create_atomic_load(builder, exchange.getCompareOperand()->getType(),
+                                          exchange.getPointerOperand(), exchange.getAlign(),
+                                          exchange.getFailureOrdering());
+  result->addIncoming(
+      builder.CreateInsertValue(llvm::Constant::getNullValue(exchange.getType()), value, 0),
+      failure_branch->getParent());
+}
+
+// The sanitizer interface has no function for these operations.
+bool needs_exchange_loop(const Update& update) {
+  static constexpr Update::BinOp kOperations[] = {Update::Max,  Update::Min,  Update::UMax,
+                                                  Update::UMin, Update::FAdd, Update::FSub};
+  return llvm::is_contained(kOperations, update.getOperation());
+}
+
+llvm::Value* create_updated_value(llvm::IRBuilder<>& builder, Update& update, llvm::Value* value) {
+  llvm::Value* operand = update.getValOperand();
+  const Update::BinOp operation = update.getOperation();
+  if (operation == Update::FAdd) return builder.CreateFAdd(value, operand);
+  if (operation == Update::FSub) return builder.CreateFSub(value, operand);
+  llvm::Value* is_greater = operation == Update::Max || operation == Update::Min
+                                ? builder.CreateICmpSGT(value, operand)
+                                : builder.CreateICmpUGT(value, operand);
+  return operation == Update::Max || operation == Update::UMax
+             ? builder.CreateSelect(is_greater, value, operand)
+             : builder.CreateSelect(is_greater, operand, value);
+}
+
+void expand_to_exchange_loop(Update& update) {
+  llvm::IRBuilder<> builder(&update);
+  llvm::Type* word_type = builder.getIntNTy(update.getType()->getPrimitiveSizeInBits());
+  llvm::Value* pointer = builder.CreatePointerCast(
+      update.getPointerOperand(), word_type->getPointerTo(update.getPointerAddressSpace()));
+  llvm::LoadInst* initial_word = create_atomic_load(builder, word_type, pointer, update.getAlign(),
+                                                    llvm::AtomicOrdering::Monotonic);
+  llvm::BasicBlock* loop_block = update.getParent()->splitBasicBlock(&update);
+  llvm::BasicBlock* exit_block = loop_block->splitBasicBlock(&update);
+  loop_block->getTerminator()->eraseFromParent();
+
+  builder.SetInsertPoint(loop_block);
+  llvm::PHINode* expected = builder.CreatePHI(word_type, 2);
+  llvm::Value* old_value = builder.CreateBitCast(expected, update.getType());
+  llvm::Value* desired =
+      builder.CreateBitCast(create_updated_value(builder, update, old_value), word_type);
+  llvm::Value* result =
+      builder.CreateAtomicCmpXchg(pointer, expected, desired, update.getAlign(),
+                                  update.getOrdering(), llvm::AtomicOrdering::Monotonic);
+  expected->addIncoming(initial_word, initial_word->getParent());
+  expected->addIncoming(builder.CreateExtractValue(result, 0), loop_block);
+  builder.CreateCondBr(builder.CreateExtractValue(result, 1), exit_block, loop_block);
+  update.replaceAllUsesWith(old_value);
+  update.eraseFromParent();
+}
+
+// Returns `value` if it is a load that only `user` uses and that can move down to it, else null.
+llvm::LoadInst* find_movable_load(llvm::Value* value, llvm::Instruction& user) {
+  auto* load = llvm::dyn_cast<llvm::LoadInst>(value);
+  if (load == nullptr || !load->isSimple() || !load->hasOneUse() ||
+      load->getParent() != user.getParent()) {
+    return nullptr;
+  }
+  const auto may_write = [](const llvm::Instruction& other) { return other.mayWriteToMemory(); };
+  return std::any_of(load->getIterator(), user.getIterator(), may_write) ? nullptr : load;
+}
+
+// InstCombine loads both variables of `condition ? first : second`, even for ThreadSanitizer.
+void remove_speculative_load(llvm::SelectInst& selection) {
+  llvm::LoadInst* first = find_movable_load(selection.getTrueValue(), selection);
+  llvm::LoadInst* second = find_movable_load(selection.getFalseValue(), selection);
+  if (first == nullptr || second == nullptr || selection.getCondition()->getType()->isVectorTy() ||
+      first->getPointerOperandType() != second->getPointerOperandType()) {
+    return;
+  }
+  llvm::IRBuilder<> builder(&selection);
+  // An undefined condition must still select a valid address.
+  llvm::Value* pointer =
+      builder.CreateSelect(builder.CreateFreeze(selection.getCondition()),
+                           first->getPointerOperand(), second->getPointerOperand());
+  selection.replaceAllUsesWith(builder.CreateAlignedLoad(
+      selection.getType(), pointer, std::min(first->getAlign(), second->getAlign())));
+  selection.eraseFromParent();
+  first->eraseFromParent();
+  second->eraseFromParent();
+}
+
+}  // namespace
+
+void rewrite_accesses(llvm::Function& function) {
+  // The rewrites split basic blocks, which invalidates an instruction iterator.
+  std::vector<llvm::Instruction*> candidates;
+  for (llvm::Instruction& instruction : instructions(function)) {
+    if (instruction.isAtomic() || llvm::isa<llvm::SelectInst>(instruction)) {
+      candidates.push_back(&instruction);
+    }
+  }
+  for (llvm::Instruction* instruction : candidates) {
+    if (auto* selection = llvm::dyn_cast<llvm::SelectInst>(instruction)) {
+      remove_speculative_load(*selection);
+      continue;
+    }
+    // The pass omits a read that a write of the same address follows with no call in between, even
+    // if an atomic operation orders only the write. This call generates no code.
+    llvm::IRBuilder<>(instruction).CreateIntrinsic(llvm::Intrinsic::donothing, {}, {});
+    auto* exchange = llvm::dyn_cast<llvm::AtomicCmpXchgInst>(instruction);
+    if (exchange != nullptr && exchange->isWeak()) add_spurious_failure(*exchange);
+    auto* update = llvm::dyn_cast<Update>(instruction);
+    if (update != nullptr && needs_exchange_loop(*update)) expand_to_exchange_loop(*update);
+  }
+}
+
+}  // namespace heddle::compiler
