@@ -45,3 +45,10 @@ Eight simultaneous runs on one directory sometimes stalled for 10 s. We suspecte
 storage node: two runs that added the same block in one group commit made it read the block before it was written and
 declare its store damaged. On a cluster, that verdict discarded the store, and all replicas could have reached it together. The
 commit was fixed, and a damaged store is now salvaged instead of discarded.
+
+## A paused server
+
+The client's 10 s timeout also served to detect a dead server, so a pause of 12 s cancelled the run. A long timeout alone would
+have retried real errors, such as a full disk, for just as long. A dead local server refuses at once, so `LocalTransport`
+repeats only the requests that fail slowly, and Unix sockets have no keepalive. With SIGSTOP for 25 s to the server, the command
+or both, the run completes. After SIGKILL to the server, the command exits with 4 in 19 s.

@@ -56,6 +56,24 @@ Together with the new rule for [polling loops](spin-loops.md), these left `examp
 schedule counts and cost: 440 to 455 CPU seconds against 447 to 457, in three alternating runs on 32 cores.
 A counter program without work took 7.1 to 10.4 s against 5.9 to 9.2 s; the host was too noisy to tell.
 
+## Ten programs in the style of applications
+
+The first ten models of public bug reports are minimal C. Ten more were written from the manual alone, with
+containers, smart pointers, coroutines, log files and computation, each with a buggy and a fixed variant,
+spread over both compilers and `-O0` to `-O3`. Eight got the right verdicts; one of those needs bound 3.
+The faults were in the code around the atomics, so 32 probes of other libc calls followed.
+
+| Result | Cause | Remedy |
+|---|---|---|
+| Missed bug | A cache is keyed by an object's address. One thread frees the object, and another allocates its successor ([report](https://github.com/oven-sh/bun/pull/40101)). | None; see reuse across threads below. It is the one program that is not kept as a test. |
+| Wrong location | Debian has `gthr-default.h` outside `/usr/include/c++`, so every `std::mutex` step was located there, and all such deadlocks formed one bug. The test of deadlock traces was in C. | It is a system header, and so is `stdlib.h`. Locations are part of a record, so runs of the first release keep theirs; resuming one was checked with that release's build. |
+| False crash | `realpath` resolved `/tmp` to the worker's directory, which was under `/tmp` again. | The links look like directories. `getcwd`, which was a constant, is translated too. |
+| False assertion | `prctl(PR_SET_NAME)` was ignored. | It shares the name of `pthread_setname_np`. |
+| Refusal | `syslog` was "not supported: socket", with no hint at the caller. `getcpu` was "system call 309". | Both are modelled, and a refusal has its source line. |
+| Refusal | `getpwuid`, `membarrier`, `shm_open` | Kept. A null result of `getpwuid` would give false crashes, and an ignored `membarrier` false races. |
+| False crash | `std::locale("C.UTF-8")` needs files under `/usr`. | None. A refusal would also stop the programs that tolerate a missing locale. |
+| Slow | A barrier that spins 2,048 times before it yields: 6,543 schedules in 19 CPU seconds. | The kept test spins once. |
+
 ## Left as limits
 
 - **An ordered stale access after reuse** cannot be told from a valid one without the pointer's provenance.

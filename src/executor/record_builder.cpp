@@ -51,7 +51,7 @@ std::optional<std::string> make_premature_free_key(const control::RawFinding& ra
 // them.
 void restore_version_1_frames(std::vector<Frame>& frames) {
   for (Frame& frame : frames) {
-    if (frame.file.find(kTargetHeaderDirectory) != std::string::npos) frame.is_system = false;
+    if (is_system_header_since_version_2(frame.file)) frame.is_system = false;
   }
 }
 

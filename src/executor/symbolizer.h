@@ -14,8 +14,9 @@
 
 namespace heddle {
 
-// A part of the path of libstdc++'s headers for one target, which hold the calls of std::mutex.
-inline constexpr const char* kTargetHeaderDirectory = "/include/x86_64-linux-gnu/c++/";
+// Whether `path` is a system header that records of protocol version 1 took for the program's: one
+// of libstdc++'s for the target, which hold the calls of std::mutex, or the one that defines atoi.
+bool is_system_header_since_version_2(const std::string& path);
 
 // Not thread-safe. Opens each file on first use.
 class Symbolizer {

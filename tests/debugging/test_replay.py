@@ -53,6 +53,13 @@ def test_deadlock_on_a_standard_mutex_has_the_line_of_the_caller(compiler):
     assert "relock.cpp:3" in trace
 
 
+def test_crash_in_an_inline_function_of_libc_has_the_line_of_the_caller():
+    text = "#include <stdlib.h>\nint main(int count, char** words) { return atoi(words[count]); }"
+    binary = compile_text(text, flags=["-O2"])
+    trace = run_heddle("replay", "--prefix", "root", "--", binary, exit_codes=(1,)).stdout
+    assert "crash at program.c:2" in trace
+
+
 def test_race_has_both_stacks():
     (finding,) = json.loads(replay_scenario("race", "root", 1, "--format", "json"))["findings"]
     read, write = finding["sites"]
