@@ -76,6 +76,9 @@ omits the bytes that instrumentation reported in the same segment: the race dete
 binary is a special case any more, and the checks of debug information are deleted. The price is the time of monitoring, and a
 blocked schedule instead of a reported hang for a step that never ends.
 
+Of 82 test programs (C++, libraries, public reports and races) built with the GCC wrappers of 0.1.0, 81 get their expected verdict.
+The other needs races inside libstdc++'s out-of-line functions, which only the new wrappers' options expose.
+
 ## Monitoring instead of refusal
 
 Refusing all such code also refused a test that only calls `crc32`, and the allow list then checked nothing.

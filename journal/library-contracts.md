@@ -55,6 +55,9 @@ accesses: both sanitizer passes run after optimizations that add loads.
 | False race | LLVM loads both variables of `c ? a : b`, and speculates in loop and argument promotion. | One load of the selected address; both promotions are off. |
 | Refusal | `{AT&T\|Intel}` with `-masm=intel`; an access after any `.byte`; Clang's atomic minimum, maximum and floating-point addition | Modelled |
 
+With these options, the 12 programs of `examples/bench.toml`, started directly, take 0.83 to 1.05 times their earlier CPU time
+(best of three alternating runs, 2 shared cores).
+
 Read, and then tested: the monitor skipped the regions of `AnnotateIgnoreReadsBegin`.
 
 Wrong guesses, all of which behaved correctly: `-fhoist-adjacent-loads`, bit-field comparisons, `-Og`, `asm goto`, flag outputs,
