@@ -55,7 +55,6 @@ The JSON listing built a document per record, and now writes text.
 | The fingerprint has only the low half of a stored 16-byte value | Stored fingerprints must stay valid. It can only hide a divergence. |
 | The dashboard does not compare a replay with the stored fingerprint | `heddle replay` does. |
 | The transport and the coordinator each check a protocol version | Released workers send both. |
-| `count_children` and `MetadataStore::revoke_lease` have callers only in tests | Each is a few lines. The second lets the store's test end a lease without waiting. |
 
 ## `src/runtime` and `src/instrumentation`
 

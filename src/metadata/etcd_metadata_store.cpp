@@ -62,12 +62,6 @@ std::string encode_transaction(const MetadataTransaction& transaction) {
   return request.SerializeAsString();
 }
 
-std::string encode_lease_request(MetadataLeaseId lease_id) {
-  etcd::LeaseRequest request;
-  request.set_id(lease_id);
-  return request.SerializeAsString();
-}
-
 }  // namespace
 
 // With the header "hasleader", a member that loses its quorum fails calls and ends watches.
@@ -164,18 +158,14 @@ void EtcdMetadataStore::grant_lease(int64_t ttl_ms, Callback<MetadataLeaseId> on
 
 // LeaseKeepAlive is a stream, but with one message each way it is a unary call on the wire.
 void EtcdMetadataStore::renew_lease(MetadataLeaseId lease_id, Callback<> on_done) {
+  etcd::LeaseRequest request;
+  request.set_id(lease_id);
   send_call<etcd::LeaseResponse>(
-      {"/etcdserverpb.Lease/LeaseKeepAlive", encode_lease_request(lease_id), member_names_.size()},
+      {"/etcdserverpb.Lease/LeaseKeepAlive", request.SerializeAsString(), member_names_.size()},
       std::move(on_done), [lease_id](const auto& response) -> Result<> {
         if (response.ttl() > 0) return std::monostate();
         return Error(ErrorCode::kNotFound, "etcd lease " + std::to_string(lease_id) + " has ended");
       });
-}
-
-void EtcdMetadataStore::revoke_lease(MetadataLeaseId lease_id, Callback<> on_done) {
-  send_call<etcd::LeaseResponse>(
-      {"/etcdserverpb.Lease/LeaseRevoke", encode_lease_request(lease_id), member_names_.size()},
-      std::move(on_done), [](const auto&) { return std::monostate(); });
 }
 
 void EtcdMetadataStore::watch_prefix(const std::string& prefix, UpdateHandler on_update) {

@@ -16,7 +16,6 @@ class EtcdMetadataStore final : public MetadataStore {
                           Callback<MetadataCommit> on_done) override;
   void grant_lease(int64_t ttl_ms, Callback<MetadataLeaseId> on_done) override;
   void renew_lease(MetadataLeaseId lease_id, Callback<> on_done) override;
-  void revoke_lease(MetadataLeaseId lease_id, Callback<> on_done) override;
   void watch_prefix(const std::string& prefix, UpdateHandler on_update) override;
 
  private:

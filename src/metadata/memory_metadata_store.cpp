@@ -62,13 +62,12 @@ void MetadataDatabase::renew_lease(MetadataLeaseId lease_id) {
   Lease& lease = get_lease(lease_id);
   loop_.post_task(lease.ttl_ms, [this, lease_id, renewal_count = ++lease.renewal_count] {
     if (leases_.contains(lease_id) && leases_.at(lease_id).renewal_count == renewal_count) {
-      revoke_lease(lease_id);
+      expire_lease(lease_id);
     }
   });
 }
 
-void MetadataDatabase::revoke_lease(MetadataLeaseId lease_id) {
-  get_lease(lease_id);
+void MetadataDatabase::expire_lease(MetadataLeaseId lease_id) {
   leases_.erase(lease_id);
   MetadataTransaction deletion;
   for (const auto& [key, entry] : contents_.entries) {
@@ -145,13 +144,6 @@ void MemoryMetadataStore::grant_lease(int64_t ttl_ms, Callback<MetadataLeaseId> 
 void MemoryMetadataStore::renew_lease(MetadataLeaseId lease_id, Callback<> on_done) {
   run_operation(std::move(on_done), [&] {
     database_.renew_lease(lease_id);
-    return std::monostate();
-  });
-}
-
-void MemoryMetadataStore::revoke_lease(MetadataLeaseId lease_id, Callback<> on_done) {
-  run_operation(std::move(on_done), [&] {
-    database_.revoke_lease(lease_id);
     return std::monostate();
   });
 }

@@ -31,7 +31,6 @@ class MetadataDatabase {
   MetadataCommit commit_transaction(const MetadataTransaction& transaction);
   MetadataLeaseId grant_lease(int64_t ttl_ms);
   void renew_lease(MetadataLeaseId lease_id);
-  void revoke_lease(MetadataLeaseId lease_id);
   // `on_update` must not call back into this object.
   void watch_prefix(const std::string& prefix, MetadataStore::UpdateHandler on_update);
 
@@ -42,6 +41,7 @@ class MetadataDatabase {
   };
 
   Lease& get_lease(MetadataLeaseId lease_id);
+  void expire_lease(MetadataLeaseId lease_id);
   bool changes_durable_key(const MetadataUpdate& update) const;
   void notify_watches(const MetadataUpdate& update) const;
 
@@ -64,7 +64,6 @@ class MemoryMetadataStore final : public MetadataStore {
                           Callback<MetadataCommit> on_done) override;
   void grant_lease(int64_t ttl_ms, Callback<MetadataLeaseId> on_done) override;
   void renew_lease(MetadataLeaseId lease_id, Callback<> on_done) override;
-  void revoke_lease(MetadataLeaseId lease_id, Callback<> on_done) override;
   void watch_prefix(const std::string& prefix, UpdateHandler on_update) override;
 
  private:

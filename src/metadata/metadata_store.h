@@ -68,9 +68,8 @@ class MetadataStore {
 
   // etcd rounds `ttl_ms` up to whole seconds, and to at least 2.
   virtual void grant_lease(int64_t ttl_ms, Callback<MetadataLeaseId> on_done) = 0;
-  // Both fail with kNotFound if the lease has ended.
+  // Fails with kNotFound if the lease has ended.
   virtual void renew_lease(MetadataLeaseId lease_id, Callback<> on_done) = 0;
-  virtual void revoke_lease(MetadataLeaseId lease_id, Callback<> on_done) = 0;
 
   // Calls `on_update` with a snapshot of `prefix` and then with each change, in revision order, for
   // the lifetime of this object. After a lost connection or a compaction it sends a new snapshot.

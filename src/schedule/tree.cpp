@@ -4,14 +4,6 @@
 
 namespace heddle {
 
-uint64_t count_children(std::span<const SwitchPointSpan> spans, ChildFilter filter) {
-  uint64_t count = 0;
-  for (const SwitchPointSpan& span : spans) {
-    if (filter.accepts_span(span)) count += uint64_t{span.step_count} * span.alternatives.size();
-  }
-  return count;
-}
-
 ChildCursor::ChildCursor(std::span<const SwitchPointSpan> spans, ChildFilter filter)
     : spans_(filter.empty() ? spans.first(0) : spans), filter_(filter) {
   enter_span();

@@ -51,8 +51,6 @@ struct TreeLimits {
   void visit_fields(auto& visit) { visit(bound, max_switches); }
 };
 
-uint64_t count_children(std::span<const SwitchPointSpan> spans, ChildFilter filter);
-
 // Enumerates children in key order. The storage of `spans` must outlive the cursor.
 class ChildCursor {
  public:

@@ -30,9 +30,6 @@ class RemoteMetadataStore final : public MetadataStore {
   void renew_lease(MetadataLeaseId lease_id, Callback<> on_done) override {
     send_operation(&MetadataDatabase::renew_lease, lease_id, std::move(on_done));
   }
-  void revoke_lease(MetadataLeaseId lease_id, Callback<> on_done) override {
-    send_operation(&MetadataDatabase::revoke_lease, lease_id, std::move(on_done));
-  }
 
   // Updates arrive in order. The first one that a partition drops ends the stream, and a new stream
   // starts with a snapshot.

@@ -169,7 +169,10 @@ Execution SyntheticExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
   Prefix prefix;
   while (prefix.size() < depth) {
     const Record parent = compute_synthetic_record(program_, prefix);
-    const uint64_t child_count = count_children(parent.switch_points, kAllChildren);
+    uint64_t child_count = 0;
+    for (const SwitchPointSpan& span : parent.switch_points) {
+      child_count += uint64_t{span.step_count} * span.alternatives.size();
+    }
     if (child_count == 0) break;
     ChildCursor cursor(parent.switch_points, kAllChildren);
     seed = mix_hash(seed, depth);

@@ -88,13 +88,16 @@ void check_transactions(StoreDriver& driver) {
   driver.expect_watched_values({{"a/1", "z"}});
 }
 
-void check_leases(StoreDriver& driver) {
+MetadataLeaseId check_live_lease(StoreDriver& driver) {
   const auto lease_id = driver.call_store<MetadataLeaseId>(&MetadataStore::grant_lease, 600'000);
-  const MetadataTransaction leased_put{.puts = {{"a/1", "leased", lease_id}}};
-  driver.commit_transaction(leased_put);
+  driver.commit_transaction({.puts = {{"a/1", "leased", lease_id}}});
   driver.call_store(&MetadataStore::renew_lease, lease_id);
   driver.expect_watched_values({{"a/1", "leased"}});
-  driver.call_store(&MetadataStore::revoke_lease, lease_id);
+  return lease_id;
+}
+
+// The key "a/1" must have been written with `lease_id`.
+void check_ended_lease(StoreDriver& driver, MetadataLeaseId lease_id) {
   driver.expect_watched_values({});
   const auto expect_not_found = [](auto operation) {
     try {
@@ -105,7 +108,7 @@ void check_leases(StoreDriver& driver) {
     }
   };
   expect_not_found([&] { driver.call_store(&MetadataStore::renew_lease, lease_id); });
-  expect_not_found([&] { driver.commit_transaction(leased_put); });
+  expect_not_found([&] { driver.commit_transaction({.puts = {{"a/1", "leased", lease_id}}}); });
 }
 
 TEST(MemoryMetadataStore, FollowsTheContract) {
@@ -114,7 +117,10 @@ TEST(MemoryMetadataStore, FollowsTheContract) {
   MemoryMetadataStore store(loop, database);
   StoreDriver driver{loop, store};
   check_transactions(driver);
-  check_leases(driver);
+  check_live_lease(driver);
+  const MetadataLeaseId short_lease_id = database.grant_lease(10);
+  database.commit_transaction({.puts = {{"a/1", "leased", short_lease_id}}});
+  check_ended_lease(driver, short_lease_id);
   database.commit_transaction(
       {.puts = {{"a/1", "expires", database.grant_lease(10)}, {"a/2", "y"}}});
   driver.expect_watched_values({{"a/2", "y"}});
@@ -165,6 +171,16 @@ class EtcdTest : public testing::Test {
     wait_for_process(process_id);
   }
 
+  // For the methods whose request has only an integer in field 1, as LeaseRequest does.
+  void send_integer_request(const char* path, int64_t value) {
+    etcd::LeaseRequest request;
+    request.set_id(value);
+    GrpcClient client(loop_, members_, identity_, {});
+    await_result<std::string>(loop_, [&](auto on_done) {
+      client.send_request("etcd-0", path, request.SerializeAsString(), 120'000, on_done);
+    });
+  }
+
   TemporaryDirectory directory_;
   ClusterConfig config_;
   NodeAddresses members_;
@@ -179,7 +195,9 @@ TEST_F(EtcdTest, FollowsTheContract) {
   StoreDriver driver{loop_, store};
   driver.put_value("ready", "");
   check_transactions(driver);
-  check_leases(driver);
+  const MetadataLeaseId lease_id = check_live_lease(driver);
+  send_integer_request("/etcdserverpb.Lease/LeaseRevoke", lease_id);
+  check_ended_lease(driver, lease_id);
 }
 
 TEST_F(EtcdTest, WatchRecoversFromCompaction) {
@@ -193,13 +211,7 @@ TEST_F(EtcdTest, WatchRecoversFromCompaction) {
   // The snapshot is read now, but the stream starts only when watcher_loop runs again.
   watcher.start_watch();
   for (int index = 0; index < 5; ++index) writer.put_value("a/1", std::to_string(index));
-  etcd::LeaseRequest compaction;  // It has the layout of a CompactionRequest.
-  compaction.set_id(writer.put_value("b", ""));
-  GrpcClient client(loop_, members_, identity_, {});
-  await_result<std::string>(loop_, [&](auto on_done) {
-    client.send_request("etcd-0", "/etcdserverpb.KV/Compact", compaction.SerializeAsString(),
-                        120'000, on_done);
-  });
+  send_integer_request("/etcdserverpb.KV/Compact", writer.put_value("b", ""));
   watcher.expect_watched_values({{"a/1", "4"}});
 }
 

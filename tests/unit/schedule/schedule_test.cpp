@@ -100,7 +100,7 @@ TEST(ChildCursorTest, EnumeratesFilteredChildrenInKeyOrder) {
   EXPECT_EQ(format_prefix(list_children({kSpans, {true, true}})),
             "6:0,6:255,5:0,5:255,2:2,1:1,1:2,0:1,0:2");
   EXPECT_EQ(format_prefix(list_children({kSpans, {true, false}})), "2:2");
-  EXPECT_EQ(count_children(kSpans, {false, true}), 8U);
+  EXPECT_EQ(list_children({kSpans, {false, true}}).size(), 8U);
 }
 
 TEST(ChildCursorTest, SeeksToTheLowerBoundOfAnyKey) {
