@@ -25,6 +25,7 @@ struct Arguments {
   SuiteOptions suite_options;
   std::optional<uint32_t> job_count;
   SampleSpec sample;
+  uint64_t user_seed = 0;  // It determines sample.first_seed.
   bool is_detached = false;
   bool is_quiet = false;
 

@@ -239,7 +239,7 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     add_integer_option(sample, "--depth", 1, 100, "Ordering constraints that a bug may need",
                        arguments_.sample.depth);
     add_integer_option(sample, "--seed", 0, UINT64_MAX, "Selects the random schedules",
-                       arguments_.sample.seed);
+                       arguments_.user_seed);
     for (CLI::App* app : {&run, &sample}) {
       add_target_options(*app, true);
       add_detach_options(*app);

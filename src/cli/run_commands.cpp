@@ -8,6 +8,7 @@
 #include "cli/interrupt_handler.h"
 #include "cli/progress_display.h"
 #include "executor/factory.h"
+#include "run/sample_seed.h"
 
 namespace heddle {
 namespace {
@@ -81,7 +82,9 @@ ExitCode execute_run(const Arguments& arguments) {
 }
 
 ExitCode execute_sample(const Arguments& arguments) {
-  return submit_programs(arguments, arguments.sample);
+  SampleSpec sample = arguments.sample;
+  sample.first_seed = convert_to_first_seed(arguments.user_seed);
+  return submit_programs(arguments, sample);
 }
 
 ExitCode execute_resume(const Arguments& arguments) {

@@ -54,9 +54,7 @@ ProgramState::ProgramState(const RunInfo& run, uint32_t program_index, const Run
   const size_t partition_count = coordinator_count <= 1 ? 1 : 2 * coordinator_count;
   if (sample_) {
     assignment_.set_sample_depth(sample_->depth);
-    // Workers add the schedule's number, so adjacent seeds must start far apart.
-    constexpr uint64_t kSeedMultiplier = 0x9e37'79b9'7f4a'7c15;
-    assignment_.set_sample_seed(sample_->seed * kSeedMultiplier);
+    assignment_.set_sample_seed(sample_->first_seed);
     partition_keys_ = make_sample_partition_keys(partition_count, sample_->sample_count);
   } else {
     partition_keys_ = make_partition_keys(partition_count);

@@ -7,6 +7,7 @@
 
 #include "base/duration.h"
 #include "base/text.h"
+#include "run/sample_seed.h"
 #include "schedule/outcome.h"
 
 namespace heddle {
@@ -139,7 +140,7 @@ std::vector<std::string> list_run_notes(const RunReport& report, const ReportOpt
   std::vector<std::string> notes;
   if (const auto& sample = run.options.sample) {
     notes.push_back(fmt::format("Random samples (depth {}, seed {}) do not count as coverage.",
-                                sample->depth, sample->seed));
+                                sample->depth, convert_to_user_seed(sample->first_seed)));
   }
   const std::string_view stop_reason = get_stop_reason_name(run);
   if (!stop_reason.empty()) notes.push_back(fmt::format("Stop reason: {}.", stop_reason));

@@ -2,6 +2,7 @@
 
 #include "base/json.h"
 #include "report/description.h"
+#include "run/sample_seed.h"
 #include "schedule/outcome.h"
 
 namespace heddle {
@@ -120,8 +121,9 @@ Json build_report_json(const RunReport& report) {
   }
   Json sample_json;
   if (const auto& sample = run.options.sample) {
-    sample_json = {
-        {"count", sample->sample_count}, {"depth", sample->depth}, {"seed", sample->seed}};
+    sample_json = {{"count", sample->sample_count},
+                   {"depth", sample->depth},
+                   {"seed", convert_to_user_seed(sample->first_seed)}};
   }
   const std::string_view stop_reason = get_stop_reason_name(run);
   return {{"format_version", kReportFormatVersion},

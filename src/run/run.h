@@ -21,10 +21,10 @@ inline constexpr uint32_t kMaxRunPriority = 1'000;
 struct SampleSpec {
   uint32_t sample_count = 10'000;  // Per program.
   uint32_t depth = 5;
-  uint64_t seed = 0;
+  uint64_t first_seed = 0;  // Of sample 0. sample_seed.h converts it from and to --seed.
 
   bool operator==(const SampleSpec&) const = default;
-  void visit_fields(auto& visit) { visit(sample_count, depth, seed); }
+  void visit_fields(auto& visit) { visit(sample_count, depth, first_seed); }
 };
 
 struct ProgramSpec {

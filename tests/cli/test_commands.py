@@ -85,6 +85,7 @@ def test_adjacent_seeds_give_independent_samples(client, lost_update_program):
     for seed in range(4):
         options = ("--count", 4_000, "--seed", seed)
         run = client.read_report("sample", *options, "--", lost_update_program)
+        assert run.report["sample"]["seed"] == seed
         failure_counts.append(run.get_program()["bugs"][0]["schedule_count"])
     # A shift of the sample by one schedule per seed would change the count by at most 3.
     assert max(failure_counts) - min(failure_counts) > 3

@@ -85,7 +85,8 @@ void RunHistory::check_final_samples(
   bool has_divergence = false;
   for (uint32_t index = 0; index < options_.sample->sample_count; ++index) {
     const Record record =
-        executor.sample_schedule(options_.sample->seed + index, options_.sample->depth).record;
+        executor.sample_schedule(options_.sample->first_seed + index, options_.sample->depth)
+            .record;
     if (is_unrunnable(record.prefix)) continue;
     has_divergence |= record.divergence.has_value();
     if (!record.divergence) ++expected_count;

@@ -78,7 +78,9 @@ RunOptions Workload::draw_run_options() {
                      .max_slots = simulation_.draw_boolean(0.1) ? 3U : 0U,
                      .fail_fast = simulation_.draw_boolean(0.1)};
   if (simulation_.draw_boolean(0.15)) options.deadline_ms = simulation_.draw_integer(1, 30'000);
-  if (simulation_.draw_boolean(0.1)) options.sample = {.sample_count = 300, .depth = 3};
+  if (simulation_.draw_boolean(0.1)) {
+    options.sample = {.sample_count = 300, .depth = 3, .first_seed = 2};
+  }
   return options;
 }
 

@@ -1,6 +1,7 @@
 // All times in these tests are simulated.
 #include <sstream>
 
+#include "coordinator/program_state.h"
 #include "run/control_protocol.h"
 #include "unit/coordinator/report_checks.h"
 
@@ -274,6 +275,15 @@ TEST(LifecycleTest, TheDiskBudgetSparesTheNewestRun) {
   const std::string new_id = cluster.submit_run({kSmallProgram});
   cluster.simulation.run_for(130'000);
   EXPECT_EQ(list_run_ids(cluster), std::vector{new_id});
+}
+
+TEST(LifecycleTest, WorkersGetTheStoredSampleSeedUnchanged) {
+  SimulatedCluster cluster;
+  SimulatedNode& node = cluster.get_node("client");
+  LedgerClient ledger(node, node, {cluster.storage_names});
+  const RunInfo run{"run", {.sample = SampleSpec{.first_seed = 2}}, {{"program"}}};
+  const RunVerifier verifier(ledger, run.run_id, list_tree_limits(run));
+  EXPECT_EQ(ProgramState(run, 0, verifier, 1).get_assignment().sample_seed(), 2);
 }
 
 }  // namespace
