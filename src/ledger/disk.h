@@ -36,7 +36,8 @@ class Disk {
   virtual void salvage_damaged_stores(const std::function<void(Disk&)>& salvage) = 0;
 
   virtual std::optional<std::string> read_value(const std::string& key) = 0;
-  // Visits the keys from `begin_key` up to, but not including, `end_key`, in order.
+  // Visits the keys from `begin_key` up to, but not including, `end_key`, in order. It may also
+  // visit the keys that a kDeleteRange has removed, until compact_range has covered them.
   virtual void scan_range(const std::string& begin_key, const std::string& end_key,
                           const ScanVisitor& visit) = 0;
 

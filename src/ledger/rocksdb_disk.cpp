@@ -113,6 +113,9 @@ class RocksDbDisk final : public Disk {
     rocksdb::ReadOptions options;
     options.iterate_upper_bound = &upper_bound;
     options.fill_cache = false;
+    // An iterator of RocksDB 7.8 that applies range deletions drops an error in the first block of
+    // a file, and omits the rest of that level with an OK status.
+    options.ignore_range_deletions = true;
     const std::unique_ptr<rocksdb::Iterator> entry(database_->NewIterator(options));
     entry->Seek(begin_key);
     while (entry->Valid() && visit(entry->key().ToStringView(), entry->value().ToStringView())) {

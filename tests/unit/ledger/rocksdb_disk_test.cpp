@@ -124,6 +124,37 @@ TEST(RocksDbDiskTest, ReadErrorThatSurvivesReopeningIsDamage) {
   bad_sector_inode = 0;
 }
 
+TEST(RocksDbDiskTest, ScanReportsDamageInTheFirstBlockOfALaterFile) {
+  const TemporaryDirectory directory;
+  const std::shared_ptr<Disk> disk = make_rocksdb_disk(directory.get_path());
+  disk->open_store();
+  const std::string value = make_random_block_write("run", 0).object->content();
+  for (int key = 100; key < 300; ++key) {  // 40 MB fill two files of one level.
+    disk->write_batch({{.key = std::to_string(key), .value = value}});
+  }
+  disk->compact_range("0", "9");
+  disk->open_store();
+  std::filesystem::path last_path;
+  for (const auto& file : std::filesystem::directory_iterator(directory.get_path() / "store")) {
+    if (file.path().extension() == ".sst") last_path = std::max(last_path, file.path());
+  }
+  std::string bytes = read_file(last_path);
+  bytes.at(100) ^= 1;
+  write_file_atomically(last_path, bytes);
+  disk->open_store();
+  size_t key_count = 0;
+  try {
+    disk->scan_range("0", "9", [&](std::string_view, std::string_view) {
+      ++key_count;
+      return true;
+    });
+    ADD_FAILURE() << "the scan succeeded with " << key_count << " of 200 keys";
+  } catch (const Error& error) {
+    EXPECT_EQ(error.get_code(), ErrorCode::kCorruptData) << error.what();
+    EXPECT_GT(key_count, 0U);
+  }
+}
+
 TEST(RocksDbDiskTest, DetectsDamagedFilesAndSalvagesTheOthers) {
   for (const std::string name : {"CURRENT", "MANIFEST", ".sst"}) {
     for (const bool removes_file : {false, true}) {
