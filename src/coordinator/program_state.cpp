@@ -8,6 +8,9 @@ namespace {
 
 constexpr double kProbeErrorFactor = 1.2;
 constexpr int64_t kWorkerExclusionMs = 60'000;
+constexpr int64_t kFirstRetryDelayMs = 1'000;
+// Each failed lease stores a chunk, so a costly round of attempts is repeated less often.
+constexpr int64_t kRetryDelayPerFailureMs = 100;
 // If this many workers fail and none runs any schedule, the program is at fault.
 constexpr size_t kMaxFailingWorkersWithoutSuccess = 8;
 
@@ -87,6 +90,7 @@ void ProgramState::record_acknowledged_lease(const std::string& worker_name,
   if (lease.blocked_count() == 0) return;
 
   pass.attempts_by_worker[worker_name].insert(range);
+  pass.transient_failure_count += lease.has_transient_failure();
   if (lease.executed_count() == 0 || (lease.blocked_count() >= kMaxBlockedPerLease &&
                                       lease.executed_count() < 10 * kMaxBlockedPerLease)) {
     failure_times_ms_[worker_name] = now_ms;
@@ -144,6 +148,33 @@ std::set<std::string> ProgramState::list_failing_workers(const RetryCandidates& 
     failing_names.clear();
   }
   return failing_names;
+}
+
+bool ProgramState::retry_abandoned_ranges() {
+  int64_t failure_count = 0;
+  for (const PassState& pass : passes) {
+    if (!pass.abandoned.empty()) failure_count += pass.transient_failure_count;
+  }
+  if (failure_count == 0) return false;
+  const uint64_t stored_count = get_stored_count();
+  if (!retry_period_ || stored_count > retry_period_->stored_count) {
+    retry_period_ = RetryPeriod{stored_count, age_ms};
+  }
+  int64_t& last_retry_ms = retry_period_->last_retry_ms;
+  if (last_retry_ms >= kRetryPeriodMs) return false;
+  const int64_t elapsed_ms = age_ms - retry_period_->start_age_ms;
+  const int64_t delay_ms =
+      std::max({kFirstRetryDelayMs, last_retry_ms, failure_count * kRetryDelayPerFailureMs});
+  if (elapsed_ms < std::min(last_retry_ms + delay_ms, kRetryPeriodMs)) return true;
+
+  last_retry_ms = elapsed_ms;
+  for (PassState& pass : passes) {
+    if (pass.transient_failure_count == 0) continue;
+    pass.attempts_by_worker.clear();
+    pass.abandoned = {};
+    pass.transient_failure_count = 0;
+  }
+  return true;
 }
 
 // The leases' estimates are coarse but shrink with the remainder; the probes' error is a fixed

@@ -13,6 +13,7 @@
 namespace heddle {
 
 inline constexpr size_t kMaxWorkersPerBlockedSchedule = 3;
+inline constexpr int64_t kRetryPeriodMs = 60'000;
 
 struct PassState {
   // Ranges that workers report as stored. The next refresh confirms them, or makes them free again.
@@ -21,6 +22,7 @@ struct PassState {
   std::map<Prefix, int64_t> piece_durations_ms;        // By the first key of each released piece.
   std::map<std::string, RangeSet> attempts_by_worker;  // The leases that had a blocked schedule.
   RangeSet abandoned;                                  // Blocked on enough workers.
+  int64_t transient_failure_count = 0;                 // Among the leases of attempts_by_worker.
 };
 
 // The workers that may yet retry a blocked schedule.
@@ -63,6 +65,11 @@ class ProgramState {
   std::set<std::string> list_failing_workers(const RetryCandidates& candidates,
                                              int64_t now_ms) const;
 
+  // Call this when every key is covered or abandoned. Returns whether the abandoned ranges get a
+  // further round of attempts, and frees them once that is due. The rounds follow a transient
+  // failure with exponential backoff, until kRetryPeriodMs have passed without a new record.
+  bool retry_abandoned_ranges();
+
   const std::optional<TreeEstimate>& get_tree_estimate() const { return tree_estimate_; }
   std::optional<WorkEstimate> estimate_remaining_work() const;
 
@@ -76,8 +83,15 @@ class ProgramState {
   int64_t service_core_ms = 0;
   int64_t active_time_ms = 0;  // The wall time with a busy slot.
   int64_t last_estimate_active_time_ms = 0;
+  int64_t age_ms = 0;  // Counted in rounds, so a pause or a clock jump does not add to it.
 
  private:
+  struct RetryPeriod {
+    uint64_t stored_count = 0;
+    int64_t start_age_ms = 0;
+    int64_t last_retry_ms = 0;  // Since start_age_ms.
+  };
+
   const RunVerifier& verifier_;
   TreeLimits limits_;
   std::optional<SampleSpec> sample_;
@@ -85,6 +99,7 @@ class ProgramState {
   std::vector<Prefix> partition_keys_;
   std::map<std::string, int64_t> failure_times_ms_;
   bool has_executed_schedule_ = false;
+  std::optional<RetryPeriod> retry_period_;
   std::optional<TreeEstimate> tree_estimate_;
 };
 

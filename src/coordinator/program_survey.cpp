@@ -220,6 +220,10 @@ void survey_program(ProgramSurvey& survey, const RoundContext& context) {
       break;
     }
   }
+  if (survey.open_passes.empty() && program.retry_abandoned_ranges()) {
+    // An open last pass without a free range delays the seal and holds no slot.
+    survey.open_passes.push_back({static_cast<uint32_t>(program.passes.size() - 1)});
+  }
   program.is_finished = survey.open_passes.empty();
   summarize_leases(survey);
 }

@@ -152,6 +152,7 @@ void Scheduler::run_periodic_round() {
   for (const auto& [run_id, run] : runs_) {
     for (ProgramState& program : run->get_programs()) {
       busy_slot_count += program.busy_slot_count;
+      program.age_ms += kPeriodicRoundIntervalMs;
       program.service_core_ms += kPeriodicRoundIntervalMs * program.busy_slot_count;
       if (program.busy_slot_count > 0) program.active_time_ms += kPeriodicRoundIntervalMs;
     }

@@ -10,7 +10,7 @@
 namespace heddle {
 namespace {
 
-// Builds the image on first use, and reports every failure as kUnavailable.
+// Builds the image on first use, and reports every failure but a refusal as kUnavailable.
 class LazyExecutor final : public Executor {
  public:
   LazyExecutor(Program program, ExecutorKind kind, std::filesystem::path work_directory,
@@ -43,6 +43,9 @@ class LazyExecutor final : public Executor {
   Value call_executor(Value (Executor::*method)(Arguments...), Arguments... arguments) {
     try {
       return (get_executor().*method)(arguments...);
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kPermissionDenied) throw;
+      throw Error(ErrorCode::kUnavailable, error.what());
     } catch (const std::exception& error) {
       throw Error(ErrorCode::kUnavailable, error.what());
     }

@@ -134,7 +134,7 @@ pid_t TestProcess::start_process() {
       hello.protocol_version > control::kProtocolVersion ||
       hello.semantics_version > kSemanticsVersion) {
     stop_process();
-    throw Error(ErrorCode::kUnavailable,
+    throw Error(ErrorCode::kPermissionDenied,
                 fmt::format("the program's runtime has protocol version {} and semantics version "
                             "{}, expected {} and {}; rebuild it with this release of Heddle",
                             hello.protocol_version, hello.semantics_version,
@@ -223,11 +223,14 @@ void TestProcess::stop_process() {
 void TestProcess::fail_process(std::string_view cause) {
   const ProcessExit exit = reap_process();
   if (exit.exceeded_disk_quota) {
+    const uint64_t limit_mib = image_.get_manifest().settings.memory_limit_mib;
+    const bool lacks_space = std::filesystem::space(scratch_.get_root()).available < limit_mib
+                                                                                         << 20;
     scratch_.reset_content();
-    throw Error(ErrorCode::kUnavailable,
+    throw Error(lacks_space ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
                 fmt::format("the program's files exceed memory_limit_mib ({}) or half of the free "
                             "disk space; write less, raise the limit or add space",
-                            image_.get_manifest().settings.memory_limit_mib));
+                            limit_mib));
   }
   throw Error(ErrorCode::kUnavailable,
               fmt::format("the test process {} (exit code {})", cause, exit.exit_code));

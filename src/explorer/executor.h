@@ -20,7 +20,8 @@ struct Execution {
 };
 
 // Not thread-safe. Calls block. An infrastructure failure throws kUnavailable, and the executor
-// stays usable; it is never a record.
+// stays usable; it is never a record. A failure that no delay would cure, such as an exceeded
+// limit, throws kPermissionDenied.
 class Executor {
  public:
   virtual ~Executor() = default;

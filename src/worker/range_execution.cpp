@@ -156,7 +156,9 @@ void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::m
   if (lease_.blocked_count() == 0) {
     log_warning("cannot run a schedule", {{"run", lease_.program().run_id()}, {"cause", cause}});
   }
-
+  if (executions.get_error().get_code() == ErrorCode::kUnavailable) {
+    lease_.set_has_transient_failure(true);
+  }
   accept_executions(session, {Execution{.record = {.blocked_cause = cause}}});
 }
 

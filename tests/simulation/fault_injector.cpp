@@ -271,13 +271,18 @@ void FaultInjector::fill_worker_disk() {
   start_fault("full disk", name, std::bind_front(set_full, false));
 }
 
-// Only one worker is ever affected, and never the only one, so every schedule can run somewhere.
+// Affects the first worker, or all.
 void FaultInjector::exhaust_worker_memory() {
-  if (cluster_.worker_names.size() == 1) return;
-  SimulatedEnvironment& environment = cluster_.get_environment(cluster_.worker_names.front());
-  environment.is_out_of_memory = true;
-  start_fault("out of memory", cluster_.worker_names.front(),
-              [&environment] { environment.is_out_of_memory = false; });
+  const bool affects_all = simulation_.draw_boolean(0.5);
+  const auto set_exhausted = [=, this](bool is_exhausted) {
+    for (const std::string& name : cluster_.worker_names) {
+      cluster_.get_environment(name).is_out_of_memory = is_exhausted;
+      if (!affects_all) break;
+    }
+  };
+  set_exhausted(true);
+  start_fault("out of memory", affects_all ? "all workers" : cluster_.worker_names.front(),
+              std::bind_front(set_exhausted, false));
 }
 
 }  // namespace heddle

@@ -13,21 +13,6 @@ namespace {
 constexpr int64_t kSealTimeoutMs = 20 * 60'000;
 constexpr int64_t kOldUploadAgeMs = int64_t{3} * 24 * 3'600'000;
 
-// Invariant 6 permits a blocked schedule only after three workers, or all, have failed to run it.
-bool may_have_blocked_schedules(SimulatedCluster& cluster) {
-  const size_t failed_count = std::ranges::count_if(cluster.worker_names, [&](const auto& name) {
-    const SimulatedEnvironment& environment = cluster.get_environment(name);
-    return environment.artifacts.has_refused_write || environment.has_lacked_memory;
-  });
-  return failed_count >= std::min<size_t>(3, cluster.worker_names.size());
-}
-
-bool has_blocked_schedules(const RunReport& report) {
-  return std::ranges::any_of(report.result.programs, [](const ProgramResult& program) {
-    return !program.blocked_groups.empty();
-  });
-}
-
 }  // namespace
 
 Workload::Workload(SimulatedCluster& cluster, LedgerHistory& ledger)
@@ -215,15 +200,11 @@ void Workload::finish_runs() {
   for (RunHistory& run : runs_) {
     if (run.is_deletion_requested) continue;
     RunReport report = wait_for_seal(run);
-    const bool is_stopped = report.run.stop_reason != StopReason::kNone;
-    if (is_stopped || (has_blocked_schedules(report) && may_have_blocked_schedules(cluster_))) {
-      if (!is_stopped && !run.is_sampling()) {
-        check_nothing_is_omitted(run, report, /*permits_blocked=*/true);
-      }
+    if (report.run.stop_reason != StopReason::kNone) {
       resume_run(run);
       report = wait_for_seal(run);
     }
-    check_nothing_is_omitted(run, report, /*permits_blocked=*/false);
+    check_nothing_is_omitted(run, report);
   }
   check_run_list();
 }
@@ -244,8 +225,7 @@ RunReport Workload::wait_for_seal(RunHistory& run) {
   }
 }
 
-void Workload::check_nothing_is_omitted(const RunHistory& run, const RunReport& report,
-                                        bool permits_blocked) {
+void Workload::check_nothing_is_omitted(const RunHistory& run, const RunReport& report) {
   for (uint32_t index = 0; index < run.get_program_count(); ++index) {
     if (run.is_sampling()) {
       run.check_final_samples(report, index, std::bind_front(&Workload::is_unrunnable, this));
@@ -255,8 +235,7 @@ void Workload::check_nothing_is_omitted(const RunHistory& run, const RunReport& 
     for (std::string prefix, state; listing >> prefix >> state;) {
       check_promise(
           state == "blocked" ? "invariant 6" : "liveness",
-          state == "diverged" ||
-              (state == "blocked" && (permits_blocked || is_unrunnable(parse_prefix(prefix)))),
+          state == "diverged" || (state == "blocked" && is_unrunnable(parse_prefix(prefix))),
           "run {} ends with the runnable schedule {} {}", run.get_run_id(), prefix, state);
     }
   }

@@ -45,8 +45,7 @@ class Workload {
   void delete_run(RunHistory& run);
 
   RunReport wait_for_seal(RunHistory& run);
-  void check_nothing_is_omitted(const RunHistory& run, const RunReport& report,
-                                bool permits_blocked);
+  void check_nothing_is_omitted(const RunHistory& run, const RunReport& report);
   void check_run_list();
 
   SimulatedCluster& cluster_;

@@ -14,7 +14,6 @@ std::string MemoryFileStore::read_file(const std::string& name) {
 }
 
 void MemoryFileStore::write_file(const std::string& name, std::string_view bytes) {
-  has_refused_write |= is_full;
   if (is_full) throw Error(ErrorCode::kUnavailable, "No space left on device");
   files[name] = bytes;
 }
@@ -31,7 +30,6 @@ std::unique_ptr<Executor> SimulatedEnvironment::create_executor(const Manifest& 
       ++started_executor_count;
     }
     simulation_.consume_time(static_cast<int64_t>(static_cast<double>(time_us) * slowdown));
-    has_lacked_memory |= is_out_of_memory;
     if (is_out_of_memory || (is_unrunnable && is_unrunnable(prefix))) {
       throw Error(ErrorCode::kUnavailable, "out of memory");
     }

@@ -24,7 +24,6 @@ class MemoryFileStore final : public FileStore {
 
   std::map<std::string, std::string> files;
   bool is_full = false;
-  bool has_refused_write = false;
 };
 
 class SimulatedEnvironment final : public WorkerEnvironment {
@@ -47,7 +46,6 @@ class SimulatedEnvironment final : public WorkerEnvironment {
   // Selects the schedules that fail with an infrastructure error.
   std::function<bool(const Prefix&)> is_unrunnable;
   bool is_out_of_memory = false;  // If set, all schedules fail.
-  bool has_lacked_memory = false;
 
   uint64_t executed_count = 0;
   uint64_t started_executor_count = 0;

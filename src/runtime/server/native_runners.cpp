@@ -181,6 +181,7 @@ class ReplayRunner final : public ScheduleRunner {
     } else if (WIFSIGNALED(status)) {
       report.result.detail = "the process was killed by signal " + std::to_string(WTERMSIG(status));
     } else if (WEXITSTATUS(status) == kMissingInstructionExitCode) {
+      report.result.summary.status = control::ScheduleStatus::kRefused;
       report.result.detail = kMissingInstructionCause;
     } else {
       report.result.detail = "the runtime failed, or the disk of the scratch directory is full";

@@ -1,6 +1,7 @@
 // All times in these tests are simulated.
 #include <algorithm>
 
+#include "coordinator/program_state.h"
 #include "unit/coordinator/report_checks.h"
 
 namespace heddle {
@@ -132,10 +133,13 @@ TEST(FailureTest, FaultyWorkersDoNotPoisonTheRun) {
 TEST(FailureTest, AScheduleThatFailsOnThreeWorkersStaysBlockedUntilAResume) {
   for (const size_t worker_count : {1, 6}) {
     SimulatedCluster cluster({.worker_count = worker_count});
-    std::set<std::string> failed_workers;
+    std::set<std::string> failed_workers;  // In the last round of attempts.
+    int64_t failure_time_ms = 0;
     for (const std::string& name : cluster.worker_names) {
       cluster.get_environment(name).is_unrunnable = [&](const Prefix& prefix) {
         if (prefix != Prefix{{1, 1}, {2, 0}}) return false;
+        const int64_t now_ms = cluster.simulation.get_time_ms();
+        if (now_ms - std::exchange(failure_time_ms, now_ms) > 1'000) failed_workers.clear();
         failed_workers.insert(name);
         return true;
       };
@@ -198,7 +202,43 @@ TEST(FailureTest, AProgramThatRunsNowhereEndsIncomplete) {
       const RunReport report = cluster.wait_for_run(cluster.submit_run({kSmallProgram}, options));
       EXPECT_EQ(report.run.seal.schedule_count, 0);
       EXPECT_EQ(report.result.programs[0].blocked_groups.at(0).cause, "No space left on device");
-      EXPECT_LT(get_wall_time_ms(report), 5'000);
+      EXPECT_LT(get_wall_time_ms(report), kRetryPeriodMs + 5'000);
+    }
+  }
+}
+
+TEST(FailureTest, TheRetryPeriodsOfProgramsOverlapOnOneSlot) {
+  SimulatedCluster cluster({.worker_count = 1});
+  cluster.get_environment("worker-0").is_out_of_memory = true;
+  const RunReport report = cluster.wait_for_run(cluster.submit_run(std::vector(5, kSmallProgram)));
+  EXPECT_EQ(report.run.get_status(), RunStatus::kIncomplete);
+  EXPECT_LT(get_wall_time_ms(report), kRetryPeriodMs + 5'000);
+}
+
+TEST(FailureTest, ARunSurvivesRepeatedFailuresOfAllWorkers) {
+  constexpr uint32_t kSampleCount = 300;
+  for (const size_t worker_count : {1, 2, 6}) {
+    for (const RunOptions& options :
+         {RunOptions{}, RunOptions{.sample = SampleSpec{kSampleCount}}}) {
+      SimulatedCluster cluster({.worker_count = worker_count});
+      const auto set_failing = [&](bool is_failing) {
+        for (const std::string& name : cluster.worker_names) {
+          SimulatedEnvironment& environment = cluster.get_environment(name);
+          environment.is_out_of_memory = environment.artifacts.is_full = is_failing;
+        }
+      };
+      set_failing(true);
+      const std::string run_id = cluster.submit_run({kSmallProgram}, options);
+      for (const int64_t duration_ms : {55'000, 3'000, 55'000}) {
+        set_failing(true);
+        cluster.simulation.run_for(duration_ms);
+        set_failing(false);
+        const uint64_t target_count = count_executions(cluster) + 60;
+        ASSERT_TRUE(cluster.simulation.run_until(
+            [&] { return count_executions(cluster) >= target_count; }, 2 * kRetryPeriodMs));
+      }
+      EXPECT_EQ(cluster.wait_for_run(run_id).run.seal.schedule_count,
+                options.sample ? kSampleCount : kSmallCount);
     }
   }
 }
@@ -212,8 +252,9 @@ TEST(FailureTest, SchedulesThatTheExecutorRefusesStayBlocked) {
     const size_t blocked_count =
         std::ranges::count(records, "unsupported operation",
                            [](const Record& record) { return record.blocked_cause.value_or(""); });
-    const ProgramResult result =
-        cluster.wait_for_run(cluster.submit_run({program})).result.programs[0];
+    const RunReport report = cluster.wait_for_run(cluster.submit_run({program}));
+    EXPECT_LT(get_wall_time_ms(report), blocked_period == 1 ? 5'000 : 30'000);
+    const ProgramResult& result = report.result.programs[0];
     EXPECT_EQ(result.blocked_groups.at(0).prefix_count, blocked_count);
     EXPECT_EQ(result.schedule_count, records.size() - blocked_count);
   }
