@@ -18,6 +18,7 @@ struct ArtifactUpload {
   ClusterConnection& connection;
   std::string run_id;
   std::map<std::string, Source> sources_by_hash;  // Those whose upload has not started.
+  size_t running_count = kMaxConcurrentUploads;   // Of upload_artifacts calls; 0 after a failure.
 };
 
 // Uploads artifacts one after another until none is left.
@@ -88,14 +89,18 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
   request.set_run(encode_run(run));
   const Callback<> on_submitted =
       chain_callback(on_run_id, [=](std::monostate) { on_run_id(upload->run_id); });
-  const Callback<> on_uploaded =
-      join_callbacks(kMaxConcurrentUploads, [=, this](const Result<>& uploaded) {
-        if (uploaded.is_ok())
-          return connection_->send_command(kSubmitRunMethod, request, on_submitted);
-        upload->sources_by_hash.clear();
-        const bool is_deleted = uploaded.get_error().get_code() == ErrorCode::kNotFound;
-        on_submitted(is_deleted ? make_expired_upload_error() : uploaded.get_error());
-      });
+  // The first failure ends the submission, since each queued block would wait for its own timeout.
+  const Callback<> on_uploaded = [=, this](const Result<>& uploaded) {
+    if (upload->running_count == 0) return;
+    if (uploaded.is_ok()) {
+      if (--upload->running_count > 0) return;
+      return connection_->send_command(kSubmitRunMethod, request, on_submitted);
+    }
+    upload->running_count = 0;
+    upload->sources_by_hash.clear();
+    const bool is_deleted = uploaded.get_error().get_code() == ErrorCode::kNotFound;
+    on_submitted(is_deleted ? make_expired_upload_error() : uploaded.get_error());
+  };
   for (size_t count = 0; count < kMaxConcurrentUploads; ++count)
     upload_artifacts(upload, on_uploaded);
 }

@@ -11,6 +11,8 @@ namespace {
 
 // Up to this size, sending the content costs less than asking whether the node has it.
 constexpr size_t kMaxUnconditionalUploadBytes = size_t{32} << 10;
+// A submission must be refused within 15 s without a majority, loading of its programs included.
+constexpr int64_t kUploadErrorTimeoutMs = 6'000;
 
 struct ArtifactLayout {
   ObjectId artifact_id;
@@ -42,6 +44,7 @@ void put_block(ReplicaSet& replicas, const std::string& run_id, ObjectKind kind,
   request.message_with_content = message.SerializeAsString();
   if (content.size() <= kMaxUnconditionalUploadBytes)
     request.message = request.message_with_content;
+  request.error_timeout_ms = kUploadErrorTimeoutMs;
   write_to_quorum(replicas, std::move(request), std::move(on_done));
 }
 

@@ -16,19 +16,17 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
       : replicas_(replicas),
         request_(std::move(request)),
         on_done_(std::move(on_done)),
-        deadline_ms_(replicas.get_time_ms() + replicas.timeout_ms),
+        start_time_ms_(replicas.get_time_ms()),
+        deadline_ms_(start_time_ms_ + replicas.timeout_ms),
         epochs_(replicas.get_node_count()),
         errors_(replicas.get_node_count()) {}
 
   void send_round() {
     is_retry_scheduled_ = false;
     if (!on_done_) return;
-    if (replicas_.get_time_ms() >= deadline_ms_) {
-      return finish_write(replicas_.make_quorum_error("write to", errors_));
-    }
+    if (has_timed_out()) return finish_write(replicas_.make_quorum_error("write to", errors_));
     // If a majority has acknowledged, then in different epochs, and all must acknowledge again.
-    const bool repeats_all = std::cmp_greater_equal(std::popcount(acknowledged_nodes_),
-                                                    get_majority_count(epochs_.size()));
+    const bool repeats_all = is_majority(acknowledged_nodes_);
     const NodeMask skipped_nodes = pending_nodes_ | (repeats_all ? 0 : acknowledged_nodes_);
     for (size_t node = 0; node < epochs_.size(); ++node) {
       if ((skipped_nodes >> node & 1) == 0) send_message(node, request_.message);
@@ -36,6 +34,16 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
   }
 
  private:
+  bool is_majority(NodeMask nodes) const {
+    return std::cmp_greater_equal(std::popcount(nodes), get_majority_count(epochs_.size()));
+  }
+
+  bool has_timed_out() const {
+    const int64_t now_ms = replicas_.get_time_ms();
+    return now_ms >= deadline_ms_ ||
+           (now_ms - start_time_ms_ >= request_.error_timeout_ms && is_majority(failed_nodes_));
+  }
+
   void send_message(size_t node, const std::string& message) {
     if (replicas_.unanswered_write_bytes[node] >= kMaxUnansweredWriteBytes) {
       errors_[node] = "too many unanswered writes";
@@ -60,17 +68,18 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
   void handle_response(size_t node, Result<v1::PutObjectResponse> result) {
     if (!result.is_ok()) {
       errors_[node] = result.get_error().what();
+      failed_nodes_ |= 1U << node;
       return is_permanent_error(result.get_error()) ? finish_write(result.get_error())
                                                     : schedule_retry();
     }
+    failed_nodes_ &= ~(1U << node);
     const v1::PutObjectResponse& response = result.get_value();
     if (response.needs_content()) return send_message(node, request_.message_with_content);
     errors_[node].clear();
     epochs_[node].assign(response.epoch().begin(), response.epoch().end());
     acknowledged_nodes_ |= 1U << node;
     if (contains_quorum(epochs_, acknowledged_nodes_)) return finish_write(std::monostate());
-    if (std::cmp_greater_equal(std::popcount(acknowledged_nodes_),
-                               get_majority_count(epochs_.size()))) {
+    if (is_majority(acknowledged_nodes_)) {
       errors_[node] = "acknowledged in another epoch";
       schedule_retry();
     }
@@ -91,11 +100,13 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
   ReplicaSet& replicas_;
   const QuorumRequest request_;
   Callback<> on_done_;  // Null once the write has finished.
+  const int64_t start_time_ms_;
   const int64_t deadline_ms_;
   std::vector<Epoch> epochs_;
   std::vector<std::string> errors_;
   NodeMask pending_nodes_ = 0;
   NodeMask acknowledged_nodes_ = 0;
+  NodeMask failed_nodes_ = 0;
   uint32_t retry_count_ = 0;
   bool is_retry_scheduled_ = false;
 };

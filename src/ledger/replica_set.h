@@ -43,6 +43,8 @@ struct QuorumRequest {
   const char* path = nullptr;
   std::string message;
   std::string message_with_content;  // For the nodes that respond with needs_content.
+  // From this age on, the write fails once a majority's latest attempts have failed.
+  int64_t error_timeout_ms = INT64_MAX;
 };
 
 // Sends `request` to all nodes, and succeeds once a majority has acknowledged it in one epoch.

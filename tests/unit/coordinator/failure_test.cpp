@@ -1,6 +1,7 @@
 // All times in these tests are simulated.
 #include <algorithm>
 
+#include "base/hash.h"
 #include "coordinator/program_state.h"
 #include "unit/coordinator/report_checks.h"
 
@@ -96,6 +97,39 @@ TEST(FailureTest, WithoutAStorageMajoritySubmissionsFailAndExecutionPauses) {
   cluster.start_node("storage-0");
   cluster.start_node("storage-1");
   expect_complete(cluster.wait_for_run(run_id), kLargeCount);
+}
+
+TEST(FailureTest, ALargeSubmissionIsRefusedAfterOneTimeout) {
+  for (const bool is_silent : {false, true}) {
+    SimulatedCluster cluster;
+    Submission submission = cluster.make_submission(std::vector(6, kSmallProgram));
+    const TemporaryDirectory directory;
+    for (auto& [name, program, limits] : submission.programs) {
+      const std::string content = name + std::string(size_t{3} << 20, 'x');
+      const std::string hash = compute_content_hash(content);
+      program.manifest.executable.hash = hash;
+      program.paths_by_hash[hash] = directory.get_path() / name;
+      write_file_atomically(program.paths_by_hash[hash], content);
+    }
+    for (const char* name : {"storage-0", "storage-1"}) {
+      is_silent ? cluster.simulation.isolate_node(name) : cluster.get_disk(name).set_failing(true);
+    }
+    const int64_t start_time_ms = cluster.simulation.get_time_ms();
+    auto submitted = cluster.simulation.await_result<std::string>(
+        std::bind_front(&Client::submit_run, &cluster.get_client(), submission));
+    EXPECT_EQ(get_error_code([&] { submitted.get_value(); }), ErrorCode::kUnavailable);
+    EXPECT_LT(cluster.simulation.get_time_ms() - start_time_ms, is_silent ? 10'100 : 7'100);
+  }
+}
+
+TEST(FailureTest, ASubmissionOutlastsAStorageRestartAndThenACoordinatorOutage) {
+  SimulatedCluster cluster;
+  for (const std::string name : {"storage-0", "storage-1", "coordinator-0", "coordinator-1"}) {
+    cluster.crash_node(name);
+    cluster.simulation.schedule_event(name.starts_with("storage") ? 4'000'000 : 12'000'000,
+                                      [&cluster, name] { cluster.start_node(name); });
+  }
+  expect_complete(cluster.wait_for_run(cluster.submit_run({kSmallProgram})), kSmallCount);
 }
 
 TEST(FailureTest, AWorkerThatCannotReachStorageDoesNotStallTheRun) {
