@@ -1,4 +1,4 @@
-"""A program that overflows the cache of segments keeps its records and the memory limit."""
+"""The cache of segments keeps its memory limit, and library calls do not fill it."""
 
 import multiprocessing
 import resource
@@ -31,3 +31,10 @@ def test_eviction_keeps_records_and_memory_limit(client):
     assert run.list_records() == reference_run.list_records()
     assert program["statistics"]["reused_count"] > 0.9 * program["schedule_count"]
     assert CACHE_LIMIT_MIB < peak_mib <= 1024 + 2 * PROGRAM_MEMORY_MIB
+
+
+def test_finished_initializations_do_not_overflow_the_cache(client):
+    binary = compile_program("fixtures/frequent_library_calls.cpp")
+    program = client.explore_program(binary, options=["--jobs", 1]).get_program()
+    assert (program["status"], program["bugs"]) == ("complete", [])
+    assert program["statistics"]["reused_count"] > 0

@@ -5,16 +5,29 @@
 #include "runtime/guest/host_calls.h"
 
 namespace heddle::runtime {
+namespace {
+
+// libstdc++'s __cxa_refcounted_exception, which precedes the object and starts as zeros.
+struct ExceptionHeader {
+  int reference_count;
+  bool was_shared;  // Padding for libstdc++.
+  alignas(16) std::array<char, 112> exception;
+};
+
+}  // namespace
 
 // std::exception_ptr::_M_release. An exception_ptr consists of the object's address.
 HEDDLE_EXPORT void release_exception(void** exception) asm(HEDDLE_RELEASE_EXCEPTION_SYMBOL);
 
 void release_exception(void** exception) {
   if (*exception == nullptr) return;
-  // The byte before the object is in libstdc++'s header, so the program has no atomic there.
-  const char* header = static_cast<char*>(*exception) - 1;
-  call_service(Service::kAcquire, header);
-  call_service(Service::kRelease, header);
+  ExceptionHeader& header = static_cast<ExceptionHeader*>(*exception)[-1];
+  // Most exceptions have one owner, and each request would end the segment.
+  header.was_shared = header.was_shared || header.reference_count > 1;
+  if (header.was_shared) {
+    call_service(Service::kAcquire, &header);
+    call_service(Service::kRelease, &header);
+  }
   guest_configuration.libc.release_exception(exception);
 }
 

@@ -5,17 +5,29 @@
 namespace heddle::runtime {
 namespace {
 
+size_t get_once_slot(const void* state) { return to_address(state) / kStateSize % kOnceSlotCount; }
+
 // Returns whether the caller must run the initializer. kOnceDone is final, so reading it is no
-// step.
+// step. Reading it again is not even a request, which would end the segment: libstdc++ does that
+// for each floating-point number that it formats, and libgcc for each exception.
 bool enter_once(const void* state) {
-  const bool is_silent =
-      *static_cast<const uint32_t*>(state) == kOnceDone || is_in_system_library(to_address(state));
-  return heddle_call_host(
-             {.operation = OperationKind::kOnceEnter, .size = kStateSize, .is_silent = is_silent},
-             to_address(state), 0, 0) != 0;
+  const bool is_done = *static_cast<const uint32_t*>(state) == kOnceDone;
+  AcquiredOnce& acquired = get_guest_thread().acquired_onces[get_once_slot(state)];
+  const uint64_t& completion_count = guest_process.once_completion_counts[get_once_slot(state)];
+  if (is_done && acquired.state == state && acquired.completion_count == completion_count) {
+    heddle_check_read(state, kStateSize);
+    return false;
+  }
+  const RequestHeader header{.operation = OperationKind::kOnceEnter,
+                             .size = kStateSize,
+                             .is_silent = is_done || is_in_system_library(to_address(state))};
+  if (heddle_call_host(header, to_address(state), 0, 0) != 0) return true;
+  acquired = {state, completion_count};
+  return false;
 }
 
 void leave_once(const void* state, uint32_t new_state) {
+  ++guest_process.once_completion_counts[get_once_slot(state)];
   heddle_call_host({.operation = OperationKind::kOnceLeave,
                     .size = kStateSize,
                     .is_silent = is_in_system_library(to_address(state))},

@@ -43,6 +43,15 @@ struct KeyValue {
   uint64_t generation;
 };
 
+// Once objects map to these slots by address.
+inline constexpr size_t kOnceSlotCount = 127;
+
+// A finished initialization with which a thread has synchronized.
+struct AcquiredOnce {
+  const void* state;
+  uint64_t completion_count;  // Of its slot. It changes if the object is reset and used again.
+};
+
 struct GuestThread {
   ThreadId id;
   bool is_detached;
@@ -56,6 +65,7 @@ struct GuestThread {
   uint64_t blocked_signals;
   std::array<char, 16> name;
   ThreadHeap heap;
+  std::array<AcquiredOnce, kOnceSlotCount> acquired_onces;
   uint32_t key_limit;  // Keys from here up have no value.
   std::array<KeyValue, PTHREAD_KEYS_MAX> key_values;
 };
@@ -108,6 +118,7 @@ struct alignas(kPageSize) GuestProcess {
                                // relatives.
   std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
   void (*make_future_ready)(ThreadExitAction*);
+  std::array<uint64_t, kOnceSlotCount> once_completion_counts;
 
   // The arguments of __libc_start_main.
   int (*main)(int, char**, char**);
