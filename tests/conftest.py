@@ -22,3 +22,10 @@ def counter_program():
 def lost_update_program():
     """A program with an assertion that fails after one preemption."""
     return compile_program("buggy/atomics/lost_update.c")
+
+
+@pytest.fixture(scope="session")
+def google_test_program():
+    """A GoogleTest binary: Counter.FetchAdd is correct, and Counter.LoadAndStore has a bug."""
+    flags = ["-O0", "-lgtest_main", "-lgtest"]
+    return compile_program("fixtures/google_test_counter.cpp", flags=flags)

@@ -9,7 +9,6 @@ import pytest
 
 from support.client import remove_run_details, run_heddle, write_suite
 from support.compiler import compile_text
-from support.paths import BINARY_DIRECTORY
 
 
 def test_help_has_examples_and_version_has_protocol():
@@ -51,6 +50,7 @@ def test_fail_fast_stops_the_other_programs(client, counter_program, lost_update
     programs = [{"command": [lost_update_program]}, {"command": [counter_program, 14, 5]}]
     run = client.explore_suite(write_suite(tmp_path / "suite.toml", programs), ["--fail-fast"])
     assert (run.exit_code, run.report["status"]) == (1, "incomplete")
+    assert run.report["stop_reason"] == "fail_fast"
 
 
 def test_resume_raises_the_bound(client, counter_program):
@@ -94,12 +94,17 @@ def test_adjacent_seeds_give_independent_samples(client, lost_update_program):
 @pytest.mark.parametrize("subcommand", ["schedules", "report"])
 def test_closed_pipe_is_silent_and_full_disk_is_an_error(client, counter_program, subcommand):
     run_id = client.explore_program(counter_program, 2, 1).run_id
-    command = [BINARY_DIRECTORY / "heddle", subcommand, *client.target_arguments, run_id]
+    command = client.make_command(subcommand, run_id)
     read_end, write_end = os.pipe()
     os.close(read_end)
     with open(write_end, "wb") as closed_pipe, open("/dev/full", "wb") as full_disk:
-        assert subprocess.run(command, stdout=closed_pipe).returncode == 0
-        assert subprocess.run(command, stdout=full_disk).returncode == 4
+        pipe_result, disk_result = (
+            subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+            for output in (closed_pipe, full_disk)
+        )
+    assert (pipe_result.returncode, pipe_result.stderr) == (0, "")
+    assert disk_result.returncode == 4
+    assert "No space left on device" in disk_result.stderr
 
 
 def test_list_creates_no_data_directory(tmp_path):

@@ -18,7 +18,6 @@ from support.background_run import (
     wait_until,
 )
 from support.client import COMMAND_TIMEOUT_SECONDS, Client
-from support.paths import BINARY_DIRECTORY
 
 
 def check_partition(run, bound):
@@ -48,8 +47,7 @@ def check_stopped_endless_run(client, run_id):
 @contextmanager
 def start_foreground_run(client, arguments):
     """Yields the process and the run ID once the run has stored a schedule."""
-    options = (*client.target_arguments, "--jobs", 1, "--format", "json")
-    command = map(str, (BINARY_DIRECTORY / "heddle", "run", *options, *arguments))
+    command = client.make_command("run", "--jobs", 1, "--format", "json", *arguments)
     pipe = subprocess.PIPE
     with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True, process_group=0) as process:
         try:

@@ -4,7 +4,7 @@ import pytest
 
 from debugging.sources import ONE_PREEMPTION, SCENARIOS, TRANSFER
 from support.client import run_heddle
-from support.compiler import COMPILERS, compile_program, compile_text
+from support.compiler import COMPILERS, compile_text
 
 SEPARATOR = "<next command>"
 
@@ -67,10 +67,8 @@ def test_deadlock_has_a_backtrace_for_every_thread():
     assert " main (" in backtraces
 
 
-def test_stops_at_a_failed_google_test_expectation(client):
-    flags = ["-O0", "-lgtest_main", "-lgtest"]
-    binary = compile_program("fixtures/google_test_counter.cpp", flags=flags)
-    command = [binary, "--gtest_filter=Counter.LoadAndStore"]
+def test_stops_at_a_failed_google_test_expectation(client, google_test_program):
+    command = [google_test_program, "--gtest_filter=Counter.LoadAndStore"]
     (bug,) = client.explore_program(*command).get_program()["bugs"]
     assert bug["location"].startswith("google_test_counter.cpp:")
 

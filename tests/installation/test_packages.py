@@ -70,4 +70,4 @@ def test_inaccessible_scratch_directories_are_removed_without_root(user, binary_
     directory = binary_directories["tarball"]
     user.run_command(directory / "heddle-cc", "modes.c", "-o", "modes")
     user.run_command(directory / "heddle", "run", "--executor=replay", "--", "./modes")
-    assert list(user.home.glob(".heddle/worker/work/*/a")) == []
+    assert list((user.home / ".heddle/worker/work").iterdir()) == []

@@ -1,7 +1,5 @@
 """Third-party libraries that need options. The others are in tests/programs/correct/libraries."""
 
-import re
-
 import pytest
 
 from support.compiler import compile_program
@@ -26,16 +24,15 @@ def test_libcds_needs_permission_for_its_shared_library(client, tmp_path):
     entry = {"command": [binary], "allow_uninstrumented": ["libcds.so*"]}
     run = explore_with_both_executors(client, tmp_path, entry)
     assert run.exit_code == 0, run.get_program()["bugs"]
-    assert re.search("cds", client.run_command("report", run.run_id).stdout)
+    report = client.run_command("report", run.run_id).stdout
+    assert "not switch points: all functions in libcds.so" in report
 
 
 @pytest.mark.parametrize(
     ("case_name", "expected_bugs"), [("FetchAdd", []), ("LoadAndStore", [("exit_code", 1)])]
 )
-def test_google_test_binary(client, tmp_path, case_name, expected_bugs):
-    flags = ["-O0", "-lgtest_main", "-lgtest"]
-    binary = compile_program("fixtures/google_test_counter.cpp", flags=flags)
-    entry = {"command": [binary, f"--gtest_filter=Counter.{case_name}"]}
+def test_google_test_binary(client, tmp_path, google_test_program, case_name, expected_bugs):
+    entry = {"command": [google_test_program, f"--gtest_filter=Counter.{case_name}"]}
     program = explore_with_both_executors(client, tmp_path, entry).get_program()
     assert (program["status"], program["completed_bound"]) == ("complete", 2)
     assert [(bug["kind"], bug["preemption_count"]) for bug in program["bugs"]] == expected_bugs

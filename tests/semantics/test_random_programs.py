@@ -1,29 +1,29 @@
 """Heddle's schedules equal the independent enumerator's on seeded random programs."""
 
 import functools
-import os
 from collections import Counter
 
 import pytest
 
-from support.compiler import COMPILERS, compile_text
+from semantics.batches import list_batch_indexes, list_batch_seeds, make_compile_options
+from support.compiler import compile_text
 from support.executors import compare_executors
 from support.random_programs import format_c_source, make_random_case
 
 BATCH_SIZE = 26
-BATCH_COUNT = int(os.environ.get("HEDDLE_RANDOM_BATCH_COUNT", "8"))
+BATCH_INDEXES = list_batch_indexes(8)
 
 
 @functools.cache
 def make_batch(batch_index):
-    seeds = range(batch_index * BATCH_SIZE, (batch_index + 1) * BATCH_SIZE)
+    seeds = list_batch_seeds(batch_index, BATCH_SIZE)
     return {f"seed_{seed}": make_random_case(seed) for seed in seeds}
 
 
 def test_programs_cover_every_core_outcome():
     program_counts = Counter(
         outcome
-        for batch_index in range(BATCH_COUNT)
+        for batch_index in BATCH_INDEXES
         for case in make_batch(batch_index).values()
         for outcome in {outcome for _, _, outcome in case.schedules}
     )
@@ -31,13 +31,12 @@ def test_programs_cover_every_core_outcome():
         assert program_counts[outcome] >= 10
 
 
-@pytest.mark.parametrize("batch_index", range(BATCH_COUNT))
+@pytest.mark.parametrize("batch_index", BATCH_INDEXES)
 def test_schedules_equal_enumerator(client, tmp_path, batch_index):
     cases = make_batch(batch_index)
     binary = compile_text(
         format_c_source([case.program for case in cases.values()]),
-        compiler=COMPILERS[batch_index % 2],
-        flags=[f"-O{batch_index // 2 % 4}"],
+        **make_compile_options(batch_index),
     )
     programs = [
         {"name": name, "command": [binary, index], "bound": case.bound}

@@ -1,19 +1,19 @@
 """On seeded random programs, Heddle reports a race on exactly the schedules that have one."""
 
-import os
 import random
 from itertools import islice
 
 import pytest
 
+from semantics.batches import list_batch_indexes, list_batch_seeds, make_compile_options
 from semantics.race_oracle import RaceCheckedProcess
-from support.compiler import COMPILERS, compile_text
+from support.compiler import compile_text
 from support.enumerator import generate_schedules
 from support.executors import compare_executors
 from support.random_programs import C_STATEMENTS, format_c_source
 
 BATCH_SIZE = 16
-BATCH_COUNT = int(os.environ.get("HEDDLE_RANDOM_BATCH_COUNT", "2"))
+BATCH_INDEXES = list_batch_indexes(2)
 MAX_SCHEDULE_COUNT = 150
 ORDERS = ["relaxed", "acquire", "release", "acq_rel", "seq_cst"]
 
@@ -102,13 +102,12 @@ def make_case(seed):
             return program, bound, schedules
 
 
-@pytest.mark.parametrize("batch_index", range(BATCH_COUNT))
+@pytest.mark.parametrize("batch_index", BATCH_INDEXES)
 def test_races_equal_oracle(client, tmp_path, batch_index):
-    cases = [make_case(batch_index * BATCH_SIZE + index) for index in range(BATCH_SIZE)]
+    cases = [make_case(seed) for seed in list_batch_seeds(batch_index, BATCH_SIZE)]
     binary = compile_text(
         format_c_source([program for program, _, _ in cases], STATEMENTS, DECLARATIONS),
-        compiler=COMPILERS[batch_index % 2],
-        flags=[f"-O{(batch_index // 2 + 2) % 4}"],
+        **make_compile_options(batch_index),
     )
     entries = [
         {"name": f"program_{index}", "command": [binary, index], "bound": bound}

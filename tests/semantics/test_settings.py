@@ -53,7 +53,10 @@ def test_spurious_events_are_off_by_default_and_named_when_on(client, tmp_path):
     assert client.explore_program(binary).exit_code == 0
     entry = {"command": [binary], "max_spurious_events": 1}
     run = explore_with_both_executors(client, tmp_path, entry)
-    assert "spurious" in client.run_command("report", run.run_id).stdout
+    assert run.exit_code == 1
+    assert (
+        "spurious events: up to 1 per schedule" in client.run_command("report", run.run_id).stdout
+    )
 
 
 def test_report_says_whether_fairness_excluded_a_choice(client, counter_program):

@@ -10,4 +10,5 @@ def test_slots_with_shared_cache_equal_replay(client):
         for executor in ("auto", "replay")
     )
     assert (run.exit_code, reference_run.exit_code) == (0, 0)
+    assert run.get_program()["statistics"]["reused_count"] > 0
     assert run.list_records() == reference_run.list_records()

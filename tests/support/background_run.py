@@ -14,7 +14,9 @@ def wait_until(condition):
     """Polls `condition` and returns its first true value."""
     deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
     while not (value := condition()):
-        assert time.monotonic() < deadline, "timed out waiting for a condition"
+        assert time.monotonic() < deadline, (
+            f"{condition} stayed false for {COMMAND_TIMEOUT_SECONDS} s"
+        )
         time.sleep(0.05)
     return value
 

@@ -41,12 +41,17 @@ class Client:
     def __init__(self, *target_arguments):
         self.target_arguments = target_arguments
 
+    def make_command(self, subcommand, *arguments):
+        """Returns the command line of run_command, for a caller that manages the process."""
+        words = (BINARY_DIRECTORY / "heddle", subcommand, *self.target_arguments, *arguments)
+        return [str(word) for word in words]
+
     def run_command(self, subcommand, *arguments, **options):
         """Runs `heddle SUBCOMMAND TARGET ARGUMENTS`. `options` are those of run_heddle."""
         return run_heddle(subcommand, *self.target_arguments, *arguments, **options)
 
     def read_report(self, subcommand, *arguments):
-        """Runs a subcommand that prints a report (run, wait, report, resume); returns the Run."""
+        """Runs a subcommand that prints a report, such as `run` or `status`; returns the Run."""
         result = self.run_command(subcommand, "--format", "json", *arguments, exit_codes=(0, 1, 3))
         return Run(self, result.returncode, json.loads(result.stdout))
 

@@ -5,7 +5,6 @@ from selenium.webdriver.common.by import By
 
 from support.client import write_suite
 from support.compiler import compile_text
-from support.paths import BINARY_DIRECTORY
 from web.synthetic import MARKUP_TEXT, SYNTHETIC_REPORTS, format_report
 
 # Bounds the rendering cost independently of the machine's speed.
@@ -122,8 +121,7 @@ def test_real_bug_has_a_timeline(browser, client, start_dashboard, tmp_path):
 
     path = tmp_path / "report.html"
     path.write_text(client.run_command("report", run.run_id, "--format", "html").stdout)
-    command = [BINARY_DIRECTORY / "heddle", "dashboard", *client.target_arguments]
-    url = start_dashboard(*command, "--listen", "127.0.0.1:0")
+    url = start_dashboard(*client.make_command("dashboard", "--listen", "127.0.0.1:0"))
     for page_url in (path.as_uri(), f"{url}#runs/{run.run_id}"):
         browser.get(page_url)
         check_bug_view(browser)

@@ -10,7 +10,6 @@ import pytest
 
 from support.client import run_heddle
 from support.local_cluster import start_cluster
-from support.paths import BINARY_DIRECTORY
 from web.synthetic import SYNTHETIC_REPORTS
 
 ROUTES = ("/?", "/api/runs?", "/api/nodes?", "/api/run?run=complete&", "/api/trace?prefix=root&")
@@ -45,38 +44,19 @@ def test_invalid_listen_address_is_refused(client, address, message):
 
 
 @pytest.fixture
-def cluster_directory(tmp_path):
+def cluster(tmp_path):
     node_counts = ("--storage", 1, "--coordinators", 1, "--workers", 1)
-    with start_cluster(tmp_path / "cluster", *node_counts) as cluster:
-        yield cluster.directory
+    with start_cluster(tmp_path / "cluster", *node_counts) as started_cluster:
+        yield started_cluster
 
 
-def test_tls_requires_a_certificate_with_the_client_role(
-    cluster_directory, start_dashboard, tmp_path
-):
+def test_tls_requires_a_certificate_with_the_client_role(cluster, start_dashboard, tmp_path):
     certificate, key = tmp_path / "server.crt", tmp_path / "server.key"
-    openssl_command = [
-        "openssl",
-        "req",
-        "-x509",
-        "-newkey",
-        "ed25519",
-        "-nodes",
-        "-subj",
-        "/CN=test",
-    ]
-    openssl_command += [
-        "-addext",
-        "subjectAltName=IP:127.0.0.1",
-        "-out",
-        certificate,
-        "-keyout",
-        key,
-    ]
-    subprocess.run(openssl_command, capture_output=True, check=True)
-    command = [BINARY_DIRECTORY / "heddle", "dashboard", "--listen", "127.0.0.1:0"]
-    command += ["--cluster", cluster_directory / "cluster.toml"]
-    other_key = cluster_directory / "certificates/client.key"
+    openssl_command = ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes"]
+    openssl_command += ["-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1"]
+    subprocess.run([*openssl_command, "-out", certificate, "-keyout", key], check=True)
+    command = cluster.client.make_command("dashboard", "--listen", "127.0.0.1:0")
+    other_key = cluster.directory / "certificates/client.key"
     mismatch = [*command[1:], "--tls-certificate", certificate, "--tls-key", other_key]
     assert "expected matching PEM files" in run_heddle(*mismatch, exit_codes=(2,)).stderr
     url = urlsplit(start_dashboard(*command, "--tls-certificate", certificate, "--tls-key", key))
@@ -84,7 +64,7 @@ def test_tls_requires_a_certificate_with_the_client_role(
     def request_nodes(holder_name):
         context = ssl.create_default_context(cafile=certificate)
         if holder_name is not None:
-            (path,) = cluster_directory.glob(f"*/{holder_name}.crt")
+            (path,) = cluster.directory.glob(f"*/{holder_name}.crt")
             context.load_cert_chain(path, path.with_suffix(".key"))
         return send_request(http.client.HTTPSConnection(url.netloc, context=context), "/api/nodes")
 

@@ -10,9 +10,7 @@ import pytest
 
 from support.client import write_suite
 from support.local_cluster import reserve_loopback_ports
-from support.paths import BINARY_DIRECTORY, BUILD_DIRECTORY, SOURCE_DIRECTORY
-
-EXAMPLES_DIRECTORY = BUILD_DIRECTORY / "examples"
+from support.paths import BINARY_DIRECTORY, EXAMPLES_DIRECTORY, SOURCE_DIRECTORY
 
 
 def load_small_programs(suite_name):

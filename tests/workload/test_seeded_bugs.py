@@ -7,9 +7,8 @@ from pathlib import Path
 import pytest
 
 from support.client import run_heddle
-from support.paths import BUILD_DIRECTORY, SOURCE_DIRECTORY
+from support.paths import EXAMPLES_DIRECTORY, SOURCE_DIRECTORY
 
-EXAMPLES_DIRECTORY = BUILD_DIRECTORY / "examples"
 SEEDED_BUGS = tomllib.loads((SOURCE_DIRECTORY / "examples/seeded_bugs.toml").read_text())["program"]
 
 

@@ -1,5 +1,5 @@
 // Threads synchronize through a pipe.
-// cause: \b(pipe2?|read)\b
+// cause: not supported: pipe
 #include <unistd.h>
 
 #include "test_threads.h"

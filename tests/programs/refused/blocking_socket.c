@@ -1,5 +1,5 @@
 // Threads synchronize through a pair of connected sockets.
-// cause: socketpair|recv
+// cause: socketpair
 #include <sys/socket.h>
 
 #include "test_threads.h"

@@ -1,5 +1,5 @@
 // system creates a child process.
-// cause: system|spawn|clone
+// cause: a new process
 #include <stdlib.h>
 
 int main(void) { return system("exit 0"); }

@@ -1,4 +1,4 @@
-// The state is accessed only by a function without instrumentation.
+// The state is accessed only by a no_sanitize function, which Clang does not instrument.
 // results: 112 121 211
 #include "test_digits.h"
 #include "test_result.h"
