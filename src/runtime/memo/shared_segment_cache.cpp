@@ -75,10 +75,10 @@ void SharedSegmentCache::export_entry(const SegmentEntry& entry, uint64_t run_ti
 
   std::string encoding = entry.encode_entry(memory_.get_store());
   encoding.resize(align_up(encoding.size() + sizeof(ContentHash), SharedStore::kBlobAlignment));
-  if (encoding.size() > SharedStore::kMaxBlobBytes) return;
   const ContentHash checksum = hash_encoding(encoding);
   std::memcpy(&encoding[encoding.size() - sizeof checksum], &checksum, sizeof checksum);
   const uint64_t location = store_.append_blob(encoding);
+  if (location == 0) return;
   if (!difference) return store_.set_value(kNodes, leaf.path_hash, location);
   store_.set_value(kNodes, combine_hashes(leaf.path_hash, difference->own_value), location);
   store_.set_value(kNodes, combine_hashes(leaf.path_hash, difference->other_value), leaf.location);

@@ -63,6 +63,7 @@ void SharedStore::set_value(Table table, uint64_t key, uint64_t value) {
 }
 
 uint64_t SharedStore::append_blob(std::string_view bytes) {
+  if (bytes.size() > kMaxBlobBytes) return 0;
   std::atomic<uint64_t>& lane_position = index_->lane_positions[lane_];
   uint64_t position = lane_position;
   const uint64_t remaining_bytes = kSharedLaneBytes - position % kSharedLaneBytes;

@@ -30,8 +30,8 @@ class SharedStore {
   uint64_t get_value(Table table, uint64_t key) const;
   void set_value(Table table, uint64_t key, uint64_t value);
 
-  // Returns the blob's location, which is not 0 and below 2^63. The size must be aligned and at
-  // most kMaxBlobBytes.
+  // Returns the blob's location, which is below 2^63, or 0 if the size exceeds kMaxBlobBytes. The
+  // size must be aligned.
   uint64_t append_blob(std::string_view bytes);
   static uint64_t get_blob_size(uint64_t location);
   // Returns false if the blob is known to be lost.
