@@ -22,6 +22,7 @@ enum class Service : uint8_t {
   kReadClock,       // Returns the virtual time in nanoseconds.
   kAllocatePages,   // The `value` bytes at `object` are in use again.
   kFreePages,       // The `value` bytes at `object` are freed.
+  kDiscardPages,    // The kernel will unmap, move or clear the `value` bytes at `object`.
   kDoubleFree,      // Of `object`.
   kIgnoreAccesses,  // Adds `value` to the thread's count of open regions without race checks.
   kIgnoreRange,     // Races on the `value` bytes at `object` are intended.

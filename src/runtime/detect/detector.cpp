@@ -5,7 +5,6 @@
 #include "runtime/access/marks.h"
 #include "runtime/access/monitored_code.h"
 #include "runtime/detect/conflict_monitor.h"
-#include "runtime/detect/stack_lifetime.h"
 #include "runtime/guest/state.h"
 #include "runtime/support/debugger_hooks.h"
 
@@ -48,7 +47,7 @@ void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, Add
                                   const Context& context) {
   if (!watched_.intersects(range)) return;
   load_stack_(accessor.thread, context);
-  const auto& [trace, stack_index] = stacks_.intern_stack(context);
+  const auto& [trace, stack_index, return_slots] = stacks_.intern_stack(context);
   if (access_handler_) return access_handler_({kind, stack_index, range}, trace);
   const size_t finding_count = get_findings().size();
   report_access(accessor, {kind, stack_index, range});
@@ -101,6 +100,10 @@ void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAcc
       filter_stack_access(*owner, access);
     }
   }
+  if (!filter_.get_suspects().empty()) collect_suspects();
+}
+
+void Detector::collect_suspects() {
   for (const auto& [pages, granules] : filter_.get_suspects()) {
     for (uint64_t page = pages.begin; page < pages.end; ++page) {
       // The system libraries protect their own data by atomics that are not instrumented.
@@ -113,21 +116,56 @@ void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAcc
 }
 
 void Detector::filter_stack_access(ThreadId owner, const PageAccess& access) {
-  const uint64_t dead_end = get_dead_range(owner, find_context_(owner)).end;
+  const Context* context = find_context_(owner);
   const uint64_t first_line = std::countr_zero(access.bytes.lines);
   const uint64_t first_address = access.page * kPageSize + first_line * kLineSize +
                                  std::countr_zero(access.bytes.get_mask(first_line));
-  if (first_address < dead_end) {
+  if (first_address < get_dead_range(owner, context).end) {
     filter_.get_suspects().push_back({access.get_pages(), get_granules(access.bytes)});
   }
+  ThreadArea& area = areas_[owner];
+  if (context == nullptr || first_address >= area.lowest_shared_address) return;
+  undo_log_.modify(area).lowest_shared_address = first_address;
+  if (area.frames == nullptr && has_shared_stack(owner)) area.frames = find_frames(owner, *context);
 }
 
-bool Detector::is_dead_address(ThreadId owner, uint64_t address) const {
+bool Detector::is_dead_address(ThreadId owner, uint64_t address) {
   const Context* context = find_context_(owner);
-  if (!get_dead_range(owner, context).contains(address)) return false;
-  if (context == nullptr) return true;
-  load_stack_(owner, *context);
-  return is_on_original_stack(owner, *context);
+  return get_dead_range(owner, context).contains(address) &&
+         (context == nullptr || find_frames(owner, *context) != nullptr);
+}
+
+const StackTrace* Detector::find_frames(ThreadId thread, const Context& context) {
+  if (!get_stack_range(thread).contains(context.rsp - 1)) return nullptr;
+  load_stack_(thread, context);
+  const StackTable::KnownTrace& known = stacks_.intern_stack(context);
+  return known.is_retained() && is_whole_trace(thread, known.trace) ? &known.trace : nullptr;
+}
+
+void Detector::update_frames(ThreadId thread, const Context& context) {
+  const StackTrace* previous = areas_[thread].frames;
+  const StackTrace* current = undo_log_.modify(areas_[thread].frames) =
+      find_frames(thread, context);
+  if (previous == nullptr || current == nullptr) return;
+  check_lifetime_end(thread,
+                     {previous->stack_pointers.front(),
+                      find_common_frame(*previous, *current).lower_stack_pointer},
+                     context);
+}
+
+void Detector::check_lifetime_end(ThreadId owner, AddressRange range, const Context& context) {
+  range.begin = std::max(range.begin, areas_[owner].lowest_shared_address);
+  if (range.begin >= range.end) return;
+  // The filter checks these writes without recording them.
+  for (AddressRange rest = range; rest.size() != 0;) {
+    const PageAccess access = take_page_access(AccessKind::kWrite, rest, undo_log_);
+    filter_.add_accesses({.thread = owner, .is_alone = true}, {&access, 1});
+  }
+  if (filter_.get_suspects().empty()) return;
+  collect_suspects();
+  const size_t finding_count = get_findings().size();
+  reporter_.add_lifetime_end(owner, range, watched_);
+  if (get_findings().size() != finding_count) notify_debugger(heddle_on_failure, context);
 }
 
 }  // namespace heddle::runtime

@@ -7,6 +7,7 @@
 
 #include "runtime/detect/race_filter.h"
 #include "runtime/detect/race_reporter.h"
+#include "runtime/detect/stack_lifetime.h"
 
 namespace heddle::runtime {
 
@@ -58,6 +59,16 @@ class Detector {
   void add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
                       const Context& context);
 
+  // Call after add_segment, with the context in which the segment has ended.
+  void check_returned_frames(ThreadId thread, const Context& context) {
+    if (has_shared_stack(thread)) update_frames(thread, context);
+  }
+  void check_ended_thread(ThreadId thread) {
+    check_lifetime_end(thread, get_dead_range(thread, nullptr), *find_context_(thread));
+  }
+  // Returns the whole trace of a suspended thread, which stays valid, or null if it has none.
+  const StackTrace* find_frames(ThreadId thread, const Context& context);
+
   // The program's ThreadSanitizer annotations. While a thread's depth is positive, its plain reads
   // and writes are not checked.
   void change_ignore_depth(ThreadId thread, int64_t difference) {
@@ -71,10 +82,22 @@ class Detector {
   const std::vector<control::RawFinding>& get_findings() const { return reporter_.get_findings(); }
 
  private:
+  // A thread's stack and TLS.
+  struct ThreadArea {
+    uint64_t lowest_shared_address = UINT64_MAX;  // Of the other threads' accesses.
+    const StackTrace* frames = nullptr;           // From find_frames, while has_shared_stack holds.
+  };
+
+  bool has_shared_stack(ThreadId thread) const {
+    return areas_[thread].lowest_shared_address < get_stack_range(thread).end;
+  }
+  void update_frames(ThreadId thread, const Context& context);
+  void check_lifetime_end(ThreadId owner, AddressRange range, const Context& context);
+  void collect_suspects();
   void report_access(const Accessor& accessor, const WatchedAccess& watched_access);
   void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
   void filter_stack_access(ThreadId owner, const PageAccess& access);
-  bool is_dead_address(ThreadId owner, uint64_t address) const;
+  bool is_dead_address(ThreadId owner, uint64_t address);
 
   UndoLog& undo_log_;
   const ContextLookup find_context_;
@@ -85,6 +108,7 @@ class Detector {
   RaceFilter filter_;
   RaceReporter reporter_;
   std::array<int64_t, kMaxThreadCount> ignore_depths_{};
+  std::array<ThreadArea, kMaxThreadCount> areas_;
   GranuleSet watched_;
   GranuleSet unwatched_suspects_;
   uint64_t suspect_access_count_ = 0;

@@ -7,6 +7,21 @@
 extern "C" const char __ehdr_start[], __etext[];  // The bounds of the runtime's code.
 
 namespace heddle::runtime {
+namespace {
+
+// Calls visit(address, byte mask) for each watched word that `range` touches.
+void for_each_watched_word(AddressRange range, const GranuleSet& watched, auto visit) {
+  watched.for_each_part(range, [&](AddressRange part) {
+    for (uint64_t begin = part.begin; begin < part.end;) {
+      const uint64_t word_address = begin / 8 * 8;
+      const uint64_t end = std::min(part.end, word_address + 8);
+      visit(word_address, ((1U << (end - begin)) - 1) << (begin - word_address));
+      begin = end;
+    }
+  });
+}
+
+}  // namespace
 
 RaceReporter::RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before,
                            const StackTable& stacks)
@@ -69,13 +84,29 @@ bool RaceReporter::is_new_finding(uint32_t stack_index, uint32_t earlier_stack_i
 }
 
 void RaceReporter::add_use_after_return(const Access& access, ThreadId owner) {
-  const WordAccess current = make_word_access(access);
-  if (!is_new_finding(current.stack_index, UINT32_MAX)) return;
-  const control::FindingSite site = describe_access(current, access.range.begin);
+  report_lifetime_error(make_word_access(access), access.range.begin, owner, " after");
+}
+
+void RaceReporter::add_lifetime_end(ThreadId owner, AddressRange range, const GranuleSet& watched) {
+  for_each_watched_word(range, watched, [&](uint64_t word_address, uint8_t byte_mask) {
+    for (const WordAccess& earlier : words_[word_address]) {
+      const uint8_t common_bytes = earlier.byte_mask & byte_mask;
+      const uint64_t address = word_address + std::countr_zero(common_bytes);
+      if (common_bytes != 0 && is_unordered(earlier, owner) && !is_ignored(address)) {
+        report_lifetime_error(earlier, address, owner, " does not happen before");
+      }
+    }
+  });
+}
+
+void RaceReporter::report_lifetime_error(const WordAccess& access, uint64_t address, ThreadId owner,
+                                         const char* relation) {
+  if (!is_new_finding(access.stack_index, UINT32_MAX)) return;
+  const control::FindingSite site = describe_access(access, address);
   findings_.push_back({.kind = Outcome::kUseAfterFree,
                        .message = "use after return: " + site.description +
                                   " of a local or thread-local variable of thread " +
-                                  std::to_string(owner) + " after the end of its lifetime",
+                                  std::to_string(owner) + relation + " the end of its lifetime",
                        .sites = {site}});
 }
 
@@ -86,20 +117,17 @@ void RaceReporter::add_access(const Access& access, const GranuleSet& watched) {
   const bool is_allocation = access.kind == AccessKind::kAllocate;
   const bool is_checked = (!is_allocation && access.kind != AccessKind::kFree) ||
                           !is_called_by_system_library(current.stack_index, is_allocation ? 2 : 1);
-  watched.for_each_part(access.range, [&](AddressRange part) {
-    for (uint64_t begin = part.begin; begin < part.end;) {
-      const uint64_t word_address = begin / 8 * 8;
-      const uint64_t end = std::min(part.end, word_address + 8);
-      current.byte_mask = ((1U << (end - begin)) - 1) << (begin - word_address);
-      if (is_allocation) {
-        record_allocation(word_address, is_checked);
-      } else {
-        if (is_checked) check_word(word_address, current);
-        record_word(word_address, current);
-      }
-      begin = end;
-    }
+  for_each_watched_word(access.range, watched, [&](uint64_t word_address, uint8_t byte_mask) {
+    current.byte_mask = byte_mask;
+    if (is_allocation) return record_allocation(word_address, is_checked);
+    if (is_checked) check_word(word_address, current);
+    record_word(word_address, current);
   });
+}
+
+bool RaceReporter::is_unordered(const WordAccess& earlier, ThreadId thread) const {
+  return !happens_before_.is_ordered(earlier.thread, earlier.time, thread) &&
+         !happens_before_.has_observed(thread, earlier.fenced_write);
 }
 
 void RaceReporter::check_word(uint64_t word_address, const WordAccess& current) {
@@ -107,9 +135,7 @@ void RaceReporter::check_word(uint64_t word_address, const WordAccess& current) 
     const uint8_t common_bytes = earlier.byte_mask & current.byte_mask;
     const bool is_after_free = earlier.kind == AccessKind::kFree;
     const bool is_race =
-        are_conflicting(earlier.kind, current.kind) &&
-        !happens_before_.is_ordered(earlier.thread, earlier.time, current.thread) &&
-        !happens_before_.has_observed(current.thread, earlier.fenced_write);
+        are_conflicting(earlier.kind, current.kind) && is_unordered(earlier, current.thread);
     const uint64_t address = word_address + std::countr_zero(common_bytes);
     if (common_bytes == 0 || !(is_after_free || (is_race && !is_ignored(address))) ||
         !is_new_finding(current.stack_index, earlier.stack_index)) {

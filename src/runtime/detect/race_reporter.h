@@ -35,6 +35,8 @@ class RaceReporter {
   // Ignores the parts of the range that are not watched.
   void add_access(const Access& access, const GranuleSet& watched);
   void add_use_after_return(const Access& access, ThreadId owner);
+  // The variables of `owner` in `range` have ended.
+  void add_lifetime_end(ThreadId owner, AddressRange range, const GranuleSet& watched);
 
   const std::vector<control::RawFinding>& get_findings() const { return findings_; }
 
@@ -68,6 +70,9 @@ class RaceReporter {
   std::vector<WordAccess>& modify_word(uint64_t word_address);
   bool is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index);
   bool is_ignored(uint64_t address) const;
+  bool is_unordered(const WordAccess& earlier, ThreadId thread) const;
+  void report_lifetime_error(const WordAccess& access, uint64_t address, ThreadId owner,
+                             const char* relation);
   void check_word(uint64_t word_address, const WordAccess& current);
   void record_allocation(uint64_t word_address, bool keeps_free);
   void record_word(uint64_t word_address, const WordAccess& current);

@@ -1,10 +1,12 @@
 // Which part of a thread's stack and TLS holds no live variable. Another thread's access to that
-// part is a use after return.
+// part is a use after return, and so is one that does not happen before the end of its frame.
 #pragma once
 
 #include <optional>
 
-#include "runtime/abi/transitions.h"
+#include "runtime/access/access_set.h"
+#include "runtime/support/undo_log.h"
+#include "runtime/support/unwinder.h"
 
 namespace heddle::runtime {
 
@@ -23,8 +25,20 @@ constexpr AddressRange get_dead_range(ThreadId thread, const Context* context) {
   return {stack.begin, stack.contains(context->rsp - 1) ? context->rsp : stack.begin};
 }
 
-// Returns false if `context` may be on a coroutine's stack that is a local array of `thread`. The
-// frames below that array are live.
-bool is_on_original_stack(ThreadId thread, const Context& context);
+// Returns false if `trace` is truncated, or is on a coroutine's stack. That may be a local array of
+// `thread`, with live frames below it.
+bool is_whole_trace(ThreadId thread, const StackTrace& trace);
+
+// Of the innermost function activation that two whole traces of one thread share. The frames below
+// belong to only one of them.
+struct CommonFrame {
+  uint64_t lower_stack_pointer;
+  uint64_t upper_stack_pointer;
+};
+CommonFrame find_common_frame(const StackTrace& left, const StackTrace& right);
+
+// Removes a part of a page, or else all whole pages, from the start of `range` and returns the
+// access to them. `undo_log` stores the masks.
+PageAccess take_page_access(AccessKind kind, AddressRange& range, UndoLog& undo_log);
 
 }  // namespace heddle::runtime

@@ -1,6 +1,7 @@
 // Numbers the distinct stacks of memory accesses, unwinding each only once.
 #pragma once
 
+#include <list>
 #include <map>
 #include <utility>
 #include <vector>
@@ -14,15 +15,20 @@ class StackTable {
   struct KnownTrace {
     StackTrace trace;
     uint32_t index;
+    // Where the return addresses of the frames from 1 on are. Incomplete for a corrupt stack.
+    std::vector<uint64_t> return_slots;
+
+    bool is_retained() const { return return_slots.size() + 1 == trace.addresses.size(); }
   };
 
-  // The stack of `context` must be current in memory. The result is valid until the next call.
+  // The stack of `context` must be current in memory. The result is valid until the next call, or
+  // for good if it is retained.
   const KnownTrace& intern_stack(const Context& context);
   const control::Stack& get_stack(uint32_t index) const { return *stacks_[index]; }
 
  private:
   KnownTrace last_trace_;
-  std::map<std::pair<uint64_t, uint64_t>, std::vector<KnownTrace>> traces_by_rip_and_rsp_;
+  std::map<std::pair<uint64_t, uint64_t>, std::list<KnownTrace>> traces_by_rip_and_rsp_;
   std::map<control::Stack, uint32_t> indexes_;
   std::vector<const control::Stack*> stacks_;
 };

@@ -3,6 +3,7 @@
 // only on the thread's own history, which lets its segments be reused.
 
 #include <malloc.h>
+#include <sys/single_threaded.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -84,7 +85,13 @@ void* allocate_block(uint64_t size, uint64_t alignment, bool is_zeroed = false) 
   uint8_t* pointer = to_pointer(align_up(block, alignment));
   get_header(pointer) = {nullptr, static_cast<uint32_t>(to_address(pointer) - block),
                          static_cast<uint16_t>(size_class), BlockHeader::kInUse};
-  if (!is_reused) return pointer;
+  if (!is_reused) {
+    // The zeros are a write. The limit keeps a large sparse table cheap.
+    if (is_zeroed && __libc_single_threaded == 0) {
+      heddle_check_write(pointer, std::min(size, kHugePageBlockSize));
+    }
+    return pointer;
+  }
   if (is_large) {
     call_service(Service::kAllocatePages, to_pointer(block), block_size);
   } else {

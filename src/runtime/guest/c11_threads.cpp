@@ -2,7 +2,7 @@
 
 #include <threads.h>
 
-#include "runtime/guest/host_calls.h"
+#include "runtime/guest/libc_wrapper.h"
 
 namespace heddle::runtime {
 namespace {
@@ -36,12 +36,19 @@ HEDDLE_EXPORT int thrd_create(thrd_t* thread, thrd_start_t routine, void* argume
 HEDDLE_EXPORT int thrd_join(thrd_t thread, int* result) {
   void* value = nullptr;
   const int error = pthread_join(thread, &value);
-  if (error == 0 && result != nullptr) *result = static_cast<int>(to_address(value));
+  if (error == 0 && result != nullptr)
+    *check_array_write(result) = static_cast<int>(to_address(value));
   return to_c11_status(error);
 }
 
 HEDDLE_EXPORT int thrd_detach(thrd_t thread) { return to_c11_status(pthread_detach(thread)); }
 HEDDLE_EXPORT void thrd_exit(int result) { pthread_exit(to_pointer(result)); }
+
+HEDDLE_EXPORT int mtx_init(mtx_t* mutex, int type) {
+  pthread_mutex_init(to_pthread(mutex), nullptr);
+  if ((type & mtx_recursive) != 0) to_pthread(mutex)->__data.__kind = PTHREAD_MUTEX_RECURSIVE;
+  return thrd_success;
+}
 
 HEDDLE_EXPORT int mtx_lock(mtx_t* mutex) {
   return to_c11_status(pthread_mutex_lock(to_pthread(mutex)));
@@ -60,6 +67,10 @@ HEDDLE_EXPORT int mtx_unlock(mtx_t* mutex) {
 }
 
 HEDDLE_EXPORT void mtx_destroy(mtx_t* mutex) { pthread_mutex_destroy(to_pthread(mutex)); }
+HEDDLE_EXPORT int cnd_init(cnd_t* condition) {
+  return to_c11_status(pthread_cond_init(to_pthread(condition), nullptr));
+}
+
 HEDDLE_EXPORT void cnd_destroy(cnd_t* condition) { pthread_cond_destroy(to_pthread(condition)); }
 
 HEDDLE_EXPORT int cnd_wait(cnd_t* condition, mtx_t* mutex) {

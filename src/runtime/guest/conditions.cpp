@@ -6,7 +6,7 @@
 namespace heddle::runtime {
 namespace {
 
-// glibc's pthread_cond_init sets this bit of the __wrefs field for CLOCK_MONOTONIC.
+// As in glibc, this bit of the __wrefs field selects CLOCK_MONOTONIC.
 constexpr unsigned kMonotonicConditionFlag = 2;
 
 // A wait is two steps: joining the waiters and unlocking, then resuming and locking. A thread that
@@ -58,7 +58,22 @@ HEDDLE_EXPORT int pthread_cond_broadcast(pthread_cond_t* condition) noexcept {
   return signal_condition(condition, kMaxThreadCount);
 }
 
+HEDDLE_EXPORT int pthread_cond_init(pthread_cond_t* condition,
+                                    const pthread_condattr_t* attributes) noexcept {
+  clockid_t clock = CLOCK_REALTIME;
+  if (attributes != nullptr) pthread_condattr_getclock(attributes, &clock);
+  condition->__data = {.__wrefs = clock == CLOCK_MONOTONIC ? kMonotonicConditionFlag : 0};
+  return check_exclusive_use(condition);
+}
+
+// With a waiter, the behaviour is undefined, and glibc blocks.
 HEDDLE_EXPORT int pthread_cond_destroy(pthread_cond_t* condition) noexcept {
+  const Word waiter_count =
+      heddle_call_host({.operation = OperationKind::kConditionSignal, .is_silent = true},
+                       to_address(condition), kMaxThreadCount, 0);
+  if (waiter_count != 0) {
+    end_schedule(Service::kCrash, "destruction of a condition variable on which a thread waits");
+  }
   return check_exclusive_use(condition);
 }
 

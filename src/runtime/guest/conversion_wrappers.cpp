@@ -38,23 +38,18 @@ auto parse_number(auto parse, const Character* text, const Character** end_point
   HEDDLE_FLOAT_PARSER(double, prefix##tod, Character) \
   HEDDLE_FLOAT_PARSER(long double, prefix##told, Character)
 
-// Defines `name`, which returns static data, and its reentrant form.
-#define HEDDLE_TIME_CONVERSION(Result, name, Source, check_result)                \
-  HEDDLE_WRAPPER(Result*, name, const Source* source) {                           \
-    check_array_write(&guest_process.time_conversion_state);                      \
-    return HEDDLE_LIBC(name)(check_array_read(source));                           \
-  }                                                                               \
-  HEDDLE_WRAPPER(Result*, name##_r, const Source* source, Result* result) {       \
-    return check_result(HEDDLE_LIBC(name##_r)(check_array_read(source), result)); \
+#define HEDDLE_TIME_CONVERSION(Result, name, Source, check_result)            \
+  HEDDLE_WRAPPER(Result*, name, const Source* source, Result* result) {       \
+    return check_result(HEDDLE_LIBC(name)(check_array_read(source), result)); \
   }
 // NOLINTEND(bugprone-macro-parentheses)
 
 HEDDLE_NUMBER_PARSERS(str, char)
 HEDDLE_NUMBER_PARSERS(wcs, wchar_t)
-HEDDLE_TIME_CONVERSION(tm, localtime, time_t, check_array_write)
-HEDDLE_TIME_CONVERSION(tm, gmtime, time_t, check_array_write)
-HEDDLE_TIME_CONVERSION(char, ctime, time_t, check_string_write)
-HEDDLE_TIME_CONVERSION(char, asctime, tm, check_string_write)
+HEDDLE_TIME_CONVERSION(tm, localtime_r, time_t, check_array_write)
+HEDDLE_TIME_CONVERSION(tm, gmtime_r, time_t, check_array_write)
+HEDDLE_TIME_CONVERSION(char, ctime_r, time_t, check_string_write)
+HEDDLE_TIME_CONVERSION(char, asctime_r, tm, check_string_write)
 
 HEDDLE_REPLACEMENT(int, atoi, const char* text) {
   return static_cast<int>(wrap_strtol(text, nullptr, 10));

@@ -62,7 +62,7 @@ int check_printed_text(auto* buffer, size_t capacity, int length) {
 #define HEDDLE_SCAN_FUNCTIONS(name, Character)                                                 \
   HEDDLE_STANDARD_STREAM_FUNCTIONS(__isoc99_##name, __isoc99_v##name, Character, scan_checked) \
   HEDDLE_SOURCE_FUNCTIONS(__isoc99_f##name, __isoc99_vf##name, Character, scan_checked, void,  \
-                          check_stream)                                                        \
+                          check_input_stream)                                                  \
   HEDDLE_SOURCE_FUNCTIONS(__isoc99_s##name, __isoc99_vs##name, Character, scan_checked,        \
                           const Character, check_string_read)
 

@@ -63,6 +63,9 @@ inline int check_exclusive_use(const volatile void* object) {
   return 0;
 }
 
+// The thread changes state that no instrumentation reports, so its loop is not a spin.
+inline void note_hidden_change() { heddle_check_write(&get_guest_thread().hidden_state, 1); }
+
 // A copy that the race detector does not see.
 inline void copy_unchecked(void* destination, const void* source, size_t size) {
   asm volatile("rep movsb" : "+D"(destination), "+S"(source), "+c"(size) : : "memory");

@@ -49,7 +49,10 @@ int call_write_lock(OperationKind operation, pthread_rwlock_t* lock, Wait wait =
 
 int call_mutex_operation(RequestHeader header, pthread_mutex_t* mutex, uint64_t deadline_ns) {
   const int kind = mutex->__data.__kind;
-  if (kind < 0) return EINVAL;  // Destroyed.
+  if (kind < 0) {  // Destroyed, and possibly freed.
+    heddle_check_read(mutex, kStateSize);
+    return EINVAL;
+  }
   if ((kind & kRobustMutexFlag) != 0) return call_robust_mutex(header, mutex, deadline_ns);
   return static_cast<int>(
       heddle_call_host(header, to_address(mutex), get_mutex_type(*mutex), deadline_ns));
@@ -78,6 +81,14 @@ HEDDLE_EXPORT int pthread_mutex_consistent(pthread_mutex_t* mutex) noexcept {
   if (mutex->__data.__owner != kInconsistent) return EINVAL;
   mutex->__data.__owner = kConsistent;
   return 0;
+}
+
+HEDDLE_EXPORT int pthread_rwlock_init(pthread_rwlock_t* lock,
+                                      const pthread_rwlockattr_t* attributes) noexcept {
+  int kind = PTHREAD_RWLOCK_DEFAULT_NP;
+  if (attributes != nullptr) pthread_rwlockattr_getkind_np(attributes, &kind);
+  lock->__data = {.__flags = static_cast<unsigned>(kind)};
+  return check_exclusive_use(lock);
 }
 
 HEDDLE_EXPORT int pthread_rwlock_destroy(pthread_rwlock_t* lock) noexcept {
@@ -121,6 +132,10 @@ HEDDLE_EXPORT int pthread_rwlock_unlock(pthread_rwlock_t* lock) noexcept {
 
 HEDDLE_EXPORT int pthread_spin_init(pthread_spinlock_t* lock, int /*is_shared*/) noexcept {
   *lock = 0;
+  return check_exclusive_use(lock);
+}
+
+HEDDLE_EXPORT int pthread_spin_destroy(pthread_spinlock_t* lock) noexcept {
   return check_exclusive_use(lock);
 }
 

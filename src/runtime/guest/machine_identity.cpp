@@ -4,12 +4,13 @@
 #include <sys/sysinfo.h>
 #include <unistd.h>
 
-#include "runtime/guest/state.h"
+#include "runtime/guest/host_calls.h"
 #include "runtime/support/hash.h"
 
 namespace heddle::runtime {
 
 void fill_random_bytes(uint8_t* destination, size_t size) {
+  note_hidden_change();
   uint64_t& counter = get_guest_thread().random_counter;
   uint64_t bits = 0;
   for (size_t index = 0; index < size; ++index, bits >>= 8) {

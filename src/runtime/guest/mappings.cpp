@@ -3,7 +3,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
-#include "runtime/guest/state.h"
+#include "runtime/guest/host_calls.h"
 
 namespace heddle::runtime {
 namespace {
@@ -24,9 +24,40 @@ std::optional<int64_t> map_anonymous_memory(const SystemCall& call) {
   return address;
 }
 
+// Returns the bytes that `call` unmaps, moves or clears.
+AddressRange get_discarded_range(const SystemCall& call) {
+  const auto& arguments = call.arguments;
+  const AddressRange range{arguments[0], arguments[0] + align_up(arguments[1], kPageSize)};
+  switch (call.number) {
+    case SYS_munmap:
+      return range;
+    case SYS_mmap:
+      return (arguments[3] & MAP_FIXED) != 0 ? range : AddressRange{};
+    case SYS_madvise: {
+      const auto advice = static_cast<int>(arguments[2]);
+      const bool is_discarding =
+          advice == MADV_DONTNEED || advice == MADV_FREE || advice == MADV_REMOVE;
+      return is_discarding ? range : AddressRange{};
+    }
+    case SYS_mremap: {
+      const uint64_t new_size = align_up(arguments[2], kPageSize);
+      const uint64_t move_flag = new_size > range.size() ? MREMAP_MAYMOVE : MREMAP_FIXED;
+      if ((arguments[3] & move_flag) != 0) return range;
+      return {range.begin + std::min(new_size, range.size()), range.end};
+    }
+    default:
+      return {};
+  }
+}
+
 }  // namespace
 
 std::optional<int64_t> emulate_mapping_call(const SystemCall& call) {
+  const AddressRange discarded = get_discarded_range(call);
+  if (discarded.begin % kPageSize == 0 && discarded.begin < discarded.end &&
+      kGuestMemory.contains(discarded.begin) && kGuestMemory.contains(discarded.end)) {
+    call_service(Service::kDiscardPages, to_pointer(discarded.begin), discarded.size());
+  }
   if (call.number == SYS_mmap) return map_anonymous_memory(call);
   const auto advice = static_cast<uint32_t>(call.arguments[2]);
   const bool is_hint =

@@ -7,6 +7,7 @@
 namespace heddle::runtime {
 
 // Answers the calls on memory mappings that need no kernel, so their segments can be memoized.
+// A call that discards pages is a write to them.
 std::optional<int64_t> emulate_mapping_call(const SystemCall& call);
 
 }  // namespace heddle::runtime

@@ -8,6 +8,7 @@
 #include <array>
 #include <climits>
 #include <cstdint>
+#include <ctime>
 
 #include "runtime/abi/transitions.h"
 #include "runtime/guest/google_test_failure.h"
@@ -55,9 +56,11 @@ struct AcquiredOnce {
 struct GuestThread {
   ThreadId id;
   bool is_detached;
+  bool is_joined;
   bool is_cancelled;
   bool is_cancellation_disabled;
   bool is_cancellation_asynchronous;
+  char hidden_state;  // See note_hidden_change.
   void* (*routine)(void*);
   void* argument;
   void* result;
@@ -87,7 +90,7 @@ struct LibcFunctions {
   void (*pthread_exit)(void*);
   int (*start_main)(int (*)(int, char**, char**), int, char**, void*, void*, void*, void*);
   void* (*dlopen)(const char*, int);
-  std::array<void*, 160> wrapped_functions;  // See libc_wrapper.h.
+  std::array<void*, 192> wrapped_functions;  // See libc_wrapper.h.
   // These are null in a program without libstdc++.
   void (*end_catch)();
   void (*get_current_exception)(void**);
@@ -109,13 +112,19 @@ struct alignas(kPageSize) GuestConfiguration {
   std::array<uint64_t, 4> standard_streams;
 };
 
+// The static results of localtime, gmtime, ctime and asctime.
+struct TimeResults {
+  tm time;
+  std::array<char, 128> text;  // glibc's has 114 bytes.
+};
+
 struct alignas(kPageSize) GuestProcess {
   std::array<bool, 3> is_stream_redirected;
   std::array<SignalAction, 64> signal_actions;
   FreeLists shared_free_lists;
-  char* tokenizer_state;       // Where strtok continues.
-  char time_conversion_state;  // For the detectors, the static result of localtime and its
-                               // relatives.
+  char* tokenizer_state;  // Where strtok continues.
+  TimeResults time_results;
+  char environment_state;  // For the detectors, the environment variables.
   std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
   void (*make_future_ready)(ThreadExitAction*);
   std::array<uint64_t, kOnceSlotCount> once_completion_counts;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "runtime/guest/state.h"
+#include "runtime/guest/libc_wrapper.h"
 
 namespace heddle::runtime {
 namespace {
@@ -19,7 +19,7 @@ HEDDLE_EXPORT int pthread_key_create(pthread_key_t* key, void (*destructor)(void
     if (is_valid_key(index)) continue;
     guest_process.keys[index].destructor = destructor;
     ++guest_process.keys[index].generation;
-    *key = index;
+    *check_array_write(key) = index;
     return 0;
   }
   return EAGAIN;
@@ -40,6 +40,7 @@ HEDDLE_EXPORT void* pthread_getspecific(pthread_key_t key) noexcept {
 HEDDLE_EXPORT int pthread_setspecific(pthread_key_t key, const void* value) noexcept {
   if (!is_valid_key(key)) return EINVAL;
   GuestThread& thread = get_guest_thread();
+  note_hidden_change();
   thread.key_values[key] = {const_cast<void*>(value), guest_process.keys[key].generation};
   thread.key_limit = std::max(thread.key_limit, key + 1);
   return 0;

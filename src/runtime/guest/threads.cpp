@@ -77,12 +77,15 @@ void run_routine(GuestThread& thread) {
 }
 
 int join_thread(pthread_t handle, void** result, Wait wait) {
-  const GuestThread* thread = find_thread(handle);
+  GuestThread* thread = find_thread(handle);
   if (thread == nullptr) return ESRCH;
   if (thread->id == current_thread_id) return EDEADLK;
   if (thread->is_detached) return EINVAL;
   const int error = (wait.mode == WaitMode::kTry ? call_operation : call_cancellable_operation)(
       OperationKind::kThreadJoin, to_pointer(thread->id), 0, 0, wait);
+  if (error == 0 && std::exchange(thread->is_joined, true)) {
+    end_schedule(Service::kCrash, "join of a thread that has been joined");
+  }
   if (error == 0 && result != nullptr) *check_array_write(result) = thread->result;
   return exit_if_cancelled(error);
 }
@@ -161,6 +164,7 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   thread.is_detached = detach_state == PTHREAD_CREATE_DETACHED;
   thread.routine = routine;
   thread.argument = argument;
+  thread.blocked_signals = get_guest_thread().blocked_signals;
   *check_array_write(handle) = get_thread_pointer(id);
   call_service(Service::kRelease, to_pointer(id));  // The start of the thread acquires its TLS.
   return 0;
@@ -193,6 +197,7 @@ HEDDLE_EXPORT int pthread_clockjoin_np(pthread_t handle, void** result, clockid_
 HEDDLE_EXPORT int pthread_detach(pthread_t handle) noexcept {
   GuestThread* thread = find_thread(handle);
   if (thread == nullptr) return ESRCH;
+  if (thread->is_joined) end_schedule(Service::kCrash, "detach of a thread that has been joined");
   return std::exchange(thread->is_detached, true) ? EINVAL : 0;
 }
 

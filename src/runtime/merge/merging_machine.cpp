@@ -6,31 +6,15 @@
 #include "runtime/guest/threads.h"
 
 namespace heddle::runtime {
-namespace {
-
-// Removes a part of a page, or else all whole pages, from the start of `range` and returns the
-// access to them. `undo_log` stores the masks.
-PageAccess take_page_access(AccessKind kind, AddressRange& range, UndoLog& undo_log) {
-  const uint64_t page = range.begin / kPageSize;
-  const uint64_t first_byte = range.begin % kPageSize;
-  if (const uint64_t page_count = range.size() / kPageSize; first_byte == 0 && page_count != 0) {
-    range.begin += page_count * kPageSize;
-    return {page, kind, {kAllBits}, page_count};
-  }
-  range.begin = std::min(range.end, (page + 1) * kPageSize);
-  const uint64_t last_byte = (range.begin - 1) % kPageSize;
-  const uint64_t line_count = last_byte / kLineSize - first_byte / kLineSize + 1;
-  uint64_t* masks = undo_log.allocate<uint64_t>(line_count);
-  std::fill_n(masks, line_count, kAllBits);
-  masks[0] <<= first_byte % kLineSize;
-  masks[line_count - 1] &= kAllBits >> (kLineSize - 1 - last_byte % kLineSize);
-  return {page, kind, {kAllBits >> (kLinesPerPage - line_count) << first_byte / kLineSize, masks}};
-}
-
-}  // namespace
 
 MergingMachine::MergingMachine(UndoLog& undo_log, const HappensBefore& happens_before)
     : undo_log_(undo_log), happens_before_(happens_before) {}
+
+void MergingMachine::start_tracking(Detector& detector, const Request& request) {
+  detector_ = &detector;
+  take_snapshot(detector);
+  record_arrival(0, request);
+}
 
 const SegmentResult& MergingMachine::run_segment(ThreadId thread, const Context& context,
                                                  Word reply) {
@@ -64,6 +48,8 @@ EventKey MergingMachine::make_event_key(ThreadId thread, Word reply) {
 
 const SegmentResult& MergingMachine::record_event(ThreadId thread, const Context& context,
                                                   const EventKey& key) {
+  const StackTrace* start_frames =
+      accessed_stacks_.contains(thread) ? detector_->find_frames(thread, context) : nullptr;
   const size_t unmapped_count = get_memory().get_unmapped_ranges().size();
   const SegmentResult& result = MemoizingMachine::run_segment(thread, context, key.reply);
   const RaceFilter::Accessor accessor{thread, happens_before_.get_time(thread), false};
@@ -74,7 +60,7 @@ const SegmentResult& MergingMachine::record_event(ThreadId thread, const Context
     check_accesses(accessor, {&unmapping, 1});
   }
   check_reported_accesses(accessor, result);
-  check_lifetime_changes(accessor, context, result);
+  check_lifetime_changes(accessor, context, start_frames, result);
 
   Event event{key,
               {.context = result.context,
@@ -85,7 +71,7 @@ const SegmentResult& MergingMachine::record_event(ThreadId thread, const Context
       words_.list_observed_bytes(access, event.observed_bytes);
     } else {
       words_.list_overwritten_bytes(access, event.overwritten_bytes);
-      note_stack_write(thread, access.page * kPageSize);
+      note_stack_access(shared_stacks_, thread, access.page * kPageSize);
     }
   }
   for (const WordModel::Bytes& bytes : event.overwritten_bytes) words_.forget_bytes(bytes);
@@ -112,6 +98,7 @@ Word MergingMachine::record_arrival(ThreadId thread, const Request& request) {
   }
   check_word_access({thread, happens_before_.get_time(thread), false}, AccessKind::kAtomicRead,
                     {request.object, request.object + size});
+  note_stack_access(accessed_stacks_, thread, request.object);
   return words_.initialize_value(request.object, size, value);
 }
 
@@ -138,7 +125,7 @@ bool MergingMachine::write_word(const WordWrite& write) {
   if (is_recording()) {
     check_word_access({write.thread, write.time, false}, AccessKind::kAtomicWrite,
                       {write.address, write.address + write.size});
-    note_stack_write(write.thread, write.address);
+    note_stack_access(shared_stacks_, write.thread, write.address);
   }
   return mode_ == Mode::kPredict || MemoizingMachine::write_word(write);
 }
@@ -185,6 +172,7 @@ void MergingMachine::check_reported_accesses(const RaceFilter::Accessor& accesso
     if ((access.kind == AccessKind::kRead || access.kind == AccessKind::kWrite) &&
         (find_other_owner(accessor.thread, access.page * kPageSize) ||
          words_.has_written_bytes(access))) {
+      note_stack_access(accessed_stacks_, accessor.thread, access.page * kPageSize);
       check_accesses(accessor, {&access, 1});
     }
   };
@@ -197,10 +185,11 @@ void MergingMachine::check_reported_accesses(const RaceFilter::Accessor& accesso
   }
 }
 
-// Whether another thread's access is a use after return depends on the owner's stack pointer. So a
+// Whether another thread's access is a use after return depends on the owner's frames. So a
 // segment writes the bytes whose lifetime it starts or ends.
 void MergingMachine::check_lifetime_changes(const RaceFilter::Accessor& accessor,
-                                            const Context& start, const SegmentResult& result) {
+                                            const Context& start, const StackTrace* start_frames,
+                                            const SegmentResult& result) {
   const auto check_write = [&](AddressRange range) {
     while (range.size() != 0) {
       const PageAccess access = take_page_access(AccessKind::kWrite, range, undo_log_);
@@ -208,8 +197,13 @@ void MergingMachine::check_lifetime_changes(const RaceFilter::Accessor& accessor
     }
   };
   const ThreadId thread = accessor.thread;
-  const auto [low, high] = std::minmax(
+  auto [low, high] = std::minmax(
       {get_dead_range(thread, &start).end, get_dead_range(thread, &result.context).end});
+  if (start_frames != nullptr) {
+    if (const StackTrace* end_frames = detector_->find_frames(thread, result.context)) {
+      high = std::max(high, find_common_frame(*start_frames, *end_frames).upper_stack_pointer);
+    }
+  }
   check_write({low, high});
   if (result.request.header.service != Service::kEndThread) return;
   check_write({high, get_stack_range(thread).end});
@@ -222,12 +216,10 @@ void MergingMachine::check_word_access(const RaceFilter::Accessor& accessor, Acc
   check_accesses(accessor, {&access, 1});
 }
 
-void MergingMachine::note_stack_write(ThreadId writer, uint64_t address) {
-  const std::optional<ThreadId> owner = find_other_owner(writer, address);
-  if (!owner || shared_stacks_.contains(*owner) || !get_stack_range(*owner).contains(address)) {
-    return;
-  }
-  shared_stacks_.insert(*owner);
+void MergingMachine::note_stack_access(ThreadSet& owners, ThreadId accessor, uint64_t address) {
+  const std::optional<ThreadId> owner = find_other_owner(accessor, address);
+  if (!owner || owners.contains(*owner) || !get_stack_range(*owner).contains(address)) return;
+  owners.insert(*owner);
   has_new_shared_stack_ = true;
 }
 

@@ -23,8 +23,8 @@ class MergingMachine final : public MemoizingMachine {
     mode_ = mode;
     has_written_word_ = false;
   }
-  // Call this at the snapshot, before logging starts, with main's pending request.
-  void record_first_arrival(const Request& request) { record_arrival(0, request); }
+  // Call this before logging starts, with main's pending request.
+  void start_tracking(Detector& detector, const Request& request);
 
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
   bool read_word(uint64_t address, uint32_t size, Word& value) override;
@@ -58,9 +58,9 @@ class MergingMachine final : public MemoizingMachine {
   void check_accesses(const RaceFilter::Accessor& accessor, std::span<const PageAccess> accesses);
   void check_reported_accesses(const RaceFilter::Accessor& accessor, const SegmentResult& result);
   void check_lifetime_changes(const RaceFilter::Accessor& accessor, const Context& start,
-                              const SegmentResult& result);
+                              const StackTrace* start_frames, const SegmentResult& result);
   void check_word_access(const RaceFilter::Accessor& accessor, AccessKind kind, AddressRange range);
-  void note_stack_write(ThreadId writer, uint64_t address);
+  void note_stack_access(ThreadSet& owners, ThreadId accessor, uint64_t address);
   bool is_recording() const { return mode_ == Mode::kRecord && !state_.is_inexact; }
   void mark_inexact() { undo_log_.modify(state_).is_inexact = true; }
   std::span<const Event* const> get_last_events() const {
@@ -72,11 +72,15 @@ class MergingMachine final : public MemoizingMachine {
 
   UndoLog& undo_log_;
   const HappensBefore& happens_before_;
+  Detector* detector_ = nullptr;
   Mode mode_ = Mode::kOff;
   bool has_written_word_ = false;  // Since the last event, so it is false between steps.
   TraceTable traces_;
   // The threads whose stacks other threads write. The hash of such a stack is not part of a trace.
   ThreadSet shared_stacks_;
+  // The threads whose stacks the detector sees other threads access, so that it follows their
+  // frames.
+  ThreadSet accessed_stacks_;
   bool has_new_shared_stack_ = false;
 
   State state_;

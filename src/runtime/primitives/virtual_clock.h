@@ -13,6 +13,8 @@ class VirtualClock {
  public:
   explicit VirtualClock(UndoLog& undo_log) : undo_log_(undo_log) {}
 
+  uint64_t get_time_ns() const { return state_.time_ns; }
+
   uint64_t read_time_ns() {
     State& state = undo_log_.modify(state_);
     const int64_t busy_exponent = std::clamp<int64_t>((++state.reading_count - 1000) / 16, 0, 10);

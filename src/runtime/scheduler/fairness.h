@@ -21,6 +21,12 @@ class Fairness {
   // Returns the members of `enabled` that were enabled at an earlier call and have not run since.
   ThreadSet find_starved_threads(ThreadId previous_thread, const ThreadSet& enabled);
 
+  // Whether the previous step has yielded. Only before select_schedulable.
+  bool has_pending_yield() const { return pending_yield_ != kNone; }
+  const ThreadSet& get_higher_priority_threads(ThreadId thread) const {
+    return windows_[thread].higher_priority;
+  }
+
   // These apply to the thread of the current step.
   void note_yield() { request_yield(kToStarved); }
   void note_polling() { request_yield(kToAll); }

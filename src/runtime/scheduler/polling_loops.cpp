@@ -74,7 +74,7 @@ bool PollingLoops::note_step(const Step& step) {
     if (is_new_site) undo_log_.modify(site_series)[index] = series_[index].number + 1;
     if (!advance_loop(index, step, site, is_new_site)) continue;
     if (loop.is_extended) push_front(waiting_loop_identities_, loop.identity);
-    push_front(excluded_steps_, {loop.first_repeated_step, step.number + 1});
+    exclude_steps({loop.first_repeated_step, step.number + 1});
     restart_all_series();
     return true;
   }
@@ -131,9 +131,11 @@ bool PollingLoops::can_extend(const Loop& loop, const Step& step) const {
 
 void PollingLoops::close_idle_steps(uint32_t max_kept_count) {
   const StepRange excluded = get_excluded_part(idle_steps_, max_kept_count);
-  if (excluded.end != 0) push_front(excluded_steps_, excluded);
+  if (excluded.end != 0) exclude_steps(excluded);
   undo_log_.modify(idle_steps_) = {};
 }
+
+void PollingLoops::exclude_steps(StepRange steps) { push_front(excluded_steps_, steps); }
 
 std::vector<StepRange> PollingLoops::list_excluded_steps() const {
   std::vector<StepRange> ranges;

@@ -52,6 +52,7 @@ class PollingLoops {
 
   bool is_extended() const { return loops_[0].is_extended || loops_[1].is_extended; }
   uint32_t get_extended_step_count() const { return extended_step_count_; }
+  void exclude_steps(StepRange steps);
   // Returns the steps that are no switch points, ordered by `begin`. The ranges may overlap.
   std::vector<StepRange> list_excluded_steps() const;
 

@@ -72,6 +72,7 @@ control::Step Scheduler::execute_step(ThreadId thread) {
     spins_.note_side_effect(step.thread);
     reply = 1;
   } else {
+    if (choice_.may_defer_timeouts) defer_timeouts(thread);
     if (thread != progress_.previous_thread) {
       fairness_.note_thread_switch(thread);
       polling_loops_.restart_all_series();
@@ -183,6 +184,9 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
   const OperationKind kind = operation.request.header.operation;
   spins_.note_step(operation, old_state);
   if (!can_be_part_of_spin(kind, reply)) spins_.note_side_effect(operation.thread);
+  if (kind == OperationKind::kConditionWait || kind == OperationKind::kFutexWait) {
+    spins_.note_new_waiter(operation.request.object);
+  }
   if (kind == OperationKind::kThreadCancel) spins_.interrupt_spin(operation.request.value);
 
   const bool is_changed = operation.state != old_state;
@@ -232,6 +236,9 @@ void Scheduler::run_thread(ThreadId thread, Word reply) {
     suspended.request = segment.request;
     if (is_detecting_) {
       detector_.add_segment(get_accessor(thread), segment.accesses, segment.watched_accesses);
+      if (segment.request.header.service < Service::kAssertion) {
+        detector_.check_returned_frames(thread, segment.context);
+      }
     }
     if (segment.has_shared_write) {
       spins_.note_shared_write(thread);

@@ -10,6 +10,7 @@
 #include "runtime/scheduler/fairness.h"
 #include "runtime/scheduler/polling_loops.h"
 #include "runtime/scheduler/spin_detector.h"
+#include "runtime/scheduler/timeout_deferral.h"
 
 namespace heddle::runtime {
 
@@ -18,6 +19,7 @@ struct Choice {
   ThreadSet enabled;
   ThreadId default_thread = 0;
   bool is_preemptive = false;  // Whether any other thread would be a preemption.
+  bool may_defer_timeouts = false;
 };
 
 class Scheduler {
@@ -94,6 +96,10 @@ class Scheduler {
 
   // In scheduler_choices.cpp.
   Candidates list_candidates();
+  bool advance_spinning_threads(const Candidates& candidates, bool is_limited);
+  void add_deferring_choices(const Candidates& candidates, const ThreadSet& schedulable);
+  void defer_timeouts(ThreadId chosen_thread);
+  uint64_t get_deadline_ns(ThreadId waiter) const { return threads_[waiter].request.operand; }
   bool is_ready(ThreadId thread);
   ThreadId find_earliest_deadline(const ThreadSet& threads) const;
 
@@ -123,11 +129,15 @@ class Scheduler {
   Fairness fairness_{undo_log_};
   PollingLoops polling_loops_{undo_log_, settings_.max_steps};
   SpinDetector spins_{sync_};
+  TimeoutDeferral deferral_{sync_, polling_loops_, settings_.max_steps};
 
   Progress progress_{};
   ThreadSet blocking_threads_;  // Those whose next operation may block.
   std::array<SuspendedThread, kMaxThreadCount> threads_{};
   Choice choice_;
+  // If choice_.may_defer_timeouts: the choices that do, and the waiters that could time out.
+  ThreadSet deferring_choices_;
+  ThreadSet deferrable_waiters_;
   control::HighWords high_words_;
   std::optional<Ending> ending_;
 };

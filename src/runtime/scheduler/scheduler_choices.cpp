@@ -25,12 +25,21 @@ const Choice* Scheduler::prepare_step() {
   }
 
   Candidates candidates = list_candidates();
+  // The previous thread may be waiting for one that is disabled.
+  if (fairness_.has_pending_yield() && !spins_.get_spinning_threads().contains(previous) &&
+      advance_spinning_threads(candidates, false)) {
+    candidates = list_candidates();
+  }
   while (candidates.ready.empty() && candidates.timing_out.empty()) {
-    if (!spins_.start_confirmation()) {
+    if (!advance_spinning_threads(candidates, true) && !spins_.start_confirmation()) {
       ending_ = Ending::kNoEnabledThread;
       return nullptr;
     }
     candidates = list_candidates();
+  }
+  if (deferral_.is_active()) {
+    deferral_.remove_deferred_waiters(previous, progress_.step_count, candidates.ready,
+                                      candidates.timing_out);
   }
   const ThreadSet enabled = candidates.ready | candidates.timing_out;
   ThreadSet schedulable = fairness_.select_schedulable(previous, enabled);
@@ -51,6 +60,7 @@ const Choice* Scheduler::prepare_step() {
   if (!choice_.is_preemptive) {
     choice_.default_thread =
         ready.empty() ? find_earliest_deadline(schedulable) : ready.find_first();
+    if (ready.empty() && schedulable != enabled) add_deferring_choices(candidates, schedulable);
   }
   return &choice_;
 }
@@ -74,6 +84,55 @@ Scheduler::Candidates Scheduler::list_candidates() {
   return candidates;
 }
 
+bool Scheduler::advance_spinning_threads(const Candidates& candidates, bool is_limited) {
+  if (spins_.get_spinning_threads().empty()) return false;
+  const ThreadSet blocked =
+      sync_.unfinished_threads - spins_.get_spinning_threads() - candidates.ready;
+  const auto is_awaited = [&](uint64_t address) {
+    for (ThreadId thread : blocked) {
+      const Request& request = threads_[thread].request;
+      const bool is_relocking = request.header.operation == OperationKind::kConditionResume &&
+                                sync_.woken_threads.contains(thread);
+      if (address == (is_relocking ? request.value : request.object)) return true;
+    }
+    return false;
+  };
+  return spins_.advance_obstructing_threads(is_awaited, is_limited);
+}
+
+// Fairness forces a timeout. Adds the threads that have lost priority only to deferrable waits.
+void Scheduler::add_deferring_choices(const Candidates& candidates, const ThreadSet& schedulable) {
+  // Deferrals start only in the first quarter of max_steps, so that they cause no hang.
+  if (progress_.step_limit - progress_.step_count < settings_.max_steps - settings_.max_steps / 4)
+    return;
+  const ThreadSet enabled = candidates.ready | candidates.timing_out;
+  const ThreadSet excluded = enabled - schedulable;
+  deferring_choices_ = excluded;
+  deferrable_waiters_ = candidates.timing_out;
+  for (ThreadId thread : excluded) {
+    const uint64_t own_deadline_ns =
+        candidates.timing_out.contains(thread) ? get_deadline_ns(thread) : 0;
+    const ThreadSet preferred = fairness_.get_higher_priority_threads(thread) & enabled;
+    for (ThreadId other : preferred) {
+      if (!candidates.timing_out.contains(other) || get_deadline_ns(other) <= own_deadline_ns ||
+          !deferral_.can_defer(other, get_deadline_ns(other))) {
+        deferring_choices_.erase(thread);
+      }
+    }
+  }
+  choice_.enabled = choice_.enabled | deferring_choices_;
+  choice_.may_defer_timeouts = true;
+}
+
+void Scheduler::defer_timeouts(ThreadId chosen_thread) {
+  if (!deferring_choices_.contains(chosen_thread)) return;
+  const ThreadSet waiters =
+      fairness_.get_higher_priority_threads(chosen_thread) & deferrable_waiters_;
+  for (ThreadId waiter : waiters) {
+    deferral_.defer_timeout(waiter, get_deadline_ns(waiter), progress_.step_count);
+  }
+}
+
 bool Scheduler::is_ready(ThreadId thread) {
   const Request& request = threads_[thread].request;
   const Primitive& primitive = get_primitive(request.header.operation);
@@ -89,7 +148,7 @@ bool Scheduler::is_ready(ThreadId thread) {
 ThreadId Scheduler::find_earliest_deadline(const ThreadSet& threads) const {
   ThreadId earliest = threads.find_first();
   for (ThreadId thread : threads) {
-    if (threads_[thread].request.operand < threads_[earliest].request.operand) earliest = thread;
+    if (get_deadline_ns(thread) < get_deadline_ns(earliest)) earliest = thread;
   }
   return earliest;
 }

@@ -36,6 +36,7 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
         for (ThreadId other = 0; other < sync_.thread_count; ++other) acquire_object(other);
         return 0;
       }
+      if (is_detecting_) detector_.check_ended_thread(thread);
       release_object(thread);
       undo_log_.modify(sync_.unfinished_threads).erase(thread);
       return std::nullopt;
@@ -64,6 +65,9 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     case Service::kFreePages:
       add_heap_event(AccessKind::kFree, request.value);
       release_object(block_object);
+      return 0;
+    case Service::kDiscardPages:
+      add_heap_event(AccessKind::kWrite, request.value);
       return 0;
     case Service::kDoubleFree:
       add_heap_event(AccessKind::kUseAfterFree, 1);

@@ -18,7 +18,10 @@ SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, const Context&
     if (--undo_log.modify(history.confirmation_steps_left) != 0) return verdict;
     undo_log.modify(sets_.confirmed).insert(thread);
   }
-  if (verdict == Verdict::kRunning) return verdict;
+  if (verdict == Verdict::kRunning) {
+    if (history.advanced_step_count != 0) undo_log.modify(history.advanced_step_count) = 0;
+    return verdict;
+  }
 
   undo_log.modify(sets_).spinning.insert(thread);
   sets_.without_objects.insert(thread);
@@ -85,14 +88,39 @@ SpinDetector::Verdict SpinDetector::check_loop(ThreadId thread, uint64_t loop_be
 void SpinDetector::note_step(const Operation& operation, Word old_state) {
   UndoLog& undo_log = sync_.undo_log;
   ThreadHistory& history = histories_[operation.thread];
+  const OperationKind kind = operation.request.header.operation;
   Visit& visit = undo_log.modify(history.visits[history.end % kMaxLoopLength]);
-  visit = {visit.stack, operation.request.object, std::bit_cast<std::array<uint64_t, 2>>(old_state),
-           operation.request.header.size, operation.state != old_state};
+  visit = {visit.stack,
+           operation.request.object,
+           std::bit_cast<std::array<uint64_t, 2>>(old_state),
+           operation.request.header.size,
+           operation.state != old_state,
+           kind == OperationKind::kConditionSignal || kind == OperationKind::kFutexWake};
+  if (visit.is_wake && !sets_.wakers.contains(operation.thread)) {
+    undo_log.modify(sets_.wakers).insert(operation.thread);
+  }
   if (++undo_log.modify(history.end) - history.begin == kMaxLoopLength) {
     ++undo_log.modify(history.begin);
   }
   if (visit.size != 0 && !operation.object.observers.contains(operation.thread)) {
     undo_log.modify(operation.object.observers).insert(operation.thread);
+  }
+}
+
+void SpinDetector::drop_visits(ThreadId thread, auto is_outdated) {
+  ThreadHistory& history = histories_[thread];
+  uint64_t begin = history.end;
+  while (begin > history.begin && !is_outdated(history.visits[(begin - 1) % kMaxLoopLength]))
+    --begin;
+  if (begin == history.begin) return;
+  sync_.undo_log.modify(history.begin) = begin;
+  if (sets_.spinning.contains(thread) && begin > history.loop_begin) enable_thread(thread);
+}
+
+void SpinDetector::note_new_waiter(uint64_t address) {
+  for (ThreadId waker : sets_.wakers) {
+    drop_visits(waker,
+                [&](const Visit& visit) { return visit.is_wake && visit.address == address; });
   }
 }
 
@@ -102,16 +130,7 @@ void SpinDetector::note_change(ThreadId thread, uint64_t address, SyncObject& ob
   if (observers.empty()) return;
   sync_.undo_log.modify(object.observers) = object.observers - observers;
   for (ThreadId observer : observers) {
-    // Drop its visits up to the last one of this object.
-    ThreadHistory& history = histories_[observer];
-    uint64_t begin = history.end;
-    while (begin > history.begin &&
-           history.visits[(begin - 1) % kMaxLoopLength].address != address) {
-      --begin;
-    }
-    if (begin == history.begin) continue;
-    sync_.undo_log.modify(history.begin) = begin;
-    if (sets_.spinning.contains(observer) && begin > history.loop_begin) enable_thread(observer);
+    drop_visits(observer, [&](const Visit& visit) { return visit.address == address; });
   }
 }
 
@@ -140,6 +159,28 @@ void SpinDetector::note_shared_write(ThreadId thread) {
 void SpinDetector::interrupt_spin(ThreadId thread) {
   note_side_effect(thread);
   enable_thread(thread);
+}
+
+bool SpinDetector::advance_obstructing_threads(const std::function<bool(uint64_t)>& is_awaited,
+                                               bool is_limited) {
+  constexpr uint64_t kMaxIterationCount = 4;
+  const ThreadSet spinning = sets_.spinning;
+  for (ThreadId thread : spinning) {
+    ThreadHistory& history = histories_[thread];
+    const uint64_t max_step_count = kMaxIterationCount * (history.end - history.loop_begin);
+    if (is_limited && history.advanced_step_count >= max_step_count) continue;
+    for (uint64_t number = history.loop_begin; number < history.end; ++number) {
+      const Visit& visit = history.visits[number % kMaxLoopLength];
+      if (!visit.is_changed) continue;
+      ThreadSet readers = sync_.get_object(visit.address).observers & sync_.unfinished_threads;
+      readers.erase(thread);
+      if (readers.empty() && !is_awaited(visit.address)) continue;
+      if (is_limited) ++sync_.undo_log.modify(history.advanced_step_count);
+      enable_thread(thread);
+      break;
+    }
+  }
+  return sets_.spinning != spinning;
 }
 
 bool SpinDetector::start_confirmation() {

@@ -35,8 +35,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       obstacle_ = kSuspectedFinding;
     }
     first_step_ = scheduler_.get_progress().step_count;
-    machine_.take_snapshot(scheduler_.get_detector());
-    machine_.record_first_arrival(scheduler_.get_thread(0).request);
+    machine_.start_tracking(scheduler_.get_detector(), scheduler_.get_thread(0).request);
     undo_log_.start_logging();
     begin_step();
   }

@@ -1,5 +1,5 @@
-// A thread reads its argument in the frame of a function that has returned.
-// outcomes: pass use_after_free
+// A thread reads its argument in the frame of a function that may have returned.
+// outcomes: use_after_free
 #include "test_threads.h"
 
 atomic_bool is_started;

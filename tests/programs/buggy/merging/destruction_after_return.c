@@ -1,5 +1,5 @@
 // outcomes: pass use_after_free
-// minimum_preemptions: 2
+// minimum_preemptions: 1
 // The detector sees the access of sem_destroy, but no machine instruction makes it.
 #include <semaphore.h>
 

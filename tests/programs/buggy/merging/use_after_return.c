@@ -1,5 +1,5 @@
 // outcomes: pass use_after_free
-// minimum_preemptions: 2
+// minimum_preemptions: 1
 // The load has the same reply and clock before and after the owner's function has returned.
 #include "test_threads.h"
 

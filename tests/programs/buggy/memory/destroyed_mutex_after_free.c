@@ -1,0 +1,17 @@
+// Locking a destroyed mutex fails with EINVAL, but reads it first.
+// outcomes: use_after_free
+#include "test_threads.h"
+
+pthread_mutex_t* volatile mutex;
+
+static void delete_mutex(void) {
+  pthread_mutex_destroy(mutex);
+  free(mutex);  // finding
+}
+
+int main(void) {
+  mutex = malloc(sizeof *mutex);
+  pthread_mutex_init(mutex, NULL);
+  RUN_THREADS(delete_mutex);
+  pthread_mutex_lock(mutex);  // finding
+}
