@@ -74,3 +74,6 @@ Left as they are:
 - Three files call Zydis: the translator, the model of inline assembly and the cycle probe. They need different
   properties of an instruction, and share only the two calls that decode it.
 - The host reads `guest/state.h`, which holds both the constant configuration and the guest's mutable state.
+
+A later reading for wrong verdicts is in [false-verdicts.md](false-verdicts.md#second-review). It moved the splitting of
+ranges back to `detect/stack_lifetime`, which needs it now, and the limit of `SharedStore` into that class.

@@ -65,7 +65,7 @@ of `test_random_races.py` fail without the fix. They also copy structures of 3 t
 `random_memory.c` has overlapping atomics, inline assembly and polling loops.
 
 The shared cache declared a limit on the size of an entry but did not apply it, so an entry above 96 MiB would
-have been written past its lane. This was found by reading and has no test.
+have been written past its lane. This was found by reading; `shared_store_test` covers it.
 
 After the fixes, 42 seeds of `random_memory.c` gave identical records without a defect, with a data race and with
 a use after free, and 80 seeds of `test_random_races.py` agreed with the oracle.

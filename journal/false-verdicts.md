@@ -74,6 +74,44 @@ The faults were in the code around the atomics, so 32 probes of other libc calls
 | False crash | `std::locale("C.UTF-8")` needs files under `/usr`. | None. A refusal would also stop the programs that tolerate a missing locale. |
 | Slow | A barrier that spins 2,048 times before it yields: 6,543 schedules in 19 CPU seconds. | The kept test spins once. |
 
+## Second review
+
+All of `src/runtime` was read against the rules, POSIX and glibc 2.36. Each of 17 programs had the wrong verdict
+before its fix.
+
+Most false passes have one origin. In `done = true; use(x)`, the use is in the step of the store, so it precedes the
+other thread's reaction in every schedule. Only happens-before can find the bug, and only if the reaction is an access.
+
+| Verdict | Program | Remedy |
+|---|---|---|
+| False pass | `argument_read_after_handshake`, `argument_under_newer_frame`, `thread_local_read_after_handshake` | The end of a frame or thread is checked as a write. |
+| False pass | `use_after_done_flag`, `initialization_after_creation`, `relaxed_publication_of_calloc`, `static_data_of_libc`, `destroyed_mutex_after_free` | `munmap`, `fclose`, the initializers and the other calls are accesses. |
+| False pass | `condition_destroyed_with_waiter`, `double_join` | Reported. |
+| False complete | `signal_after_many_sleeps`: fairness forced each timeout after two sleeps. | Deferred timeouts. |
+| False complete | `random_work_in_polling_loop`, `stream_read_in_polling_loop`: state in libc changed, yet the loop was a spin. | Those calls count as writes. |
+| False hang | `spinner_holds_mutex`, `spinner_holds_spin_lock`: a spinner was disabled between lock and unlock. | It advances until it has changed the object. |
+| False hang | `signal_until_acknowledged`: a new waiter changes no byte of a condition variable. | It enables the signallers. |
+| False assertion | `inherited_signal_mask` | Inherited. |
+
+**Frames.** Comparing stack pointers was not enough: the frames of `pthread_join` cover those of a small function
+that has just returned. The earlier tests passed because their arrays were large. Callbacks at function exit would
+cost every call. Instead, a thread is unwound after each segment once another thread has accessed its stack, through
+the cache of the race reporter. Merging treats the frames that differ as written.
+
+**Timeouts.** Leaving timed waits out of fairness until their deadline would make each iteration of a loop that waits
+for a timeout a switch point: 10,000 for sleeps of 1 ms and a deadline of 10 s. A deferral adds one choice per wait and
+keeps the default. `timeout_among_sleeps`, whose two deferrals both expire, grew from 219 to 385 schedules. The first
+version allowed no deferral while the clock was polled, and failed `signal_after_clock_polling`.
+
+**Spinners.** Confirmation did not help: it starts only if no thread is enabled, and its yields let the other thread run
+at the same point of each iteration, with the lock held. `spinner_holds_spin_lock` went from 2,584 schedules to 28.
+
+**Wrong guesses.**
+
+- The newest optimizations were expected to have the faults. Reading found none in `memo`, `merge` or `translate`.
+- The first `signal_until_acknowledged` retried a timed wait. It has a fair infinite schedule in which each signal falls
+  between two waits, so its hang was real.
+
 ## Left as limits
 
 - **An ordered stale access after reuse** cannot be told from a valid one without the pointer's provenance.

@@ -55,7 +55,7 @@ class Detector {
   // Accesses that the host makes for a request at `context`.
   void add_atomic_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                          const Context& context);
-  // `kind` is kAllocate or kFree for whole pages, or kUseAfterFree for a double free.
+  // `kind` is kAllocate, kWrite or kFree for whole pages, or kUseAfterFree for a double free.
   void add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
                       const Context& context);
 

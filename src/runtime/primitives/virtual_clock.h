@@ -13,14 +13,16 @@ class VirtualClock {
  public:
   explicit VirtualClock(UndoLog& undo_log) : undo_log_(undo_log) {}
 
-  uint64_t get_time_ns() const { return state_.time_ns; }
-
   uint64_t read_time_ns() {
     State& state = undo_log_.modify(state_);
-    const int64_t busy_exponent = std::clamp<int64_t>((++state.reading_count - 1000) / 16, 0, 10);
-    const int64_t idle_exponent =
-        std::min<int64_t>(++state.idle_reading_count - kIdleThreshold, 26);
-    return state.time_ns += uint64_t{1000} << std::max(busy_exponent, idle_exponent);
+    ++state.reading_count;
+    ++state.idle_reading_count;
+    return state.time_ns += get_reading_duration_ns();
+  }
+
+  // Whether `deadline_ns` has passed, or a polled clock will pass it in about ten readings.
+  bool is_due(uint64_t deadline_ns) const {
+    return deadline_ns <= state_.time_ns + (is_polled() ? get_reading_duration_ns() << 10 : 0);
   }
 
   void sleep(uint64_t duration_ns, uint64_t deadline_ns) {
@@ -44,6 +46,12 @@ class VirtualClock {
     int64_t reading_count;
     int64_t idle_reading_count;
   };
+
+  uint64_t get_reading_duration_ns() const {
+    const int64_t busy_exponent = std::clamp<int64_t>((state_.reading_count - 1000) / 16, 0, 10);
+    const int64_t idle_exponent = std::min<int64_t>(state_.idle_reading_count - kIdleThreshold, 26);
+    return uint64_t{1000} << std::max(busy_exponent, idle_exponent);
+  }
 
   UndoLog& undo_log_;
   State state_{};

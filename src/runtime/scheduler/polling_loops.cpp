@@ -121,12 +121,11 @@ bool PollingLoops::advance_loop(size_t index, const Step& step, uint64_t site, b
   return !loop.is_extended;
 }
 
-// Extensions start only in the first quarter of max_steps, so that they cause no hang.
 bool PollingLoops::can_extend(const Loop& loop, const Step& step) const {
   for (const auto* node = waiting_loop_identities_; node != nullptr; node = node->next) {
     if (node->value == loop.identity) return false;
   }
-  return step.remaining_step_count > max_steps_ - max_steps_ / 4;
+  return has_spare_steps(step.remaining_step_count);
 }
 
 void PollingLoops::close_idle_steps(uint32_t max_kept_count) {

@@ -52,6 +52,11 @@ class PollingLoops {
 
   bool is_extended() const { return loops_[0].is_extended || loops_[1].is_extended; }
   uint32_t get_extended_step_count() const { return extended_step_count_; }
+  // Extensions and deferred timeouts start only in the first quarter of max_steps, so that they
+  // cause no hang.
+  bool has_spare_steps(uint64_t remaining_step_count) const {
+    return remaining_step_count > max_steps_ - max_steps_ / 4;
+  }
   void exclude_steps(StepRange steps);
   // Returns the steps that are no switch points, ordered by `begin`. The ranges may overlap.
   std::vector<StepRange> list_excluded_steps() const;

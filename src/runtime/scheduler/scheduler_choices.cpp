@@ -102,9 +102,7 @@ bool Scheduler::advance_spinning_threads(const Candidates& candidates, bool is_l
 
 // Fairness forces a timeout. Adds the threads that have lost priority only to deferrable waits.
 void Scheduler::add_deferring_choices(const Candidates& candidates, const ThreadSet& schedulable) {
-  // Deferrals start only in the first quarter of max_steps, so that they cause no hang.
-  if (progress_.step_limit - progress_.step_count < settings_.max_steps - settings_.max_steps / 4)
-    return;
+  if (!polling_loops_.has_spare_steps(progress_.step_limit - progress_.step_count)) return;
   const ThreadSet enabled = candidates.ready | candidates.timing_out;
   const ThreadSet excluded = enabled - schedulable;
   deferring_choices_ = excluded;

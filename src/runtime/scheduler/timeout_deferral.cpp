@@ -27,18 +27,14 @@ void TimeoutDeferral::remove_deferred_waiters(ThreadId previous_thread, uint32_t
   const bool has_other_choice = !ready.empty() || timing_out != waiters;
   for (ThreadId waiter : waiters) {
     const auto [deadline_ns, first_step] = deferrals_[waiter];
-    if (has_other_choice && !is_due(deadline_ns) && step - first_step < max_deferral_steps_)
+    if (has_other_choice && !sync_.clock.is_due(deadline_ns) &&
+        step - first_step < max_deferral_steps_)
       continue;
     sets_.deferred.erase(waiter);
     // The other threads may have been waiting for the timeout, in any number of interleavings.
     if (has_other_choice) polling_loops_.exclude_steps({static_cast<uint32_t>(first_step), step});
   }
   timing_out = timing_out - sets_.deferred;
-}
-
-// A polled clock doubles its rate, and would pass later deadlines before the waiter could react.
-bool TimeoutDeferral::is_due(uint64_t deadline_ns) const {
-  return deadline_ns <= sync_.clock.get_time_ns() || sync_.clock.is_polled();
 }
 
 }  // namespace heddle::runtime

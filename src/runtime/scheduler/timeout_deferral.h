@@ -14,7 +14,7 @@ class TimeoutDeferral {
 
   // Each wait is deferred at most once.
   bool can_defer(ThreadId waiter, uint64_t deadline_ns) const {
-    return !sets_.ever_deferred.contains(waiter) && !is_due(deadline_ns);
+    return !sets_.ever_deferred.contains(waiter) && !sync_.clock.is_due(deadline_ns);
   }
   void defer_timeout(ThreadId waiter, uint64_t deadline_ns, uint32_t step);
 
@@ -32,8 +32,6 @@ class TimeoutDeferral {
     ThreadSet deferred;
     ThreadSet ever_deferred;  // In their current wait.
   };
-
-  bool is_due(uint64_t deadline_ns) const;
 
   SyncState& sync_;
   PollingLoops& polling_loops_;
