@@ -23,5 +23,5 @@ __attribute__((noinline)) static pthread_t start_reader(int argument) {
 
 int main(void) {
   sem_init(&started, 0, 0);
-  join_thread(start_reader(1));
+  pthread_join(start_reader(1), NULL);
 }
