@@ -29,6 +29,11 @@ struct ByteSet {
 
   bool intersects(const ByteSet& other) const {
     uint64_t common = 0;
+    if ((lines & other.lines) == kAllBits && masks != nullptr && other.masks != nullptr) {
+      // Threads that interleave the elements of an array. This loop is vectorized.
+      for (size_t line = 0; line < kLinesPerPage; ++line) common |= masks[line] & other.masks[line];
+      return common != 0;
+    }
     for_each_bit(lines & other.lines,
                  [&](uint64_t line) { common |= get_mask(line) & other.get_mask(line); });
     return common != 0;

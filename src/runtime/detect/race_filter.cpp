@@ -124,14 +124,17 @@ void RaceFilter::append_entry(PageRecord& record, const Accessor& accessor,
   uint64_t& page_lines = record.lines[static_cast<size_t>(access.kind)];
   if ((access.bytes.lines & ~page_lines) != 0) undo_log_.modify(page_lines) |= access.bytes.lines;
 
-  History* history = record.histories;
+  // Each node of the list is a cache miss, so a thread's first access does not search it.
+  const uint64_t own_bit = uint64_t{1} << accessor.thread % 64;
+  const uint64_t thread_bits = record.histories != nullptr ? record.histories->thread_bits : 0;
+  History* history = (thread_bits & own_bit) != 0 ? record.histories : nullptr;
   while (history != nullptr &&
          (history->thread != accessor.thread || history->kind != access.kind)) {
     history = history->next;
   }
   if (history == nullptr) {
     history = undo_log_.allocate<History>();
-    *history = {{}, accessor.thread, access.kind, record.histories};
+    *history = {{}, accessor.thread, access.kind, thread_bits | own_bit, record.histories};
     undo_log_.modify(record.histories) = history;
   } else {
     undo_log_.modify(history->entries);

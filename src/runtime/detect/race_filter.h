@@ -52,6 +52,7 @@ class RaceFilter {
     } entries;
     ThreadId thread;
     AccessKind kind;
+    uint64_t thread_bits;  // Bit N % 64 is set if this history or a later one is of thread N.
     History* next;
   };
 

@@ -14,7 +14,7 @@ class MergePolicy {
   bool is_merging() const { return is_merging_; }
 
   void add_schedule(uint64_t step_count, uint64_t tick_count) {
-    ++period_.schedule_count;
+    period_.schedule_count += 1 + step_count / kStepsPerExtraCount;
     period_.step_count += step_count + 1;
     period_.tick_count += tick_count;
     if (is_merging_) {
@@ -36,6 +36,8 @@ class MergePolicy {
 
  private:
   static constexpr uint64_t kMinPeriodSize = 1024;
+  // A long schedule counts as several, so that a period does not take minutes.
+  static constexpr uint64_t kStepsPerExtraCount = 1024;
 
   struct Period {
     uint64_t schedule_count;
