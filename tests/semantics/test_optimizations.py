@@ -13,7 +13,7 @@ SOURCE = PROGRAMS_DIRECTORY / "fixtures/optimized_accesses.c"
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
-@pytest.mark.parametrize("optimization", ["-O0", "-O2"])
+@pytest.mark.parametrize("optimization", ["-O0", "-O3"])
 def test_verdict_of_each_scenario(client, tmp_path, compiler, optimization):
     flags = ["-rdynamic", optimization]
     if compiler == "clang":
