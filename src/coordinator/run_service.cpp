@@ -14,6 +14,18 @@ namespace {
 constexpr size_t kMaxActiveRunCount = 256;
 constexpr size_t kMaxWaitingQueryCount = 4'096;
 constexpr int64_t kMaxQueryWaitMs = 10'000;
+constexpr size_t kMaxLiveOutputBytes = size_t{4} << 20;
+
+// A live result must fit in one message. Reports are read from storage, and have every output.
+void limit_bug_outputs(RunResult& result) {
+  size_t output_bytes = 0;
+  for (ProgramResult& program : result.programs) {
+    for (BugGroup& bug : program.bugs) {
+      output_bytes += bug.output.size();
+      if (output_bytes > kMaxLiveOutputBytes) bug.output.clear();
+    }
+  }
+}
 
 v1::GetRunResponse make_run_response(const RunInfo& run) {
   v1::GetRunResponse response;
@@ -202,6 +214,7 @@ void RunService::answer_running_query(uint64_t query_id) {
     RunProgress progress = estimate_progress(run, get_fair_slot_count(run));
     progress.cluster_slot_count = context_.scheduler.get_slot_count();
     v1::GetRunResponse response = make_run_response(run.get_info());
+    limit_bug_outputs(result.get_value());
     response.set_live_result(encode_run_result(result.get_value()));
     response.set_progress(encode_fields(progress));
     finish_query(query_id, std::move(response));

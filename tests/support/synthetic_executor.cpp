@@ -159,7 +159,10 @@ std::vector<Execution> SyntheticExecutor::execute_schedules(std::span<const Pref
     ++executed_count;
     Execution& execution = executions.emplace_back();
     execution.record = compute_synthetic_record(program_, prefix);
-    if (!execution.record.findings.empty()) execution.output = format_prefix(prefix) + " failed\n";
+    if (!execution.record.findings.empty()) {
+      execution.output =
+          format_prefix(prefix) + " failed\n" + std::string(program_.output_padding_bytes, ' ');
+    }
   }
   return executions;
 }

@@ -27,6 +27,7 @@ struct SyntheticProgram {
   uint32_t blocked_period = 0;     // If nonzero, about one schedule in this many is unsupported.
   uint64_t fingerprint_salt = 0;   // Programs that differ only in this give conflicting records.
   uint32_t salt_period = 1;  // The salt applies to about one schedule in this many; 0 for none.
+  uint32_t output_padding_bytes = 0;  // Added to the output of each schedule with a finding.
 };
 
 // A prefix that names no schedule gives a diverged record.

@@ -277,6 +277,27 @@ TEST(LifecycleTest, TheDiskBudgetSparesTheNewestRun) {
   EXPECT_EQ(list_run_ids(cluster), std::vector{new_id});
 }
 
+TEST(LifecycleTest, OnlyTheLiveStatusLimitsTheOutputOfBugs) {
+  const auto count_output_bytes = [](const RunReport& report) {
+    size_t byte_count = 0;
+    for (const ProgramResult& program : report.result.programs) {
+      EXPECT_FALSE(program.bugs.empty());
+      for (const BugGroup& bug : program.bugs) byte_count += bug.output.size();
+    }
+    return byte_count;
+  };
+  SimulatedCluster cluster({.storage_count = 1, .worker_count = 5});
+  const SimulatedProgram program{
+      {.bug_period = 1, .output_padding_bytes = 1'000'000}, {2}, 1'000'000};
+  const std::string run_id = cluster.submit_run(std::vector(5, program));
+  cluster.simulation.run_for(2'500);
+  const size_t live_output_bytes = count_output_bytes(cluster.get_status(run_id));
+  EXPECT_GT(live_output_bytes, 4'000'000);
+  EXPECT_LT(live_output_bytes, 5'000'000);
+  cluster.cancel_run(run_id);
+  EXPECT_GT(count_output_bytes(cluster.wait_for_run(run_id)), 5'000'000);
+}
+
 TEST(LifecycleTest, WorkersGetTheStoredSampleSeedUnchanged) {
   SimulatedCluster cluster;
   SimulatedNode& node = cluster.get_node("client");
