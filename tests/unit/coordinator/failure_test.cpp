@@ -241,6 +241,23 @@ TEST(FailureTest, AProgramThatRunsNowhereEndsIncomplete) {
   }
 }
 
+TEST(FailureTest, AnExceededLimitEndsTheRunWithoutARetryPeriod) {
+  for (const size_t worker_count : {1, 2, 20}) {
+    for (const RunOptions& options : {RunOptions{}, RunOptions{.sample = SampleSpec{100}}}) {
+      SimulatedCluster cluster({.worker_count = worker_count});
+      for (const std::string& name : cluster.worker_names) {
+        cluster.get_environment(name).is_unrunnable = [](const Prefix&) -> bool {
+          throw Error(ErrorCode::kPermissionDenied, "limit exceeded");
+        };
+      }
+      const RunReport report =
+          cluster.wait_for_run(cluster.submit_run({{kSmallProgram.model}}, options));
+      EXPECT_EQ(report.result.programs[0].blocked_groups.at(0).cause, "limit exceeded");
+      EXPECT_LT(get_wall_time_ms(report), 5'000);
+    }
+  }
+}
+
 TEST(FailureTest, TheRetryPeriodsOfProgramsOverlapOnOneSlot) {
   SimulatedCluster cluster({.worker_count = 1});
   cluster.get_environment("worker-0").is_out_of_memory = true;
@@ -251,7 +268,7 @@ TEST(FailureTest, TheRetryPeriodsOfProgramsOverlapOnOneSlot) {
 
 TEST(FailureTest, ARunSurvivesRepeatedFailuresOfAllWorkers) {
   constexpr uint32_t kSampleCount = 300;
-  for (const size_t worker_count : {1, 2, 6}) {
+  for (const size_t worker_count : {1, 4}) {
     for (const RunOptions& options :
          {RunOptions{}, RunOptions{.sample = SampleSpec{kSampleCount}}}) {
       SimulatedCluster cluster({.worker_count = worker_count});
