@@ -77,9 +77,9 @@ particular order.
 - A storage node that never recovered looked like a defect. The harness had not synced the removal of the file that filled its
   disk, so the next power loss restored it.
 - With the wider workload, 6 of 3,000 seeds ended with schedules that the only worker's full disk had blocked. Retrying the
-  download for two minutes made them pass, but broke the unit test that requires such a run to end within 5 s. No system can
-  satisfy both. Invariant 6 sides with the unit test, and 2 more of 10,000 seeds had two workers that both failed. The
-  simulation now accepts blocked schedules if three workers, or all, really failed, and then requires one `resume` to finish them.
+  download for two minutes made them pass, but broke the unit test that required such a run to end within 5 s. For a while the
+  simulation then accepted a `resume`. The wrong assumption was that one rule must serve all blocked schedules; see
+  [transient failures](transient-failures.md). The check is strict again.
 - The first 30-minute run with retention reported 738 acknowledged chunks on no disk. They belonged to seven runs whose submissions
   were never confirmed to a client. All were on three disks at the earlier reading, and retention deleted each run more than its
   1,200 s after the seal. The checker let only confirmed runs expire, which no shorter run could show. With the same rule for

@@ -84,20 +84,30 @@ Source: `etcdserver/api/v3rpc/{lease,watch}.go`, `etcdserver/{apply,quota}.go`, 
 | A range response has no size limit. | Reproduced: a catalog above the client's 64 MiB never loaded, so retention could not shrink it either. Snapshots are now pages of 16 entries at one revision. |
 | Past the quota of 2 GiB, puts and lease grants fail. | Read: 5,000 runs of up to 1 MB exceed it. It is now 8 GiB. A run writes a few revisions, and history is kept for an hour. |
 | Pre-vote is off by default. | Read: a returning member forces an election. It is now on. |
-| A request has at most 1.5 MiB and 128 operations. | Agrees: a run has at most 1 MB, and a transaction writes one key. |
+| A request has at most 1.5 MiB and 128 operations. | Agrees: a run has at most 1 MB, and a transaction writes at most two keys. |
 | A compacted watch ends with `canceled`. | Agrees: the client takes a new snapshot. |
 | Renewing an ended lease returns TTL 0; a half-closed stream ends without error. | Agrees. |
 
 ## gRPC 1.51
 
 Source: the installed `grpc_types.h` and `server_interface.h`, and excerpts of the subchannel and HTTP/2 transport from public
-copies whose exact release is unknown. Read only; no mismatch was found.
+copies whose exact release is unknown. Read only, except for the last two items, which a second reading found.
 
 - `MIN_RECONNECT_BACKOFF_MS` is the connection timeout, as the client assumes, although the header says otherwise.
 - Zero ping strikes and zero pings without data both mean no limit. 1,000 clients with open calls send at most 200 keepalive
   pings per second to a node. etcd's minimum interval of 1 s is below the client's 5 s.
 - Sending has no size limit by default; both ends check 64 MiB themselves. Each unary call has a deadline.
 - The server shuts down before its completion queue, which is then drained.
+- Reproduced: a live result is one message, but its size had no limit. With 66 bugs of 1 MiB of output each, `heddle run` ended
+  with an error. A live result now has at most 4 MiB of output.
+- Reproduced: each call had a deadline, but a submission had none. Blocks behind the 16 in flight started their own 10 s, and the
+  client waited for all of them. With two of three storage nodes killed, 51 MB of files were refused after 21.0 s and one small
+  program after 10.5 s. The first failure now ends the submission, which removes the multiple. A block also fails after 6 s of
+  errors from a majority, which saves 4 s. Together: 6.8 s and 6.3 s, or 8.7 s and 8.4 s with paused nodes, whose connections
+  time out after 8 s (single runs, 2 cores at a load of 5 to 8). A shorter deadline for all calls was rejected, because it would
+  refuse submissions to a slow disk. One deadline for the whole submission was too: it leaves no time for an etcd election.
+
+Remaining, by calculation: 16 new blocks for three nodes within 10 s need an uplink of 40 Mbit/s.
 
 ## RocksDB 7.8
 
@@ -109,5 +119,11 @@ report that followed them. A node without peers now opens with `kTolerateCorrupt
 Replicas keep the default: after a power loss, a torn last record would otherwise make every node copy its whole store.
 
 Read: acknowledgements follow `SyncWAL`, and any failed commit, `ENOSPC` included, reopens the database, so nothing depends on
-automatic resumption or on a repeated `fsync`. Remaining: a read that fails with `EIO` counts as unavailable, not as damage, so
-a replica with a bad sector is not rebuilt automatically.
+automatic resumption or on a repeated `fsync`. A read error that recurs after the reopening counts as damage.
+
+The first reading trusted the documented contract that an iterator's `status()` reports every error. The second looked at the fixes
+after 7.8.3, and pull request 11782 of RocksDB names an exception. Reproduced through the C API: with four changed bytes in the first
+block of the second file of a level, a scan returned 21 of 100 keys and an OK status. A listing would omit acknowledged chunks, and the
+scrub would not see the damage. With `ignore_range_deletions`, the same scan reports the corruption. No scan needs range deletions,
+since they cover only runs that are marked as deleted. That also avoids the fault of pull request 11786, which needs them. A
+compaction over the same block failed with the corruption, as it should.
