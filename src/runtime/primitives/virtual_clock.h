@@ -1,6 +1,6 @@
 // Virtual time advances by sleeps, timeouts and readings. A reading takes 1 us at first. So that
-// loops that wait for a deadline end, it grows to 1 ms after 1,000 readings, and it doubles with
-// each reading while nothing else changes.
+// loops that wait for a deadline end, it grows to 1 ms after 1,000 readings, and it doubles
+// while nothing else changes: with each step that reads it, and with each reading of that step.
 #pragma once
 
 #include <algorithm>
@@ -13,10 +13,16 @@ class VirtualClock {
  public:
   explicit VirtualClock(UndoLog& undo_log) : undo_log_(undo_log) {}
 
-  uint64_t read_time_ns() {
+  uint64_t read_time_ns(uint32_t step) {
     State& state = undo_log_.modify(state_);
     ++state.reading_count;
-    ++state.idle_reading_count;
+    if (state.idle_step_count != 0 && step == state.last_step) {
+      ++state.repeated_reading_count;
+    } else {
+      ++state.idle_step_count;
+      state.repeated_reading_count = 0;
+    }
+    state.last_step = step;
     return state.time_ns += get_reading_duration_ns();
   }
 
@@ -32,11 +38,12 @@ class VirtualClock {
   }
 
   void note_change() {
-    if (state_.idle_reading_count != 0) undo_log_.modify(state_.idle_reading_count) = 0;
+    if (state_.idle_step_count != 0) undo_log_.modify(state_.idle_step_count) = 0;
   }
 
-  // Whether the program does nothing but wait for time to pass.
-  bool is_polled() const { return state_.idle_reading_count > kIdleThreshold; }
+  // Whether the program does nothing but wait for time to pass. Readings within one step count as
+  // one: no other thread can end such a loop, and it may only be timing its own work.
+  bool is_polled() const { return state_.idle_step_count > kIdleThreshold; }
 
  private:
   static constexpr int64_t kIdleThreshold = 8;
@@ -44,12 +51,15 @@ class VirtualClock {
   struct State {
     uint64_t time_ns;
     int64_t reading_count;
-    int64_t idle_reading_count;
+    int64_t idle_step_count;         // The steps with a reading since the last change.
+    int64_t repeated_reading_count;  // In the last of them.
+    uint64_t last_step;
   };
 
   uint64_t get_reading_duration_ns() const {
     const int64_t busy_exponent = std::clamp<int64_t>((state_.reading_count - 1000) / 16, 0, 10);
-    const int64_t idle_exponent = std::min<int64_t>(state_.idle_reading_count - kIdleThreshold, 26);
+    const int64_t idle_exponent = std::min<int64_t>(
+        state_.idle_step_count + state_.repeated_reading_count - kIdleThreshold, 26);
     return uint64_t{1000} << std::max(busy_exponent, idle_exponent);
   }
 

@@ -10,7 +10,7 @@ uint64_t Scheduler::read_clock_ns() {
     fairness_.note_polling();
     polling_loops_.note_wait();
   }
-  return sync_.clock.read_time_ns();
+  return sync_.clock.read_time_ns(progress_.step_count);
 }
 
 std::optional<Word> Scheduler::execute_service(ThreadId thread) {
