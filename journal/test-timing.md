@@ -1,0 +1,26 @@
+# Tests that depended on timing
+
+`isolate_worker` failed once in CI because it assumed that the worker held a long range. We then read
+each test for assumptions of that kind, and tried to violate them.
+
+| Assumption | Shown by | Replacement |
+|---|---|---|
+| A run of 1,855 schedules is still going after its first result (three tests) | A 12 s delay of the test failed all three | Disturb a run of 4 billion schedules, then complete it with `resume --bound 1` |
+| Both coordinators know a run 0.4 s after its submission (`stop_etcd_majority`) | A 2.5 s delay of one link to etcd left one chunk with two slots, and none with one | Wait until both own partitions |
+| The local server answers within 10 s | A 12 s pause ended `heddle run` with exit code 4 | A fault of the product: the command now waits |
+| Writing 600 MiB outlasts a measurement of the disk quota | Reading only | The program computes until it is killed |
+| No other test's cluster takes the port of a stopped node | Reading only | One cluster at a time |
+
+For the first row we also considered a longer run, which only lowers the probability; repeating the run
+until it is caught in progress, which is a retry; and pausing the workers before raising the bound, after
+which no killed worker holds a range.
+
+Afterwards all test processes were paused for 4 s at random times: 85 times in the fault scenarios and 13
+times in the cluster and stop tests, with no failure. Timeouts of the product still bound some tests:
+
+| Test | Fails if |
+|---|---|
+| The contract of the etcd store | one request takes 2 s |
+| Exact health in `test_local_cluster.py` | one probe takes 2 s |
+| The exact estimate of a small tree | probing is paused for its whole time budget |
+| Any single command on a cluster | the cluster does not answer for 10 s |
