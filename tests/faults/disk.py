@@ -6,13 +6,15 @@ import shutil
 import struct
 import subprocess
 
+from support.background_run import wait_until
+
 DISK_BYTES = 4 << 30
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
 class Disk:
-    """No process may use the disk during a method that remounts it."""
+    """A method that remounts the disk waits until no process uses it."""
 
     def __init__(self, directory):
         self.directory = directory
@@ -31,7 +33,8 @@ class Disk:
         os.close(descriptor)
 
     def remount_image(self, change_image=lambda: None):
-        subprocess.run(["umount", self.directory], check=True)
+        # Test processes exit after their killed worker, and keep the mount busy until then.
+        wait_until(lambda: subprocess.run(["umount", self.directory], check=False).returncode == 0)
         change_image()
         self._mount_image()
 
@@ -51,8 +54,12 @@ class Disk:
     def fill_space(self):
         """Allocates all free blocks, so that even a small write fails with ENOSPC."""
         command = ["fallocate", "--length", str(DISK_BYTES), self.directory / "filler"]
-        subprocess.run(command, capture_output=True, check=False)
-        assert shutil.disk_usage(self.directory).free < DISK_BYTES // 100
+
+        def try_allocation():
+            subprocess.run(command, capture_output=True, check=False)
+            return shutil.disk_usage(self.directory).free < DISK_BYTES // 100
+
+        wait_until(try_allocation)  # The node may delete a file just after an allocation.
 
     def release_space(self):
         """Frees the blocks durably, so that a later power loss does not fill the disk again."""
