@@ -64,6 +64,11 @@ test in `stale_state_test.cpp` that failed before its fix.
 With the new checks, the unfixed code still passed the first 360 simulation seeds: the defects need two or three faults in a
 particular order.
 
+A third reading found five checks missing on real processes: the `completed_bound` of a running program, an attached `run` that
+gives up during an outage, an expired run that returns to `list`, a sampling seed other than 0, and full disks on all workers. It also
+found two races in the harness, neither of which had occurred: `umount` could precede the exit of a killed worker's test processes,
+and a node could delete a file between `fallocate` and the assertion that its disk is full. Both operations are now repeated.
+
 ## Wrong guesses
 
 - The first monotonicity check compared all counts, and failed on 2 of 100 seeds: `report` of a running run counts schedules

@@ -30,6 +30,11 @@ class RunHistory:
         self.deletion_time = min(
             (event["time"] for event in deletions if event["exit_code"] == 0), default=math.inf
         )
+        # Exit code 2 also reveals an expiry, or a deletion whose answer was lost.
+        unknown_times = [
+            event["time"] for event in self.list_events("command") if event["exit_code"] == 2
+        ]
+        self.observed_removal_time = min([self.deletion_time, *unknown_times])
 
     def list_events(self, *kinds):
         return [event for event in self._events if event["kind"] in kinds]
@@ -63,13 +68,11 @@ def list_violations(events):
 
 def _check_existence(run):
     """An accepted run is known until it is deleted or expires, and unknown ever after."""
-    removal_time = run.deletion_time
     for event in run.list_events("command"):
         if event["exit_code"] == 2:
-            removal_time = min(removal_time, event["time"])
             if event["time"] < run.earliest_removal_time:
                 yield f"was accepted, but {event['subcommand']} exited with 2: {event['error']}"
-        elif event["exit_code"] != 4 and event["start_time"] > removal_time:
+        elif event["exit_code"] != 4 and event["start_time"] > run.observed_removal_time:
             yield f"was removed, but answered {event['subcommand']}"
 
 
@@ -102,6 +105,23 @@ def _check_completeness(run):
             event["status"] == "complete" and not may_be_complete
         ):
             yield f"is {event['status']} with {counts} of {totals} schedules"
+
+
+def _check_completed_bounds(run):
+    """P3, also while the run explores: a program has every schedule up to its `completed_bound`."""
+    for event in run.list_events("status") if run.references else ():
+        references = run.references[event["variant"]]["report"]["programs"]
+        for program, reference in zip(event["programs"], references, strict=True):
+            bound = program["completed_bound"]
+            if program["status"] == "complete":
+                bound = reference["bound"]
+            if bound is None:
+                continue
+            counts, totals = (
+                item["schedule_counts_by_preemptions"][: bound + 1] for item in (program, reference)
+            )
+            if counts != totals or event["variant"] == "sample":
+                yield f"claims bound {bound} for a program with {counts} of {totals} schedules"
 
 
 def _check_listings(run):
@@ -184,12 +204,16 @@ def _check_replays(run):
 
 
 def _check_exit_codes(events, _runs):
-    """A fault may make the cluster unavailable. Other checks cover verdicts and unknown runs."""
+    """A fault may make the cluster unavailable. Other checks cover verdicts and unknown runs.
+
+    Once `run` has started its run, it waits through 30 minutes of outage, which no fault reaches.
+    """
     for event in events["command"]:
         subcommand = event["subcommand"]
         gives_verdict = subcommand in ("run", "wait") and "--detach" not in event["options"]
         exit_codes = {0, 1, 3} if gives_verdict else {1} if subcommand == "replay" else {0}
-        exit_codes |= {4} if event["run_id"] is None else {2, 4}
+        if not event["has_started_run"]:
+            exit_codes |= {4} if event["run_id"] is None else {2, 4}
         if event["exit_code"] not in exit_codes:
             yield f"{subcommand} exited with {event['exit_code']}: {event}"
 
@@ -208,7 +232,7 @@ def _check_run_lists(events, runs):
         start_time, end_time = event["start_time"], event["time"]
         for run in runs:
             if run.run_id in run_ids:
-                if start_time > run.deletion_time:
+                if start_time > run.observed_removal_time:
                     yield f"the list at {end_time} has the deleted run {run.run_id}"
             elif run.acceptance_time < start_time and end_time < run.earliest_removal_time:
                 yield f"the list at {end_time} lacks the accepted run {run.run_id}"
@@ -251,6 +275,7 @@ RUN_CHECKS = (
     _check_final_reports,
     _check_counts_never_fall,
     _check_completeness,
+    _check_completed_bounds,
     _check_listings,
     _check_seals,
     _check_generations,

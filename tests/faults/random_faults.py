@@ -49,10 +49,14 @@ FAULT_KINDS = (
 )
 
 
-def generate_faults(cluster, generator):
+def generate_faults(cluster, generator, is_heavy_load):
     """Yields (fault, target names, duration). Every kind occurs once in each round."""
+    kinds = list(FAULT_KINDS)
+    if is_heavy_load:
+        worker_count = len(cluster.list_names("worker"))
+        kinds.append((fill_disks, "worker", worker_count, worker_count))
     while True:
-        for fault, prefix, min_count, max_count in generator.sample(FAULT_KINDS, len(FAULT_KINDS)):
+        for fault, prefix, min_count, max_count in generator.sample(kinds, len(kinds)):
             target_count = generator.randint(min_count, max_count)
             names = generator.sample(cluster.list_names(prefix), target_count)
             yield fault, names, generator.choice(FAULT_DURATIONS_SECONDS)
@@ -118,7 +122,7 @@ def run_random_faults(harness, seed, duration_seconds, is_heavy_load):
         for index, load in enumerate(prepare_loads(harness, is_heavy_load))
     ]
     generator = random.Random(seed)
-    faults = generate_faults(cluster, generator)
+    faults = generate_faults(cluster, generator, is_heavy_load)
     runner = FaultRunner(cluster)
     stop_event = threading.Event()
     executor = ThreadPoolExecutor(len(workloads))

@@ -14,11 +14,14 @@ from support.client import remove_run_details
 
 # A variant names the options on which the result of a suite depends.
 FULL_VARIANT = "bound 2"
+SAMPLE_SEED = 7  # Not the default, so a node that loses the seed draws other samples.
 VARIANT_COMMANDS = {
     FULL_VARIANT: ("run",),
     "bound 1": ("run", "--bound=1"),
-    "sample": ("sample", "--count=100"),
+    "sample": ("sample", "--count=100", f"--seed={SAMPLE_SEED}"),
 }
+START_MESSAGE = "started run "
+COVERAGE_KEYS = ("status", "completed_bound", "schedule_counts_by_preemptions")
 
 
 class UnknownRunError(Exception):
@@ -85,6 +88,7 @@ class RecordingClient:
         run_id = json.loads(result.stdout)["run_id"] if waits else result.stdout.strip()
         self.record_submission(request, run_id)
         if waits:
+            assert START_MESSAGE + run_id in result.stderr, result.stderr
             self._record_status(result.stdout, request["time"], verdict=result.returncode)
         return run_id
 
@@ -190,6 +194,7 @@ class RecordingClient:
             run_id=run_id,
             options=list(map(str, options)),
             exit_code=result.returncode,
+            has_started_run=START_MESSAGE in result.stderr,
             error=result.stderr[-500:],
         )
         if result.returncode == 2:
@@ -210,6 +215,7 @@ class RecordingClient:
             status=report["status"],
             stop_reason=report["stop_reason"],
             counts=[program["schedule_count"] for program in programs],
+            programs=[{key: program[key] for key in COVERAGE_KEYS} for program in programs],
             has_bug=any(program["bugs"] for program in programs),
             verdict=verdict,
             digest=listings.compute_digest(output),

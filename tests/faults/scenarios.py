@@ -74,6 +74,18 @@ def fill_storage_majority(harness):
     assert harness.client.record_final_report(run_id)
 
 
+def fill_worker_disks(harness):
+    """No worker has disk space for 3 s after the first failure. The run completes by itself."""
+    cluster, client = harness.cluster, harness.client
+    suite_path = harness.write_suite("finite", [(2, 2)])
+    harness.record_reference(suite_path)
+    with fill_disks(cluster, cluster.list_names("worker")):
+        run_id = wait_until(lambda: client.submit_run(suite_path))
+        wait_until(lambda: "cannot run a schedule" in cluster.read_log("worker-0"))
+        time.sleep(3)
+    wait_until(lambda: client.record_final_report(run_id))
+
+
 def cut_storage_power(harness):
     """All storage nodes lose power at once. Their disks are read before they can repair them."""
     cluster = harness.cluster
@@ -132,6 +144,7 @@ SCENARIOS = {
         isolate_worker,
         stop_storage_majority,
         fill_storage_majority,
+        fill_worker_disks,
         cut_storage_power,
         replace_storage_disks,
         stop_etcd_majority,

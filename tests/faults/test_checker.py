@@ -4,7 +4,13 @@ import pytest
 
 from faults.checker import list_violations
 
-REPORT = {"status": "complete", "programs": [{"schedule_count": 9}]}
+PROGRAM = {"bound": 2, "schedule_count": 9, "schedule_counts_by_preemptions": [1, 3, 5]}
+REPORT = {"status": "complete", "programs": [PROGRAM]}
+RUNNING_PROGRAM = {
+    "status": "running",
+    "completed_bound": None,
+    "schedule_counts_by_preemptions": [1, 3, 1],
+}
 RESULT = {"variant": "bound 2", "report": REPORT, "record_count": 9, "record_digest": "d"}
 SAMPLE_RESULT = RESULT | {"variant": "sample", "report": REPORT | {"status": "incomplete"}}
 ON_MAJORITY = {"0": ["c"], "1": [], "2": ["c"]}
@@ -13,13 +19,13 @@ ON_MINORITY = {"0": ["c", "c"], "1": [], "2": []}
 
 def make_command(subcommand, exit_code=0):
     fields = {"subcommand": subcommand, "options": ["--detach"], "exit_code": exit_code}
-    return {"kind": "command", "error": "", **fields}
+    return {"kind": "command", "error": "", "has_started_run": False, **fields}
 
 
 def make_status(status, count, generation=1, **fields):
     defaults = {"variant": "bound 2", "stop_reason": None, "has_bug": False, "verdict": None}
     state = {"status": status, "counts": [count], "generation": generation, "digest": status}
-    return {"kind": "status", **defaults, **state, **fields}
+    return {"kind": "status", "programs": [RUNNING_PROGRAM], **defaults, **state, **fields}
 
 
 CORRECT_EVENTS = {
@@ -32,7 +38,7 @@ CORRECT_EVENTS = {
     "list": {"kind": "list", "run_ids": ["run"], "labels": ["label"]},
     "acknowledgement": {"kind": "acknowledgement", "chunk_id": "c"},
     "status_command": make_command("status"),
-    "first_status": make_status("running", 5),
+    "first_status": make_status("running", 5, programs=[RUNNING_PROGRAM | {"completed_bound": 1}]),
     "listing": {"kind": "listing", "counts": [6], "defect_counts": {"duplicates": 0}},
     "second_status": make_status("running", 7),
     "cancel": make_command("cancel"),
@@ -86,6 +92,7 @@ def test_unconfirmed_run_keeps_its_chunks_until_it_expires():
     [
         ({"refusal": {"exit_code": 2}}, "run exited with 2"),
         ({"refusal": {"exit_code": 1}}, "run exited with 1"),
+        ({"refusal": {"options": [], "has_started_run": True}}, "run exited with 4"),
         ({"status_command": {"exit_code": -11}}, "status exited with -11"),
         ({"status_command": {"exit_code": 3}}, "status exited with 3"),
         ({"replay_command": {"exit_code": 0}}, "replay exited with 0"),
@@ -105,6 +112,15 @@ def test_unconfirmed_run_keeps_its_chunks_until_it_expires():
         ({"resumed_status": {"counts": [10]}, **UNFINISHED}, "running with [10] of [9]"),
         ({"resumed_status": {"status": "complete"}, **UNFINISHED}, "complete with [8] of [9]"),
         ({"last_status": {"variant": "sample"}}, "complete with [9] of [9]"),
+        (
+            {"first_status": {"programs": [RUNNING_PROGRAM | {"completed_bound": 2}]}},
+            "claims bound 2",
+        ),
+        (
+            {"first_status": {"programs": [RUNNING_PROGRAM | {"status": "complete"}]}},
+            "claims bound 2",
+        ),
+        ({"first_status": {"variant": "sample"}}, "claims bound 1"),
         ({"listing": {"defect_counts": {"duplicates": 1}}}, "lists 1 duplicates"),
         ({"seal": {"derived": [{"bugs": ["crash"]}]}}, "its schedules imply"),
         ({"last_status": {"digest": "other"}}, "changed the sealed report"),
@@ -130,6 +146,10 @@ def test_unconfirmed_run_keeps_its_chunks_until_it_expires():
         ({"list": {"run_ids": ["run", "run"], "labels": ["label"] * 2}}, "has a run twice"),
         ({"list": {"run_ids": ["run", "copy"], "labels": ["label"] * 2}}, "created the runs"),
         ({"list_after_delete": CORRECT_EVENTS["list"]}, "has the deleted run"),
+        (
+            {"delete": {"exit_code": 4}, "list_after_delete": CORRECT_EVENTS["list"]},
+            "has the deleted run",
+        ),
         ({"disks": {"chunk_ids_by_node": ON_MINORITY}}, "chunk c is on 1 disks"),
         ({"disks_after_delete": {"chunk_ids_by_node": ON_MAJORITY}}, "deleted run is on 2 disks"),
     ],

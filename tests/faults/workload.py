@@ -8,6 +8,8 @@ from faults.recording_client import FULL_VARIANT, UnknownRunError
 from support.background_run import wait_until
 from support.compiler import compile_program
 
+DEADLINES = ("20ms", "200ms", "1s")
+
 
 class Workload:
     """Each `_run_*` method returns the ID of a run that has ended, and the run's variant."""
@@ -30,6 +32,7 @@ class Workload:
             self._run_with_fail_fast,
             self._run_with_raised_bound,
             self._run_samples,
+            self._run_samples_with_deadline,
         ]
         while True:
             for run_lifecycle in self._generator.sample(lifecycles, len(lifecycles)):
@@ -59,7 +62,7 @@ class Workload:
         return self._resume_run(run_id, waits_for_seal=self._draw_boolean(0.7))
 
     def _run_with_deadline(self):
-        deadline = self._generator.choice(["20ms", "200ms", "1s"])
+        deadline = self._generator.choice(DEADLINES)
         return self._resume_run(self._submit_run("--deadline", deadline))
 
     def _run_with_fail_fast(self):
@@ -73,6 +76,11 @@ class Workload:
     def _run_samples(self):
         run_id = self._submit_run(variant="sample")
         self._wait_until_stopped(run_id)
+        return run_id, "sample"
+
+    def _run_samples_with_deadline(self):
+        run_id = self._submit_run("--deadline", self._generator.choice(DEADLINES), variant="sample")
+        self._resume_run(run_id)
         return run_id, "sample"
 
     def _try_submission(self, *options, **settings):
