@@ -100,11 +100,16 @@ the cache of the race reporter. Merging treats the frames that differ as written
 failing schedules of `argument_under_newer_frame`. The cost was measured on five threads that only increment a counter
 on main's stack, in three alternating runs on 2 loaded cores: 1.06 to 1.24 CPU seconds against 1.02 to 1.20 for 106,480
 schedules of `auto`, and 0.84 to 0.98 against 0.71 to 0.83 for 657 of `replay`.
+The first version had two false findings: `relaxed_flag_on_stack`, whose owner reads the last write without
+acquiring it, and `node_in_red_zone`, whose variable is below the stack pointer of a leaf function.
 
 **Timeouts.** Leaving timed waits out of fairness until their deadline would make each iteration of a loop that waits
 for a timeout a switch point: 10,000 for sleeps of 1 ms and a deadline of 10 s. A deferral adds one choice per wait and
 keeps the default. `timeout_among_sleeps`, whose two deferrals both expire, grew from 219 to 385 schedules, and four
 programs with periodic timed waits by 12% to 101%. The first version allowed no deferral while the clock was polled, and failed `signal_after_clock_polling`.
+The growth is exponential in the number of waits: eight consecutive timeouts beside a sleeping loop have 6,561
+schedules at bound 0 instead of 256. Allowing one expired deferral per thread would remove most of them, but would
+hide the schedule in which the third attempt of a retry loop succeeds.
 
 **Spinners.** Confirmation did not help: it starts only if no thread is enabled, and its yields let the other thread run
 at the same point of each iteration, with the lock held. `spinner_holds_spin_lock` went from 2,584 schedules to 28.

@@ -224,10 +224,9 @@ void TestProcess::fail_process(std::string_view cause) {
   const ProcessExit exit = reap_process();
   if (exit.exceeded_disk_quota) {
     const uint64_t limit_mib = image_.get_manifest().settings.memory_limit_mib;
-    const bool lacks_space = std::filesystem::space(scratch_.get_root()).available < limit_mib
-                                                                                         << 20;
+    const uint64_t available_mib = std::filesystem::space(scratch_.get_root()).available >> 20;
     scratch_.reset_content();
-    throw Error(lacks_space ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
+    throw Error(available_mib < limit_mib ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
                 fmt::format("the program's files exceed memory_limit_mib ({}) or half of the free "
                             "disk space; write less, raise the limit or add space",
                             limit_mib));

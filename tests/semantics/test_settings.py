@@ -134,3 +134,11 @@ def test_suppressed_use_after_free_does_not_hide_the_next_one(client, tmp_path):
     for options, line in (((), 2), (("--suppressions", tmp_path / "suppressions.txt"), 3)):
         bugs = client.explore_program(binary, options=options).get_program()["bugs"]
         assert [bug["location"] for bug in bugs] == [f"program.c:{line}, program.c:4"]
+
+
+def test_race_on_static_data_of_libc_names_the_variable(client):
+    binary = compile_program("buggy/races/static_data_of_libc.c")
+    bugs = client.explore_program(binary).get_program()["bugs"]
+    messages = " ".join(bug["message"] for bug in bugs)
+    assert "(libc_environment)" in messages
+    assert "(libc_time_result+20)" in messages

@@ -47,7 +47,7 @@ void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, Add
                                   const Context& context) {
   if (!watched_.intersects(range)) return;
   load_stack_(accessor.thread, context);
-  const auto& [trace, stack_index, return_slots] = stacks_.intern_stack(context);
+  const auto& [trace, stack_index, is_retained] = stacks_.intern_stack(context);
   if (access_handler_) return access_handler_({kind, stack_index, range}, trace);
   const size_t finding_count = get_findings().size();
   report_access(accessor, {kind, stack_index, range});
@@ -139,7 +139,7 @@ const StackTrace* Detector::find_frames(ThreadId thread, const Context& context)
   if (!get_stack_range(thread).contains(context.rsp - 1)) return nullptr;
   load_stack_(thread, context);
   const StackTable::KnownTrace& known = stacks_.intern_stack(context);
-  return known.is_retained() && is_whole_trace(thread, known.trace) ? &known.trace : nullptr;
+  return known.is_retained && is_whole_trace(thread, known.trace) ? &known.trace : nullptr;
 }
 
 void Detector::update_frames(ThreadId thread, const Context& context) {

@@ -9,6 +9,10 @@ extern "C" const char __ehdr_start[], __etext[];  // The bounds of the runtime's
 namespace heddle::runtime {
 namespace {
 
+bool is_atomic_access(AccessKind kind) {
+  return kind == AccessKind::kAtomicRead || kind == AccessKind::kAtomicWrite;
+}
+
 // Calls visit(address, byte mask) for each watched word that `range` touches.
 void for_each_watched_word(AddressRange range, const GranuleSet& watched, auto visit) {
   watched.for_each_part(range, [&](AddressRange part) {
@@ -89,14 +93,29 @@ void RaceReporter::add_use_after_return(const Access& access, ThreadId owner) {
 
 void RaceReporter::add_lifetime_end(ThreadId owner, AddressRange range, const GranuleSet& watched) {
   for_each_watched_word(range, watched, [&](uint64_t word_address, uint8_t byte_mask) {
-    for (const WordAccess& earlier : words_[word_address]) {
-      const uint8_t common_bytes = earlier.byte_mask & byte_mask;
+    const std::span<const WordAccess> accesses = words_[word_address];
+    for (size_t index = 0; index < accesses.size(); ++index) {
+      const uint8_t common_bytes = accesses[index].byte_mask & byte_mask;
       const uint64_t address = word_address + std::countr_zero(common_bytes);
-      if (common_bytes != 0 && is_unordered(earlier, owner) && !is_ignored(address)) {
-        report_lifetime_error(earlier, address, owner, " does not happen before");
+      if (common_bytes != 0 && is_unordered(accesses[index], owner) && !is_ignored(address) &&
+          !is_ordered_by_coherence(accesses.subspan(index), owner)) {
+        report_lifetime_error(accesses[index], address, owner, " does not happen before");
       }
     }
   });
+}
+
+bool RaceReporter::is_ordered_by_coherence(std::span<const WordAccess> accesses,
+                                           ThreadId thread) const {
+  const WordAccess& first = accesses.front();
+  if (!is_atomic_access(first.kind)) return false;
+  bool is_written = false;
+  for (const WordAccess& access : accesses) {
+    if (!is_atomic_access(access.kind) || (access.byte_mask & first.byte_mask) == 0) continue;
+    if (is_written && !is_unordered(access, thread)) return true;
+    is_written |= access.thread == first.thread && access.kind == AccessKind::kAtomicWrite;
+  }
+  return false;
 }
 
 void RaceReporter::report_lifetime_error(const WordAccess& access, uint64_t address, ThreadId owner,

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -71,6 +72,9 @@ class RaceReporter {
   bool is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index);
   bool is_ignored(uint64_t address) const;
   bool is_unordered(const WordAccess& earlier, ThreadId thread) const;
+  // Returns whether the first of a word's `accesses` is atomic, and is or precedes an atomic write
+  // of the same thread that `thread` has observed, with any memory order.
+  bool is_ordered_by_coherence(std::span<const WordAccess> accesses, ThreadId thread) const;
   void report_lifetime_error(const WordAccess& access, uint64_t address, ThreadId owner,
                              const char* relation);
   void check_word(uint64_t word_address, const WordAccess& current);

@@ -15,14 +15,11 @@ class StackTable {
   struct KnownTrace {
     StackTrace trace;
     uint32_t index;
-    // Where the return addresses of the frames from 1 on are. Incomplete for a corrupt stack.
-    std::vector<uint64_t> return_slots;
-
-    bool is_retained() const { return return_slots.size() + 1 == trace.addresses.size(); }
+    bool is_retained;  // False for a corrupt stack.
   };
 
   // The stack of `context` must be current in memory. The result is valid until the next call, or
-  // for good if it is retained.
+  // for the table's lifetime if it is retained.
   const KnownTrace& intern_stack(const Context& context);
   const control::Stack& get_stack(uint32_t index) const { return *stacks_[index]; }
 

@@ -32,6 +32,8 @@ constexpr uint64_t kHugePageBlockSize = 4 * kMebibyte;
 // Above this, a thread passes freed large blocks to all threads, which bounds the memory of a
 // program that allocates in one thread and frees in another.
 constexpr uint64_t kMaxCachedLargeBytes = 64 * kMebibyte;
+// A realloc in place is a write to at most this many bytes, so growth by one element stays linear.
+constexpr uint64_t kMaxResizeCheckBytes = kPageSize;
 
 BlockHeader& get_header(void* pointer) {
   return *to_pointer<BlockHeader>(to_address(pointer) - sizeof(BlockHeader));
@@ -150,7 +152,13 @@ HEDDLE_EXPORT void* realloc(void* pointer, size_t size) noexcept {
   }
   const bool is_in_use = check_block(pointer);
   const uint64_t usable_size = get_usable_size(get_header(pointer));
-  if (is_in_use && size <= usable_size) return pointer;
+  if (is_in_use && size <= usable_size) {
+    // Another allocator could move the block. libc protects its own blocks by invisible locks.
+    if (!is_in_system_library(to_address(__builtin_return_address(0)))) {
+      heddle_check_write(pointer, std::min(usable_size, kMaxResizeCheckBytes));
+    }
+    return pointer;
+  }
   void* moved = malloc(size);
   if (moved == nullptr || !is_in_use) return moved;
   std::memcpy(moved, pointer, usable_size);

@@ -74,6 +74,13 @@ Character* check_string_write(Character* text) {
   return text == nullptr ? text : check_array_write(text, get_length(text) + 1);
 }
 
+// Replaces static data of libc, in which races are not reported. A finding shows the variable's
+// symbol, which an asm label sets. Guest data must not share a page with the host's.
+template <typename Value>
+struct alignas(kPageSize) LibcVariable {
+  Value value;
+};
+
 // Detects a use of `stream` that does not happen before fclose.
 inline void* check_stream(void* stream) { return check_array_read(static_cast<char*>(stream)); }
 

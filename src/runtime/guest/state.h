@@ -8,7 +8,6 @@
 #include <array>
 #include <climits>
 #include <cstdint>
-#include <ctime>
 
 #include "runtime/abi/transitions.h"
 #include "runtime/guest/google_test_failure.h"
@@ -112,19 +111,10 @@ struct alignas(kPageSize) GuestConfiguration {
   std::array<uint64_t, 4> standard_streams;
 };
 
-// The static results of localtime, gmtime, ctime and asctime.
-struct TimeResults {
-  tm time;
-  std::array<char, 128> text;  // glibc's has 114 bytes.
-};
-
 struct alignas(kPageSize) GuestProcess {
   std::array<bool, 3> is_stream_redirected;
   std::array<SignalAction, 64> signal_actions;
   FreeLists shared_free_lists;
-  char* tokenizer_state;  // Where strtok continues.
-  TimeResults time_results;
-  char environment_state;  // For the detectors, the environment variables.
   std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
   void (*make_future_ready)(ThreadExitAction*);
   std::array<uint64_t, kOnceSlotCount> once_completion_counts;

@@ -7,14 +7,22 @@
 namespace heddle::runtime {
 namespace {
 
-// These two move libc's result to memory in which races are reported.
+// The static results of localtime, gmtime, ctime and asctime.
+struct TimeResults {
+  tm time;
+  std::array<char, 128> text;  // glibc's has 114 bytes.
+};
+
+LibcVariable<TimeResults> time_results asm("libc_time_result");
+LibcVariable<char> environment_state asm("libc_environment");
+
 tm* store_time_result(const tm* time) {
-  TimeResults& results = *check_array_write(&guest_process.time_results);
+  TimeResults& results = *check_array_write(&time_results.value);
   return time != nullptr ? &(results.time = *time) : nullptr;
 }
 
 char* store_time_result(const char* text) {
-  TimeResults& results = *check_array_write(&guest_process.time_results);
+  TimeResults& results = *check_array_write(&time_results.value);
   if (text == nullptr) return nullptr;
   copy_unchecked(results.text.data(), text, get_length(text) + 1);
   return results.text.data();
@@ -45,19 +53,19 @@ HEDDLE_RANDOM_FUNCTION(long, mrand48)
 HEDDLE_RANDOM_FUNCTION(double, drand48)
 
 HEDDLE_WRAPPER(char*, getenv, const char* name) {
-  check_array_read(&guest_process.environment_state);
+  check_array_read(&environment_state.value);
   return HEDDLE_LIBC(getenv)(check_string_read(name));
 }
 
 HEDDLE_WRAPPER(int, setenv, const char* name, const char* value, int overwrites) {
-  check_array_write(&guest_process.environment_state);
+  check_array_write(&environment_state.value);
   return HEDDLE_LIBC(setenv)(check_string_read(name), check_string_read(value), overwrites);
 }
 
-#define HEDDLE_ENVIRONMENT_UPDATE(name)                  \
-  HEDDLE_WRAPPER(int, name, const char* text) {          \
-    check_array_write(&guest_process.environment_state); \
-    return HEDDLE_LIBC(name)(check_string_read(text));   \
+#define HEDDLE_ENVIRONMENT_UPDATE(name)                \
+  HEDDLE_WRAPPER(int, name, const char* text) {        \
+    check_array_write(&environment_state.value);       \
+    return HEDDLE_LIBC(name)(check_string_read(text)); \
   }
 
 HEDDLE_ENVIRONMENT_UPDATE(putenv)

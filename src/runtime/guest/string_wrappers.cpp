@@ -148,7 +148,8 @@ HEDDLE_WRAPPER(char*, strtok_r, char* text, const char* delimiters, char** rest)
 }
 
 HEDDLE_REPLACEMENT(char*, strtok, char* text, const char* delimiters) {
-  return wrap_strtok_r(text, delimiters, &guest_process.tokenizer_state);
+  static LibcVariable<char*> rest asm("libc_strtok_state");
+  return wrap_strtok_r(text, delimiters, &rest.value);
 }
 
 HEDDLE_WRAPPER(char*, strsep, char** rest, const char* delimiters) {

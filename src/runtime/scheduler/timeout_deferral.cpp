@@ -27,9 +27,9 @@ void TimeoutDeferral::remove_deferred_waiters(ThreadId previous_thread, uint32_t
   const bool has_other_choice = !ready.empty() || timing_out != waiters;
   for (ThreadId waiter : waiters) {
     const auto [deadline_ns, first_step] = deferrals_[waiter];
-    if (has_other_choice && !sync_.clock.is_due(deadline_ns) &&
-        step - first_step < max_deferral_steps_)
-      continue;
+    const bool is_expired =
+        sync_.clock.is_due(deadline_ns) || step - first_step >= max_deferral_steps_;
+    if (has_other_choice && !is_expired) continue;
     sets_.deferred.erase(waiter);
     // The other threads may have been waiting for the timeout, in any number of interleavings.
     if (has_other_choice) polling_loops_.exclude_steps({static_cast<uint32_t>(first_step), step});
