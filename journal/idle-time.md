@@ -56,8 +56,10 @@ Temporary log lines gave each slot's state over time. Milliseconds per slot, in 
 | Free the old executor in the background. Slots that leave a shared cache together waited for each other, up to 200 ms | Kept. The freeing still uses CPU time beside the next program |
 | Do not count the root's cached record as an ancestor replay | Kept, since nothing runs: 5,620 to 5,250 replays |
 | Keep idle executors until the seal, which their exits delayed by 100 ms | Dropped. The seal took 25 ms, and the client's own exit then took 100 ms, since it frees memory too |
-| Keep them for 300 ms after the last range | Dropped unmeasured. Without a cluster the command waits for the executors' end, which would start later |
+| Keep them for 300 ms after the last range | Dropped. Four alternating runs on a busy host gave 92.0 to 93.6% against 90.5 to 93.4%, and no shorter wall time |
 | 32 concurrent uploads instead of 8; split ranges of 2 schedules; warm up after 5 ms instead of 30 | Dropped. Together 89.6 and 90.1%, against 89.1 and 90.9% |
+
+In three alternating runs of 14 to 15 s, the kept changes gave 93.9 to 94.1% against 92.6 to 93.7%.
 
 The tail is a few schedules long: the last keys have the earliest switches, so nothing of them is memoized
 and each takes 100 ms, and a sampled replay takes 165 ms. With 1.5% of ancestor replays, 95% of a 10 s run
