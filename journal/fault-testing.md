@@ -88,8 +88,10 @@ and a node could delete a file between `fallocate` and the assertion that its di
 - The first 30-minute run with retention reported 738 acknowledged chunks on no disk. They belonged to seven runs whose submissions
   were never confirmed to a client. All were on three disks at the earlier reading, and retention deleted each run more than its
   1,200 s after the seal. The checker let only confirmed runs expire, which no shorter run could show. With the same rule for
-  all listed runs, the recorded history has no violation; the run itself was not repeated.
+  all listed runs, the recorded history has no violation; a new run at commit 00f6191 passed.
 - A fix that adds one message changes every later random draw. That a failing seed passes afterwards proves little, so each
   round of fixes was followed by a new sweep, and the last one by all 10,000 seeds.
 - Two failover measurements were too noisy to use: polled status counts (0% to 165% per window), and acknowledged chunks per
   second (12% to 294%, since chunk sizes differ by pass). The benchmark reads the workers' schedule counters instead.
+- A rate of 71% after a storage node's death looked like a dip or like noise. On an idle VM, all four trials without a fault
+  have the same 66 to 82% at the same time after the submission, with the cores fully busy. Its cause was not found.
