@@ -13,7 +13,7 @@ enable_testing()
 
 file(GLOB component_lists CONFIGURE_DEPENDS
   proto/CMakeLists.txt packaging/CMakeLists.txt examples/CMakeLists.txt
-  src/*/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt
+  src/*/CMakeLists.txt src/*/*/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt
   tests/unit/*/CMakeLists.txt)
 foreach(component_list IN LISTS component_lists)
   cmake_path(GET component_list PARENT_PATH component_directory)

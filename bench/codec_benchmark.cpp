@@ -4,12 +4,12 @@
 
 #include <ctime>
 
-#include "chunk/chunk_builder.h"
-#include "chunk/chunk_summary.h"
-#include "explorer/tree_walk.h"
+#include "search/chunk/chunk_builder.h"
+#include "search/chunk/chunk_summary.h"
+#include "search/explorer/tree_walk.h"
+#include "storage/verifier/listing_writer.h"
+#include "storage/verifier/record_merger.h"
 #include "support/synthetic_executor.h"
-#include "verifier/listing_writer.h"
-#include "verifier/record_merger.h"
 
 namespace heddle {
 namespace {

@@ -11,14 +11,14 @@
 #include <thread>
 
 #include "base/system_event_loop.h"
-#include "chunk/chunk.h"
-#include "cluster/credentials.h"
-#include "ledger/epoch.h"
-#include "ledger/storage_methods.h"
+#include "cluster/node/credentials.h"
+#include "cluster/worker/system_environment.h"
+#include "cluster/worker/worker.h"
 #include "rpc/grpc_transport.h"
+#include "search/chunk/chunk.h"
+#include "storage/ledger/epoch.h"
+#include "storage/ledger/storage_methods.h"
 #include "support/synthetic_executor.h"
-#include "worker/system_environment.h"
-#include "worker/worker.h"
 
 namespace heddle {
 namespace {

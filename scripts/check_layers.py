@@ -5,61 +5,69 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-# Lowest first. The directories of one layer do not include each other.
-LAYERS = [
+# Lowest first. The directories of one layer do not include each other. A directory that is not
+# listed belongs to its nearest listed parent.
+SERVICE_LAYERS = [
     ["base", "proto"],
-    ["http", "rpc", "sandbox", "schedule", "toml"],
-    ["chunk", "control", "explorer", "metadata"],
-    ["instrumentation"],
-    ["ledger", "program"],
-    ["executor", "verifier"],
-    ["debug", "run"],
-    ["client", "coordinator", "report", "suite", "worker"],
-    ["cluster", "web"],
-    ["cli"],
+    ["base/http", "base/toml", "rpc", "execution/sandbox", "search/schedule"],
+    ["runtime_api", "search/chunk", "search/explorer", "storage/metadata"],
+    ["execution/program", "storage/ledger"],
+    ["execution/executor", "storage/verifier"],
+    ["execution/replay", "cluster/run"],
+    ["cluster/client", "cluster/coordinator", "cluster/worker"],
+    ["cluster/node", "frontend/report", "frontend/suite"],
+    ["frontend/web"],
+    ["frontend/cli"],
 ]
-# These run inside users' programs and compilers, and link no library above but instrumentation.
-STANDALONE_DEPENDENCIES = {
-    "compiler": ["instrumentation"],
-    "runtime": ["control", "instrumentation", "schedule"],
-}
-# The subdirectories of runtime, lowest first.
+# The compiler plugins and the runtime run inside users' processes, and link no service library.
+COMPILER_LAYERS = [["runtime_api"], ["compiler"]]
 RUNTIME_LAYERS = [
-    *("abi", "support", "guest", "access", "detect", "primitives"),
-    *("scheduler", "native", "translate", "memo", "merge", "server"),
+    ["search/schedule"],
+    ["runtime_api"],
+    ["runtime/abi"],
+    ["runtime/host/support"],
+    ["runtime/guest"],
+    ["runtime/host/shadow"],
+    ["runtime/host/detect"],
+    ["runtime/host/model"],
+    ["runtime/host/scheduler"],
+    ["runtime/host/machine/native"],
+    ["runtime/host/x86"],
+    ["runtime/host/machine"],
+    ["runtime/host/server"],
 ]
-INCLUDE_PATTERN = re.compile(r'#include "((?:runtime/)?[^/"]+)/')
+INCLUDE_PATTERN = re.compile(r'#include "([^"]+/[^"]+)"')
 
 
-def get_permitted_directories(directory: str) -> set[str]:
-    """Returns an empty set for a directory that has no layer."""
-    if directory in (runtime_directories := [f"runtime/{name}" for name in RUNTIME_LAYERS]):
-        lower_directories = runtime_directories[: runtime_directories.index(directory)]
-        return {directory, *lower_directories, *STANDALONE_DEPENDENCIES["runtime"]}
-    if directory in STANDALONE_DEPENDENCIES:
-        return {directory, *STANDALONE_DEPENDENCIES[directory]}
-    permitted = {directory}
-    for layer in LAYERS:
-        if directory in layer:
-            return permitted
-        permitted.update(layer)
-    return set()
+def build_permitted_directories() -> dict[str, set[str]]:
+    permitted: dict[str, set[str]] = {}
+    for layers in (SERVICE_LAYERS, COMPILER_LAYERS, RUNTIME_LAYERS):
+        for index, layer in enumerate(layers):
+            for directory in layer:
+                permitted.setdefault(directory, {directory}).update(*layers[:index])
+    return permitted
+
+
+PERMITTED_DIRECTORIES = build_permitted_directories()
+
+
+def find_layer_directory(path: Path) -> str:
+    listed = (str(parent) for parent in path.parents if str(parent) in PERMITTED_DIRECTORIES)
+    return next(listed, str(path.parent))
 
 
 def list_violations(source_directory: Path) -> Iterator[str]:
     for path in sorted(source_directory.glob("*/**/*")):
         if path.suffix not in (".h", ".cpp", ".S"):
             continue
-        directory = path.relative_to(source_directory).parts[0]
-        if directory == "runtime":
-            directory += f"/{path.parent.name}"
-        permitted = get_permitted_directories(directory)
+        directory = find_layer_directory(path.relative_to(source_directory))
+        permitted = PERMITTED_DIRECTORIES.get(directory, set())
         for line_number, line in enumerate(path.read_text().splitlines(), start=1):
             match = INCLUDE_PATTERN.match(line)
-            if match and match[1] not in permitted:
+            if match and find_layer_directory(Path(match[1])) not in permitted:
                 yield (
                     f"{path}:{line_number}: {directory} must not include {match[1]}; "
-                    "move the code, or change LAYERS in scripts/check_layers.py"
+                    "move the code, or change the layers in scripts/check_layers.py"
                 )
 
 

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "explorer/tree_walk.h"
+#include "search/explorer/tree_walk.h"
 #include "strategies.h"
 
 namespace heddle {

@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include "run/control_protocol.h"
+#include "cluster/run/control_protocol.h"
 #include "strategies.h"
 #include "support/simulated_cluster.h"
 

@@ -4,7 +4,7 @@
 #include <charconv>
 #include <cstdlib>
 
-#include "instrumentation/markers.h"
+#include "runtime_api/markers.h"
 
 namespace heddle::compiler {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "instrumentation/lane_layout.h"
+#include "runtime_api/lane_layout.h"
 
 namespace heddle::compiler {
 namespace {

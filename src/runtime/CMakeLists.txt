@@ -10,7 +10,7 @@ target_compile_options(heddle_runtime PRIVATE
   -march=x86-64-v3 -mtune=generic -fno-stack-protector -fcf-protection=none -fno-plt
   $<$<COMPILE_LANGUAGE:CXX>:-fno-threadsafe-statics -fno-rtti>)
 target_compile_definitions(heddle_runtime PRIVATE NDEBUG)
-target_link_libraries(heddle_runtime PRIVATE heddle_instrumentation Zydis)
+target_link_libraries(heddle_runtime PRIVATE heddle_runtime_api Zydis)
 target_link_options(heddle_runtime PRIVATE
   -static-libstdc++
   # At exit the guest would run crtbegin's destructor, which writes to a page of the host.
@@ -20,7 +20,7 @@ target_link_options(heddle_runtime PRIVATE
   # The runtime's std::random_device replaces the one in libstdc++.a.
   LINKER:--allow-multiple-definition,--gc-sections)
 
-set_source_files_properties(access/touch_page.cpp memo/prepare_page.cpp PROPERTIES
+set_source_files_properties(host/shadow/touch_page.cpp host/machine/memo/prepare_page.cpp PROPERTIES
   COMPILE_OPTIONS "-mgeneral-regs-only;-Wno-psabi")
-set_source_files_properties(guest/strings.cpp guest/string_wrappers.cpp PROPERTIES
+set_source_files_properties(guest/libc/strings.cpp guest/libc/string_wrappers.cpp PROPERTIES
   COMPILE_OPTIONS -fno-builtin)

@@ -3,8 +3,8 @@
 
 #include <cstdlib>
 
-#include "chunk/chunk_summary.h"
-#include "verifier/record_merger.h"
+#include "search/chunk/chunk_summary.h"
+#include "storage/verifier/record_merger.h"
 
 namespace heddle {
 

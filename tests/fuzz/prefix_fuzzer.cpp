@@ -3,7 +3,7 @@
 #include <cstdlib>
 
 #include "base/error.h"
-#include "schedule/key_range.h"
+#include "search/schedule/key_range.h"
 
 namespace heddle {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "chunk/chunk_layout.h"
+#include "search/chunk/chunk_layout.h"
 
 namespace heddle {
 

@@ -3,7 +3,7 @@
 #include <fstream>
 
 #include "fuzz/record_input.h"
-#include "schedule/binary_codec.h"
+#include "search/schedule/binary_codec.h"
 #include "support/chunk_fixtures.h"
 #include "support/synthetic_executor.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "chunk/chunk_reader.h"
+#include "search/chunk/chunk_reader.h"
 #include "simulation/violation.h"
 
 namespace heddle {

@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "chunk/chunk.h"
-#include "schedule/record.h"
+#include "search/chunk/chunk.h"
+#include "search/schedule/record.h"
 #include "support/memory_disk.h"
 
 namespace heddle {

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <sstream>
 
-#include "schedule/outcome.h"
+#include "search/schedule/outcome.h"
 #include "simulation/violation.h"
 
 namespace heddle {

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "simulation/ledger_history.h"
+#include "storage/verifier/program_result.h"
 #include "support/synthetic_executor.h"
-#include "verifier/program_result.h"
 
 namespace heddle {
 

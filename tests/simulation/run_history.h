@@ -1,7 +1,7 @@
 // What a client has requested and been told about one run. It checks each answer on arrival.
 #pragma once
 
-#include "run/run_report.h"
+#include "cluster/run/run_report.h"
 #include "simulation/promise_checkers.h"
 #include "support/simulated_environment.h"
 

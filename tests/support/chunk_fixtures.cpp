@@ -1,7 +1,7 @@
 #include "support/chunk_fixtures.h"
 
-#include "chunk/chunk_builder.h"
-#include "chunk/chunk_reader.h"
+#include "search/chunk/chunk_builder.h"
+#include "search/chunk/chunk_reader.h"
 
 namespace heddle {
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "chunk/chunk.h"
-#include "schedule/record.h"
+#include "search/chunk/chunk.h"
+#include "search/schedule/record.h"
 
 namespace heddle {
 

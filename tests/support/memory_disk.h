@@ -3,7 +3,7 @@
 #include <map>
 #include <mutex>
 
-#include "ledger/disk.h"
+#include "storage/ledger/disk.h"
 
 namespace heddle {
 

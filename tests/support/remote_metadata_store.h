@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/memory_metadata_store.h"
+#include "storage/metadata/memory_metadata_store.h"
 #include "support/simulated_network.h"
 
 namespace heddle {

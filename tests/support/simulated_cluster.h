@@ -2,13 +2,13 @@
 #pragma once
 
 #include "base/file.h"
-#include "client/client.h"
-#include "coordinator/coordinator.h"
-#include "ledger/storage_node.h"
-#include "metadata/memory_metadata_store.h"
+#include "cluster/client/client.h"
+#include "cluster/coordinator/coordinator.h"
+#include "cluster/worker/worker.h"
+#include "storage/ledger/storage_node.h"
+#include "storage/metadata/memory_metadata_store.h"
 #include "support/memory_disk.h"
 #include "support/simulated_environment.h"
-#include "worker/worker.h"
 
 namespace heddle {
 

@@ -2,9 +2,9 @@
 // simulated time.
 #pragma once
 
+#include "cluster/worker/worker_environment.h"
 #include "support/simulated_network.h"
 #include "support/synthetic_executor.h"
-#include "worker/worker_environment.h"
 
 namespace heddle {
 

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "explorer/executor.h"
-#include "schedule/tree.h"
+#include "search/explorer/executor.h"
+#include "search/schedule/tree.h"
 
 namespace heddle {
 

@@ -7,8 +7,8 @@
 #include <map>
 
 #include "base/error.h"
-#include "debug/trace_format.h"
-#include "web/dashboard_server.h"
+#include "execution/replay/trace_format.h"
+#include "frontend/web/dashboard_server.h"
 
 namespace heddle {
 namespace {

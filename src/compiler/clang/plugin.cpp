@@ -7,7 +7,7 @@
 
 #include "compiler/clang/access_rewriter.h"
 #include "compiler/clang/instruction_checks.h"
-#include "instrumentation/markers.h"
+#include "runtime_api/markers.h"
 
 namespace {
 

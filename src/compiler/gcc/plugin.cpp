@@ -4,7 +4,7 @@
 
 #include "compiler/assembly_rewriter.h"
 #include "compiler/gcc/statement_checks.h"
-#include "instrumentation/markers.h"
+#include "runtime_api/markers.h"
 // Must be last.
 #include "compiler/gcc/gcc_headers.h"
 // Needs gcc_headers.h.

@@ -5,7 +5,7 @@
 
 #include "compiler/assembly_rewriter.h"
 #include "compiler/vector_intrinsics.h"
-#include "instrumentation/lane_layout.h"
+#include "runtime_api/lane_layout.h"
 // Must be last.
 #include "compiler/gcc/gcc_headers.h"
 

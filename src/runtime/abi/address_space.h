@@ -7,7 +7,7 @@
 #include <cstdint>
 
 #include "runtime/abi/layout.h"
-#include "schedule/thread_set.h"
+#include "search/schedule/thread_set.h"
 
 namespace heddle::runtime {
 

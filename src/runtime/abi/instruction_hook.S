@@ -1,6 +1,6 @@
 // The function that instrumented inline assembly calls before an instruction that accesses memory.
 // It preserves all registers, and passes them to guest/inline_assembly.cpp as a HookFrame.
-#include "instrumentation/markers.h"
+#include "runtime_api/markers.h"
 #include "runtime/abi/macros.inc"
 
 #define RSP_SLOT 32

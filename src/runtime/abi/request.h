@@ -3,11 +3,11 @@
 
 #include <cstdint>
 
-#include "control/operation_kind.h"
+#include "runtime_api/operation_kind.h"
 
 namespace heddle::runtime {
 
-using control::OperationKind;
+using runtime_api::OperationKind;
 using Word = unsigned __int128;
 
 // Requests that are not visible operations. The host answers them within the current step.

@@ -5,7 +5,7 @@
 #include <ctime>
 
 #include "runtime/abi/transitions.h"
-#include "runtime/guest/clocks.h"
+#include "runtime/guest/kernel/clocks.h"
 #include "runtime/guest/state.h"
 
 namespace heddle::runtime {

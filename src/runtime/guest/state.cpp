@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <span>
 
-#include "runtime/guest/libc_wrapper.h"
-#include "runtime/support/modules.h"
-#include "runtime/support/system.h"
+#include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/host/support/modules.h"
+#include "runtime/host/support/system.h"
 
 namespace heddle::runtime {
 namespace {

@@ -10,9 +10,9 @@
 #include <cstdint>
 
 #include "runtime/abi/transitions.h"
-#include "runtime/guest/google_test_failure.h"
-#include "runtime/support/size_class.h"
-#include "schedule/settings.h"
+#include "runtime/guest/sanitizer/google_test_failure.h"
+#include "runtime/host/support/size_class.h"
+#include "search/schedule/settings.h"
 
 // Marks a function that replaces the one in libc, libstdc++, libatomic or libtsan.
 #define HEDDLE_EXPORT extern "C" __attribute__((visibility("default")))

@@ -3,9 +3,9 @@
 #include <random>
 
 #include "base/error.h"
-#include "chunk/chunk_builder.h"
-#include "chunk/chunk_layout.h"
-#include "chunk/chunk_summary.h"
+#include "search/chunk/chunk_builder.h"
+#include "search/chunk/chunk_layout.h"
+#include "search/chunk/chunk_summary.h"
 #include "support/chunk_fixtures.h"
 #include "support/synthetic_executor.h"
 

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "coordinator/program_state.h"
+#include "cluster/coordinator/program_state.h"
 #include "unit/coordinator/report_checks.h"
 
 namespace heddle {

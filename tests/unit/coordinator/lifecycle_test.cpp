@@ -1,8 +1,8 @@
 // All times in these tests are simulated.
 #include <sstream>
 
-#include "coordinator/program_state.h"
-#include "run/control_protocol.h"
+#include "cluster/coordinator/program_state.h"
+#include "cluster/run/control_protocol.h"
 #include "unit/coordinator/report_checks.h"
 
 namespace heddle {

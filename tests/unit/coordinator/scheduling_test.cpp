@@ -1,7 +1,7 @@
 // All times in these tests are simulated.
-#include "coordinator/placement.h"
-#include "ledger/storage_methods.h"
-#include "run/control_protocol.h"
+#include "cluster/coordinator/placement.h"
+#include "cluster/run/control_protocol.h"
+#include "storage/ledger/storage_methods.h"
 #include "unit/coordinator/report_checks.h"
 
 namespace heddle {

@@ -1,6 +1,6 @@
 // A coordinator that was paused or cut off holds old requests and an old catalog. Neither may undo
 // what a client has been told since. All times in these tests are simulated.
-#include "run/control_protocol.h"
+#include "cluster/run/control_protocol.h"
 #include "support/remote_metadata_store.h"
 #include "unit/coordinator/report_checks.h"
 

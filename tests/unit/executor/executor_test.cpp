@@ -5,11 +5,11 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "base/hash.h"
-#include "executor/factory.h"
-#include "executor/memoization_policy.h"
-#include "executor/step_history.h"
-#include "program/elf_file.h"
-#include "program/shared_libraries.h"
+#include "execution/executor/factory.h"
+#include "execution/executor/memoization_policy.h"
+#include "execution/executor/step_history.h"
+#include "execution/program/elf_file.h"
+#include "execution/program/shared_libraries.h"
 
 namespace heddle {
 namespace {
@@ -183,10 +183,10 @@ TEST(MemoizationCostsTest, ChecksTakeTwoPercentOfTheCpuTime) {
 }
 
 TEST(StepHistoryTest, EvictsLeavesBeforeAncestors) {
-  const std::vector<control::Step> steps(100);
-  std::vector<control::Step> other_steps = steps;
+  const std::vector<runtime_api::Step> steps(100);
+  std::vector<runtime_api::Step> other_steps = steps;
   other_steps[95].value = 1;
-  StepHistory history(4 * steps.size() * sizeof(control::Step));
+  StepHistory history(4 * steps.size() * sizeof(runtime_api::Step));
   history.add_steps({}, steps);
   for (uint32_t step = 90; step > 10; --step) {
     history.add_steps({{step, 1}}, steps);

@@ -5,13 +5,13 @@
 
 #include <cstdlib>
 
-#include "control/messages.h"
-#include "control/wire.h"
+#include "runtime_api/messages.h"
+#include "runtime_api/wire.h"
 
 namespace {
 
 using namespace heddle;
-using namespace heddle::control;
+using namespace heddle::runtime_api;
 
 constexpr uint32_t kStepCount = 10;
 

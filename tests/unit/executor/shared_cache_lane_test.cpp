@@ -1,11 +1,11 @@
-#include "executor/shared_cache_lane.h"
+#include "execution/executor/shared_cache_lane.h"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
 #include <optional>
 
-#include "control/shared_cache_layout.h"
+#include "runtime_api/shared_cache_layout.h"
 
 namespace heddle {
 namespace {
@@ -27,8 +27,8 @@ TEST(SharedCacheLaneTest, OnlyLanesOfOneProgramShareFile) {
   const SharedCacheLane other(directory.get_path(), "b");
   EXPECT_EQ(get_file_status(first).st_ino, get_file_status(second).st_ino);
   EXPECT_NE(get_file_status(first).st_ino, get_file_status(other).st_ino);
-  EXPECT_EQ(get_file_position(first), control::get_lane_offset(0));
-  EXPECT_EQ(get_file_position(second), control::get_lane_offset(1));
+  EXPECT_EQ(get_file_position(first), runtime_api::get_lane_offset(0));
+  EXPECT_EQ(get_file_position(second), runtime_api::get_lane_offset(1));
 }
 
 TEST(SharedCacheLaneTest, ReleasedLaneIsFreedAndReused) {
@@ -40,7 +40,7 @@ TEST(SharedCacheLaneTest, ReleasedLaneIsFreedAndReused) {
   first.emplace(directory.get_path(), "a");
   EXPECT_EQ(get_file_status(second).st_blocks, 0);
   EXPECT_EQ(get_file_status(*first).st_ino, get_file_status(second).st_ino);
-  EXPECT_EQ(get_file_position(*first), control::get_lane_offset(0));
+  EXPECT_EQ(get_file_position(*first), runtime_api::get_lane_offset(0));
 }
 
 TEST(SharedCacheLaneTest, StaleLinkIsReplaced) {
@@ -49,7 +49,7 @@ TEST(SharedCacheLaneTest, StaleLinkIsReplaced) {
   std::filesystem::create_symlink("unrelated", directory.get_path() / "a.0");
   std::filesystem::create_symlink("absent", directory.get_path() / "a.1");
   const SharedCacheLane lane(directory.get_path(), "a");
-  EXPECT_EQ(get_file_position(lane), control::get_lane_offset(0));
+  EXPECT_EQ(get_file_position(lane), runtime_api::get_lane_offset(0));
   EXPECT_EQ(get_file_status(lane).st_nlink, 0);
   EXPECT_FALSE(std::filesystem::is_symlink(directory.get_path() / "a.1"));
 }

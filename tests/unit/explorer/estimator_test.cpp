@@ -1,9 +1,9 @@
-#include "explorer/estimator.h"
+#include "search/explorer/estimator.h"
 
 #include <gtest/gtest.h>
 
 #include "base/error.h"
-#include "explorer/schedule_cost.h"
+#include "search/explorer/schedule_cost.h"
 #include "support/synthetic_executor.h"
 
 namespace heddle {

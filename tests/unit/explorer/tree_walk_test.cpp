@@ -1,11 +1,11 @@
-#include "explorer/tree_walk.h"
+#include "search/explorer/tree_walk.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <random>
 
-#include "explorer/sample_walk.h"
+#include "search/explorer/sample_walk.h"
 #include "support/synthetic_executor.h"
 
 namespace heddle {

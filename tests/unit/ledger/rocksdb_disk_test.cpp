@@ -8,7 +8,7 @@
 
 #include "base/file.h"
 #include "base/hash.h"
-#include "ledger/object_store.h"
+#include "storage/ledger/object_store.h"
 
 namespace {
 

@@ -3,10 +3,10 @@
 
 #include <algorithm>
 
-#include "ledger/storage_node.h"
+#include "storage/ledger/storage_node.h"
+#include "storage/verifier/run_verifier.h"
 #include "support/memory_disk.h"
 #include "support/simulated_network.h"
-#include "verifier/run_verifier.h"
 
 namespace heddle {
 

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/hash.h"
-#include "ledger/chunk_feed.h"
+#include "storage/ledger/chunk_feed.h"
 #include "support/chunk_fixtures.h"
 #include "unit/ledger/storage_cluster.h"
 

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "schedule/outcome.h"
+#include "search/schedule/outcome.h"
 #include "support/chunk_fixtures.h"
 #include "support/synthetic_executor.h"
 #include "unit/ledger/storage_cluster.h"

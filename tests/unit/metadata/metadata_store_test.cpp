@@ -7,12 +7,12 @@
 #include "base/file.h"
 #include "base/subprocess.h"
 #include "base/system_event_loop.h"
-#include "cluster/cluster_plan.h"
-#include "cluster/credentials.h"
-#include "cluster/etcd_member.h"
-#include "metadata/etcd_metadata_store.h"
-#include "metadata/metadata_file.h"
+#include "cluster/node/cluster_plan.h"
+#include "cluster/node/credentials.h"
+#include "cluster/node/etcd_member.h"
 #include "proto/etcd.pb.h"
+#include "storage/metadata/etcd_metadata_store.h"
+#include "storage/metadata/metadata_file.h"
 
 namespace heddle {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "program/instruction_scan.h"
-#include "program/manifest.h"
-#include "program/suppressions.h"
+#include "execution/program/instruction_scan.h"
+#include "execution/program/manifest.h"
+#include "execution/program/suppressions.h"
 
 namespace heddle {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/file.h"
 #include "base/system_event_loop.h"
-#include "cluster/certificate_authority.h"
+#include "cluster/node/certificate_authority.h"
 #include "rpc/grpc_server.h"
 #include "rpc/grpc_transport.h"
 #include "rpc/in_process_transport.h"

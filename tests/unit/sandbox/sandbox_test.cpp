@@ -9,9 +9,9 @@
 
 #include "base/error.h"
 #include "base/subprocess.h"
-#include "sandbox/address_layout.h"
-#include "sandbox/process_activity.h"
-#include "sandbox/sandboxed_process.h"
+#include "execution/sandbox/address_layout.h"
+#include "execution/sandbox/process_activity.h"
+#include "execution/sandbox/sandboxed_process.h"
 
 namespace heddle {
 namespace {

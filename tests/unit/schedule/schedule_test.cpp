@@ -4,8 +4,8 @@
 #include <random>
 
 #include "base/error.h"
-#include "schedule/key_range.h"
-#include "schedule/tree.h"
+#include "search/schedule/key_range.h"
+#include "search/schedule/tree.h"
 
 namespace heddle {
 namespace {

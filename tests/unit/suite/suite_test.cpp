@@ -1,4 +1,4 @@
-#include "suite/suite.h"
+#include "frontend/suite/suite.h"
 
 #include <gtest/gtest.h>
 

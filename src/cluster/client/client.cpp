@@ -1,0 +1,87 @@
+// The Client methods that list and change runs.
+#include "cluster/client/client.h"
+
+#include <algorithm>
+
+#include "cluster/client/cluster_connection.h"
+
+namespace heddle {
+namespace {
+
+constexpr uint64_t kRunPageBytes = uint64_t{4} << 20;
+
+v1::ChangeRunRequest make_change_request(const std::string& run_id) {
+  v1::ChangeRunRequest request;
+  request.set_run_id(run_id);
+  return request;
+}
+
+// Sends `request` so that it has no effect after any later resume.
+template <typename MethodType>
+void send_conditional_change(ClusterConnection& connection, const MethodType& method,
+                             const v1::ChangeRunRequest& request, const Callback<>& on_done) {
+  const auto on_run = [=, &connection](const RunReport& report) {
+    v1::ChangeRunRequest conditional_request = request;
+    conditional_request.set_observed_request_id(report.run.request_id);
+    connection.send_command(method, conditional_request, on_done);
+  };
+  connection.query_run(request.run_id(), 0, false, chain_callback<RunReport>(on_done, on_run));
+}
+
+// Appends the runs whose IDs follow those of `runs`.
+void list_remaining_runs(ClusterConnection& connection,
+                         const std::shared_ptr<std::vector<RunInfo>>& runs,
+                         const Callback<std::vector<RunInfo>>& on_runs) {
+  v1::ListRunsRequest request;
+  request.set_page_bytes(kRunPageBytes);
+  if (!runs->empty()) request.set_after_run_id(runs->back().run_id);
+  const auto on_page = [&connection, runs, on_runs](Result<v1::ListRunsResponse> page) {
+    const Result<> decoded = capture_result([&] {
+      for (const std::string& bytes : page.get_value().runs()) runs->push_back(decode_run(bytes));
+    });
+    if (!decoded.is_ok()) return on_runs(decoded.get_error());
+    if (page.get_value().has_next_page()) return list_remaining_runs(connection, runs, on_runs);
+    std::ranges::sort(*runs, std::greater(), &RunInfo::submit_unix_time_ms);
+    on_runs(std::move(*runs));
+  };
+  connection.call_coordinator(kListRunsMethod, request, on_page);
+}
+
+}  // namespace
+
+Client::Client(EventLoop& loop, Transport& transport, ClientOptions options)
+    : connection_(std::make_unique<ClusterConnection>(loop, transport, std::move(options))) {}
+
+Client::~Client() = default;
+
+void Client::cancel_run(const std::string& run_id, Callback<> on_done) {
+  send_conditional_change(*connection_, kCancelRunMethod, make_change_request(run_id), on_done);
+}
+
+void Client::resume_run(const std::string& run_id, ResumeOptions options, Callback<> on_done) {
+  v1::ChangeRunRequest request = make_change_request(run_id);
+  request.set_request_id(connection_->scope.get_loop().generate_random_number() | 1);
+  if (options.bound) request.set_bound(*options.bound);
+  if (options.deadline_ms) request.set_deadline_ms(*options.deadline_ms);
+  if (options.max_slots) request.set_max_slots(*options.max_slots);
+  send_conditional_change(*connection_, kResumeRunMethod, request, on_done);
+}
+
+// The query tells an unknown run from one that an attempt with a lost response has deleted.
+void Client::delete_run(const std::string& run_id, Callback<> on_done) {
+  const auto on_removal = [on_done](const Result<>& removed) {
+    const bool is_absent =
+        !removed.is_ok() && removed.get_error().get_code() == ErrorCode::kNotFound;
+    on_done(is_absent ? std::monostate{} : removed);
+  };
+  connection_->query_run(
+      run_id, 0, false, chain_callback<RunReport>(on_done, [=, this](const RunReport&) {
+        connection_->send_command(kRemoveRunMethod, make_change_request(run_id), on_removal);
+      }));
+}
+
+void Client::list_runs(Callback<std::vector<RunInfo>> on_runs) {
+  list_remaining_runs(*connection_, std::make_shared<std::vector<RunInfo>>(), on_runs);
+}
+
+}  // namespace heddle

@@ -1,0 +1,92 @@
+// The Client methods that concern nodes.
+#include <algorithm>
+
+#include "cluster/client/client.h"
+#include "cluster/client/cluster_connection.h"
+#include "search/schedule/binary_codec.h"
+
+namespace heddle {
+namespace {
+
+constexpr int64_t kNodeQueryTimeoutMs = 3'000;
+constexpr int64_t kDrainPollIntervalMs = 200;
+
+struct NodeSurvey {
+  ClusterStatus status;
+  std::map<std::string, WorkerStatus> workers_by_name;  // The most recent heartbeat of each.
+
+  void add_response(size_t coordinator_index, const v1::GetNodesResponse& response) {
+    status.coordinators[coordinator_index] =
+        decode_fields<CoordinatorStatus>(response.coordinator());
+    for (const WorkerStatus& worker :
+         decode_fields<std::vector<WorkerStatus>>(response.workers())) {
+      WorkerStatus& known = workers_by_name.emplace(worker.node_name, worker).first->second;
+      if (worker.heartbeat_age_ms < known.heartbeat_age_ms) known = worker;
+    }
+  }
+};
+
+void wait_until_drained(Client& client, const TaskScope& scope, const std::string& worker_name,
+                        const Callback<>& on_done) {
+  client.get_cluster_status([=, &client, &scope](Result<ClusterStatus> status) {
+    const std::vector<WorkerStatus>& workers = status.get_value().workers;
+    const auto worker = std::ranges::find(workers, worker_name, &WorkerStatus::node_name);
+    if (worker == workers.end() || worker->health == WorkerHealth::kUnreachable) {
+      return on_done(Error(
+          ErrorCode::kUnavailable,
+          worker_name +
+              " will get no more work, but it is unreachable and may hold unacknowledged results"));
+    }
+    if (worker->health == WorkerHealth::kDrained) return on_done(std::monostate{});
+    scope.post_task(kDrainPollIntervalMs, [=, &client, &scope] {
+      wait_until_drained(client, scope, worker_name, on_done);
+    });
+  });
+}
+
+}  // namespace
+
+void Client::get_cluster_status(Callback<ClusterStatus> on_status) {
+  const std::vector<std::string>& names = connection_->options.coordinator_names;
+  const auto survey = std::make_shared<NodeSurvey>();
+  const Callback<> on_answer =
+      join_callbacks(names.size() + 1, [survey, on_status](const Result<>&) {
+        for (auto& [name, worker] : survey->workers_by_name)
+          survey->status.workers.push_back(std::move(worker));
+        // Numbered names sort numerically.
+        std::ranges::stable_sort(survey->status.workers, {}, [](const WorkerStatus& worker) {
+          return worker.node_name.size();
+        });
+        on_status(std::move(survey->status));
+      });
+
+  connection_->ledger.get_storage_status([=](Result<std::vector<StorageStatus>> storage_nodes) {
+    survey->status.storage_nodes = std::move(storage_nodes.get_value());
+    on_answer(std::monostate{});
+  });
+  v1::ClusterQuery query;
+  query.set_protocol_version(kControlProtocolVersion);
+  for (size_t index = 0; index < names.size(); ++index) {
+    survey->status.coordinators.push_back({names[index]});
+    const auto on_response = [=](Result<v1::GetNodesResponse> response) {
+      const Result<> added =
+          capture_result([&] { survey->add_response(index, response.get_value()); });
+      if (!added.is_ok()) survey->status.coordinators[index].error = added.get_error().what();
+      on_answer(std::monostate{});
+    };
+    call_method(connection_->transport, names[index], kGetNodesMethod, query, kNodeQueryTimeoutMs,
+                connection_->scope.bind_callback(on_response));
+  }
+}
+
+void Client::drain_worker(const std::string& worker_name, bool is_draining, Callback<> on_done) {
+  v1::DrainWorkerRequest request;
+  request.set_worker_name(worker_name);
+  request.set_is_draining(is_draining);
+  connection_->send_command(kDrainWorkerMethod, request, [=, this](const Result<>& marked) {
+    if (!marked.is_ok() || !is_draining) return on_done(marked);
+    wait_until_drained(*this, connection_->scope, worker_name, on_done);
+  });
+}
+
+}  // namespace heddle

@@ -1,0 +1,128 @@
+// The Client methods that upload and download programs.
+#include "base/file.h"
+#include "cluster/client/client.h"
+#include "cluster/client/cluster_connection.h"
+#include "cluster/run/run_id.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxConcurrentUploads = 8;
+
+struct ArtifactUpload {
+  struct Source {
+    std::filesystem::path path;  // Empty for a manifest.
+    std::string manifest_bytes;
+  };
+
+  ClusterConnection& connection;
+  std::string run_id;
+  std::map<std::string, Source> sources_by_hash;  // Those whose upload has not started.
+  size_t running_count = kMaxConcurrentUploads;   // Of upload_artifacts calls; 0 after a failure.
+};
+
+// Uploads artifacts one after another until none is left.
+void upload_artifacts(const std::shared_ptr<ArtifactUpload>& upload, const Callback<>& on_done) {
+  if (upload->sources_by_hash.empty()) return on_done(std::monostate{});
+  const auto entry = upload->sources_by_hash.extract(upload->sources_by_hash.begin());
+  const ArtifactUpload::Source& source = entry.mapped();
+
+  const auto on_stored = [=, hash = entry.key(),
+                          path = source.path](const std::string& artifact_id) {
+    if (artifact_id == hash) return upload_artifacts(upload, on_done);
+    on_done(Error(ErrorCode::kInvalidInput,
+                  path.string() + " changed during the submission; submit again after the build"));
+  };
+  const auto on_bytes = [=](std::string bytes) {
+    upload->connection.ledger.put_artifact(upload->run_id, std::move(bytes),
+                                           chain_callback<std::string>(on_done, on_stored));
+  };
+  upload->connection.scope.run_blocking_task<std::string>(
+      [source] {
+        return source.path.empty() ? source.manifest_bytes
+                                   : read_file(source.path, kMaxArtifactBytes);
+      },
+      chain_callback<std::string>(on_done, on_bytes));
+}
+
+void download_files(ClusterConnection& connection, const Program& program,
+                    std::vector<std::string> hashes, const Callback<Program>& on_program) {
+  if (hashes.empty()) return on_program(program);
+  const std::string hash = hashes.back();
+  hashes.pop_back();
+  connection.ledger.get_artifact(hash, [=, &connection](Result<std::string> bytes) {
+    connection.scope.run_blocking_task(
+        [path = program.paths_by_hash.at(hash), bytes = std::move(bytes)]() mutable {
+          write_file_atomically(path, bytes.get_value(), 0500);
+        },
+        chain_callback(on_program, [=, &connection](std::monostate) {
+          download_files(connection, program, hashes, on_program);
+        }));
+  });
+}
+
+}  // namespace
+
+void Client::submit_run(Submission submission, Callback<std::string> on_run_id) {
+  EventLoop& loop = connection_->scope.get_loop();
+  RunInfo run{make_run_id(loop.get_unix_time_ms(), loop.generate_random_number()),
+              std::move(submission.options)};
+  const auto upload = std::make_shared<ArtifactUpload>(ArtifactUpload{*connection_, run.run_id});
+  const Result<> validated = capture_result([&] {
+    for (const auto& [name, program, limits] : submission.programs) {
+      const Manifest& manifest = program.manifest;
+      const std::string manifest_id = compute_program_identity(manifest);
+      run.programs.push_back(
+          {name, limits, manifest_id, manifest.settings, manifest.uninstrumented_functions});
+      upload->sources_by_hash[manifest_id].manifest_bytes = encode_manifest(manifest);
+      for (const std::string& hash : list_file_hashes(manifest)) {
+        upload->sources_by_hash[hash].path = program.paths_by_hash.at(hash);
+      }
+    }
+    validate_run(run);
+  });
+  if (!validated.is_ok()) {
+    return connection_->scope.post_task(0, [=] { on_run_id(validated.get_error()); });
+  }
+
+  v1::SubmitRunRequest request;
+  request.set_run(encode_run(run));
+  const Callback<> on_submitted =
+      chain_callback(on_run_id, [=](std::monostate) { on_run_id(upload->run_id); });
+  // The first failure ends the submission, since each queued block would wait for its own timeout.
+  const Callback<> on_uploaded = [=, this](const Result<>& uploaded) {
+    if (upload->running_count == 0) return;
+    if (uploaded.is_ok()) {
+      if (--upload->running_count > 0) return;
+      return connection_->send_command(kSubmitRunMethod, request, on_submitted);
+    }
+    upload->running_count = 0;
+    upload->sources_by_hash.clear();
+    const bool is_deleted = uploaded.get_error().get_code() == ErrorCode::kNotFound;
+    on_submitted(is_deleted ? make_expired_upload_error() : uploaded.get_error());
+  };
+  for (size_t count = 0; count < kMaxConcurrentUploads; ++count)
+    upload_artifacts(upload, on_uploaded);
+}
+
+void Client::fetch_program(const std::string& run_id, const std::string& program_name,
+                           const std::filesystem::path& artifact_directory,
+                           Callback<Program> on_program) {
+  const auto on_manifest = [=, this](Result<std::string> bytes) {
+    auto program = capture_result<Program>(
+        [&] { return locate_program(decode_manifest(bytes.get_value()), artifact_directory); });
+    if (!program.is_ok()) return on_program(program);
+    download_files(*connection_, program.get_value(),
+                   list_file_hashes(program.get_value().manifest), on_program);
+  };
+  connection_->query_run(run_id, 0, false, [=, this](Result<RunReport> report) {
+    auto manifest_id = capture_result<std::string>([&] {
+      const RunInfo& run = report.get_value().run;
+      return run.programs[find_program_index(run, program_name)].manifest_id;
+    });
+    if (!manifest_id.is_ok()) return on_program(manifest_id.get_error());
+    connection_->ledger.get_artifact(manifest_id.get_value(), on_manifest);
+  });
+}
+
+}  // namespace heddle

@@ -1,0 +1,207 @@
+// The Client methods that read results.
+#include "cluster/client/client.h"
+#include "cluster/client/cluster_connection.h"
+
+namespace heddle {
+namespace {
+
+constexpr int64_t kProgressIntervalMs = 500;
+constexpr int64_t kStoppingPollIntervalMs = 50;
+constexpr int64_t kSealTimeoutMs = 60'000;
+
+void load_stored_result(ClusterConnection& connection, RunReport report,
+                        const Callback<RunReport>& on_report) {
+  const std::string result_id = report.run.seal.result_id;
+  connection.ledger.get_artifact(
+      result_id, [report = std::move(report), on_report](Result<std::string> bytes) mutable {
+        on_report(capture_result<RunReport>([&] {
+          report.result = decode_run_result(bytes.get_value());
+          return std::move(report);
+        }));
+      });
+}
+
+struct RunWait {
+  ClusterConnection& connection;
+  std::string run_id;
+  Client::ProgressHandler on_progress;
+  Callback<RunReport> on_report;
+  std::optional<int64_t> last_contact_time_ms;
+  std::optional<RunReport> last_progress;
+};
+
+void poll_run(const std::shared_ptr<RunWait>& wait) {
+  ClusterConnection& connection = wait->connection;
+  const Callback<RunReport> finish_or_retry = [wait, &connection](Result<RunReport> report) {
+    const bool is_outage =
+        !report.is_ok() && report.get_error().get_code() == ErrorCode::kUnavailable;
+    if (!is_outage || !wait->last_contact_time_ms ||
+        connection.scope.get_time_ms() - *wait->last_contact_time_ms >
+            connection.options.reconnect_timeout_ms) {
+      return wait->on_report(std::move(report));
+    }
+    connection.scope.post_jittered_task(kProgressIntervalMs, [wait] { poll_run(wait); });
+  };
+  // The first query needs no storage node and returns at once, to establish that the run exists.
+  const bool is_first = !wait->last_contact_time_ms;
+  const bool include_live_result = !is_first && wait->on_progress;
+  const auto on_status = [=, &connection](RunReport report) {
+    wait->last_contact_time_ms = connection.scope.get_time_ms();
+    if (report.run.is_sealed())
+      return load_stored_result(connection, std::move(report), finish_or_retry);
+    poll_run(wait);
+    // The coordinators build no live result of a stopping run.
+    if (include_live_result && report.run.phase == RunPhase::kExploring)
+      wait->last_progress = report;
+    if (!wait->last_progress) return;
+    wait->last_progress->run = std::move(report.run);
+    wait->on_progress(*wait->last_progress);
+  };
+  connection.query_run(wait->run_id, is_first ? 0 : kProgressIntervalMs, include_live_result,
+                       chain_callback<RunReport>(finish_or_retry, on_status));
+}
+
+enum class QueryKind : uint8_t { kStatus, kReport, kListing };
+
+// The seal of a stopping run may omit chunks that a concurrent reader has counted. So what was read
+// of a running run is used only if the run still explores afterwards. Otherwise a status query gets
+// the stopping run's published status, and the other kinds wait for the seal.
+class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
+ public:
+  // For kListing, the query streams `listing` before it calls `on_report`.
+  ResultQuery(ClusterConnection& connection, std::string run_id, QueryKind kind,
+              Callback<RunReport> on_report, ListingRequest listing = {})
+      : connection_(connection),
+        run_id_(std::move(run_id)),
+        kind_(kind),
+        on_report_(std::move(on_report)),
+        listing_(std::move(listing)) {}
+
+  void read_result() { query_run(0, kind_ != QueryKind::kListing, &ResultQuery::read_chunks); }
+
+ private:
+  // Returns a callback that keeps the query alive, and finishes it on an error.
+  template <typename Value>
+  Callback<Value> bind_step(std::function<void(Value)> on_value) {
+    return chain_callback<Value>(
+        Callback<RunReport>(std::bind_front(&ResultQuery::finish_query, shared_from_this())),
+        std::move(on_value));
+  }
+
+  void finish_query(Result<RunReport> report) {
+    release_verifier();
+    on_report_(std::move(report));
+  }
+
+  void release_verifier() {
+    if (!verifier_) return;
+    connection_.scope.post_task(0, [&verifiers = connection_.verifiers, verifier = *verifier_] {
+      verifiers.erase(verifier);
+    });
+    verifier_.reset();
+  }
+
+  RunVerifier& create_verifier() {
+    release_verifier();
+    verifier_ = connection_.verifiers.emplace(connection_.verifiers.end(), connection_.ledger,
+                                              run_id_, list_tree_limits(report_->run));
+    return **verifier_;
+  }
+
+  void query_run(int64_t max_wait_ms, bool include_live_result,
+                 void (ResultQuery::*on_exploring)(const RunReport&)) {
+    const auto on_run = [this, on_exploring](RunReport report) {
+      const RunInfo& run = report.run;
+      if (run.phase == RunPhase::kExploring) return (this->*on_exploring)(report);
+      if (run.is_sealed() || (kind_ == QueryKind::kStatus && !run.seal.result_id.empty())) {
+        return load_stored_result(
+            connection_, std::move(report),
+            bind_step<RunReport>(std::bind_front(&ResultQuery::use_stored_result, this)));
+      }
+      const int64_t now_ms = connection_.scope.get_time_ms();
+      if (!seal_deadline_ms_) seal_deadline_ms_ = now_ms + kSealTimeoutMs;
+      if (now_ms < *seal_deadline_ms_) {
+        return query_run(kStoppingPollIntervalMs, false, &ResultQuery::use_live_result);
+      }
+      finish_query(
+          Error(ErrorCode::kUnavailable,
+                "run " + run_id_ + " is being sealed; `heddle wait` waits for its report"));
+    };
+    connection_.query_run(run_id_, max_wait_ms, include_live_result, bind_step<RunReport>(on_run));
+  }
+
+  void read_chunks(const RunReport& report) {
+    report_ = report;
+    if (kind_ == QueryKind::kStatus) return query_run(0, false, &ResultQuery::use_live_result);
+    create_verifier().refresh_chunks(bind_step<bool>([this](bool is_current) {
+      if (!is_current) return finish_query(make_catch_up_error());
+      query_run(0, false, &ResultQuery::use_live_result);
+    }));
+  }
+
+  void use_live_result(const RunReport& current) {
+    if (!report_ || report_->run.generation != current.run.generation) return read_result();
+    if (kind_ == QueryKind::kStatus) return finish_query(*report_);
+    if (kind_ == QueryKind::kListing) return stream_listing(**verifier_);
+    (*verifier_)->build_exact_result(bind_step<RunResult>([this](RunResult result) {
+      report_->result = std::move(result);
+      finish_query(*report_);
+    }));
+  }
+
+  void use_stored_result(RunReport report) {
+    report_ = std::move(report);
+    kind_ == QueryKind::kListing ? stream_listing(create_verifier()) : finish_query(*report_);
+  }
+
+  void stream_listing(RunVerifier& verifier) {
+    const Result<> resolved = capture_result([this] {
+      const RunInfo& run = report_->run;
+      listing_.program_index = find_program_index(run, listing_.program_name);
+      listing_.program_name = run.programs[listing_.program_index].name;
+      if (run.is_sealed()) {
+        listing_.chunk_set_id = report_->result.chunk_set_ids.at(listing_.program_index);
+      }
+    });
+    if (!resolved.is_ok()) return finish_query(resolved.get_error());
+    verifier.stream_listing(
+        listing_, bind_step<std::monostate>([this](std::monostate) { finish_query(*report_); }));
+  }
+
+  ClusterConnection& connection_;
+  const std::string run_id_;
+  const QueryKind kind_;
+  const Callback<RunReport> on_report_;
+  ListingRequest listing_;
+  std::optional<int64_t> seal_deadline_ms_;
+  std::optional<RunReport> report_;
+  std::optional<std::list<RunVerifier>::iterator> verifier_;
+};
+
+}  // namespace
+
+void Client::get_status(const std::string& run_id, Callback<RunReport> on_report) {
+  std::make_shared<ResultQuery>(*connection_, run_id, QueryKind::kStatus, std::move(on_report))
+      ->read_result();
+}
+
+void Client::get_report(const std::string& run_id, Callback<RunReport> on_report) {
+  std::make_shared<ResultQuery>(*connection_, run_id, QueryKind::kReport, std::move(on_report))
+      ->read_result();
+}
+
+void Client::wait_for_run(const std::string& run_id, ProgressHandler on_progress,
+                          Callback<RunReport> on_report) {
+  poll_run(std::make_shared<RunWait>(
+      RunWait{*connection_, run_id, std::move(on_progress), std::move(on_report)}));
+}
+
+void Client::stream_listing(const std::string& run_id, ListingRequest request, Callback<> on_done) {
+  const auto on_report = chain_callback<RunReport>(
+      on_done, [on_done](const RunReport&) { on_done(std::monostate()); });
+  std::make_shared<ResultQuery>(*connection_, run_id, QueryKind::kListing, on_report,
+                                std::move(request))
+      ->read_result();
+}
+
+}  // namespace heddle

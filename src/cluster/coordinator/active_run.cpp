@@ -1,0 +1,237 @@
+#include "cluster/coordinator/active_run.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace heddle {
+namespace {
+
+constexpr int64_t kRefreshIntervalMs = 1'000;
+constexpr int64_t kRecoveryTimeMs = 2'500;  // Longer than the workers' reconnection backoff.
+constexpr int64_t kFlushTimeoutMs = 3'000;
+constexpr int64_t kTransitionRetryDelayMs = 500;
+constexpr size_t kMaxThroughputSamples = 120;
+
+RunSeal summarize_result(const SealedResult& sealed) {
+  RunSeal seal{.result_id = sealed.artifact_id, .is_complete = true};
+  for (const ProgramResult& program : sealed.result.programs) {
+    seal.is_complete &= program.is_complete;
+    seal.schedule_count += program.schedule_count + program.sample_count;
+    seal.bug_count += program.bugs.size();
+    seal.divergence_count += program.divergence_count;
+    seal.chunk_count += program.statistics.chunk_count;
+  }
+  return seal;
+}
+
+}  // namespace
+
+void begin_stopping(RunInfo& run, StopReason reason) {
+  run.phase = RunPhase::kStopping;
+  run.stop_reason = reason;
+  run.seal = {};
+}
+
+ActiveRun::ActiveRun(ActiveRunContext context, const RunInfo& info, bool is_inherited)
+    : context_(std::move(context)),
+      info_(info),
+      verifier_(context_.ledger, info.run_id, list_tree_limits(info)),
+      scope_(context_.ledger.get_loop()) {
+  for (uint32_t index = 0; index < info.programs.size(); ++index) {
+    programs_.emplace_back(info, index, verifier_, context_.coordinator_count);
+  }
+  if (is_inherited) recovery_end_time_ms_ = scope_.get_time_ms() + kRecoveryTimeMs;
+  if (info.options.deadline_ms) {
+    // The wall clock is used only if the start was not observed, since clocks differ and jump.
+    const int64_t age_ms = scope_.get_loop().get_unix_time_ms() - info.start_unix_time_ms;
+    deadline_time_ms_ = scope_.get_time_ms() + *info.options.deadline_ms -
+                        (is_inherited ? std::max<int64_t>(age_ms, 0) : 0);
+  }
+  update_info(info);
+  refresh_periodically();
+}
+
+void ActiveRun::update_info(const RunInfo& info) {
+  info_.phase = info.phase;
+  info_.stop_reason = info.stop_reason;
+  info_.seal = info.seal;
+  if (info.phase == RunPhase::kStopping && !stop_time_ms_) stop_time_ms_ = scope_.get_time_ms();
+}
+
+std::optional<int64_t> ActiveRun::get_time_left_ms() const {
+  if (!deadline_time_ms_) return std::nullopt;
+  return std::max<int64_t>(0, *deadline_time_ms_ - scope_.get_time_ms());
+}
+
+bool ActiveRun::is_recovering() const {
+  return recovery_end_time_ms_ &&
+         (!has_refreshed_ || scope_.get_time_ms() < *recovery_end_time_ms_);
+}
+
+int64_t ActiveRun::get_storage_uptime_ms() const {
+  if (is_refresh_failing_) return 0;
+  return refresh_failure_time_ms_ ? scope_.get_time_ms() - *refresh_failure_time_ms_ : INT64_MAX;
+}
+
+void ActiveRun::refresh_periodically() {
+  if (!is_refreshing_) request_refresh();
+  scope_.post_task(kRefreshIntervalMs, [this] { refresh_periodically(); });
+}
+
+void ActiveRun::request_refresh() {
+  if (next_refresh_callbacks_.empty()) refresh_ledger([](const Result<bool>&) {});
+}
+
+void ActiveRun::refresh_ledger(Callback<bool> on_done) {
+  next_refresh_callbacks_.push_back(std::move(on_done));
+  start_refresh();
+}
+
+void ActiveRun::start_refresh() {
+  if (is_refreshing_ || next_refresh_callbacks_.empty()) return;
+  is_refreshing_ = true;
+  for (ProgramState& program : programs_) program.begin_refresh();
+  verifier_.refresh_chunks([this, callbacks = std::exchange(next_refresh_callbacks_, {})](
+                               const Result<bool>& is_current) {
+    if (is_refresh_failing_) refresh_failure_time_ms_ = scope_.get_time_ms();
+    is_refresh_failing_ = !is_current.is_ok();
+    if (is_current.is_ok()) {
+      if (recovery_end_time_ms_ && !has_refreshed_) {
+        log_info(
+            "coverage rebuilt",
+            {{"run", info_.run_id},
+             {"chunk_count", verifier_.get_chunk_count()},
+             {"duration_ms", scope_.get_time_ms() - *recovery_end_time_ms_ + kRecoveryTimeMs}});
+      }
+      has_refreshed_ = true;
+      for (ProgramState& program : programs_) program.finish_refresh();
+      record_throughput();
+      context_.on_refresh();
+    } else {
+      log_warning("cannot read the ledger",
+                  {{"run", info_.run_id}, {"cause", is_current.get_error().what()}});
+    }
+    for (const Callback<bool>& callback : callbacks) callback(is_current);
+    scope_.post_task(is_refresh_failing_ ? kTransitionRetryDelayMs : 0, [this] {
+      is_refreshing_ = false;
+      start_refresh();
+    });
+  });
+}
+
+void ActiveRun::record_throughput() {
+  std::vector<ThroughputSample>& samples = info_.throughput;
+  ThroughputSample sample{scope_.get_loop().get_unix_time_ms()};
+  if (!samples.empty() &&
+      sample.unix_time_ms - samples.back().unix_time_ms < throughput_interval_ms_ * 9 / 10) {
+    return;
+  }
+  for (const ProgramState& program : programs_) sample.schedule_count += program.get_stored_count();
+  if (samples.size() >= kMaxThroughputSamples) {
+    for (size_t index = 0; index < samples.size() / 2; ++index) samples[index] = samples[2 * index];
+    samples.resize(samples.size() / 2);
+    throughput_interval_ms_ *= 2;
+  }
+  samples.push_back(sample);
+}
+
+void ActiveRun::build_live_result(Callback<RunResult> on_result) {
+  refresh_ledger(chain_callback<bool>(on_result, [this, on_result](bool is_current) {
+    if (!is_current) return on_result(make_catch_up_error());
+    verifier_.build_live_result(on_result);
+  }));
+}
+
+void ActiveRun::advance_lifecycle(bool has_live_lease) {
+  if (is_transitioning_) return;
+  if (stop_time_ms_) {
+    if (info_.seal.result_id.empty()) return publish_stopping_status();
+    if (!has_live_lease || scope_.get_time_ms() - *stop_time_ms_ > kFlushTimeoutMs) seal_run();
+    return;
+  }
+  if (std::ranges::all_of(programs_, &ProgramState::is_finished)) return seal_run();
+  if (get_time_left_ms() == 0) return stop_run(StopReason::kDeadline);
+  for (uint32_t index = 0; info_.options.fail_fast && index < programs_.size(); ++index) {
+    if (verifier_.has_bug(index)) return stop_run(StopReason::kFailFast);
+  }
+}
+
+void ActiveRun::stop_run(StopReason reason) {
+  is_transitioning_ = true;
+  change_run([reason](RunInfo& run) {
+    if (run.phase == RunPhase::kExploring) begin_stopping(run, reason);
+  });
+}
+
+// This result is read after the run has stopped exploring and before the seal's chunks are, so its
+// counts lie between every earlier answer and the seal.
+void ActiveRun::publish_stopping_status() {
+  is_transitioning_ = true;
+  const Callback<> on_error = std::bind_front(&ActiveRun::finish_transition, this);
+  const auto publish_result = [this](const std::string& result_id) {
+    change_run([result_id](RunInfo& run) {
+      if (run.seal.result_id.empty()) run.seal.result_id = result_id;
+    });
+  };
+  build_live_result(chain_callback<RunResult>(on_error, [=, this](const RunResult& result) {
+    context_.ledger.put_artifact(
+        info_.run_id, encode_run_result(result),
+        scope_.bind_callback(chain_callback<std::string>(on_error, publish_result)));
+  }));
+}
+
+void ActiveRun::seal_run() {
+  is_transitioning_ = true;
+  context_.on_seal_start(info_.run_id);
+  const Callback<> on_error = std::bind_front(&ActiveRun::finish_transition, this);
+  const bool was_stopping = stop_time_ms_.has_value();
+  refresh_ledger(chain_callback<bool>(on_error, [=, this](bool is_current) {
+    verifier_.prepare_seal(chain_callback<SealedResult>(
+        on_error,
+        [=, this](const SealedResult& sealed) { commit_seal(sealed, is_current, was_stopping); }));
+  }));
+}
+
+void ActiveRun::commit_seal(const SealedResult& sealed, bool is_current, bool was_stopping) {
+  RunSeal seal = summarize_result(sealed);
+  // An incomplete report depends on the absence of chunks.
+  if (!is_current && !seal.is_complete) return finish_transition(make_catch_up_error());
+  // While the run explores, a reader may count a chunk that this seal lacks.
+  if (!was_stopping && !seal.is_complete) return stop_run(StopReason::kNone);
+  seal.finish_unix_time_ms = scope_.get_loop().get_unix_time_ms();
+  log_info("sealing a run", {{"run", info_.run_id},
+                             {"generation", info_.generation},
+                             {"is_complete", seal.is_complete},
+                             {"schedule_count", seal.schedule_count}});
+  change_run([seal, throughput = info_.throughput](RunInfo& run) {
+    run.phase = RunPhase::kSealed;
+    run.seal = seal;
+    if (seal.is_complete) run.stop_reason = StopReason::kNone;
+    run.throughput = throughput;
+    run.throughput.push_back({seal.finish_unix_time_ms, seal.schedule_count});
+  });
+}
+
+void ActiveRun::change_run(const std::function<void(RunInfo&)>& change) {
+  context_.catalog.update_run(
+      info_.run_id,
+      [change, generation = info_.generation](RunInfo& run) {
+        if (run.generation != generation || run.is_sealed()) return false;
+        change(run);
+        return true;
+      },
+      scope_.bind_callback(std::bind_front(&ActiveRun::finish_transition, this)));
+}
+
+void ActiveRun::finish_transition(const Result<>& result) {
+  if (result.is_ok()) {
+    is_transitioning_ = false;
+    return context_.on_refresh();
+  }
+  log_warning("cannot stop or seal a run",
+              {{"run", info_.run_id}, {"cause", result.get_error().what()}});
+  scope_.post_task(kTransitionRetryDelayMs, [this] { is_transitioning_ = false; });
+}
+
+}  // namespace heddle

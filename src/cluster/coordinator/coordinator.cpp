@@ -1,0 +1,146 @@
+#include "cluster/coordinator/coordinator.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "cluster/coordinator/run_service.h"
+#include "search/schedule/binary_codec.h"
+
+namespace heddle {
+namespace {
+
+// Shorter than a client's timeout, so that the client learns the cause.
+constexpr int64_t kCoordinatorLedgerTimeoutMs = 4'000;
+
+}  // namespace
+
+class Coordinator::Service {
+ public:
+  Service(EventLoop& loop, Transport& transport, MetadataStore& metadata,
+          CoordinatorOptions options)
+      : loop_(loop),
+        options_(std::move(options)),
+        ledger_(loop, transport, {options_.storage_node_names, kCoordinatorLedgerTimeoutMs}),
+        catalog_(loop, metadata, [this] { handle_catalog_change(); }),
+        membership_(loop, metadata, options_, [this] { scheduler_.request_round(); }),
+        workers_(loop, std::bind_front(&Service::handle_worker_event, this)),
+        housekeeper_(ledger_, catalog_, membership_, options_.retention),
+        scheduler_(loop, options_, catalog_, membership_, workers_, runs_),
+        run_service_(loop, transport,
+                     {catalog_, membership_, workers_, runs_, scheduler_, housekeeper_}) {
+    serve_control_method(transport, kHeartbeatMethod,
+                         std::bind_front(&Service::handle_heartbeat, this));
+    serve_control_method(transport, kGetNodesMethod, std::bind_front(&Service::get_nodes, this));
+    serve_control_method(transport, kDrainWorkerMethod,
+                         std::bind_front(&Service::drain_worker, this));
+  }
+
+  CoordinatorStatus get_status() const {
+    CoordinatorStatus status{.node_name = options_.node_name,
+                             .is_reachable = true,
+                             .is_ready = catalog_.is_loaded() && membership_.is_member(),
+                             .granted_range_count = scheduler_.get_grant_count()};
+    for (const auto& [run_id, run] : runs_) {
+      for (const ProgramState& program : run->get_programs()) {
+        if (program.is_finished) continue;
+        const std::vector<Prefix>& keys = program.get_partition_keys();
+        status.partition_count +=
+            std::count_if(keys.begin(), keys.end() - 1, [&](const Prefix& key) {
+              return membership_.owns_partition(program.get_partition_number(key));
+            });
+      }
+    }
+    return status;
+  }
+
+  size_t get_active_run_count() const { return runs_.size(); }
+
+ private:
+  void handle_catalog_change() {
+    std::erase_if(runs_, [&](const auto& entry) {
+      const RunInfo* run = catalog_.find_run(entry.first);
+      return run == nullptr || run->is_sealed() ||
+             run->generation != entry.second->get_info().generation;
+    });
+    const ActiveRunContext context{ledger_, catalog_, options_.coordinator_names.size(),
+                                   [this] { scheduler_.request_round(); },
+                                   std::bind_front(&Housekeeper::forget_uploads, &housekeeper_)};
+    for (const auto& [run_id, entry] : catalog_.get_runs()) {
+      if (entry.run.is_sealed()) continue;
+      std::unique_ptr<ActiveRun>& run = runs_[run_id];
+      if (!run) run = std::make_unique<ActiveRun>(context, entry.run, !catalog_.is_loaded());
+      run->update_info(entry.run);
+    }
+    run_service_.answer_finished_queries();
+    scheduler_.request_round();
+  }
+
+  void handle_heartbeat(v1::HeartbeatRequest request, Callback<v1::HeartbeatResponse> respond) {
+    heartbeat_counter_.add_value();
+    const bool needs_round =
+        !request.is_renewal() &&
+        (scheduler_.has_spare_slot() || std::ranges::any_of(request.slots(), is_spare_slot));
+    workers_.handle_heartbeat(std::move(request), std::move(respond), membership_.is_member());
+    if (needs_round) scheduler_.request_round();
+  }
+
+  void handle_worker_event(const std::string& worker_name, const v1::WorkerEvent& event) {
+    if (ProgramState* program = find_program(runs_, event.acknowledged_lease().program())) {
+      program->record_acknowledged_lease(worker_name, event.acknowledged_lease(),
+                                         loop_.get_monotonic_time_ms());
+      scheduler_.request_round();
+    }
+    if (ProgramState* program = find_program(runs_, event.released_pieces().program())) {
+      program->record_released_pieces(event.released_pieces());
+    }
+    if (ProgramState* program = find_program(runs_, event.estimate().program())) {
+      program->record_estimate(event.estimate());
+    }
+    if (event.has_uploaded_run_id()) housekeeper_.record_upload(event.uploaded_run_id());
+  }
+
+  void get_nodes(const v1::ClusterQuery& /*request*/,
+                 const Callback<v1::GetNodesResponse>& respond) {
+    std::vector<WorkerStatus> workers;
+    for (const auto& [name, worker] : workers_.get_workers()) {
+      workers.push_back(worker.build_status(loop_.get_monotonic_time_ms()));
+    }
+    v1::GetNodesResponse response;
+    response.set_coordinator(encode_fields(get_status()));
+    response.set_workers(encode_fields(workers));
+    respond(std::move(response));
+  }
+
+  void drain_worker(const v1::DrainWorkerRequest& request, const Acknowledge& respond) {
+    const std::string& name = request.worker_name();
+    if (!workers_.get_workers().contains(name) && !catalog_.get_drained_workers().contains(name)) {
+      throw Error(ErrorCode::kNotFound, "there is no worker " + quote_text(name) +
+                                            "; `heddle cluster status` shows the workers");
+    }
+    catalog_.set_worker_drained(name, request.is_draining(), make_acknowledger(respond));
+  }
+
+  EventLoop& loop_;
+  const CoordinatorOptions options_;
+  LedgerClient ledger_;
+  Catalog catalog_;
+  Membership membership_;
+  WorkerRegistry workers_;
+  Housekeeper housekeeper_;
+  ActiveRunMap runs_;
+  Scheduler scheduler_;
+  RunService run_service_;
+  Counter heartbeat_counter_{"heddle_coordinator_heartbeats_total", "Heartbeats received."};
+};
+
+Coordinator::Coordinator(EventLoop& loop, Transport& transport, MetadataStore& metadata,
+                         CoordinatorOptions options)
+    : service_(std::make_unique<Service>(loop, transport, metadata, std::move(options))) {}
+
+Coordinator::~Coordinator() = default;
+
+CoordinatorStatus Coordinator::get_status() const { return service_->get_status(); }
+
+size_t Coordinator::get_active_run_count() const { return service_->get_active_run_count(); }
+
+}  // namespace heddle

@@ -1,0 +1,166 @@
+#include "cluster/coordinator/housekeeper.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace heddle {
+namespace {
+
+constexpr int64_t kAuditIntervalMs = 1'000;
+// A coordinator that becomes the leader audits the uploads of this period.
+constexpr int64_t kUploadMemoryMs = 600'000;
+constexpr int64_t kRetentionIntervalMs = 60'000;
+constexpr int64_t kFirstRetentionDelayMs = 1'000;
+constexpr size_t kMaxRetainedRunCount = 5'000;  // Bounds the size of the metadata store.
+
+}  // namespace
+
+Housekeeper::Housekeeper(LedgerClient& ledger, Catalog& catalog, const Membership& membership,
+                         RetentionPolicy retention)
+    : ledger_(ledger),
+      catalog_(catalog),
+      membership_(membership),
+      retention_(retention),
+      initial_clock_offset_ms_(ledger.get_loop().get_unix_time_ms() -
+                               ledger.get_loop().get_monotonic_time_ms()),
+      upload_collector_(ledger, catalog),
+      scope_(ledger.get_loop()) {
+  scope_.post_task(kAuditIntervalMs, [this] { start_next_audit(); });
+  scope_.post_task(kFirstRetentionDelayMs, [this] { apply_retention(); });
+}
+
+void Housekeeper::record_upload(const std::string& run_id) {
+  if (!catalog_.is_loaded() || catalog_.find_run(run_id) != nullptr) {
+    upload_times_ms_[run_id] = scope_.get_time_ms();
+  }
+}
+
+void Housekeeper::start_next_audit() {
+  scope_.post_task(kAuditIntervalMs, [this] { start_next_audit(); });
+  std::erase_if(upload_times_ms_, [&](const auto& entry) {
+    return scope_.get_time_ms() - entry.second > kUploadMemoryMs;
+  });
+  if (audit_verifier_ || !membership_.is_leader()) return;
+  for (const auto& upload : upload_times_ms_) {
+    const RunInfo* run = catalog_.find_run(upload.first);
+    if (run == nullptr || run->phase != RunPhase::kSealed) continue;
+    forget_uploads(run->run_id);
+    return audit_run(*run,
+                     scope_.bind_callback([this, run_id = run->run_id](const Result<>& audited) {
+                       if (!audited.is_ok()) record_upload(run_id);
+                       scope_.post_task(0, [this] { audit_verifier_.reset(); });
+                     }));
+  }
+}
+
+void Housekeeper::audit_run(const RunInfo& run, const Callback<>& on_done) {
+  const auto on_result = [this, run_id = run.run_id, on_done](const RunResult& result) {
+    uint64_t chunk_count = 0;
+    uint64_t divergence_count = 0;
+    for (const ProgramResult& program : result.programs) {
+      chunk_count += program.statistics.chunk_count;
+      divergence_count += program.divergence_count;
+    }
+    if (divergence_count == 0) return on_done(std::monostate{});
+    const auto reopen_run = [chunk_count](RunInfo& current) {
+      if (current.phase != RunPhase::kSealed || current.seal.chunk_count == chunk_count)
+        return false;
+      log_warning("reopening a run after a late chunk", {{"run", current.run_id}});
+      begin_stopping(current, current.stop_reason);
+      ++current.generation;
+      return true;
+    };
+    catalog_.update_run(run_id, reopen_run, on_done);
+  };
+  audit_verifier_ = std::make_unique<RunVerifier>(ledger_, run.run_id, list_tree_limits(run));
+  audit_verifier_->refresh_chunks(chain_callback<bool>(
+      on_done, [=, this, sealed_count = run.seal.chunk_count](bool is_current) {
+        if (!is_current) return on_done(make_catch_up_error());
+        if (audit_verifier_->get_chunk_count() == sealed_count) return on_done(std::monostate{});
+        audit_verifier_->build_exact_result(chain_callback<RunResult>(on_done, on_result));
+      }));
+}
+
+void Housekeeper::delete_run(const std::string& run_id, Callback<> on_done) {
+  const auto mark_run = [](RunInfo& run) {
+    if (!run.is_sealed()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "run " + run.run_id + " is running; stop it with `heddle cancel` first");
+    }
+    return std::exchange(run.phase, RunPhase::kDeleting) != RunPhase::kDeleting;
+  };
+  const auto erase_run = [this, run_id, on_done](std::monostate) {
+    catalog_.erase_run(run_id, on_done);
+  };
+  catalog_.update_run(run_id, mark_run, chain_callback(on_done, [=, this](std::monostate) {
+                        log_info("deleting a run", {{"run", run_id}});
+                        ledger_.delete_run(run_id, chain_callback(on_done, erase_run));
+                      }));
+}
+
+// The report of an upload is lost if its worker or the coordinators crash in time.
+void Housekeeper::find_unreported_uploads(const std::vector<StorageStatus>& storage_nodes) {
+  auto previous_counts = std::exchange(late_copy_counts_, {});
+  for (const StorageStatus& node : storage_nodes) {
+    for (const auto& [run_id, chunk_count] : node.chunk_counts_by_run) {
+      const RunInfo* run = catalog_.find_run(run_id);
+      if (run != nullptr && run->is_sealed() && chunk_count > run->seal.chunk_count) {
+        late_copy_counts_[run_id] += chunk_count;
+      }
+    }
+  }
+  for (const auto& [run_id, copy_count] : late_copy_counts_) {
+    if (copy_count != previous_counts[run_id]) record_upload(run_id);
+  }
+}
+
+void Housekeeper::apply_retention() {
+  scope_.post_task(kRetentionIntervalMs, [this] { apply_retention(); });
+  if (!membership_.is_leader() || !membership_.is_member()) return;
+  ledger_.get_storage_status([this](Result<std::vector<StorageStatus>> storage_nodes) {
+    find_unreported_uploads(storage_nodes.get_value());
+    upload_collector_.collect_uploads(storage_nodes.get_value());
+    for (const std::string& run_id : list_expired_runs(storage_nodes.get_value())) {
+      delete_run(run_id, [](const Result<>&) {});  // The next interval retries a failure.
+    }
+  });
+}
+
+std::vector<std::string> Housekeeper::list_expired_runs(
+    const std::vector<StorageStatus>& storage_nodes) const {
+  std::map<std::string, uint64_t> bytes_by_run;
+  for (const StorageStatus& node : storage_nodes) {
+    for (const auto& [run_id, bytes] : node.bytes_by_run) {
+      bytes_by_run[run_id] = std::max(bytes_by_run[run_id], bytes);
+    }
+  }
+  // A forward jump of the wall clock must not delete runs.
+  const int64_t unix_time_ms = std::min(scope_.get_loop().get_unix_time_ms(),
+                                        scope_.get_time_ms() + initial_clock_offset_ms_);
+  std::vector<std::string> expired_ids;
+  std::multimap<int64_t, std::string> sealed_ids_by_age;
+  uint64_t total_bytes = 0;
+  for (const auto& [run_id, entry] : catalog_.get_runs()) {
+    if (entry.run.phase == RunPhase::kDeleting) {
+      expired_ids.push_back(run_id);
+    } else if (entry.run.is_sealed()) {
+      sealed_ids_by_age.emplace(unix_time_ms - entry.run.seal.finish_unix_time_ms, run_id);
+    } else {
+      total_bytes += bytes_by_run[run_id];
+    }
+  }
+  size_t newer_count = 0;
+  for (const auto& [age_ms, run_id] : sealed_ids_by_age) {
+    total_bytes += bytes_by_run[run_id];
+    const bool is_too_old = retention_.max_age_ms > 0 && age_ms > retention_.max_age_ms;
+    const bool is_over_budget = retention_.max_stored_bytes > 0 && newer_count > 0 &&
+                                total_bytes > retention_.max_stored_bytes;
+    if (is_too_old || is_over_budget || newer_count >= kMaxRetainedRunCount)
+      expired_ids.push_back(run_id);
+    ++newer_count;
+  }
+  return expired_ids;
+}
+
+}  // namespace heddle

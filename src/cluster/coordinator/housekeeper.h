@@ -1,0 +1,45 @@
+// The leader's work on sealed runs: deletion, retention, and the audit of chunks that arrive late.
+#pragma once
+
+#include "cluster/coordinator/catalog.h"
+#include "cluster/coordinator/membership.h"
+#include "cluster/coordinator/upload_collector.h"
+#include "storage/verifier/run_verifier.h"
+
+namespace heddle {
+
+class Housekeeper {
+ public:
+  Housekeeper(LedgerClient& ledger, Catalog& catalog, const Membership& membership,
+              RetentionPolicy retention);
+
+  // If the run is sealed, or gets sealed without that chunk, it is audited: a conflicting record
+  // opens a new generation.
+  void record_upload(const std::string& run_id);
+  // The uploads so far need no audit.
+  void forget_uploads(const std::string& run_id) { upload_times_ms_.erase(run_id); }
+
+  // Fails with kInvalidInput unless the run is sealed. An interrupted deletion is finished later.
+  void delete_run(const std::string& run_id, Callback<> on_done);
+
+ private:
+  void start_next_audit();
+  void audit_run(const RunInfo& run, const Callback<>& on_done);
+  void find_unreported_uploads(const std::vector<StorageStatus>& storage_nodes);
+  void apply_retention();
+  std::vector<std::string> list_expired_runs(const std::vector<StorageStatus>& storage_nodes) const;
+
+  LedgerClient& ledger_;
+  Catalog& catalog_;
+  const Membership& membership_;
+  RetentionPolicy retention_;
+  int64_t initial_clock_offset_ms_;  // The wall clock minus the monotonic clock.
+  std::map<std::string, int64_t> upload_times_ms_;
+  // For each run with a chunk outside its seal, the number of its chunks on all storage nodes.
+  std::map<std::string, uint64_t> late_copy_counts_;
+  std::unique_ptr<RunVerifier> audit_verifier_;
+  UploadCollector upload_collector_;
+  TaskScope scope_;
+};
+
+}  // namespace heddle

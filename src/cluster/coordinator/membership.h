@@ -1,0 +1,46 @@
+// Which coordinator owns what. Each holds one key under a metadata lease, and ownership is a
+// function of the live keys. Two coordinators that disagree only repeat work.
+#pragma once
+
+#include <map>
+
+#include "base/task_scope.h"
+#include "cluster/coordinator/coordinator.h"
+
+namespace heddle {
+
+class Membership {
+ public:
+  Membership(EventLoop& loop, MetadataStore& metadata, const CoordinatorOptions& options,
+             EventLoop::Task on_change);
+
+  // Whether this coordinator's lease is known to be valid.
+  bool is_member() const { return scope_.get_time_ms() < lease_end_time_ms_; }
+
+  // While the metadata store is unreachable, the last known owners remain.
+  bool owns_partition(uint64_t partition_number) const;
+  // The leader places slots on programs, seals runs and applies retention.
+  bool is_leader() const { return owns_partition(0); }
+
+  // A member that is not eligible owns nothing, unless no member is eligible.
+  void set_eligible(bool is_eligible);
+
+ private:
+  void renew_lease();
+  void publish_eligibility();
+  void apply_update(const MetadataUpdate& update);
+
+  MetadataStore& metadata_;
+  const CoordinatorOptions& options_;
+  EventLoop::Task on_change_;
+
+  MetadataLeaseId lease_id_ = 0;
+  int64_t lease_end_time_ms_ = 0;
+  bool is_eligible_ = false;
+  bool is_publishing_ = false;
+  std::map<std::string, MetadataEntry> entries_by_name_;
+  std::vector<std::string> owner_names_;
+  TaskScope scope_;
+};
+
+}  // namespace heddle

@@ -1,0 +1,244 @@
+#include "cluster/coordinator/placement.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace heddle {
+namespace {
+
+// An oversized program weighs at most this many times the median program of its run.
+constexpr double kMaxWeightRatio = 4;
+// A busy slot moves within a run only if the load per slot differs by this factor, and the
+// receiving program has this much work left per slot.
+constexpr double kImbalanceRatio = 2;
+constexpr double kMinRebalancedWorkMs = 10'000;
+// A program whose slots finish it within this many executor starts is the last to get more.
+constexpr double kNearlyFinishedStartupCount = 20;
+
+// Returns the accepted index below `count` with the lowest key.
+std::optional<size_t> find_best_index(size_t count, auto is_accepted, auto get_key) {
+  std::optional<size_t> best;
+  for (size_t index = 0; index < count; ++index) {
+    if (is_accepted(index) && (!best || get_key(index) < get_key(*best))) best = index;
+  }
+  return best;
+}
+
+class SlotPlacer {
+ public:
+  explicit SlotPlacer(PlacementProblem& problem)
+      : runs_(problem.runs),
+        programs_(problem.programs),
+        slots_(problem.slots),
+        run_shares_(runs_.size()),
+        program_shares_(programs_.size()) {
+    compute_weights();
+    for (const PlacementSlot& slot : slots_) count_slot(slot, 1);
+  }
+
+  void place_available_slots() {
+    for (const bool is_warm : {false, true}) {
+      for (PlacementSlot& slot : slots_) {
+        if (slot.is_warm != is_warm || !is_available(slot)) continue;
+        const auto target = find_neediest_program(
+            [&](size_t index) { return has_deficit(index) && !is_excluded(slot, index); });
+        if (target) move_slot(slot, *target);
+      }
+    }
+    // Spare slots download a program now, in case its demand grows.
+    for (PlacementSlot& slot : slots_) {
+      if (!slot.is_movable || slot.program_index) continue;
+      const auto target = find_neediest_program(
+          [&](size_t index) { return programs_[index].demand > 0 && !is_excluded(slot, index); });
+      if (target) move_slot(slot, *target);
+    }
+  }
+
+  void preempt_slots() {
+    while (move_slot_between_runs()) {
+    }
+    for (size_t run_index = 0; run_index < runs_.size(); ++run_index) {
+      while (move_slot_within_run(run_index)) {
+      }
+    }
+  }
+
+ private:
+  struct Share {
+    double weight = 1;
+    double slot_count = 0;
+    double service_ms = 0;
+
+    // Lower means needier.
+    std::tuple<double, double> get_need_key() const { return {slot_count / weight, service_ms}; }
+    // Lower means better able to give up a slot.
+    std::tuple<double, double> get_donor_key() const {
+      return {(1 - slot_count) / weight, -service_ms};
+    }
+  };
+
+  void compute_weights() {
+    std::vector<std::vector<double>> known_weights(runs_.size());
+    for (const PlacementProgram& program : programs_) {
+      if (program.demand > 0 && program.remaining_core_ms) {
+        known_weights[program.run_index].push_back(*program.remaining_core_ms);
+      }
+    }
+    for (size_t index = 0; index < runs_.size(); ++index) {
+      run_shares_[index].weight = runs_[index].priority;
+      std::ranges::sort(known_weights[index]);
+    }
+    for (size_t index = 0; index < programs_.size(); ++index) {
+      const PlacementProgram& program = programs_[index];
+      const std::vector<double>& known = known_weights[program.run_index];
+      const double median = known.empty() ? 0 : known[(known.size() - 1) / 2];
+      Share& share = program_shares_[index];
+      share.weight = std::max(
+          1.0, std::min(program.remaining_core_ms.value_or(median), kMaxWeightRatio * median));
+      share.service_ms = static_cast<double>(program.service_core_ms);
+      run_shares_[program.run_index].service_ms +=
+          share.service_ms / runs_[program.run_index].priority;
+    }
+  }
+
+  bool is_excluded(const PlacementSlot& slot, size_t program_index) const {
+    const std::set<std::string>& excluded = programs_[program_index].excluded_workers;
+    return !excluded.empty() && excluded.contains(std::string(slot.worker_name));
+  }
+
+  bool is_counted(const PlacementSlot& slot) const {
+    const bool is_busy = slot.is_warm && !slot.is_idle;
+    return slot.program_index && (is_busy || !is_excluded(slot, *slot.program_index));
+  }
+
+  bool is_available(const PlacementSlot& slot) const {
+    if (!slot.is_movable) return false;
+    if (!is_counted(slot)) return true;
+    const size_t index = *slot.program_index;
+    return slot.is_idle &&
+           program_shares_[index].slot_count > static_cast<double>(programs_[index].demand);
+  }
+
+  bool has_deficit(size_t index) const {
+    return program_shares_[index].slot_count < static_cast<double>(programs_[index].demand);
+  }
+
+  bool is_nearly_finished(size_t index) const {
+    const PlacementProgram& program = programs_[index];
+    return program.remaining_core_ms &&
+           *program.remaining_core_ms < kNearlyFinishedStartupCount *
+                                            static_cast<double>(program.startup_ms) *
+                                            program_shares_[index].slot_count;
+  }
+
+  void count_slot(const PlacementSlot& slot, int change) {
+    if (!is_counted(slot)) return;
+    program_shares_[*slot.program_index].slot_count += change;
+    run_shares_[programs_[*slot.program_index].run_index].slot_count += change;
+  }
+
+  void move_slot(PlacementSlot& slot, size_t program_index) {
+    count_slot(slot, -1);
+    slot = {.worker_name = slot.worker_name, .program_index = program_index, .is_movable = false};
+    count_slot(slot, 1);
+  }
+
+  // Considers only the runs that are below their slot limits.
+  template <typename Predicate>
+  std::optional<size_t> find_neediest_program(Predicate is_accepted) const {
+    return find_best_index(
+        programs_.size(),
+        [&](size_t index) {
+          const size_t run_index = programs_[index].run_index;
+          const uint32_t max_slots = runs_[run_index].max_slots;
+          return is_accepted(index) &&
+                 (max_slots == 0 || run_shares_[run_index].slot_count < max_slots);
+        },
+        [&](size_t index) {
+          const size_t run_index = programs_[index].run_index;
+          return std::tuple(run_shares_[run_index].get_need_key(), run_index,
+                            is_nearly_finished(index), program_shares_[index].get_need_key());
+        });
+  }
+
+  std::optional<size_t> find_donor_program(size_t run_index) const {
+    return find_best_index(
+        programs_.size(),
+        [&](size_t index) {
+          return programs_[index].run_index == run_index && program_shares_[index].slot_count > 0;
+        },
+        [&](size_t index) { return program_shares_[index].get_donor_key(); });
+  }
+
+  // Moves the slot that loses least. Returns false if none can move.
+  bool transfer_slot(size_t donor_index, size_t target_index) {
+    const auto slot_index = find_best_index(
+        slots_.size(),
+        [&](size_t index) {
+          const PlacementSlot& slot = slots_[index];
+          return slot.is_movable && slot.program_index == donor_index &&
+                 !is_excluded(slot, target_index);
+        },
+        [&](size_t index) { return std::pair(!slots_[index].is_idle, slots_[index].is_warm); });
+    if (slot_index) move_slot(slots_[*slot_index], target_index);
+    return slot_index.has_value();
+  }
+
+  static bool is_starved(const Share& target, const Share& donor, int64_t time_slice_ms) {
+    return target.slot_count == 0 &&
+           (donor.slot_count > 1 ||
+            donor.service_ms > 2 * target.service_ms + static_cast<double>(time_slice_ms));
+  }
+
+  static bool is_imbalanced(const Share& target, const Share& donor, double ratio) {
+    return ratio * (target.slot_count + 1) / target.weight <= (donor.slot_count - 1) / donor.weight;
+  }
+
+  bool move_slot_between_runs() {
+    const auto target = find_neediest_program([&](size_t index) { return has_deficit(index); });
+    if (!target) return false;
+    const size_t run_index = programs_[*target].run_index;
+    const auto donor_run = find_best_index(
+        runs_.size(),
+        [&](size_t index) { return index != run_index && run_shares_[index].slot_count > 0; },
+        [&](size_t index) { return run_shares_[index].get_donor_key(); });
+    if (!donor_run) return false;
+    const Share& share = run_shares_[run_index];
+    const Share& donor_share = run_shares_[*donor_run];
+    return (is_starved(share, donor_share, runs_[run_index].time_slice_ms / 10) ||
+            is_imbalanced(share, donor_share, 1)) &&
+           transfer_slot(*find_donor_program(*donor_run), *target);
+  }
+
+  bool move_slot_within_run(size_t run_index) {
+    const auto target = find_best_index(
+        programs_.size(),
+        [&](size_t index) { return programs_[index].run_index == run_index && has_deficit(index); },
+        [&](size_t index) { return program_shares_[index].get_need_key(); });
+    const auto donor = find_donor_program(run_index);
+    if (!target || !donor) return false;
+    const Share& share = program_shares_[*target];
+    const Share& donor_share = program_shares_[*donor];
+    const bool is_long =
+        programs_[*target].remaining_core_ms > kMinRebalancedWorkMs * share.slot_count;
+    return (is_starved(share, donor_share, runs_[run_index].time_slice_ms) ||
+            (is_long && is_imbalanced(share, donor_share, kImbalanceRatio))) &&
+           transfer_slot(*donor, *target);
+  }
+
+  const std::vector<PlacementRun>& runs_;
+  const std::vector<PlacementProgram>& programs_;
+  std::vector<PlacementSlot>& slots_;
+  std::vector<Share> run_shares_;
+  std::vector<Share> program_shares_;
+};
+
+}  // namespace
+
+void place_slots(PlacementProblem& problem, bool allow_preemption) {
+  SlotPlacer placer(problem);
+  placer.place_available_slots();
+  if (allow_preemption) placer.preempt_slots();
+}
+
+}  // namespace heddle

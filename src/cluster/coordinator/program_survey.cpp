@@ -1,0 +1,237 @@
+#include "cluster/coordinator/program_survey.h"
+
+#include <algorithm>
+
+namespace heddle {
+namespace {
+
+constexpr int kMaxOpenPassCount = 3;
+constexpr int64_t kEstimateTimeoutMs = 2'000;
+
+// Returns the parts of `key_space` outside all of `taken_ranges`.
+std::vector<KeyRange> subtract_ranges(const KeyRange& key_space,
+                                      std::vector<const KeyRange*> taken_ranges) {
+  std::ranges::sort(taken_ranges, {}, &KeyRange::begin);
+  std::vector<KeyRange> gaps;
+  const Prefix* cursor = &key_space.begin;
+  for (const KeyRange* taken : taken_ranges) {
+    if (*cursor < taken->begin) {
+      if (taken->begin >= key_space.end) break;
+      gaps.push_back({*cursor, taken->begin});
+    }
+    if (*cursor < taken->end) cursor = &taken->end;
+  }
+  if (*cursor < key_space.end) gaps.push_back({*cursor, key_space.end});
+  return gaps;
+}
+
+class PassSurveyor {
+ public:
+  PassSurveyor(ProgramSurvey& survey, uint32_t pass, const RoundContext& context)
+      : survey_(survey),
+        context_(context),
+        state_(survey.program->passes[pass]),
+        coverage_(survey.program->get_coverage(pass)),
+        partition_keys_(survey.program->get_partition_keys()),
+        result_{pass} {}
+
+  void survey_pass() {
+    const KeyRange key_space{partition_keys_.front(), partition_keys_.back()};
+    add_taken_ranges(coverage_.covered);
+    add_taken_ranges(state_.abandoned);
+    if (state_.abandoned.empty()
+            ? taken_ranges_.size() == 1 && coverage_.covered.contains(key_space)
+            : subtract_ranges(key_space, taken_ranges_).empty()) {
+      return;
+    }
+    add_taken_ranges(state_.claimed);
+    add_taken_ranges(state_.claimed_before_refresh);
+    const size_t unleased_range_count = taken_ranges_.size();
+    add_leases();
+
+    const std::vector<KeyRange> gaps = subtract_ranges(key_space, taken_ranges_);
+    survey_.awaits_refresh |= gaps.empty() && taken_ranges_.size() == unleased_range_count;
+    for (const KeyRange& gap : gaps) {
+      for (const KeyRange& blocked : coverage_.blocked.get_ranges(gap)) add_retries(blocked);
+      for (const KeyRange& unblocked : coverage_.blocked.get_gaps(gap)) {
+        for (const KeyRange& range : deferred_.get_gaps(unblocked)) add_free_pieces(range);
+      }
+    }
+    std::ranges::stable_sort(result_.free_ranges, std::greater(), [](const FreeRange& free) {
+      return free.duration_ms.value_or(INT64_MAX);
+    });
+    survey_.open_passes.push_back(std::move(result_));
+  }
+
+ private:
+  void add_taken_ranges(const RangeSet& set) {
+    if (set.empty()) return;
+    for (const KeyRange& range : range_storage_.emplace_back(set.get_ranges())) {
+      taken_ranges_.push_back(&range);
+    }
+  }
+
+  // An expired lease's worker may be cut off and still running, so its range is reassigned only
+  // when the pass is about to run out of other work.
+  void add_leases() {
+    int64_t max_remaining_ms = 0;
+    for (const LeaseHandle& handle : survey_.leases) {
+      const Lease& lease = *handle.lease;
+      if (lease.report.pass() != result_.pass) continue;
+      if (handle.is_expired) {
+        deferred_.insert(lease.range);
+        continue;
+      }
+      taken_ranges_.push_back(&lease.range);
+      if (!lease.is_running()) continue;
+      result_.running_leases.push_back(handle);
+      if (lease.report.max_piece_count() > 1) {
+        max_remaining_ms = std::max(max_remaining_ms, handle.get_remaining_ms());
+      } else if (context_.now_ms - lease.start_time_ms < kEstimateTimeoutMs) {
+        survey_.awaits_estimate |=
+            !lease.report.has_estimate() || handle.get_remaining_ms() > 2 * kCoarsePieceMs;
+      }
+    }
+    if (max_remaining_ms < context_.lease_timeout_ms) deferred_ = {};
+  }
+
+  // Adjacent blocked subtrees form one range, so it is cut where any worker's attempts begin or
+  // end.
+  void add_retries(const KeyRange& range) {
+    if (!context_.membership.is_leader()) return;
+    std::set<Prefix> keys{range.begin, range.end};
+    for (const auto& [name, attempts] : state_.attempts_by_worker) {
+      for (const KeyRange& attempt : attempts.get_ranges(range))
+        keys.insert({attempt.begin, attempt.end});
+    }
+    for (auto key = keys.begin(); *key != range.end; ++key) add_retry({*key, *std::next(key)});
+  }
+
+  void add_retry(const KeyRange& range) {
+    size_t attempt_count = 0;
+    for (const auto& [name, attempts] : state_.attempts_by_worker) {
+      attempt_count += !survey_.failing_workers.contains(name) && attempts.contains(range);
+    }
+    const size_t worker_count =
+        context_.retry_candidates.names.size() - survey_.failing_workers.size();
+    if (attempt_count >= std::clamp<size_t>(worker_count, 1, kMaxWorkersPerBlockedSchedule)) {
+      state_.abandoned.insert(range);
+      survey_.awaits_refresh = true;
+    } else {
+      result_.free_ranges.push_back({range, 0, true});
+    }
+  }
+
+  // Cuts `range` at the partition boundaries and at the first keys of released pieces.
+  void add_free_pieces(KeyRange range) {
+    const auto& durations_ms = state_.piece_durations_ms;
+    while (!range.empty()) {
+      FreeRange piece{{range.begin, std::min(range.end, *std::ranges::upper_bound(partition_keys_,
+                                                                                  range.begin))}};
+      auto next = durations_ms.lower_bound(range.begin);
+      if (next != durations_ms.end() && next->first == range.begin) {
+        piece.duration_ms = (next++)->second;
+      }
+      if (next != durations_ms.end()) piece.range.end = std::min(piece.range.end, next->first);
+      survey_.awaits_estimate |= !piece.duration_ms;
+      range.begin = piece.range.end;
+      result_.free_ranges.push_back(std::move(piece));
+    }
+  }
+
+  ProgramSurvey& survey_;
+  const RoundContext& context_;
+  PassState& state_;
+  const PassCoverage& coverage_;
+  const std::vector<Prefix>& partition_keys_;
+  PassSurvey result_;
+  std::vector<std::vector<KeyRange>> range_storage_;
+  std::vector<const KeyRange*> taken_ranges_;
+  RangeSet deferred_;
+};
+
+void summarize_leases(ProgramSurvey& survey) {
+  ProgramState& program = *survey.program;
+  program.busy_slot_count = 0;
+  double total_ms = 0;
+  double schedules_per_ms = 0;
+  bool is_size_known = true;
+  std::vector<int64_t> startup_times_ms;
+  for (const PassSurvey& pass : survey.open_passes) {
+    program.busy_slot_count += pass.running_leases.size();
+    for (const FreeRange& free : pass.free_ranges) {
+      total_ms += static_cast<double>(free.duration_ms.value_or(0));
+      is_size_known &= free.duration_ms.has_value();
+    }
+    for (const LeaseHandle& handle : pass.running_leases) {
+      const v1::LeaseReport& report = handle.lease->report;
+      total_ms += static_cast<double>(report.remaining_ms());
+      is_size_known &= report.has_estimate();
+      if (report.schedule_time_ms() <= 0) continue;
+      schedules_per_ms += 1 / report.schedule_time_ms();
+      startup_times_ms.push_back(report.startup_ms());
+    }
+  }
+  if (!startup_times_ms.empty()) {
+    program.schedule_time_ms = static_cast<double>(startup_times_ms.size()) / schedules_per_ms;
+    const auto upper_quartile = startup_times_ms.begin() + std::ssize(startup_times_ms) * 3 / 4;
+    std::ranges::nth_element(startup_times_ms, upper_quartile);
+    survey.startup_ms = *upper_quartile;
+  }
+  if (is_size_known && !program.is_finished &&
+      survey.open_passes.back().pass + 1 == program.passes.size()) {
+    program.leased_remaining_ms = total_ms;
+  }
+}
+
+}  // namespace
+
+uint64_t PassSurvey::count_spare_pieces(int64_t piece_ms) const {
+  uint64_t count = 0;
+  for (const FreeRange& free : free_ranges) {
+    count += std::max<int64_t>(1, free.duration_ms.value_or(0) / piece_ms);
+  }
+  for (const LeaseHandle& handle : running_leases) {
+    const auto piece_count = std::min<int64_t>(handle.lease->report.max_piece_count(),
+                                               handle.get_remaining_ms() / piece_ms);
+    count += std::max<int64_t>(piece_count - 1, handle.lease->pending_piece_count);
+  }
+  return count;
+}
+
+void survey_program(ProgramSurvey& survey, const RoundContext& context) {
+  ProgramState& program = *survey.program;
+  if (program.is_finished) return;
+  survey.failing_workers = program.list_failing_workers(context.retry_candidates, context.now_ms);
+  uint32_t highest_leased_pass = 0;
+  for (const LeaseHandle& handle : survey.leases) {
+    if (!handle.is_expired)
+      highest_leased_pass = std::max(highest_leased_pass, handle.lease->report.pass());
+  }
+  // Only the leader closes a pass with blocked ranges, so such a pass must not delay the next.
+  const auto is_unblocked = [&](const PassSurvey& open) {
+    return program.get_coverage(open.pass).blocked.empty();
+  };
+  for (uint32_t pass = 0; pass < program.passes.size(); ++pass) {
+    PassSurveyor(survey, pass, context).survey_pass();
+    if (pass < highest_leased_pass) continue;
+    if (survey.awaits_estimate ||
+        std::ranges::count_if(survey.open_passes, is_unblocked) >= kMaxOpenPassCount) {
+      break;
+    }
+  }
+  if (survey.open_passes.empty() && program.retry_abandoned_ranges()) {
+    // An open last pass without a free range delays the seal and holds no slot.
+    survey.open_passes.push_back({static_cast<uint32_t>(program.passes.size() - 1)});
+  }
+  program.is_finished = survey.open_passes.empty();
+  summarize_leases(survey);
+}
+
+bool has_attempted_range(const PassState& pass, const std::string& worker_name,
+                         const KeyRange& range) {
+  const auto attempts = pass.attempts_by_worker.find(worker_name);
+  return attempts != pass.attempts_by_worker.end() && attempts->second.contains(range);
+}
+
+}  // namespace heddle

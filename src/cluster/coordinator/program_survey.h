@@ -1,0 +1,77 @@
+// The state of one program's key space in one scheduling round. Free ranges are never stored: each
+// round derives them as the keys that are neither covered in the ledger nor leased to a live
+// worker.
+#pragma once
+
+#include "cluster/coordinator/membership.h"
+#include "cluster/coordinator/program_state.h"
+#include "cluster/coordinator/worker_registry.h"
+
+namespace heddle {
+
+// A lower pass is split into pieces of this duration before a higher pass gets a slot.
+inline constexpr int64_t kCoarsePieceMs = 1'000;
+
+struct RoundContext {
+  EventLoop& loop;
+  const Membership& membership;
+  int64_t now_ms = 0;
+  int64_t lease_timeout_ms = 0;
+  int64_t min_piece_ms = 0;
+  RetryCandidates retry_candidates;
+};
+
+struct SlotHandle {
+  WorkerState* worker;
+  uint32_t slot_index;
+
+  const v1::SlotReport& get_report() const {
+    return worker->get_heartbeat().slots(static_cast<int>(slot_index));
+  }
+};
+
+struct LeaseHandle {
+  WorkerState* worker;
+  const Lease* lease;
+  bool is_expired = false;
+
+  int64_t get_remaining_ms() const { return lease->report.remaining_ms(); }
+};
+
+struct FreeRange {
+  KeyRange range;
+  std::optional<int64_t> duration_ms;
+  bool is_retry = false;  // It is blocked, and another worker is to try it.
+};
+
+struct PassSurvey {
+  uint32_t pass = 0;
+  std::vector<FreeRange> free_ranges;  // Longest first; an unknown duration counts as longest.
+  std::vector<LeaseHandle> running_leases;
+
+  // The number of further slots that could each get `piece_ms` of work, or a free range.
+  uint64_t count_spare_pieces(int64_t piece_ms) const;
+};
+
+struct ProgramSurvey {
+  ProgramState* program = nullptr;
+  std::vector<SlotHandle> slots;  // Those assigned to the program, on workers that accept work.
+  std::vector<LeaseHandle> leases;
+
+  // survey_program sets the rest.
+  std::vector<PassSurvey> open_passes;  // Ascending.
+  // Whether a higher pass waits until the size of a range in an open pass is known.
+  bool awaits_estimate = false;
+  bool awaits_refresh = false;  // Whether an open pass lacks only verification.
+  int64_t startup_ms = 0;       // Of a cold executor on one of the slower workers.
+  std::set<std::string> failing_workers;
+};
+
+// Also abandons the blocked ranges that enough workers have tried, and updates the program's state.
+void survey_program(ProgramSurvey& survey, const RoundContext& context);
+
+// Whether `worker_name` has already failed to run the blocked `range`.
+bool has_attempted_range(const PassState& pass, const std::string& worker_name,
+                         const KeyRange& range);
+
+}  // namespace heddle

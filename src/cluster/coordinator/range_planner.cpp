@@ -1,0 +1,225 @@
+#include "cluster/coordinator/range_planner.h"
+
+#include <algorithm>
+#include <deque>
+
+namespace heddle {
+namespace {
+
+// Slots stop waiting for a split if its worker is silent this much longer than a long poll.
+constexpr int64_t kSplitTimeoutMs = kHeartbeatIntervalMs + 250;
+// A lower pass preempts a higher one only for this much work per slot.
+constexpr int64_t kPreemptionPieceMs = 2'000;
+constexpr int64_t kMinStartupsPerColdPiece = 4;
+
+bool owns_key(const ProgramSurvey& survey, const RoundContext& context, const Prefix& key) {
+  return context.membership.owns_partition(survey.program->get_partition_number(key));
+}
+
+class GrantPlanner {
+ public:
+  GrantPlanner(const ProgramSurvey& survey, const RoundContext& context)
+      : survey_(survey), context_(context) {
+    for (const SlotHandle& slot : survey.slots) {
+      if (!slot.get_report().is_idle() || !slot.worker->accepts_commands() ||
+          survey.failing_workers.contains(slot.worker->get_name())) {
+        continue;
+      }
+      idle_slots_.insert(slot.get_report().is_warm() ? idle_slots_.begin() : idle_slots_.end(),
+                         slot);
+    }
+    const auto is_busy = [](const SlotHandle& slot) {
+      return slot.get_report().is_warm() && !slot.get_report().is_idle();
+    };
+    const auto is_long = [&](const LeaseHandle& handle) {
+      const Lease& lease = *handle.lease;
+      return lease.is_running() &&
+             (!lease.report.has_estimate() || handle.get_remaining_ms() >= survey.startup_ms ||
+              context.now_ms - lease.start_time_ms >= 4 * survey.startup_ms);
+    };
+    finishing_slot_count_ = std::ranges::count_if(survey.slots, is_busy) -
+                            std::ranges::count_if(survey.leases, is_long);
+  }
+
+  size_t plan_commands() {
+    for (const PassSurvey& pass : survey_.open_passes) {
+      grant_free_ranges(pass);
+      reserve_slots_for_pending_splits(pass);
+      plan_splits(pass, std::max(kCoarsePieceMs, context_.min_piece_ms));
+    }
+    for (const PassSurvey& pass : survey_.open_passes) plan_splits(pass, context_.min_piece_ms);
+    for (const auto& [lease_id, split] : splits_) {
+      if (!owns_key(survey_, context_, split.handle.lease->range.begin)) continue;
+      v1::HeartbeatResponse commands;
+      v1::SplitCommand& command = *commands.add_splits();
+      command.set_lease_id(lease_id);
+      command.set_piece_count(split.piece_count);
+      command.set_min_piece_ms(context_.min_piece_ms);
+      split.handle.worker->add_commands(commands, context_.now_ms);
+    }
+    return grant_count_;
+  }
+
+ private:
+  struct Split {
+    LeaseHandle handle;
+    int64_t remaining_ms;
+    uint32_t piece_count = 1;
+
+    int64_t get_next_piece_ms() const { return remaining_ms / (piece_count + 1); }
+  };
+
+  // A range cannot be split while its executor starts, so a short one would delay the finish. A
+  // cold slot that gets no range warms up by itself.
+  int64_t get_min_duration_ms(const SlotHandle& slot) const {
+    return slot.get_report().is_warm() ? 0 : kMinStartupsPerColdPiece * survey_.startup_ms;
+  }
+
+  void grant_free_ranges(const PassSurvey& pass) {
+    const PassState& state = survey_.program->passes[pass.pass];
+    for (const FreeRange& free : pass.free_ranges) {
+      const auto slot = std::ranges::find_if(idle_slots_, [&](const SlotHandle& candidate) {
+        return !free.is_retry ||
+               !has_attempted_range(state, candidate.worker->get_name(), free.range);
+      });
+      if (slot == idle_slots_.end()) continue;
+      if (!free.is_retry && free.duration_ms && *free.duration_ms < get_min_duration_ms(*slot)) {
+        continue;
+      }
+      if (!free.duration_ms && !slot->get_report().is_warm() && finishing_slot_count_ > 0) {
+        --finishing_slot_count_;
+        continue;
+      }
+      if (free.is_retry || owns_key(survey_, context_, free.range.begin)) {
+        grant_range(*slot, pass.pass, free);
+      }
+      idle_slots_.erase(slot);
+    }
+  }
+
+  void grant_range(const SlotHandle& slot, uint32_t pass, const FreeRange& free) {
+    v1::HeartbeatResponse commands;
+    v1::GrantCommand& grant = *commands.add_grants();
+    grant.set_slot_index(slot.slot_index);
+    v1::LeaseReport& lease = *grant.mutable_lease();
+    lease.set_lease_id(context_.loop.generate_random_number());
+    *lease.mutable_program() = survey_.program->get_assignment().program();
+    lease.set_pass(pass);
+    *lease.mutable_range() = encode_range(free.range);
+    lease.set_cursor(lease.range().begin());
+    lease.set_has_estimate(free.duration_ms.has_value());
+    lease.set_remaining_ms(free.duration_ms.value_or(0));
+    slot.worker->add_commands(commands, context_.now_ms);
+    ++grant_count_;
+  }
+
+  void reserve_slots_for_pending_splits(const PassSurvey& pass) {
+    for (const LeaseHandle& handle : pass.running_leases) {
+      if (handle.worker->get_silence_ms(context_.now_ms) > kSplitTimeoutMs) continue;
+      for (uint32_t count = handle.lease->pending_piece_count; count > 0 && !idle_slots_.empty();
+           --count) {
+        idle_slots_.pop_front();
+      }
+    }
+  }
+
+  // Gives each idle slot to the lease whose pieces then remain longest.
+  void plan_splits(const PassSurvey& pass, int64_t min_piece_ms) {
+    if (idle_slots_.empty()) return;
+    std::vector<Split> heap;
+    for (const LeaseHandle& handle : pass.running_leases) {
+      if (handle.lease->pending_piece_count > 0 || !handle.worker->accepts_commands()) continue;
+      const auto planned = splits_.find(handle.lease->report.lease_id());
+      const int64_t remaining_ms =
+          std::max(handle.get_remaining_ms() - handle.worker->get_silence_ms(context_.now_ms),
+                   handle.get_remaining_ms() / 2);
+      heap.push_back(planned != splits_.end() ? planned->second : Split{handle, remaining_ms});
+    }
+    std::ranges::make_heap(heap, {}, &Split::get_next_piece_ms);
+    while (!heap.empty() && !idle_slots_.empty()) {
+      const int64_t min_duration_ms = get_min_duration_ms(idle_slots_.front());
+      if (heap.front().get_next_piece_ms() < std::max(min_piece_ms, min_duration_ms)) return;
+      std::ranges::pop_heap(heap, {}, &Split::get_next_piece_ms);
+      Split& split = heap.back();
+      if (split.piece_count >= split.handle.lease->report.max_piece_count()) {
+        heap.pop_back();
+        continue;
+      }
+      ++split.piece_count;
+      splits_.insert_or_assign(split.handle.lease->report.lease_id(), split);
+      idle_slots_.pop_front();
+      std::ranges::push_heap(heap, {}, &Split::get_next_piece_ms);
+    }
+  }
+
+  const ProgramSurvey& survey_;
+  const RoundContext& context_;
+  std::deque<SlotHandle> idle_slots_;  // Those without a plan, warm ones first.
+  std::map<uint64_t, Split> splits_;   // By lease ID.
+  // The warm slots with short leases that will end sooner than a cold executor can start.
+  int64_t finishing_slot_count_ = 0;
+  size_t grant_count_ = 0;
+};
+
+void truncate_lease(const ProgramSurvey& survey, const RoundContext& context,
+                    const LeaseHandle& handle, const KeyRange& excluded_range) {
+  if (!handle.worker->accepts_commands() || !owns_key(survey, context, handle.lease->range.begin))
+    return;
+  v1::HeartbeatResponse commands;
+  v1::TruncateCommand& command = *commands.add_truncations();
+  command.set_lease_id(handle.lease->report.lease_id());
+  *command.mutable_range() = encode_range(excluded_range);
+  handle.worker->add_commands(commands, context.now_ms);
+}
+
+// Leases overlap after a worker outlives its lease, or two coordinators own one partition. The one
+// with the lower cursor yields.
+void truncate_overlaps(const ProgramSurvey& survey, const RoundContext& context) {
+  std::vector<LeaseHandle> leases = survey.leases;
+  std::erase_if(leases, [](const LeaseHandle& handle) {
+    return handle.is_expired || !handle.lease->is_running();
+  });
+  std::ranges::stable_sort(leases, {}, [](const LeaseHandle& handle) {
+    return std::pair<uint32_t, const Prefix&>(handle.lease->report.pass(), handle.lease->cursor);
+  });
+  for (size_t index = 0; index < leases.size(); ++index) {
+    const Lease& lease = *leases[index].lease;
+    const RangeSet& covered = survey.program->get_coverage(lease.report.pass()).covered;
+    for (const KeyRange& range : covered.get_ranges({lease.cursor, lease.range.end})) {
+      truncate_lease(survey, context, leases[index], range);
+    }
+    if (index + 1 == leases.size()) break;
+    const Lease& next = *leases[index + 1].lease;
+    if (next.report.pass() == lease.report.pass() && next.range.begin < lease.range.end) {
+      truncate_lease(survey, context, leases[index], next.range);
+    }
+  }
+}
+
+void preempt_higher_passes(const ProgramSurvey& survey, const RoundContext& context) {
+  if (survey.program->busy_slot_count < survey.slots.size()) return;
+  uint64_t spare_piece_count = 0;
+  for (const PassSurvey& pass : survey.open_passes) {
+    for (const LeaseHandle& handle : pass.running_leases) {
+      if (spare_piece_count == 0) break;
+      if (handle.get_remaining_ms() < kPreemptionPieceMs) continue;
+      truncate_lease(survey, context, handle, {});
+      --spare_piece_count;
+    }
+    spare_piece_count += pass.count_spare_pieces(kPreemptionPieceMs) -
+                         std::ranges::count_if(pass.free_ranges, &FreeRange::is_retry);
+  }
+}
+
+}  // namespace
+
+size_t plan_grants_and_splits(const ProgramSurvey& survey, const RoundContext& context) {
+  return survey.slots.empty() ? 0 : GrantPlanner(survey, context).plan_commands();
+}
+
+void plan_truncations(const ProgramSurvey& survey, const RoundContext& context) {
+  truncate_overlaps(survey, context);
+  preempt_higher_passes(survey, context);
+}
+
+}  // namespace heddle

@@ -1,0 +1,16 @@
+// Gives ranges to the slots of one program. Every coordinator plans for all partitions, so that
+// their plans agree, and sends only the commands for its own.
+#pragma once
+
+#include "cluster/coordinator/program_survey.h"
+
+namespace heddle {
+
+// Gives each idle slot a free range, or requests a split for it. Returns the number of grants.
+size_t plan_grants_and_splits(const ProgramSurvey& survey, const RoundContext& context);
+
+// Ends leases that run into covered or leased keys, and leases of a higher pass whose slots a
+// lower pass could use.
+void plan_truncations(const ProgramSurvey& survey, const RoundContext& context);
+
+}  // namespace heddle

@@ -1,0 +1,240 @@
+#include "cluster/coordinator/run_service.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "cluster/coordinator/progress.h"
+#include "search/schedule/binary_codec.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxActiveRunCount = 256;
+constexpr size_t kMaxWaitingQueryCount = 4'096;
+constexpr int64_t kMaxQueryWaitMs = 10'000;
+constexpr size_t kMaxLiveOutputBytes = size_t{4} << 20;
+
+// A live result must fit in one message. Reports are read from storage, and have every output.
+void limit_bug_outputs(RunResult& result) {
+  size_t output_bytes = 0;
+  for (ProgramResult& program : result.programs) {
+    for (BugGroup& bug : program.bugs) {
+      output_bytes += bug.output.size();
+      if (output_bytes > kMaxLiveOutputBytes) bug.output.clear();
+    }
+  }
+}
+
+v1::GetRunResponse make_run_response(const RunInfo& run) {
+  v1::GetRunResponse response;
+  response.set_run(encode_run(run));
+  return response;
+}
+
+bool is_superseded(const v1::ChangeRunRequest& request, const RunInfo& run) {
+  return request.has_observed_request_id() && request.observed_request_id() != run.request_id;
+}
+
+v1::ListRunsResponse make_run_page(const Catalog& catalog, const v1::ListRunsRequest& request) {
+  v1::ListRunsResponse response;
+  const auto& runs = catalog.get_runs();
+  const uint64_t page_bytes = request.has_page_bytes() ? request.page_bytes() : UINT64_MAX;
+  auto next = runs.upper_bound(request.after_run_id());
+  for (size_t byte_count = 0; next != runs.end() && byte_count < page_bytes; ++next) {
+    if (next->second.run.phase == RunPhase::kDeleting) continue;
+    RunInfo summary = next->second.run;
+    summary.throughput.clear();
+    for (ProgramSpec& program : summary.programs) program = {program.name, program.limits};
+    response.add_runs(encode_run(summary));
+    byte_count += response.runs().rbegin()->size();
+  }
+  response.set_has_next_page(next != runs.end());
+  return response;
+}
+
+}  // namespace
+
+void check_control_version(uint32_t version) {
+  if (version == kControlProtocolVersion) return;
+  throw Error(ErrorCode::kPermissionDenied,
+              fmt::format("the request has protocol version {}, but the coordinator speaks version "
+                          "{}; install the same Heddle version on all nodes and clients",
+                          version, kControlProtocolVersion));
+}
+
+Callback<> make_acknowledger(const Acknowledge& respond) {
+  return chain_callback(respond,
+                        [respond](std::monostate) { respond(v1::ControlAcknowledgement()); });
+}
+
+RunService::RunService(EventLoop& loop, Transport& transport, RunServiceContext context)
+    : context_(context), scope_(loop) {
+  serve_control_method(transport, kSubmitRunMethod, std::bind_front(&RunService::submit_run, this));
+  serve_control_method(transport, kCancelRunMethod, std::bind_front(&RunService::cancel_run, this));
+  serve_control_method(transport, kResumeRunMethod, std::bind_front(&RunService::resume_run, this));
+  serve_control_method(transport, kRemoveRunMethod, std::bind_front(&RunService::remove_run, this));
+  serve_control_method(transport, kListRunsMethod, std::bind_front(&RunService::list_runs, this));
+  serve_control_method(transport, kGetRunMethod, std::bind_front(&RunService::get_run, this));
+}
+
+void RunService::check_active_run_limit(const std::string& run_id) const {
+  if (context_.runs.size() < kMaxActiveRunCount || context_.runs.contains(run_id)) return;
+  throw Error(
+      ErrorCode::kPermissionDenied,
+      fmt::format("the cluster has its limit of {} running runs; wait for one or cancel one",
+                  kMaxActiveRunCount));
+}
+
+void RunService::submit_run(const v1::SubmitRunRequest& request, const Acknowledge& respond) {
+  RunInfo submitted = decode_run(request.run());
+  RunInfo run{submitted.run_id, submitted.options, std::move(submitted.programs)};
+  run.submit_unix_time_ms = run.start_unix_time_ms = scope_.get_loop().get_unix_time_ms();
+  validate_run(run);
+  check_active_run_limit(run.run_id);
+  log_info("run submitted", {{"run", run.run_id}, {"program_count", run.programs.size()}});
+  context_.catalog.create_run(run, make_acknowledger(respond));
+}
+
+void RunService::cancel_run(const v1::ChangeRunRequest& request, const Acknowledge& respond) {
+  const auto cancel = [request](RunInfo& run) {
+    if (run.phase != RunPhase::kExploring || is_superseded(request, run)) return false;
+    begin_stopping(run, StopReason::kCancelled);
+    return true;
+  };
+  context_.catalog.update_run(request.run_id(), cancel, make_acknowledger(respond));
+}
+
+void RunService::resume_run(const v1::ChangeRunRequest& request, const Acknowledge& respond) {
+  check_active_run_limit(request.run_id());
+  const auto resume = [request, now_ms = scope_.get_loop().get_unix_time_ms()](RunInfo& run) {
+    if (run.phase == RunPhase::kDeleting) {
+      throw Error(ErrorCode::kNotFound, "run " + run.run_id + " is deleted");
+    }
+    if (run.request_id == request.request_id()) return false;
+    if (is_superseded(request, run)) {
+      throw Error(ErrorCode::kUnavailable,
+                  "another command resumed run " + run.run_id + " meanwhile; repeat this one");
+    }
+    run.request_id = request.request_id();
+    ++run.generation;
+    run.phase = RunPhase::kExploring;
+    run.stop_reason = StopReason::kNone;
+    run.start_unix_time_ms = now_ms;
+    run.options.fail_fast = false;
+    run.options.deadline_ms.reset();
+    if (request.has_deadline_ms()) run.options.deadline_ms = request.deadline_ms();
+    if (request.has_max_slots()) run.options.max_slots = request.max_slots();
+    if (request.has_bound()) {
+      for (ProgramSpec& program : run.programs) program.limits.bound = request.bound();
+    }
+    validate_run(run);
+    return true;
+  };
+  context_.catalog.update_run(request.run_id(), resume, make_acknowledger(respond));
+}
+
+void RunService::remove_run(const v1::ChangeRunRequest& request, const Acknowledge& respond) {
+  context_.housekeeper.delete_run(request.run_id(), make_acknowledger(respond));
+}
+
+bool RunService::is_metadata_down() const {
+  if (context_.membership.is_member()) return false;
+  return std::ranges::any_of(context_.workers.get_workers(), [](const auto& entry) {
+    return entry.second.is_live && !entry.second.get_heartbeat().has_member_coordinator();
+  });
+}
+
+void RunService::list_runs(const v1::ListRunsRequest& request,
+                           const Callback<v1::ListRunsResponse>& respond) {
+  context_.catalog.check_runs_are_current(chain_callback(
+      respond, [=, this](std::monostate) { respond(make_run_page(context_.catalog, request)); }));
+}
+
+void RunService::get_run(const v1::GetRunRequest& request,
+                         const Callback<v1::GetRunResponse>& respond) {
+  if (queries_.size() >= kMaxWaitingQueryCount) {
+    throw Error(ErrorCode::kUnavailable, "the coordinator has too many waiting clients");
+  }
+  const auto active = context_.runs.find(request.run_id());
+  if (active != context_.runs.end() && !request.forbids_cached_run() && is_metadata_down()) {
+    const auto respond_cached =
+        chain_callback<v1::GetRunResponse>(respond, [respond](v1::GetRunResponse response) {
+          response.set_is_cached_run(true);
+          respond(std::move(response));
+        });
+    return add_query({request, respond_cached, active->second->get_info().generation});
+  }
+  context_.catalog.read_run(
+      request.run_id(),
+      chain_callback<Catalog::Entry>(respond, [=, this](const Catalog::Entry& entry) {
+        if (entry.run.is_sealed()) return respond(make_run_response(entry.run));
+        add_query({request, respond, entry.run.generation});
+      }));
+}
+
+void RunService::add_query(RunQuery query) {
+  const uint64_t query_id = ++last_query_id_;
+  scope_.post_task(std::clamp<int64_t>(query.request.max_wait_ms(), 0, kMaxQueryWaitMs),
+                   [this, query_id] { answer_running_query(query_id); });
+  queries_[query_id] = std::move(query);
+  answer_finished_queries();
+}
+
+// Afterwards, each remaining query has an ActiveRun of its generation.
+void RunService::answer_finished_queries() {
+  for (auto next = queries_.begin(); next != queries_.end();) {
+    const auto& [query_id, query] = *next++;
+    const RunInfo* run = context_.catalog.find_run(query.request.run_id());
+    if (run == nullptr || run->generation != query.generation) {
+      finish_query(query_id, Error(ErrorCode::kUnavailable, "the run changed during the request"));
+    } else if (run->is_sealed()) {
+      finish_query(query_id, make_run_response(*run));
+    }
+  }
+}
+
+void RunService::answer_running_query(uint64_t query_id) {
+  const auto query = queries_.find(query_id);
+  if (query == queries_.end()) return;
+  ActiveRun& run = *context_.runs.at(query->second.request.run_id());
+  if (!query->second.request.include_live_result() ||
+      run.get_info().phase != RunPhase::kExploring) {
+    return finish_query(query_id, make_run_response(run.get_info()));
+  }
+  if (run.is_rebuilding()) {  // The client asks the next coordinator meanwhile.
+    return finish_query(
+        query_id,
+        Error(ErrorCode::kUnavailable,
+              "the coordinator has not yet read the run from a majority of the storage nodes"));
+  }
+  run.build_live_result([this, query_id, &run](Result<RunResult> result) {
+    if (!result.is_ok()) return finish_query(query_id, result.get_error());
+    RunProgress progress = estimate_progress(run, get_fair_slot_count(run));
+    progress.cluster_slot_count = context_.scheduler.get_slot_count();
+    v1::GetRunResponse response = make_run_response(run.get_info());
+    limit_bug_outputs(result.get_value());
+    response.set_live_result(encode_run_result(result.get_value()));
+    response.set_progress(encode_fields(progress));
+    finish_query(query_id, std::move(response));
+  });
+}
+
+void RunService::finish_query(uint64_t query_id, Result<v1::GetRunResponse> response) {
+  if (const auto query = queries_.extract(query_id)) query.mapped().respond(std::move(response));
+}
+
+double RunService::get_fair_slot_count(const ActiveRun& run) const {
+  double total_priority = 0;
+  for (const auto& [run_id, other] : context_.runs)
+    total_priority += other->get_info().options.priority;
+  double busy_slot_count = 0;
+  for (const ProgramState& program : run.get_programs()) busy_slot_count += program.busy_slot_count;
+  const RunOptions& options = run.get_info().options;
+  const double share = context_.scheduler.get_slot_count() * (options.priority / total_priority);
+  return std::max(busy_slot_count,
+                  options.max_slots > 0 ? std::min<double>(share, options.max_slots) : share);
+}
+
+}  // namespace heddle

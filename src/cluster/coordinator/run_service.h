@@ -1,0 +1,73 @@
+// The coordinator's RPCs that read and change runs.
+#pragma once
+
+#include "cluster/coordinator/housekeeper.h"
+#include "cluster/coordinator/scheduler.h"
+
+namespace heddle {
+
+struct RunServiceContext {
+  Catalog& catalog;
+  const Membership& membership;
+  WorkerRegistry& workers;
+  const ActiveRunMap& runs;
+  const Scheduler& scheduler;
+  Housekeeper& housekeeper;
+};
+
+// Throws kPermissionDenied unless `version` is kControlProtocolVersion.
+void check_control_version(uint32_t version);
+
+// As serve_method, with a check of the protocol version.
+template <typename MethodType>
+void serve_control_method(Transport& transport, const MethodType& method, auto handler) {
+  serve_method(transport, method,
+               [handler](typename MethodType::Request request,
+                         Callback<typename MethodType::Response> respond) {
+                 check_control_version(request.protocol_version());
+                 handler(std::move(request), std::move(respond));
+               });
+}
+
+using Acknowledge = Callback<v1::ControlAcknowledgement>;
+
+// Returns a callback that sends its result as the response.
+Callback<> make_acknowledger(const Acknowledge& respond);
+
+class RunService {
+ public:
+  RunService(EventLoop& loop, Transport& transport, RunServiceContext context);
+
+  // Answers the requests that wait for runs that are now sealed. Call it after a catalog change.
+  void answer_finished_queries();
+
+ private:
+  struct RunQuery {
+    v1::GetRunRequest request;
+    Callback<v1::GetRunResponse> respond;
+    uint32_t generation = 0;
+  };
+
+  void submit_run(const v1::SubmitRunRequest& request, const Acknowledge& respond);
+  void cancel_run(const v1::ChangeRunRequest& request, const Acknowledge& respond);
+  void resume_run(const v1::ChangeRunRequest& request, const Acknowledge& respond);
+  void remove_run(const v1::ChangeRunRequest& request, const Acknowledge& respond);
+  void list_runs(const v1::ListRunsRequest& request, const Callback<v1::ListRunsResponse>& respond);
+  void get_run(const v1::GetRunRequest& request, const Callback<v1::GetRunResponse>& respond);
+
+  void check_active_run_limit(const std::string& run_id) const;
+  // Whether some worker knows of no coordinator that reaches the metadata store.
+  bool is_metadata_down() const;
+  void add_query(RunQuery query);
+  void answer_running_query(uint64_t query_id);
+  void finish_query(uint64_t query_id, Result<v1::GetRunResponse> response);
+  // The slots that `run` can expect.
+  double get_fair_slot_count(const ActiveRun& run) const;
+
+  RunServiceContext context_;
+  std::map<uint64_t, RunQuery> queries_;
+  uint64_t last_query_id_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace heddle

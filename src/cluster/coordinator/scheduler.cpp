@@ -1,0 +1,311 @@
+#include "cluster/coordinator/scheduler.h"
+
+#include <algorithm>
+
+#include "cluster/coordinator/placement.h"
+#include "cluster/coordinator/range_planner.h"
+
+namespace heddle {
+namespace {
+
+constexpr int64_t kPeriodicRoundIntervalMs = 250;
+// A schedule that failed on fewer than three workers waits this long for an absent one. It counts
+// rounds, so that a pause or a clock jump of the coordinator does not use it up.
+constexpr int64_t kMaxAbsentRoundCount = 600'000 / kPeriodicRoundIntervalMs;
+// A round costs about 3 us per slot and program, so this spacing limits rounds to 12% of a core.
+constexpr int64_t kRoundItemsPerMs = 40;
+// The shortest piece grows with the number of busy slots, which bounds the rate of grants, and so
+// that of urgent heartbeats and of chunks, whatever the size of the cluster.
+constexpr int64_t kMinPieceMs = 5;
+constexpr int64_t kMaxGrantsPerMs = 1;
+constexpr int64_t kFirstEstimateDelayMs = 3'000;
+constexpr int64_t kMinEstimatedTimeMs = 30'000;
+constexpr int64_t kMinEstimateBudgetMs = 300;
+constexpr int64_t kMaxEstimateBudgetMs = 6'000;
+
+bool is_exploring(const ActiveRun& run) { return run.get_info().phase == RunPhase::kExploring; }
+
+bool has_program(const ActiveRun& run, const v1::ProgramReference& reference) {
+  return run.get_info().generation == reference.generation() &&
+         reference.program_index() < run.get_programs().size();
+}
+
+PlacementRun describe_run(const RunInfo& run, uint32_t slot_count) {
+  PlacementRun description{run.options.priority, run.options.max_slots};
+  if (run.options.deadline_ms) {  // Every program is to get a turn in the first half of the time.
+    description.time_slice_ms =
+        std::min(description.time_slice_ms,
+                 *run.options.deadline_ms * slot_count / std::ssize(run.programs) / 2);
+  }
+  return description;
+}
+
+PlacementProgram describe_program(const ProgramSurvey& survey, size_t run_index,
+                                  const RoundContext& context) {
+  const ProgramState& program = *survey.program;
+  PlacementProgram description{.run_index = run_index,
+                               .demand = program.busy_slot_count,
+                               .service_core_ms = program.service_core_ms,
+                               .startup_ms = survey.startup_ms,
+                               .excluded_workers = survey.failing_workers};
+  if (const auto work = program.estimate_remaining_work())
+    description.remaining_core_ms = work->core_ms;
+
+  uint64_t retry_count = 0;
+  for (const PassSurvey& pass : survey.open_passes) {
+    description.demand +=
+        pass.count_spare_pieces(std::max(context.min_piece_ms, survey.startup_ms));
+    retry_count += std::ranges::count_if(pass.free_ranges, &FreeRange::is_retry);
+  }
+  const bool has_only_retries =
+      retry_count > 0 && retry_count + program.busy_slot_count == description.demand;
+  const bool has_later_pass =
+      survey.open_passes.empty() || survey.open_passes.back().pass + 1 < program.passes.size();
+  if (!has_only_retries) {
+    // Idle slots stay while the demand is about to grow.
+    if (survey.awaits_estimate ||
+        (has_later_pass && !program.is_finished && description.demand == 0)) {
+      description.demand = std::max<uint64_t>(description.demand, survey.slots.size());
+    }
+    return description;
+  }
+  // Only a slot of a worker that has not tried the first blocked range is of use.
+  const PassSurvey& pass = *std::ranges::find_if(
+      survey.open_passes, [](const PassSurvey& open) { return !open.free_ranges.empty(); });
+  for (const auto& [name, attempts] : program.passes[pass.pass].attempts_by_worker) {
+    if (attempts.contains(pass.free_ranges.front().range))
+      description.excluded_workers.insert(name);
+  }
+  return description;
+}
+
+void assign_slot(const SlotHandle& slot, const v1::AssignCommand& assignment, int64_t now_ms) {
+  if (!slot.worker->accepts_commands() ||
+      is_same_program(slot.get_report().program(), assignment.program())) {
+    return;
+  }
+  v1::HeartbeatResponse commands;
+  (*commands.add_assignments() = assignment).set_slot_index(slot.slot_index);
+  slot.worker->add_commands(commands, now_ms);
+}
+
+// Probes the tree on one slot at geometrically growing intervals, for about 1% of the core time.
+void request_estimate(const ActiveRun& run, const ProgramSurvey& survey, int64_t now_ms) {
+  ProgramState& program = *survey.program;
+  const auto horizon_ms = static_cast<double>(
+      std::min(kMinEstimatedTimeMs, run.get_time_left_ms().value_or(INT64_MAX)));
+  const bool is_nearly_finished =
+      program.leased_remaining_ms &&
+      *program.leased_remaining_ms < horizon_ms * program.busy_slot_count;
+  if (run.get_info().options.sample || is_nearly_finished ||
+      program.active_time_ms <
+          std::max(kFirstEstimateDelayMs, 4 * program.last_estimate_active_time_ms)) {
+    return;
+  }
+  const auto slot = std::ranges::find_if(survey.slots, [](const SlotHandle& candidate) {
+    return candidate.get_report().is_warm() && candidate.worker->accepts_commands();
+  });
+  if (slot == survey.slots.end()) return;
+  v1::HeartbeatResponse commands;
+  v1::EstimateCommand& command = *commands.add_estimates();
+  command.set_slot_index(slot->slot_index);
+  command.set_time_budget_ms(
+      std::clamp(program.service_core_ms / 100, kMinEstimateBudgetMs, kMaxEstimateBudgetMs));
+  slot->worker->add_commands(commands, now_ms);
+  program.last_estimate_active_time_ms = program.active_time_ms;
+}
+
+}  // namespace
+
+ProgramState* find_program(const ActiveRunMap& runs, const v1::ProgramReference& reference) {
+  const auto run = runs.find(reference.run_id());
+  if (run == runs.end() || !has_program(*run->second, reference)) return nullptr;
+  return &run->second->get_programs()[reference.program_index()];
+}
+
+Scheduler::Scheduler(EventLoop& loop, const CoordinatorOptions& options, const Catalog& catalog,
+                     Membership& membership, WorkerRegistry& workers, const ActiveRunMap& runs)
+    : options_(options),
+      catalog_(catalog),
+      membership_(membership),
+      workers_(workers),
+      runs_(runs),
+      scope_(loop) {
+  for (const std::string& name : options.worker_names) absent_round_counts_[name] = 0;
+  scope_.post_task(kPeriodicRoundIntervalMs, [this] { run_periodic_round(); });
+}
+
+void Scheduler::request_round() {
+  if (std::exchange(is_round_scheduled_, true)) return;
+  scope_.post_task(std::max<int64_t>(0, next_round_time_ms_ - scope_.get_time_ms()), [this] {
+    is_round_scheduled_ = false;
+    run_round(false);
+  });
+}
+
+void Scheduler::run_periodic_round() {
+  for (auto& [name, round_count] : absent_round_counts_) ++round_count;
+  std::erase_if(absent_round_counts_,
+                [](const auto& entry) { return entry.second > kMaxAbsentRoundCount; });
+  run_round(true);
+  uint64_t busy_slot_count = 0;
+  for (const auto& [run_id, run] : runs_) {
+    for (ProgramState& program : run->get_programs()) {
+      busy_slot_count += program.busy_slot_count;
+      program.age_ms += kPeriodicRoundIntervalMs;
+      program.service_core_ms += kPeriodicRoundIntervalMs * program.busy_slot_count;
+      if (program.busy_slot_count > 0) program.active_time_ms += kPeriodicRoundIntervalMs;
+    }
+  }
+  slot_gauge_.set_value(slot_count_);
+  busy_slot_gauge_.set_value(static_cast<double>(busy_slot_count));
+  run_gauge_.set_value(static_cast<double>(runs_.size()));
+  scope_.post_task(kPeriodicRoundIntervalMs, [this] { run_periodic_round(); });
+}
+
+void Scheduler::run_round(bool is_periodic) {
+  const RoundContext context = update_workers();
+  const RunSurveyMap surveys = survey_runs(context);
+  const bool is_leader = membership_.is_leader() && catalog_.is_loaded();
+  int64_t item_count = slot_count_;
+  for (const auto& [run_id, run_survey] : surveys) {
+    ActiveRun& run = *run_survey.run;
+    for (const ProgramSurvey& survey : run_survey.programs) {
+      if (survey.open_passes.empty()) continue;
+      ++item_count;
+      const size_t grant_count = plan_grants_and_splits(survey, context);
+      grant_count_ += grant_count;
+      grant_counter_.add_value(static_cast<double>(grant_count));
+      if (is_periodic) plan_truncations(survey, context);
+      if (is_periodic && is_leader) request_estimate(run, survey, context.now_ms);
+      if (survey.awaits_refresh) run.request_refresh();
+    }
+    if (is_leader) run.advance_lifecycle(run_survey.has_live_lease);
+  }
+  if (is_leader) assign_programs(surveys, context, is_periodic);
+  workers_.send_responses(membership_.is_member());
+  next_round_time_ms_ = context.now_ms + item_count / kRoundItemsPerMs;
+}
+
+RoundContext Scheduler::update_workers() {
+  RoundContext context{scope_.get_loop(), membership_, scope_.get_time_ms(),
+                       options_.lease_timeout_ms};
+  const bool is_member = membership_.is_member();
+  bool has_live_worker = false;
+  slot_count_ = 0;
+  int64_t spare_slot_count = 0;
+  auto absence = absent_round_counts_.begin();
+  for (auto& [name, worker] : workers_.get_workers()) {
+    worker.is_live = worker.get_silence_ms(context.now_ms) <= options_.lease_timeout_ms;
+    worker.is_drained = catalog_.get_drained_workers().contains(name);
+    // Without its metadata lease this coordinator may be stale, and yields to any that has one.
+    worker.is_commandable = (is_member || !worker.get_heartbeat().has_member_coordinator()) &&
+                            !worker.get_heartbeat().is_link_failing();
+    has_live_worker |= worker.is_live && !worker.get_heartbeat().is_link_failing();
+    if (worker.accepts_work()) {
+      slot_count_ += worker.get_heartbeat().slots_size();
+      spare_slot_count += std::ranges::count_if(worker.get_heartbeat().slots(), is_spare_slot);
+    }
+    if (worker.is_live)
+      absence = std::next(absent_round_counts_.insert_or_assign(absence, name, 0));
+    context.retry_candidates.live_count += worker.is_live && !worker.is_drained;
+  }
+  for (const auto& [name, round_count] : absent_round_counts_) {
+    if (!catalog_.get_drained_workers().contains(name))
+      context.retry_candidates.names.push_back(name);
+  }
+  has_spare_slot_ = spare_slot_count > 0;
+  context.min_piece_ms = std::max(kMinPieceMs, (slot_count_ - spare_slot_count) / kMaxGrantsPerMs);
+  membership_.set_eligible(has_live_worker && std::ranges::none_of(runs_, [](const auto& entry) {
+                             return entry.second->is_recovering() ||
+                                    entry.second->get_storage_uptime_ms() == 0;
+                           }));
+  return context;
+}
+
+Scheduler::RunSurveyMap Scheduler::survey_runs(const RoundContext& context) {
+  RunSurveyMap surveys;
+  for (const auto& [run_id, run] : runs_) {
+    RunSurvey& survey = surveys[run_id] = {run.get()};
+    for (ProgramState& program : run->get_programs()) survey.programs.push_back({&program});
+  }
+  const auto find_run_survey = [&](const v1::ProgramReference& reference) -> RunSurvey* {
+    const auto entry = surveys.find(reference.run_id());
+    return entry != surveys.end() && has_program(*entry->second.run, reference) ? &entry->second
+                                                                                : nullptr;
+  };
+  for (auto& [name, worker] : workers_.get_workers()) {
+    const v1::HeartbeatRequest& heartbeat = worker.get_heartbeat();
+    for (int index = 0; worker.accepts_work() && index < heartbeat.slots_size(); ++index) {
+      const v1::ProgramReference& reference = heartbeat.slots(index).program();
+      RunSurvey* survey = find_run_survey(reference);
+      if (survey == nullptr) continue;
+      survey->programs[reference.program_index()].slots.push_back(
+          {&worker, static_cast<uint32_t>(index)});
+    }
+    for (const auto& [lease_id, lease] : worker.get_leases()) {
+      const v1::ProgramReference& reference = lease.report.program();
+      RunSurvey* survey = find_run_survey(reference);
+      if (survey == nullptr) continue;
+      ProgramSurvey& program_survey = survey->programs[reference.program_index()];
+      if (lease.report.pass() >= program_survey.program->passes.size()) continue;
+      // If storage is down for everyone, another worker would do no better.
+      const bool is_expired =
+          !worker.is_live || (heartbeat.is_upload_stalled() &&
+                              survey->run->get_storage_uptime_ms() > options_.lease_timeout_ms);
+      survey->has_live_lease |= !is_expired;
+      program_survey.leases.push_back({&worker, &lease, is_expired});
+    }
+  }
+  for (auto& [run_id, survey] : surveys) {
+    if (!is_exploring(*survey.run) || !survey.run->is_schedulable()) continue;
+    for (ProgramSurvey& program : survey.programs) survey_program(program, context);
+  }
+  return surveys;
+}
+
+void Scheduler::assign_programs(const RunSurveyMap& surveys, const RoundContext& context,
+                                bool allow_preemption) {
+  PlacementProblem problem;
+  std::vector<const ProgramState*> programs;
+  std::map<const ProgramState*, size_t> program_indexes;
+  for (const auto& [run_id, run_survey] : surveys) {
+    if (!is_exploring(*run_survey.run)) continue;
+    for (const ProgramSurvey& survey : run_survey.programs) {
+      if (survey.program->is_finished) continue;
+      program_indexes[survey.program] = programs.size();
+      programs.push_back(survey.program);
+      problem.programs.push_back(describe_program(survey, problem.runs.size(), context));
+    }
+    problem.runs.push_back(describe_run(run_survey.run->get_info(), slot_count_));
+  }
+
+  const v1::AssignCommand no_assignment;
+  std::vector<SlotHandle> slots;
+  for (auto& [name, worker] : workers_.get_workers()) {
+    for (int index = 0; index < worker.get_heartbeat().slots_size(); ++index) {
+      const SlotHandle slot{&worker, static_cast<uint32_t>(index)};
+      const v1::SlotReport& report = slot.get_report();
+      const auto current = program_indexes.find(find_program(runs_, report.program()));
+      const bool is_assigned = current != program_indexes.end();
+      if (worker.accepts_work()) {
+        slots.push_back(slot);
+        problem.slots.push_back(
+            {name, is_assigned ? std::optional(current->second) : std::nullopt, report.is_idle(),
+             is_assigned && report.is_warm(),
+             worker.accepts_commands() && !(is_assigned && report.is_seeking())});
+      } else if (worker.is_drained || !is_assigned) {
+        assign_slot(slot, no_assignment, context.now_ms);
+      }
+    }
+  }
+
+  place_slots(problem, allow_preemption);
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const std::optional<size_t> target = problem.slots[index].program_index;
+    assign_slot(slots[index], target ? programs[*target]->get_assignment() : no_assignment,
+                context.now_ms);
+  }
+}
+
+}  // namespace heddle

@@ -1,0 +1,149 @@
+#include "cluster/coordinator/worker_registry.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxWorkerCount = 20'000;
+constexpr int kMaxSlotsPerWorker = 1'024;
+constexpr int64_t kWorkerRetentionMs = 3'600'000;
+constexpr int64_t kRateWindowMs = 2'000;
+
+Lease decode_lease(v1::LeaseReport report, int64_t start_time_ms) {
+  report.set_remaining_ms(std::clamp<int64_t>(report.remaining_ms(), 0, kMaxRangeDurationMs));
+  KeyRange range = decode_range(report.range());
+  Prefix cursor = decode_key(report.cursor());
+  return {std::move(report), std::move(range), std::move(cursor), start_time_ms};
+}
+
+}  // namespace
+
+WorkerStatus WorkerState::build_status(int64_t now_ms) const {
+  WorkerHealth health = heartbeat_.fault().empty() ? WorkerHealth::kHealthy : WorkerHealth::kFaulty;
+  if (is_drained) {
+    const bool has_work = !leases_.empty() || heartbeat_.spool_bytes() > 0 ||
+                          std::ranges::any_of(heartbeat_.slots(), &v1::SlotReport::has_program);
+    health = has_work ? WorkerHealth::kDraining : WorkerHealth::kDrained;
+  }
+  const auto busy_count =
+      std::ranges::count_if(leases_, [](const auto& entry) { return entry.second.is_running(); });
+  return {.node_name = get_name(),
+          .health = is_live ? health : WorkerHealth::kUnreachable,
+          .fault = heartbeat_.fault(),
+          .slot_count = static_cast<uint32_t>(heartbeat_.slots_size()),
+          .busy_slot_count = is_live ? static_cast<uint32_t>(busy_count) : 0,
+          .schedules_per_second = is_live ? schedules_per_second_ : 0,
+          .spool_bytes = heartbeat_.spool_bytes(),
+          .heartbeat_age_ms = get_silence_ms(now_ms),
+          .uptime_ms = heartbeat_.uptime_ms()};
+}
+
+void WorkerState::store_heartbeat(v1::HeartbeatRequest request, int64_t now_ms) {
+  std::map<uint64_t, Lease> leases;
+  for (v1::LeaseReport& report : *request.mutable_leases()) {
+    const uint64_t lease_id = report.lease_id();
+    const auto known = leases_.find(lease_id);
+    leases[lease_id] = decode_lease(std::move(report),
+                                    known == leases_.end() ? now_ms : known->second.start_time_ms);
+  }
+  leases_ = std::move(leases);
+  heartbeat_ = std::move(request);
+  heartbeat_time_ms_ = now_ms;
+
+  std::erase_if(unconfirmed_commands_, [&](const auto& entry) {
+    return std::ranges::count(heartbeat_.unanswered_sequences(), entry.first) == 0;
+  });
+  for (const auto& [sequence, commands] : unconfirmed_commands_) predict_effects(commands, now_ms);
+
+  const int64_t window_ms = heartbeat_.uptime_ms() - rate_start_uptime_ms_;
+  if (window_ms >= kRateWindowMs) {
+    schedules_per_second_ = (heartbeat_.executed_count() - rate_start_count_) * 1000 / window_ms;
+    rate_start_count_ = heartbeat_.executed_count();
+    rate_start_uptime_ms_ = heartbeat_.uptime_ms();
+  }
+}
+
+void WorkerState::predict_effects(const v1::HeartbeatResponse& commands, int64_t now_ms) {
+  for (const v1::AssignCommand& assignment : commands.assignments()) {
+    v1::SlotReport& slot = *heartbeat_.mutable_slots(static_cast<int>(assignment.slot_index()));
+    slot.Clear();
+    if (assignment.has_program()) *slot.mutable_program() = assignment.program();
+  }
+  for (const v1::GrantCommand& grant : commands.grants()) {
+    v1::SlotReport& slot = *heartbeat_.mutable_slots(static_cast<int>(grant.slot_index()));
+    slot.set_is_idle(false);
+    slot.set_is_warm(true);
+    slot.set_is_seeking(true);
+    leases_.emplace(grant.lease().lease_id(), decode_lease(grant.lease(), now_ms));
+  }
+  for (const v1::SplitCommand& split : commands.splits()) {
+    if (const auto lease = leases_.find(split.lease_id()); lease != leases_.end()) {
+      lease->second.pending_piece_count = split.piece_count() - 1;
+    }
+  }
+}
+
+void WorkerState::add_commands(const v1::HeartbeatResponse& commands, int64_t now_ms) {
+  if (!unsent_commands_) unsent_commands_.emplace();
+  unsent_commands_->MergeFrom(commands);
+  predict_effects(commands, now_ms);
+}
+
+void WorkerState::send_response(bool is_member) {
+  if (!respond_) return;
+  v1::HeartbeatResponse response;
+  if (unsent_commands_) {
+    response = unconfirmed_commands_[heartbeat_.sequence()] = *std::exchange(unsent_commands_, {});
+  }
+  response.set_is_member(is_member);
+  std::exchange(respond_, nullptr)(std::move(response));
+}
+
+void WorkerRegistry::handle_heartbeat(v1::HeartbeatRequest request,
+                                      Callback<v1::HeartbeatResponse> respond, bool is_member) {
+  const std::string name = request.worker_name();
+  if (request.slots_size() > kMaxSlotsPerWorker ||
+      (workers_.size() >= kMaxWorkerCount && !workers_.contains(name))) {
+    throw Error(ErrorCode::kInvalidInput, "a cluster has at most " +
+                                              std::to_string(kMaxWorkerCount) + " workers of " +
+                                              std::to_string(kMaxSlotsPerWorker) + " slots each");
+  }
+  WorkerState& worker = workers_[name];
+  const bool is_new = worker.heartbeat_.incarnation() != request.incarnation() ||
+                      worker.heartbeat_.slots_size() != request.slots_size();
+  if (!is_new && request.sequence() < worker.heartbeat_.sequence()) {
+    v1::HeartbeatResponse response;
+    response.set_is_member(is_member);
+    return respond(response);
+  }
+  worker.send_response(is_member);
+  if (is_new) {
+    log_info("worker joined", {{"worker", name}, {"slot_count", request.slots_size()}});
+    worker = {};
+  }
+  worker.store_heartbeat(std::move(request), loop_.get_monotonic_time_ms());
+  for (const v1::WorkerEvent& event : worker.heartbeat_.events()) {
+    if (event.event_number() <= worker.last_event_number_) continue;
+    worker.last_event_number_ = event.event_number();
+    on_event_(name, event);
+  }
+  worker.respond_ = std::move(respond);
+  if (is_new) worker.unsent_commands_.emplace();  // An immediate response confirms the connection.
+}
+
+void WorkerRegistry::send_responses(bool is_member) {
+  const int64_t now_ms = loop_.get_monotonic_time_ms();
+  for (auto& [name, worker] : workers_) {
+    if (worker.unsent_commands_ || worker.get_silence_ms(now_ms) >= kHeartbeatIntervalMs * 3 / 4) {
+      worker.send_response(is_member);
+    }
+  }
+  std::erase_if(workers_, [&](const auto& entry) {
+    return entry.second.get_silence_ms(now_ms) > kWorkerRetentionMs;
+  });
+}
+
+}  // namespace heddle

@@ -1,0 +1,24 @@
+// Chooses the names and addresses of new nodes.
+#pragma once
+
+#include <map>
+
+#include "cluster/node/cluster_config.h"
+
+namespace heddle {
+
+using HostsByRole = std::map<NodeRole, std::vector<std::string>>;
+
+// Returns one node per entry of `assigned_hosts`. Each role that has no entry gets a default from
+// `hosts`: etcd and storage the first three (or one), coordinators the first two, workers all.
+// The nodes of a host listen on all its interfaces, on consecutive ports from `base_port`.
+std::vector<NodeConfig> plan_host_nodes(const std::vector<std::string>& hosts,
+                                        HostsByRole assigned_hosts, uint16_t base_port);
+
+// Returns the nodes to add to `existing` so that it has `counts` nodes per role, on free loopback
+// ports and with one core per worker. Throws kInvalidInput unless only workers are added to a
+// cluster that has nodes.
+std::vector<NodeConfig> plan_local_nodes(const ClusterConfig& existing,
+                                         const std::map<NodeRole, size_t>& counts);
+
+}  // namespace heddle

@@ -1,0 +1,22 @@
+// Who holds which certificate. etcd trusts an authority of its own, which issues certificates only
+// to its members and to coordinators, so no other role can connect to it.
+#pragma once
+
+#include "cluster/node/certificate_authority.h"
+#include "cluster/node/cluster_config.h"
+
+namespace heddle {
+
+inline constexpr char kClientCertificateName[] = "client";
+
+CertificateAuthority get_cluster_authority(const ClusterConfig& config);
+CertificateAuthority get_etcd_authority(const ClusterConfig& config);
+
+// Issues the certificates of the client and of every node, except those that exist.
+void issue_missing_certificates(const ClusterConfig& config);
+
+// Writes `directory`/client and `directory`/hosts/HOST. Each gets the cluster file and only the
+// keys that its holder needs.
+void export_bundles(const ClusterConfig& config, const std::filesystem::path& directory);
+
+}  // namespace heddle

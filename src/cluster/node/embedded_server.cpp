@@ -1,0 +1,185 @@
+#include "cluster/node/embedded_server.h"
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <set>
+#include <thread>
+
+#include "base/log.h"
+#include "base/system_event_loop.h"
+#include "cluster/client/client.h"
+#include "cluster/coordinator/coordinator.h"
+#include "cluster/node/pid_file.h"
+#include "cluster/node/session_socket.h"
+#include "cluster/worker/system_environment.h"
+#include "cluster/worker/worker.h"
+#include "rpc/grpc_server.h"
+#include "rpc/in_process_transport.h"
+#include "storage/ledger/storage_node.h"
+#include "storage/metadata/metadata_file.h"
+
+namespace heddle {
+namespace {
+
+constexpr int64_t kIdleCheckIntervalMs = 100;
+
+using Session = std::shared_ptr<FileDescriptor>;
+
+Session accept_session(int listener) {
+  return std::make_shared<FileDescriptor>(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
+}
+
+template <typename Options>
+Options add_embedded_peers(Options options) {
+  options.coordinator_names = {kEmbeddedCoordinatorName};
+  options.storage_node_names = {kEmbeddedStorageName};
+  return options;
+}
+
+// The working directory is the server directory.
+class EmbeddedServer {
+ public:
+  EmbeddedServer(const std::filesystem::path& data_directory, int listener)
+      : listener_(listener),
+        database_(open_metadata_file(loop_, data_directory / kMetadataFileName)),
+        storage_(loop_, transport_,
+                 make_rocksdb_disk(data_directory / "storage", /*is_only_copy=*/true),
+                 {kEmbeddedStorageName, {kEmbeddedStorageName}}) {}
+
+  // Returns the last session to end, whose client waits for this process to exit.
+  Session serve_sessions(const Session& first_session,
+                         const std::filesystem::path& worker_directory, uint32_t slot_count) {
+    stop_interrupted_runs();
+    const Worker worker(
+        loop_, transport_, make_system_environment(worker_directory),
+        add_embedded_peers(WorkerOptions{.node_name = "worker-0", .slot_count = slot_count}));
+    open_session(first_session);
+    loop_.run_until([&] { return is_exiting_; });
+    unlink(kSessionSocketName);
+    return last_session_;
+  }
+
+  // Ends the blocking calls on sockets, for which the loop's destructor waits.
+  ~EmbeddedServer() {
+    shutdown(listener_, SHUT_RD);
+    for (const Session& session : sessions_) shutdown(session->get(), SHUT_RD);
+  }
+
+ private:
+  // A run that is active at the start lost its server to a kill or a power loss.
+  void stop_interrupted_runs() {
+    const auto runs = await_result<std::vector<RunInfo>>(
+        loop_, [&](auto on_runs) { client_.list_runs(on_runs); });
+    for (const RunInfo& run : runs) {
+      if (!run.is_sealed()) stop_run(run.run_id);
+    }
+  }
+
+  void stop_run(const std::string& run_id) {
+    ++stopping_run_count_;
+    const auto finish_stop = [this, run_id](const auto& result) {
+      if (!result.is_ok()) {
+        log_error("cannot stop run", {{"run", run_id}, {"cause", result.get_error().what()}});
+      }
+      --stopping_run_count_;
+      greet_sessions();
+    };
+    client_.cancel_run(run_id, [this, run_id, finish_stop](const Result<>& cancellation) {
+      if (!cancellation.is_ok()) return finish_stop(cancellation);
+      client_.wait_for_run(run_id, {}, finish_stop);
+    });
+  }
+
+  // New clients wait while abandoned runs stop, so that they see those runs sealed.
+  void greet_sessions() {
+    if (stopping_run_count_ > 0) return;
+    for (const Session& session : std::exchange(waiting_sessions_, {})) {
+      send_session_message(session->get(), kSessionReady);
+    }
+  }
+
+  void open_session(const Session& session) {
+    sessions_.insert(session);
+    waiting_sessions_.push_back(session);
+    greet_sessions();
+    const auto run_id = std::make_shared<std::string>();
+    loop_.run_blocking_task(
+        [session, run_id] {
+          *run_id = receive_session_message(session->get());
+          receive_session_message(session->get());
+        },
+        [this, session, run_id] { close_session(session, *run_id); });
+
+    const auto next_session = std::make_shared<Session>();
+    loop_.run_blocking_task(
+        [listener = listener_, next_session] { *next_session = accept_session(listener); },
+        [this, next_session] { open_session(*next_session); });
+  }
+
+  void close_session(const Session& session, const std::string& attached_run_id) {
+    sessions_.erase(session);
+    if (is_idle()) {
+      is_exiting_ = true;
+      last_session_ = session;
+      return;
+    }
+    if (!attached_run_id.empty()) stop_run(attached_run_id);
+    send_session_message(session->get(), kSessionClosed);
+    if (!std::exchange(is_idle_check_scheduled_, true)) exit_when_idle();
+  }
+
+  // Without its data directory, the server can be neither reached nor useful.
+  bool is_idle() const {
+    return sessions_.empty() && (coordinator_.get_active_run_count() == 0 ||
+                                 !std::filesystem::exists(kSessionSocketName));
+  }
+
+  void exit_when_idle() {
+    is_exiting_ = is_idle();
+    loop_.post_task(kIdleCheckIntervalMs, [this] { exit_when_idle(); });
+  }
+
+  int listener_;
+  SystemEventLoop loop_;
+  InProcessTransport transport_{loop_};
+  MetadataDatabase database_;
+  MemoryMetadataStore metadata_{loop_, database_};
+  StorageNode storage_;
+  Coordinator coordinator_{
+      loop_, transport_, metadata_,
+      add_embedded_peers(CoordinatorOptions{.node_name = kEmbeddedCoordinatorName,
+                                            .retention = {.max_age_ms = 0}})};
+  Client client_{loop_, transport_, add_embedded_peers(ClientOptions())};
+  GrpcServer server_{loop_, transport_.get_handlers(), std::string("unix:") + kRpcSocketName,
+                     std::nullopt};
+
+  std::set<Session> sessions_;
+  std::vector<Session> waiting_sessions_;
+  Session last_session_;
+  size_t stopping_run_count_ = 0;
+  bool is_idle_check_scheduled_ = false;
+  bool is_exiting_ = false;
+};
+
+}  // namespace
+
+void run_embedded_server(const std::filesystem::path& data_directory, uint32_t slot_count,
+                         int listener) {
+  set_log_level(LogLevel::kWarning);
+  const Session first_session = accept_session(listener);
+  try {
+    std::filesystem::current_path(data_directory / kServerDirectoryName);
+    const FileDescriptor lock = wait_for_pid_file("pid");
+    const Session last_session =
+        EmbeddedServer(data_directory, listener)
+            .serve_sessions(first_session, data_directory / "worker", slot_count);
+    _exit(EXIT_SUCCESS);
+  } catch (const std::exception& error) {
+    log_error("embedded server failed", {{"cause", error.what()}});
+    send_session_message(first_session->get(), error.what());
+    _exit(EXIT_FAILURE);
+  }
+}
+
+}  // namespace heddle

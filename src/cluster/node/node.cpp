@@ -1,0 +1,122 @@
+#include "cluster/node/node.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include "base/log.h"
+#include "base/subprocess.h"
+#include "base/system_event_loop.h"
+#include "cluster/coordinator/coordinator.h"
+#include "cluster/node/credentials.h"
+#include "cluster/node/etcd_health.h"
+#include "cluster/node/etcd_member.h"
+#include "cluster/node/metrics_server.h"
+#include "cluster/node/pid_file.h"
+#include "cluster/worker/system_environment.h"
+#include "cluster/worker/worker.h"
+#include "execution/executor/factory.h"
+#include "rpc/grpc_server.h"
+#include "rpc/grpc_transport.h"
+#include "storage/ledger/storage_node.h"
+#include "storage/metadata/etcd_metadata_store.h"
+
+namespace heddle {
+namespace {
+
+// The usual soft limit of 1,024 is too low for one connection per worker.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+class NodeProcess {
+ public:
+  NodeProcess(const ClusterConfig& config, const NodeConfig& node)
+      : config_(config),
+        node_(node),
+        identity_(get_cluster_authority(config).load_identity(node.name)),
+        transport_(loop_, config.get_addresses({NodeRole::kStorage, NodeRole::kCoordinator}),
+                   identity_) {
+    if (!node.metrics_listen_address.empty()) start_metrics_server(config, node);
+    if (!node.listen_address.empty()) {
+      server_.emplace(loop_, transport_.get_handlers(), node.listen_address, identity_);
+    }
+  }
+
+  void run_storage_node() {
+    const std::vector<std::string> names = config_.list_node_names(NodeRole::kStorage);
+    const auto disk = make_rocksdb_disk(node_.directory / "data", names.size() == 1);
+    const StorageNode storage(loop_, transport_, disk, {node_.name, names});
+    run_loop();
+  }
+
+  void run_coordinator() {
+    EtcdMetadataStore metadata(loop_, config_.get_addresses({NodeRole::kEtcd}),
+                               get_etcd_authority(config_).load_identity(node_.name));
+    auto options = make_options<CoordinatorOptions>();
+    options.worker_names = config_.list_node_names(NodeRole::kWorker);
+    options.retention = {config_.retention_age_ms, config_.retention_disk_bytes};
+    const Coordinator coordinator(loop_, transport_, metadata, options);
+    serve_etcd_status(loop_, transport_, config_, node_.name);
+    run_loop();
+  }
+
+  void run_worker() {
+    check_machine_support();
+    transport_.connect_to_nodes();  // Otherwise the first run waits for all workers' handshakes.
+    auto options = make_options<WorkerOptions>();
+    options.slot_count = node_.job_count != 0 ? node_.job_count : get_default_job_count();
+    const auto environment =
+        make_system_environment(node_.directory / "data", node_.shared_cache_directory);
+    cache_loaded_libraries(environment->get_artifact_store());
+    const Worker worker(loop_, transport_, environment, options);
+    run_loop();
+  }
+
+ private:
+  template <typename Options>
+  Options make_options() const {
+    return {.node_name = node_.name,
+            .coordinator_names = config_.list_node_names(NodeRole::kCoordinator),
+            .storage_node_names = config_.list_node_names(NodeRole::kStorage)};
+  }
+
+  void run_loop() {
+    log_info("node started", {{"node", node_.name}, {"listen", node_.listen_address}});
+    loop_.run_until([] { return false; });
+  }
+
+  const ClusterConfig& config_;
+  const NodeConfig& node_;
+  TlsIdentity identity_;
+  SystemEventLoop loop_;
+  GrpcTransport transport_;
+  std::optional<GrpcServer> server_;
+};
+
+}  // namespace
+
+void run_node(const ClusterConfig& config, const NodeConfig& node) {
+  create_private_directory(node.directory / "data");
+  const std::optional<FileDescriptor> lock = lock_pid_file(node.directory / "pid");
+  if (!lock) {
+    throw Error(ErrorCode::kInvalidInput,
+                "a node is already running in " + node.directory.string() + "; stop it first");
+  }
+  raise_descriptor_limit();
+  switch (node.role) {
+    case NodeRole::kStorage:
+      return NodeProcess(config, node).run_storage_node();
+    case NodeRole::kCoordinator:
+      return NodeProcess(config, node).run_coordinator();
+    case NodeRole::kWorker:
+      return NodeProcess(config, node).run_worker();
+    case NodeRole::kEtcd:
+      fcntl(lock->get(), F_SETFD, 0);  // etcd inherits the lock.
+      execute_program(make_etcd_command(config, node));
+  }
+}
+
+}  // namespace heddle

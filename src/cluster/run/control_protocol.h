@@ -1,0 +1,61 @@
+// The coordinator's RPCs, and conversions for the fields of their messages.
+#pragma once
+
+#include "proto/control.pb.h"
+#include "rpc/transport.h"
+#include "search/schedule/key_range.h"
+
+namespace heddle {
+
+inline constexpr uint32_t kControlProtocolVersion = 1;
+
+// The longest time for which a coordinator holds a heartbeat.
+inline constexpr int64_t kHeartbeatIntervalMs = 1'000;
+inline constexpr uint32_t kMaxSplitPieceCount = 1'024;
+// A lease ends after this many blocked schedules, so that a faulty worker is detected early.
+inline constexpr uint64_t kMaxBlockedPerLease = 8;
+// Estimated durations of ranges saturate here, so that their sums cannot overflow.
+inline constexpr int64_t kMaxRangeDurationMs = 1'000'000'000'000;
+
+inline constexpr Method<v1::HeartbeatRequest, v1::HeartbeatResponse> kHeartbeatMethod{
+    "/heddle.v1.Coordinator/Heartbeat", kWorkerRole};
+inline constexpr Method<v1::SubmitRunRequest, v1::ControlAcknowledgement> kSubmitRunMethod{
+    "/heddle.v1.Coordinator/SubmitRun", kClientRole};
+inline constexpr Method<v1::GetRunRequest, v1::GetRunResponse> kGetRunMethod{
+    "/heddle.v1.Coordinator/GetRun", kClientRole};
+inline constexpr Method<v1::ChangeRunRequest, v1::ControlAcknowledgement> kCancelRunMethod{
+    "/heddle.v1.Coordinator/CancelRun", kClientRole};
+inline constexpr Method<v1::ChangeRunRequest, v1::ControlAcknowledgement> kResumeRunMethod{
+    "/heddle.v1.Coordinator/ResumeRun", kClientRole};
+inline constexpr Method<v1::ChangeRunRequest, v1::ControlAcknowledgement> kRemoveRunMethod{
+    "/heddle.v1.Coordinator/RemoveRun", kClientRole};
+inline constexpr Method<v1::ListRunsRequest, v1::ListRunsResponse> kListRunsMethod{
+    "/heddle.v1.Coordinator/ListRuns", kClientRole};
+inline constexpr Method<v1::ClusterQuery, v1::GetNodesResponse> kGetNodesMethod{
+    "/heddle.v1.Coordinator/GetNodes", kClientRole};
+inline constexpr Method<v1::DrainWorkerRequest, v1::ControlAcknowledgement> kDrainWorkerMethod{
+    "/heddle.v1.Coordinator/DrainWorker", kClientRole};
+
+inline v1::EncodedRange encode_range(const KeyRange& range) {
+  v1::EncodedRange message;
+  message.set_begin(encode_key(range.begin));
+  message.set_end(encode_key(range.end));
+  return message;
+}
+
+// Throws kCorruptData.
+inline KeyRange decode_range(const v1::EncodedRange& message) {
+  return {decode_key(message.begin()), decode_key(message.end())};
+}
+
+inline bool is_same_program(const v1::ProgramReference& left, const v1::ProgramReference& right) {
+  return left.program_index() == right.program_index() && left.generation() == right.generation() &&
+         left.run_id() == right.run_id();
+}
+
+inline Error make_expired_upload_error() {
+  return {ErrorCode::kUnavailable,
+          "the uploaded files expired before the submission; submit again"};
+}
+
+}  // namespace heddle

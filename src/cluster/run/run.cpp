@@ -1,0 +1,106 @@
+#include "cluster/run/run.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "base/text.h"
+#include "cluster/run/cluster_status.h"
+#include "search/schedule/binary_codec.h"
+
+namespace heddle {
+namespace {
+
+constexpr uint32_t kRunFormatVersion = 1;
+constexpr size_t kMaxEncodedRunBytes = 1'000'000;  // etcd refuses requests over 1.5 MiB.
+constexpr int64_t kMaxDeadlineMs = int64_t{3'650} * 24 * 3'600'000;
+
+void require_in_range(std::string_view name, int64_t value, int64_t minimum, int64_t maximum) {
+  if (value >= minimum && value <= maximum) return;
+  throw Error(ErrorCode::kInvalidInput,
+              fmt::format("{} is {}; it must be from {} to {}", name, value, minimum, maximum));
+}
+
+}  // namespace
+
+std::string_view get_status_name(RunStatus status) {
+  constexpr std::array kNames{"running", "complete", "incomplete"};
+  return kNames.at(static_cast<size_t>(status));
+}
+
+std::string_view get_health_name(WorkerHealth health) {
+  constexpr std::array kNames{"healthy", "faulty", "draining", "drained", "unreachable"};
+  return kNames.at(static_cast<size_t>(health));
+}
+
+bool is_run_id(std::string_view text) {
+  return !text.empty() && text.size() <= 64 &&
+         text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string_view::npos;
+}
+
+void validate_run(const RunInfo& run) {
+  if (!is_run_id(run.run_id)) {
+    throw Error(ErrorCode::kInvalidInput, quote_text(run.run_id) + " is not a run ID");
+  }
+  require_in_range("the number of programs", std::ssize(run.programs), 1, kMaxProgramsPerRun);
+  require_in_range("the priority", run.options.priority, 1, kMaxRunPriority);
+  require_in_range("the deadline in ms", run.options.deadline_ms.value_or(1), 1, kMaxDeadlineMs);
+  if (const auto& sample = run.options.sample) {
+    require_in_range("the sample count", sample->sample_count, 1, UINT32_MAX);
+    require_in_range("the sample depth", sample->depth, 1, kMaxRunBound);
+  }
+  std::set<std::string_view> names;
+  for (const ProgramSpec& program : run.programs) {
+    require_in_range("the bound", program.limits.bound, 0, kMaxRunBound);
+    if (!names.insert(program.name).second) {
+      throw Error(ErrorCode::kInvalidInput,
+                  fmt::format("two programs are named {}; rename one", quote_text(program.name)));
+    }
+  }
+  require_in_range("the size of the run's description in bytes", std::ssize(encode_run(run)), 1,
+                   kMaxEncodedRunBytes);
+}
+
+uint32_t find_program_index(const RunInfo& run, const std::string& name) {
+  constexpr uint32_t kMaxListedNames = 20;
+  if (name.empty() && run.programs.size() == 1) return 0;
+  std::string names;
+  for (uint32_t index = 0; index < run.programs.size(); ++index) {
+    if (run.programs[index].name == name) return index;
+    if (index < kMaxListedNames)
+      names += (index == 0 ? "" : ", ") + quote_text(run.programs[index].name);
+    if (index == kMaxListedNames) names += ", ...";
+  }
+  const std::string cause = name.empty() ? "several programs" : "no program " + quote_text(name);
+  throw Error(ErrorCode::kInvalidInput, fmt::format("run {} has {}; pass --program with one of {}",
+                                                    run.run_id, cause, names));
+}
+
+std::vector<TreeLimits> list_tree_limits(const RunInfo& run) {
+  std::vector<TreeLimits> limits;
+  for (const ProgramSpec& program : run.programs) limits.push_back(program.limits);
+  return limits;
+}
+
+Error make_catch_up_error() {
+  return {ErrorCode::kUnavailable,
+          "no majority of the storage nodes has caught up; start those that are down"};
+}
+
+std::string encode_run(const RunInfo& run) { return encode_fields(kRunFormatVersion, run); }
+
+RunInfo decode_run(std::string_view bytes) {
+  BinaryReader reader(bytes);
+  if (const uint64_t version = reader.read_varint(); version != kRunFormatVersion) {
+    throw Error(ErrorCode::kCorruptData,
+                fmt::format("a run has format version {}, but this build reads version {}; use the "
+                            "Heddle version that submitted it",
+                            version, kRunFormatVersion));
+  }
+  auto run = decode_fields<RunInfo>(reader.get_remainder());
+  require_valid(run.phase <= RunPhase::kDeleting && run.stop_reason <= StopReason::kFailFast,
+                "a run's phase or stop reason is unknown");
+  return run;
+}
+
+}  // namespace heddle

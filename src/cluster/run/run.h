@@ -1,0 +1,143 @@
+// A run as the metadata store holds it: what was submitted, and its lifecycle state.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "search/schedule/settings.h"
+#include "search/schedule/tree.h"
+
+namespace heddle {
+
+inline constexpr size_t kMaxProgramsPerRun = 2'000;
+inline constexpr uint32_t kMaxRunBound = 1'000;
+inline constexpr uint32_t kMaxRunPriority = 1'000;
+
+// The parameters of a PCT search.
+struct SampleSpec {
+  uint32_t sample_count = 10'000;  // Per program.
+  uint32_t depth = 5;
+  uint64_t first_seed = 0;  // Of sample 0. sample_seed.h converts it from and to --seed.
+
+  bool operator==(const SampleSpec&) const = default;
+  void visit_fields(auto& visit) { visit(sample_count, depth, first_seed); }
+};
+
+struct ProgramSpec {
+  std::string name;
+  TreeLimits limits;
+  std::string manifest_id;  // The program's identity, and the artifact ID of its manifest.
+  // Copied from the manifest, for reports.
+  ScheduleSettings settings;
+  std::vector<std::string> uninstrumented_functions;
+
+  bool operator==(const ProgramSpec&) const = default;
+  void visit_fields(auto& visit) {
+    visit(name, limits, manifest_id, settings.max_step_accesses, settings.max_steps,
+          settings.step_cpu_limit_ms, settings.memory_limit_mib, settings.max_output_bytes,
+          settings.max_spurious_events, settings.race_check, uninstrumented_functions);
+  }
+};
+
+struct RunOptions {
+  std::string label;                   // For listings, such as the suite's file name.
+  std::optional<int64_t> deadline_ms;  // From the submission or the last resume.
+  uint32_t priority = 1;               // Runs share the workers in proportion to their priorities.
+  uint32_t max_slots = 0;              // The limit of --jobs on worker cores; 0 for none.
+  bool fail_fast = false;
+  bool use_replay_executor = false;
+  std::optional<SampleSpec> sample;  // If set, the run samples schedules and covers nothing.
+
+  bool operator==(const RunOptions&) const = default;
+  void visit_fields(auto& visit) {
+    visit(label, deadline_ms, priority, max_slots, fail_fast, use_replay_executor, sample);
+  }
+};
+
+// The values of these enumerations are stored.
+enum class RunPhase : uint8_t {
+  kExploring = 0,
+  kStopping = 1,  // Workers flush their results, then the run is sealed.
+  kSealed = 2,
+  kDeleting = 3,
+};
+enum class StopReason : uint8_t { kNone = 0, kDeadline = 1, kCancelled = 2, kFailFast = 3 };
+
+enum class RunStatus { kRunning, kComplete, kIncomplete };
+
+struct ThroughputSample {
+  int64_t unix_time_ms = 0;
+  uint64_t schedule_count = 0;  // Cumulative.
+
+  void visit_fields(auto& visit) { visit(unix_time_ms, schedule_count); }
+};
+
+// The totals of the last sealed generation.
+struct RunSeal {
+  std::string result_id;  // The artifact that holds the RunResult.
+  int64_t finish_unix_time_ms = 0;
+  bool is_complete = false;
+  uint64_t schedule_count = 0;  // Explored or sampled.
+  uint64_t bug_count = 0;
+  uint64_t divergence_count = 0;
+  uint64_t chunk_count = 0;
+
+  void visit_fields(auto& visit) {
+    visit(result_id, finish_unix_time_ms, is_complete, schedule_count, bug_count, divergence_count,
+          chunk_count);
+  }
+};
+
+struct RunInfo {
+  std::string run_id;
+  RunOptions options;
+  std::vector<ProgramSpec> programs;
+
+  RunPhase phase = RunPhase::kExploring;
+  StopReason stop_reason = StopReason::kNone;
+  uint32_t generation = 1;  // A resume or a late conflicting record starts the next one.
+  uint64_t request_id = 0;  // Of the submission or resume that started this generation.
+  int64_t submit_unix_time_ms = 0;
+  int64_t start_unix_time_ms = 0;  // Of the submission or the last resume.
+  RunSeal seal;                    // If is_sealed(). While stopping, result_id is the status.
+  std::vector<ThroughputSample> throughput;
+
+  bool is_sealed() const { return phase >= RunPhase::kSealed; }
+  RunStatus get_status() const {
+    if (!is_sealed()) return RunStatus::kRunning;
+    return seal.is_complete ? RunStatus::kComplete : RunStatus::kIncomplete;
+  }
+  void visit_fields(auto& visit) {
+    visit(run_id, options, programs, phase, stop_reason, generation, request_id,
+          submit_unix_time_ms, start_unix_time_ms, seal, throughput);
+  }
+};
+
+// Returns "running", "complete" or "incomplete".
+std::string_view get_status_name(RunStatus status);
+
+// Whether `text` has 1 to 64 characters, all lowercase letters, digits or hyphens.
+bool is_run_id(std::string_view text);
+
+// Throws kInvalidInput if `run` is malformed or exceeds a limit.
+void validate_run(const RunInfo& run);
+
+// Returns the index of the program `name`; an empty `name` selects the only program. Throws
+// kInvalidInput with the valid names.
+uint32_t find_program_index(const RunInfo& run, const std::string& name);
+
+// The limits of each program, for RunVerifier.
+std::vector<TreeLimits> list_tree_limits(const RunInfo& run);
+
+// The error for an answer that depends on the absence of chunks, without a caught-up majority.
+Error make_catch_up_error();
+
+// The versioned binary form. decode_run throws kCorruptData.
+std::string encode_run(const RunInfo& run);
+RunInfo decode_run(std::string_view bytes);
+
+}  // namespace heddle

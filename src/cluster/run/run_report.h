@@ -1,0 +1,51 @@
+// Everything that `status`, `report` and the dashboard show about a run.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/run/run.h"
+#include "storage/verifier/program_result.h"
+
+namespace heddle {
+
+// Estimates for a program of a running run. None of this is verified.
+struct ProgramProgress {
+  uint32_t slot_count = 0;                           // The worker cores that execute it now.
+  std::optional<uint64_t> estimated_schedule_count;  // In total; saturates at 10^18.
+  std::optional<int64_t> remaining_core_ms;          // Saturates at 10^18.
+  // Whether it will miss the deadline, or take over kDefaultFinishHorizonMs if there is none.
+  bool is_oversized = false;
+  std::optional<TreeLimits> fitting_limits;  // If oversized, the largest tree that would fit.
+
+  void visit_fields(auto& visit) {
+    visit(slot_count, estimated_schedule_count, remaining_core_ms, is_oversized, fitting_limits);
+  }
+};
+
+inline constexpr int64_t kDefaultFinishHorizonMs = 24 * 3'600'000;
+
+struct RunProgress {
+  std::vector<ProgramProgress> programs;
+  uint32_t cluster_slot_count = 0;  // The usable worker cores. If 0, the run waits for a worker.
+  uint64_t schedules_per_second = 0;
+  std::optional<int64_t> remaining_ms;  // The estimated wall time to the finish.
+
+  void visit_fields(auto& visit) {
+    visit(programs, cluster_slot_count, schedules_per_second, remaining_ms);
+  }
+};
+
+// run.programs, result.programs and progress.programs have equal sizes.
+struct RunReport {
+  RunInfo run;
+  RunResult result;
+  RunProgress progress;  // Has default values once the run is sealed.
+
+  RunStatus get_program_status(size_t program_index) const {
+    if (result.programs[program_index].is_complete) return RunStatus::kComplete;
+    return run.is_sealed() ? RunStatus::kIncomplete : RunStatus::kRunning;
+  }
+};
+
+}  // namespace heddle

@@ -1,0 +1,54 @@
+// The programs' files on a worker's disk, named by content hash and evicted least recently used
+// first. A worker downloads one file at a time, which bounds the load on storage when a thousand
+// workers start together.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/task_scope.h"
+#include "cluster/worker/worker_environment.h"
+#include "storage/ledger/ledger_client.h"
+
+namespace heddle {
+
+// The program's files stay in the cache while a copy of this pointer exists.
+using PinnedManifest = std::shared_ptr<const Manifest>;
+
+class ArtifactCache {
+ public:
+  ArtifactCache(LedgerClient& ledger, std::shared_ptr<WorkerEnvironment> environment,
+                uint64_t max_size_bytes);
+
+  // Fails with kUnavailable only if storage is unreachable; a local failure is kInternal.
+  void fetch_program(const std::string& manifest_id, Callback<PinnedManifest> on_manifest);
+
+  // Makes the next fetches check the files on disk again.
+  void invalidate_files() { use_times_ms_.clear(); }
+
+ private:
+  struct Request {
+    std::string manifest_id;
+    Callback<PinnedManifest> on_manifest;
+    PinnedManifest manifest;
+    std::vector<std::string> missing_hashes;
+  };
+
+  // These work on the first request.
+  void fetch_manifest();
+  void fetch_files(const PinnedManifest& manifest);
+  void fetch_next_file();
+  void download_file(const std::string& hash);
+  void store_file(const std::string& hash, std::string bytes);
+  void finish_request(Result<PinnedManifest> result);
+
+  LedgerClient& ledger_;
+  std::shared_ptr<WorkerEnvironment> environment_;
+  uint64_t max_size_bytes_;
+  std::deque<Request> requests_;
+  std::map<std::string, std::weak_ptr<const Manifest>> pinned_manifests_;
+  std::map<std::string, int64_t> use_times_ms_;  // Of the files that are verified to be intact.
+  TaskScope scope_;
+};
+
+}  // namespace heddle

@@ -1,0 +1,175 @@
+#include "cluster/worker/execution_slot.h"
+
+#include "search/explorer/estimator.h"
+
+namespace heddle {
+namespace {
+
+// The cause of a failed preparation, such as a full disk, may be temporary.
+constexpr int64_t kPreparationRetryDelayMs = 2'000;
+// A slot that gets no range this soon starts its executor anyway, so that all executors of a new
+// program start in parallel with the first. A tiny program is finished before that.
+constexpr int64_t kWarmUpDelayMs = 30;
+
+}  // namespace
+
+ExecutionSlot::~ExecutionSlot() { cancel_executor(); }
+
+// The range ends first, so that the cancellation is not recorded as a blocked schedule.
+void ExecutionSlot::cancel_executor() {
+  if (range_) range_->truncate_range({});
+  if (session_ && session_->executor) session_->executor->cancel_execution();
+}
+
+void ExecutionSlot::assign_program(const v1::AssignCommand& assignment) {
+  if (is_same_program(assignment.program(), assignment_.program())) return;
+  assignment_ = assignment;
+  is_session_stale_ = true;
+  is_warm_ = is_warm_up_due_ = false;
+  estimate_budget_ms_ = 0;
+  cancel_executor();
+  start_next_step();
+}
+
+std::shared_ptr<RangeExecution> ExecutionSlot::start_range(const v1::LeaseReport& lease) {
+  if (!is_prepared() || range_ || !is_same_program(lease.program(), assignment_.program())) {
+    return nullptr;
+  }
+  range_ = std::make_shared<RangeExecution>(assignment_, lease, context_.options);
+  lease_id_ = lease.lease_id();
+  is_warm_ = true;
+  start_next_step();
+  return range_;
+}
+
+void ExecutionSlot::request_estimate(int64_t time_budget_ms) {
+  if (!is_prepared() || !session_->executor) return;
+  estimate_budget_ms_ = time_budget_ms;
+  start_next_step();
+}
+
+v1::SlotReport ExecutionSlot::build_report() const {
+  v1::SlotReport report;
+  if (assignment_.has_program()) *report.mutable_program() = assignment_.program();
+  report.set_is_idle(is_prepared() && !range_);
+  report.set_is_warm(is_warm_);
+  report.set_is_seeking(range_ && range_->is_seeking());
+  return report;
+}
+
+void ExecutionSlot::start_next_step() {
+  if (is_step_running_) return;
+  if (session_ && is_session_stale_ && !range_ && estimate_budget_ms_ == 0) release_session();
+  is_step_running_ = true;
+  if (estimate_budget_ms_ > 0) {
+    run_estimate();
+  } else if (range_ && (!context_.spool.is_full() || range_->is_finished())) {
+    run_slice();
+  } else if (!session_ && assignment_.has_program()) {
+    prepare_session();
+  } else if (std::exchange(is_warm_up_due_, false) && is_prepared() && !is_warm_) {
+    warm_up_executor();
+  } else {
+    is_step_running_ = false;
+  }
+}
+
+void ExecutionSlot::finish_step() {
+  is_step_running_ = false;
+  start_next_step();
+}
+
+// The next program does not wait for this. Slots that leave a shared cache together take turns to
+// free its memory, for up to 200 ms.
+void ExecutionSlot::release_session() {
+  scope_.run_blocking_task([session = std::move(session_)] { session->executor.reset(); },
+                           [pinned_manifest = std::move(manifest_)](const Result<>&) {});
+}
+
+void ExecutionSlot::prepare_session() {
+  is_session_stale_ = false;
+  const auto on_manifest = [this](Result<PinnedManifest> manifest) {
+    if (is_session_stale_) return finish_step();
+    if (manifest.is_ok()) {
+      manifest_ = manifest.get_value();
+    } else if (manifest.get_error().get_code() == ErrorCode::kUnavailable) {
+      assignment_.Clear();
+      context_.observer.handle_preparation(manifest.get_error());
+      return finish_step();
+    }
+    const auto session = std::make_shared<ExecutorSession>(ExecutorSession{context_.environment});
+    scope_.run_blocking_task(
+        [session, manifest, use_replay = assignment_.use_replay_executor()]() mutable {
+          session->executor =
+              session->environment->create_executor(*manifest.get_value(), use_replay);
+        },
+        [this, session](const Result<>& created) {
+          if (created.is_ok()) {
+            scope_.post_task(kWarmUpDelayMs, [this, session] {
+              is_warm_up_due_ |= session_ == session;
+              start_next_step();
+            });
+          } else {
+            session->creation_error = created.get_error().what();
+            context_.artifacts.invalidate_files();
+            scope_.post_task(kPreparationRetryDelayMs, [this, session] {
+              is_session_stale_ |= session_ == session;
+              start_next_step();
+            });
+          }
+          session_ = session;
+          context_.observer.handle_preparation(std::monostate{});
+          finish_step();
+        });
+  };
+  context_.artifacts.fetch_program(assignment_.manifest_id(), on_manifest);
+}
+
+// An error is ignored: if it persists, the first range reports it as a blocked schedule.
+void ExecutionSlot::warm_up_executor() {
+  scope_.run_blocking_task([session = session_] { session->warm_up_executor(); },
+                           [this](const Result<>&) {
+                             if (!is_session_stale_ && !std::exchange(is_warm_, true)) {
+                               context_.observer.handle_preparation(std::monostate{});
+                             }
+                             finish_step();
+                           });
+}
+
+void ExecutionSlot::run_estimate() {
+  TreeLimits limits{assignment_.bound()};
+  if (assignment_.has_max_switches()) limits.max_switches = assignment_.max_switches();
+  const EstimateOptions options{
+      std::exchange(estimate_budget_ms_, 0), context_.loop.generate_random_number(),
+      [environment = context_.environment] { return environment->get_monotonic_time_us(); }};
+  scope_.run_blocking_task<TreeEstimate>(
+      [session = session_, limits, options] {
+        return estimate_tree(*session->executor, limits, options);
+      },
+      [this](Result<TreeEstimate> result) {
+        if (result.is_ok() && !is_session_stale_) {
+          const TreeEstimate& estimate = result.get_value();
+          v1::EstimateReport report;
+          *report.mutable_program() = assignment_.program();
+          for (const std::vector<double>& counts : estimate.counts) {
+            report.add_levels()->mutable_counts()->Add(counts.begin(), counts.end());
+          }
+          report.set_core_seconds_per_schedule(estimate.core_seconds_per_schedule);
+          report.set_is_lower_bound(estimate.is_lower_bound);
+          context_.observer.handle_estimate(std::move(report));
+        }
+        finish_step();
+      });
+}
+
+void ExecutionSlot::run_slice() {
+  scope_.run_blocking_task<SliceResult>(
+      [session = session_, range = range_] { return range->run_slice(*session); },
+      [this](Result<SliceResult> slice) {
+        if (!slice.is_ok() || slice.get_value().is_finished) range_.reset();
+        context_.observer.handle_slice(lease_id_, std::move(slice));
+        finish_step();
+      });
+}
+
+}  // namespace heddle

@@ -1,0 +1,71 @@
+// One worker core. It keeps the executor of its assigned program across ranges and passes, and
+// runs one asynchronous step at a time: prepare, warm up, estimate, or a slice.
+#pragma once
+
+#include "cluster/worker/artifact_cache.h"
+#include "cluster/worker/range_execution.h"
+#include "cluster/worker/spool.h"
+
+namespace heddle {
+
+class SlotObserver {
+ public:
+  virtual ~SlotObserver() = default;
+
+  // Called after the download, and again after a warm-up.
+  // If `prepared` is an error, storage is unreachable and the slot has dropped its assignment.
+  virtual void handle_preparation(const Result<>& prepared) = 0;
+  // If `slice` is an error, the slot has dropped the range.
+  virtual void handle_slice(uint64_t lease_id, Result<SliceResult> slice) = 0;
+  virtual void handle_estimate(v1::EstimateReport estimate) = 0;
+};
+
+struct SlotContext {
+  EventLoop& loop;
+  const WorkerOptions& options;
+  std::shared_ptr<WorkerEnvironment> environment;
+  ArtifactCache& artifacts;
+  const Spool& spool;
+  SlotObserver& observer;
+};
+
+class ExecutionSlot {
+ public:
+  explicit ExecutionSlot(const SlotContext& context) : context_(context), scope_(context.loop) {}
+  ~ExecutionSlot();
+
+  void assign_program(const v1::AssignCommand& assignment);
+  // Returns null if the slot cannot take `lease`.
+  std::shared_ptr<RangeExecution> start_range(const v1::LeaseReport& lease);
+  void request_estimate(int64_t time_budget_ms);
+
+  // Starts the next step unless one is running. Call it when the spool has shrunk.
+  void start_next_step();
+
+  v1::SlotReport build_report() const;
+
+ private:
+  bool is_prepared() const { return session_ && !is_session_stale_; }
+  void finish_step();
+  void cancel_executor();
+  void release_session();
+  void prepare_session();
+  void warm_up_executor();
+  void run_estimate();
+  void run_slice();
+
+  SlotContext context_;
+  v1::AssignCommand assignment_;
+  PinnedManifest manifest_;
+  std::shared_ptr<ExecutorSession> session_;
+  bool is_session_stale_ = false;  // It, or the one being prepared, is of an earlier assignment.
+  bool is_warm_ = false;
+  bool is_warm_up_due_ = false;
+  bool is_step_running_ = false;
+  std::shared_ptr<RangeExecution> range_;
+  uint64_t lease_id_ = 0;
+  int64_t estimate_budget_ms_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace heddle

@@ -1,0 +1,262 @@
+#include "cluster/worker/range_execution.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/log.h"
+#include "base/task_scope.h"
+#include "search/explorer/sample_walk.h"
+#include "search/explorer/tree_walk.h"
+
+namespace heddle {
+namespace {
+
+// Coordinators learn of a grown estimate between slices, but each slice costs two thread switches.
+// So a slice lasts a quarter of the range's time so far, within these limits.
+constexpr int64_t kMinSliceTimeUs = 5'000;
+constexpr int64_t kMaxSliceTimeUs = 200'000;
+constexpr uint32_t kCallTimeBudgetMs = 20;
+constexpr double kRateDecayTimeUs = 500'000;
+constexpr uint32_t kMaxAttemptsPerSchedule = 2;
+// Per level of the tree. A smaller piece would cost more in ancestor replays than it saves.
+constexpr double kMinPieceSchedulesPerLevel = 0.75;
+
+std::unique_ptr<RangeWalk> make_walk(const v1::AssignCommand& assignment, const ChunkScope& scope,
+                                     const KeyRange& range) {
+  if (scope.kind == ChunkKind::kSample) {
+    return std::make_unique<SampleWalk>(assignment.sample_seed(), assignment.sample_depth(), range);
+  }
+  return std::make_unique<TreeWalk>(scope.pass, scope.max_switches, range);
+}
+
+ChunkScope make_chunk_scope(const v1::AssignCommand& assignment, uint32_t pass) {
+  ChunkScope scope{assignment.program().run_id(), assignment.program().program_index(), pass};
+  if (assignment.has_max_switches()) scope.max_switches = assignment.max_switches();
+  if (assignment.has_sample_depth()) scope.kind = ChunkKind::kSample;
+  return scope;
+}
+
+}  // namespace
+
+void ExecutorSession::warm_up_executor() {
+  const int64_t start_time_us = environment->get_monotonic_time_us();
+  const uint64_t start_cpu_time_us = get_cpu_time_us();
+  const Prefix root;
+  executor->execute_schedules({&root, 1}, kCallTimeBudgetMs);
+  startup_time_us = environment->get_monotonic_time_us() - start_time_us;
+  warm_up_statistics.busy_time_us = *startup_time_us;
+  warm_up_statistics.cpu_time_us = get_cpu_time_since_us(start_cpu_time_us);
+}
+
+void ExecutorSession::record_batch(size_t schedule_count, int64_t duration_us) {
+  if (!startup_time_us) {
+    startup_time_us = duration_us;
+    return;
+  }
+  const auto time_us = static_cast<double>(std::max<int64_t>(duration_us, 1));
+  const double decay = std::exp(-std::min(time_us / kRateDecayTimeUs, 0.2));
+  recent_time_us = recent_time_us * decay + time_us;
+  recent_schedule_count = recent_schedule_count * decay + static_cast<double>(schedule_count);
+}
+
+double ExecutorSession::get_schedule_time_us() const {
+  return recent_schedule_count == 0 ? 0 : recent_time_us / recent_schedule_count;
+}
+
+uint64_t ExecutorSession::get_cpu_time_us() const {
+  return environment->get_thread_cpu_time_us() +
+         (executor ? static_cast<uint64_t>(executor->get_cpu_seconds() * 1e6) : 0);
+}
+
+uint64_t ExecutorSession::get_cpu_time_since_us(uint64_t start_cpu_time_us) const {
+  return std::max(get_cpu_time_us(), start_cpu_time_us) - start_cpu_time_us;
+}
+
+RangeExecution::RangeExecution(const v1::AssignCommand& assignment, const v1::LeaseReport& lease,
+                               const WorkerOptions& options)
+    : lease_(lease),
+      is_sampling_(assignment.has_sample_depth()),
+      begin_key_(decode_key(lease.range().begin())),
+      walk_(make_walk(assignment, make_chunk_scope(assignment, lease.pass()),
+                      decode_range(lease.range()))),
+      builder_(make_chunk_scope(assignment, lease.pass()), begin_key_),
+      chunk_begin_key_(begin_key_),
+      chunk_interval_ms_(options.min_chunk_interval_ms),
+      max_chunk_interval_ms_(options.max_chunk_interval_ms) {}
+
+SliceResult RangeExecution::run_slice(ExecutorSession& session) {
+  const int64_t start_time_us = session.environment->get_monotonic_time_us();
+  const uint64_t start_cpu_time_us = session.get_cpu_time_us();
+  std::unique_lock lock(mutex_);
+  const uint64_t start_count = lease_.executed_count();
+  int64_t elapsed_us = 0;
+  const int64_t slice_time_us = std::clamp(busy_time_us_ / 4, kMinSliceTimeUs, kMaxSliceTimeUs);
+  while (!walk_->is_finished() && elapsed_us < slice_time_us) {
+    run_batch(session, lock);
+    elapsed_us = session.environment->get_monotonic_time_us() - start_time_us;
+    if (builder_.is_full() || has_new_bug_) break;
+  }
+  busy_time_us_ += elapsed_us;
+  const ChunkStatistics warm_up = std::exchange(session.warm_up_statistics, {});
+  chunk_statistics_.busy_time_us += warm_up.busy_time_us + elapsed_us;
+  chunk_statistics_.cpu_time_us +=
+      warm_up.cpu_time_us + session.get_cpu_time_since_us(start_cpu_time_us);
+
+  const KeyRange remaining = walk_->get_remaining_range();
+  SliceResult result{{}, lease_.executed_count() - start_count, remaining.empty(), elapsed_us};
+  const bool is_due =
+      std::cmp_greater_equal(chunk_statistics_.busy_time_us, chunk_interval_ms_ * 1000);
+  if (remaining.begin > chunk_begin_key_ &&
+      (result.is_finished || is_due || has_new_bug_ || builder_.is_full())) {
+    result.chunk = builder_.finish_chunk(remaining.begin, std::exchange(chunk_statistics_, {}));
+    chunk_begin_key_ = remaining.begin;
+    has_new_bug_ = false;
+    if (is_due) chunk_interval_ms_ = std::min(2 * chunk_interval_ms_, max_chunk_interval_ms_);
+  }
+  return result;
+}
+
+void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::mutex>& lock) {
+  size_t batch_size = 1;
+  if (unbatched_call_count_ > 0) {
+    --unbatched_call_count_;
+  } else if (session.get_schedule_time_us() > 0) {
+    batch_size = choose_batch_size(session.get_schedule_time_us());
+  }
+  const int64_t start_time_us = session.environment->get_monotonic_time_us();
+  walk_->plan_batch(batch_size);
+  lock.unlock();
+  auto executions = capture_result<std::vector<Execution>>([&] {
+    if (!session.executor) throw Error(ErrorCode::kUnavailable, session.creation_error);
+    return walk_->execute_batch(*session.executor, kCallTimeBudgetMs);
+  });
+  lock.lock();
+
+  if (executions.is_ok()) {
+    const size_t executed_count = executions.get_value().size();
+    // A started executor has the root's record, so that call runs no schedule.
+    const bool is_cached_root =
+        !is_sampling_ && lease_.executed_count() == 0 && session.startup_time_us;
+    accept_executions(session, std::move(executions.get_value()));
+    if (is_cached_root) {
+      chunk_statistics_.ancestor_replay_count = 0;
+    } else {
+      session.record_batch(executed_count,
+                           session.environment->get_monotonic_time_us() - start_time_us);
+    }
+    schedule_time_us_ = session.get_schedule_time_us();
+    lease_.set_startup_ms(*session.startup_time_us / 1000);
+    return;
+  }
+  unbatched_call_count_ = std::max(unbatched_call_count_, batch_size);
+  if (batch_size > 1 || ++failed_attempt_count_ < kMaxAttemptsPerSchedule) return;
+  if (walk_->is_finished()) return;  // The failure is the cancellation of a revoked lease.
+
+  const std::string cause = executions.get_error().what();
+  if (lease_.blocked_count() == 0) {
+    log_warning("cannot run a schedule", {{"run", lease_.program().run_id()}, {"cause", cause}});
+  }
+  if (executions.get_error().get_code() == ErrorCode::kUnavailable) {
+    lease_.set_has_transient_failure(true);
+  }
+  accept_executions(session, {Execution{.record = {.blocked_cause = cause}}});
+}
+
+void RangeExecution::accept_executions(ExecutorSession& session,
+                                       std::vector<Execution> executions) {
+  failed_attempt_count_ = 0;
+  // The executor itself blocks a schedule that reaches an unsupported operation.
+  const size_t blocked_count = std::ranges::count_if(executions, [](const Execution& execution) {
+    return execution.record.blocked_cause.has_value();
+  });
+  lease_.set_blocked_count(lease_.blocked_count() + blocked_count);
+  lease_.set_executed_count(lease_.executed_count() + executions.size() - blocked_count);
+  walk_->accept_executions(std::move(executions), [&](const Execution& execution) {
+    const Record& record = execution.record;
+    builder_.add_record(record, execution.output, execution.is_reused);
+    if (!is_sampling_ && (record.preemption_count < lease_.pass() || record.prefix < begin_key_)) {
+      ++chunk_statistics_.ancestor_replay_count;
+      return;
+    }
+    for (const Finding& finding : record.findings) {
+      has_new_bug_ |= session.seen_bugs.emplace(finding.kind, finding.location).second;
+    }
+  });
+  if (lease_.blocked_count() >= kMaxBlockedPerLease &&
+      walk_->get_remaining_range().begin > begin_key_) {
+    walk_->shrink_range({});
+  }
+}
+
+int64_t RangeExecution::estimate_duration_ms(double schedule_count) const {
+  return static_cast<int64_t>(
+      std::min<double>(schedule_count * schedule_time_us_ / 1000, kMaxRangeDurationMs));
+}
+
+v1::LeaseReport RangeExecution::build_report_locked() const {
+  v1::LeaseReport report = lease_;
+  const KeyRange remaining = walk_->get_remaining_range();
+  report.set_cursor(encode_key(remaining.begin));
+  report.mutable_range()->set_end(encode_key(remaining.end));
+  if (remaining.empty()) report.set_remaining_ms(0);
+
+  const std::vector<RangePiece> pieces = walk_->propose_pieces(2);
+  if (pieces.empty() || schedule_time_us_ == 0) return report;
+  double remaining_count = 0;
+  for (const RangePiece& piece : pieces) remaining_count += piece.estimated_count;
+
+  report.set_has_estimate(true);
+  report.set_schedule_time_ms(schedule_time_us_ / 1000);
+  report.set_remaining_ms(estimate_duration_ms(remaining_count));
+  if (pieces.size() > 1) {
+    const double min_piece_size =
+        kMinPieceSchedulesPerLevel * std::max<double>(remaining.begin.size(), 2);
+    report.set_max_piece_count(static_cast<uint32_t>(
+        std::min<double>(remaining_count / min_piece_size, kMaxSplitPieceCount)));
+  }
+  return report;
+}
+
+v1::LeaseReport RangeExecution::build_report() const {
+  const std::lock_guard lock(mutex_);
+  return build_report_locked();
+}
+
+bool RangeExecution::is_finished() const {
+  const std::lock_guard lock(mutex_);
+  return walk_->is_finished();
+}
+
+bool RangeExecution::is_seeking() const {
+  const std::lock_guard lock(mutex_);
+  return walk_->get_remaining_range().begin == begin_key_;
+}
+
+v1::ReleasedPieces RangeExecution::split_range(const v1::SplitCommand& command) {
+  const std::lock_guard lock(mutex_);
+  const v1::LeaseReport report = build_report_locked();
+  const auto piece_count =
+      std::min<int64_t>({command.piece_count(), report.max_piece_count(),
+                         report.remaining_ms() / std::max<int64_t>(command.min_piece_ms(), 1)});
+  v1::ReleasedPieces released;
+  if (piece_count < 2) return released;
+
+  const std::vector<RangePiece> pieces = walk_->propose_pieces(piece_count);
+  walk_->shrink_range(pieces.front().range.end);
+  *released.mutable_program() = lease_.program();
+  released.set_pass(lease_.pass());
+  for (const RangePiece& piece : std::span(pieces).subspan(1)) {
+    released.add_begin_keys(encode_key(piece.range.begin));
+    released.add_durations_ms(estimate_duration_ms(piece.estimated_count));
+  }
+  return released;
+}
+
+void RangeExecution::truncate_range(const KeyRange& excluded_range) {
+  const std::lock_guard lock(mutex_);
+  if (walk_->get_remaining_range().begin < excluded_range.end) {
+    walk_->shrink_range(excluded_range.begin);
+  }
+}
+
+}  // namespace heddle

@@ -1,0 +1,88 @@
+// Executes one leased range and encodes its records as chunks.
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "cluster/run/control_protocol.h"
+#include "cluster/worker/worker.h"
+#include "search/chunk/chunk_builder.h"
+#include "search/explorer/range_walk.h"
+
+namespace heddle {
+
+// A slot's executor, and what is known about it across ranges. One blocking task at a time uses it.
+struct ExecutorSession {
+  std::shared_ptr<WorkerEnvironment> environment;
+  std::unique_ptr<Executor> executor;  // If null, every schedule is blocked by `creation_error`.
+  std::string creation_error;
+
+  std::optional<int64_t> startup_time_us;  // The duration of the first call.
+  double recent_time_us = 0;               // Exponentially decaying sums over the later calls.
+  double recent_schedule_count = 0;
+  std::set<std::pair<Outcome, std::string>> seen_bugs;
+  ChunkStatistics warm_up_statistics;  // The next slice adds them to its chunk.
+
+  // Starts the executor by running the root. Throws if that fails.
+  void warm_up_executor();
+  void record_batch(size_t schedule_count, int64_t duration_us);
+  // Returns 0 before the second call.
+  double get_schedule_time_us() const;
+  // Of the test processes and the calling thread.
+  uint64_t get_cpu_time_us() const;
+  uint64_t get_cpu_time_since_us(uint64_t start_cpu_time_us) const;
+};
+
+struct SliceResult {
+  std::string chunk;  // May be empty.
+  uint64_t executed_count = 0;
+  bool is_finished = false;  // If so, the range has no further chunk.
+  int64_t busy_time_us = 0;
+};
+
+// Thread-safe. The mutex is released during executor calls, so that the event loop can split the
+// range at once even if a schedule takes seconds.
+class RangeExecution {
+ public:
+  RangeExecution(const v1::AssignCommand& assignment, const v1::LeaseReport& lease,
+                 const WorkerOptions& options);
+
+  // Blocks for at most about kMaxSliceTimeUs, or one schedule if that is longer.
+  SliceResult run_slice(ExecutorSession& session);
+
+  v1::LeaseReport build_report() const;
+  bool is_finished() const;
+  // Whether the cursor is still at the first key.
+  bool is_seeking() const;
+
+  // Keeps the first piece and returns the others, if any.
+  v1::ReleasedPieces split_range(const v1::SplitCommand& command);
+  // Ends the range before `excluded_range`, or at the cursor if that is inside it.
+  void truncate_range(const KeyRange& excluded_range);
+
+ private:
+  void run_batch(ExecutorSession& session, std::unique_lock<std::mutex>& lock);
+  void accept_executions(ExecutorSession& session, std::vector<Execution> executions);
+  v1::LeaseReport build_report_locked() const;
+  int64_t estimate_duration_ms(double schedule_count) const;
+
+  mutable std::mutex mutex_;
+  v1::LeaseReport lease_;
+  const bool is_sampling_;
+  const Prefix begin_key_;
+  std::unique_ptr<RangeWalk> walk_;
+  double schedule_time_us_ = 0;
+  int64_t busy_time_us_ = 0;
+
+  ChunkBuilder builder_;
+  Prefix chunk_begin_key_;
+  ChunkStatistics chunk_statistics_;
+  int64_t chunk_interval_ms_;
+  const int64_t max_chunk_interval_ms_;
+  bool has_new_bug_ = false;
+
+  size_t unbatched_call_count_ = 0;    // After a failure, calls of one schedule isolate its cause.
+  uint32_t failed_attempt_count_ = 0;  // Of the first unexecuted schedule.
+};
+
+}  // namespace heddle

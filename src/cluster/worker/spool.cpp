@@ -1,0 +1,138 @@
+#include "cluster/worker/spool.h"
+
+#include <fmt/core.h>
+
+#include "base/log.h"
+#include "search/chunk/chunk.h"
+
+namespace heddle {
+namespace {
+
+constexpr int64_t kSpoolWriteDelayMs = 200;
+constexpr int64_t kUploadRetryDelayMs = 500;
+constexpr int64_t kUploadStallTimeoutMs = 10'000;
+constexpr uint64_t kMaxSpoolMemoryBytes = uint64_t{256} << 20;  // Reached if the disk fails too.
+
+}  // namespace
+
+Spool::Spool(LedgerClient& ledger, std::shared_ptr<WorkerEnvironment> environment,
+             const WorkerOptions& options, RemovalHandler on_removal)
+    : ledger_(ledger),
+      environment_(std::move(environment)),
+      options_(options),
+      on_removal_(std::move(on_removal)),
+      scope_(ledger.get_loop()) {
+  using FileSizes = std::map<std::string, uint64_t>;
+  scope_.run_blocking_task<FileSizes>(
+      [environment = environment_] { return environment->get_spool_store().list_file_sizes(); },
+      [this](Result<FileSizes> sizes) {
+        if (!sizes.is_ok()) {
+          return log_warning("cannot read the spool", {{"cause", sizes.get_error().what()}});
+        }
+        for (const auto& [name, size] : sizes.get_value()) {
+          enqueue_entry(std::make_shared<Entry>(Entry{name, size}));
+        }
+      });
+}
+
+bool Spool::is_full() const {
+  return size_bytes_ >= options_.max_spool_bytes || memory_bytes_ >= kMaxSpoolMemoryBytes;
+}
+
+bool Spool::is_stalled() const {
+  return upload_count_ > 0 && scope_.get_time_ms() - last_progress_time_ms_ > kUploadStallTimeoutMs;
+}
+
+void Spool::add_chunk(uint64_t lease_id, std::string bytes) {
+  EventLoop& loop = scope_.get_loop();
+  const auto entry = std::make_shared<Entry>(
+      Entry{fmt::format("{}-{:016x}.chunk", loop.get_unix_time_ms(), loop.generate_random_number()),
+            bytes.size(), lease_id});
+  entry->bytes = std::make_shared<const std::string>(std::move(bytes));
+  memory_bytes_ += entry->size_bytes;
+  scope_.post_task(kSpoolWriteDelayMs, [this, entry] { write_entry(entry); });
+  enqueue_entry(entry);
+}
+
+void Spool::enqueue_entry(const EntryPointer& entry) {
+  if (upload_count_ == 0) last_progress_time_ms_ = scope_.get_time_ms();
+  size_bytes_ += entry->size_bytes;
+  size_gauge_.set_value(static_cast<double>(size_bytes_));
+  waiting_entries_.push_back(entry);
+  start_uploads();
+}
+
+void Spool::write_entry(const EntryPointer& entry) {
+  if (entry->is_removed) return;
+  scope_.run_blocking_task(
+      [environment = environment_, name = entry->file_name, bytes = entry->bytes] {
+        environment->get_spool_store().write_file(name, *bytes);
+      },
+      [this, entry](const Result<>& written) {
+        if (!written.is_ok()) {
+          return log_warning("cannot spool a chunk", {{"cause", written.get_error().what()}});
+        }
+        if (entry->is_removed) return remove_file(entry->file_name);
+        entry->bytes.reset();
+        memory_bytes_ -= entry->size_bytes;
+      });
+}
+
+void Spool::start_uploads() {
+  while (!waiting_entries_.empty() && upload_count_ < options_.slot_count + 3) {
+    const EntryPointer entry = waiting_entries_.front();
+    waiting_entries_.pop_front();
+    ++upload_count_;
+    if (entry->bytes) {
+      upload_entry(entry, entry->bytes);
+      continue;
+    }
+    scope_.run_blocking_task<std::string>(
+        [environment = environment_, name = entry->file_name] {
+          return environment->get_spool_store().read_file(name);
+        },
+        [this, entry](Result<std::string> bytes) {
+          if (!bytes.is_ok()) return remove_entry(entry, bytes.get_error());
+          upload_entry(entry, std::make_shared<const std::string>(std::move(bytes.get_value())));
+        });
+  }
+}
+
+void Spool::upload_entry(const EntryPointer& entry,
+                         const std::shared_ptr<const std::string>& bytes) {
+  ledger_.put_chunk(*bytes, [this, entry, bytes](const Result<>& stored) {
+    if (stored.is_ok()) return remove_entry(entry, read_chunk_header(*bytes).scope.run_id);
+    // A node with another protocol version denies permission until the upgrade is finished.
+    const ErrorCode code = stored.get_error().get_code();
+    if (code != ErrorCode::kUnavailable && code != ErrorCode::kPermissionDenied) {
+      return remove_entry(entry, stored.get_error());
+    }
+    scope_.post_jittered_task(kUploadRetryDelayMs,
+                              [this, entry, bytes] { upload_entry(entry, bytes); });
+  });
+}
+
+void Spool::remove_entry(const EntryPointer& entry, Result<std::string> run_id) {
+  entry->is_removed = true;
+  if (entry->bytes) {
+    memory_bytes_ -= entry->size_bytes;
+    entry->bytes.reset();
+  } else {
+    remove_file(entry->file_name);
+  }
+  size_bytes_ -= entry->size_bytes;
+  size_gauge_.set_value(static_cast<double>(size_bytes_));
+  last_progress_time_ms_ = scope_.get_time_ms();
+  --upload_count_;
+  start_uploads();
+  on_removal_(entry->lease_id, std::move(run_id));
+}
+
+// A file that remains is uploaded again after a restart, which is harmless.
+void Spool::remove_file(const std::string& file_name) {
+  scope_.run_blocking_task([environment = environment_,
+                            file_name] { environment->get_spool_store().remove_file(file_name); },
+                           [](const Result<>&) {});
+}
+
+}  // namespace heddle

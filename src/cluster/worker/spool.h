@@ -1,0 +1,62 @@
+// The chunks that storage has not acknowledged. They are uploaded in order and retried until a
+// majority has them. A chunk goes to disk only if its upload is slow, and is then recovered after a
+// restart. It is not synced: a lost chunk is a gap, which is explored again.
+#pragma once
+
+#include <deque>
+
+#include "base/metrics.h"
+#include "base/task_scope.h"
+#include "cluster/worker/worker.h"
+#include "storage/ledger/ledger_client.h"
+
+namespace heddle {
+
+class Spool {
+ public:
+  // Called when a chunk leaves the spool: with its run ID, or with the reason for discarding it.
+  using RemovalHandler = std::function<void(uint64_t lease_id, Result<std::string> run_id)>;
+
+  Spool(LedgerClient& ledger, std::shared_ptr<WorkerEnvironment> environment,
+        const WorkerOptions& options, RemovalHandler on_removal);
+
+  void add_chunk(uint64_t lease_id, std::string bytes);
+
+  uint64_t get_size_bytes() const { return size_bytes_; }
+  // Whether execution must pause.
+  bool is_full() const;
+  // Whether chunks have waited for kUploadStallTimeoutMs without any acknowledgement.
+  bool is_stalled() const;
+
+ private:
+  struct Entry {
+    std::string file_name;
+    uint64_t size_bytes = 0;
+    uint64_t lease_id = 0;                     // 0 for a chunk from before the restart.
+    std::shared_ptr<const std::string> bytes;  // Null once the file is written.
+    bool is_removed = false;
+  };
+  using EntryPointer = std::shared_ptr<Entry>;
+
+  void enqueue_entry(const EntryPointer& entry);
+  void write_entry(const EntryPointer& entry);
+  void start_uploads();
+  void upload_entry(const EntryPointer& entry, const std::shared_ptr<const std::string>& bytes);
+  void remove_entry(const EntryPointer& entry, Result<std::string> run_id);
+  void remove_file(const std::string& file_name);
+
+  LedgerClient& ledger_;
+  std::shared_ptr<WorkerEnvironment> environment_;
+  const WorkerOptions& options_;
+  RemovalHandler on_removal_;
+
+  std::deque<EntryPointer> waiting_entries_;
+  size_t upload_count_ = 0;
+  uint64_t size_bytes_ = 0;
+  uint64_t memory_bytes_ = 0;
+  int64_t last_progress_time_ms_ = 0;
+  Gauge size_gauge_{"heddle_worker_spool_bytes", "Bytes of unacknowledged chunks."};
+  TaskScope scope_;
+};
+
+}  // namespace heddle

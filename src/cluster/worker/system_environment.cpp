@@ -1,0 +1,113 @@
+#include "cluster/worker/system_environment.h"
+
+#include <link.h>
+
+#include <ctime>
+
+#include "base/clock.h"
+#include "base/directory_tree.h"
+#include "base/error.h"
+#include "base/file.h"
+#include "base/hash.h"
+#include "base/log.h"
+#include "execution/executor/factory.h"
+#include "execution/program/shared_libraries.h"
+#include "search/explorer/estimator.h"
+
+namespace heddle {
+namespace {
+
+class DirectoryStore final : public FileStore {
+ public:
+  DirectoryStore(std::filesystem::path directory, mode_t file_mode)
+      : directory_(std::move(directory)), file_mode_(file_mode) {
+    std::filesystem::create_directories(directory_);
+  }
+
+  const std::filesystem::path& get_directory() const { return directory_; }
+
+  std::map<std::string, uint64_t> list_file_sizes() override {
+    std::map<std::string, uint64_t> sizes;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+      std::error_code error;  // Another thread may remove the file meanwhile.
+      const uint64_t size = entry.file_size(error);
+      if (!error) sizes.emplace(entry.path().filename(), size);
+    }
+    return sizes;
+  }
+  std::string read_file(const std::string& name) override {
+    return heddle::read_file(directory_ / name);
+  }
+  void write_file(const std::string& name, std::string_view bytes) override {
+    write_file_atomically(directory_ / name, bytes, file_mode_);
+  }
+  void remove_file(const std::string& name) override { std::filesystem::remove(directory_ / name); }
+
+ private:
+  std::filesystem::path directory_;
+  mode_t file_mode_;
+};
+
+class SystemEnvironment final : public WorkerEnvironment {
+ public:
+  SystemEnvironment(const std::filesystem::path& data_directory,
+                    std::filesystem::path shared_cache_directory)
+      : spool_(data_directory / "spool", 0600),
+        artifacts_(data_directory / "artifacts", 0500),
+        work_directory_(data_directory / "work"),
+        shared_cache_directory_(std::move(shared_cache_directory)) {
+    remove_directory_tree(work_directory_);  // Leftovers of a crash only waste space.
+    std::filesystem::create_directories(work_directory_);
+  }
+
+  FileStore& get_spool_store() override { return spool_; }
+  FileStore& get_artifact_store() override { return artifacts_; }
+
+  std::unique_ptr<Executor> create_executor(const Manifest& manifest,
+                                            bool use_replay_executor) override {
+    return heddle::create_executor(
+        locate_program(manifest, artifacts_.get_directory()),
+        use_replay_executor ? ExecutorKind::kReplay : ExecutorKind::kAuto, work_directory_,
+        shared_cache_directory_);
+  }
+
+  uint64_t get_thread_cpu_time_us() override { return heddle::get_thread_cpu_time_us(); }
+  int64_t get_monotonic_time_us() override { return get_steady_time_us(); }
+
+ private:
+  DirectoryStore spool_;
+  DirectoryStore artifacts_;
+  std::filesystem::path work_directory_;
+  std::filesystem::path shared_cache_directory_;
+};
+
+}  // namespace
+
+std::shared_ptr<WorkerEnvironment> make_system_environment(
+    const std::filesystem::path& data_directory,
+    const std::filesystem::path& shared_cache_directory) {
+  return std::make_shared<SystemEnvironment>(std::filesystem::absolute(data_directory),
+                                             shared_cache_directory);
+}
+
+void cache_loaded_libraries(FileStore& artifacts) try {
+  using Paths = std::vector<std::filesystem::path>;
+  Paths paths;
+  dl_iterate_phdr(
+      [](dl_phdr_info* library, size_t /*size*/, void* output) {
+        static_cast<Paths*>(output)->emplace_back(library->dlpi_name);
+        return 0;
+      },
+      &paths);
+  const std::map<std::string, uint64_t> cached_sizes = artifacts.list_file_sizes();
+  for (const std::filesystem::path& path : paths) {
+    if (!is_system_library(path.filename().string())) continue;
+    const std::string bytes = read_file(path);
+    const std::string hash = compute_content_hash(bytes);
+    if (!cached_sizes.contains(hash)) artifacts.write_file(hash, bytes);
+  }
+} catch (const Error& error) {
+  log_warning("cannot cache the system libraries", {{"cause", error.what()}});
+}
+
+}  // namespace heddle

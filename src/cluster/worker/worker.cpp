@@ -1,0 +1,225 @@
+#include "cluster/worker/worker.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "cluster/worker/coordinator_link.h"
+#include "cluster/worker/execution_slot.h"
+
+namespace heddle {
+namespace {
+
+constexpr int64_t kFaultDurationMs = 5'000;
+
+// Whether coordinators that know only `previous` would miss an opportunity to split.
+bool has_estimate_grown(const v1::LeaseReport& previous, const v1::LeaseReport& current) {
+  if (current.has_estimate() && !previous.has_estimate()) return true;
+  return current.max_piece_count() > 1 &&
+         (previous.max_piece_count() <= 1 || current.remaining_ms() > 2 * previous.remaining_ms());
+}
+
+}  // namespace
+
+class Worker::Service final : public SlotObserver {
+ public:
+  Service(EventLoop& loop, Transport& transport,
+          const std::shared_ptr<WorkerEnvironment>& environment, WorkerOptions options)
+      : options_(std::move(options)),
+        incarnation_(loop.generate_random_number()),
+        start_time_ms_(loop.get_monotonic_time_ms()),
+        ledger_(loop, transport, {options_.storage_node_names}),
+        artifacts_(ledger_, environment, options_.max_artifact_cache_bytes),
+        spool_(ledger_, environment, options_,
+               std::bind_front(&Service::handle_chunk_removal, this)) {
+    for (uint32_t index = 0; index < options_.slot_count; ++index) {
+      slots_.emplace_back(SlotContext{loop, options_, environment, artifacts_, spool_, *this});
+    }
+    for (const std::string& name : options_.coordinator_names) {
+      links_.emplace_back(
+          loop, transport, name,
+          CoordinatorLink::Handlers{std::bind_front(&Service::build_heartbeat, this),
+                                    std::bind_front(&Service::apply_commands, this)});
+    }
+  }
+
+  bool is_connected() const { return std::ranges::any_of(links_, &CoordinatorLink::is_connected); }
+
+ private:
+  // A lease lasts until its range is finished and all its chunks are acknowledged.
+  struct HeldLease {
+    std::shared_ptr<RangeExecution> execution;  // Null once the range is finished.
+    v1::LeaseReport report;                     // What all coordinators know, or the final one.
+    int64_t start_time_ms = 0;
+    size_t unacknowledged_chunk_count = 0;
+  };
+
+  int64_t get_time_ms() const { return ledger_.get_loop().get_monotonic_time_ms(); }
+
+  void request_heartbeats() {
+    for (CoordinatorLink& link : links_) link.request_heartbeat();
+  }
+
+  void add_event(const v1::WorkerEvent& event) {
+    for (CoordinatorLink& link : links_) link.add_event(event);
+  }
+
+  void report_fault(const std::string& action, const Error& error) {
+    fault_ = "cannot " + action + ": " + error.what();
+    fault_end_time_ms_ = get_time_ms() + kFaultDurationMs;
+    log_error("worker fault", {{"cause", fault_}});
+    request_heartbeats();
+  }
+
+  v1::HeartbeatRequest build_heartbeat() {
+    v1::HeartbeatRequest request;
+    request.set_protocol_version(kControlProtocolVersion);
+    request.set_worker_name(options_.node_name);
+    request.set_incarnation(incarnation_);
+    for (const ExecutionSlot& slot : slots_) *request.add_slots() = slot.build_report();
+    for (auto& [lease_id, lease] : leases_) {
+      v1::LeaseReport& report = *request.add_leases();
+      report = lease.execution ? lease.execution->build_report() : lease.report;
+      // This heartbeat reaches one coordinator; handle_slice must still notify the others.
+      if (!has_estimate_grown(lease.report, report)) lease.report = report;
+    }
+    if (get_time_ms() < fault_end_time_ms_) request.set_fault(fault_);
+    if (spool_.is_stalled()) request.set_fault("storage does not acknowledge its chunks");
+    request.set_is_upload_stalled(spool_.is_stalled());
+    request.set_has_member_coordinator(std::ranges::any_of(links_, &CoordinatorLink::is_member));
+    request.set_spool_bytes(spool_.get_size_bytes());
+    request.set_executed_count(executed_count_);
+    request.set_uptime_ms(get_time_ms() - start_time_ms_);
+    return request;
+  }
+
+  RangeExecution* find_execution(uint64_t lease_id) {
+    const auto lease = leases_.find(lease_id);
+    return lease == leases_.end() ? nullptr : lease->second.execution.get();
+  }
+
+  void apply_commands(const v1::HeartbeatResponse& commands) {
+    for (const v1::AssignCommand& assignment : commands.assignments()) {
+      slots_.at(assignment.slot_index()).assign_program(assignment);
+      request_heartbeats();
+    }
+    for (const v1::GrantCommand& grant : commands.grants()) {
+      if (auto execution = slots_.at(grant.slot_index()).start_range(grant.lease())) {
+        leases_[grant.lease().lease_id()] = {std::move(execution), grant.lease(), get_time_ms()};
+      }
+      request_heartbeats();
+    }
+    for (const v1::TruncateCommand& truncation : commands.truncations()) {
+      if (RangeExecution* execution = find_execution(truncation.lease_id())) {
+        execution->truncate_range(decode_range(truncation.range()));
+      }
+    }
+    for (const v1::SplitCommand& split : commands.splits()) {
+      if (RangeExecution* execution = find_execution(split.lease_id())) {
+        v1::WorkerEvent event;
+        *event.mutable_released_pieces() = execution->split_range(split);
+        if (event.released_pieces().has_program()) add_event(event);
+      }
+      request_heartbeats();
+    }
+    for (const v1::EstimateCommand& estimate : commands.estimates()) {
+      slots_.at(estimate.slot_index()).request_estimate(estimate.time_budget_ms());
+    }
+  }
+
+  void handle_preparation(const Result<>& prepared) override {
+    if (!prepared.is_ok()) report_fault("download a program", prepared.get_error());
+    request_heartbeats();
+  }
+
+  void handle_slice(uint64_t lease_id, Result<SliceResult> result) override {
+    if (!result.is_ok()) {
+      leases_.erase(lease_id);
+      return report_fault("encode a chunk", result.get_error());
+    }
+    SliceResult& slice = result.get_value();
+    HeldLease& lease = leases_.at(lease_id);
+    executed_count_ += slice.executed_count;
+    executed_counter_.add_value(static_cast<double>(slice.executed_count));
+    busy_time_counter_.add_value(static_cast<double>(slice.busy_time_us) / 1e6);
+    if (!slice.chunk.empty()) {
+      ++lease.unacknowledged_chunk_count;
+      spool_.add_chunk(lease_id, std::move(slice.chunk));
+    }
+    const v1::LeaseReport report = lease.execution->build_report();
+    if (!slice.is_finished && !has_estimate_grown(lease.report, report)) return;
+    lease.report = report;
+    request_heartbeats();
+    if (!slice.is_finished) return;
+    log_info("range finished", {{"run", report.program().run_id()},
+                                {"program_index", report.program().program_index()},
+                                {"pass", report.pass()},
+                                {"executed_count", report.executed_count()},
+                                {"duration_ms", get_time_ms() - lease.start_time_ms},
+                                {"startup_ms", report.startup_ms()}});
+    lease.execution.reset();
+    release_lease_if_acknowledged(lease_id);
+  }
+
+  void handle_estimate(v1::EstimateReport estimate) override {
+    v1::WorkerEvent event;
+    *event.mutable_estimate() = std::move(estimate);
+    add_event(event);
+  }
+
+  void handle_chunk_removal(uint64_t lease_id, Result<std::string> run_id) {
+    if (run_id.is_ok()) {
+      v1::WorkerEvent event;
+      event.set_uploaded_run_id(run_id.get_value());
+      add_event(event);
+    } else if (lease_id == 0 || run_id.get_error().get_code() == ErrorCode::kNotFound) {
+      log_warning("discarding a chunk", {{"cause", run_id.get_error().what()}});
+    } else {
+      report_fault("store a chunk", run_id.get_error());
+    }
+    if (const auto lease = leases_.find(lease_id); lease != leases_.end()) {
+      --lease->second.unacknowledged_chunk_count;
+      release_lease_if_acknowledged(lease_id);
+    }
+    for (ExecutionSlot& slot : slots_) slot.start_next_step();
+  }
+
+  void release_lease_if_acknowledged(uint64_t lease_id) {
+    HeldLease& lease = leases_.at(lease_id);
+    if (lease.execution || lease.unacknowledged_chunk_count > 0) return;
+    v1::WorkerEvent event;
+    *event.mutable_acknowledged_lease() = std::move(lease.report);
+    leases_.erase(lease_id);
+    add_event(event);
+    // A busy worker leaves it to the next heartbeat, which lowers the peak rate of calls.
+    const size_t running_count = std::ranges::count_if(
+        leases_, [](const auto& entry) { return entry.second.execution != nullptr; });
+    if (running_count < slots_.size()) request_heartbeats();
+  }
+
+  const WorkerOptions options_;
+  const uint64_t incarnation_;
+  const int64_t start_time_ms_;
+  LedgerClient ledger_;
+  ArtifactCache artifacts_;
+  Spool spool_;
+  std::deque<ExecutionSlot> slots_;
+  std::deque<CoordinatorLink> links_;
+  std::map<uint64_t, HeldLease> leases_;
+
+  std::string fault_;
+  int64_t fault_end_time_ms_ = 0;
+  uint64_t executed_count_ = 0;
+  Counter busy_time_counter_{"heddle_worker_busy_seconds_total", "Slot time spent executing."};
+  Counter executed_counter_{"heddle_worker_schedules_total",
+                            "Schedules executed, ancestor replays included."};
+};
+
+Worker::Worker(EventLoop& loop, Transport& transport,
+               std::shared_ptr<WorkerEnvironment> environment, WorkerOptions options)
+    : service_(std::make_unique<Service>(loop, transport, environment, std::move(options))) {}
+
+Worker::~Worker() = default;
+
+bool Worker::is_connected() const { return service_->is_connected(); }
+
+}  // namespace heddle

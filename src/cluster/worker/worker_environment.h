@@ -1,0 +1,41 @@
+// The machine as a worker sees it. All methods are thread-safe, may block, and throw Error.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "execution/program/manifest.h"
+#include "search/explorer/executor.h"
+
+namespace heddle {
+
+// Files that survive a restart of the worker. A power loss may truncate or remove any of them.
+class FileStore {
+ public:
+  virtual ~FileStore() = default;
+
+  virtual std::map<std::string, uint64_t> list_file_sizes() = 0;
+  virtual std::string read_file(const std::string& name) = 0;
+  virtual void write_file(const std::string& name, std::string_view bytes) = 0;
+  virtual void remove_file(const std::string& name) = 0;
+};
+
+class WorkerEnvironment {
+ public:
+  virtual ~WorkerEnvironment() = default;
+
+  virtual FileStore& get_spool_store() = 0;
+  virtual FileStore& get_artifact_store() = 0;
+
+  // The files of `manifest` are in the artifact store, named by their hashes.
+  virtual std::unique_ptr<Executor> create_executor(const Manifest& manifest,
+                                                    bool use_replay_executor) = 0;
+
+  // The CPU time of the calling thread.
+  virtual uint64_t get_thread_cpu_time_us() = 0;
+  virtual int64_t get_monotonic_time_us() = 0;
+};
+
+}  // namespace heddle

@@ -1,0 +1,151 @@
+#include "execution/executor/auto_executor.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/error.h"
+#include "base/log.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxLoggedCauseBytes = 200;
+
+// Replay decides all other cases, so that both executors give the same records.
+bool has_memoized_record(const runtime_api::ScheduleResult& result) {
+  return result.summary.status == runtime_api::ScheduleStatus::kExecuted ||
+         result.summary.status == runtime_api::ScheduleStatus::kDiverged;
+}
+
+}  // namespace
+
+AutoExecutor::AutoExecutor(const ProgramImage& image,
+                           const std::filesystem::path& shared_cache_directory)
+    : replay_(image),
+      shared_cache_(shared_cache_directory, compute_program_identity(image.get_manifest())),
+      memoizer_(image, runtime_api::Mode::kMemoize, shared_cache_.get_descriptor()) {}
+
+std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> prefixes,
+                                                       uint32_t time_budget_ms) {
+  if (!select_memoization()) return replay_.execute_schedules(prefixes, time_budget_ms);
+  if (prefixes.front().empty()) return {replay_.get_root_execution()};
+
+  prefixes =
+      prefixes.first(isolated_count_ > 0 ? 1 : batch_limiter_.limit_batch_size(prefixes.size()));
+  runtime_api::BatchRequest request{{prefixes.begin(), prefixes.end()}, time_budget_ms};
+  std::vector<runtime_api::ScheduleResult> results = run_memoized_batch(request);
+
+  const size_t sampled_index = costs_.is_check_due() ? random_() % results.size() : SIZE_MAX;
+  std::vector<Execution> executions;
+  executions.reserve(results.size());
+  const auto finish_result = [&](size_t index, const auto& is_within_budget) {
+    if (state_ != State::kMemoizing) return false;
+    if (has_memoized_record(results[index])) {
+      executions.push_back(finish_memoized_schedule(std::move(request.prefixes[index]),
+                                                    results[index], index == sampled_index));
+      return true;
+    }
+    if (!is_within_budget()) return false;
+    executions.push_back(std::move(replay_.execute_schedules({&prefixes[index], 1}, 0)[0]));
+    last_fallback_cause_ = results[index].detail.substr(0, kMaxLoggedCauseBytes);
+    ++costs_.fallback_count;
+    return true;
+  };
+  // The replays have a time budget of their own, since stopping discards memoized results.
+  batch_limiter_.finish_results(results.size(), time_budget_ms, finish_result);
+  return executions;
+}
+
+Execution AutoExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
+  if (select_memoization()) {
+    runtime_api::ScheduleResult result =
+        std::move(run_memoized_batch(replay_.make_sample_request(seed, depth)).front());
+    if (result.summary.status == runtime_api::ScheduleStatus::kExecuted) {
+      return finish_memoized_schedule(result.sampled_prefix, result, costs_.is_check_due());
+    }
+    ++costs_.fallback_count;
+  }
+  return replay_.sample_schedule(seed, depth);
+}
+
+// Returns whether to use the memoizer for the next request.
+bool AutoExecutor::select_memoization() {
+  if (state_ == State::kUnchecked) check_root();
+  if (state_ != State::kMemoizing) return false;
+  costs_.memoizing_cpu_seconds = memoizer_.get_cpu_seconds();
+  costs_.replay_cpu_seconds = replay_.get_mean_schedule_cpu_seconds();
+  if (costs_.is_replay_faster()) switch_to_replay("replay is faster");
+  return state_ == State::kMemoizing;
+}
+
+// A new memoizer runs the root in full, which is the root's second run in a fresh process. If it
+// cannot, or if the records differ, the replay executor makes that second run.
+void AutoExecutor::check_root() {
+  const Record expected = replay_.get_root_execution().record;
+  runtime_api::ScheduleResult result = std::move(run_memoized_batch({{Prefix{}}}).front());
+  if (result.summary.status != runtime_api::ScheduleStatus::kExecuted) {
+    if (replay_.confirm_root().record.divergence) return switch_to_replay("the root diverged");
+  } else if (replay_.get_record_builder().build_record({}, result) != expected) {
+    return switch_to_replay("the memoized root differs from the replayed root");
+  }
+  state_ = State::kMemoizing;
+}
+
+void AutoExecutor::switch_to_replay(std::string_view reason) {
+  log_info("switching to the replay executor", {{"reason", reason},
+                                                {"memoized_count", costs_.memoized_count},
+                                                {"fallback_count", costs_.fallback_count},
+                                                {"fallback_cause", last_fallback_cause_}});
+  state_ = State::kReplaying;
+  memoizer_.stop_process();
+}
+
+// If the memoizer fails, returns one result that asks for a replay.
+std::vector<runtime_api::ScheduleResult> AutoExecutor::run_memoized_batch(
+    const runtime_api::BatchRequest& request) {
+  if (isolated_count_ > 0) --isolated_count_;
+  try {
+    return memoizer_.run_batch(request);
+  } catch (const Error& error) {
+    isolated_count_ = request.prefixes.size() - 1;
+    return {
+        {.summary = {.status = runtime_api::ScheduleStatus::kNeedsReplay}, .detail = error.what()}};
+  }
+}
+
+Execution AutoExecutor::finish_memoized_schedule(Prefix prefix, runtime_api::ScheduleResult& result,
+                                                 bool is_sampled) {
+  ++costs_.memoized_count;
+  if (is_sampled) ++costs_.check_count;
+  Record record = replay_.get_record_builder().build_record(std::move(prefix), result);
+  const auto is_example = [&](const Finding& finding) { return is_best_example(record, finding); };
+  if (!is_sampled && !record.divergence && std::ranges::none_of(record.findings, is_example)) {
+    return {.record = std::move(record), .is_reused = result.summary.is_reused};
+  }
+
+  Execution execution = replay_.confirm_record(record);
+  if (execution.record.divergence) switch_to_replay("a schedule diverged");
+  for (const Finding& finding : record.findings) {
+    if (!is_example(finding)) continue;
+    best_examples_[{finding.kind, finding.location}] = {record.preemption_count, record.prefix};
+  }
+  execution.is_reused = result.summary.is_reused;
+  return execution;
+}
+
+bool AutoExecutor::is_best_example(const Record& record, const Finding& finding) const {
+  const auto best = best_examples_.find(std::tie(finding.kind, finding.location));
+  return best == best_examples_.end() ||
+         std::tie(record.preemption_count, record.prefix) <= best->second;
+}
+
+double AutoExecutor::get_cpu_seconds() const {
+  return replay_.get_cpu_seconds() + memoizer_.get_cpu_seconds();
+}
+
+void AutoExecutor::cancel_execution() {
+  replay_.cancel_execution();
+  memoizer_.cancel_execution();
+}
+
+}  // namespace heddle

@@ -1,0 +1,59 @@
+// Runs schedules in a memoizing process, and by replay wherever that is not exact or not faster.
+//
+// Snapshots hide nondeterminism, so the root, each best example of a bug and a sample of the other
+// schedules are also replayed in a fresh process. A difference is a divergence, after which only
+// replay is used.
+#pragma once
+
+#include <map>
+#include <random>
+#include <string>
+#include <tuple>
+
+#include "execution/executor/batch_limiter.h"
+#include "execution/executor/memoization_policy.h"
+#include "execution/executor/replay_executor.h"
+#include "execution/executor/shared_cache_lane.h"
+
+namespace heddle {
+
+class AutoExecutor final : public Executor {
+ public:
+  // `image` must outlive this object.
+  AutoExecutor(const ProgramImage& image, const std::filesystem::path& shared_cache_directory);
+
+  std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
+                                           uint32_t time_budget_ms) override;
+  Execution sample_schedule(uint64_t seed, uint32_t depth) override;
+  double get_cpu_seconds() const override;
+  void cancel_execution() override;
+
+ private:
+  enum class State { kUnchecked, kMemoizing, kReplaying };
+  using BugKey = std::tuple<Outcome, std::string>;
+  using ExampleRank = std::tuple<uint32_t, Prefix>;  // The preemption count, then the key.
+
+  bool select_memoization();
+  void check_root();
+  void switch_to_replay(std::string_view reason);
+  std::vector<runtime_api::ScheduleResult> run_memoized_batch(
+      const runtime_api::BatchRequest& request);
+  Execution finish_memoized_schedule(Prefix prefix, runtime_api::ScheduleResult& result,
+                                     bool is_sampled);
+  bool is_best_example(const Record& record, const Finding& finding) const;
+
+  ReplayExecutor replay_;
+  SharedCacheLane shared_cache_;
+  TestProcess memoizer_;
+  State state_ = State::kUnchecked;
+  MemoizationCosts costs_;
+  std::string last_fallback_cause_;
+  std::map<BugKey, ExampleRank, std::less<>> best_examples_;
+  std::minstd_rand random_{std::random_device{}()};
+  BatchLimiter batch_limiter_;
+
+  // After the memoizer dies in a batch, this many schedules run alone to isolate the cause.
+  size_t isolated_count_ = 0;
+};
+
+}  // namespace heddle

@@ -1,0 +1,75 @@
+#include "execution/executor/program_image.h"
+
+#include <elf.h>
+#include <fmt/core.h>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "execution/program/elf_file.h"
+#include "execution/program/shared_libraries.h"
+
+namespace heddle {
+namespace {
+
+constexpr mode_t kExecutableMode = 0755;
+
+// Makes `bytes`, a copy of `binary`, use the loader and the libraries of the image.
+void redirect_dependencies(const ElfFile& binary, std::string& bytes) {
+  std::string loader_path = fmt::format("{}{}", kImagePath, kLoaderName);
+  if (const std::string_view interpreter = binary.get_interpreter(); !interpreter.empty()) {
+    loader_path.resize(interpreter.size());
+    bytes.replace(interpreter.data() - binary.get_bytes().data(), interpreter.size(), loader_path);
+  }
+  for (const DynamicEntry& entry : binary.list_dynamic_entries()) {
+    // LD_LIBRARY_PATH overrides DT_RUNPATH, but neither DT_RPATH nor a name with a directory.
+    const size_t directory_size = entry.needed_name.rfind('/') + 1;
+    const Elf64_Dyn redirected = {entry.tag == DT_RPATH ? DT_RUNPATH : entry.tag,
+                                  {entry.value + directory_size}};
+    bytes.replace(entry.file_offset, sizeof redirected, reinterpret_cast<const char*>(&redirected),
+                  sizeof redirected);
+  }
+}
+
+}  // namespace
+
+ProgramImage::ProgramImage(Program program, const std::filesystem::path& work_directory)
+    : program_(std::move(program)),
+      directory_(std::filesystem::absolute(work_directory)),
+      readable_paths_{directory_.get_path()} {
+  std::filesystem::create_directory(get_directory() / "bin");
+  std::filesystem::create_directory(get_directory() / "lib");
+  install_redirected_binary(get_manifest().executable, get_executable_name());
+  for (const ProgramFile& library : get_manifest().libraries) {
+    const std::string name = get_library_name(library);
+    if (library.name == kLoaderName || !is_system_library(library.name)) {
+      install_redirected_binary(library, name);
+    } else {
+      readable_paths_.push_back(program_.paths_by_hash.at(library.hash));
+      std::filesystem::create_symlink(readable_paths_.back(), get_directory() / name);
+    }
+  }
+}
+
+// The loader's path must fit where "/lib64/ld-linux-x86-64.so.2" was.
+std::string ProgramImage::get_library_name(const ProgramFile& library) {
+  return library.name == kLoaderName ? library.name : "lib/" + library.name;
+}
+
+std::string ProgramImage::read_verified_file(const ProgramFile& file) const {
+  const std::filesystem::path& path = program_.paths_by_hash.at(file.hash);
+  std::string bytes = read_file(path);
+  if (compute_content_hash(bytes) != file.hash) {
+    throw Error(ErrorCode::kUnavailable,
+                fmt::format("{} has changed since the program was loaded", path.string()));
+  }
+  return bytes;
+}
+
+void ProgramImage::install_redirected_binary(const ProgramFile& file,
+                                             const std::string& name) const {
+  std::string bytes = read_verified_file(file);
+  redirect_dependencies(ElfFile(program_.paths_by_hash.at(file.hash)), bytes);
+  write_file_atomically(get_directory() / name, bytes, kExecutableMode);
+}
+
+}  // namespace heddle

@@ -1,0 +1,44 @@
+// A program's code in a directory that the test process sees as kImagePath on every machine. Equal
+// paths give equal initial stacks and equal allocations in the dynamic loader.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file.h"
+#include "execution/program/program.h"
+
+namespace heddle {
+
+inline constexpr int kImageDescriptor = 201;
+inline constexpr std::string_view kImagePath = "/proc/self/fd/201/";
+
+class ProgramImage {
+ public:
+  // Creates bin/ and lib/ in a new subdirectory of `work_directory`. Throws Error.
+  ProgramImage(Program program, const std::filesystem::path& work_directory);
+
+  const Manifest& get_manifest() const { return program_.manifest; }
+  const std::filesystem::path& get_directory() const { return directory_.get_path(); }
+
+  // Relative to get_directory() or kImagePath.
+  std::string get_executable_name() const { return "bin/" + get_manifest().executable.name; }
+  static std::string get_library_name(const ProgramFile& library);
+
+  // Returns the directory and the targets of its symbolic links.
+  const std::vector<std::filesystem::path>& get_readable_paths() const { return readable_paths_; }
+
+  // Throws kUnavailable if the content no longer has the hash of `file`.
+  std::string read_verified_file(const ProgramFile& file) const;
+
+ private:
+  void install_redirected_binary(const ProgramFile& file, const std::string& name) const;
+
+  Program program_;
+  TemporaryDirectory directory_;
+  std::vector<std::filesystem::path> readable_paths_;
+};
+
+}  // namespace heddle

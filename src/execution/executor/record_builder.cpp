@@ -1,0 +1,178 @@
+#include "execution/executor/record_builder.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+#include "base/text.h"
+#include "execution/program/suppressions.h"
+#include "runtime_api/wire.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxCachedFindingCount = 4096;
+constexpr size_t kMaxRecordFindingCount = 64;
+// In libstdc++ 12, std::atomic<std::shared_ptr>::load unlocks with a relaxed operation. The
+// standard promises the program that this is no race.
+constexpr const char* kStandardLibraryRule = "race_top:bits/shared_ptr_atomic.h";
+
+bool is_memory_finding(const runtime_api::RawFinding& raw) {
+  return raw.kind == Outcome::kDataRace || raw.kind == Outcome::kUseAfterFree;
+}
+
+bool is_join_site(const runtime_api::FindingSite& site) {
+  return site.description.starts_with(
+      runtime_api::get_operation_name(runtime_api::OperationKind::kThreadJoin));
+}
+
+// Whether the site at `index` is a part of the location that groups `raw` with other findings. A
+// thread that joins a blocked thread is not a cause, and would split one deadlock into many groups.
+bool is_grouping_site(const runtime_api::RawFinding& raw, size_t index) {
+  if (is_memory_finding(raw)) return index < 2;
+  if (raw.kind != Outcome::kDeadlock && raw.kind != Outcome::kHang) return index == 0;
+  return !is_join_site(raw.sites[index]) || std::ranges::all_of(raw.sites, is_join_site);
+}
+
+// One premature free gives a finding for each access to the object and for each block that it owns.
+// Returns a key that those findings of one schedule share, or nothing if `raw` involves no free.
+std::optional<std::string> make_premature_free_key(const runtime_api::RawFinding& raw) {
+  if (!is_memory_finding(raw) || raw.sites.size() < 2 ||
+      (raw.sites[0].description != runtime_api::kFreeDescription &&
+       raw.sites[1].description != runtime_api::kFreeDescription)) {
+    return std::nullopt;
+  }
+  return fmt::format("{} {} {}", raw.sites[0].thread, raw.sites[1].thread, raw.message);
+}
+
+// The stored records of version 1 have locations in these frames, and a resumed run must repeat
+// them.
+void restore_version_1_frames(std::vector<Frame>& frames) {
+  for (Frame& frame : frames) {
+    if (is_system_header_since_version_2(frame.file)) frame.is_system = false;
+  }
+}
+
+}  // namespace
+
+std::string make_record_text(std::string_view text, size_t max_bytes) {
+  return escape_terminal_lines(text.substr(0, max_bytes)) + (text.size() > max_bytes ? "..." : "");
+}
+
+Record make_diverged_record(Prefix prefix, Divergence divergence) {
+  return {.prefix = std::move(prefix),
+          .divergence = Divergence{divergence.step, make_record_text(divergence.expected),
+                                   make_record_text(divergence.actual)}};
+}
+
+std::string RecordBuilder::find_suppression(const runtime_api::RawFinding& raw) {
+  if (!is_memory_finding(raw)) return "";
+  std::vector<std::string> rules = suppressions_;
+  if (raw.kind == Outcome::kDataRace) rules.emplace_back(kStandardLibraryRule);
+  for (const std::string& rule : rules) {
+    for (size_t index = 0; index < raw.sites.size() && is_grouping_site(raw, index); ++index) {
+      const runtime_api::FindingSite& site = raw.sites[index];
+      const std::string variable = symbolizer_.find_symbol_name(site.object);
+      if (matches_suppression(rule, symbolizer_.resolve_stack(site.stack),
+                              variable.substr(0, variable.rfind('+')))) {
+        return make_record_text(rule);
+      }
+    }
+  }
+  return "";
+}
+
+ResolvedFinding RecordBuilder::symbolize_finding(const runtime_api::RawFinding& raw) {
+  std::string message = raw.message;
+  std::set<std::string> locations;
+  for (size_t index = 0; index < raw.sites.size(); ++index) {
+    if (!is_grouping_site(raw, index)) continue;
+    const runtime_api::FindingSite& site = raw.sites[index];
+    std::vector<Frame> frames = symbolizer_.resolve_stack(site.stack);
+    if (protocol_version_ == 1) restore_version_1_frames(frames);
+    const std::string location = format_location(frames);
+    if (!location.empty()) locations.insert(location);
+    if (raw.sites.size() == 1) continue;
+
+    message +=
+        fmt::format("{}thread {}: {}", message.empty() ? "" : "; ", site.thread, site.description);
+    const std::string variable = symbolizer_.find_symbol_name(site.object);
+    if (!variable.empty()) message += fmt::format(" ({})", variable);
+    if (!location.empty()) message += " at " + location;
+  }
+  if (!raw.location.empty()) locations = {raw.location.substr(raw.location.rfind('/') + 1)};
+
+  std::string location;
+  for (const std::string& part : locations) location += (location.empty() ? "" : ", ") + part;
+  return {{raw.kind, make_record_text(location), make_record_text(message)}, find_suppression(raw)};
+}
+
+const ResolvedFinding& RecordBuilder::resolve_finding(const runtime_api::RawFinding& raw) {
+  runtime_api::Encoder encoder;
+  encoder(const_cast<runtime_api::RawFinding&>(raw));
+  const auto entry = findings_by_encoding_.find(encoder.bytes);
+  if (entry != findings_by_encoding_.end()) return entry->second;
+  if (findings_by_encoding_.size() == kMaxCachedFindingCount) findings_by_encoding_.clear();
+  return findings_by_encoding_.emplace(std::move(encoder.bytes), symbolize_finding(raw))
+      .first->second;
+}
+
+Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& result) {
+  protocol_version_ = result.protocol_version;
+  const runtime_api::ScheduleSummary& summary = result.summary;
+  if (summary.status == runtime_api::ScheduleStatus::kDiverged) {
+    const auto forced =
+        std::ranges::lower_bound(prefix, summary.step_count, {}, &ForcedSwitch::step);
+    const std::string expected =
+        forced == prefix.end()
+            ? "all forced switches"
+            : fmt::format("a forced switch to thread {} at step {}", forced->thread, forced->step);
+    return make_diverged_record(std::move(prefix), {summary.step_count, expected, result.detail});
+  }
+  if (summary.status == runtime_api::ScheduleStatus::kRefused) {
+    std::string cause = result.detail;
+    // A finding whose message is the detail locates the refused operation.
+    if (!result.findings.empty() && result.findings.front().message == result.detail) {
+      const std::string& location = resolve_finding(result.findings.front()).finding.location;
+      if (!location.empty()) cause += " at " + location;
+    }
+    return {.prefix = std::move(prefix), .blocked_cause = make_record_text(cause)};
+  }
+  if (summary.status != runtime_api::ScheduleStatus::kExecuted) {
+    throw Error(ErrorCode::kUnavailable,
+                fmt::format("schedule {} could not run: {}", format_prefix(prefix),
+                            make_record_text(result.detail)));
+  }
+
+  Record record{.prefix = std::move(prefix),
+                .preemption_count = summary.preemption_count,
+                .fingerprint = summary.fingerprint,
+                .switch_points = std::move(result.switch_points),
+                .reached_step_limit = summary.reached_step_limit,
+                .fairness_excluded_choice = summary.fairness_excluded_choice};
+  std::set<std::string> matched_rules;
+  std::set<std::string> premature_free_keys;
+  const auto is_consequence = [&](const runtime_api::RawFinding& raw) {
+    const std::optional<std::string> key = make_premature_free_key(raw);
+    // The stored records of version 1 have all findings, and a resumed run must repeat them.
+    return result.protocol_version >= 2 && key && !premature_free_keys.insert(*key).second;
+  };
+  for (const runtime_api::RawFinding& raw : result.findings) {
+    const ResolvedFinding& resolved = resolve_finding(raw);
+    const auto is_same_bug = [&](const Finding& other) {
+      return other.kind == resolved.finding.kind && other.location == resolved.finding.location;
+    };
+    if (!resolved.suppression.empty()) {
+      matched_rules.insert(resolved.suppression);
+    } else if (!is_consequence(raw) && record.findings.size() < kMaxRecordFindingCount &&
+               std::ranges::none_of(record.findings, is_same_bug)) {
+      record.findings.push_back(resolved.finding);
+    }
+  }
+  record.matched_suppressions.assign(matched_rules.begin(), matched_rules.end());
+  return record;
+}
+
+}  // namespace heddle

@@ -1,0 +1,121 @@
+#include "execution/executor/replay_executor.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace heddle {
+namespace {
+
+// Bounds the size of a response, which holds the steps of every schedule.
+constexpr size_t kMaxReplayBatchStepCount = 4'000'000;
+// The ledger keeps every divergence, so forgetting old ones here loses nothing.
+constexpr size_t kMaxDivergedRecordCount = 1024;
+
+}  // namespace
+
+ReplayExecutor::ReplayExecutor(const ProgramImage& image)
+    : process_(image, runtime_api::Mode::kReplay),
+      symbolizer_(image, process_.get_modules()),
+      record_builder_(symbolizer_, image.get_manifest().suppressions),
+      max_batch_size_(kMaxReplayBatchStepCount / (image.get_manifest().settings.max_steps + 1UL) +
+                      1) {}
+
+const Execution& ReplayExecutor::get_root_execution() {
+  if (!root_) root_ = replay_schedule({});
+  return *root_;
+}
+
+const Execution& ReplayExecutor::confirm_root() {
+  if (!is_root_confirmed_) root_ = confirm_record(get_root_execution().record);
+  is_root_confirmed_ = true;
+  return *root_;
+}
+
+std::vector<Execution> ReplayExecutor::execute_schedules(std::span<const Prefix> prefixes,
+                                                         uint32_t time_budget_ms) {
+  if (prefixes.front().empty()) return {confirm_root()};
+  prefixes = prefixes.first(std::min(prefixes.size(), max_batch_size_));
+  std::vector<Execution> executions;
+  for (runtime_api::ScheduleResult& result :
+       process_.run_batch({{prefixes.begin(), prefixes.end()},
+                           time_budget_ms,
+                           runtime_api::TraceDetail::kSteps})) {
+    // A failure throws only for the first prefix, so the caller knows which schedule failed.
+    if (result.summary.status == runtime_api::ScheduleStatus::kFailed && !executions.empty()) break;
+    executions.push_back(finish_schedule(prefixes[executions.size()], result));
+  }
+  return executions;
+}
+
+runtime_api::BatchRequest ReplayExecutor::make_sample_request(uint64_t seed, uint32_t depth) {
+  get_root_execution();
+  return {.prefixes = {Prefix{}}, .sample = {seed, std::max(depth, 1U), root_step_count_}};
+}
+
+Execution ReplayExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
+  runtime_api::ScheduleResult result =
+      std::move(process_.run_batch(make_sample_request(seed, depth)).front());
+  ++schedule_count_;
+  const Record record = record_builder_.build_record(result.sampled_prefix, result);
+  return record.findings.empty() ? Execution{record} : confirm_record(record);
+}
+
+Execution ReplayExecutor::confirm_record(const Record& expected) {
+  Execution actual = replay_schedule(expected.prefix);
+  if (actual.record.divergence || actual.record == expected) return actual;
+  // The schedule has diverged whatever the next run gives; that run may show the differing step.
+  Execution repetition = replay_schedule(expected.prefix);
+  if (repetition.record.divergence) return repetition;
+  return remember_divergence(
+      make_diverged_record(expected.prefix, describe_mismatch(expected, actual.record)));
+}
+
+Execution ReplayExecutor::replay_schedule(const Prefix& prefix) {
+  runtime_api::ScheduleResult result =
+      process_.run_schedule(prefix, runtime_api::TraceDetail::kSteps);
+  return finish_schedule(prefix, result);
+}
+
+Execution ReplayExecutor::finish_schedule(const Prefix& prefix,
+                                          runtime_api::ScheduleResult& result) {
+  ++schedule_count_;
+  if (diverged_records_.contains(prefix)) return {diverged_records_.at(prefix)};
+  if (prefix.empty()) root_step_count_ = result.summary.step_count - result.extended_step_count;
+  Record record = record_builder_.build_record(prefix, result);
+  if (record.blocked_cause) return {std::move(record)};
+
+  if (const auto mismatch = history_.find_mismatch(prefix, result.steps)) {
+    record = make_diverged_record(
+        prefix,
+        describe_mismatch(*mismatch, result.steps, find_step_location(prefix, mismatch->index)));
+  }
+  if (record.divergence) return remember_divergence(std::move(record));
+  if (!record.reached_step_limit) history_.add_steps(prefix, std::move(result.steps));
+  if (record.findings.empty()) result.output.clear();
+  return {std::move(record), std::move(result.output)};
+}
+
+// Stacks are too costly to collect for every schedule, so this takes another run.
+std::string ReplayExecutor::find_step_location(const Prefix& prefix, uint32_t step_index) {
+  try {
+    const std::vector<runtime_api::Stack> stacks =
+        process_.run_schedule(prefix, runtime_api::TraceDetail::kStepsAndStacks).step_stacks;
+    if (step_index >= stacks.size()) return "";
+    return format_location(symbolizer_.resolve_stack(stacks[step_index]));
+  } catch (const Error&) {
+    return "";  // Rethrowing would make the caller retry a schedule that has diverged.
+  }
+}
+
+Execution ReplayExecutor::remember_divergence(Record record) {
+  if (diverged_records_.size() == kMaxDivergedRecordCount) diverged_records_.clear();
+  diverged_records_.emplace(record.prefix, record);
+  return {std::move(record)};
+}
+
+double ReplayExecutor::get_mean_schedule_cpu_seconds() const {
+  return get_cpu_seconds() / static_cast<double>(std::max<uint64_t>(schedule_count_, 1));
+}
+
+}  // namespace heddle

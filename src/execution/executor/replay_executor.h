@@ -1,0 +1,58 @@
+// Runs each schedule from the start in a fresh process. It is the reference for faster executors.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "execution/executor/record_builder.h"
+#include "execution/executor/step_history.h"
+#include "execution/executor/symbolizer.h"
+#include "execution/executor/test_process.h"
+#include "search/explorer/executor.h"
+
+namespace heddle {
+
+class ReplayExecutor final : public Executor {
+ public:
+  // `image` must outlive this object.
+  explicit ReplayExecutor(const ProgramImage& image);
+
+  std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
+                                           uint32_t time_budget_ms) override;
+  Execution sample_schedule(uint64_t seed, uint32_t depth) override;
+  double get_cpu_seconds() const override { return process_.get_cpu_seconds(); }
+  void cancel_execution() override { process_.cancel_execution(); }
+
+  // Runs the root on the first call.
+  const Execution& get_root_execution();
+  // Runs the root twice on the first call.
+  const Execution& confirm_root();
+
+  // Runs the prefix of `expected`, a record from another process. If the records differ, this and
+  // all later results for that prefix are diverged.
+  Execution confirm_record(const Record& expected);
+
+  runtime_api::BatchRequest make_sample_request(uint64_t seed, uint32_t depth);
+  RecordBuilder& get_record_builder() { return record_builder_; }
+  double get_mean_schedule_cpu_seconds() const;
+
+ private:
+  Execution replay_schedule(const Prefix& prefix);
+  Execution finish_schedule(const Prefix& prefix, runtime_api::ScheduleResult& result);
+  std::string find_step_location(const Prefix& prefix, uint32_t step_index);
+  Execution remember_divergence(Record record);
+
+  TestProcess process_;
+  Symbolizer symbolizer_;
+  RecordBuilder record_builder_;
+  const size_t max_batch_size_;
+  StepHistory history_;
+
+  std::optional<Execution> root_;
+  bool is_root_confirmed_ = false;
+  uint32_t root_step_count_ = 0;
+  uint64_t schedule_count_ = 0;
+  std::map<Prefix, Record> diverged_records_;
+};
+
+}  // namespace heddle

@@ -1,0 +1,60 @@
+// Translates a test process's addresses. The results depend on the program's files alone.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "execution/executor/program_image.h"
+#include "execution/program/debug_info.h"
+#include "runtime_api/messages.h"
+
+namespace heddle {
+
+// Whether `path` is a system header that records of protocol version 1 took for the program's: one
+// of libstdc++'s for the target, which hold the calls of std::mutex, or the one that defines atoi.
+bool is_system_header_since_version_2(const std::string& path);
+
+// Not thread-safe. Opens each file on first use.
+class Symbolizer {
+ public:
+  // Both arguments must outlive this object. `modules` may be filled later.
+  Symbolizer(const ProgramImage& image, const std::vector<runtime_api::Module>& modules)
+      : image_(image), modules_(modules) {}
+
+  // Returns the frames of `stack`, with inlined calls, innermost first.
+  std::vector<Frame> resolve_stack(const runtime_api::Stack& stack);
+
+  // Returns the global variable or function at `address`, such as "queue+8", or an empty string.
+  std::string find_symbol_name(uint64_t address);
+
+ private:
+  struct ModuleFile {
+    explicit ModuleFile(const std::filesystem::path& path) : name(path.filename()), file(path) {}
+
+    std::string name;
+    ElfFile file;
+    DebugInfo debug_info{file};
+  };
+
+  // Returns the file that is mapped at `address` and converts `address` to the file's own.
+  ModuleFile* find_module_file(uint64_t& address);
+  std::filesystem::path get_module_path(const std::string& loaded_path) const;
+  std::vector<Frame> resolve_address(uint64_t address);
+
+  const ProgramImage& image_;
+  const std::vector<runtime_api::Module>& modules_;
+  std::map<std::filesystem::path, ModuleFile> files_;
+  std::unordered_map<uint64_t, std::vector<Frame>> frames_by_address_;
+};
+
+// Returns the innermost frame of the program's own code, else the most informative one, or null.
+const Frame* find_user_frame(std::span<const Frame> frames);
+
+// Returns "log.h:88" for the user frame, its function if it has no line, or an empty string.
+std::string format_location(std::span<const Frame> frames);
+
+}  // namespace heddle

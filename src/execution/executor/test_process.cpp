@@ -1,0 +1,247 @@
+#include "execution/executor/test_process.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "execution/executor/response_validation.h"
+#include "execution/sandbox/process_activity.h"
+#include "runtime_api/shared_cache_layout.h"
+#include "runtime_api/wire.h"
+
+namespace heddle {
+namespace {
+
+// A process that is idle for this many consecutive intervals is blocked or stopped. Several short
+// intervals, unlike one long one, do not expire when the whole machine is paused.
+constexpr int kActivityIntervalSeconds = 5;
+constexpr int kMaxIdleIntervalCount = 4;
+
+// Makes glibc select the same string and math functions, and probe the same library directories, on
+// all x86-64-v3 CPUs. Without POPCNT it does not name Intel's platform "haswell". With rseq the
+// kernel would write the CPU number into thread-local storage.
+constexpr const char* kGlibcTunables =
+    "glibc.cpu.hwcaps=-AVX512F,-AVX512CD,-AVX512BW,-AVX512DQ,-AVX512VL,-AVX512ER,-AVX512PF,-RTM,"
+    "-FMA4,-ERMS,-POPCNT,-SHSTK,-IBT,-Prefer_No_VZEROUPPER,-Prefer_ERMS,-Prefer_FSRM,-Slow_SSE4_2,"
+    "AVX_Fast_Unaligned_Load,Fast_Unaligned_Load,Fast_Unaligned_Copy"
+    ":glibc.cpu.x86_data_cache_size=0x8000:glibc.cpu.x86_shared_cache_size=0x1000000"
+    ":glibc.cpu.x86_non_temporal_threshold=0xc00000:glibc.pthread.rseq=0";
+
+// Returns false if `process_group` stays idle while `socket` has no data.
+bool wait_until_readable(int socket, pid_t process_group) {
+  pollfd source{socket, POLLIN};
+  uint64_t cpu_ticks = 0;
+  for (int idle_count = 0; idle_count < kMaxIdleIntervalCount;) {
+    const int ready_count = poll(&source, 1, kActivityIntervalSeconds * 1000);
+    if (ready_count > 0) return true;
+    if (ready_count < 0) continue;
+    const ProcessActivity activity = measure_group_activity(process_group);
+    idle_count = activity.is_busy || activity.cpu_ticks != cpu_ticks ? 0 : idle_count + 1;
+    cpu_ticks = activity.cpu_ticks;
+  }
+  return false;
+}
+
+// Bounds the wait for a process that stops in the middle of a message.
+void set_transfer_timeouts(int socket) {
+  const timeval timeout{.tv_sec = 120};
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
+    if (setsockopt(socket, SOL_SOCKET, option, &timeout, sizeof timeout) != 0) {
+      throw_system_error("set the control socket's timeout");
+    }
+  }
+}
+
+}  // namespace
+
+TestProcess::TestProcess(const ProgramImage& image, runtime_api::Mode mode,
+                         int shared_cache_descriptor)
+    : image_(image),
+      mode_(mode),
+      shared_cache_descriptor_(shared_cache_descriptor),
+      scratch_(image) {}
+
+SandboxOptions TestProcess::make_sandbox_options() const {
+  const Manifest& manifest = image_.get_manifest();
+  SandboxOptions options{.command = manifest.arguments,
+                         .readable_paths = image_.get_readable_paths(),
+                         .writable_directory = scratch_.get_root(),
+                         .max_disk_bytes = uint64_t{manifest.settings.memory_limit_mib} << 20,
+                         .working_directory = scratch_.get_working_directory(),
+                         .permits_debugger = mode_ == runtime_api::Mode::kDebug};
+  options.command.insert(options.command.begin(),
+                         fmt::format("{}{}", kImagePath, image_.get_executable_name()));
+
+  std::map<std::string, std::string> variables = manifest.environment;
+  for (const char* name : {"HOME", "TMPDIR", "TEST_TMPDIR"}) {
+    variables.emplace(name, fmt::format("/proc/self/fd/{}", runtime_api::kScratchDescriptor));
+  }
+  variables[runtime_api::kControlVariable] = "1";
+  variables["GLIBC_TUNABLES"] = kGlibcTunables;
+  variables["LD_BIND_NOW"] = "1";
+  variables["LD_LIBRARY_PATH"] = fmt::format("{}lib", kImagePath);
+  for (const auto& [name, value] : variables) {
+    options.environment.push_back(fmt::format("{}={}", name, value));
+  }
+  return options;
+}
+
+void TestProcess::receive_or_fail(auto& message) {
+  if (mode_ != runtime_api::Mode::kDebug &&
+      !wait_until_readable(socket_.get(), process_->get_process_id())) {
+    fail_process("was stopped or blocked in a system call");
+  }
+  if (!runtime_api::receive_message(socket_.get(), message, protocol_version_)) {
+    fail_process("ended without a response");
+  }
+}
+
+pid_t TestProcess::start_process() {
+  scratch_.reset_content();
+  is_scratch_modified_ = false;
+  is_configured_ = false;
+
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    throw_system_error("create the control socket");
+  }
+  socket_.reset(sockets[0]);
+  {
+    const FileDescriptor child_socket(sockets[1]);
+    if (mode_ != runtime_api::Mode::kDebug) set_transfer_timeouts(socket_.get());
+    const FileDescriptor null_device = open_file("/dev/null", O_RDWR);
+    const FileDescriptor image = open_file(image_.get_directory(), O_PATH);
+    const FileDescriptor scratch = open_file(scratch_.get_working_directory(), O_RDONLY);
+    SandboxOptions options = make_sandbox_options();
+    options.descriptors = {
+        {STDIN_FILENO, null_device.get()},  {STDOUT_FILENO, null_device.get()},
+        {STDERR_FILENO, null_device.get()}, {runtime_api::kControlDescriptor, child_socket.get()},
+        {kImageDescriptor, image.get()},    {runtime_api::kScratchDescriptor, scratch.get()}};
+    if (shared_cache_descriptor_ >= 0) {
+      options.descriptors[runtime_api::kSharedCacheDescriptor] = shared_cache_descriptor_;
+    }
+
+    const std::lock_guard lock(mutex_);
+    if (is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");
+    process_ = std::make_unique<SandboxedProcess>(options);
+  }
+
+  runtime_api::Hello hello;
+  receive_or_fail(hello);
+  if (hello.protocol_version < runtime_api::kMinProtocolVersion ||
+      hello.protocol_version > runtime_api::kProtocolVersion ||
+      hello.semantics_version > kSemanticsVersion) {
+    stop_process();
+    throw Error(ErrorCode::kPermissionDenied,
+                fmt::format("the program's runtime has protocol version {} and semantics version "
+                            "{}, expected {} and {}; rebuild it with this release of Heddle",
+                            hello.protocol_version, hello.semantics_version,
+                            runtime_api::kProtocolVersion, kSemanticsVersion));
+  }
+  protocol_version_ = hello.protocol_version;
+  return process_->get_process_id();
+}
+
+std::vector<runtime_api::ScheduleResult> TestProcess::run_batch(
+    const runtime_api::BatchRequest& request) {
+  std::vector<runtime_api::ScheduleResult> results = exchange_batch(request);
+  if (results.back().summary.status == runtime_api::ScheduleStatus::kNeedsRerun) {
+    runtime_api::BatchRequest rerun = request;
+    rerun.prefixes = {request.prefixes[results.size() - 1]};
+    results.back() = std::move(exchange_batch(rerun).front());
+  }
+  return results;
+}
+
+bool TestProcess::send_configuration() const {
+  const Manifest& manifest = image_.get_manifest();
+  if (!runtime_api::send_message(
+          socket_.get(), runtime_api::Configuration{mode_, manifest.settings}, protocol_version_)) {
+    return false;
+  }
+  if (!runtime_api::is_monitor_mode(mode_)) return true;
+  std::vector<runtime_api::MonitoredModule> modules;
+  modules.reserve(manifest.monitored_code.size());
+  for (const MonitoredCode& code : manifest.monitored_code) {
+    modules.push_back({code.library_name, code.boundaries});
+  }
+  return runtime_api::send_message(socket_.get(), modules, protocol_version_);
+}
+
+std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
+    const runtime_api::BatchRequest& request) {
+  const ScheduleSettings& settings = image_.get_manifest().settings;
+  if (!process_) start_process();
+  if (is_scratch_modified_) scratch_.reset_content();
+  is_scratch_modified_ = false;
+
+  if (runtime_api::is_monitor_mode(mode_) &&
+      protocol_version_ < runtime_api::kMinMonitorProtocolVersion) {
+    return {
+        {.summary = {.status = runtime_api::ScheduleStatus::kRefused},
+         .detail = "the program links the runtime of an earlier release, which cannot check it"}};
+  }
+  is_configured_ = is_configured_ || send_configuration();
+  if (!is_configured_ || !runtime_api::send_message(socket_.get(), request, protocol_version_)) {
+    fail_process("did not accept a request");
+  }
+  runtime_api::BatchResponse response;
+  receive_or_fail(response);
+  if (!is_valid_response(request, response)) fail_process("sent an invalid response");
+
+  if (!response.modules.empty()) modules_ = std::move(response.modules);
+  current_cpu_seconds_ =
+      std::max(current_cpu_seconds_, static_cast<double>(response.cpu_time_us) / 1e6);
+  for (runtime_api::ScheduleResult& result : response.results) {
+    result.protocol_version = protocol_version_;
+    is_scratch_modified_ = is_scratch_modified_ || result.summary.modified_files;
+    if (result.output.size() > settings.max_output_bytes) {
+      result.output.erase(0, result.output.size() - settings.max_output_bytes);
+    }
+  }
+  return std::move(response.results);
+}
+
+runtime_api::ScheduleResult TestProcess::run_schedule(const Prefix& prefix,
+                                                      runtime_api::TraceDetail trace_detail) {
+  return std::move(run_batch({.prefixes = {prefix}, .trace_detail = trace_detail}).front());
+}
+
+ProcessExit TestProcess::reap_process() {
+  process_->kill_process();
+  const ProcessExit exit = process_->wait_for_exit();
+  previous_cpu_seconds_ += std::max(std::exchange(current_cpu_seconds_, 0), exit.cpu_seconds);
+  const std::lock_guard lock(mutex_);
+  process_.reset();
+  return exit;
+}
+
+void TestProcess::stop_process() {
+  if (process_) reap_process();
+}
+
+void TestProcess::fail_process(std::string_view cause) {
+  const ProcessExit exit = reap_process();
+  if (exit.exceeded_disk_quota) {
+    const uint64_t limit_mib = image_.get_manifest().settings.memory_limit_mib;
+    const uint64_t available_mib = std::filesystem::space(scratch_.get_root()).available >> 20;
+    scratch_.reset_content();
+    throw Error(available_mib < limit_mib ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
+                fmt::format("the program's files exceed memory_limit_mib ({}) or half of the free "
+                            "disk space; write less, raise the limit or add space",
+                            limit_mib));
+  }
+  throw Error(ErrorCode::kUnavailable,
+              fmt::format("the test process {} (exit code {})", cause, exit.exit_code));
+}
+
+void TestProcess::cancel_execution() {
+  const std::lock_guard lock(mutex_);
+  is_cancelled_ = true;
+  if (process_) process_->kill_process();
+}
+
+}  // namespace heddle

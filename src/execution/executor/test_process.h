@@ -1,0 +1,66 @@
+// The executor's end of the protocol in control/messages.h.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string_view>
+#include <vector>
+
+#include "execution/executor/program_image.h"
+#include "execution/executor/scratch_directory.h"
+#include "execution/sandbox/sandboxed_process.h"
+#include "runtime_api/messages.h"
+
+namespace heddle {
+
+// Starts a process on first use, and again after a failure. Every failure throws Error.
+class TestProcess {
+ public:
+  // `image` and the descriptor must outlive this object.
+  TestProcess(const ProgramImage& image, runtime_api::Mode mode, int shared_cache_descriptor = -1);
+
+  // Starts the process, which then waits for its configuration until run_batch. Returns its ID.
+  pid_t start_process();
+  void stop_process();
+  // Lets the process exit by itself. No request may follow.
+  void close_connection() { socket_.reset(); }
+
+  // Returns validated results for a leading part of `request.prefixes`; never empty.
+  std::vector<runtime_api::ScheduleResult> run_batch(const runtime_api::BatchRequest& request);
+  runtime_api::ScheduleResult run_schedule(const Prefix& prefix,
+                                           runtime_api::TraceDetail trace_detail);
+
+  // Empty before the first result.
+  const std::vector<runtime_api::Module>& get_modules() const { return modules_; }
+  double get_cpu_seconds() const { return previous_cpu_seconds_ + current_cpu_seconds_; }
+
+  // Kills the process and makes all later starts fail. Callable from any thread.
+  void cancel_execution();
+
+ private:
+  SandboxOptions make_sandbox_options() const;
+  std::vector<runtime_api::ScheduleResult> exchange_batch(const runtime_api::BatchRequest& request);
+  bool send_configuration() const;
+  void receive_or_fail(auto& message);
+  ProcessExit reap_process();
+  [[noreturn]] void fail_process(std::string_view cause);
+
+  const ProgramImage& image_;
+  const runtime_api::Mode mode_;
+  const int shared_cache_descriptor_;
+  const ScratchDirectory scratch_;
+
+  std::mutex mutex_;  // Guards is_cancelled_, and process_ against cancel_execution.
+  bool is_cancelled_ = false;
+  std::unique_ptr<SandboxedProcess> process_;
+
+  FileDescriptor socket_;
+  uint32_t protocol_version_ = runtime_api::kProtocolVersion;  // Of the program's runtime.
+  bool is_configured_ = false;
+  bool is_scratch_modified_ = false;
+  std::vector<runtime_api::Module> modules_;
+  double previous_cpu_seconds_ = 0;
+  double current_cpu_seconds_ = 0;
+};
+
+}  // namespace heddle

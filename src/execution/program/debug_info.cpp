@@ -1,0 +1,145 @@
+#include "execution/program/debug_info.h"
+
+#include <dwarf.h>
+#include <elfutils/libdw.h>
+
+#include <algorithm>
+#include <optional>
+
+namespace heddle {
+namespace {
+
+constexpr int kMaxEntryDepth = 256;
+
+std::vector<Dwarf_Die> list_units(Dwarf* dwarf) {
+  std::vector<Dwarf_Die> units;
+  Dwarf_CU* unit = nullptr;
+  Dwarf_Die entry;
+  while (dwarf_get_units(dwarf, unit, &unit, nullptr, nullptr, &entry, nullptr) == 0) {
+    if (entry.addr != nullptr) units.push_back(entry);
+  }
+  return units;
+}
+
+// Returns the first child of `parent` that satisfies `predicate`.
+std::optional<Dwarf_Die> find_child_entry(Dwarf_Die parent, const auto& predicate) {
+  Dwarf_Die child;
+  if (dwarf_child(&parent, &child) != 0) return std::nullopt;
+  do {
+    if (predicate(child)) return child;
+  } while (dwarf_siblingof(&child, &child) == 0);
+  return std::nullopt;
+}
+
+std::string_view get_string_attribute(Dwarf_Die entry, unsigned name) {
+  Dwarf_Attribute attribute;
+  const char* text = dwarf_formstring(dwarf_attr_integrate(&entry, name, &attribute));
+  return text != nullptr ? text : "";
+}
+
+Dwarf_Word get_number_attribute(Dwarf_Die entry, unsigned name) {
+  Dwarf_Attribute attribute;
+  Dwarf_Word number = 0;
+  dwarf_formudata(dwarf_attr(&entry, name, &attribute), &number);
+  return number;
+}
+
+void append_code_ranges(Dwarf_Die entry, std::vector<CodeRange>& ranges) {
+  Dwarf_Addr base = 0;
+  Dwarf_Addr begin = 0;
+  Dwarf_Addr end = 0;
+  ptrdiff_t offset = 0;
+  while ((offset = dwarf_ranges(&entry, offset, &base, &begin, &end)) > 0) {
+    // The linker gives discarded code the address 0.
+    if (begin != 0) ranges.push_back({begin, end, dwarf_dieoffset(&entry)});
+  }
+}
+
+// Visits all descendants, because a lambda's entry is nested in a function that lacks its code.
+void append_function_ranges(Dwarf_Die entry, int depth, std::vector<CodeRange>& ranges) {
+  if (dwarf_tag(&entry) == DW_TAG_subprogram) append_code_ranges(entry, ranges);
+  if (depth == kMaxEntryDepth) return;
+  find_child_entry(entry, [&](Dwarf_Die& child) {
+    append_function_ranges(child, depth + 1, ranges);
+    return false;
+  });
+}
+
+std::optional<Dwarf_Die> find_entry_at(Dwarf* dwarf, const std::vector<CodeRange>& ranges,
+                                       uint64_t address) {
+  for (const CodeRange& range : ranges) {
+    if (address < range.begin_address || address >= range.end_address) continue;
+    Dwarf_Die entry;
+    if (dwarf_offdie(dwarf, range.entry_offset, &entry) != nullptr) return entry;
+  }
+  return std::nullopt;
+}
+
+// Returns the inlined calls in `function` that contain `address`, innermost first.
+std::vector<Dwarf_Die> list_inlined_calls(Dwarf_Die function, uint64_t address) {
+  std::vector<Dwarf_Die> calls;
+  std::optional<Dwarf_Die> scope = function;
+  for (int depth = 0; scope && depth < kMaxEntryDepth; ++depth) {
+    if (dwarf_tag(&*scope) == DW_TAG_inlined_subroutine) calls.insert(calls.begin(), *scope);
+    scope = find_child_entry(*scope,
+                             [&](Dwarf_Die& child) { return dwarf_haspc(&child, address) > 0; });
+  }
+  return calls;
+}
+
+std::string get_function_name(Dwarf_Die entry) {
+  const std::string_view linkage_name = get_string_attribute(entry, DW_AT_linkage_name);
+  return demangle_name(linkage_name.empty() ? get_string_attribute(entry, DW_AT_name)
+                                            : linkage_name);
+}
+
+std::string normalize_source_path(const char* path) {
+  return path != nullptr ? std::filesystem::path(path).lexically_normal().string() : "";
+}
+
+Frame get_call_site(Dwarf_Die unit, Dwarf_Die call) {
+  Dwarf_Files* files = nullptr;
+  if (dwarf_getsrcfiles(&unit, &files, nullptr) != 0) return {};
+  const Dwarf_Word file_index = get_number_attribute(call, DW_AT_call_file);
+  return {.file = normalize_source_path(dwarf_filesrc(files, file_index, nullptr, nullptr)),
+          .line = static_cast<int>(get_number_attribute(call, DW_AT_call_line))};
+}
+
+}  // namespace
+
+DebugInfo::DebugInfo(const ElfFile& file)
+    : file_(file), dwarf_(dwarf_begin_elf(file.get_handle(), DWARF_C_READ, nullptr), dwarf_end) {
+  // dwarf_addrdie needs .debug_aranges, which Clang omits.
+  for (const Dwarf_Die& unit : list_units(dwarf_.get())) append_code_ranges(unit, unit_ranges_);
+}
+
+std::vector<Frame> DebugInfo::find_frames(uint64_t address) {
+  std::vector<Frame> frames(1);
+  if (auto unit = find_entry_at(dwarf_.get(), unit_ranges_, address)) {
+    if (Dwarf_Line* line = dwarf_getsrc_die(&*unit, address)) {
+      frames.back().file = normalize_source_path(dwarf_linesrc(line, nullptr, nullptr));
+      dwarf_lineno(line, &frames.back().line);
+    }
+    const auto [ranges, is_new] = function_ranges_by_unit_.try_emplace(dwarf_dieoffset(&*unit));
+    if (is_new) append_function_ranges(*unit, 0, ranges->second);
+    if (const auto function = find_entry_at(dwarf_.get(), ranges->second, address)) {
+      for (const Dwarf_Die& call : list_inlined_calls(*function, address)) {
+        frames.back().function = get_function_name(call);
+        frames.push_back(get_call_site(*unit, call));
+      }
+      frames.back().function = get_function_name(*function);
+    }
+  }
+  if (const ElfSymbol* symbol = file_.find_symbol(address)) {
+    // A suffix such as ".cold" or ".constprop.0" marks a part or a clone of the function.
+    frames.back().function = demangle_name(symbol->name.substr(0, symbol->name.find('.')));
+  }
+  return frames;
+}
+
+std::string DebugInfo::find_source_name(uint64_t address) const {
+  const auto unit = find_entry_at(dwarf_.get(), unit_ranges_, address);
+  return std::filesystem::path(unit ? get_string_attribute(*unit, DW_AT_name) : "").filename();
+}
+
+}  // namespace heddle

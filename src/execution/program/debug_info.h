@@ -1,0 +1,45 @@
+// DWARF queries, through libdw. Only the file's own sections are read, never a separate debug file,
+// so the answers are the same on every machine.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "execution/program/elf_file.h"
+#include "execution/program/frame.h"
+
+struct Dwarf;
+
+namespace heddle {
+
+// The code of a compilation unit or function, and the offset of its DWARF entry.
+struct CodeRange {
+  uint64_t begin_address = 0;
+  uint64_t end_address = 0;
+  uint64_t entry_offset = 0;
+};
+
+// Not thread-safe.
+class DebugInfo {
+ public:
+  // `file` must outlive this object. It need not have debug information.
+  explicit DebugInfo(const ElfFile& file);
+
+  // Returns the function, file and line at `address`: the innermost inlined call first, the
+  // enclosing function last. Never empty.
+  std::vector<Frame> find_frames(uint64_t address);
+
+  // Returns the file name of the compilation unit at `address`, or an empty string.
+  std::string find_source_name(uint64_t address) const;
+
+ private:
+  const ElfFile& file_;
+  std::unique_ptr<Dwarf, int (*)(Dwarf*)> dwarf_;
+  std::vector<CodeRange> unit_ranges_;
+  std::map<uint64_t, std::vector<CodeRange>> function_ranges_by_unit_;
+};
+
+}  // namespace heddle

@@ -1,0 +1,132 @@
+#include "execution/program/manifest.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/text.h"
+#include "execution/program/input_path.h"
+#include "proto/program.pb.h"
+
+namespace heddle {
+namespace {
+
+constexpr uint32_t kManifestFormatVersion = 1;
+
+void encode_file(const ProgramFile& file, v1::ProgramManifest::File& message) {
+  message.set_name(file.name);
+  message.set_hash(file.hash);
+}
+
+bool is_plain_file_name(const std::string& name) {
+  return is_valid_input_path(name) && name.find('/') == std::string::npos;
+}
+
+ProgramFile decode_file(const v1::ProgramManifest::File& message,
+                        bool (*is_valid_name)(const std::string&)) {
+  if (!is_valid_name(message.name()) || !is_content_hash(message.hash())) {
+    throw Error(ErrorCode::kCorruptData,
+                fmt::format("file {} in the program manifest has an invalid name or hash",
+                            quote_text(message.name())));
+  }
+  return {message.name(), message.hash()};
+}
+
+}  // namespace
+
+std::string encode_manifest(const Manifest& manifest) {
+  v1::ProgramManifest message;
+  message.set_format_version(kManifestFormatVersion);
+  message.set_semantics_version(kSemanticsVersion);
+  encode_file(manifest.executable, *message.mutable_executable());
+  for (const auto& file : manifest.libraries) encode_file(file, *message.add_libraries());
+  for (const auto& file : manifest.input_files) encode_file(file, *message.add_input_files());
+  for (const auto& argument : manifest.arguments) message.add_arguments(argument);
+  for (const auto& [name, value] : manifest.environment) {
+    auto& variable = *message.add_environment();
+    variable.set_name(name);
+    variable.set_value(value);
+  }
+  for (const auto& rule : manifest.suppressions) message.add_suppressions(rule);
+  for (const auto& name : manifest.uninstrumented_functions) {
+    message.add_uninstrumented_functions(name);
+  }
+  for (const MonitoredCode& code : manifest.monitored_code) {
+    auto& entry = *message.add_monitored_code();
+    entry.set_library_name(code.library_name);
+    entry.set_description(code.description);
+    entry.mutable_boundaries()->Add(code.boundaries.begin(), code.boundaries.end());
+  }
+
+  // The binding stops compiling when ScheduleSettings gains a field that the identity would omit.
+  const auto& [max_step_accesses, max_steps, step_cpu_limit_ms, memory_limit_mib, max_output_bytes,
+               max_spurious_events, race_check] = manifest.settings;
+  message.set_max_step_accesses(max_step_accesses);
+  message.set_max_steps(max_steps);
+  message.set_step_cpu_limit_ms(step_cpu_limit_ms);
+  message.set_memory_limit_mib(memory_limit_mib);
+  message.set_max_output_bytes(max_output_bytes);
+  message.set_max_spurious_events(max_spurious_events);
+  message.set_race_check(race_check);
+  return message.SerializeAsString();
+}
+
+Manifest decode_manifest(std::string_view bytes) {
+  v1::ProgramManifest message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw Error(ErrorCode::kCorruptData, "the program manifest is malformed");
+  }
+  if (message.format_version() != kManifestFormatVersion ||
+      message.semantics_version() > kSemanticsVersion) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        fmt::format("the program manifest has format version {} and semantics version {}, "
+                    "expected {} and at most {}; use the Heddle release that submitted the run",
+                    message.format_version(), message.semantics_version(), kManifestFormatVersion,
+                    kSemanticsVersion));
+  }
+
+  Manifest manifest;
+  manifest.executable = decode_file(message.executable(), is_plain_file_name);
+  for (const auto& file : message.libraries()) {
+    manifest.libraries.push_back(decode_file(file, is_plain_file_name));
+  }
+  for (const auto& file : message.input_files()) {
+    manifest.input_files.push_back(decode_file(file, is_valid_input_path));
+  }
+  manifest.arguments.assign(message.arguments().begin(), message.arguments().end());
+  for (const auto& variable : message.environment()) {
+    manifest.environment[variable.name()] = variable.value();
+  }
+  manifest.suppressions.assign(message.suppressions().begin(), message.suppressions().end());
+  manifest.uninstrumented_functions.assign(message.uninstrumented_functions().begin(),
+                                           message.uninstrumented_functions().end());
+  for (const auto& code : message.monitored_code()) {
+    manifest.monitored_code.push_back({code.library_name(),
+                                       code.description(),
+                                       {code.boundaries().begin(), code.boundaries().end()}});
+  }
+  manifest.settings = {.max_step_accesses = message.max_step_accesses(),
+                       .max_steps = message.max_steps(),
+                       .step_cpu_limit_ms = message.step_cpu_limit_ms(),
+                       .memory_limit_mib = message.memory_limit_mib(),
+                       .max_output_bytes = message.max_output_bytes(),
+                       .max_spurious_events = message.max_spurious_events(),
+                       .race_check = message.race_check()};
+  return manifest;
+}
+
+std::string compute_program_identity(const Manifest& manifest) {
+  return compute_content_hash(encode_manifest(manifest));
+}
+
+std::vector<std::string> list_file_hashes(const Manifest& manifest) {
+  std::set<std::string> hashes = {manifest.executable.hash};
+  for (const auto& file : manifest.libraries) hashes.insert(file.hash);
+  for (const auto& file : manifest.input_files) hashes.insert(file.hash);
+  return {hashes.begin(), hashes.end()};
+}
+
+}  // namespace heddle

@@ -1,0 +1,62 @@
+// Everything that determines a program's schedules and outcomes. Files are named by content hash.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "search/schedule/settings.h"
+
+namespace heddle {
+
+inline constexpr std::string_view kRuntimeLibraryName = "libheddle_runtime.so";
+inline constexpr std::string_view kLoaderName = "ld.so";
+
+struct ProgramFile {
+  std::string name;  // A file name; for an input file, a path relative to the working directory.
+  std::string hash;  // The SHA-256 hash of the content, in hexadecimal.
+
+  bool operator==(const ProgramFile&) const = default;
+};
+
+// The uninstrumented code of one binary, through which the threads of a schedule must not
+// communicate.
+struct MonitoredCode {
+  std::string library_name;  // Empty for the executable.
+  std::string description;   // Such as "crc32 in libz.so.1".
+  // The begin and end of each range of code, as ascending addresses in the file.
+  std::vector<uint64_t> boundaries;
+
+  bool operator==(const MonitoredCode&) const = default;
+};
+
+struct Manifest {
+  ProgramFile executable;
+  std::vector<ProgramFile> libraries;  // All shared libraries, and the loader as kLoaderName.
+  std::vector<ProgramFile> input_files;
+  std::vector<std::string> arguments;  // Without argv[0].
+  std::map<std::string, std::string> environment;
+  ScheduleSettings settings;
+  std::vector<std::string> suppressions;  // Rules such as "race:Queue::get_size".
+  // The uninstrumented code that is not monitored, because the user's allow list matched it or
+  // because its binary does not identify it. Reports list it.
+  std::vector<std::string> uninstrumented_functions;
+  std::vector<MonitoredCode> monitored_code;
+
+  bool operator==(const Manifest&) const = default;
+};
+
+// The encoding is canonical and includes the format and semantics versions.
+std::string encode_manifest(const Manifest& manifest);
+
+// Throws kCorruptData for malformed bytes or unsafe file names, kInvalidInput for another version.
+Manifest decode_manifest(std::string_view bytes);
+
+// Returns the SHA-256 hash of the encoded manifest, in hexadecimal.
+std::string compute_program_identity(const Manifest& manifest);
+
+// Returns the distinct hashes of the executable, the libraries and the input files.
+std::vector<std::string> list_file_hashes(const Manifest& manifest);
+
+}  // namespace heddle

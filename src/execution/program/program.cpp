@@ -1,0 +1,219 @@
+#include "execution/program/program.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <set>
+
+#include "base/error.h"
+#include "base/file.h"
+#include "base/hash.h"
+#include "base/text.h"
+#include "execution/program/code_audit.h"
+#include "execution/program/elf_file.h"
+#include "execution/program/input_path.h"
+#include "execution/program/shared_libraries.h"
+#include "execution/program/suppressions.h"
+#include "execution/program/uninstrumented_code.h"
+#include "runtime_api/messages.h"
+
+namespace heddle {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxInputFileCount = 10'000;
+constexpr size_t kMaxArgumentBytes = 100'000;  // Of all arguments and environment variables.
+constexpr const char* kSearchPathVariable = "LD_LIBRARY_PATH";
+
+template <typename... Arguments>
+[[noreturn]] void reject_program(fmt::format_string<Arguments...> format, Arguments&&... values) {
+  throw Error(ErrorCode::kInvalidInput, fmt::format(format, std::forward<Arguments>(values)...));
+}
+
+void check_command_and_environment(const ProgramSource& source) {
+  if (source.command.empty() || source.command.front().empty()) {
+    reject_program("the command is empty; name the test program");
+  }
+  std::string all_text;
+  for (const std::string& argument : source.command) all_text += argument + ' ';
+  for (const auto& [name, value] : source.environment) {
+    if (name.empty() || name.find('=') != std::string::npos) {
+      reject_program("{} is not a valid environment variable name", quote_text(name));
+    }
+    if ((name.starts_with("LD_") && name != kSearchPathVariable) || name == "GLIBC_TUNABLES" ||
+        name == runtime_api::kControlVariable) {
+      reject_program("Heddle controls the environment variable {}; remove it", quote_text(name));
+    }
+    all_text.append(name).append(value);
+  }
+  if (all_text.find('\0') != std::string::npos) {
+    reject_program("an argument or environment variable contains a NUL character; remove it");
+  }
+  if (all_text.size() > kMaxArgumentBytes) {
+    reject_program("the arguments and environment exceed {} bytes; pass the data in an input file",
+                   kMaxArgumentBytes);
+  }
+}
+
+// Returns the paths of all input files, relative to the base directory.
+std::set<std::string> expand_input_paths(const ProgramSource& source) {
+  std::set<std::string> names;
+  std::vector<fs::path> pending(source.files.begin(), source.files.end());
+  while (!pending.empty()) {
+    const fs::path name = pending.back().lexically_normal();
+    const fs::path path = source.base_directory / name;
+    pending.pop_back();
+    if (name.empty() || !is_valid_input_path((name / "file").lexically_normal())) {
+      reject_program("input file {} is not a relative path; give its path from {}",
+                     quote_text(name.string()), fs::absolute(source.base_directory).string());
+    }
+    if (fs::is_directory(path)) {
+      for (const auto& entry : fs::directory_iterator(path)) {
+        pending.push_back(name / entry.path().filename());
+      }
+    } else if (fs::is_regular_file(path)) {
+      names.insert(name);
+    } else {
+      reject_program("input file {} {}; correct the list of files", path.string(),
+                     fs::exists(path) ? "is not a regular file" : "does not exist");
+    }
+    if (names.size() + pending.size() > kMaxInputFileCount) {
+      reject_program("there are more than {} input files; list only those that the test reads",
+                     kMaxInputFileCount);
+    }
+  }
+  return names;
+}
+
+// The runtime of release 0.1.0 cannot check uninstrumented code, so that of this installation
+// replaces it.
+bool is_runtime_without_monitor(const SharedLibrary& library) {
+  return library.name == kRuntimeLibraryName &&
+         std::ranges::count(ElfFile(library.path).get_symbols(), "__heddle_hook_instruction",
+                            &ElfSymbol::name) == 0;
+}
+
+class ProgramLoader {
+ public:
+  explicit ProgramLoader(const ProgramSource& source) : source_(source) {}
+
+  Program load_files() {
+    Manifest& manifest = program_.manifest;
+    const fs::path path = source_.base_directory / get_command_name();
+    if (!fs::is_regular_file(path)) {
+      reject_program("{} {}; build it with heddle-cc or heddle-c++, or correct the path",
+                     get_command_name(),
+                     fs::exists(path) ? "is not a regular file" : "does not exist");
+    }
+    const ElfFile executable(path);
+    const std::vector<SharedLibrary> libraries = resolve_libraries(executable, path);
+    const auto runtime_entry =
+        std::ranges::find(libraries, kRuntimeLibraryName, &SharedLibrary::name);
+    if (runtime_entry == libraries.end()) {
+      reject_program("{} has no Heddle runtime; rebuild it with heddle-c++ or heddle-cc",
+                     get_command_name());
+    }
+
+    manifest.executable = add_file(path.filename(), path, executable.get_bytes());
+    binaries_.push_back({manifest.executable.name, ElfFile(path)});
+    for (const SharedLibrary& library : libraries) {
+      if (library.name.starts_with("libtsan.")) {
+        reject_program("{} links {}; remove -fsanitize=thread from its link options",
+                       get_command_name(), library.name);
+      }
+      manifest.libraries.push_back(add_file(library.name, library.path, read_file(library.path)));
+      if (is_system_library(library.name)) continue;
+      binaries_.push_back({library.name, ElfFile(library.path)});
+    }
+    for (const std::string& name : expand_input_paths(source_)) add_input_file(name);
+    if (std::ranges::none_of(binaries_, has_instrumentation, &NamedBinary::file)) {
+      reject_program(
+          "{} has no instrumented code; compile its sources, too, with heddle-c++ or "
+          "heddle-cc",
+          get_command_name());
+    }
+    audit_program_code(binaries_, ElfFile(runtime_entry->path), source_.allow_uninstrumented,
+                       manifest);
+    return std::move(program_);
+  }
+
+ private:
+  const std::string& get_command_name() const { return source_.command.front(); }
+
+  // Returns no libraries unless `executable` itself links the runtime. As an indirect dependency
+  // the runtime would follow libc in the search order, and would interpose nothing.
+  std::vector<SharedLibrary> resolve_libraries(const ElfFile& executable, const fs::path& path) {
+    const auto names_runtime = [](const DynamicEntry& entry) {
+      return entry.needed_name.ends_with(kRuntimeLibraryName);
+    };
+    if (std::ranges::none_of(executable.list_dynamic_entries(), names_runtime)) return {};
+    if (executable.get_interpreter().empty()) {
+      reject_program("{} is a shared library; name an executable", get_command_name());
+    }
+    // The race detector does not cover the low addresses at which it would be loaded.
+    if (!executable.is_position_independent()) {
+      reject_program("{} is not position-independent; rebuild it without -no-pie and -fno-pie",
+                     get_command_name());
+    }
+    LibraryQuery query{path, executable.get_interpreter(), source_.base_directory};
+    if (source_.environment.contains(kSearchPathVariable)) {
+      query.search_path = source_.environment.at(kSearchPathVariable);
+    } else if (const char* inherited = std::getenv(kSearchPathVariable)) {
+      query.search_path = inherited;
+    }
+    std::vector<SharedLibrary> libraries = list_shared_libraries(query);
+    if (std::ranges::none_of(libraries, is_runtime_without_monitor)) return libraries;
+    const fs::path own_directory = get_executable_path().parent_path().parent_path() / "lib";
+    query.search_path.insert(0, own_directory.string() + (query.search_path.empty() ? "" : ":"));
+    return list_shared_libraries(query);
+  }
+
+  ProgramFile add_file(const std::string& name, const fs::path& path, std::string_view bytes) {
+    ProgramFile file{name, compute_content_hash(bytes)};
+    program_.paths_by_hash.emplace(file.hash, fs::canonical(path));
+    return file;
+  }
+
+  void add_input_file(const std::string& name) {
+    const fs::path path = source_.base_directory / name;
+    program_.manifest.input_files.push_back(add_file(name, path, read_file(path)));
+  }
+
+  const ProgramSource& source_;
+  Program program_;
+  std::vector<NamedBinary> binaries_;
+};
+
+}  // namespace
+
+Program load_program(const ProgramSource& source) {
+  check_command_and_environment(source);
+  Program program;
+  try {
+    program = ProgramLoader(source).load_files();
+  } catch (const fs::filesystem_error& error) {
+    reject_program("cannot read {}: {}", error.path1().string(), error.code().message());
+  }
+  Manifest& manifest = program.manifest;
+  manifest.arguments.assign(source.command.begin() + 1, source.command.end());
+  manifest.environment = source.environment;
+  manifest.environment.erase(kSearchPathVariable);
+  manifest.settings = source.settings;
+  if (!source.suppressions_file.empty()) {
+    manifest.suppressions = parse_suppressions(
+        read_file(source.base_directory / source.suppressions_file), source.suppressions_file);
+  }
+  return program;
+}
+
+Program locate_program(Manifest manifest, const fs::path& artifact_directory) {
+  Program program{std::move(manifest)};
+  for (const std::string& hash : list_file_hashes(program.manifest)) {
+    program.paths_by_hash.emplace(hash, fs::absolute(artifact_directory / hash));
+  }
+  return program;
+}
+
+}  // namespace heddle

@@ -1,0 +1,38 @@
+// Turns a user's description of a test program into a manifest.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "execution/program/manifest.h"
+
+namespace heddle {
+
+struct ProgramSource {
+  std::filesystem::path base_directory = ".";  // Relative paths below start here.
+  std::vector<std::string> command;
+  std::vector<std::string> files;  // Input files or directories.
+  std::map<std::string, std::string> environment;
+  ScheduleSettings settings;
+  std::string suppressions_file;  // In ThreadSanitizer's format; may be empty.
+  // Patterns for function or library names whose invisible atomic instructions are accepted.
+  std::vector<std::string> allow_uninstrumented;
+};
+
+// A manifest and the locations of its files on this machine.
+struct Program {
+  Manifest manifest;
+  std::map<std::string, std::filesystem::path> paths_by_hash;
+};
+
+// Resolves, checks and hashes the files of `source`. Throws kInvalidInput, with the cause and the
+// remedy, if a file is missing, if the executable has no Heddle runtime, or if the program contains
+// synchronization that the runtime cannot see.
+Program load_program(const ProgramSource& source);
+
+// Returns the program whose files are `artifact_directory`/HASH.
+Program locate_program(Manifest manifest, const std::filesystem::path& artifact_directory);
+
+}  // namespace heddle

@@ -1,0 +1,26 @@
+// Suppression files and patterns, in ThreadSanitizer's format.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "execution/program/frame.h"
+
+namespace heddle {
+
+// Whether `pattern` occurs in `text`. `*` matches any characters, a leading `^` the start of `text`
+// and a trailing `$` its end. Nothing matches an empty `text`.
+bool matches_pattern(std::string_view pattern, std::string_view text);
+
+// Returns the distinct "TYPE:PATTERN" rules of `text`, sorted. Throws kInvalidInput with
+// `file_name` and the line number.
+std::vector<std::string> parse_suppressions(std::string_view text, std::string_view file_name);
+
+// Whether `rule` suppresses a race or use after free in which one access has the frames `stack` and
+// touches the global variable `variable_name`, which may be empty.
+bool matches_suppression(std::string_view rule, std::span<const Frame> stack,
+                         std::string_view variable_name);
+
+}  // namespace heddle

@@ -1,0 +1,128 @@
+#include "execution/program/uninstrumented_code.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "execution/program/debug_info.h"
+#include "execution/program/exempt_code.h"
+#include "execution/program/instruction_scan.h"
+#include "runtime_api/markers.h"
+
+namespace heddle {
+namespace {
+
+// A function, or the bytes between two symbols.
+struct CodePart {
+  uint64_t address = 0;
+  std::string_view bytes;
+  std::vector<std::string_view> names;  // Of the symbols at `address`.
+  bool has_declared_size = false;
+};
+
+// Sorted by ascending address, then by descending size.
+std::vector<ElfSymbol> list_symbols_and_labels(const ElfFile& binary) {
+  std::vector<ElfSymbol> symbols = binary.get_symbols();
+  symbols.insert(symbols.end(), binary.get_labels().begin(), binary.get_labels().end());
+  std::stable_sort(symbols.begin(), symbols.end(), [](const auto& left, const auto& right) {
+    return std::pair(left.address, right.size) < std::pair(right.address, left.size);
+  });
+  return symbols;
+}
+
+// The parts cover `section`. Assembly code often has no .size directive, and then extends to the
+// next symbol.
+std::vector<CodePart> split_section(const CodeSection& section,
+                                    const std::vector<ElfSymbol>& symbols) {
+  std::vector<CodePart> parts;
+  CodePart rest{section.address, section.bytes};
+  const auto split_rest = [&](uint64_t size, bool has_declared_size) {
+    size = std::min(size, rest.bytes.size());
+    parts.push_back(
+        {rest.address, rest.bytes.substr(0, size), std::move(rest.names), has_declared_size});
+    rest = {rest.address + size, rest.bytes.substr(size)};
+  };
+  for (const ElfSymbol& symbol : symbols) {
+    if (!parts.empty() && symbol.address == parts.back().address) {
+      parts.back().names.push_back(symbol.name);
+    } else if (const uint64_t offset = symbol.address - rest.address; offset < rest.bytes.size()) {
+      if (offset != 0) split_rest(offset, false);
+      rest.names.push_back(symbol.name);
+      if (symbol.size != 0) split_rest(symbol.size, true);
+    }
+  }
+  parts.push_back(std::move(rest));
+  return parts;
+}
+
+// Omits the linker's stubs, which have no symbols and read only constant addresses.
+std::vector<CodePart> list_code_parts(const ElfFile& binary) {
+  const std::vector<ElfSymbol> symbols = list_symbols_and_labels(binary);
+  std::vector<CodePart> parts;
+  for (const CodeSection& section : binary.list_code_sections()) {
+    if (section.name.starts_with(".plt") || section.name == ".iplt") continue;
+    for (CodePart& part : split_section(section, symbols)) parts.push_back(std::move(part));
+  }
+  return parts;
+}
+
+// gold and mold fill the space between functions with zeros, which decode as accesses.
+bool may_access_shared_memory(std::string_view code) {
+  code.remove_prefix(std::min(code.find_first_not_of('\0'), code.size()));
+  const size_t padding_offset = code.find_last_not_of('\0') + 1;
+  const std::vector<MatchedInstruction> accesses = find_unchecked_accesses(code);
+  return !accesses.empty() && accesses.front().offset < padding_offset;
+}
+
+UninstrumentedFunction describe_code_part(const CodePart& part, const DebugInfo& debug_info) {
+  const std::string_view name = part.names.empty() ? "{functions without symbols}" : part.names[0];
+  return {demangle_name(name.substr(0, name.find('.'))), debug_info.find_source_name(part.address),
+          part.address, part.address + part.bytes.size(), is_standard_library_name(name)};
+}
+
+}  // namespace
+
+bool has_instrumentation(const ElfFile& binary) {
+  return std::ranges::count(binary.get_imported_names(), "__tsan_init") > 0;
+}
+
+CodeClassification classify_code(const ElfFile& binary) {
+  const ExemptCode exempt_code(binary);
+  const auto is_google_test = [&](auto name) { return exempt_code.is_google_test_code(name); };
+  const auto is_exempt = [&](auto name) { return exempt_code.may_lack_instrumentation(name); };
+  const std::string marker = instrumentation::encode_marker(instrumentation::kFunction);
+  std::optional<DebugInfo> debug_info;
+  CodeClassification result;
+  for (const CodePart& part : list_code_parts(binary)) {
+    const auto exclude_code = [&](std::string_view code) {
+      const uint64_t address = part.address + (code.data() - part.bytes.data());
+      result.unmonitored_ranges.emplace(address, address + code.size());
+    };
+    if (std::ranges::any_of(part.names, is_google_test) ||
+        (part.has_declared_size && part.bytes.find(marker) != std::string_view::npos)) {
+      exclude_code(part.bytes);
+      continue;
+    }
+    for (const std::string_view code : list_assembly_statements(part.bytes)) exclude_code(code);
+    if (std::ranges::any_of(part.names, is_exempt) || !may_access_shared_memory(part.bytes)) {
+      continue;
+    }
+    if (!debug_info) debug_info.emplace(binary);
+    result.uninstrumented_functions.push_back(describe_code_part(part, *debug_info));
+  }
+  return result;
+}
+
+std::vector<std::string> list_used_exports(const ElfFile& library,
+                                           const std::set<std::string_view>& imported_names) {
+  const ExemptCode exempt_code(library);
+  std::set<std::string> names;
+  for (const ElfSymbol& symbol : library.get_symbols()) {
+    if (imported_names.contains(symbol.name) && !is_standard_library_name(symbol.name) &&
+        !exempt_code.may_lack_instrumentation(symbol.name)) {
+      names.insert(demangle_name(symbol.name));
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
+}  // namespace heddle

@@ -1,0 +1,161 @@
+#include "execution/replay/trace.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+#include "execution/executor/factory.h"
+#include "execution/executor/record_builder.h"
+#include "execution/executor/step_history.h"
+#include "execution/executor/test_process.h"
+
+namespace heddle {
+namespace {
+
+using runtime_api::OperationKind;
+
+std::string describe_address(uint64_t address, Symbolizer& symbolizer) {
+  if (address == 0) return "";
+  const std::string name = symbolizer.find_symbol_name(address);
+  return name.empty() ? fmt::format("{:#x}", address) : name;
+}
+
+std::string describe_number(uint64_t value, Symbolizer& symbolizer) {
+  // A step has no type, so a value just below 2^32 is taken for a negative int.
+  const bool is_negative_int = value >> 16 == 0xffff;
+  const int64_t signed_value =
+      is_negative_int ? static_cast<int32_t>(value) : static_cast<int64_t>(value);
+  if (signed_value >= INT32_MIN && signed_value <= UINT32_MAX) return std::to_string(signed_value);
+  const std::string name = symbolizer.find_symbol_name(value);
+  return name.empty() ? fmt::format("{:#x}", value) : "&" + name;
+}
+
+std::string describe_step_object(const runtime_api::Step& step, Symbolizer& symbolizer) {
+  const bool names_thread = step.operation == OperationKind::kThreadCreate ||
+                            step.operation == OperationKind::kThreadJoin ||
+                            step.operation == OperationKind::kThreadCancel ||
+                            step.operation == OperationKind::kWakeupChoice;
+  return names_thread ? fmt::format("thread {}", step.object)
+                      : describe_address(step.object, symbolizer);
+}
+
+// `high_words` is null unless the step is an atomic operation on 16 bytes.
+std::string describe_step_value(const runtime_api::Step& step,
+                                const runtime_api::HighWords* high_words, Symbolizer& symbolizer) {
+  if (step.operation == OperationKind::kThreadCreate ||
+      step.operation == OperationKind::kThreadStart)
+    return "";
+  std::string value = describe_number(step.value, symbolizer);
+  if (!is_atomic_operation(step.operation)) return step.value == 0 ? "" : value;
+  std::string stored_value = describe_number(step.stored_value, symbolizer);
+  bool is_changed = step.value != step.stored_value;
+  if (high_words != nullptr) {
+    const auto append_high_word = [&](std::string& text, uint64_t word) {
+      text = fmt::format("{{{}, {}}}", text, describe_number(word, symbolizer));
+    };
+    append_high_word(value, high_words->value);
+    append_high_word(stored_value, high_words->stored_value);
+    is_changed |= high_words->value != high_words->stored_value;
+  }
+  if (step.operation == OperationKind::kAtomicLoad) return value;
+  if (step.operation == OperationKind::kAtomicStore) return stored_value;
+  return value + (is_changed ? " -> " + stored_value : ", unchanged");
+}
+
+const runtime_api::HighWords* find_high_words(const runtime_api::ScheduleResult& result,
+                                              size_t index) {
+  const auto words =
+      std::ranges::lower_bound(result.high_words, index, {}, &runtime_api::HighWords::step_index);
+  return words != result.high_words.end() && words->step_index == index ? &*words : nullptr;
+}
+
+TraceStep resolve_step(const runtime_api::ScheduleResult& result, size_t index,
+                       Symbolizer& symbolizer) {
+  const runtime_api::Step& step = result.steps[index];
+  static constexpr std::array kMemoryOrderNames = {"relaxed", "consume", "acquire",
+                                                   "release", "acq_rel", "seq_cst"};
+  const bool has_order =
+      is_atomic_operation(step.operation) && step.memory_order < kMemoryOrderNames.size();
+  const std::vector<Frame> frames = symbolizer.resolve_stack(result.step_stacks[index]);
+  const std::string location = format_location(frames);
+  return {.thread = step.thread,
+          .operation = get_operation_name(step.operation),
+          .object = describe_step_object(step, symbolizer),
+          .value = describe_step_value(step, find_high_words(result, index), symbolizer),
+          .memory_order = has_order ? kMemoryOrderNames[step.memory_order] : "",
+          .location = location,
+          .function = location.empty() ? "" : find_user_frame(frames)->function,
+          .is_forced = step.is_forced,
+          .is_preemption = step.is_preemption};
+}
+
+// Adds the sites of the first raw finding behind `finding`.
+TraceFinding expand_finding(const Finding& finding, const runtime_api::ScheduleResult& result,
+                            RecordBuilder& builder, Symbolizer& symbolizer) {
+  TraceFinding expanded{finding};
+  for (const runtime_api::RawFinding& raw : result.findings) {
+    const ResolvedFinding& resolved = builder.resolve_finding(raw);
+    if (resolved.finding != finding || !resolved.suppression.empty()) continue;
+    for (const runtime_api::FindingSite& site : raw.sites) {
+      std::vector<Frame> stack = symbolizer.resolve_stack(site.stack);
+      std::erase_if(stack, [](const Frame& frame) { return frame.module == kRuntimeLibraryName; });
+      expanded.sites.push_back({site.thread, site.description,
+                                describe_address(site.object, symbolizer), std::move(stack)});
+    }
+    expanded.summary = raw.message;
+    break;
+  }
+  return expanded;
+}
+
+}  // namespace
+
+Trace capture_trace(const Program& program, const Prefix& prefix,
+                    std::optional<uint64_t> expected_fingerprint) {
+  check_machine_support();
+  const ProgramImage image(program, std::filesystem::temp_directory_path());
+  TestProcess process(image, runtime_api::Mode::kReplay);
+  Symbolizer symbolizer(image, process.get_modules());
+  RecordBuilder builder(symbolizer, program.manifest.suppressions);
+
+  runtime_api::ScheduleResult first =
+      process.run_schedule(prefix, runtime_api::TraceDetail::kSteps);
+  const Record first_record = builder.build_record(prefix, first);
+  if (first_record.blocked_cause) {
+    throw Error(ErrorCode::kInvalidInput,
+                fmt::format("{} cannot be replayed: {}", program.manifest.executable.name,
+                            *first_record.blocked_cause));
+  }
+  StepHistory history;
+  history.add_steps(prefix, std::move(first.steps));
+
+  runtime_api::ScheduleResult result =
+      process.run_schedule(prefix, runtime_api::TraceDetail::kStepsAndStacks);
+  Trace trace{.record = builder.build_record(prefix, result), .output = result.output};
+  result.step_stacks.resize(result.steps.size());
+  for (size_t index = 0; index < result.steps.size(); ++index) {
+    trace.steps.push_back(resolve_step(result, index, symbolizer));
+  }
+
+  if (const auto mismatch = history.find_mismatch(prefix, result.steps)) {
+    const std::string location =
+        mismatch->index < trace.steps.size() ? trace.steps[mismatch->index].location : "";
+    trace.record =
+        make_diverged_record(prefix, describe_mismatch(*mismatch, result.steps, location));
+  } else if (trace.record != first_record) {
+    trace.record = make_diverged_record(prefix, describe_mismatch(first_record, trace.record));
+  } else if (!trace.record.divergence && expected_fingerprint &&
+             expected_fingerprint != trace.record.fingerprint) {
+    trace.record = make_diverged_record(
+        prefix, {std::nullopt, fmt::format("the stored fingerprint {:016x}", *expected_fingerprint),
+                 fmt::format("fingerprint {:016x}", trace.record.fingerprint)});
+  }
+  for (const Finding& finding : trace.record.findings) {
+    trace.findings.push_back(expand_finding(finding, result, builder, symbolizer));
+  }
+  return trace;
+}
+
+}  // namespace heddle

@@ -1,0 +1,53 @@
+// One schedule in source terms, for `heddle replay` and for timelines.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "execution/program/frame.h"
+#include "execution/program/program.h"
+#include "search/schedule/record.h"
+
+namespace heddle {
+
+struct TraceStep {
+  ThreadId thread = 0;
+  std::string operation;     // Such as "fetch_add".
+  std::string object;        // Such as "queue+8", "thread 2" or an address; may be empty.
+  std::string value;         // Such as "4 -> 5"; may be empty.
+  std::string memory_order;  // Such as "acquire"; empty unless the operation is atomic.
+  std::string location;      // Such as "log.h:88"; may be empty.
+  std::string function;
+  bool is_forced = false;
+  bool is_preemption = false;
+};
+
+struct TraceSite {
+  ThreadId thread = 0;
+  std::string description;
+  std::string object;
+  std::vector<Frame> stack;  // Innermost frame first.
+};
+
+struct TraceFinding {
+  Finding finding;
+  std::vector<TraceSite> sites;
+  std::string summary;  // The message without its description of the sites.
+};
+
+struct Trace {
+  Record record;  // Diverged if `record.divergence` is set, else failed if it has findings.
+  std::vector<TraceStep> steps;
+  std::vector<TraceFinding> findings;
+  std::string output;
+};
+
+// Replays `prefix` in two fresh processes. The trace is diverged if they differ from each other or
+// from `expected_fingerprint`. Throws kInvalidInput if the runtime refuses the program, and
+// kUnavailable on an infrastructure failure.
+Trace capture_trace(const Program& program, const Prefix& prefix,
+                    std::optional<uint64_t> expected_fingerprint = std::nullopt);
+
+}  // namespace heddle

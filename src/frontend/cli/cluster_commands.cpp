@@ -1,0 +1,118 @@
+// The commands that set up and operate a cluster.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/text.h"
+#include "cluster/node/credentials.h"
+#include "cluster/node/local_cluster.h"
+#include "cluster/node/node.h"
+#include "frontend/cli/command_support.h"
+#include "frontend/cli/commands.h"
+#include "frontend/report/cluster_json.h"
+#include "frontend/report/cluster_text.h"
+#include "frontend/report/text_table.h"
+
+namespace heddle {
+namespace {
+
+std::filesystem::path get_cluster_file(const Arguments& arguments) {
+  if (!arguments.cluster_file.empty()) return arguments.cluster_file;
+  return std::filesystem::path(arguments.cluster_directory) / kClusterFileName;
+}
+
+bool is_cluster_available(const ClusterStatus& status) {
+  const size_t serving_count =
+      std::ranges::count_if(status.storage_nodes, &StorageStatus::is_serving);
+  return 2 * serving_count > status.storage_nodes.size() &&
+         std::ranges::any_of(status.coordinators, &CoordinatorStatus::is_ready);
+}
+
+}  // namespace
+
+ExitCode execute_cluster_init(const Arguments& arguments) {
+  const std::filesystem::path path = get_cluster_file(arguments);
+  const bool names_hosts = !arguments.hosts.empty() ||
+                           std::ranges::any_of(arguments.hosts_by_role, [](const auto& role) {
+                             return !role.second.empty();
+                           });
+  if (!std::filesystem::exists(path)) {
+    const auto nodes =
+        plan_host_nodes(arguments.hosts, arguments.hosts_by_role, arguments.base_port);
+    std::filesystem::create_directories(path.parent_path());
+    add_cluster_nodes(path, nodes);
+  } else if (names_hosts) {
+    throw Error(ErrorCode::kInvalidInput,
+                path.string() + " exists; edit it, then repeat this command without hosts");
+  }
+  const ClusterConfig config = load_cluster_config(path);
+  issue_missing_certificates(config);
+  export_bundles(config, path.parent_path());
+  TextTable rows = {{"NODE", "HOST", "ADDRESS"}};
+  for (const NodeConfig& node : config.nodes) rows.push_back({node.name, node.host, node.address});
+  print_output(format_text_table(rows));
+  print_message(fmt::format("copy {0}/hosts/HOST to each host and {0}/client to each user",
+                            path.parent_path().string()));
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_cluster_rotate(const Arguments& arguments) {
+  const ClusterConfig config = load_cluster_config(get_cluster_file(arguments));
+  get_cluster_authority(config).discard_certificates();
+  get_etcd_authority(config).discard_certificates();
+  issue_missing_certificates(config);
+  export_bundles(config, config.path.parent_path());
+  print_message(
+      "all certificates are replaced; distribute the new bundles and restart every node, which "
+      "accepts the old certificates until then");
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_cluster_up(const Arguments& arguments) {
+  const ClusterConfig config = start_local_cluster(
+      arguments.cluster_directory, arguments.node_counts, arguments.start_timeout_ms);
+  print_message(fmt::format("{} nodes are ready; use --cluster {}", config.nodes.size(),
+                            quote_shell_argument(config.path.string())));
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_cluster_down(const Arguments& arguments) {
+  stop_local_cluster(load_cluster_config(get_cluster_file(arguments)));
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_cluster_status(const Arguments& arguments) {
+  Connection connection(load_cluster_config(get_cluster_file(arguments)));
+  const auto status = await_result<ClusterStatus>(
+      connection.get_loop(), std::bind_front(&Connection::query_cluster_status, &connection));
+  print_output(arguments.format == "json" ? format_cluster_status_json(status)
+                                          : format_cluster_status_text(status));
+  return is_cluster_available(status) ? ExitCode::kSuccess : ExitCode::kUnavailable;
+}
+
+ExitCode execute_drain(const Arguments& arguments) {
+  const ClusterConfig config = load_cluster_config(arguments.cluster_file);
+  if (config.get_node(arguments.node_name).role != NodeRole::kWorker) {
+    throw Error(ErrorCode::kInvalidInput,
+                arguments.node_name + " is not a worker; other nodes can be stopped directly");
+  }
+  Connection(config).call_client(&Client::drain_worker, arguments.node_name,
+                                 !arguments.ends_draining);
+  print_message(arguments.node_name + (arguments.ends_draining ? " is in service" : " is drained"));
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_node(const Arguments& arguments) {
+  const ClusterConfig config = load_cluster_config(arguments.cluster_file);
+  NodeConfig node = config.get_node(arguments.node_name);
+  if (!arguments.node_directory.empty()) {
+    node.directory = std::filesystem::absolute(arguments.node_directory);
+  }
+  node.job_count = std::min(arguments.job_count.value_or(node.job_count), kMaxJobCount);
+  set_log_level(LogLevel::kInfo);
+  run_node(config, node);
+  return ExitCode::kSuccess;
+}
+
+}  // namespace heddle

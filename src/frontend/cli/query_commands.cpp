@@ -1,0 +1,75 @@
+// The commands that only read runs.
+#include "cluster/node/credentials.h"
+#include "frontend/cli/command_support.h"
+#include "frontend/cli/commands.h"
+#include "frontend/report/cluster_json.h"
+#include "frontend/report/cluster_text.h"
+#include "frontend/web/client_views.h"
+
+namespace heddle {
+namespace {
+
+ExitCode print_listing(const Arguments& arguments, ListingKind kind) {
+  Connection connection = open_connection(arguments);
+  ListingRequest request{
+      .kind = kind, .is_json = arguments.format == "json", .write_lines = print_output};
+  std::vector<ProgramSpec> programs = {{.name = arguments.program_name}};
+  // A JSON line names its program, so one listing can hold several.
+  if (request.is_json && arguments.program_name.empty()) {
+    programs =
+        connection.call_client<RunReport>(&Client::get_status, arguments.run_id).run.programs;
+  }
+  for (const ProgramSpec& program : programs) {
+    request.program_name = program.name;
+    connection.call_client(&Client::stream_listing, arguments.run_id, request);
+  }
+  return ExitCode::kSuccess;
+}
+
+}  // namespace
+
+ExitCode execute_status(const Arguments& arguments) {
+  print_status(arguments, open_connection(arguments).call_client<RunReport>(&Client::get_status,
+                                                                            arguments.run_id));
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_report(const Arguments& arguments) {
+  Connection connection = open_connection(arguments);
+  print_report(connection, arguments,
+               connection.call_client<RunReport>(&Client::get_report, arguments.run_id));
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_schedules(const Arguments& arguments) {
+  return print_listing(arguments, ListingKind::kSchedules);
+}
+
+ExitCode execute_unexplored(const Arguments& arguments) {
+  return print_listing(arguments, ListingKind::kUnexplored);
+}
+
+ExitCode execute_list(const Arguments& arguments) {
+  std::vector<RunInfo> runs;
+  if (!is_unused_data_directory(arguments)) {
+    runs = open_connection(arguments).call_client<std::vector<RunInfo>>(&Client::list_runs);
+  }
+  print_output(arguments.format == "json" ? format_run_list_json(runs)
+                                          : format_run_list_text(runs));
+  return ExitCode::kSuccess;
+}
+
+ExitCode execute_dashboard(const Arguments& arguments) {
+  DashboardOptions options{.listen_address = arguments.dashboard_address,
+                           .report_options = make_report_options(arguments)};
+  if (!arguments.tls_certificate_path.empty()) {
+    const ClusterConfig config = load_cluster_config(arguments.cluster_file);
+    options.tls = {arguments.tls_certificate_path, arguments.tls_key_path,
+                   get_cluster_authority(config).get_authority_path()};
+  }
+  Connection connection = open_connection(arguments);
+  serve_dashboard(connection.get_loop(), connection.get_client(),
+                  std::bind_front(&Connection::query_cluster_status, &connection), options);
+}
+
+}  // namespace heddle

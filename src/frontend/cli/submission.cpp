@@ -1,0 +1,83 @@
+#include "frontend/cli/submission.h"
+
+#include <fmt/core.h>
+
+#include "base/parallel.h"
+#include "base/subprocess.h"
+#include "base/text.h"
+#include "execution/executor/google_test.h"
+
+namespace heddle {
+namespace {
+
+ScheduleSettings make_schedule_settings(const ProgramOptions& options) {
+  ScheduleSettings settings;
+  settings.max_step_accesses = options.max_step_accesses.value();
+  settings.max_steps = options.max_steps.value();
+  settings.step_cpu_limit_ms = options.step_cpu_limit_ms.value();
+  settings.memory_limit_mib = options.memory_limit_mib.value();
+  settings.max_output_bytes = options.max_output_bytes.value();
+  settings.max_spurious_events = options.max_spurious_events.value();
+  settings.race_check = options.race_check.value();
+  return settings;
+}
+
+Program load_entry(const SuiteProgram& entry) {
+  const ProgramOptions& options = entry.options;
+  return load_program({.base_directory = entry.base_directory,
+                       .command = entry.command,
+                       .files = options.files,
+                       .environment = options.environment,
+                       .settings = make_schedule_settings(options),
+                       .suppressions_file = options.suppressions.value(),
+                       .allow_uninstrumented = options.allow_uninstrumented});
+}
+
+// Calls `function`, and adds the position of `entry` in the suite file to its errors.
+void call_with_location(const SuiteProgram& entry, const std::function<void()>& function) {
+  try {
+    function();
+  } catch (const Error& error) {
+    if (entry.location.empty()) throw;
+    throw Error(error.get_code(), fmt::format("{}: program {}: {}", entry.location,
+                                              quote_text(entry.name), error.what()));
+  }
+}
+
+void add_program(const SuiteProgram& entry, Program program, Submission& submission) {
+  const ProgramOptions& options = entry.options;
+  const TreeLimits limits{static_cast<uint32_t>(options.bound.value()), options.max_switches};
+  if (!options.gtest.value()) {
+    submission.programs.push_back({entry.name, std::move(program), limits});
+    return;
+  }
+  for (TestCaseProgram& test_case : split_google_test_cases(program)) {
+    submission.programs.push_back(
+        {entry.name + "/" + test_case.name, std::move(test_case.program), limits});
+  }
+}
+
+}  // namespace
+
+Submission load_submission(const Suite& suite) {
+  Submission submission;
+  RunOptions& options = submission.options;
+  options.label = suite.label;
+  options.deadline_ms = suite.options.deadline_ms;
+  options.priority = suite.options.priority.value_or(options.priority);
+  options.fail_fast = suite.options.fail_fast.value_or(false);
+  options.use_replay_executor = suite.options.executor == "replay";
+  const std::vector<SuiteProgram>& entries = suite.programs;
+  std::vector<Program> programs(entries.size());
+  run_in_parallel(entries.size(), get_available_core_count(), [&](size_t index) {
+    call_with_location(entries[index], [&] { programs[index] = load_entry(entries[index]); });
+  });
+  for (size_t index = 0; index < entries.size(); ++index) {
+    call_with_location(entries[index], [&] {
+      add_program(entries[index], std::move(programs[index]), submission);
+    });
+  }
+  return submission;
+}
+
+}  // namespace heddle

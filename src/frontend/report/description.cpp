@@ -1,0 +1,220 @@
+#include "frontend/report/description.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/duration.h"
+#include "base/text.h"
+#include "cluster/run/sample_seed.h"
+#include "search/schedule/outcome.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxDescribedDivergences = 3;
+
+std::string format_run_command(std::string_view subcommand, const RunInfo& run,
+                               const ReportOptions& options) {
+  std::string command = fmt::format("{} {}", quote_shell_argument(options.executable), subcommand);
+  for (const std::string& argument : options.target_arguments) {
+    command += " " + quote_shell_argument(argument);
+  }
+  return command + " " + quote_shell_argument(run.run_id);
+}
+
+std::string format_bug_count(uint64_t bug_count) {
+  return bug_count == 0 ? "no bugs" : format_quantity(bug_count, "bug");
+}
+
+std::string summarize_samples(const RunInfo& run, uint64_t sample_count, uint64_t bug_count) {
+  return fmt::format("{}: {}, {}", run.is_sealed() ? "sampled" : "sampling",
+                     format_quantity(sample_count, "random schedule"), format_bug_count(bug_count));
+}
+
+void append_unexplored_notes(const ProgramResult& result, std::vector<std::string>& notes) {
+  if (result.divergence_count > 0) {
+    notes.push_back(fmt::format("The program is nondeterministic: {} diverged.",
+                                format_quantity(result.divergence_count, "prefix")));
+  }
+  const size_t described_count = std::min(result.divergences.size(), kMaxDescribedDivergences);
+  for (const auto& [prefix, divergence] : std::span(result.divergences).first(described_count)) {
+    notes.push_back(fmt::format("Prefix {} diverged{}: expected {}; actual {}",
+                                format_prefix(prefix),
+                                divergence.step ? fmt::format(" at step {}", *divergence.step) : "",
+                                divergence.expected, divergence.actual));
+  }
+  for (const BlockedGroup& group : result.blocked_groups) {
+    notes.push_back(fmt::format("{} blocked (first: {}): {}",
+                                format_quantity(group.prefix_count, "prefix"),
+                                format_prefix(group.first_prefix), group.cause));
+  }
+}
+
+}  // namespace
+
+std::string format_quantity(uint64_t count, std::string_view noun) {
+  const char* plural_suffix = noun.ends_with('x') ? "es" : "s";
+  return fmt::format("{} {}{}", format_count(count), noun, count == 1 ? "" : plural_suffix);
+}
+
+std::string describe_limits(const TreeLimits& limits) {
+  if (!limits.max_switches) return fmt::format("bound {}", limits.bound);
+  return fmt::format("bound {}, max_switches {}", limits.bound, *limits.max_switches);
+}
+
+std::string describe_oversized_tree(const std::optional<TreeLimits>& fitting_limits) {
+  return "This tree is too large to finish in time; " +
+         (fitting_limits ? describe_limits(*fitting_limits) + " would fit." : "reduce the test.");
+}
+
+std::string describe_run_limits(const RunInfo& run) {
+  std::map<std::string, uint64_t> program_counts;
+  for (const ProgramSpec& program : run.programs) ++program_counts[describe_limits(program.limits)];
+  if (program_counts.size() == 1) return program_counts.begin()->first;
+  std::string text;
+  for (const auto& [limits, program_count] : program_counts) {
+    text += fmt::format("{}{} ({})", text.empty() ? "" : " and ", limits,
+                        format_quantity(program_count, "program"));
+  }
+  return text;
+}
+
+std::string summarize_run(const RunReport& report) {
+  const RunInfo& run = report.run;
+  uint64_t schedule_count = 0;
+  uint64_t sample_count = 0;
+  uint64_t bug_count = 0;
+  for (const ProgramResult& result : report.result.programs) {
+    schedule_count += result.schedule_count;
+    sample_count += result.sample_count;
+    bug_count += result.bugs.size();
+  }
+  if (run.options.sample) return summarize_samples(run, sample_count, bug_count);
+  return fmt::format("{} at {}: {}, {}", get_status_name(run.get_status()),
+                     describe_run_limits(run), format_quantity(schedule_count, "schedule"),
+                     format_bug_count(bug_count));
+}
+
+std::string summarize_program(const RunReport& report, size_t program_index) {
+  const ProgramResult& result = report.result.programs[program_index];
+  if (report.run.options.sample) {
+    return summarize_samples(report.run, result.sample_count, result.bugs.size());
+  }
+  const TreeLimits& limits = report.run.programs[program_index].limits;
+  const RunStatus status = report.get_program_status(program_index);
+  std::string summary = fmt::format(
+      "{} at {}: {}, {}", get_status_name(status), describe_limits(limits),
+      format_quantity(result.schedule_count, "schedule"), format_bug_count(result.bugs.size()));
+  if (status == RunStatus::kIncomplete) {
+    summary += ", " + format_quantity(result.unexplored_prefix_count, "unexplored prefix");
+  }
+  if (status != RunStatus::kComplete && result.completed_bound) {
+    summary += "; covered up to " + describe_limits({*result.completed_bound, limits.max_switches});
+  }
+  if (status == RunStatus::kRunning) {
+    if (const auto& total = report.progress.programs.at(program_index).estimated_schedule_count) {
+      summary += "; estimated total " + format_count(*total);
+    }
+  }
+  return summary;
+}
+
+std::string describe_model(const ScheduleSettings& settings) {
+  return fmt::format("memory model: sequential consistency; race check: {}; spurious events: {}",
+                     settings.race_check ? "on" : "off",
+                     settings.max_spurious_events == 0
+                         ? "none"
+                         : fmt::format("up to {} per schedule", settings.max_spurious_events));
+}
+
+std::string describe_bug(const BugGroup& bug) {
+  return fmt::format("{}{}{}", get_outcome_name(bug.kind), bug.location.empty() ? "" : " at ",
+                     bug.location);
+}
+
+std::vector<std::string> list_run_notes(const RunReport& report, const ReportOptions& options) {
+  const RunInfo& run = report.run;
+  const RunProgress& progress = report.progress;
+  std::vector<std::string> notes;
+  if (const auto& sample = run.options.sample) {
+    notes.push_back(fmt::format("Random samples (depth {}, seed {}) do not count as coverage.",
+                                sample->depth, convert_to_user_seed(sample->first_seed)));
+  }
+  const std::string_view stop_reason = get_stop_reason_name(run);
+  if (!stop_reason.empty()) notes.push_back(fmt::format("Stop reason: {}.", stop_reason));
+  if (run.phase == RunPhase::kExploring) {
+    notes.push_back(progress.cluster_slot_count == 0
+                        ? "The run is waiting for a worker."
+                        : format_quantity(progress.schedules_per_second, "schedule") + "/s.");
+    if (progress.remaining_ms) {
+      notes.back() += " Estimated finish in " + format_duration(*progress.remaining_ms) + ".";
+    }
+  }
+  if (run.get_status() == RunStatus::kIncomplete && !run.options.sample) {
+    notes.push_back("List what remains: " + format_run_command("unexplored", run, options) +
+                    (run.programs.size() > 1 ? " --program NAME" : ""));
+    if (!stop_reason.empty()) {
+      notes.push_back("Continue: " + format_run_command("resume", run, options));
+    }
+  }
+  return notes;
+}
+
+std::vector<std::string> list_program_notes(const RunReport& report, size_t program_index) {
+  const ProgramResult& result = report.result.programs[program_index];
+  std::vector<std::string> notes;
+  if (report.get_program_status(program_index) == RunStatus::kRunning) {
+    const ProgramProgress& progress = report.progress.programs.at(program_index);
+    if (progress.is_oversized) notes.push_back(describe_oversized_tree(progress.fitting_limits));
+  }
+  if (result.schedule_count > 0 && !result.has_switch_points) {
+    notes.emplace_back("Nothing ran concurrently: no step had more than one enabled thread.");
+  }
+  if (result.fairness_excluded_choice) {
+    notes.emplace_back("Fairness excluded choices in which a yielding thread starves another.");
+  }
+  for (const auto& [rule, schedule_count] : result.suppressions) {
+    notes.push_back(
+        fmt::format("Suppressed in {}: {}", format_quantity(schedule_count, "schedule"), rule));
+  }
+  for (const std::string& name : report.run.programs[program_index].uninstrumented_functions) {
+    notes.push_back("Uninstrumented atomic operations are not switch points: " + name);
+  }
+  append_unexplored_notes(result, notes);
+  return notes;
+}
+
+std::string format_replay_command(const RunReport& report, size_t program_index,
+                                  const Prefix& prefix, const ReportOptions& options) {
+  std::string command =
+      format_run_command("replay --prefix " + format_prefix(prefix), report.run, options);
+  if (report.run.programs.size() == 1) return command;
+  const std::string& name = report.run.programs[program_index].name;
+  return command + (name.starts_with('-') ? " --program=" : " --program ") +
+         quote_shell_argument(name);
+}
+
+std::string_view get_stop_reason_name(const RunInfo& run) {
+  if (run.get_status() == RunStatus::kComplete) return "";
+  switch (run.stop_reason) {
+    case StopReason::kDeadline:
+      return "deadline";
+    case StopReason::kCancelled:
+      return "cancelled";
+    case StopReason::kFailFast:
+      return "fail_fast";
+    case StopReason::kNone:
+      break;
+  }
+  return "";
+}
+
+std::optional<int64_t> get_wall_time_ms(const RunInfo& run) {
+  if (!run.is_sealed()) return std::nullopt;
+  // The two times may come from the clocks of different coordinators.
+  return std::max<int64_t>(0, run.seal.finish_unix_time_ms - run.start_unix_time_ms);
+}
+
+}  // namespace heddle

@@ -1,0 +1,51 @@
+// The statements that all report formats share. Users' text in the results is not escaped.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "frontend/report/format.h"
+
+namespace heddle {
+
+// Returns "1 bug" or "1,200 bugs".
+std::string format_quantity(uint64_t count, std::string_view noun);
+
+// Returns "bound 2" or "bound 2, max_switches 3".
+std::string describe_limits(const TreeLimits& limits);
+
+// Names each distinct pair of limits, so that "complete" never hides a max_switches.
+std::string describe_run_limits(const RunInfo& run);
+
+// One sentence that says which limits would finish in time.
+std::string describe_oversized_tree(const std::optional<TreeLimits>& fitting_limits);
+
+// One line with the status, its limits and the totals.
+std::string summarize_run(const RunReport& report);
+std::string summarize_program(const RunReport& report, size_t program_index);
+
+// The memory model and the detectors.
+std::string describe_model(const ScheduleSettings& settings);
+
+// Returns "assertion at log.h:88".
+std::string describe_bug(const BugGroup& bug);
+
+// Sentences about progress and the next command to run.
+std::vector<std::string> list_run_notes(const RunReport& report, const ReportOptions& options);
+
+// Sentences about everything that qualifies a program's coverage.
+std::vector<std::string> list_program_notes(const RunReport& report, size_t program_index);
+
+// Returns a shell command.
+std::string format_replay_command(const RunReport& report, size_t program_index,
+                                  const Prefix& prefix, const ReportOptions& options);
+
+// Returns "deadline", "cancelled" or "fail_fast"; empty if the run is complete or was not stopped.
+std::string_view get_stop_reason_name(const RunInfo& run);
+
+// The time from the submission or the last resume to the seal; nullopt for a running run.
+std::optional<int64_t> get_wall_time_ms(const RunInfo& run);
+
+}  // namespace heddle

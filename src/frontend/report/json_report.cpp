@@ -1,0 +1,178 @@
+#include "frontend/report/json_report.h"
+
+#include "base/json.h"
+#include "cluster/run/sample_seed.h"
+#include "frontend/report/description.h"
+#include "search/schedule/outcome.h"
+
+namespace heddle {
+namespace {
+
+// Each trace takes two fresh replays.
+constexpr size_t kMaxTraceCount = 50;
+
+Json build_bug_json(const BugGroup& bug) {
+  return {{"kind", get_outcome_name(bug.kind)},
+          {"prefix", format_prefix(bug.prefix)},
+          {"preemption_count", bug.preemption_count},
+          {"schedule_count", bug.schedule_count},
+          {"message", bug.message},
+          {"location", bug.location},
+          {"output", bug.output}};
+}
+
+Json build_divergence_json(const DivergedPrefix& diverged) {
+  return {{"prefix", format_prefix(diverged.prefix)},
+          {"step", convert_optional(diverged.divergence.step)},
+          {"expected", diverged.divergence.expected},
+          {"actual", diverged.divergence.actual}};
+}
+
+Json build_blocked_json(const BlockedGroup& group) {
+  return {{"cause", group.cause},
+          {"prefix_count", group.prefix_count},
+          {"first_prefix", format_prefix(group.first_prefix)}};
+}
+
+Json build_suppression_json(const SuppressionCount& suppression) {
+  return {{"rule", suppression.rule}, {"schedule_count", suppression.schedule_count}};
+}
+
+Json build_throughput_json(const ThroughputSample& sample) {
+  return {{"unix_time_ms", sample.unix_time_ms}, {"schedule_count", sample.schedule_count}};
+}
+
+Json build_estimate_json(const ProgramProgress& progress) {
+  Json fitting_limits;
+  if (const auto& limits = progress.fitting_limits) {
+    fitting_limits = {{"bound", limits->bound},
+                      {"max_switches", convert_optional(limits->max_switches)}};
+  }
+  return {{"schedule_count", convert_optional(progress.estimated_schedule_count)},
+          {"remaining_core_seconds", convert_to_seconds(progress.remaining_core_ms)},
+          {"is_oversized", progress.is_oversized},
+          {"fitting_limits", fitting_limits}};
+}
+
+Json build_program_statistics(const RunReport& report, size_t index) {
+  const ResultStatistics& statistics = report.result.programs[index].statistics;
+  Json json = {{"repeated_count", statistics.repeated_count},
+               {"reused_count", statistics.reused_count},
+               {"cpu_seconds", static_cast<double>(statistics.cpu_time_us) / 1e6},
+               {"busy_seconds", static_cast<double>(statistics.busy_time_us) / 1e6},
+               {"ancestor_replay_count", statistics.ancestor_replay_count},
+               {"chunk_count", statistics.chunk_count},
+               {"stored_bytes", statistics.stored_bytes}};
+  if (report.get_program_status(index) == RunStatus::kRunning) {
+    const ProgramProgress& progress = report.progress.programs.at(index);
+    json["core_count"] = progress.slot_count;
+    json["estimate"] = build_estimate_json(progress);
+  }
+  return json;
+}
+
+Json build_program_json(const RunReport& report, size_t index) {
+  const ProgramSpec& program = report.run.programs[index];
+  const ProgramResult& result = report.result.programs[index];
+  return {{"name", program.name},
+          {"status", get_status_name(report.get_program_status(index))},
+          {"bound", program.limits.bound},
+          {"max_switches", convert_optional(program.limits.max_switches)},
+          {"completed_bound", convert_optional(result.completed_bound)},
+          {"memory_model", "sequential_consistency"},
+          {"race_check", program.settings.race_check},
+          {"max_spurious_events", program.settings.max_spurious_events},
+          {"schedule_count", result.schedule_count},
+          {"schedule_counts_by_preemptions", result.schedule_counts_by_preemptions},
+          {"sample_count", result.sample_count},
+          {"has_switch_points", result.has_switch_points},
+          {"fairness_excluded_choice", result.fairness_excluded_choice},
+          {"suppressions", build_json_array(result.suppressions, build_suppression_json)},
+          {"uninstrumented_functions", program.uninstrumented_functions},
+          {"unexplored_prefix_count", result.unexplored_prefix_count},
+          {"blocked", build_json_array(result.blocked_groups, build_blocked_json)},
+          {"divergence_count", result.divergence_count},
+          {"divergences", build_json_array(result.divergences, build_divergence_json)},
+          {"bugs", build_json_array(result.bugs, build_bug_json)},
+          {"notes", list_program_notes(report, index)},
+          {"statistics", build_program_statistics(report, index)}};
+}
+
+Json build_run_statistics(const RunReport& report) {
+  const RunInfo& run = report.run;
+  Json json = {{"label", run.options.label},
+               {"generation", run.generation},
+               {"submit_unix_time_ms", run.submit_unix_time_ms},
+               {"wall_seconds", convert_to_seconds(get_wall_time_ms(run))}};
+  if (!run.is_sealed()) {
+    json["core_count"] = report.progress.cluster_slot_count;
+    json["schedules_per_second"] = report.progress.schedules_per_second;
+    json["estimated_remaining_seconds"] = convert_to_seconds(report.progress.remaining_ms);
+  }
+  return json;
+}
+
+// Everything that may differ between two complete runs is under run_id or a statistics key.
+Json build_report_json(const RunReport& report) {
+  const RunInfo& run = report.run;
+  Json programs = Json::array();
+  for (size_t index = 0; index < run.programs.size(); ++index) {
+    programs.push_back(build_program_json(report, index));
+  }
+  Json sample_json;
+  if (const auto& sample = run.options.sample) {
+    sample_json = {{"count", sample->sample_count},
+                   {"depth", sample->depth},
+                   {"seed", convert_to_user_seed(sample->first_seed)}};
+  }
+  const std::string_view stop_reason = get_stop_reason_name(run);
+  return {{"format_version", kReportFormatVersion},
+          {"run_id", run.run_id},
+          {"status", get_status_name(run.get_status())},
+          {"stop_reason", stop_reason.empty() ? Json() : Json(stop_reason)},
+          {"sample", sample_json},
+          {"programs", programs},
+          {"statistics", build_run_statistics(report)}};
+}
+
+// A report is still useful on a machine that cannot replay its programs.
+Json build_trace_json(const TraceProvider& provide_trace, const std::string& program_name,
+                      const Prefix& prefix) {
+  try {
+    return Json::parse(provide_trace(program_name, prefix));
+  } catch (const std::exception& error) {
+    return {{"error", error.what()}};
+  }
+}
+
+}  // namespace
+
+std::string format_json_report(const RunReport& report) {
+  return serialize_json(build_report_json(report), 2);
+}
+
+std::string format_run_view_json(const RunReport& report, const ReportOptions& options) {
+  Json view = build_report_json(report);
+  view["summary"] = summarize_run(report);
+  view["notes"] = list_run_notes(report, options);
+  view["throughput"] = build_json_array(report.run.throughput, build_throughput_json);
+  size_t trace_count = 0;
+  for (size_t index = 0; index < report.run.programs.size(); ++index) {
+    const ProgramSpec& program = report.run.programs[index];
+    const std::vector<BugGroup>& bugs = report.result.programs[index].bugs;
+    view["programs"][index]["model"] = describe_model(program.settings);
+    for (size_t bug_index = 0; bug_index < bugs.size(); ++bug_index) {
+      const Prefix& prefix = bugs[bug_index].prefix;
+      Json& bug = view["programs"][index]["bugs"][bug_index];
+      bug["replay_command"] = format_replay_command(report, index, prefix, options);
+      if (!options.provide_trace) continue;
+      bug["trace"] = ++trace_count <= kMaxTraceCount
+                         ? build_trace_json(options.provide_trace, program.name, prefix)
+                         : Json{{"error", "a report has at most " +
+                                              format_quantity(kMaxTraceCount, "timeline")}};
+    }
+  }
+  return serialize_json(view, -1);
+}
+
+}  // namespace heddle

@@ -1,0 +1,110 @@
+#include "frontend/report/text_report.h"
+
+#include <fmt/core.h>
+
+#include <sstream>
+
+#include "base/duration.h"
+#include "base/text.h"
+#include "frontend/report/description.h"
+#include "frontend/report/text_table.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxOutputLineCount = 10;
+
+std::vector<std::string> split_lines(const std::string& text) {
+  std::vector<std::string> lines;
+  std::istringstream stream(text);
+  for (std::string line; std::getline(stream, line);) lines.push_back(line);
+  return lines;
+}
+
+std::string format_line(std::string_view indentation, std::string_view line) {
+  return fmt::format("{}{}\n", indentation, escape_terminal_text(line));
+}
+
+std::string format_output_text(const std::string& output) {
+  std::vector<std::string> lines = split_lines(output);
+  if (lines.empty()) return "";
+  std::string text = "    output:\n";
+  if (lines.size() > kMaxOutputLineCount) {
+    text = fmt::format("    output (last {} lines):\n", kMaxOutputLineCount);
+    lines.erase(lines.begin(), lines.end() - kMaxOutputLineCount);
+  }
+  for (const std::string& line : lines) text += format_line("      | ", line);
+  return text;
+}
+
+std::string format_bug_text(const BugGroup& bug, const std::string& replay_command) {
+  std::string text = format_line("\n  BUG: ", describe_bug(bug));
+  for (const std::string& line : split_lines(bug.message)) text += format_line("    ", line);
+  text += fmt::format("    prefix {} ({}); found in {}\n", format_prefix(bug.prefix),
+                      format_quantity(bug.preemption_count, "preemption"),
+                      format_quantity(bug.schedule_count, "schedule"));
+  return text + format_output_text(bug.output) + format_line("    replay: ", replay_command);
+}
+
+std::string format_run_text(const RunReport& report, const ReportOptions& options) {
+  const std::optional<int64_t> wall_time_ms = get_wall_time_ms(report.run);
+  std::string text =
+      format_line("Run ", report.run.run_id + ": " + summarize_run(report) +
+                              (wall_time_ms ? ", " + format_duration(*wall_time_ms) : ""));
+  for (const std::string& note : list_run_notes(report, options)) text += format_line("  ", note);
+  return text;
+}
+
+}  // namespace
+
+std::string format_program_text(const RunReport& report, size_t program_index,
+                                const ReportOptions& options) {
+  const ProgramSpec& program = report.run.programs[program_index];
+  const ProgramResult& result = report.result.programs[program_index];
+  std::string text =
+      format_line("", program.name + ": " + summarize_program(report, program_index));
+  if (!report.run.options.sample) {
+    std::string counts;
+    for (const uint64_t count : result.schedule_counts_by_preemptions) {
+      counts += (counts.empty() ? "" : " + ") + format_count(count);
+    }
+    text += format_line("  schedules by preemption count: ", counts);
+  }
+  text += format_line("  ", describe_model(program.settings));
+  for (const std::string& note : list_program_notes(report, program_index)) {
+    text += format_line("  ", note);
+  }
+  for (const BugGroup& bug : result.bugs) {
+    text += format_bug_text(bug, format_replay_command(report, program_index, bug.prefix, options));
+  }
+  return text;
+}
+
+std::string format_text_report(const RunReport& report, const ReportOptions& options) {
+  std::string text;
+  for (size_t index = 0; index < report.run.programs.size(); ++index) {
+    text += format_program_text(report, index, options) + "\n";
+  }
+  return text + format_run_text(report, options);
+}
+
+std::string format_status_text(const RunReport& report, const ReportOptions& options) {
+  TextTable rows;
+  std::string details;
+  for (size_t index = 0; index < report.run.programs.size(); ++index) {
+    const std::string& name = report.run.programs[index].name;
+    rows.push_back({name, summarize_program(report, index)});
+    for (const std::string& note : list_program_notes(report, index)) {
+      details += format_line("", name + ": " + note);
+    }
+    for (const BugGroup& bug : report.result.programs[index].bugs) {
+      details += format_line("", name + ": BUG: " + describe_bug(bug));
+      details +=
+          format_line("  replay: ", format_replay_command(report, index, bug.prefix, options));
+    }
+  }
+  return format_text_table(rows) + (details.empty() ? "" : "\n") + details + "\n" +
+         format_run_text(report, options);
+}
+
+}  // namespace heddle

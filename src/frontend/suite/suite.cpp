@@ -1,0 +1,140 @@
+#include "frontend/suite/suite.h"
+
+#include <set>
+
+#include "base/text.h"
+#include "base/toml/toml_table.h"
+
+namespace heddle {
+namespace {
+
+template <typename Value>
+void override_value(std::optional<Value>& value, const std::optional<Value>& replacement) {
+  if (replacement) value = replacement;
+}
+
+void append_strings(std::vector<std::string>& strings, const std::vector<std::string>& additions) {
+  strings.insert(strings.end(), additions.begin(), additions.end());
+}
+
+// Later layers take precedence.
+ProgramOptions merge_program_options(std::initializer_list<ProgramOptions> layers) {
+  ProgramOptions merged = get_default_program_options();
+  for (const ProgramOptions& layer : layers) {
+    for (const IntegerOption& option : kIntegerOptions) {
+      override_value(merged.*option.member, layer.*option.member);
+    }
+    override_value(merged.race_check, layer.race_check);
+    override_value(merged.gtest, layer.gtest);
+    override_value(merged.suppressions, layer.suppressions);
+    append_strings(merged.files, layer.files);
+    append_strings(merged.allow_uninstrumented, layer.allow_uninstrumented);
+    for (const auto& [name, value] : layer.environment) merged.environment[name] = value;
+  }
+  return merged;
+}
+
+// `other_keys` are the keys that the caller reads from the same table.
+ProgramOptions read_program_options(const TomlTable& table,
+                                    std::vector<std::string_view> other_keys) {
+  std::vector<std::string_view> keys = std::move(other_keys);
+  const auto declare_key = [&](std::string_view key) { return keys.emplace_back(key); };
+  ProgramOptions options;
+  for (const IntegerOption& option : kIntegerOptions) {
+    options.*option.member = table.get_integer(declare_key(option.key), option.min, option.max);
+  }
+  options.race_check = table.get_boolean(declare_key("race_check"));
+  options.gtest = table.get_boolean(declare_key("gtest"));
+  options.suppressions = table.get_string(declare_key("suppressions"));
+  options.files = table.get_strings(declare_key("files"));
+  options.allow_uninstrumented = table.get_strings(declare_key("allow_uninstrumented"));
+  options.environment = table.get_string_map(declare_key("env"));
+  table.check_keys(keys);
+  return options;
+}
+
+SuiteOptions read_suite_options(const TomlTable& table) {
+  SuiteOptions options{.deadline_ms = table.get_duration_ms("deadline"),
+                       .priority = table.get_integer("priority", 1, kMaxRunPriority),
+                       .fail_fast = table.get_boolean("fail_fast"),
+                       .executor = table.get_string("executor").value_or("auto"),
+                       .program = read_program_options(
+                           table, {"program", "deadline", "priority", "fail_fast", "executor"})};
+  if (options.executor != "auto" && options.executor != "replay") {
+    table.throw_error("executor", R"("executor" must be "auto" or "replay", but is )" +
+                                      quote_text(*options.executor));
+  }
+  return options;
+}
+
+std::string get_default_program_name(const std::vector<std::string>& command) {
+  return escape_terminal_text(std::filesystem::path(command.at(0)).filename().string());
+}
+
+SuiteProgram read_program(const TomlTable& table, const std::filesystem::path& suite_path) {
+  SuiteProgram program{
+      .location = table.get_location("command"),
+      .command = table.get_strings("command"),
+      .options = read_program_options(table, {"name", "command", "working_directory"})};
+  if (suite_path.has_parent_path()) program.base_directory = suite_path.parent_path();
+  if (const auto directory = table.get_string("working_directory")) {
+    program.base_directory /= *directory;
+  }
+  if (program.command.empty() || program.command[0].empty()) {
+    table.throw_error("command", R"(a program needs command = ["PATH", "ARGUMENT", ...])");
+  }
+  program.name = table.get_string("name").value_or(get_default_program_name(program.command));
+  if (program.name.empty()) table.throw_error("name", "\"name\" must not be empty");
+  return program;
+}
+
+}  // namespace
+
+ProgramOptions get_default_program_options() {
+  const ScheduleSettings settings;
+  return {.bound = TreeLimits().bound,
+          .max_steps = settings.max_steps,
+          .max_step_accesses = settings.max_step_accesses,
+          .step_cpu_limit_ms = settings.step_cpu_limit_ms,
+          .memory_limit_mib = settings.memory_limit_mib,
+          .max_output_bytes = settings.max_output_bytes,
+          .max_spurious_events = settings.max_spurious_events,
+          .race_check = settings.race_check,
+          .gtest = false,
+          .suppressions = ""};
+}
+
+Suite read_suite_file(const std::filesystem::path& path, const SuiteOptions& overrides) {
+  const TomlTable table = TomlTable::parse_file(path);
+  Suite suite{.label = path.filename(), .options = read_suite_options(table)};
+  override_value(suite.options.deadline_ms, overrides.deadline_ms);
+  override_value(suite.options.priority, overrides.priority);
+  override_value(suite.options.fail_fast, overrides.fail_fast);
+  override_value(suite.options.executor, overrides.executor);
+
+  std::set<std::string> names;
+  for (const TomlTable& program_table : table.get_tables("program")) {
+    SuiteProgram& program = suite.programs.emplace_back(read_program(program_table, path));
+    if (!names.insert(program.name).second) {
+      program_table.throw_error("name", "duplicate program name " + quote_text(program.name) +
+                                            "; give each program its own name");
+    }
+    program.options =
+        merge_program_options({suite.options.program, program.options, overrides.program});
+  }
+  if (suite.programs.empty()) {
+    table.throw_error("program", "the suite has no programs; add a [[program]] table");
+  }
+  return suite;
+}
+
+Suite make_command_suite(const std::vector<std::string>& command, const SuiteOptions& overrides) {
+  const std::string name = get_default_program_name(command);
+  return {.label = name,
+          .options = overrides,
+          .programs = {{.name = name,
+                        .command = command,
+                        .options = merge_program_options({overrides.program})}}};
+}
+
+}  // namespace heddle

@@ -1,0 +1,68 @@
+// The settings that a suite file and the command line share. An unset member inherits its value.
+// The key `max_steps` corresponds to the option --max-steps, and so on.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/run/run.h"
+
+namespace heddle {
+
+struct ProgramOptions {
+  std::optional<uint64_t> bound;
+  std::optional<uint64_t> max_switches;
+  std::optional<uint64_t> max_steps;
+  std::optional<uint64_t> max_step_accesses;
+  std::optional<uint64_t> step_cpu_limit_ms;
+  std::optional<uint64_t> memory_limit_mib;
+  std::optional<uint64_t> max_output_bytes;
+  std::optional<uint64_t> max_spurious_events;
+  std::optional<bool> race_check;
+  std::optional<bool> gtest;
+  std::optional<std::string> suppressions;
+  // These accumulate instead of replacing the inherited values.
+  std::vector<std::string> files;
+  std::vector<std::string> allow_uninstrumented;
+  std::map<std::string, std::string> environment;
+
+  bool operator==(const ProgramOptions&) const = default;
+};
+
+struct IntegerOption {
+  std::string_view key;
+  std::optional<uint64_t> ProgramOptions::*member;
+  uint64_t min;
+  uint64_t max;
+  const char* description;
+};
+
+inline constexpr std::array<IntegerOption, 8> kIntegerOptions = {{
+    {"bound", &ProgramOptions::bound, 0, kMaxRunBound, "Preemptions per schedule"},
+    {"max_switches", &ProgramOptions::max_switches, 0, 1'000'000,
+     "Forced switches per schedule, free ones included"},
+    {"max_steps", &ProgramOptions::max_steps, 1, 100'000'000,
+     "Steps after which a schedule is a hang"},
+    {"max_step_accesses", &ProgramOptions::max_step_accesses, 1, INT64_MAX,
+     "Memory accesses after which a step is a hang"},
+    {"step_cpu_limit_ms", &ProgramOptions::step_cpu_limit_ms, 1, 86'400'000,
+     "CPU time after which a step is a hang"},
+    {"memory_limit_mib", &ProgramOptions::memory_limit_mib, 1, 1 << 20,
+     "Memory per schedule, and the size of its files"},
+    {"max_output_bytes", &ProgramOptions::max_output_bytes, 0, 1 << 20, "Output kept per bug"},
+    {"max_spurious_events", &ProgramOptions::max_spurious_events, 0, 1'000,
+     "Spurious wakeups and weak compare-exchange failures per schedule"},
+}};
+
+struct SuiteOptions {
+  std::optional<int64_t> deadline_ms;
+  std::optional<uint64_t> priority;
+  std::optional<bool> fail_fast;
+  std::optional<std::string> executor;  // "auto" or "replay".
+  ProgramOptions program;
+};
+
+}  // namespace heddle

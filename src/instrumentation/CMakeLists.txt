@@ -1,6 +1,0 @@
-# What the compiler plugins, the runtime and the scan at submission agree on.
-find_package(zydis REQUIRED)
-
-heddle_add_component(instrumentation SOURCES instruction_access.cpp)
-target_link_libraries(heddle_instrumentation PRIVATE Zydis::Zydis)
-set_target_properties(heddle_instrumentation PROPERTIES POSITION_INDEPENDENT_CODE ON)

@@ -1,0 +1,69 @@
+#include "runtime/guest/heap/mappings.h"
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include "runtime/guest/host_calls.h"
+
+namespace heddle::runtime {
+namespace {
+
+// Takes plain anonymous memory from a region of the thread that is mapped already.
+std::optional<int64_t> map_anonymous_memory(const SystemCall& call) {
+  const uint64_t size = call.arguments[1];
+  const int flags =
+      static_cast<int>(call.arguments[3]) & ~(MAP_POPULATE | MAP_NORESERVE | MAP_STACK);
+  const AddressRange slot = kAnonymousMappings.get_slot(current_thread_id);
+  uint64_t& used_bytes = get_guest_thread().heap.used_mapping_bytes;
+  if (call.arguments[0] != 0 || static_cast<int>(call.arguments[2]) != (PROT_READ | PROT_WRITE) ||
+      flags != (MAP_PRIVATE | MAP_ANONYMOUS) || size == 0 || size > slot.size() - used_bytes) {
+    return std::nullopt;
+  }
+  const uint64_t address = slot.begin + used_bytes;
+  used_bytes += align_up(size, kPageSize);
+  return address;
+}
+
+// Returns the bytes that `call` unmaps, moves or clears.
+AddressRange get_discarded_range(const SystemCall& call) {
+  const auto& arguments = call.arguments;
+  const AddressRange range{arguments[0], arguments[0] + align_up(arguments[1], kPageSize)};
+  switch (call.number) {
+    case SYS_munmap:
+      return range;
+    case SYS_mmap:
+      return (arguments[3] & MAP_FIXED) != 0 ? range : AddressRange{};
+    case SYS_madvise: {
+      const auto advice = static_cast<int>(arguments[2]);
+      const bool is_discarding =
+          advice == MADV_DONTNEED || advice == MADV_FREE || advice == MADV_REMOVE;
+      return is_discarding ? range : AddressRange{};
+    }
+    case SYS_mremap: {
+      const uint64_t new_size = align_up(arguments[2], kPageSize);
+      const uint64_t move_flag = new_size > range.size() ? MREMAP_MAYMOVE : MREMAP_FIXED;
+      if ((arguments[3] & move_flag) != 0) return range;
+      return {range.begin + std::min(new_size, range.size()), range.end};
+    }
+    default:
+      return {};
+  }
+}
+
+}  // namespace
+
+std::optional<int64_t> emulate_mapping_call(const SystemCall& call) {
+  const AddressRange discarded = get_discarded_range(call);
+  if (discarded.begin % kPageSize == 0 && discarded.begin < discarded.end &&
+      kGuestMemory.contains(discarded.begin) && kGuestMemory.contains(discarded.end)) {
+    call_service(Service::kDiscardPages, to_pointer(discarded.begin), discarded.size());
+  }
+  if (call.number == SYS_mmap) return map_anonymous_memory(call);
+  const auto advice = static_cast<uint32_t>(call.arguments[2]);
+  const bool is_hint =
+      advice <= MADV_WILLNEED || advice == MADV_HUGEPAGE || advice == MADV_NOHUGEPAGE;
+  if (call.number == SYS_madvise && is_hint) return 0;
+  return std::nullopt;
+}
+
+}  // namespace heddle::runtime

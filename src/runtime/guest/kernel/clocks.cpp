@@ -1,0 +1,88 @@
+#include "runtime/guest/kernel/clocks.h"
+
+#include <sched.h>
+#include <sys/time.h>
+
+#include <algorithm>
+
+#include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/sync/cancellation.h"
+
+namespace heddle::runtime {
+namespace {
+
+constexpr int64_t kSecondNs = 1'000'000'000;
+
+int64_t get_start_time_ns(clockid_t clock) {
+  switch (clock) {
+    case CLOCK_REALTIME:
+    case CLOCK_REALTIME_COARSE:
+    case CLOCK_TAI:
+      return 1'700'000'000 * kSecondNs;
+    case CLOCK_PROCESS_CPUTIME_ID:
+    case CLOCK_THREAD_CPUTIME_ID:
+      return 0;
+    default:
+      return 100'000 * kSecondNs;
+  }
+}
+
+uint64_t get_nanoseconds_since(int64_t start_ns, timespec time) {
+  const __int128 time_ns = static_cast<__int128>(time.tv_sec) * kSecondNs + time.tv_nsec;
+  return std::clamp<__int128>(time_ns - start_ns, 0, kNeverNs);
+}
+
+timespec read_clock(clockid_t clock, uint64_t offset_ns = 0) {
+  const auto time_ns = static_cast<int64_t>(call_service(Service::kReadClock) + offset_ns) +
+                       get_start_time_ns(clock);
+  return {time_ns / kSecondNs, time_ns % kSecondNs};
+}
+
+}  // namespace
+
+uint64_t to_virtual_time(clockid_t clock, timespec time) {
+  return get_nanoseconds_since(get_start_time_ns(clock), time);
+}
+
+timespec get_time_after(const timespec& duration) {
+  return read_clock(CLOCK_MONOTONIC, get_nanoseconds_since(0, duration));
+}
+
+HEDDLE_EXPORT int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  *check_array_write(time) = read_clock(clock);
+  return 0;
+}
+
+HEDDLE_EXPORT int timespec_get(timespec* time, int base) noexcept {
+  if (base != TIME_UTC) return 0;
+  *check_array_write(time) = read_clock(CLOCK_REALTIME);
+  return base;
+}
+
+HEDDLE_EXPORT int gettimeofday(timeval* time, void* /*time_zone*/) noexcept {
+  const timespec now = read_clock(CLOCK_REALTIME);
+  *check_array_write(time) = {now.tv_sec, now.tv_nsec / 1000};
+  return 0;
+}
+
+HEDDLE_EXPORT time_t time(time_t* result) noexcept {
+  const time_t seconds = read_clock(CLOCK_REALTIME).tv_sec;
+  if (result != nullptr) *check_array_write(result) = seconds;
+  return seconds;
+}
+
+HEDDLE_EXPORT int clock_nanosleep(clockid_t clock, int flags, const timespec* time,
+                                  timespec* /*remaining*/) {
+  if (time->tv_sec < 0 || time->tv_nsec < 0 || time->tv_nsec >= kSecondNs) return EINVAL;
+  // The operation sleeps for `value` nanoseconds, and at least until the deadline.
+  const bool is_absolute = (flags & TIMER_ABSTIME) != 0;
+  return exit_if_cancelled(call_cancellable_operation(
+      OperationKind::kSleep, nullptr, 0, is_absolute ? 0 : get_nanoseconds_since(0, *time),
+      {.deadline_ns = is_absolute ? to_virtual_time(clock, *time) : 0}));
+}
+
+HEDDLE_EXPORT int sched_yield() noexcept {
+  return call_operation(OperationKind::kYield, nullptr, 0);
+}
+
+}  // namespace heddle::runtime

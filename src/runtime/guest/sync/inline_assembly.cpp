@@ -1,0 +1,204 @@
+// Models one instruction of inline assembly, just before it runs. A plain access is checked for
+// races. An atomic one is a step, after which the instruction runs on the value that the step read,
+// and so produces its own results and flags.
+
+#include <cstring>
+
+#include "runtime/guest/host_calls.h"
+#include "runtime_api/instruction_access.h"
+#include "runtime_api/markers.h"
+
+namespace heddle::runtime {
+
+using instrumentation::AccessForm;
+using instrumentation::InstructionAccess;
+
+// The frame of abi/instruction_hook.S.
+struct HookFrame {
+  std::array<uint64_t, 16> registers;
+  int64_t direction;  // Of string instructions: 1 or -1.
+  const uint8_t* return_address;
+};
+
+extern "C" {
+// A helper; see native/instruction_cache.cpp.
+void heddle_describe_instruction(const void* instruction, InstructionAccess* access);
+void __tsan_atomic_thread_fence(int order);
+void __tsan_read_range(void* address, long size);
+void __tsan_write_range(void* address, long size);
+}
+
+namespace {
+
+class HookedInstruction {
+ public:
+  explicit HookedInstruction(const HookFrame& frame)
+      : frame_(frame), code_(frame.return_address + HEDDLE_HOOK_KIND_OFFSET + 1) {
+    heddle_describe_instruction(code_, &access_);
+  }
+
+  void model_access() const {
+    if ((code_[-1] & instrumentation::kFence) != 0) {
+      return __tsan_atomic_thread_fence(__ATOMIC_SEQ_CST);
+    }
+    switch (access_.form) {
+      case AccessForm::kNone:
+      case AccessForm::kUnsupported:  // Submission has refused it, or the user has accepted it.
+        return;
+      case AccessForm::kLoad:
+        if (is_atomic_move()) return run_step_preserving_x87_stack();
+        [[fallthrough]];
+      case AccessForm::kRead:
+        return __tsan_read_range(get_object(), access_.size);
+      case AccessForm::kStore:
+        if (is_atomic_move()) return run_step_preserving_x87_stack();
+        [[fallthrough]];
+      case AccessForm::kWrite:
+        return __tsan_write_range(get_object(), access_.size);
+      case AccessForm::kLockedUpdate:
+      case AccessForm::kLockedNegation:
+        return run_step_preserving_x87_stack();
+      case AccessForm::kStringCopy:
+        check_string(instrumentation::kRsiNumber, heddle_check_read);
+        [[fallthrough]];
+      case AccessForm::kStringFill:
+        return check_string(instrumentation::kRdiNumber, heddle_check_write);
+    }
+  }
+
+ private:
+  uint64_t read_register(uint8_t number) const {
+    using namespace instrumentation;
+    if (number == kNoRegisterNumber) return 0;
+    if (number == kRipNumber) return to_address(code_) + access_.length;
+    if (number >= kAhNumber) return read_register(number - kAhNumber) >> 8;
+    return frame_.registers[number];
+  }
+
+  int get_bit_count() const { return 8 * access_.size; }
+
+  static Word truncate_value(Word value, int bit_count) {
+    return value & (~Word{0} >> (128 - bit_count));
+  }
+
+  Word read_register_pair(uint8_t high_number, uint8_t low_number) const {
+    const int bit_count = get_bit_count() / 2;
+    return Word{read_register(high_number)} << bit_count |
+           truncate_value(read_register(low_number), bit_count);
+  }
+
+  void* get_object() const {
+    uint64_t address = read_register(access_.base) + read_register(access_.index) * access_.scale +
+                       access_.displacement;
+    if (access_.is_thread_local) address += to_address(__builtin_thread_pointer());
+    if (access_.is_bit_operation) {
+      // A bit offset in a register is signed, and can select another word.
+      const int unused_bit_count = 64 - get_bit_count();
+      const auto bits = static_cast<int64_t>(read_register(access_.source) << unused_bit_count);
+      address += (bits >> (unused_bit_count + 3)) & -int64_t{access_.size};
+    }
+    return to_pointer(address);
+  }
+
+  Word get_operand() const {
+    if (access_.uses_register_pairs) {
+      return read_register_pair(instrumentation::kRcxNumber, instrumentation::kRbxNumber);
+    }
+    const uint64_t operand = read_register(access_.source) + access_.immediate;
+    if (!access_.is_bit_operation) return operand;
+    const uint64_t bit = uint64_t{1} << operand % get_bit_count();
+    return access_.update == OperationKind::kAtomicAnd ? ~bit : bit;
+  }
+
+  Word get_expected_value() const {
+    if (access_.update != OperationKind::kAtomicCompareExchange) return 0;
+    if (!access_.uses_register_pairs) return read_register(instrumentation::kRaxNumber);
+    return read_register_pair(instrumentation::kRdxNumber, instrumentation::kRaxNumber);
+  }
+
+  bool is_atomic_move() const {
+    return (code_[-1] & instrumentation::kSynchronizes) != 0 &&
+           to_address(get_object()) % access_.size == 0;
+  }
+
+  void check_string(uint8_t pointer_number, void (*check_range)(const void*, size_t)) const {
+    const uint64_t count = access_.is_repeated ? read_register(instrumentation::kRcxNumber) : 1;
+    uint64_t address = read_register(pointer_number);
+    if (frame_.direction < 0) address -= (count - 1) * access_.size;
+    check_range(to_pointer(address), count * access_.size);
+  }
+
+  Word request_operation(OperationKind operation, uint8_t order, Word operand) const {
+    return heddle_call_host({.operation = operation,
+                             .size = static_cast<uint8_t>(access_.size),
+                             .order = order,
+                             .failure_order = order},
+                            to_address(get_object()), truncate_value(operand, get_bit_count()),
+                            truncate_value(get_expected_value(), get_bit_count()));
+  }
+
+  // The memory orders are those that x86-64 guarantees.
+  void run_step() const {
+    if (access_.form == AccessForm::kLoad) {
+      request_operation(OperationKind::kAtomicLoad, __ATOMIC_ACQUIRE, 0);
+    } else if (access_.form == AccessForm::kStore) {
+      request_operation(OperationKind::kAtomicStore, __ATOMIC_RELEASE, get_operand());
+    } else if (access_.form == AccessForm::kLockedUpdate) {
+      const Word old_value = request_operation(access_.update, __ATOMIC_SEQ_CST, get_operand());
+      copy_unchecked(get_object(), &old_value, access_.size);
+    } else if (request_operation(OperationKind::kAtomicOr, __ATOMIC_SEQ_CST, 0) != 0) {
+      // No operation negates, so the instruction alone changes the word.
+      call_service(Service::kReportChange, get_object());
+    }
+  }
+
+  // A context has no x87 registers, because the ABI leaves their stack empty at a call.
+  void run_step_preserving_x87_stack() const {
+    constexpr uint16_t kStackTopMask = 0x3800;
+    uint16_t status = 0;
+    asm volatile("fnstsw %0" : "=a"(status));
+    if ((status & kStackTopMask) == 0) return run_step();
+    std::array<uint8_t, 10> value{};
+    asm volatile("fstpt %0" : "=m"(value));
+    run_step_preserving_x87_stack();
+    asm volatile("fldt %0" : : "m"(value));
+  }
+
+  const HookFrame& frame_;
+  const uint8_t* code_;
+  InstructionAccess access_;
+};
+
+// zmm16 to zmm31 and the mask registers. No transition clears them, so they can hold the values of
+// other threads, which must stay out of the stack that spin detection compares.
+struct Avx512Registers {
+  uint8_t vectors[16][64];
+  uint64_t masks[8];
+};
+
+struct alignas(kPageSize) Avx512RegisterTable {
+  std::array<Avx512Registers, 256> by_thread;
+} saved_avx512_registers;
+
+#define HEDDLE_FOR_EACH_AVX512_REGISTER(vector_instruction, mask_instruction, registers)     \
+  asm volatile(".irp n,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31\n" vector_instruction \
+               "\n.endr\n.irp n,0,1,2,3,4,5,6,7\n" mask_instruction "\n.endr"                \
+               :                                                                             \
+               : "r"((registers).vectors), "r"((registers).masks)                            \
+               : "memory")
+
+}  // namespace
+
+extern "C" void heddle_on_hooked_instruction(const HookFrame* frame) {
+  if ((frame->return_address[HEDDLE_HOOK_KIND_OFFSET] & instrumentation::kUsesAvx512) == 0) {
+    return HookedInstruction(*frame).model_access();
+  }
+  Avx512Registers& saved = saved_avx512_registers.by_thread[current_thread_id];
+  HEDDLE_FOR_EACH_AVX512_REGISTER("vmovups %%zmm\\n, 64*(\\n-16)(%0)", "kmovq %%k\\n, 8*\\n(%1)",
+                                  saved);
+  HookedInstruction(*frame).model_access();
+  HEDDLE_FOR_EACH_AVX512_REGISTER("vmovups 64*(\\n-16)(%0), %%zmm\\n", "kmovq 8*\\n(%1), %%k\\n",
+                                  saved);
+}
+
+}  // namespace heddle::runtime

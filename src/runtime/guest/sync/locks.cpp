@@ -1,0 +1,154 @@
+// Mutexes, spin locks and read-write locks. glibc's initializers and attributes apply unchanged.
+
+#include "runtime/guest/sync/locks.h"
+
+#include "runtime/guest/host_calls.h"
+
+namespace heddle::runtime {
+namespace {
+
+// The state of a robust mutex, in its __owner field.
+enum Consistency { kConsistent, kInconsistent, kUnrecoverable };
+
+int call_mutex(OperationKind operation, pthread_mutex_t* mutex, Wait wait = {}) {
+  return call_mutex_operation({.operation = operation, .size = kStateSize, .wait_mode = wait.mode},
+                              mutex, wait.deadline_ns);
+}
+
+int call_robust_mutex(RequestHeader header, pthread_mutex_t* mutex, uint64_t deadline_ns) {
+  const auto error = static_cast<int>(
+      heddle_call_host(header, to_address(mutex), get_mutex_type(*mutex), deadline_ns));
+  int& consistency = mutex->__data.__owner;
+  if (error == EOWNERDEAD) consistency = kInconsistent;
+  if (error != 0) return error;
+  if (header.operation == OperationKind::kMutexUnlock) {
+    if (consistency == kInconsistent && mutex->__data.__lock == 0) consistency = kUnrecoverable;
+    return 0;
+  }
+  if (consistency != kUnrecoverable) return 0;
+  call_operation(OperationKind::kMutexUnlock, mutex, kStateSize);
+  return ENOTRECOVERABLE;
+}
+
+int call_lock(OperationKind operation, const volatile void* lock, Wait wait = {}) {
+  return call_operation(operation, lock, kStateSize, PTHREAD_MUTEX_NORMAL, wait);
+}
+
+// A lock that prefers writers admits no new reader while a writer is among its waiters.
+int call_write_lock(OperationKind operation, pthread_rwlock_t* lock, Wait wait = {}) {
+  if (lock->__data.__flags == PTHREAD_RWLOCK_PREFER_WRITER_NONRECURSIVE_NP &&
+      wait.mode != WaitMode::kTry) {
+    if (call_lock(operation, lock, kNoWait) == 0) return 0;
+    heddle_call_host({.operation = OperationKind::kConditionWait, .is_silent = true},
+                     to_address(lock), 0, 0);
+  }
+  return call_lock(operation, lock, wait);
+}
+
+}  // namespace
+
+int call_mutex_operation(RequestHeader header, pthread_mutex_t* mutex, uint64_t deadline_ns) {
+  const int kind = mutex->__data.__kind;
+  if (kind < 0) {  // Destroyed, and possibly freed.
+    heddle_check_read(mutex, kStateSize);
+    return EINVAL;
+  }
+  if ((kind & kRobustMutexFlag) != 0) return call_robust_mutex(header, mutex, deadline_ns);
+  return static_cast<int>(
+      heddle_call_host(header, to_address(mutex), get_mutex_type(*mutex), deadline_ns));
+}
+
+HEDDLE_EXPORT int pthread_mutex_init(pthread_mutex_t* mutex,
+                                     const pthread_mutexattr_t* attributes) noexcept {
+  int type = PTHREAD_MUTEX_NORMAL;
+  int robustness = PTHREAD_MUTEX_STALLED;
+  if (attributes != nullptr) {
+    pthread_mutexattr_gettype(attributes, &type);
+    pthread_mutexattr_getrobust(attributes, &robustness);
+  }
+  mutex->__data = {.__kind = type | (robustness == PTHREAD_MUTEX_ROBUST ? kRobustMutexFlag : 0)};
+  return check_exclusive_use(mutex);
+}
+
+HEDDLE_EXPORT int pthread_mutex_destroy(pthread_mutex_t* mutex) noexcept {
+  check_exclusive_use(mutex);
+  if (mutex->__data.__lock != 0) return EBUSY;
+  mutex->__data.__kind = -1;
+  return 0;
+}
+
+HEDDLE_EXPORT int pthread_mutex_consistent(pthread_mutex_t* mutex) noexcept {
+  if (mutex->__data.__owner != kInconsistent) return EINVAL;
+  mutex->__data.__owner = kConsistent;
+  return 0;
+}
+
+HEDDLE_EXPORT int pthread_rwlock_init(pthread_rwlock_t* lock,
+                                      const pthread_rwlockattr_t* attributes) noexcept {
+  int kind = PTHREAD_RWLOCK_DEFAULT_NP;
+  if (attributes != nullptr) pthread_rwlockattr_getkind_np(attributes, &kind);
+  lock->__data = {.__flags = static_cast<unsigned>(kind)};
+  return check_exclusive_use(lock);
+}
+
+HEDDLE_EXPORT int pthread_rwlock_destroy(pthread_rwlock_t* lock) noexcept {
+  return check_exclusive_use(lock);
+}
+
+// Defines the blocking, try, timed and clock forms of pthread_KIND_NAME.
+// NOLINTBEGIN(bugprone-macro-parentheses)
+#define HEDDLE_LOCK_FUNCTIONS(kind, name, call, operation)                                  \
+  HEDDLE_EXPORT int pthread_##kind##_##name(pthread_##kind##_t* lock) noexcept {            \
+    return call(operation, lock);                                                           \
+  }                                                                                         \
+  HEDDLE_EXPORT int pthread_##kind##_try##name(pthread_##kind##_t* lock) noexcept {         \
+    return call(operation, lock, kNoWait);                                                  \
+  }                                                                                         \
+  HEDDLE_EXPORT int pthread_##kind##_timed##name(pthread_##kind##_t* lock,                  \
+                                                 const timespec* deadline) noexcept {       \
+    return pthread_##kind##_clock##name(lock, CLOCK_REALTIME, deadline);                    \
+  }                                                                                         \
+  HEDDLE_EXPORT int pthread_##kind##_clock##name(pthread_##kind##_t* lock, clockid_t clock, \
+                                                 const timespec* deadline) noexcept {       \
+    if (is_valid_deadline(clock, deadline)) {                                               \
+      return call(operation, lock, wait_until(clock, deadline));                            \
+    }                                                                                       \
+    const int error = call(operation, lock, kNoWait);                                       \
+    return error == EBUSY ? EINVAL : error;                                                 \
+  }
+// NOLINTEND(bugprone-macro-parentheses)
+
+HEDDLE_LOCK_FUNCTIONS(mutex, lock, call_mutex, OperationKind::kMutexLock)
+HEDDLE_LOCK_FUNCTIONS(rwlock, rdlock, call_lock, OperationKind::kReadLock)
+HEDDLE_LOCK_FUNCTIONS(rwlock, wrlock, call_write_lock, OperationKind::kWriteLock)
+
+HEDDLE_EXPORT int pthread_mutex_unlock(pthread_mutex_t* mutex) noexcept {
+  return call_mutex(OperationKind::kMutexUnlock, mutex);
+}
+
+HEDDLE_EXPORT int pthread_rwlock_unlock(pthread_rwlock_t* lock) noexcept {
+  return call_lock(OperationKind::kReadWriteUnlock, lock);
+}
+
+HEDDLE_EXPORT int pthread_spin_init(pthread_spinlock_t* lock, int /*is_shared*/) noexcept {
+  *lock = 0;
+  return check_exclusive_use(lock);
+}
+
+HEDDLE_EXPORT int pthread_spin_destroy(pthread_spinlock_t* lock) noexcept {
+  return check_exclusive_use(lock);
+}
+
+HEDDLE_EXPORT int pthread_spin_lock(pthread_spinlock_t* lock) noexcept {
+  return call_lock(OperationKind::kMutexLock, lock);
+}
+
+HEDDLE_EXPORT int pthread_spin_trylock(pthread_spinlock_t* lock) noexcept {
+  return call_lock(OperationKind::kMutexLock, lock, kNoWait);
+}
+
+HEDDLE_EXPORT int pthread_spin_unlock(pthread_spinlock_t* lock) noexcept {
+  return call_lock(OperationKind::kMutexUnlock, lock);
+}
+
+}  // namespace heddle::runtime

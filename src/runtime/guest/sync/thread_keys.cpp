@@ -1,0 +1,61 @@
+#include "runtime/guest/sync/thread_keys.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "runtime/guest/libc/libc_wrapper.h"
+
+namespace heddle::runtime {
+namespace {
+
+bool is_valid_key(pthread_key_t key) {
+  return key < PTHREAD_KEYS_MAX && guest_process.keys[key].generation % 2 == 1;
+}
+
+}  // namespace
+
+HEDDLE_EXPORT int pthread_key_create(pthread_key_t* key, void (*destructor)(void*)) noexcept {
+  for (pthread_key_t index = 0; index < PTHREAD_KEYS_MAX; ++index) {
+    if (is_valid_key(index)) continue;
+    guest_process.keys[index].destructor = destructor;
+    ++guest_process.keys[index].generation;
+    *check_array_write(key) = index;
+    return 0;
+  }
+  return EAGAIN;
+}
+
+HEDDLE_EXPORT int pthread_key_delete(pthread_key_t key) noexcept {
+  if (!is_valid_key(key)) return EINVAL;
+  ++guest_process.keys[key].generation;
+  return 0;
+}
+
+HEDDLE_EXPORT void* pthread_getspecific(pthread_key_t key) noexcept {
+  if (!is_valid_key(key)) return nullptr;
+  const KeyValue& entry = get_guest_thread().key_values[key];
+  return entry.generation == guest_process.keys[key].generation ? entry.value : nullptr;
+}
+
+HEDDLE_EXPORT int pthread_setspecific(pthread_key_t key, const void* value) noexcept {
+  if (!is_valid_key(key)) return EINVAL;
+  GuestThread& thread = get_guest_thread();
+  note_hidden_change();
+  thread.key_values[key] = {const_cast<void*>(value), guest_process.keys[key].generation};
+  thread.key_limit = std::max(thread.key_limit, key + 1);
+  return 0;
+}
+
+void destroy_key_values() {
+  GuestThread& thread = get_guest_thread();
+  for (int iteration = 0; iteration < PTHREAD_DESTRUCTOR_ITERATIONS; ++iteration) {
+    for (pthread_key_t key = 0; key < thread.key_limit; ++key) {
+      void* value = pthread_getspecific(key);
+      if (value == nullptr || guest_process.keys[key].destructor == nullptr) continue;
+      thread.key_values[key].value = nullptr;
+      guest_process.keys[key].destructor(value);
+    }
+  }
+}
+
+}  // namespace heddle::runtime

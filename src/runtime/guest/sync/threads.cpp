@@ -1,0 +1,230 @@
+// Threads are fibers with real TLS. Each has a glibc thread descriptor but no kernel thread, so its
+// whole state is memory and a Context, which fork copies and a snapshot restores.
+
+#include "runtime/guest/sync/threads.h"
+
+#include <sys/single_threaded.h>
+#include <unistd.h>
+
+#include <clocale>
+#include <csetjmp>
+#include <cstdlib>
+#include <cstring>
+#include <utility>
+
+#include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/sync/cancellation.h"
+#include "runtime/guest/sync/thread_keys.h"
+
+// Interfaces of glibc that no installed header declares for C++.
+extern "C" {
+void* _dl_allocate_tls(void* descriptor);
+void _dl_get_tls_static_info(size_t* size, size_t* alignment);
+void __call_tls_dtors();
+void _IO_enable_locks();
+void __pthread_register_cancel(__pthread_unwind_buf_t* buffer);
+extern const uint32_t _thread_db_pthread_tid[3];  // Size in bits, count and offset of the field.
+}
+
+namespace heddle::runtime {
+namespace {
+
+// The start of glibc's thread descriptor (tcbhead_t), which is part of the x86-64 ABI.
+struct DescriptorHeader {
+  void* thread_pointer;
+  void* dynamic_thread_vector;
+  void* self;
+  int multiple_threads;
+  int global_scope_flag;
+  uint64_t system_info;
+  uint64_t stack_guard;
+  uint64_t pointer_guard;
+};
+
+// glibc's is random, and stale copies of it reach atomics through the padding of structs.
+constexpr uint64_t kStackGuard = 0x6865'6464'6c65'2100;
+
+DescriptorHeader& get_own_descriptor() { return *to_pointer<DescriptorHeader>(pthread_self()); }
+
+void create_descriptor(ThreadId thread) {
+  const uint64_t address = get_thread_pointer(thread);
+  if (get_static_tls_range(thread).begin < get_stack_range(thread).end) {
+    end_schedule(Service::kRefuse, "more than 32 MiB of thread-local storage");
+  }
+  auto* descriptor = to_pointer<DescriptorHeader>(address);
+  *descriptor = {.thread_pointer = descriptor,
+                 .self = descriptor,
+                 .multiple_threads = 1,
+                 .stack_guard = kStackGuard,
+                 .pointer_guard = get_own_descriptor().pointer_guard};
+  *to_pointer<uint32_t>(address + _thread_db_pthread_tid[2]) = kVirtualProcessId + thread;
+  _dl_allocate_tls(descriptor);
+}
+
+// Returns when the thread's routine returns or pthread_exit has unwound it.
+void run_routine(GuestThread& thread) {
+  __pthread_unwind_buf_t exit_point;
+  if (__sigsetjmp_cancel(exit_point.__cancel_jmp_buf, 0) != 0) return;
+  __pthread_register_cancel(&exit_point);
+  thread.result = thread.routine(thread.argument);
+  thread.is_cancellation_disabled = true;
+}
+
+[[noreturn]] void finish_thread() {
+  destroy_key_values();
+  call_service(Service::kEndThread);
+  std::exit(0);
+}
+
+int join_thread(pthread_t handle, void** result, Wait wait) {
+  GuestThread* thread = find_thread(handle);
+  if (thread == nullptr) return ESRCH;
+  if (thread->id == current_thread_id) return EDEADLK;
+  if (thread->is_detached) return EINVAL;
+  const int error = (wait.mode == WaitMode::kTry ? call_operation : call_cancellable_operation)(
+      OperationKind::kThreadJoin, to_pointer(thread->id), 0, 0, wait);
+  if (error == 0 && std::exchange(thread->is_joined, true)) {
+    end_schedule(Service::kCrash, "join of a thread that has been joined");
+  }
+  if (error == 0 && result != nullptr) *check_array_write(result) = thread->result;
+  return exit_if_cancelled(error);
+}
+
+int run_main(int /*argument_count*/, char** /*arguments*/, char** /*environment*/) {
+  GuestThread& thread = get_guest_thread();
+  thread.routine = [](void* /*argument*/) -> void* {
+    std::exit(guest_process.main(guest_process.argument_count, guest_process.arguments, environ));
+  };
+  run_routine(thread);
+  finish_thread();
+}
+
+}  // namespace
+
+AddressRange get_static_tls_range(ThreadId thread) {
+  size_t size = 0;
+  size_t alignment = 0;
+  _dl_get_tls_static_info(&size, &alignment);
+  return {get_thread_pointer(thread) - size, get_thread_pointer(thread)};
+}
+
+GuestThread* find_thread(pthread_t handle) {
+  if (handle == guest_configuration.main_thread) return &get_guest_thread(0);
+  if (!kThreadAreas.get_range().contains(handle)) return nullptr;
+  const ThreadId thread = kThreadAreas.get_slot_index(handle);
+  return handle == get_thread_pointer(thread) ? &get_guest_thread(thread) : nullptr;
+}
+
+extern "C" [[noreturn]] void heddle_run_thread(ThreadId thread) {
+  current_thread_id = thread;
+  uselocale(LC_GLOBAL_LOCALE);  // Initializes the thread's <ctype.h> tables.
+  run_routine(get_guest_thread());
+  __call_tls_dtors();
+  finish_thread();
+}
+
+// Moves main to a fixed stack: addresses on the initial stack depend on the kernel's version.
+HEDDLE_EXPORT int __libc_start_main(int (*main)(int, char**, char**), int argument_count,
+                                    char** arguments, void* /*initializer*/, void* /*finalizer*/,
+                                    void* loader_finalizer) {
+  guest_process.main = main;
+  guest_process.argument_count = argument_count;
+  guest_process.arguments = arguments;
+  guest_process.loader_finalizer = loader_finalizer;
+  get_own_descriptor().stack_guard = kStackGuard;
+  heddle_switch_stack(
+      [] {
+        guest_configuration.libc.start_main(run_main, guest_process.argument_count,
+                                            guest_process.arguments, nullptr, nullptr,
+                                            guest_process.loader_finalizer, nullptr);
+      },
+      get_stack_range(0).end);
+}
+
+HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attributes,
+                                 void* (*routine)(void*), void* argument) noexcept {
+  int detach_state = PTHREAD_CREATE_JOINABLE;
+  size_t stack_size = 0;
+  if (attributes != nullptr) {
+    pthread_attr_getdetachstate(attributes, &detach_state);
+    pthread_attr_getstacksize(attributes, &stack_size);
+  }
+  if (stack_size > get_stack_range(0).size()) {
+    end_schedule(Service::kRefuse, "pthread_create with a stack of more than 64 MiB");
+  }
+  const ThreadId id = call_operation(OperationKind::kThreadCreate, nullptr, 0);
+  if (__libc_single_threaded != 0) {
+    __libc_single_threaded = 0;
+    get_own_descriptor().multiple_threads = 1;
+    _IO_enable_locks();
+  }
+  create_descriptor(id);
+  GuestThread& thread = get_guest_thread(id);
+  thread.id = id;
+  thread.is_detached = detach_state == PTHREAD_CREATE_DETACHED;
+  thread.routine = routine;
+  thread.argument = argument;
+  thread.blocked_signals = get_guest_thread().blocked_signals;
+  *check_array_write(handle) = get_thread_pointer(id);
+  call_service(Service::kRelease, to_pointer(id));  // The start of the thread acquires its TLS.
+  return 0;
+}
+
+HEDDLE_EXPORT void pthread_exit(void* result) {
+  get_guest_thread().result = result;
+  get_guest_thread().is_cancellation_disabled = true;
+  guest_configuration.libc.pthread_exit(result);
+  __builtin_unreachable();
+}
+
+HEDDLE_EXPORT int pthread_join(pthread_t handle, void** result) {
+  return join_thread(handle, result, {});
+}
+
+HEDDLE_EXPORT int pthread_tryjoin_np(pthread_t handle, void** result) noexcept {
+  return join_thread(handle, result, kNoWait);
+}
+
+HEDDLE_EXPORT int pthread_timedjoin_np(pthread_t handle, void** result, const timespec* deadline) {
+  return join_thread(handle, result, wait_until(CLOCK_REALTIME, deadline));
+}
+
+HEDDLE_EXPORT int pthread_clockjoin_np(pthread_t handle, void** result, clockid_t clock,
+                                       const timespec* deadline) {
+  return join_thread(handle, result, wait_until(clock, deadline));
+}
+
+HEDDLE_EXPORT int pthread_detach(pthread_t handle) noexcept {
+  GuestThread* thread = find_thread(handle);
+  if (thread == nullptr) return ESRCH;
+  if (thread->is_joined) end_schedule(Service::kCrash, "detach of a thread that has been joined");
+  return std::exchange(thread->is_detached, true) ? EINVAL : 0;
+}
+
+HEDDLE_EXPORT int pthread_setname_np(pthread_t handle, const char* name) noexcept {
+  GuestThread* thread = find_thread(handle);
+  if (thread == nullptr) return ESRCH;
+  const size_t length = std::strlen(name);
+  if (length >= thread->name.size()) return ERANGE;
+  copy_unchecked(thread->name.data(), name, length + 1);
+  return 0;
+}
+
+HEDDLE_EXPORT int pthread_getname_np(pthread_t handle, char* name, size_t size) noexcept {
+  const GuestThread* thread = find_thread(handle);
+  if (thread == nullptr) return ESRCH;
+  if (size < thread->name.size()) return ERANGE;
+  copy_unchecked(name, thread->name.data(), thread->name.size());
+  return 0;
+}
+
+HEDDLE_EXPORT int pthread_getattr_np(pthread_t handle, pthread_attr_t* attributes) noexcept {
+  const GuestThread* thread = find_thread(handle);
+  if (thread == nullptr) return ESRCH;
+  const AddressRange stack = get_stack_range(thread->id);
+  pthread_attr_init(attributes);
+  if (thread->is_detached) pthread_attr_setdetachstate(attributes, PTHREAD_CREATE_DETACHED);
+  return pthread_attr_setstack(attributes, to_pointer(stack.begin), stack.size());
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,119 @@
+// Detection of data races, use after free and use after return in one schedule: the filter on every
+// access, and the reporter on the watched granules.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "runtime/host/detect/race_filter.h"
+#include "runtime/host/detect/race_reporter.h"
+#include "runtime/host/detect/stack_lifetime.h"
+
+namespace heddle::runtime {
+
+class ConflictMonitor;
+
+class Detector {
+ public:
+  using Accessor = RaceFilter::Accessor;
+  // Returns where a thread is suspended, or null if it has ended.
+  using ContextLookup = std::function<const Context*(ThreadId)>;
+  // Makes a thread's stack readable at its address.
+  using StackLoader = std::function<void(ThreadId, const Context&)>;
+  using AccessHandler = std::function<void(const WatchedAccess&, const StackTrace&)>;
+
+  Detector(UndoLog& undo_log, const HappensBefore& happens_before, ContextLookup find_context,
+           StackLoader load_stack)
+      : undo_log_(undo_log),
+        find_context_(std::move(find_context)),
+        load_stack_(std::move(load_stack)),
+        filter_(undo_log, happens_before),
+        reporter_(undo_log, happens_before, stacks_) {}
+
+  // These two must precede all accesses to the watched memory by which a finding can come about.
+  // The callbacks of native code report the accesses to a watched page. For other granules, the
+  // Machine must supply SegmentResult::watched_accesses.
+  void watch_page(uint64_t page);
+  // Returns false, and watches nothing, if a past access to one of `granules` can be part of a
+  // finding.
+  bool watch_granules(const GranuleSet& granules);
+  const GranuleSet& get_watched_granules() const { return watched_; }
+  // Unless `handler` is null, it gets the watched accesses instead of the reporter.
+  void divert_watched_accesses(AccessHandler handler) { access_handler_ = std::move(handler); }
+  // `monitor` then gets all accesses too.
+  void attach_monitor(ConflictMonitor& monitor) { monitor_ = &monitor; }
+
+  void resume_after_rollback();
+
+  // The accesses of a finished segment.
+  void add_segment(const Accessor& accessor, std::span<const PageAccess> accesses,
+                   std::span<const WatchedAccess> watched_accesses);
+  // An access of the running segment that may touch a watched page.
+  void add_watched_access(const Accessor& accessor, AccessKind kind, AddressRange range,
+                          const Context& context);
+
+  // Accesses that the host makes for a request at `context`.
+  void add_atomic_access(const Accessor& accessor, AccessKind kind, AddressRange range,
+                         const Context& context);
+  // `kind` is kAllocate, kWrite or kFree for whole pages, or kUseAfterFree for a double free.
+  void add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
+                      const Context& context);
+
+  // Call after add_segment, with the context in which the segment has ended.
+  void check_returned_frames(ThreadId thread, const Context& context) {
+    if (has_shared_stack(thread)) update_frames(thread, context);
+  }
+  void check_ended_thread(ThreadId thread) {
+    check_lifetime_end(thread, get_dead_range(thread, nullptr), *find_context_(thread));
+  }
+  // Returns the whole trace of a suspended thread, which stays valid, or null if it has none.
+  const StackTrace* find_frames(ThreadId thread, const Context& context);
+
+  // The program's ThreadSanitizer annotations. While a thread's depth is positive, its plain reads
+  // and writes are not checked.
+  void change_ignore_depth(ThreadId thread, int64_t difference) {
+    undo_log_.modify(ignore_depths_[thread]) += difference;
+  }
+  void ignore_range(AddressRange range) { reporter_.ignore_range(range); }
+
+  // If there are any, the findings are incomplete: run the schedule again with them watched.
+  const GranuleSet& get_unwatched_suspects() const { return unwatched_suspects_; }
+  bool has_suspect_access() const { return suspect_access_count_ != 0; }
+  const std::vector<runtime_api::RawFinding>& get_findings() const {
+    return reporter_.get_findings();
+  }
+
+ private:
+  // A thread's stack and TLS.
+  struct ThreadArea {
+    uint64_t lowest_shared_address = UINT64_MAX;  // Of the other threads' accesses.
+    const StackTrace* frames = nullptr;           // From find_frames, while has_shared_stack holds.
+  };
+
+  bool has_shared_stack(ThreadId thread) const {
+    return areas_[thread].lowest_shared_address < get_stack_range(thread).end;
+  }
+  void update_frames(ThreadId thread, const Context& context);
+  void check_lifetime_end(ThreadId owner, AddressRange range, const Context& context);
+  void collect_suspects();
+  void report_access(const Accessor& accessor, const WatchedAccess& watched_access);
+  void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
+  void filter_stack_access(ThreadId owner, const PageAccess& access);
+  bool is_dead_address(ThreadId owner, uint64_t address);
+
+  UndoLog& undo_log_;
+  const ContextLookup find_context_;
+  const StackLoader load_stack_;
+  AccessHandler access_handler_;
+  ConflictMonitor* monitor_ = nullptr;
+  StackTable stacks_;
+  RaceFilter filter_;
+  RaceReporter reporter_;
+  std::array<int64_t, kMaxThreadCount> ignore_depths_{};
+  std::array<ThreadArea, kMaxThreadCount> areas_;
+  GranuleSet watched_;
+  GranuleSet unwatched_suspects_;
+  uint64_t suspect_access_count_ = 0;
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,97 @@
+// The happens-before relation of the C++20 memory model, as vector clocks.
+#pragma once
+
+#include <array>
+
+#include "runtime/host/support/undo_log.h"
+
+namespace heddle::runtime {
+
+// Immutable, so a copy shares the values.
+struct VectorClock {
+  const uint32_t* values = nullptr;
+  uint64_t size = 0;  // A multiple of 8.
+
+  uint32_t get_time(ThreadId thread) const { return thread < size ? values[thread] : 0; }
+};
+
+// A fenced write is a relaxed atomic write after a release fence. It does not happen before the
+// threads that synchronize through it, since it follows the fence. Yet a thread that has acquired
+// the fence and has read the written value, or a successor of it, may free the object, as reference
+// counts do. Fenced writes are numbered from 1.
+using FencedWriteId = uint32_t;
+
+// Nothing is recorded before the second thread starts, whose creation orders all that came before.
+class HappensBefore {
+ public:
+  explicit HappensBefore(UndoLog& undo_log) : undo_log_(undo_log) {}
+
+  void create_thread(ThreadId parent, ThreadId child);
+
+  // The time with which an access that `thread` makes now is recorded.
+  uint32_t get_time(ThreadId thread) const { return threads_[thread].time; }
+
+  // The component of `thread` itself may be older than its time.
+  const VectorClock& get_clock(ThreadId thread) const { return threads_[thread].clock; }
+
+  // Returns whether the access of `earlier_thread` at `time` happens before `thread`'s next one.
+  bool is_ordered(ThreadId earlier_thread, uint32_t time, ThreadId thread) const {
+    return earlier_thread == thread || time <= threads_[thread].clock.get_time(earlier_thread);
+  }
+
+  // Returns whether the fence of `write`, and a read of its value or of a successor, happen before
+  // `thread`'s next access. Returns false if `write` is 0.
+  bool has_observed(ThreadId thread, FencedWriteId write) const;
+
+  void merge_clock(VectorClock& target, const VectorClock& source);
+  void acquire_clock(ThreadId thread, const VectorClock& object);
+  void release_clock(ThreadId thread, VectorClock& object);
+
+  // `order` is a std::memory_order.
+  void apply_fence(ThreadId thread, int order);
+  void apply_atomic_read(ThreadId thread, const VectorClock& object, int order);
+  // A read-modify-write continues the object's release sequences, and a store ends them. Returns
+  // 0 unless the write is fenced.
+  FencedWriteId apply_atomic_write(ThreadId thread, VectorClock& object, int order,
+                                   bool is_read_modify_write);
+
+  void add_reader(FencedWriteId write, ThreadId thread);
+  // `thread` has written an object on which reads observed `previous`. Returns what they observe
+  // now. Each FencedWriteId may be 0.
+  FencedWriteId link_fenced_write(FencedWriteId previous, ThreadId thread, FencedWriteId write,
+                                  bool is_read_modify_write);
+
+ private:
+  struct ThreadClocks {
+    VectorClock clock;
+    uint64_t time = 1;
+    VectorClock release_fence;    // What its last release fence published.
+    VectorClock pending_acquire;  // What its next acquire fence acquires.
+  };
+
+  struct Reader {
+    ThreadId thread;
+    uint32_t time;
+    const Reader* next;
+  };
+
+  struct FencedWrite {
+    ThreadId thread;
+    uint32_t fence_time;
+    uint64_t successor;  // A FencedWriteId, or 0.
+    const Reader* readers;
+  };
+
+  VectorClock join_clocks(const VectorClock& left, const VectorClock& right);
+  // Returns the clock of everything that `thread` has done, and advances its time.
+  VectorClock publish_clock(ThreadId thread);
+
+  UndoLog& undo_log_;
+  bool is_concurrent_ = false;
+  std::array<ThreadClocks, kMaxThreadCount> threads_;
+  uint64_t fenced_write_count_ = 0;
+  FencedWrite* const fenced_writes_ =
+      reinterpret_cast<FencedWrite*>(reserve_host_memory(UINT32_MAX * sizeof(FencedWrite)));
+};
+
+}  // namespace heddle::runtime

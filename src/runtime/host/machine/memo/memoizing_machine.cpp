@@ -1,0 +1,196 @@
+#include "runtime/host/machine/memo/memoizing_machine.h"
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <utility>
+
+#include "runtime/host/machine/native/segment.h"
+#include "runtime/host/shadow/monitored_code.h"
+#include "runtime/host/support/host_allocator.h"
+
+namespace heddle::runtime {
+namespace {
+
+// With the marks and the initial content of the pages seen, the process stays within 1 GiB beyond
+// the program's own memory.
+constexpr uint64_t kMaxCacheBytes = 640 * kMebibyte;
+constexpr uint64_t kMinCacheBytes = 256 * kMebibyte;
+// What one schedule may add to a full cache.
+constexpr uint64_t kMaxOverflowBytes = 256 * kMebibyte;
+
+}  // namespace
+
+void MemoizingMachine::take_snapshot(Detector& detector) {
+  watched_accesses_.emplace(detector, *this, memory_);
+  has_snapshot_ = true;
+  memory_.start_tracking();
+  fixed_host_bytes_ = get_host_allocated_bytes();
+  discard_memory(kShadow);
+}
+
+const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Context& context,
+                                                   Word reply) {
+  if (!has_snapshot_) {
+    // The step that creates the first thread precedes the snapshot, and can race with that thread.
+    const bool is_monitored = monitor_marking != MonitorMarking::kOff && has_created_thread();
+    return run_code(thread, context, reply,
+                    is_monitored ? translator_.get_translation(context.rip) : context.rip);
+  }
+  const SegmentKey key{reply, context, thread};
+  const uint64_t position = memory_.get_position();
+  SegmentCache::Item* item = find_item(key);
+  const bool is_reused = item != nullptr;
+  if (is_reused) {
+    ++reuse_count_;
+  } else if (is_cache_overflowing()) {
+    // A free block serves only its own size class. The worker starts a new process.
+    if (get_free_bytes() > kMaxOverflowBytes / 2) exit_with_error("the cache is fragmented");
+    return request_replay("a schedule that does not fit into the cache");
+  } else {
+    item = &record_segment(key);
+  }
+  const SegmentResult* result = &item->entry.get_result();
+  if (watched_accesses_->has_watched_access(item->entry)) {
+    memory_.roll_back(position);
+    result = &apply_watched_entry(item->entry);
+  } else if (is_reused) {
+    item->entry.apply_outputs(memory_);
+  }
+  if (item->unexported_tick_count != 0 && shared_cache_.has_peers()) {
+    shared_cache_.export_entry(item->entry, std::exchange(item->unexported_tick_count, 0));
+  }
+  if (std::ranges::any_of(memory_.get_unmapped_ranges(),
+                          [&](PageRange pages) { return item->entry.touches_pages(pages); })) {
+    return request_replay("an access to unmapped memory");
+  }
+  return result->request.header.service == Service::kSystemCall ? simulate_system_call(*result)
+                                                                : *result;
+}
+
+const SegmentResult& MemoizingMachine::apply_watched_entry(const SegmentEntry& entry) {
+  edited_result_ = entry.get_result();
+  if (edited_result_.request.header.service >= Service::kHang) {
+    return request_replay("a suspect access in a segment that does not finish");
+  }
+  edited_result_.watched_accesses = watched_accesses_->list_accesses(entry);
+  entry.apply_outputs(memory_);
+  return edited_result_;
+}
+
+SegmentCache::Item* MemoizingMachine::find_item(const SegmentKey& key) {
+  SegmentCache::Item* item = cache_.find_item(key, memory_);
+  if (item != nullptr || !shared_cache_.has_peers() || is_cache_overflowing()) return item;
+  std::optional<SegmentEntry> entry = shared_cache_.import_entry(key);
+  return entry ? &cache_.add_entry(std::move(*entry)) : nullptr;
+}
+
+SegmentCache::Item& MemoizingMachine::record_segment(const SegmentKey& key) {
+  const uint64_t start_ticks = __builtin_ia32_rdtsc();
+  SegmentResult result =
+      execute_segment(key.thread, key.context, key.reply,
+                      translator_.get_translation(key.context.rip), translated_collector_);
+  Request& request = result.request;
+  if (request.header.service == Service::kCrash && request.value != 0 && request.value != SIGABRT) {
+    request = request_replay("a fault in translated code").request;
+  }
+  SegmentCache::Item& item = cache_.add_entry({key, result, translated_collector_, memory_});
+  // A refusal may depend on this process's use of memory.
+  if (request.header.service < Service::kRefuse) {
+    item.unexported_tick_count = __builtin_ia32_rdtsc() - start_ticks;
+  }
+  return item;
+}
+
+// Only munmap can be simulated: the pages stay, and a later access to them needs a replay.
+const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult& result) {
+  load_memory({result.request.object, result.request.object + sizeof(SystemCall)});
+  const SystemCall call = *to_pointer<SystemCall>(result.request.object);
+  const AddressRange range{call.arguments[0], call.arguments[0] + call.arguments[1]};
+  if (call.number != SYS_munmap || range.begin % kPageSize != 0 || range.begin >= range.end ||
+      !kGuestMemory.contains(range.begin) || !kGuestMemory.contains(range.end)) {
+    return request_replay("a system call on files or memory mappings");
+  }
+  memory_.unmap_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize});
+  set_system_call_result(call, 0, edited_result_ = result);
+  return edited_result_;
+}
+
+bool MemoizingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
+  if (!has_snapshot_) return NativeMachine::read_word(address, size, value);
+  const uint8_t* bytes = kGuestMemory.contains(address) ? memory_.read_bytes(address) : nullptr;
+  if (bytes == nullptr) return false;
+  for (const PageRange& pages : memory_.get_unmapped_ranges()) {
+    if (pages.contains(address / kPageSize)) return false;
+  }
+  if (address % kPageSize <= kPageSize - sizeof value) {
+    std::memcpy(&value, bytes, sizeof value);
+    value &= ~Word{0} >> (8 * (sizeof value - size));
+    return true;
+  }
+  value = 0;
+  if (size > 1 && !read_word(address + 1, size - 1, value)) return false;
+  value = value << 8 | *bytes;
+  return true;
+}
+
+bool MemoizingMachine::write_word(const WordWrite& write) {
+  if (!has_snapshot_) return NativeMachine::write_word(write);
+  const Line bytes = Line::repeat_word(write.value, write.address);
+  for (uint64_t begin = write.address, end = begin + write.size; begin < end;) {
+    if (!memory_.is_writable(begin / kPageSize)) return false;
+    const uint64_t offset = begin % kLineSize;
+    const uint64_t size = std::min(end - begin, kLineSize - offset);
+    memory_.write_line(begin - offset, bytes, ~(kAllBits << size) << offset);
+    begin += size;
+  }
+  return true;
+}
+
+const SegmentResult& MemoizingMachine::request_replay(const char* reason) {
+  return edited_result_ = {.request = {{.service = Service::kNeedsReplay}, to_address(reason)}};
+}
+
+void MemoizingMachine::load_memory(AddressRange range) {
+  if (!has_snapshot_) return;
+  const uint64_t end = std::min(range.end, kGuestMemory.end);
+  for (uint64_t page = std::max(range.begin, kGuestBegin) / kPageSize; page * kPageSize < end;
+       ++page) {
+    memory_.load_page(page);
+  }
+}
+
+void MemoizingMachine::shrink_cache() {
+  PageStore& store = memory_.get_store();
+  watched_accesses_->clear_lists();
+  do {
+    cache_.evict_entries();
+    cache_.mark_contents(store);
+    memory_.mark_contents();
+    store.sweep_contents();
+  } while (!cache_.is_empty() && get_cache_bytes() > get_cache_limit_bytes() * 3 / 4);
+  // What remains of an empty cache is the translator's and the scheduler's.
+  if (cache_.is_empty()) fixed_host_bytes_ = get_host_allocated_bytes();
+}
+
+uint64_t MemoizingMachine::get_cache_bytes() {
+  return std::max(get_host_allocated_bytes(), fixed_host_bytes_) - fixed_host_bytes_ +
+         memory_.get_log_bytes() + memory_.get_store().get_size_bytes() -
+         memory_.get_initial_content_bytes();
+}
+
+uint64_t MemoizingMachine::get_free_bytes() {
+  return get_host_free_bytes() + memory_.get_store().get_free_bytes();
+}
+
+uint64_t MemoizingMachine::get_cache_limit_bytes() const {
+  const uint64_t shared_bytes = shared_cache_.has_peers() ? runtime_api::get_lane_offset(1) : 0;
+  return kMaxCacheBytes -
+         std::min(2 * memory_.get_seen_bytes() + shared_bytes, kMaxCacheBytes - kMinCacheBytes);
+}
+
+bool MemoizingMachine::is_cache_overflowing() {
+  return get_cache_bytes() + get_free_bytes() > get_cache_limit_bytes() + kMaxOverflowBytes;
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,57 @@
+// The Machine that runs a segment only if it has not seen its inputs before. docs/executors.md has
+// the argument that this is exact.
+#pragma once
+
+#include "runtime/host/machine/memo/segment_cache.h"
+#include "runtime/host/machine/memo/shared_segment_cache.h"
+#include "runtime/host/machine/memo/watched_access_cache.h"
+#include "runtime/host/machine/native/native_machine.h"
+#include "runtime/host/x86/translator.h"
+
+namespace heddle::runtime {
+
+class MemoizingMachine : public NativeMachine {
+ public:
+  // Until this call the machine is a NativeMachine. The state at the call is position 0.
+  void take_snapshot(Detector& detector);
+
+  const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
+  bool read_word(uint64_t address, uint32_t size, Word& value) override;
+  bool write_word(const WordWrite& write) override;
+  void load_memory(AddressRange range) override;
+
+  VersionedMemory& get_memory() { return memory_; }
+  uint64_t get_reuse_count() const { return reuse_count_; }
+
+  bool is_cache_full() { return get_cache_bytes() > get_cache_limit_bytes(); }
+  // Requires position 0.
+  void shrink_cache();
+
+ protected:
+  // Returns a result that ends the schedule.
+  const SegmentResult& request_replay(const char* reason);
+
+ private:
+  SegmentCache::Item* find_item(const SegmentKey& key);
+  SegmentCache::Item& record_segment(const SegmentKey& key);
+  const SegmentResult& apply_watched_entry(const SegmentEntry& entry);
+  const SegmentResult& simulate_system_call(const SegmentResult& result);
+  uint64_t get_cache_bytes();
+  // Resident memory that evicted entries have left.
+  uint64_t get_free_bytes();
+  uint64_t get_cache_limit_bytes() const;
+  bool is_cache_overflowing();
+
+  bool has_snapshot_ = false;
+  VersionedMemory memory_;
+  SegmentCache cache_;
+  SharedSegmentCache shared_cache_{memory_};
+  std::optional<WatchedAccessCache> watched_accesses_;
+  Translator translator_;
+  AccessCollector translated_collector_;
+  SegmentResult edited_result_;
+  uint64_t fixed_host_bytes_ = 0;
+  uint64_t reuse_count_ = 0;
+};
+
+}  // namespace heddle::runtime

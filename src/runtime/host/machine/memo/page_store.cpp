@@ -1,0 +1,88 @@
+#include "runtime/host/machine/memo/page_store.h"
+
+#include <sys/mman.h>
+
+#include <cstring>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace heddle::runtime {
+namespace {
+
+constexpr uint64_t kPageStoreCapacity = 256 * kGibibyte;
+
+}  // namespace
+
+ContentHash hash_content(const void* data, size_t size) {
+  const XXH128_hash_t hash = XXH3_128bits(data, size);
+  return {hash.low64, hash.high64};
+}
+
+PageStore::PageStore()
+    : buffers_begin_(reinterpret_cast<PageContent*>(reserve_host_memory(kPageStoreCapacity))),
+      buffers_end_(buffers_begin_),
+      hashes_(reinterpret_cast<ContentHash*>(
+          reserve_host_memory(kPageStoreCapacity / kPageSize * sizeof(ContentHash)))) {
+  // Small programs do not reach the first huge page.
+  call_kernel(SYS_madvise, to_address(buffers_begin_) + kMebibyte, kPageStoreCapacity - kMebibyte,
+              MADV_HUGEPAGE);
+}
+
+void PageStore::release_buffer(PageContent* buffer) {
+  --buffer_count_;
+  buffer->next_free = free_buffers_;
+  free_buffers_ = buffer;
+}
+
+const PageContent* PageStore::intern_buffer(PageContent* buffer) {
+  const ContentHash hash = hashes_[buffer - buffers_begin_] = hash_content(buffer, kPageSize);
+  PageContent*& content = find_slot(buffer->bytes, hash);
+  if (content == nullptr) return content = buffer;
+  release_buffer(buffer);
+  return content;
+}
+
+const PageContent* PageStore::intern_copy(const uint8_t* bytes) {
+  const ContentHash hash = hash_content(bytes, kPageSize);
+  PageContent*& content = find_slot(bytes, hash);
+  if (content == nullptr) {
+    content = allocate_buffer();
+    std::memcpy(content->bytes, bytes, kPageSize);
+    hashes_[content - buffers_begin_] = hash;
+  }
+  return content;
+}
+
+const PageContent* PageStore::find_content(const ContentHash& hash) const {
+  const auto entry = contents_by_hash_.find(hash.low);
+  return entry != contents_by_hash_.end() && get_hash(entry->second) == hash ? entry->second
+                                                                             : nullptr;
+}
+
+PageContent*& PageStore::find_slot(const uint8_t* bytes, const ContentHash& hash) {
+  for (uint64_t key = hash.low;; ++key) {
+    PageContent*& content = contents_by_hash_[key];
+    if (content == nullptr || std::memcmp(content->bytes, bytes, kPageSize) == 0) return content;
+  }
+}
+
+void PageStore::mark_content(const PageContent* content) {
+  if (is_marked_.empty()) is_marked_.resize(buffers_end_ - buffers_begin_);
+  if (content != nullptr) is_marked_[content - buffers_begin_] = true;
+}
+
+void PageStore::sweep_contents() {
+  is_marked_.resize(buffers_end_ - buffers_begin_);
+  for (auto entry = contents_by_hash_.begin(); entry != contents_by_hash_.end();) {
+    if (is_marked_[entry->second - buffers_begin_]) {
+      ++entry;
+    } else {
+      release_buffer(entry->second);
+      entry = contents_by_hash_.erase(entry);
+    }
+  }
+  is_marked_.clear();
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,84 @@
+#include "runtime/host/machine/memo/watched_access_cache.h"
+
+#include <utility>
+
+#include "runtime/host/machine/native/segment.h"
+
+namespace heddle::runtime {
+namespace {
+
+constexpr size_t kMaxListsPerEntry = 16;
+
+}  // namespace
+
+std::span<const WatchedAccess> WatchedAccessCache::list_accesses(const SegmentEntry& entry) {
+  std::vector<AccessList>& lists = get_lists(entry).lists;
+  for (const AccessList& list : lists) {
+    if (std::ranges::all_of(list.return_addresses_by_slot,
+                            [&](const auto& slot) { return is_in_memory(slot); })) {
+      return list.accesses;
+    }
+  }
+  if (lists.size() == kMaxListsPerEntry) lists.erase(lists.begin());
+  return lists.emplace_back(run_native_code(entry)).accesses;
+}
+
+WatchedAccessCache::EntryLists& WatchedAccessCache::get_lists(const SegmentEntry& entry) {
+  const GranuleSet& watched = detector_.get_watched_granules();
+  EntryLists& lists = lists_by_entry_[&entry];
+  if (std::exchange(lists.watched_count, watched.size()) != watched.size()) {
+    const uint64_t count = watched.count_accessed_members(entry.get_result().accesses);
+    if (std::exchange(lists.accessed_count, count) != count) lists.lists.clear();
+  }
+  return lists;
+}
+
+bool WatchedAccessCache::is_in_memory(
+    const std::pair<const uint64_t, uint64_t>& slot_and_return_address) {
+  const auto [slot, return_address] = slot_and_return_address;
+  Word value = 0;
+  return machine_.read_word(slot, sizeof return_address, value) && value == return_address;
+}
+
+WatchedAccessCache::AccessList WatchedAccessCache::run_native_code(const SegmentEntry& entry) {
+  const auto set_pages_watched = [&](bool is_watched) {
+    for (const auto& [page, granules] : detector_.get_watched_granules().get_granules_by_page()) {
+      page_tracker->statuses[page].is_watched = is_watched;
+    }
+  };
+  const SegmentKey& key = entry.get_key();
+  const uint64_t position = memory_.get_position();
+  entry.prepare_native_run(memory_);
+
+  AccessList list;
+  detector_.divert_watched_accesses(std::bind_front(&AccessList::add_access, &list));
+  const auto prepare_page = std::exchange(page_tracker->prepare_page, nullptr);
+  set_pages_watched(true);
+  const SegmentResult result =
+      execute_segment(key.thread, key.context, key.reply, key.context.rip, collector_);
+  set_pages_watched(false);
+  page_tracker->prepare_page = prepare_page;
+  detector_.divert_watched_accesses(nullptr);
+  if (result.context != entry.get_result().context ||
+      result.request.header.service != entry.get_result().request.header.service) {
+    exit_with_error("native and translated code end a segment differently");
+  }
+
+  memory_.roll_back(position);
+  // The other slots were written by the segment itself.
+  std::erase_if(list.return_addresses_by_slot,
+                [&](const auto& slot) { return !is_in_memory(slot); });
+  return list;
+}
+
+void WatchedAccessCache::AccessList::add_access(const WatchedAccess& access,
+                                                const StackTrace& trace) {
+  accesses.push_back(access);
+  for (size_t frame = 1; frame < trace.addresses.size(); ++frame) {
+    // A slot that the segment overwrites has its original value first.
+    return_addresses_by_slot.try_emplace(trace.stack_pointers[frame] - sizeof(uint64_t),
+                                         trace.addresses[frame] + 1);
+  }
+}
+
+}  // namespace heddle::runtime

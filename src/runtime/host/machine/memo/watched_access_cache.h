@@ -1,0 +1,55 @@
+// The accesses that memoized segments make to watched granules, in order and with their stacks.
+//
+// Access sets have neither, so such a segment runs once more as native code, with the callbacks of
+// the replay executor, and its writes are undone. The outer frames of the stacks are not inputs of
+// the segment, so a list applies only while their return addresses are the same.
+#pragma once
+
+#include <unordered_map>
+
+#include "runtime/host/detect/detector.h"
+#include "runtime/host/machine/memo/segment_entry.h"
+
+namespace heddle::runtime {
+
+class WatchedAccessCache {
+ public:
+  WatchedAccessCache(Detector& detector, Machine& machine, VersionedMemory& memory)
+      : detector_(detector), machine_(machine), memory_(memory) {}
+
+  bool has_watched_access(const SegmentEntry& entry) {
+    return !detector_.get_watched_granules().empty() && get_lists(entry).accessed_count != 0;
+  }
+  // Memory must be as it is before the segment, which must end in a request of the guest. The
+  // result is valid until the next call.
+  std::span<const WatchedAccess> list_accesses(const SegmentEntry& entry);
+
+  // Call this when entries are destroyed.
+  void clear_lists() { lists_by_entry_.clear(); }
+
+ private:
+  struct AccessList {
+    std::vector<WatchedAccess> accesses;
+    std::map<uint64_t, uint64_t> return_addresses_by_slot;
+
+    void add_access(const WatchedAccess& access, const StackTrace& trace);
+  };
+
+  struct EntryLists {
+    uint64_t watched_count = 0;   // The size of the watched set that the rest refers to.
+    uint64_t accessed_count = 0;  // The set only grows, so equal counts mean equal granules.
+    std::vector<AccessList> lists;
+  };
+
+  EntryLists& get_lists(const SegmentEntry& entry);
+  bool is_in_memory(const std::pair<const uint64_t, uint64_t>& slot_and_return_address);
+  AccessList run_native_code(const SegmentEntry& entry);
+
+  Detector& detector_;
+  Machine& machine_;
+  VersionedMemory& memory_;
+  std::unordered_map<const SegmentEntry*, EntryLists> lists_by_entry_;
+  AccessCollector collector_;
+};
+
+}  // namespace heddle::runtime

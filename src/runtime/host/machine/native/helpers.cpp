@@ -1,0 +1,133 @@
+#include "runtime/host/machine/native/helpers.h"
+
+#include <algorithm>
+#include <csignal>
+#include <cstdio>
+#include <cstring>
+
+#include "runtime/guest/state.h"
+#include "runtime/host/machine/native/segment.h"
+#include "runtime/host/shadow/monitored_code.h"
+#include "runtime/host/shadow/range_marks.h"
+
+namespace heddle::runtime {
+namespace {
+
+constexpr uint8_t kCopyReadMarks = kTouched | kInput | kCheckedRead;
+constexpr uint8_t kCopyWriteMarks = kTouched | kWritten | kCheckedWrite;
+
+Scheduler* attached_scheduler = nullptr;
+std::string* attached_output = nullptr;
+
+void count_accesses(uint64_t size) {
+  if ((get_control_block().access_budget -= static_cast<int64_t>(8 + size / 16)) < 0) {
+    heddle_on_access_limit(get_helper_caller().rip);
+  }
+}
+
+void track_access(const void* pointer, uint64_t size, uint8_t marks, AccessKind kind) {
+  const uint64_t address = to_address(pointer);
+  if (monitor_marking == MonitorMarking::kExclusive) marks &= ~(kTouched | kInput | kWritten);
+  if (mark_guest_range(address, size, marks)) {
+    attached_scheduler->report_watched_access(kind, {address, address + size}, get_helper_caller());
+  }
+  count_accesses(size);
+}
+
+// Only the last max_output_bytes are kept.
+void append_output(const char* data, uint64_t size) {
+  const uint64_t limit = guest_configuration.settings.max_output_bytes;
+  std::string& output = *attached_output;
+  if (output.size() > 2 * limit) output.erase(0, output.size() - limit);
+  const uint64_t kept_size = std::min(size, limit);
+  output.resize(output.size() + kept_size);
+  heddle_copy_or_fail(&output[output.size() - kept_size], data + size - kept_size, kept_size);
+}
+
+}  // namespace
+
+void attach_helpers(Scheduler& scheduler, std::string& output) {
+  attached_scheduler = &scheduler;
+  attached_output = &output;
+}
+
+Scheduler& get_attached_scheduler() { return *attached_scheduler; }
+
+bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks) {
+  if (size == 0) return false;
+  const AddressRange markable{kGuestMemory.begin, kGuestMemory.end - kPageSize};
+  if (size > guest_configuration.settings.memory_limit_mib * kMebibyte ||
+      !markable.contains(address) || !markable.contains(address + size - 1)) {
+    get_control_block().context = get_helper_caller();
+    abandon_segment(Service::kCrash, nullptr, SIGSEGV, address);
+  }
+  return mark_range({address, address + size}, marks);
+}
+
+void capture_unflushed_output() {
+  if (stdout->_IO_write_ptr > stdout->_IO_write_base) {
+    append_output(stdout->_IO_write_base, stdout->_IO_write_ptr - stdout->_IO_write_base);
+  }
+  std::string& output = *attached_output;
+  const size_t limit = guest_configuration.settings.max_output_bytes;
+  output.erase(0, output.size() - std::min(output.size(), limit));
+}
+
+extern "C" {
+
+void* heddle_on_memmove(void* destination, const void* source, uint64_t size) {
+  track_access(source, size, kCopyReadMarks, AccessKind::kRead);
+  track_access(destination, size, kCopyWriteMarks, AccessKind::kWrite);
+  return std::memmove(destination, source, size);
+}
+
+void* heddle_on_memset(void* destination, int byte, uint64_t size) {
+  track_access(destination, size, kCopyWriteMarks, AccessKind::kWrite);
+  return std::memset(destination, byte, size);
+}
+
+int64_t heddle_on_memcmp(const void* left, const void* right, uint64_t size) {
+  track_access(left, size, kCopyReadMarks, AccessKind::kRead);
+  track_access(right, size, kCopyReadMarks, AccessKind::kRead);
+  return std::memcmp(left, right, size);
+}
+
+// These return 0 because the guest sees the result register.
+
+uint64_t heddle_on_check_read(const void* address, uint64_t size) {
+  track_access(address, size, kCheckedRead, AccessKind::kRead);
+  return 0;
+}
+
+uint64_t heddle_on_check_write(const void* address, uint64_t size) {
+  track_access(address, size, kCheckedWrite, AccessKind::kWrite);
+  return 0;
+}
+
+uint64_t heddle_on_mark_allocated(const void* address, uint64_t size) {
+  track_access(address, size, kAllocated, AccessKind::kAllocate);
+  return 0;
+}
+
+uint64_t heddle_on_mark_freed(const void* address, uint64_t size) {
+  track_access(address, size, kFreed, AccessKind::kFree);
+  return 0;
+}
+
+uint64_t heddle_on_write_output(const char* data, uint64_t size) {
+  append_output(data, size);
+  // A loop that only prints must reach the access limit about as soon as one that computes.
+  count_accesses(256 * (size + kLineSize));
+  return 0;
+}
+
+// r11 holds the callback's mark above its size.
+void heddle_on_watched_access(const ScratchRegisters* registers) {
+  const AccessKind kind =
+      registers->r11 >> 8 == kCheckedRead ? AccessKind::kRead : AccessKind::kWrite;
+  attached_scheduler->report_watched_access(
+      kind, {registers->rdi, registers->rdi + (registers->r11 & 0xff)}, get_helper_caller());
+}
+}
+
+}  // namespace heddle::runtime

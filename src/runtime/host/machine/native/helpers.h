@@ -1,0 +1,21 @@
+// The helpers of abi/callbacks.S: host functions that the guest calls within a segment.
+#pragma once
+
+#include <string>
+
+#include "runtime/host/scheduler/scheduler.h"
+
+namespace heddle::runtime {
+
+// Connects the helpers to the schedule. `output` gets the end of the guest's output.
+void attach_helpers(Scheduler& scheduler, std::string& output);
+Scheduler& get_attached_scheduler();
+
+// Marks a range that the guest is about to access. Ends the segment if it is not guest memory.
+// Returns whether the range may include a watched page.
+bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks);
+
+// Appends what the guest has printed to stdout but not flushed.
+void capture_unflushed_output();
+
+}  // namespace heddle::runtime

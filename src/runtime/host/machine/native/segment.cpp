@@ -1,0 +1,37 @@
+#include "runtime/host/machine/native/segment.h"
+
+#include <algorithm>
+
+#include "runtime/guest/state.h"
+#include "runtime/host/machine/native/watchdog.h"
+
+namespace heddle::runtime {
+
+SegmentResult execute_segment(ThreadId thread, const Context& context, Word reply, uint64_t code,
+                              AccessCollector& collector) {
+  ControlBlock& block = get_control_block();
+  block.context = context;
+  block.access_budget = static_cast<int64_t>(
+      std::min<uint64_t>(guest_configuration.settings.max_step_accesses, INT64_MAX));
+  block.thread_pointer = thread == 0 ? guest_configuration.main_thread : get_thread_pointer(thread);
+  asm volatile("wrfsbase %0" : : "r"(block.thread_pointer));
+  reset_watchdog();
+  heddle_enter_guest(code, reply);
+  // libc's functions need a thread descriptor, and a rollback may erase any but main's.
+  if (thread != 0) asm volatile("wrfsbase %0" : : "r"(guest_configuration.main_thread));
+  collector.collect_marks(get_stack_range(thread));
+  return {block.context, block.request, collector.get_accesses(), collector.has_shared_write()};
+}
+
+Context get_helper_caller() {
+  Context context = get_control_block().helper_context;
+  context.rip = *to_pointer<uint64_t>(context.rsp);
+  context.rsp += sizeof(uint64_t);
+  return context;
+}
+
+extern "C" void heddle_on_access_limit(uint64_t return_address) {
+  abandon_segment(Service::kHang, "a step exceeds max_step_accesses", return_address - 1);
+}
+
+}  // namespace heddle::runtime

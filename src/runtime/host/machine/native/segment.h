@@ -1,0 +1,19 @@
+// Runs one segment of guest code, native or translated, on the CPU.
+#pragma once
+
+#include "runtime/host/model/machine.h"
+#include "runtime/host/shadow/collector.h"
+
+namespace heddle::runtime {
+
+// `code` is context.rip or its translation. The result's accesses belong to `collector`.
+SegmentResult execute_segment(ThreadId thread, const Context& context, Word reply, uint64_t code,
+                              AccessCollector& collector);
+
+// The guest's context while it is in a helper that it entered by a call.
+Context get_helper_caller();
+
+// Ends the segment as a hang at the instrumented access whose callback returns to `return_address`.
+extern "C" [[noreturn]] void heddle_on_access_limit(uint64_t return_address);
+
+}  // namespace heddle::runtime

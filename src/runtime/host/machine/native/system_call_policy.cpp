@@ -1,0 +1,217 @@
+#include "runtime/host/machine/native/system_call_policy.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <initializer_list>
+
+#include "runtime/guest/kernel/files.h"
+#include "runtime/guest/state.h"
+#include "runtime/host/support/modules.h"
+#include "runtime/host/support/system.h"
+
+namespace heddle::runtime {
+namespace {
+
+constexpr uint64_t kReadingCalls[] = {SYS_read,
+                                      SYS_readv,
+                                      SYS_pread64,
+                                      SYS_preadv,
+                                      SYS_preadv2,
+                                      SYS_open,
+                                      SYS_openat,
+                                      SYS_close,
+                                      SYS_lseek,
+                                      SYS_stat,
+                                      SYS_lstat,
+                                      SYS_fstat,
+                                      SYS_newfstatat,
+                                      SYS_statx,
+                                      SYS_statfs,
+                                      SYS_fstatfs,
+                                      SYS_access,
+                                      SYS_faccessat,
+                                      SYS_faccessat2,
+                                      SYS_readlink,
+                                      SYS_readlinkat,
+                                      SYS_getdents64,
+                                      SYS_getcwd,
+                                      SYS_chdir,
+                                      SYS_fchdir,
+                                      SYS_dup,
+                                      SYS_dup2,
+                                      SYS_dup3,
+                                      SYS_fcntl,
+                                      SYS_flock,
+                                      SYS_ioctl,
+                                      SYS_umask,
+                                      SYS_fadvise64,
+                                      SYS_memfd_create,
+                                      SYS_mmap,
+                                      SYS_munmap,
+                                      SYS_mremap,
+                                      SYS_mprotect,
+                                      SYS_madvise,
+                                      SYS_brk,
+                                      SYS_getuid,
+                                      SYS_geteuid,
+                                      SYS_getgid,
+                                      SYS_getegid,
+                                      SYS_getrlimit,
+                                      SYS_prlimit64,
+                                      SYS_sysinfo,
+                                      SYS_clock_getres,
+                                      SYS_sched_get_priority_min,
+                                      SYS_sched_get_priority_max};
+
+constexpr uint64_t kWritingCalls[] = {
+    SYS_write,     SYS_writev,    SYS_pwrite64,  SYS_pwritev,  SYS_pwritev2,        SYS_creat,
+    SYS_truncate,  SYS_ftruncate, SYS_fallocate, SYS_sendfile, SYS_copy_file_range, SYS_mkdir,
+    SYS_mkdirat,   SYS_rmdir,     SYS_unlink,    SYS_unlinkat, SYS_rename,          SYS_renameat,
+    SYS_renameat2, SYS_link,      SYS_linkat,    SYS_symlink,  SYS_symlinkat,       SYS_chmod,
+    SYS_fchmod,    SYS_fchmodat,  SYS_utimensat};
+
+// They affect only durability, residency or the process's attributes, and succeed without effect.
+constexpr uint64_t kIgnoredCalls[] = {
+    SYS_fsync, SYS_fdatasync, SYS_sync_file_range, SYS_sync,         SYS_syncfs,
+    SYS_msync, SYS_mlock,     SYS_munlock,         SYS_mlockall,     SYS_munlockall,
+    SYS_prctl, SYS_mlock2,    SYS_mbind,           SYS_set_mempolicy};
+
+struct RefusedCall {
+  uint64_t number;
+  const char* name;
+};
+
+constexpr RefusedCall kRefusedCalls[] = {
+    {SYS_clone, "fork or clone"},
+    {SYS_clone3, "a new process (fork, posix_spawn, system or popen)"},
+    {SYS_fork, "fork"},
+    {SYS_vfork, "vfork"},
+    {SYS_execve, "execve"},
+    {SYS_pipe, "pipe"},
+    {SYS_pipe2, "pipe"},
+    {SYS_socket, "socket"},
+    {SYS_socketpair, "socketpair"},
+    {SYS_eventfd2, "eventfd"},
+    {SYS_epoll_create, "epoll_create"},
+    {SYS_epoll_create1, "epoll_create1"},
+    {SYS_poll, "poll"},
+    {SYS_ppoll, "ppoll"},
+    {SYS_select, "select"},
+    {SYS_pselect6, "select"},
+    {SYS_mknodat, "mkfifo"},
+    {SYS_alarm, "alarm"},
+    {SYS_setitimer, "setitimer"},
+    {SYS_timer_create, "timer_create"},
+    {SYS_timerfd_create, "timerfd_create"},
+    {SYS_pause, "pause"},
+    {SYS_rt_sigsuspend, "sigsuspend"},
+    {SYS_rt_sigtimedwait, "sigwait"},
+    {SYS_signalfd4, "signalfd"},
+    {SYS_membarrier, "membarrier"},
+    {SYS_shmget, "shmget"},
+    {SYS_semget, "semget"},
+    {SYS_io_setup, "io_setup"},
+    {SYS_io_uring_setup, "io_uring_setup"}};
+
+bool is_call_in(const auto& numbers, uint64_t number) {
+  return std::ranges::find(numbers, number) != std::end(numbers);
+}
+
+const char* get_call_name(uint64_t number) {
+  for (const RefusedCall& call : kRefusedCalls) {
+    if (call.number == number) return call.name;
+  }
+  // The text of a refusal must be in guest memory.
+  static std::array<char, 40> name;
+  name = {};
+  ("system call " + std::to_string(number)).copy(name.data(), name.size() - 1);
+  return name.data();
+}
+
+// Returns whether the call was one that waits for a file lock.
+bool make_lock_nonblocking(SystemCall& call) {
+  uint64_t& command = call.arguments[1];
+  const uint64_t original = command;
+  if (call.number == SYS_flock) command |= LOCK_NB;
+  if (call.number == SYS_fcntl && command == F_SETLKW) command = F_SETLK;
+  if (call.number == SYS_fcntl && command == F_OFD_SETLKW) command = F_OFD_SETLK;
+  return command != original;
+}
+
+// The sandbox denies truncate, because Landlock restricts its path only since Linux 6.2.
+int64_t truncate_through_descriptor(const SystemCall& call) {
+  const int64_t descriptor = call_kernel(SYS_open, call.arguments[0], O_WRONLY);
+  if (descriptor < 0) return descriptor;
+  const int64_t value = call_kernel(SYS_ftruncate, descriptor, call.arguments[1]);
+  call_kernel(SYS_close, descriptor);
+  return value;
+}
+
+// Executes getcwd, and replaces the real path of the scratch directory by kScratchDirectory.
+int64_t get_working_directory(const SystemCall& call) {
+  const auto read_link = [](const char* path) {
+    std::string target(PATH_MAX, 0);
+    target.resize(std::max<int64_t>(call_kernel(SYS_readlink, path, target.data(), PATH_MAX), 0));
+    return target;
+  };
+  std::string path = read_link("/proc/self/cwd");
+  std::string alias(kScratchDirectory);
+  std::string ancestor = read_link(alias.c_str());
+  while (!ancestor.empty() && !(path + "/").starts_with(ancestor + "/")) {
+    ancestor.resize(ancestor.rfind('/'));
+    alias += "/..";
+  }
+  path.replace(0, ancestor.size(), alias);
+  const size_t size = path.size() + 1;
+  if (call.arguments[1] < size) return -ERANGE;
+  if (!heddle_copy_or_fail(to_pointer(call.arguments[0]), path.c_str(), size)) return -EFAULT;
+  return static_cast<int64_t>(size);
+}
+
+bool makes_constants_writable(const SystemCall& call) {
+  if (call.number != SYS_mprotect || (call.arguments[2] & PROT_WRITE) == 0) return false;
+  return std::ranges::any_of(list_constant_ranges(), [&](const AddressRange& range) {
+    return call.arguments[0] < range.end && range.begin < call.arguments[0] + call.arguments[1];
+  });
+}
+
+}  // namespace
+
+SystemCallResult execute_system_call(SystemCall call) {
+  if (is_call_in(kIgnoredCalls, call.number)) return {};
+  if (call.number == SYS_getcwd && guest_configuration.is_sandboxed) {
+    return {.value = get_working_directory(call)};
+  }
+  SystemCallResult result{.modifies_files = is_call_in(kWritingCalls, call.number)};
+  if (!result.modifies_files && !is_call_in(kReadingCalls, call.number)) {
+    return {.refusal = get_call_name(call.number)};
+  }
+  if (call.number == SYS_open || call.number == SYS_openat) {
+    const uint64_t flags = call.arguments[call.number == SYS_open ? 1 : 2];
+    result.modifies_files = (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != O_RDONLY;
+  }
+  const bool is_lock_wait = make_lock_nonblocking(call);
+  result.value = call.number == SYS_truncate ? truncate_through_descriptor(call)
+                                             : heddle_run_system_call(&call);
+  if (is_lock_wait && (result.value == -EAGAIN || result.value == -EACCES)) {
+    result.refusal = "blocking on a file lock (flock or fcntl)";
+  }
+  // A shortage on this machine must not become the schedule's outcome.
+  for (int error_number : {ENOSPC, EDQUOT, EIO, ENFILE}) {
+    if (result.value == -error_number) exit_with_error("the scratch directory's disk has failed");
+  }
+  if (call.number == SYS_mmap && result.value >= 0) {
+    if ((call.arguments[3] & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED)
+      result.snapshot_obstacle = "a shared file mapping";
+    if (!kGuestMemory.contains(result.value)) result.refusal = "mmap at a low address";
+  }
+  if (makes_constants_writable(call)) result.snapshot_obstacle = "writable code or constants";
+  return result;
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,31 @@
+#include "runtime/host/machine/native/timestamp_counter.h"
+
+#include <sys/prctl.h>
+#include <ucontext.h>
+
+#include "runtime/guest/state.h"
+#include "runtime/host/machine/native/helpers.h"
+
+namespace heddle::runtime {
+
+TimestampCounterTrap::TimestampCounterTrap() { call_kernel(SYS_prctl, PR_SET_TSC, PR_TSC_SIGSEGV); }
+
+TimestampCounterTrap::~TimestampCounterTrap() { call_kernel(SYS_prctl, PR_SET_TSC, PR_TSC_ENABLE); }
+
+bool emulate_timestamp_counter(uint64_t* registers) {
+  constexpr uint64_t kInitialTickCount = uint64_t{1} << 48;
+  constexpr uint64_t kTicksPerNs = 3;
+  const uint8_t* code = to_pointer(registers[REG_RIP]);
+  const bool is_rdtsc = code[0] == 0x0f && code[1] == 0x31;
+  const bool is_rdtscp = code[0] == 0x0f && code[1] == 0x01 && code[2] == 0xf9;
+  if (!is_rdtsc && !is_rdtscp) return false;
+  Scheduler& scheduler = get_attached_scheduler();
+  const uint64_t tick_count = kInitialTickCount + kTicksPerNs * scheduler.read_clock_ns();
+  registers[REG_RAX] = static_cast<uint32_t>(tick_count);
+  registers[REG_RDX] = tick_count >> 32;
+  if (is_rdtscp) registers[REG_RCX] = scheduler.get_progress().previous_thread % kVirtualCpuCount;
+  registers[REG_RIP] += is_rdtscp ? 3 : 2;
+  return true;
+}
+
+}  // namespace heddle::runtime

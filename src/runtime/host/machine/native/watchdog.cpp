@@ -1,0 +1,136 @@
+#include "runtime/host/machine/native/watchdog.h"
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/time.h>
+
+#include <array>
+
+#include "runtime/guest/state.h"
+#include "runtime/host/machine/native/cycle_probe.h"
+#include "runtime/host/shadow/monitored_code.h"
+#include "runtime/host/support/system.h"
+
+namespace heddle::runtime {
+namespace {
+
+constexpr uint64_t kTickMs = 4;
+constexpr uint64_t kConfirmationFactor = 10;
+constexpr uint64_t kFirstProbeTimeMs = 8 * kTickMs;
+constexpr uint64_t kProbeIntervalFactor = 4;
+constexpr uint64_t kProbeInstructionsPerMs = 2;
+
+// Indexed by the address modulo the size.
+using HangLocations = std::array<uint64_t, 509>;
+
+HangLocations* confirmed_hang_locations = nullptr;
+volatile uint64_t idle_time_ms = 0;
+volatile uint64_t segment_time_ms = 0;
+volatile uint64_t next_probe_time_ms = 0;
+int64_t previous_access_budget = 0;
+
+// The allocator applies the limit to each thread. This is the backstop for the whole process, which
+// also holds marks, a snapshot and caches.
+bool is_memory_exhausted() {
+  rusage usage{};
+  call_kernel(SYS_getrusage, RUSAGE_SELF, &usage);
+  const uint64_t used_mib = usage.ru_maxrss / 1024;
+  return used_mib > uint64_t{2} * guest_configuration.settings.memory_limit_mib + 1024;
+}
+
+[[noreturn]] void report_cpu_limit(bool is_translated) {
+  // Translated code may have been interrupted between marking a byte and listing its page, so its
+  // process cannot run another schedule. A process with exclusive marks runs only one.
+  if (is_translated && monitor_marking != MonitorMarking::kExclusive) {
+    exit_with_error("a step exceeds step_cpu_limit_ms");
+  }
+  abandon_segment(Service::kHang, "the code after this operation exceeds step_cpu_limit_ms",
+                  get_control_block().context.rip - 1);
+}
+
+}  // namespace
+
+void create_watchdog() {
+  const int64_t address =
+      call_kernel(SYS_mmap, reserve_host_memory(kPageSize), sizeof(HangLocations),
+                  PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+  if (address < 0) exit_with_error("cannot map shared memory");
+  confirmed_hang_locations = to_pointer<HangLocations>(address);
+}
+
+void start_watchdog() {
+  const timeval tick{0, kTickMs * 1000};
+  const itimerval timer{tick, tick};
+  call_kernel(SYS_setitimer, ITIMER_PROF, &timer, 0);
+}
+
+void reset_watchdog() {
+  idle_time_ms = 0;
+  segment_time_ms = 0;
+  next_probe_time_ms = kFirstProbeTimeMs;
+}
+
+void check_watchdog(ucontext_t& context) {
+  const uint64_t instruction = context.uc_mcontext.gregs[REG_RIP];
+  const bool is_translated = kCodeCache.contains(instruction);
+  if (is_memory_exhausted()) {
+    if (is_translated) exit_with_error("the memoizing executor exceeds memory_limit_mib");
+    abandon_segment(Service::kRefuse, "using more memory than memory_limit_mib");
+  }
+  if (const uint64_t loop = is_translated ? 0 : find_empty_loop(instruction)) {
+    report_empty_loop(loop);
+  }
+
+  segment_time_ms = segment_time_ms + kTickMs;
+  if (segment_time_ms == next_probe_time_ms) {
+    next_probe_time_ms = kProbeIntervalFactor * segment_time_ms;
+    start_cycle_probe(context, kProbeInstructionsPerMs * segment_time_ms);
+  }
+
+  const ControlBlock& block = get_control_block();
+  idle_time_ms = block.access_budget == previous_access_budget ? idle_time_ms + kTickMs : 0;
+  previous_access_budget = block.access_budget;
+  const uint64_t location = block.context.rip - 1;
+  uint64_t& confirmed = (*confirmed_hang_locations)[location % confirmed_hang_locations->size()];
+  const uint64_t factor = confirmed == location ? 1 : kConfirmationFactor;
+  if (idle_time_ms < factor * guest_configuration.settings.step_cpu_limit_ms) return;
+  confirmed = location;
+  report_cpu_limit(is_translated);
+}
+
+void check_single_step(ucontext_t& context) {
+  const std::optional<int64_t> period = advance_cycle_probe(context);
+  if (!period) return;
+  if (*period == 0) report_cpu_limit(kCodeCache.contains(context.uc_mcontext.gregs[REG_RIP]));
+  get_control_block().access_budget %= *period;
+}
+
+void report_empty_loop(uint64_t instruction) {
+  abandon_segment(Service::kHang, "infinite loop", instruction);
+}
+
+uint64_t find_empty_loop(uint64_t instruction) {
+  constexpr uint8_t kShortJump = 0xeb;
+  constexpr uint8_t kNearJump = 0xe9;
+  constexpr uint8_t kNop = 0x90;
+  // Follows a few jumps and no-ops. Unoptimized code has loops of more than one.
+  uint64_t lowest = instruction;
+  uint64_t address = instruction;
+  for (int count = 0; count < 4; ++count) {
+    const uint8_t opcode = *to_pointer(address);
+    if (opcode == kNop) {
+      address += 1;
+    } else if (opcode == kShortJump) {
+      address += 2 + *to_pointer<int8_t>(address + 1);
+    } else if (opcode == kNearJump) {
+      address += 5 + *to_pointer<int32_t>(address + 1);
+    } else {
+      break;
+    }
+    if (address == instruction) return lowest;
+    lowest = std::min(lowest, address);
+  }
+  return 0;
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,76 @@
+// What the scheduler needs from an executor: running guest code, and access to guest memory.
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "runtime/abi/transitions.h"
+#include "runtime/host/shadow/access_set.h"
+#include "runtime/host/support/hash.h"
+
+namespace heddle::runtime {
+
+// A segment is the run of one thread from the reply to one request to its next request. A step has
+// one or more.
+struct SegmentResult {
+  Context context;
+  Request request;
+  std::span<const PageAccess> accesses;
+  bool has_shared_write = false;  // An instrumented write outside the thread's own stack.
+  std::span<const PageAccess>
+      machine_accesses;  // All reads and writes, if the code was translated.
+  std::span<const WatchedAccess> watched_accesses;  // If the segment is memoized.
+};
+
+// The write of an operation to its object.
+struct WordWrite {
+  Word value;
+  uint64_t address;
+  uint32_t size;
+  ThreadId thread;
+  uint32_t time;  // For happens-before.
+};
+
+// The spin detector hashes the rest of a larger stack only once this part repeats.
+inline constexpr uint64_t kStackTopBytes = 1024;
+
+class Machine {
+ public:
+  virtual ~Machine() = default;
+
+  // The result is valid until the next call. Its request is never Service::kSystemCall.
+  virtual const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) = 0;
+
+  // These return false if the access faults. `size` is at most sizeof(Word).
+  virtual bool read_word(uint64_t address, uint32_t size, Word& value) = 0;
+  virtual bool write_word(const WordWrite& write) = 0;
+
+  // Lets the host read `range` directly, until the next call of another function.
+  virtual void load_memory(AddressRange range) = 0;
+
+  void load_stack(ThreadId thread, const Context& context) {
+    const AddressRange stack = get_stack_range(thread);
+    load_memory({context.rsp, stack.contains(context.rsp) ? stack.end : context.rsp + kMebibyte});
+  }
+
+  // `context` is where the thread's last segment ended. Returns 0 for a stack other than its own.
+  virtual uint64_t hash_stack_top(ThreadId thread, const Context& context) {
+    const AddressRange stack = get_stack_range(thread);
+    if (!stack.contains(context.rsp)) return 0;
+    return hash_memory({context.rsp, std::min(stack.end, context.rsp + kStackTopBytes)});
+  }
+
+  // Called when the course of the schedule depends on results of hash_stack_top.
+  virtual void note_stack_comparison(ThreadId /*thread*/) {}
+
+  // Never returns 0.
+  uint64_t hash_memory(AddressRange range) {
+    load_memory(range);
+    return hash_bytes(to_pointer(range.begin), range.size()) | 1;
+  }
+
+  // Called before a thread's stack and TLS are first used.
+  virtual void prepare_thread(ThreadId thread) = 0;
+};
+
+}  // namespace heddle::runtime

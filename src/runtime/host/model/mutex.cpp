@@ -1,0 +1,81 @@
+// Mutexes and spin locks. The request's value is the mutex type.
+
+#include <pthread.h>
+
+#include <cerrno>
+
+#include "runtime/host/model/primitive.h"
+
+namespace heddle::runtime {
+namespace {
+
+int get_type(const Operation& operation) {
+  return static_cast<int>(operation.request.value) & kMutexTypeMask;
+}
+
+bool is_robust(const Operation& operation) {
+  return (operation.request.value & kRobustMutexFlag) != 0;
+}
+
+bool is_owner_checked(const Operation& operation) {
+  return get_type(operation) == PTHREAD_MUTEX_RECURSIVE ||
+         get_type(operation) == PTHREAD_MUTEX_ERRORCHECK;
+}
+
+bool is_abandoned(const Operation& operation) {
+  return is_robust(operation) &&
+         LockState::decode(operation.state).has_owner_finished(operation.sync);
+}
+
+bool can_lock_mutex(const Operation& operation) {
+  const LockState lock = LockState::decode(operation.state);
+  return lock.owner == 0 || (lock.is_held_by(operation.thread) && is_owner_checked(operation)) ||
+         is_abandoned(operation);
+}
+
+Word lock_mutex(Operation& operation) {
+  LockState lock = LockState::decode(operation.state);
+  const int error = is_abandoned(operation) ? EOWNERDEAD : 0;
+  if (error == EOWNERDEAD) {
+    SyncState& sync = operation.sync;
+    sync.happens_before.acquire_clock(operation.thread, sync.get_object(lock.owner - 1).clock);
+  }
+  if (lock.owner == 0 || error == EOWNERDEAD) {
+    lock = {static_cast<uint16_t>(operation.thread + 1), 0};
+    operation.acquire_object();
+  } else if (get_type(operation) == PTHREAD_MUTEX_ERRORCHECK) {
+    return operation.request.header.wait_mode == WaitMode::kTry ? EBUSY : EDEADLK;
+  } else if (++lock.count == 0) {
+    return EAGAIN;
+  }
+  operation.state = lock.encode();
+  return error;
+}
+
+Word unlock_mutex(Operation& operation) {
+  LockState lock = LockState::decode(operation.state);
+  if (!lock.is_held_by(operation.thread)) {
+    // A silent unlock is part of a condition wait, which reports the error itself.
+    if (!is_owner_checked(operation) && !is_robust(operation) &&
+        !operation.request.header.is_silent) {
+      operation.usage_error = lock.owner == 0 ? "unlock of a mutex that is not locked"
+                                              : "unlock of a mutex that another thread holds";
+    }
+    return EPERM;
+  }
+  if (lock.count != 0) {
+    --lock.count;
+  } else {
+    lock.owner = 0;
+    operation.release_object();
+  }
+  operation.state = lock.encode();
+  return 0;
+}
+
+}  // namespace
+
+const Primitive kMutexLockPrimitive{lock_mutex, can_lock_mutex};
+const Primitive kMutexUnlockPrimitive{unlock_mutex};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,29 @@
+// One-time initialization.
+
+#include "runtime/host/model/primitive.h"
+
+namespace heddle::runtime {
+namespace {
+
+bool is_initializer_idle(const Operation& operation) { return operation.state != kOnceRunning; }
+
+// Returns whether the thread must run the initializer.
+Word begin_initialization(Operation& operation) {
+  operation.acquire_object();
+  if (operation.state == kOnceDone) return 0;
+  operation.state = kOnceRunning;
+  return 1;
+}
+
+Word end_initialization(Operation& operation) {
+  operation.state = operation.request.value;
+  operation.release_object();
+  return 0;
+}
+
+}  // namespace
+
+const Primitive kOnceEnterPrimitive{begin_initialization, is_initializer_idle};
+const Primitive kOnceLeavePrimitive{end_initialization};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,62 @@
+// The semantics of the visible operations, with one file per primitive.
+#pragma once
+
+#include "runtime/host/model/sync_state.h"
+
+namespace heddle::runtime {
+
+// One pending or executing operation.
+struct Operation {
+  SyncState& sync;
+  ThreadId thread;
+  const Request& request;
+  SyncObject& object;
+  // The request.header.size bytes at request.object. The scheduler reads them and writes them back.
+  Word state = 0;
+  // How the detector records the access to those bytes.
+  AccessKind access_kind = AccessKind::kAtomicRead;
+  FencedWriteId fenced_write = 0;
+  const char* usage_error = nullptr;  // If set, the schedule ends as a crash with this message.
+
+  // A waiter that was already woken resumes normally, so a cancellation consumes no signal.
+  bool is_cancelled() const {
+    return request.header.is_cancellable && sync.cancelled_threads.contains(thread) &&
+           !sync.woken_threads.contains(thread);
+  }
+  void acquire_object() const { sync.happens_before.acquire_clock(thread, object.clock); }
+  void release_object() const { sync.happens_before.release_clock(thread, object.clock); }
+};
+
+struct Primitive {
+  Word (*execute)(Operation&);         // Returns the reply.
+  bool (*is_ready)(const Operation&);  // Null if the operation never blocks.
+};
+
+const Primitive& get_primitive(OperationKind kind);
+
+extern const Primitive kCreatePrimitive, kStartPrimitive, kJoinPrimitive, kCancelPrimitive,
+    kSleepPrimitive, kAtomicPrimitive, kMutexLockPrimitive, kMutexUnlockPrimitive,
+    kReadLockPrimitive, kWriteLockPrimitive, kReadWriteUnlockPrimitive, kConditionWaitPrimitive,
+    kConditionResumePrimitive, kFutexWaitPrimitive, kWakePrimitive, kResumePrimitive,
+    kSemaphoreWaitPrimitive, kSemaphorePostPrimitive, kBarrierArrivePrimitive, kOnceEnterPrimitive,
+    kOnceLeavePrimitive;
+
+// The state of a mutex or a read-write lock.
+struct LockState {
+  uint16_t owner;  // 0, or 1 + the number of the thread that holds it exclusively.
+  uint16_t count;  // The owner's additional locks, or the readers.
+
+  static LockState decode(Word state) {
+    return std::bit_cast<LockState>(static_cast<uint32_t>(state));
+  }
+  Word encode() const { return std::bit_cast<uint32_t>(*this); }
+  bool is_held_by(ThreadId thread) const { return owner == thread + 1; }
+  bool has_owner_finished(const SyncState& sync) const {
+    return owner != 0 && owner <= sync.thread_count && !sync.unfinished_threads.contains(owner - 1);
+  }
+};
+
+// Moves `threads` from the waiters of `object` to the woken threads.
+void wake_threads(SyncState& sync, SyncObject& object, ThreadSet threads);
+
+}  // namespace heddle::runtime

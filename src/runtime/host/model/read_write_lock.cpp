@@ -1,0 +1,68 @@
+// Read-write locks. A blocked writer blocks new readers only if it has joined the object's waiters,
+// which it does if the lock prefers writers.
+
+#include <cerrno>
+
+#include "runtime/host/model/primitive.h"
+
+namespace heddle::runtime {
+namespace {
+
+// A writer that locks again gets EDEADLK, or EBUSY from a try operation.
+bool is_relock_error(const Operation& operation) {
+  return LockState::decode(operation.state).is_held_by(operation.thread) &&
+         operation.request.header.wait_mode != WaitMode::kTry;
+}
+
+bool can_lock_shared(const Operation& operation) {
+  return (LockState::decode(operation.state).owner == 0 && operation.object.waiters.empty()) ||
+         is_relock_error(operation);
+}
+
+bool can_lock_exclusive(const Operation& operation) {
+  return operation.state == 0 || is_relock_error(operation);
+}
+
+Word lock_shared(Operation& operation) {
+  if (is_relock_error(operation)) return EDEADLK;
+  LockState lock = LockState::decode(operation.state);
+  if (++lock.count == 0) return EAGAIN;
+  ++operation.sync.undo_log.modify(operation.sync.held_read_lock_counts[operation.thread]);
+  operation.state = lock.encode();
+  operation.acquire_object();
+  return 0;
+}
+
+Word lock_exclusive(Operation& operation) {
+  operation.sync.undo_log.modify(operation.object.waiters).erase(operation.thread);
+  if (is_relock_error(operation)) return EDEADLK;
+  operation.state = LockState{static_cast<uint16_t>(operation.thread + 1), 0}.encode();
+  operation.acquire_object();
+  operation.sync.happens_before.acquire_clock(operation.thread, operation.object.shared_clock);
+  return 0;
+}
+
+Word unlock_read_write_lock(Operation& operation) {
+  LockState lock = LockState::decode(operation.state);
+  uint64_t& held_read_lock_count = operation.sync.held_read_lock_counts[operation.thread];
+  if (lock.is_held_by(operation.thread)) {
+    lock.owner = 0;
+    operation.release_object();
+  } else if (lock.count != 0 && held_read_lock_count != 0) {
+    --operation.sync.undo_log.modify(held_read_lock_count);
+    --lock.count;
+    operation.sync.happens_before.release_clock(operation.thread, operation.object.shared_clock);
+  } else {
+    operation.usage_error = "unlock of a read-write lock that the thread does not hold";
+  }
+  operation.state = lock.encode();
+  return 0;
+}
+
+}  // namespace
+
+const Primitive kReadLockPrimitive{lock_shared, can_lock_shared};
+const Primitive kWriteLockPrimitive{lock_exclusive, can_lock_exclusive};
+const Primitive kReadWriteUnlockPrimitive{unlock_read_write_lock};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,31 @@
+// Counting semaphores.
+
+#include <cerrno>
+#include <climits>
+
+#include "runtime/host/model/primitive.h"
+
+namespace heddle::runtime {
+namespace {
+
+bool is_semaphore_positive(const Operation& operation) { return operation.state != 0; }
+
+Word decrement_semaphore(Operation& operation) {
+  --operation.state;
+  operation.acquire_object();
+  return 0;
+}
+
+Word increment_semaphore(Operation& operation) {
+  if (operation.state == SEM_VALUE_MAX) return EOVERFLOW;
+  ++operation.state;
+  operation.release_object();
+  return 0;
+}
+
+}  // namespace
+
+const Primitive kSemaphoreWaitPrimitive{decrement_semaphore, is_semaphore_positive};
+const Primitive kSemaphorePostPrimitive{increment_semaphore};
+
+}  // namespace heddle::runtime

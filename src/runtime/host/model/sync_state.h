@@ -1,0 +1,73 @@
+// The state of threads and synchronization objects that is not in guest memory. Every change goes
+// through the undo log.
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <memory>
+
+#include "runtime/host/detect/happens_before.h"
+#include "runtime/host/model/machine.h"
+#include "runtime/host/model/virtual_clock.h"
+#include "runtime/host/support/hash.h"
+
+namespace heddle::runtime {
+
+// How often an object was used within one numbered series of operations.
+struct UseCount {
+  uint32_t series;
+  uint32_t count;
+};
+
+// The bytes from an object's address that its clock stands for; see atomic_cells.h.
+struct alignas(8) AtomicCell {
+  uint8_t size;             // 0 if no cell starts at the address.
+  uint8_t max_access_size;  // Of the atomic operations at the address.
+  bool is_overlapped;       // Whether operations on different ranges have used the bytes.
+};
+
+// The host's part of an atomic, a lock or another primitive.
+struct SyncObject {
+  VectorClock clock;  // What acquiring the object acquires.
+  AtomicCell cell;
+  uint64_t fenced_write;     // The last FencedWriteId that a read of the object observes, or 0.
+  VectorClock shared_clock;  // What the readers of a read-write lock have released.
+  ThreadSet waiters;
+  ThreadSet observers;                 // The threads that used it since its last change.
+  std::array<UseCount, 2> use_counts;  // For PollingLoops.
+};
+
+struct SyncState {
+  // A signal or futex wake that must still choose `count` of the object's waiters.
+  struct PendingWakeup {
+    SyncObject* object;
+    uint64_t count;
+  };
+
+  SyncState(Machine& machine, UndoLog& undo_log, HappensBefore& happens_before)
+      : machine(machine), undo_log(undo_log), happens_before(happens_before) {}
+
+  // `address` is a guest address, or a thread number for the object that a join acquires.
+  SyncObject& get_object(uint64_t address) {
+    SyncObject*& object = objects[address];
+    if (object == nullptr) object = new SyncObject{};
+    return *object;
+  }
+
+  Machine& machine;
+  UndoLog& undo_log;
+  HappensBefore& happens_before;
+  VirtualClock clock{undo_log};
+  tsl::robin_map<uint64_t, SyncObject*, AddressHash> objects;
+  // By line number, the mask of the bytes that belong to an AtomicCell.
+  tsl::robin_map<uint64_t, std::unique_ptr<uint64_t>, AddressHash> cell_masks;
+
+  uint64_t thread_count = 1;
+  ThreadSet unfinished_threads{{1}};
+  ThreadSet woken_threads;  // Waiters that were signalled and have not resumed.
+  ThreadSet cancelled_threads;
+  PendingWakeup pending_wakeup{};
+  std::array<uint64_t, kMaxThreadCount> held_read_lock_counts{};
+};
+
+}  // namespace heddle::runtime

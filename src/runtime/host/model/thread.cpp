@@ -1,0 +1,51 @@
+// Thread creation, start, join, cancellation and sleep.
+
+#include "runtime/host/model/primitive.h"
+
+namespace heddle::runtime {
+namespace {
+
+Word create_thread(Operation& operation) {
+  SyncState& sync = operation.sync;
+  const ThreadId child = sync.undo_log.modify(sync.thread_count)++;
+  sync.undo_log.modify(sync.unfinished_threads).insert(child);
+  sync.happens_before.create_thread(operation.thread, child);
+  sync.machine.prepare_thread(child);
+  return child;
+}
+
+Word start_thread(Operation& operation) {
+  operation.acquire_object();
+  return operation.thread;
+}
+
+bool has_thread_finished(const Operation& operation) {
+  return !operation.sync.unfinished_threads.contains(operation.request.object);
+}
+
+Word finish_join(Operation& operation) {
+  operation.acquire_object();
+  return 0;
+}
+
+// The state is the cancellation flag of thread request.value.
+Word cancel_thread(Operation& operation) {
+  operation.state = 1;
+  operation.sync.undo_log.modify(operation.sync.cancelled_threads).insert(operation.request.value);
+  return 0;
+}
+
+Word advance_time(Operation& operation) {
+  operation.sync.clock.sleep(operation.request.value, operation.request.operand);
+  return 0;
+}
+
+}  // namespace
+
+const Primitive kCreatePrimitive{create_thread};
+const Primitive kStartPrimitive{start_thread};
+const Primitive kJoinPrimitive{finish_join, has_thread_finished};
+const Primitive kCancelPrimitive{cancel_thread};
+const Primitive kSleepPrimitive{advance_time};
+
+}  // namespace heddle::runtime

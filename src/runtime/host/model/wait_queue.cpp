@@ -1,0 +1,64 @@
+// Condition variables and futexes. Neither adds a happens-before edge.
+
+#include <cerrno>
+
+#include "runtime/host/model/primitive.h"
+
+namespace heddle::runtime {
+namespace {
+
+Word join_waiters(Operation& operation) {
+  operation.sync.undo_log.modify(operation.object.waiters).insert(operation.thread);
+  return 0;
+}
+
+Word join_waiters_if_equal(Operation& operation) {
+  return operation.state == operation.request.value ? join_waiters(operation) : EAGAIN;
+}
+
+// Wakes at most request.value waiters and returns their number.
+Word wake_waiters(Operation& operation) {
+  SyncState& sync = operation.sync;
+  const uint64_t waiter_count = operation.object.waiters.size();
+  const auto limit = static_cast<uint64_t>(operation.request.value);
+  if (limit < waiter_count) {
+    sync.undo_log.modify(sync.pending_wakeup) = {&operation.object, limit};
+    return limit;
+  }
+  wake_threads(sync, operation.object, operation.object.waiters);
+  return waiter_count;
+}
+
+bool is_woken(const Operation& operation) {
+  return operation.sync.woken_threads.contains(operation.thread);
+}
+
+// request.value is the address of the mutex.
+bool is_woken_and_mutex_free(const Operation& operation) {
+  Word mutex_state = 0;
+  if (!is_woken(operation)) return false;
+  operation.sync.machine.read_word(operation.request.value, sizeof(LockState), mutex_state);
+  const LockState lock = LockState::decode(mutex_state);
+  return lock.owner == 0 || lock.is_held_by(operation.thread) ||
+         lock.has_owner_finished(operation.sync);
+}
+
+Word resume_waiter(Operation& operation) {
+  operation.sync.undo_log.modify(operation.sync.woken_threads).erase(operation.thread);
+  return 0;
+}
+
+}  // namespace
+
+void wake_threads(SyncState& sync, SyncObject& object, ThreadSet threads) {
+  sync.undo_log.modify(object.waiters) = object.waiters - threads;
+  sync.undo_log.modify(sync.woken_threads) = sync.woken_threads | threads;
+}
+
+const Primitive kConditionWaitPrimitive{join_waiters};
+const Primitive kConditionResumePrimitive{resume_waiter, is_woken_and_mutex_free};
+const Primitive kFutexWaitPrimitive{join_waiters_if_equal};
+const Primitive kWakePrimitive{wake_waiters};
+const Primitive kResumePrimitive{resume_waiter, is_woken};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,167 @@
+#include "runtime/host/scheduler/ending.h"
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+
+#include "runtime/guest/state.h"
+
+namespace heddle::runtime {
+namespace {
+
+using runtime_api::FindingSite;
+using runtime_api::RawFinding;
+using runtime_api::ScheduleStatus;
+
+std::string read_guest_string(Machine& machine, uint64_t address) {
+  constexpr size_t kMaxLength = 1024;
+  std::string text;
+  Word byte = 0;
+  while (text.size() < kMaxLength && machine.read_word(address++, 1, byte) && byte != 0) {
+    text.push_back(static_cast<char>(byte));
+  }
+  return text;
+}
+
+FindingSite locate_thread(const Scheduler& scheduler, ThreadId thread) {
+  return {.thread = thread, .stack = get_thread_stack(scheduler, thread)};
+}
+
+// Says what each unfinished thread waits for. Joins come last: they are rarely the cause.
+std::vector<FindingSite> list_waiting_threads(const Scheduler& scheduler) {
+  std::vector<FindingSite> sites;
+  std::vector<FindingSite> joins;
+  const SyncState& sync = scheduler.get_sync_state();
+  for (ThreadId thread : sync.unfinished_threads) {
+    const Request& request = scheduler.get_thread(thread).request;
+    OperationKind kind = request.header.operation;
+    FindingSite site = locate_thread(scheduler, thread);
+    if (kind == OperationKind::kThreadJoin) {
+      site.description = "join of thread " + std::to_string(request.object);
+      joins.push_back(std::move(site));
+      continue;
+    }
+    site.object = request.object;
+    if (kind == OperationKind::kConditionResume && sync.woken_threads.contains(thread)) {
+      kind = OperationKind::kMutexLock;
+      site.object = static_cast<uint64_t>(request.value);
+    }
+    site.description = scheduler.get_spinning_threads().contains(thread) ? "spin on " : "";
+    site.description += get_operation_name(kind);
+    const bool is_lock = kind == OperationKind::kMutexLock || kind == OperationKind::kReadLock ||
+                         kind == OperationKind::kWriteLock;
+    if (Word state = 0;
+        is_lock && sync.machine.read_word(site.object, sizeof(LockState), state) && state != 0) {
+      const uint32_t owner = LockState::decode(state).owner;
+      site.description +=
+          owner != 0 ? ", held by thread " + std::to_string(owner - 1) : ", held by readers";
+    }
+    sites.push_back(std::move(site));
+  }
+  sites.insert(sites.end(), joins.begin(), joins.end());
+  return sites;
+}
+
+std::string describe_signal(int signal, uint64_t address) {
+  std::string message = std::string(sigdescr_np(signal)) + " (SIG" + sigabbrev_np(signal) + ")";
+  if (signal != SIGSEGV && signal != SIGBUS) return message;
+  const bool is_guard = kThreadAreas.get_range().contains(address);
+  return message + (is_guard ? ": stack overflow" : " at address " + format_address(address));
+}
+
+bool has_signal_handler(Machine& machine, int signal) {
+  Word handler = 0;
+  machine.read_word(to_address(guest_process.signal_actions[signal].data()), sizeof(uint64_t),
+                    handler);
+  return handler > to_address(SIG_IGN);
+}
+
+void add_google_test_failure(Machine& machine, RawFinding& finding) {
+  const std::string report =
+      read_guest_string(machine, to_address(guest_process.google_test_failure.report.data()));
+  const size_t separator_index = report.find(GoogleTestFailure::kSeparator);
+  if (separator_index == std::string::npos) return;
+  finding.location = report.substr(0, separator_index);
+  finding.message += " after a GoogleTest failure: " +
+                     report.substr(separator_index + GoogleTestFailure::kSeparator.size());
+  finding.message.erase(finding.message.find_last_not_of('\n') + 1);
+}
+
+void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleResult& result) {
+  Machine& machine = scheduler.get_sync_state().machine;
+  const ThreadId thread = scheduler.get_progress().previous_thread;
+  const Request& request = scheduler.get_thread(thread).request;
+  const auto value = static_cast<uint64_t>(request.value);
+  const auto operand = static_cast<uint64_t>(request.operand);
+  if (request.header.service == Service::kNone && value == 0) return;
+
+  const std::string text = request.object != 0 ? read_guest_string(machine, request.object) : "";
+  const auto add_finding = [&](Outcome kind, std::string message, std::string location = "") {
+    result.findings.push_back(
+        {kind, std::move(message), std::move(location), {locate_thread(scheduler, thread)}});
+  };
+  const auto set_status = [&](ScheduleStatus status, std::string detail) {
+    result.summary.status = status;
+    result.detail = std::move(detail);
+  };
+  const auto refuse_operation = [&](const std::string& operation) {
+    set_status(ScheduleStatus::kRefused, "not supported: " + operation);
+    add_finding(Outcome::kCrash, result.detail);  // It only carries the stack.
+  };
+  const auto signal = static_cast<int>(value);
+  switch (request.header.service) {
+    case Service::kNone:
+      add_finding(Outcome::kExitCode, "exit code " + std::to_string(value));
+      return add_google_test_failure(machine, result.findings.back());
+    case Service::kAssertion:
+      return add_finding(Outcome::kAssertion, "assertion failed: " + text,
+                         read_guest_string(machine, value) + ":" + std::to_string(operand));
+    case Service::kCrash:
+      if (signal == 0) return add_finding(Outcome::kCrash, text);
+      if (signal != SIGABRT && has_signal_handler(machine, signal)) {
+        return refuse_operation("a signal handler (sigaction) for " +
+                                describe_signal(signal, operand));
+      }
+      return add_finding(Outcome::kCrash, describe_signal(signal, operand));
+    case Service::kHang:
+      return result.findings.push_back({Outcome::kHang, text, "", {{thread, "", 0, {value}}}});
+    case Service::kRefuse:
+      return refuse_operation(text);
+    default:
+      return set_status(ScheduleStatus::kNeedsReplay, text);
+  }
+}
+
+}  // namespace
+
+runtime_api::Stack get_thread_stack(const Scheduler& scheduler, ThreadId thread) {
+  const Context& context = scheduler.get_thread(thread).context;
+  scheduler.get_sync_state().machine.load_stack(thread, context);
+  return unwind_stack(context).addresses;
+}
+
+void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& result) {
+  const auto add_finding = [&](Outcome kind, std::string message) {
+    result.findings.push_back({kind, std::move(message), "", list_waiting_threads(scheduler)});
+  };
+  if (scheduler.get_ending() == Scheduler::Ending::kRequest) {
+    describe_final_request(scheduler, result);
+  } else if (scheduler.get_ending() == Scheduler::Ending::kStepLimit) {
+    result.summary.reached_step_limit = true;
+    add_finding(Outcome::kHang, "the schedule exceeds max_steps = " +
+                                    std::to_string(scheduler.get_settings().max_steps));
+  } else if (scheduler.get_spinning_threads().empty()) {
+    add_finding(Outcome::kDeadlock, "all threads are blocked");
+  } else {
+    add_finding(Outcome::kHang, "livelock: all threads spin or are blocked");
+  }
+
+  const std::vector<RawFinding>& findings = scheduler.get_detector().get_findings();
+  result.findings.insert(result.findings.end(), findings.begin(), findings.end());
+  if (findings.size() == RaceReporter::kMaxFindingCount) {
+    result.summary.status = ScheduleStatus::kRefused;
+    result.detail = "not supported: " + std::to_string(findings.size()) + " distinct data races";
+  }
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,150 @@
+#include "runtime/host/scheduler/polling_loops.h"
+
+#include <algorithm>
+
+namespace heddle::runtime {
+namespace {
+
+// A series repeats above `repetition_count` polls of one object. It is long above `total_count`
+// polls with `same_object_count` on one object.
+struct PollLimit {
+  uint32_t total_count;
+  uint32_t same_object_count;
+  uint32_t repetition_count;
+};
+
+constexpr std::array<PollLimit, 2> kPollLimits{{{128, 16, 6}, {2048, 256, 256}}};
+
+// An extension ends after max_steps / kPollDivisor polls of one object or max_steps / kStepDivisor
+// steps.
+constexpr uint32_t kPollDivisor = 60;
+constexpr uint32_t kStepDivisor = 16;
+// An extended loop has ended after this many steps without a poll of a repeated object.
+constexpr uint32_t kMaxPollDistance = 2048;
+// Of a long loop that keeps polling new objects, only this many of those polls count as new.
+constexpr uint32_t kMaxNewObjectPollCount = 64;
+
+// Of more idle steps than this in a bounded loop, only the last kKeptTailStepCount stay switch
+// points. Two loops of 10,000 polls would have 800 million schedules at bound 2.
+constexpr uint32_t kMaxExactIdleStepCount = 2048;
+constexpr uint32_t kKeptTailStepCount = 16;
+
+StepRange get_excluded_part(StepRange idle_steps, uint32_t max_kept_count) {
+  if (idle_steps.end - idle_steps.begin <= max_kept_count) return {};
+  return {idle_steps.begin, idle_steps.end - kKeptTailStepCount};
+}
+
+}  // namespace
+
+template <typename Value>
+void PollingLoops::push_front(const ListNode<Value>*& list, const Value& value) {
+  auto* node = undo_log_.allocate<ListNode<Value>>();
+  *node = {value, list};
+  undo_log_.modify(list) = node;
+}
+
+void PollingLoops::note_poll(SyncObject& object) {
+  undo_log_.modify(series_);
+  undo_log_.modify(object.use_counts);
+  for (size_t index = 0; index < series_.size(); ++index) {
+    PollSeries& series = series_[index];
+    UseCount& use = object.use_counts[index];
+    ++series.poll_count;
+    use = {series.number, use.series == series.number ? use.count + 1 : 1};
+    if (use.count == kPollLimits[index].repetition_count + 1) {
+      undo_log_.modify(loops_[index]).is_repeating = true;
+    }
+  }
+}
+
+void PollingLoops::note_wait() {
+  if (loops_[0].first_repeated_step != 0 && idle_steps_.begin >= loops_[0].first_step) {
+    close_idle_steps(kPollLimits[0].total_count);
+  }
+}
+
+bool PollingLoops::note_step(const Step& step) {
+  if (is_extended()) ++undo_log_.modify(extended_step_count_);
+  const uint64_t site = combine_hashes(step.context.rip, step.context.rsp);
+  SeriesNumbers& site_series = series_by_site_[site];
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    const Loop& loop = loops_[index];
+    if (!loop.is_repeating) continue;
+    const bool is_new_site = site_series[index] != series_[index].number + 1;
+    if (is_new_site) undo_log_.modify(site_series)[index] = series_[index].number + 1;
+    if (!advance_loop(index, step, site, is_new_site)) continue;
+    if (loop.is_extended) push_front(waiting_loop_identities_, loop.identity);
+    exclude_steps({loop.first_repeated_step, step.number + 1});
+    restart_all_series();
+    return true;
+  }
+  if (step.is_poll && !step.is_changed && step.number >= loops_[0].first_repeated_step &&
+      step.operation.object.use_counts[0].count > kPollLimits[0].same_object_count) {
+    if (idle_steps_.end != step.number) {
+      close_idle_steps(kMaxExactIdleStepCount);
+      idle_steps_.begin = step.number;
+    }
+    undo_log_.modify(idle_steps_).end = step.number + 1;
+  }
+  return false;
+}
+
+// Returns whether loop `index` is a waiting loop.
+bool PollingLoops::advance_loop(size_t index, const Step& step, uint64_t site, bool is_new_site) {
+  Loop& loop = loops_[index];
+  if (is_new_site) {
+    if (undo_log_.modify(loop).first_repeated_step == 0) loop.first_step = step.number;
+    loop.first_repeated_step = step.number + 1;
+  }
+  const uint32_t use_count = step.is_poll ? step.operation.object.use_counts[index].count : 0;
+  const bool is_long = series_[index].poll_count > kPollLimits[index].total_count;
+  // A scan of several objects repeats only from its third round.
+  if (step.is_poll && use_count <= 2 && loop.new_object_poll_count < kMaxNewObjectPollCount) {
+    undo_log_.modify(loop).first_repeated_step = step.number + 1;
+    if (is_long) ++loop.new_object_poll_count;
+  }
+  if (use_count <= kPollLimits[index].same_object_count) {
+    if (loop.is_extended && step.number - loop.last_poll_step > kMaxPollDistance) {
+      restart_series(index);
+    }
+    return false;
+  }
+  undo_log_.modify(loop.last_poll_step) = step.number;
+  if (loop.is_extended) {
+    return use_count > max_steps_ / kPollDivisor ||
+           step.number - loop.first_step > max_steps_ / kStepDivisor;
+  }
+  const uint64_t identity = combine_hashes(site, step.operation.request.object);
+  if (identity > loop.identity) undo_log_.modify(loop.identity) = identity;
+  if (!is_long) return false;
+  undo_log_.modify(loop).is_extended = can_extend(loop, step);
+  return !loop.is_extended;
+}
+
+bool PollingLoops::can_extend(const Loop& loop, const Step& step) const {
+  for (const auto* node = waiting_loop_identities_; node != nullptr; node = node->next) {
+    if (node->value == loop.identity) return false;
+  }
+  return has_spare_steps(step.remaining_step_count);
+}
+
+void PollingLoops::close_idle_steps(uint32_t max_kept_count) {
+  const StepRange excluded = get_excluded_part(idle_steps_, max_kept_count);
+  if (excluded.end != 0) exclude_steps(excluded);
+  undo_log_.modify(idle_steps_) = {};
+}
+
+void PollingLoops::exclude_steps(StepRange steps) { push_front(excluded_steps_, steps); }
+
+std::vector<StepRange> PollingLoops::list_excluded_steps() const {
+  std::vector<StepRange> ranges;
+  const StepRange excluded = get_excluded_part(idle_steps_, kMaxExactIdleStepCount);
+  if (excluded.end != 0) ranges.push_back(excluded);
+  for (const auto* node = excluded_steps_; node != nullptr; node = node->next) {
+    if (node->value.begin != node->value.end) ranges.push_back(node->value);
+  }
+  std::ranges::sort(ranges, {}, &StepRange::begin);
+  return ranges;
+}
+
+}  // namespace heddle::runtime

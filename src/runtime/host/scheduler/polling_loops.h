@@ -1,0 +1,117 @@
+// Tells bounded polling loops from spins whose state changes, such as one that counts iterations.
+//
+// Only running a loop shows whether it ends. So a long series of polls is extended: its thread
+// keeps running, up to a limit. A loop that ends before the limit follows the core rules. One that
+// reaches the limit is a waiting loop: its thread yields, and the repeated iterations are removed
+// from the schedule's switch points afterwards, which keeps the tree small.
+#pragma once
+
+#include <array>
+#include <unordered_map>
+#include <vector>
+
+#include "runtime/host/model/primitive.h"
+
+namespace heddle::runtime {
+
+// The steps from `begin` up to but excluding `end`.
+struct StepRange {
+  uint32_t begin;
+  uint32_t end;
+};
+
+// The note_ functions apply to the thread of the current step.
+class PollingLoops {
+ public:
+  struct Step {
+    const Operation& operation;
+    const Context& context;
+    uint32_t number;
+    uint64_t remaining_step_count;  // Until the schedule's step limit.
+    bool is_poll;
+    bool is_changed;  // Whether the operation changed its object.
+  };
+
+  PollingLoops(UndoLog& undo_log, uint32_t max_steps)
+      : undo_log_(undo_log), max_steps_(max_steps) {}
+
+  // A read that changed nothing, or a lock operation.
+  void note_poll(SyncObject& object);
+  // The thread changed data that other threads can see.
+  void note_progress() { restart_series(0); }
+  // The thread yields, sleeps or spins, so the polls before that were part of a waiting loop.
+  void note_wait();
+  void restart_all_series() {
+    for (size_t index = 0; index < series_.size(); ++index) restart_series(index);
+  }
+
+  // While this holds, each step must be passed to note_step, after the calls above.
+  bool is_repeating() const { return loops_[0].is_repeating || loops_[1].is_repeating; }
+  // Returns whether the thread is in a waiting loop and must yield.
+  bool note_step(const Step& step);
+
+  bool is_extended() const { return loops_[0].is_extended || loops_[1].is_extended; }
+  uint32_t get_extended_step_count() const { return extended_step_count_; }
+  // Extensions and deferred timeouts start only in the first quarter of max_steps, so that they
+  // cause no hang.
+  bool has_spare_steps(uint64_t remaining_step_count) const {
+    return remaining_step_count > max_steps_ - max_steps_ / 4;
+  }
+  void exclude_steps(StepRange steps);
+  // Returns the steps that are no switch points, ordered by `begin`. The ranges may overlap.
+  std::vector<StepRange> list_excluded_steps() const;
+
+ private:
+  struct PollSeries {
+    uint32_t number;
+    uint32_t poll_count;
+  };
+
+  // A series from the step at which it repeats an object. A site is an instruction address with a
+  // stack pointer.
+  struct Loop {
+    uint64_t identity;        // The highest hash of a site with a repeated object.
+    uint64_t last_poll_step;  // Of a repeated object.
+    uint32_t first_step;
+    // Follows the last step at a new site or object. 0 before the first step.
+    uint32_t first_repeated_step;
+    uint32_t new_object_poll_count;  // Since the loop is long.
+    bool is_repeating;
+    bool is_extended;
+  };
+
+  using SeriesNumbers = std::array<uint32_t, 2>;
+
+  template <typename Value>
+  struct ListNode {
+    Value value;
+    const ListNode* next;
+  };
+
+  void restart_series(size_t index) {
+    PollSeries& series = series_[index];
+    if (series.poll_count == 0) return;
+    undo_log_.modify(series) = {series.number + 1, 0};
+    if (loops_[index].is_repeating) undo_log_.modify(loops_[index]) = {};
+  }
+  bool advance_loop(size_t index, const Step& step, uint64_t site, bool is_new_site);
+  bool can_extend(const Loop& loop, const Step& step) const;
+  void close_idle_steps(uint32_t max_kept_count);
+  template <typename Value>
+  void push_front(const ListNode<Value>*& list, const Value& value);
+
+  UndoLog& undo_log_;
+  const uint32_t max_steps_;
+  // The polls of one thread: [0] since it last made progress, [1] since it began to run.
+  std::array<PollSeries, 2> series_{};
+  std::array<Loop, 2> loops_{};
+  // By the hash of a site, 1 + the number of the last series whose loop had a step there.
+  std::unordered_map<uint64_t, SeriesNumbers> series_by_site_;
+  // The latest consecutive steps that repeat a site and an object and change no object.
+  StepRange idle_steps_{};
+  uint64_t extended_step_count_ = 0;
+  const ListNode<StepRange>* excluded_steps_ = nullptr;
+  const ListNode<uint64_t>* waiting_loop_identities_ = nullptr;
+};
+
+}  // namespace heddle::runtime

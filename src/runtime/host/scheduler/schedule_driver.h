@@ -1,0 +1,27 @@
+// Drives a Scheduler along a prefix and builds the result.
+#pragma once
+
+#include "runtime/host/scheduler/scheduler.h"
+
+namespace heddle::runtime {
+
+class StepObserver {
+ public:
+  virtual ~StepObserver() = default;
+  // Called before each Scheduler::prepare_step.
+  virtual void begin_step() {}
+  virtual void force_switch(ThreadId /*thread*/) {}
+};
+
+// Runs the steps before the first switch point, which all schedules share. Returns false if the
+// schedule has ended.
+bool run_sequential_steps(Scheduler& scheduler, runtime_api::TraceDetail trace_detail,
+                          runtime_api::ScheduleResult& result);
+
+// Runs the schedule from the scheduler's current step to its end. The forced switches of `prefix`
+// before that step must have been taken already, and its last one must not.
+void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
+                     const runtime_api::BatchRequest& request, StepObserver& observer,
+                     runtime_api::ScheduleResult& result);
+
+}  // namespace heddle::runtime

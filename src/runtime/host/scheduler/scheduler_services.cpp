@@ -1,0 +1,88 @@
+// The requests that are not visible operations.
+
+#include "runtime/host/scheduler/scheduler.h"
+
+namespace heddle::runtime {
+
+uint64_t Scheduler::read_clock_ns() {
+  spins_.note_side_effect(progress_.previous_thread);
+  if (sync_.clock.is_polled()) {
+    fairness_.note_polling();
+    polling_loops_.note_wait();
+  }
+  return sync_.clock.read_time_ns(progress_.step_count);
+}
+
+std::optional<Word> Scheduler::execute_service(ThreadId thread) {
+  const Request& request = threads_[thread].request;
+  HappensBefore& happens_before = sync_.happens_before;
+  const auto acquire_object = [&](uint64_t address) {
+    happens_before.acquire_clock(thread, sync_.get_object(address).clock);
+  };
+  const auto release_object = [&](uint64_t address) {
+    happens_before.release_clock(thread, sync_.get_object(address).clock);
+  };
+  const auto add_heap_event = [&](AccessKind kind, uint64_t size) {
+    if (!is_detecting_) return;
+    detector_.add_heap_event(get_accessor(thread), kind, {request.object, request.object + size},
+                             threads_[thread].context);
+  };
+  // A free happens before the next allocation of the block. The object is in the block's header.
+  const uint64_t block_object = request.object - 1;
+
+  switch (request.header.service) {
+    case Service::kEndThread:
+      if (sync_.unfinished_threads.size() == 1) {
+        for (ThreadId other = 0; other < sync_.thread_count; ++other) acquire_object(other);
+        return 0;
+      }
+      if (is_detecting_) detector_.check_ended_thread(thread);
+      release_object(thread);
+      undo_log_.modify(sync_.unfinished_threads).erase(thread);
+      return std::nullopt;
+    case Service::kFence:
+      happens_before.apply_fence(thread, request.header.order);
+      return 0;
+    case Service::kAcquire:
+      acquire_object(request.object);
+      return request.value;
+    case Service::kRelease:
+      release_object(request.object);
+      return request.value;
+    case Service::kReturnValue:
+      return request.value;
+    case Service::kReportChange:
+      spins_.note_change(thread, request.object, sync_.get_object(request.object));
+      spins_.note_side_effect(thread);
+      polling_loops_.note_progress();
+      return 0;
+    case Service::kReadClock:
+      return read_clock_ns();
+    case Service::kAllocatePages:
+      acquire_object(block_object);
+      add_heap_event(AccessKind::kAllocate, request.value);
+      return 0;
+    case Service::kFreePages:
+      add_heap_event(AccessKind::kFree, request.value);
+      release_object(block_object);
+      return 0;
+    case Service::kDiscardPages:
+      add_heap_event(AccessKind::kWrite, request.value);
+      return 0;
+    case Service::kDoubleFree:
+      add_heap_event(AccessKind::kUseAfterFree, 1);
+      return 0;
+    case Service::kIgnoreAccesses:
+      detector_.change_ignore_depth(thread, static_cast<int64_t>(request.value));
+      return 0;
+    case Service::kIgnoreRange:
+      detector_.ignore_range(
+          {request.object, request.object + static_cast<uint64_t>(request.value)});
+      return 0;
+    default:
+      ending_ = Ending::kRequest;
+      return std::nullopt;
+  }
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,194 @@
+// Runs all schedules in one process. Each starts from the state that the previous schedule had at
+// the step where the two differ.
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/guest/state.h"
+#include "runtime/host/machine/merge/merge_policy.h"
+#include "runtime/host/machine/merge/merging_machine.h"
+#include "runtime/host/machine/native/helpers.h"
+#include "runtime/host/machine/native/signals.h"
+#include "runtime/host/machine/native/timestamp_counter.h"
+#include "runtime/host/machine/native/watchdog.h"
+#include "runtime/host/scheduler/schedule_driver.h"
+#include "runtime/host/server/schedule_runner.h"
+#include "runtime/host/shadow/monitored_code.h"
+
+namespace heddle::runtime {
+namespace {
+
+class MemoizingRunner final : public ScheduleRunner, StepObserver {
+ public:
+  explicit MemoizingRunner(const Context& start) {
+    attach_helpers(scheduler_, discarded_output_);
+    intercept_system_calls();
+    start_watchdog();
+    const TimestampCounterTrap trap;  // For the native code before the snapshot.
+    scheduler_.start_main(start);
+    runtime_api::ScheduleResult unused;
+    if (!run_sequential_steps(scheduler_, runtime_api::TraceDetail::kNone, unused)) {
+      obstacle_ = "a program with one thread";
+    } else if (machine_.get_snapshot_obstacle() != nullptr) {
+      obstacle_ = machine_.get_snapshot_obstacle();
+    } else if (has_unwatched_suspects()) {
+      obstacle_ = kSuspectedFinding;
+    }
+    first_step_ = scheduler_.get_progress().step_count;
+    machine_.start_tracking(scheduler_.get_detector(), scheduler_.get_thread(0).request);
+    undo_log_.start_logging();
+    begin_step();
+  }
+
+  void run_schedule(const Prefix& prefix, const runtime_api::BatchRequest& request,
+                    runtime_api::ScheduleResult& result) override {
+    if (obstacle_ != nullptr) return request_replay(obstacle_, result);
+    maintain_caches();
+    const bool needs_all_steps = request.trace_detail != runtime_api::TraceDetail::kNone;
+    const uint32_t step = needs_all_steps ? 0 : find_first_new_step(prefix);
+    const uint64_t start_ticks = __builtin_ia32_rdtsc();
+    if (!is_merging_ || !predict_schedule(step, prefix, request, result)) {
+      execute_schedule(step, prefix, request, result);
+    }
+    const uint32_t end_step = scheduler_.get_progress().step_count;
+    merge_policy_.add_schedule(end_step - std::min(step, end_step),
+                               __builtin_ia32_rdtsc() - start_ticks);
+    previous_prefix_ = request.sample.depth != 0 ? result.sampled_prefix : prefix;
+    if (!has_unwatched_suspects() ||
+        result.summary.status == runtime_api::ScheduleStatus::kNeedsReplay)
+      return;
+    if (!watch_suspects()) return request_replay(kSuspectedFinding, result);
+    execute_schedule(0, prefix, request, result = {});
+    if (has_unwatched_suspects()) request_replay(kSuspectedFinding, result);
+  }
+
+  void begin_step() override {
+    // A schedule that shares a suspect access must execute it again, to be suspected too.
+    // Nor can a schedule continue from the end of another.
+    if (has_unwatched_suspects() || scheduler_.has_ended() ||
+        first_step_ + checkpoints_.size() != scheduler_.get_progress().step_count) {
+      return;
+    }
+    checkpoints_.push_back({undo_log_.get_position(), machine_.get_memory().get_position()});
+  }
+
+ private:
+  using Mode = MergingMachine::Mode;
+
+  static constexpr const char* kSuspectedFinding = "a possible data race or use after free";
+
+  static constexpr uint64_t kMaxWatchedGranuleCount = kMebibyte / kGranuleSize;
+
+  struct Checkpoint {
+    UndoLog::Position host_position;
+    uint64_t memory_position;
+  };
+
+  static void request_replay(const char* reason, runtime_api::ScheduleResult& result) {
+    result = {{.status = runtime_api::ScheduleStatus::kNeedsReplay}, reason};
+  }
+
+  static bool has_passed(const runtime_api::ScheduleResult& result) {
+    return result.summary.status == runtime_api::ScheduleStatus::kExecuted &&
+           result.findings.empty();
+  }
+
+  bool has_unwatched_suspects() const {
+    return !scheduler_.get_detector().get_unwatched_suspects().empty();
+  }
+
+  // Fails if a finding may involve code before the snapshot: a free, or an access of main in the
+  // step that creates the first thread.
+  bool watch_suspects() {
+    // Monitored code has no callbacks that could report a watched access.
+    if (monitor_marking != MonitorMarking::kOff) return false;
+    Detector& detector = scheduler_.get_detector();
+    const GranuleSet suspects = detector.get_unwatched_suspects();
+    if (detector.get_watched_granules().size() + suspects.size() > kMaxWatchedGranuleCount)
+      return false;
+    return_to_step(0);
+    return detector.watch_granules(suspects);
+  }
+
+  void maintain_caches() {
+    if (is_merging_ == merge_policy_.is_merging() && !machine_.must_clear_traces() &&
+        !machine_.is_cache_full()) {
+      return;
+    }
+    return_to_step(0);
+    is_merging_ = merge_policy_.is_merging();
+    if (machine_.must_clear_traces()) machine_.clear_traces();
+    if (machine_.is_cache_full()) machine_.shrink_cache();
+  }
+
+  // Returns false, with `result` in its default state, if the schedule has a new trace.
+  bool predict_schedule(uint32_t step, const Prefix& prefix,
+                        const runtime_api::BatchRequest& request,
+                        runtime_api::ScheduleResult& result) {
+    return_to_step(step);
+    first_predicted_step_ = std::min(first_predicted_step_, scheduler_.get_progress().step_count);
+    set_mode(Mode::kPredict);
+    finish_schedule(scheduler_, prefix, request, *this, result);
+    if (has_passed(result) && machine_.is_prediction_exact())
+      return result.summary.is_reused = true;
+    result = {};
+    return false;
+  }
+
+  void execute_schedule(uint32_t step, const Prefix& prefix,
+                        const runtime_api::BatchRequest& request,
+                        runtime_api::ScheduleResult& result) {
+    const uint64_t reuse_count = machine_.get_reuse_count();
+    return_to_step(std::min(step, std::exchange(first_predicted_step_, UINT32_MAX)));
+    set_mode(is_merging_ ? Mode::kRecord : Mode::kOff);
+    finish_schedule(scheduler_, prefix, request, *this, result);
+    result.summary.is_reused = machine_.get_reuse_count() != reuse_count;
+    if (has_passed(result) && !scheduler_.get_detector().has_suspect_access()) {
+      machine_.certify_recorded_trace();
+    }
+  }
+
+  void set_mode(Mode mode) {
+    machine_.set_mode(mode);
+    scheduler_.suspend_detection(mode == Mode::kPredict);
+  }
+
+  // The result is at most the step of the last forced switch, from which the record starts.
+  uint32_t find_first_new_step(const Prefix& prefix) const {
+    if (prefix.empty()) return 0;
+    const auto [next, previous] = std::mismatch(prefix.begin(), prefix.end() - 1,
+                                                previous_prefix_.begin(), previous_prefix_.end());
+    return previous == previous_prefix_.end() ? next->step : std::min(next->step, previous->step);
+  }
+
+  // Returns to the last checkpoint at or before `step`, or else to the first.
+  void return_to_step(uint32_t step) {
+    const size_t index =
+        std::min<size_t>(std::max(step, first_step_) - first_step_, checkpoints_.size() - 1);
+    undo_log_.roll_back(checkpoints_[index].host_position);
+    machine_.get_memory().roll_back(checkpoints_[index].memory_position);
+    checkpoints_.resize(index + 1);
+    scheduler_.resume_after_rollback();
+  }
+
+  UndoLog undo_log_;
+  HappensBefore happens_before_{undo_log_};
+  MergingMachine machine_{undo_log_, happens_before_};
+  Scheduler scheduler_{machine_, undo_log_, happens_before_, guest_configuration.settings};
+  MergePolicy merge_policy_;
+  bool is_merging_ = merge_policy_.is_merging();
+  std::string discarded_output_;
+  const char* obstacle_ = nullptr;  // Why no schedule of the program can be memoized.
+  uint32_t first_step_ = 0;
+  uint32_t first_predicted_step_ = UINT32_MAX;  // Guest memory is as it was before this step.
+  std::vector<Checkpoint> checkpoints_;         // One per step from first_step_ on.
+  Prefix previous_prefix_;
+};
+
+}  // namespace
+
+std::unique_ptr<ScheduleRunner> create_memoizing_runner(const Context& start) {
+  return std::make_unique<MemoizingRunner>(start);
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,27 @@
+// One way of running the schedules that an executor requests.
+#pragma once
+
+#include <memory>
+
+#include "runtime/abi/transitions.h"
+#include "runtime_api/messages.h"
+
+namespace heddle::runtime {
+
+class ScheduleRunner {
+ public:
+  virtual ~ScheduleRunner() = default;
+  // `result` is in its default state.
+  virtual void run_schedule(const Prefix& prefix, const runtime_api::BatchRequest& request,
+                            runtime_api::ScheduleResult& result) = 0;
+};
+
+// `start` is the context in which the program starts.
+std::unique_ptr<ScheduleRunner> create_replay_runner(const Context& start);
+std::unique_ptr<ScheduleRunner> create_memoizing_runner(const Context& start);
+std::unique_ptr<ScheduleRunner> create_monitoring_replay_runner(const Context& start);
+// These two run one schedule only, in this process.
+std::unique_ptr<ScheduleRunner> create_native_runner(const Context& start);
+std::unique_ptr<ScheduleRunner> create_debug_runner(const Context& start);
+
+}  // namespace heddle::runtime

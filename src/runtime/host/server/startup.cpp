@@ -1,0 +1,151 @@
+// The runtime's entry point. It runs before every other constructor, suspends the dynamic loader as
+// the guest's main thread, and serves the executor's requests.
+
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "runtime/guest/state.h"
+#include "runtime/host/machine/native/signals.h"
+#include "runtime/host/machine/native/watchdog.h"
+#include "runtime/host/server/schedule_runner.h"
+#include "runtime/host/shadow/marks.h"
+#include "runtime/host/shadow/monitored_code.h"
+#include "runtime/host/support/modules.h"
+#include "runtime/host/support/unwinder.h"
+#include "runtime_api/wire.h"
+
+namespace heddle::runtime {
+namespace {
+
+using runtime_api::kControlDescriptor;
+
+constexpr uint64_t kHostStackSize = 8 * kMebibyte;
+
+char** initial_environment = nullptr;
+
+bool is_controlled_by_executor() {
+  const std::string assignment = std::string(runtime_api::kControlVariable) + "=";
+  for (char** entry = initial_environment; *entry != nullptr; ++entry) {
+    if (std::string_view(*entry).starts_with(assignment)) return true;
+  }
+  return false;
+}
+
+// Accurate within a factor of 2, which is enough for a time budget. The process has no vDSO.
+uint64_t get_monotonic_time_us() {
+  constexpr uint64_t kTicksPerMicrosecond = 2'500;
+  return __builtin_ia32_rdtsc() / kTicksPerMicrosecond;
+}
+
+uint64_t get_cpu_time_us() {
+  uint64_t total_us = 0;
+  for (int scope : {RUSAGE_SELF, RUSAGE_CHILDREN}) {
+    rusage usage{};
+    call_kernel(SYS_getrusage, scope, &usage);
+    for (const timeval& time : {usage.ru_utime, usage.ru_stime}) {
+      total_us += time.tv_sec * 1'000'000 + time.tv_usec;
+    }
+  }
+  return total_us;
+}
+
+[[noreturn]] void run_standalone(const Context& start) {
+  configure_guest({.max_step_accesses = UINT64_MAX, .max_steps = UINT32_MAX, .race_check = false},
+                  false);
+  runtime_api::ScheduleResult result;
+  create_native_runner(start)->run_schedule({}, {}, result);
+  if (!result.detail.empty()) exit_with_error(result.detail.c_str());
+  const Request& last_request = get_control_block().request;
+  if (result.findings.empty() || result.findings.front().kind == Outcome::kExitCode) {
+    exit_process(result.findings.empty() ? 0 : static_cast<int>(last_request.value));
+  }
+  const runtime_api::RawFinding& finding = result.findings.front();
+  print_error((finding.location.empty() ? "heddle runtime" : finding.location) + ": " +
+              finding.message + "\n");
+  call_kernel(SYS_kill, call_kernel(SYS_getpid), SIGABRT);
+  exit_process(1);
+}
+
+std::unique_ptr<ScheduleRunner> create_runner(runtime_api::Mode mode, const Context& start) {
+  if (mode == runtime_api::Mode::kMemoize || mode == runtime_api::Mode::kMonitorMemoize) {
+    return create_memoizing_runner(start);
+  }
+  if (mode == runtime_api::Mode::kMonitorReplay) return create_monitoring_replay_runner(start);
+  return mode == runtime_api::Mode::kDebug ? create_debug_runner(start)
+                                           : create_replay_runner(start);
+}
+
+void receive_monitored_code(runtime_api::Mode mode) {
+  std::vector<runtime_api::MonitoredModule> modules;
+  if (!runtime_api::receive_message(kControlDescriptor, modules)) {
+    exit_with_error("the executor sent no list of monitored code");
+  }
+  monitor_code(modules, mode == runtime_api::Mode::kMonitorReplay
+                            ? MonitorMarking::kExclusive
+                            : MonitorMarking::kAsInstrumented);
+}
+
+[[noreturn]] void serve_executor(const Context& start) {
+  runtime_api::Configuration configuration;
+  if (!runtime_api::send_message(kControlDescriptor, runtime_api::Hello{}) ||
+      !runtime_api::receive_message(kControlDescriptor, configuration)) {
+    exit_with_error("HEDDLE_CONTROL is set, but no executor answers");
+  }
+  if (runtime_api::is_monitor_mode(configuration.mode)) {
+    receive_monitored_code(configuration.mode);
+    configuration.settings.race_check = true;
+  }
+  configure_guest(configuration.settings, true);
+  const std::unique_ptr<ScheduleRunner> runner = create_runner(configuration.mode, start);
+  runtime_api::BatchResponse response{.modules = list_modules()};
+  for (runtime_api::BatchRequest request;
+       runtime_api::receive_message(kControlDescriptor, request);) {
+    const uint64_t deadline_us = get_monotonic_time_us() + uint64_t{1000} * request.time_budget_ms;
+    for (const Prefix& prefix : request.prefixes) {
+      runtime_api::ScheduleResult& result = response.results.emplace_back();
+      runner->run_schedule(prefix, request, result);
+      if (result.summary.modified_files || get_monotonic_time_us() >= deadline_us) break;
+    }
+    response.cpu_time_us = get_cpu_time_us();
+    if (!runtime_api::send_message(kControlDescriptor, response)) break;
+    response.modules.clear();
+    response.results.clear();
+  }
+  exit_process(0);
+}
+
+[[noreturn]] void run_host() {
+  const Context start = get_control_block().context;
+  map_thread_area(0);
+  install_signal_handlers();
+  create_watchdog();
+  // The unwinder initializes a table in guest memory on its first call.
+  unwind_stack(start);
+  if (is_controlled_by_executor()) serve_executor(start);
+  run_standalone(start);
+}
+
+// The program's ifunc resolvers are instrumented and run before all constructors. The loader
+// relocates the runtime first, so this resolver precedes them. It cannot call libc.
+extern "C" decltype(&run_host) heddle_prepare_callbacks() {
+  // The loader calls a resolver once per relocation.
+  if (page_tracker == nullptr) {
+    map_address_space();
+    page_tracker = new PageTracker;
+    get_control_block().access_budget = INT64_MAX;
+  }
+  return run_host;
+}
+
+[[gnu::ifunc("heddle_prepare_callbacks")]] void enter_host();
+
+[[gnu::constructor(101)]] void start_runtime(int /*argument_count*/, char** /*arguments*/,
+                                             char** environment) {
+  resolve_libc_functions();
+  initial_environment = environment;
+  heddle_start_host(enter_host, to_address(reserve_host_memory(kHostStackSize)) + kHostStackSize);
+}
+
+}  // namespace
+}  // namespace heddle::runtime

@@ -1,0 +1,67 @@
+// Turns the marks of a finished segment into sets, and clears them.
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "runtime/host/shadow/access_set.h"
+#include "runtime/host/shadow/range_marks.h"
+
+namespace heddle::runtime {
+
+// What the machine code did to one touched page.
+struct PageEffect {
+  TouchedPage touched;
+  ByteSet input;
+  ByteSet written;
+};
+
+// The results stay valid until the next call of collect_marks.
+class AccessCollector {
+ public:
+  // Writes to `own_stack` do not count for has_shared_write.
+  void collect_marks(AddressRange own_stack);
+  // Keeps the masks of the current results valid for good.
+  void retain_masks() { masks_begin_ = masks_end_; }
+
+  std::span<const PageAccess> get_accesses() const { return accesses_; }
+  std::span<const PageEffect> get_effects() const { return effects_; }
+  std::span<const uint64_t> get_masks() const { return {masks_begin_, masks_end_}; }
+  bool has_shared_write() const { return has_shared_write_; }
+
+ private:
+  // The bytes of a page that have one mark.
+  struct MarkedBytes {
+    uint64_t lines = 0;
+    uint64_t common_bits = kAllBits;
+    uint64_t mask_count = 0;
+    std::array<uint64_t, kLinesPerPage + 1> masks;
+
+    void add_line(uint64_t line, uint64_t mask);
+  };
+
+  struct PageMarks {
+    MarkedBytes input;
+    MarkedBytes written;
+    std::array<MarkedBytes, 4> accessed;  // Allocated, read, written and freed.
+    uint64_t checked_writes = 0;
+    uint64_t uses_after_free = 0;
+    bool is_uniform = false;  // The first line stands for all.
+
+    void add_line(uint64_t line, const Line& marks);
+  };
+
+  static bool take_page_marks(uint64_t page, bool is_continued, PageMarks& marks);
+  void add_page(const TouchedPage& touched, const PageMarks& marks);
+  ByteSet store_bytes(const MarkedBytes& bytes);
+
+  std::array<std::vector<PageAccess>, 4> accesses_by_kind_;
+  std::vector<PageAccess> accesses_;
+  std::vector<PageEffect> effects_;
+  uint64_t* masks_begin_ = reinterpret_cast<uint64_t*>(reserve_host_memory(64 * kGibibyte));
+  uint64_t* masks_end_ = masks_begin_;
+  bool has_shared_write_ = false;
+};
+
+}  // namespace heddle::runtime

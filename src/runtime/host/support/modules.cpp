@@ -1,0 +1,86 @@
+#include "runtime/host/support/modules.h"
+
+#include <link.h>
+
+#include <algorithm>
+#include <span>
+#include <string_view>
+
+namespace heddle::runtime {
+namespace {
+
+std::vector<dl_phdr_info> list_loaded_objects() {
+  std::vector<dl_phdr_info> objects;
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t /*size*/, void* list) {
+        if (!std::string_view(object->dlpi_name).starts_with("linux-vdso")) {
+          static_cast<std::vector<dl_phdr_info>*>(list)->push_back(*object);
+        }
+        return 0;
+      },
+      &objects);
+  return objects;
+}
+
+AddressRange get_loaded_range(const dl_phdr_info& object, const Elf64_Phdr& header) {
+  const uint64_t begin = object.dlpi_addr + header.p_vaddr;
+  return {begin, begin + header.p_memsz};
+}
+
+bool has_name_stem(const runtime_api::Module& module, const char* stem) {
+  return get_module_name(module).starts_with(stem);
+}
+
+}  // namespace
+
+std::vector<runtime_api::Module> list_modules() {
+  std::vector<runtime_api::Module> modules;
+  for (const dl_phdr_info& object : list_loaded_objects()) {
+    runtime_api::Module module{object.dlpi_name, object.dlpi_addr, UINT64_MAX, 0};
+    for (const Elf64_Phdr& header : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+      if (header.p_type != PT_LOAD) continue;
+      const AddressRange range = get_loaded_range(object, header);
+      module.begin_address = std::min(module.begin_address, range.begin);
+      module.end_address = std::max(module.end_address, range.end);
+    }
+    modules.push_back(module);
+  }
+  return modules;
+}
+
+std::string_view get_module_name(const runtime_api::Module& module) {
+  return std::string_view(module.path).substr(module.path.rfind('/') + 1);
+}
+
+bool is_library_loaded(const char* stem) {
+  return std::ranges::any_of(list_modules(),
+                             [stem](const auto& module) { return has_name_stem(module, stem); });
+}
+
+std::vector<AddressRange> list_system_library_ranges() {
+  std::vector<AddressRange> ranges;
+  for (const runtime_api::Module& module : list_modules()) {
+    for (const char* stem : {"libc.so", "libstdc++.so", "libgcc_s.so", "ld-linux"}) {
+      if (has_name_stem(module, stem)) ranges.push_back({module.begin_address, module.end_address});
+    }
+  }
+  return ranges;
+}
+
+std::vector<AddressRange> list_constant_ranges() {
+  std::vector<AddressRange> ranges;
+  for (const dl_phdr_info& object : list_loaded_objects()) {
+    for (const Elf64_Phdr& header : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+      const AddressRange range = get_loaded_range(object, header);
+      const uint64_t begin = range.begin / kPageSize * kPageSize;
+      if (header.p_type == PT_LOAD && (header.p_flags & PF_W) == 0) {
+        ranges.push_back({begin, align_up(range.end, kPageSize)});
+      } else if (header.p_type == PT_GNU_RELRO) {
+        ranges.push_back({begin, range.end / kPageSize * kPageSize});
+      }
+    }
+  }
+  return ranges;
+}
+
+}  // namespace heddle::runtime

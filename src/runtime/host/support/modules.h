@@ -1,0 +1,25 @@
+// The ELF objects that are loaded into the process.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "runtime/abi/address_space.h"
+#include "runtime_api/messages.h"
+
+namespace heddle::runtime {
+
+std::vector<runtime_api::Module> list_modules();
+// Returns the file name, which is empty for the executable.
+std::string_view get_module_name(const runtime_api::Module& module);
+
+// Returns whether the file name of a module starts with `stem`.
+bool is_library_loaded(const char* stem);
+
+// The C and C++ runtime libraries. Their internal synchronization is not part of a schedule.
+std::vector<AddressRange> list_system_library_ranges();
+
+// Code and data that cannot change. The vDSO is left out, since it reads the real time.
+std::vector<AddressRange> list_constant_ranges();
+
+}  // namespace heddle::runtime

@@ -1,0 +1,72 @@
+// Snapshots of host state. Code that changes the state of a schedule saves the old bytes here
+// first, so returning to an earlier step costs as much as the changes since then.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <type_traits>
+
+#include "runtime/host/support/system.h"
+
+namespace heddle::runtime {
+
+class UndoLog {
+ public:
+  struct Position {
+    uint8_t* log_top;
+    uint8_t* arena_top;
+  };
+
+  // Changes made before this call cannot be undone.
+  void start_logging() { is_logging_ = true; }
+  bool is_logging() const { return is_logging_; }
+
+  // Returns `value` for modification.
+  template <typename Type>
+  Type& modify(Type& value) {
+    static_assert(std::is_trivially_copyable_v<Type> && sizeof value % 8 == 0);
+    if (!is_logging_) return value;
+    const Trailer trailer{reinterpret_cast<uint8_t*>(&value), sizeof value};
+    uint8_t* const top = position_.log_top;
+    std::memcpy(top, &value, sizeof value);
+    std::memcpy(top + sizeof value, &trailer, sizeof trailer);
+    position_.log_top = top + sizeof value + sizeof trailer;
+    return value;
+  }
+
+  // Returns uninitialized memory that is freed by a rollback to an earlier position.
+  template <typename Type>
+  Type* allocate(uint64_t count = 1) {
+    static_assert(sizeof(Type) % 8 == 0 && alignof(Type) <= 8);
+    auto* memory = reinterpret_cast<Type*>(position_.arena_top);
+    position_.arena_top += count * sizeof(Type);
+    return memory;
+  }
+
+  Position get_position() const { return position_; }
+
+  void roll_back(Position target) {
+    for (uint8_t* top = position_.log_top; top != target.log_top;) {
+      Trailer trailer;
+      std::memcpy(&trailer, top - sizeof trailer, sizeof trailer);
+      top -= sizeof trailer;
+      for (uint64_t offset = trailer.size; offset != 0;) {
+        top -= 8;
+        offset -= 8;
+        std::memcpy(trailer.address + offset, top, 8);
+      }
+    }
+    position_ = target;
+  }
+
+ private:
+  struct Trailer {
+    uint8_t* address;
+    uint64_t size;
+  };
+
+  Position position_{reserve_host_memory(64 * kGibibyte), reserve_host_memory(64 * kGibibyte)};
+  bool is_logging_ = false;
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,45 @@
+#include "runtime/host/support/unwinder.h"
+
+#include <unwind.h>
+
+#include <csetjmp>
+
+namespace heddle::runtime {
+namespace {
+
+constexpr size_t kMaxFrameCount = 48;
+
+std::jmp_buf* unwind_recovery_point = nullptr;
+
+_Unwind_Reason_Code append_frame(_Unwind_Context* frame, void* argument) {
+  auto& trace = *static_cast<StackTrace*>(argument);
+  int is_exact = 0;
+  const uint64_t address = _Unwind_GetIPInfo(frame, &is_exact);
+  // The first guest frame is the caller of a signal frame. The frames before it are the host's.
+  if (address != 0 && (is_exact != 0 || !trace.addresses.empty())) {
+    trace.addresses.push_back(is_exact != 0 ? address : address - 1);
+    trace.stack_pointers.push_back(_Unwind_GetCFA(frame));
+  }
+  return trace.addresses.size() < kMaxFrameCount ? _URC_NO_REASON : _URC_END_OF_STACK;
+}
+
+void append_frames(void* trace) {
+  std::jmp_buf recovery_point;
+  unwind_recovery_point = &recovery_point;
+  if (setjmp(recovery_point) == 0) _Unwind_Backtrace(append_frame, trace);
+  unwind_recovery_point = nullptr;
+}
+
+}  // namespace
+
+StackTrace unwind_stack(const Context& context) {
+  StackTrace trace;
+  heddle_call_below_context(&trace, append_frames, &context);
+  return trace;
+}
+
+void abort_unwinding() {
+  if (unwind_recovery_point != nullptr) std::longjmp(*unwind_recovery_point, 1);
+}
+
+}  // namespace heddle::runtime

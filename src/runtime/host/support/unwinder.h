@@ -1,0 +1,22 @@
+// Stack traces of suspended guest threads.
+#pragma once
+
+#include <vector>
+
+#include "runtime/abi/transitions.h"
+#include "runtime_api/messages.h"
+
+namespace heddle::runtime {
+
+struct StackTrace {
+  runtime_api::Stack addresses;
+  std::vector<uint64_t> stack_pointers;  // Of each frame; its callee's return address is below it.
+};
+
+// A corrupt stack gives a shorter trace.
+StackTrace unwind_stack(const Context& context);
+
+// For the fault handler: ends the unwind_stack call in progress, or returns if there is none.
+void abort_unwinding();
+
+}  // namespace heddle::runtime

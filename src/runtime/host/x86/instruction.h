@@ -1,0 +1,96 @@
+// What the translator needs to know about one instruction of the guest.
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "runtime/abi/transitions.h"
+#include "runtime/host/x86/assembler.h"
+
+namespace heddle::runtime {
+
+// A set of general registers (bits 0 to 15), status flags, and the 8 bytes below the stack pointer.
+using StateSet = uint32_t;
+
+constexpr StateSet to_state(Register reg) { return reg == kNoRegister ? 0 : 1U << reg; }
+// `flags` has the layout of RFLAGS.
+constexpr StateSet flags_to_state(uint32_t flags) { return (flags & 0x8d5) << 16; }
+
+inline constexpr StateSet kAllFlags = flags_to_state(~0U);
+inline constexpr StateSet kReturnSlot = 1U << 31;
+inline constexpr StateSet kAllState = 0xffff | kAllFlags | kReturnSlot;
+
+enum class Flow : uint8_t {
+  kNext,
+  kJump,
+  kBranch,
+  kCall,
+  kIndirectJump,
+  kIndirectCall,
+  kReturn,
+  kSystemCall,
+  kCallback,        // A call of an access callback, or the body of one.
+  kHelper,          // heddle_helper_entry.
+  kLeaveGuest,      // heddle_leave_guest.
+  kRepeatedString,  // rep movs or rep stos.
+  kEmptyLoop,
+  kUnsupported,
+};
+
+struct MemoryOperand {
+  Memory memory;
+  uint64_t absolute_address = 0;  // If the operand is relative to rip.
+  bool is_thread_local = false;   // Relative to %fs.
+  bool is_read = false;
+  bool is_written = false;
+  uint8_t size = 0;
+};
+
+// How the value of a register follows from other values, for address analysis.
+enum class ValueOperation : uint8_t {
+  kUnknown,
+  kMove,
+  kExtend,
+  kAdd,
+  kSubtract,
+  kShift,
+  kLoadAddress
+};
+
+struct Instruction {
+  uint64_t address = 0;
+  uint64_t next = 0;    // Where execution continues if the instruction does not jump.
+  uint64_t target = 0;  // Of a direct transfer.
+  Flow flow = Flow::kNext;
+  uint8_t condition = 0;
+  StateSet uses = 0;
+  StateSet kills = 0;    // Overwritten whatever the old value was.
+  StateSet changes = 0;  // May be changed, in whole or in part.
+  const AccessCallback* callback = nullptr;
+  const char* unsupported_feature = nullptr;
+
+  std::array<MemoryOperand, 2> operands{};
+  uint8_t operand_count = 0;
+
+  // For rewriting a rip-relative operand. The bit of the prefix that extends its base register is
+  // clear.
+  uint64_t relative_address = 0;
+  uint8_t modrm_offset = 0;
+
+  // destination = destination OPERATION source. A missing register stands for operands[0], or for
+  // `immediate` if there is no memory operand. `source` is also the target of an indirect transfer.
+  ValueOperation value_operation = ValueOperation::kUnknown;
+  Register destination = kNoRegister;
+  Register source = kNoRegister;
+  uint64_t immediate = 0;  // For kExtend, identifies the kind of extension.
+
+  std::span<const MemoryOperand> get_operands() const { return {operands.data(), operand_count}; }
+  // The callback applies only if rsi is its size. Otherwise execution continues at `target`.
+  bool is_guessed_callback() const { return flow == Flow::kCallback && target != 0; }
+  bool falls_through() const {
+    return flow == Flow::kNext || flow == Flow::kBranch || flow == Flow::kCallback ||
+           flow == Flow::kHelper || flow == Flow::kRepeatedString;
+  }
+};
+
+}  // namespace heddle::runtime

@@ -1,9 +1,0 @@
-#include "runtime/support/debugger_hooks.h"
-
-namespace heddle::runtime {
-
-// The bodies differ so that the compiler does not merge them.
-extern "C" void heddle_on_forced_switch(void* /*unused*/) { asm volatile("nop"); }
-extern "C" void heddle_on_failure(void* /*unused*/) { asm volatile("nop; nop"); }
-
-}  // namespace heddle::runtime

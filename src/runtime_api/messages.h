@@ -1,0 +1,196 @@
+// The protocol between an executor and the runtime in a test process.
+//
+// The executor starts the program with address randomization off, kControlVariable set and a stream
+// socket as kControlDescriptor. Before any constructor of the program runs, the runtime sends
+// Hello and reads Configuration. It then answers each BatchRequest with one BatchResponse, and
+// exits at end of file. control/wire.h has the encoding. Without kControlVariable the program runs
+// its root schedule with its own standard streams.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "runtime_api/operation_kind.h"
+#include "search/schedule/record.h"
+#include "search/schedule/settings.h"
+
+namespace heddle::runtime_api {
+
+// A stored program keeps the runtime that it was submitted with, so an executor speaks every
+// version from kMinProtocolVersion on. A version may add fields in visit_fields, but must not
+// change the layout of a struct that has no visit_fields.
+inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kMinProtocolVersion = 1;
+inline constexpr int kControlDescriptor = 200;
+inline constexpr int kScratchDescriptor = 202;  // The directory in which the program may write.
+inline constexpr const char* kControlVariable = "HEDDLE_CONTROL";
+
+enum class Mode : uint8_t {
+  // Forks a fresh process for each schedule.
+  kReplay,
+  // Runs all schedules in this process, from snapshots and memoized segments. If the process dies,
+  // nothing follows about the schedules of the batch.
+  kMemoize,
+  // Runs one schedule in this process, with a kernel thread per thread, for a debugger. Calls
+  // heddle_on_forced_switch() and heddle_on_failure() on the thread concerned. The debugger must
+  // pass SIGSYS to the process.
+  kDebug,
+  // These two check the program's uninstrumented code, and read a list of MonitoredModule after
+  // Configuration. The first is kMemoize with the accesses of that code in the race filter; any
+  // suspect access gives kNeedsReplay. The second is kReplay without findings; it gives kRefused if
+  // threads communicate through that code.
+  kMonitorMemoize,
+  kMonitorReplay,
+};
+
+inline constexpr uint32_t kMinMonitorProtocolVersion = 2;
+
+constexpr bool is_monitor_mode(Mode mode) {
+  return mode == Mode::kMonitorMemoize || mode == Mode::kMonitorReplay;
+}
+
+struct MonitoredModule {
+  std::string name;                  // The file name; empty for the executable.
+  std::vector<uint64_t> boundaries;  // As in MonitoredCode of program/manifest.h.
+
+  void visit_fields(auto& visit) { visit(name, boundaries); }
+};
+
+struct Hello {
+  uint32_t protocol_version = kProtocolVersion;
+  uint32_t semantics_version = kSemanticsVersion;
+};
+
+struct Configuration {
+  Mode mode = Mode::kReplay;
+  ScheduleSettings settings;
+};
+
+enum class TraceDetail : uint8_t { kNone, kSteps, kStepsAndStacks };
+
+struct SampleParameters {
+  uint64_t seed = 0;
+  uint32_t depth = 0;       // If not 0, PCT chooses the threads and the prefix must be empty.
+  uint32_t step_count = 0;  // Priority changes are drawn from the steps below this.
+};
+
+struct BatchRequest {
+  std::vector<Prefix> prefixes;
+  uint32_t time_budget_ms = 0;
+  TraceDetail trace_detail = TraceDetail::kNone;
+  SampleParameters sample;
+  // Mode::kDebug detects races and uses after free only near these addresses: the objects of the
+  // findings that Mode::kReplay reports for the schedule.
+  std::vector<uint64_t> watched_addresses;
+
+  void visit_fields(auto& visit) {
+    visit(prefixes, time_budget_ms, trace_detail, sample, watched_addresses);
+  }
+};
+
+// Addresses inside instructions (return addresses minus 1), innermost frame first.
+using Stack = std::vector<uint64_t>;
+
+// One thread's part in a finding: the failing thread, an access of a race, or a blocked thread.
+struct FindingSite {
+  ThreadId thread = 0;
+  std::string description;  // Such as "write of 4 bytes" or "mutex_lock, held by thread 2".
+  uint64_t object = 0;      // The address accessed or awaited, or 0.
+  Stack stack;
+
+  void visit_fields(auto& visit) { visit(thread, description, object, stack); }
+};
+
+// The FindingSite::description of a call of free.
+inline constexpr const char* kFreeDescription = "free";
+
+// A finding before symbolization and suppression.
+struct RawFinding {
+  Outcome kind = Outcome::kPass;
+  std::string message;
+  std::string location;  // "path:line" for an assertion; else empty, and `sites` gives it.
+  std::vector<FindingSite> sites;
+
+  void visit_fields(auto& visit) { visit(kind, message, location, sites); }
+};
+
+struct Step {
+  ThreadSet enabled;
+  uint64_t object = 0;        // An address; a thread number for creation, join and wakeup.
+  uint64_t value = 0;         // The value read, or the result (the low 64 bits).
+  uint64_t stored_value = 0;  // The object's value after an atomic operation (the low 64 bits).
+  ThreadId thread = 0;
+  OperationKind operation = OperationKind::kThreadStart;
+  uint8_t memory_order = 0;  // A std::memory_order, for an atomic operation.
+  bool is_forced = false;
+  bool is_preemption = false;
+};
+
+// The high 64 bits of a 16-byte atomic object, before and after one step.
+struct HighWords {
+  uint64_t step_index = 0;
+  uint64_t value = 0;
+  uint64_t stored_value = 0;
+};
+
+enum class ScheduleStatus : uint8_t {
+  kExecuted,
+  kDiverged,     // The forced switch at `step_count` is impossible; `detail` says why.
+  kRefused,      // The program used something that is not modelled; `detail` names it.
+  kFailed,       // An infrastructure failure, described by `detail`.
+  kNeedsReplay,  // Mode::kMemoize cannot give the exact result; `detail` says why.
+  // Locating a race takes a second run, and the first has modified files. Reset the scratch
+  // directory and send the prefix again. This does not repeat indefinitely.
+  kNeedsRerun,
+};
+
+struct ScheduleSummary {
+  uint64_t fingerprint = 0;
+  uint32_t step_count = 0;
+  uint32_t preemption_count = 0;
+  ScheduleStatus status = ScheduleStatus::kExecuted;
+  bool reached_step_limit = false;
+  bool fairness_excluded_choice = false;
+  bool is_reused = false;
+  // The schedule may have changed the scratch directory. It is the last result of its batch.
+  bool modified_files = false;
+};
+
+struct ScheduleResult {
+  ScheduleSummary summary;
+  std::string detail;
+  Prefix sampled_prefix;  // The forced switches that PCT chose.
+  std::vector<SwitchPointSpan> switch_points;
+  std::vector<RawFinding> findings;  // Ordered as in Record.
+  std::string output;                // The end of stdout and stderr; Mode::kReplay only.
+  std::vector<Step> steps;
+  std::vector<Stack> step_stacks;     // Where each step's visible operation was called.
+  std::vector<HighWords> high_words;  // With TraceDetail::kStepsAndStacks, by ascending step.
+  uint32_t extended_step_count = 0;   // The steps in extended polling loops, which PCT skips.
+  uint32_t protocol_version = kProtocolVersion;  // Of the runtime. The executor sets it from Hello.
+
+  void visit_fields(auto& visit) {
+    visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks);
+    if (visit.protocol_version >= 2) visit(high_words, extended_step_count);
+  }
+};
+
+struct Module {
+  std::string path;  // As the dynamic loader names it; empty for the executable.
+  uint64_t load_bias = 0;
+  uint64_t begin_address = 0;
+  uint64_t end_address = 0;
+
+  void visit_fields(auto& visit) { visit(path, load_bias, begin_address, end_address); }
+};
+
+struct BatchResponse {
+  std::vector<Module> modules;          // In the first response only.
+  std::vector<ScheduleResult> results;  // For a leading part of the prefixes; never empty.
+  uint64_t cpu_time_us = 0;             // Of this process and its children, since its start.
+
+  void visit_fields(auto& visit) { visit(modules, results, cpu_time_us); }
+};
+
+}  // namespace heddle::runtime_api

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace heddle::runtime_api {
+
+// The visible operations. The values enter fingerprints.
+enum class OperationKind : uint8_t {
+  kThreadCreate,
+  kThreadStart,
+  kThreadJoin,
+  kProcessExit,
+  kAtomicLoad,
+  kAtomicStore,
+  kAtomicExchange,
+  kAtomicAdd,
+  kAtomicSubtract,
+  kAtomicAnd,
+  kAtomicOr,
+  kAtomicXor,
+  kAtomicNand,
+  kAtomicCompareExchange,
+  kMutexLock,
+  kMutexUnlock,
+  kReadLock,
+  kWriteLock,
+  kReadWriteUnlock,
+  kConditionWait,
+  kConditionResume,
+  kConditionSignal,
+  kSemaphoreWait,
+  kSemaphorePost,
+  kBarrierArrive,
+  kBarrierResume,
+  kOnceEnter,
+  kOnceLeave,
+  kFutexWait,
+  kFutexResume,
+  kFutexWake,
+  kYield,
+  kSleep,
+  kThreadCancel,
+  kFileOperation,
+  kWakeupChoice,
+  kSpuriousFailureChoice,
+};
+
+inline const char* get_operation_name(OperationKind kind) {
+  static constexpr std::array kNames = {"create",
+                                        "start",
+                                        "join",
+                                        "exit",
+                                        "load",
+                                        "store",
+                                        "exchange",
+                                        "fetch_add",
+                                        "fetch_sub",
+                                        "fetch_and",
+                                        "fetch_or",
+                                        "fetch_xor",
+                                        "fetch_nand",
+                                        "compare_exchange",
+                                        "mutex_lock",
+                                        "mutex_unlock",
+                                        "read_lock",
+                                        "write_lock",
+                                        "rwlock_unlock",
+                                        "condition_wait",
+                                        "condition_resume",
+                                        "condition_signal",
+                                        "semaphore_wait",
+                                        "semaphore_post",
+                                        "barrier_arrive",
+                                        "barrier_resume",
+                                        "once_enter",
+                                        "once_leave",
+                                        "futex_wait",
+                                        "futex_resume",
+                                        "futex_wake",
+                                        "yield",
+                                        "sleep",
+                                        "cancel",
+                                        "file_operation",
+                                        "wakeup_choice",
+                                        "spurious_failure_choice"};
+  static_assert(kNames.size() == static_cast<size_t>(OperationKind::kSpuriousFailureChoice) + 1);
+  const auto index = static_cast<size_t>(kind);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+inline bool is_atomic_operation(OperationKind kind) {
+  return kind >= OperationKind::kAtomicLoad && kind <= OperationKind::kAtomicCompareExchange;
+}
+
+}  // namespace heddle::runtime_api

@@ -1,0 +1,56 @@
+// A chunk: the immutable unit of results. docs/formats.md describes the bytes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "search/schedule/key_range.h"
+
+namespace heddle {
+
+inline constexpr size_t kMaxChunkBytes = size_t{16} << 20;
+inline constexpr size_t kMaxDecompressedChunkBytes = size_t{64} << 20;
+inline constexpr uint32_t kMaxChunkRecordCount = 1U << 20;
+
+// The values are stored.
+enum class ChunkKind : uint8_t {
+  kCoverage = 0,  // What the walk of one pass visits in a key range.
+  kSample = 1,    // PCT schedules. The range consists of sample keys, and the pass is 0.
+};
+
+// The key space that a chunk belongs to.
+struct ChunkScope {
+  std::string run_id;
+  uint32_t program_index = 0;
+  uint32_t pass = 0;
+  std::optional<uint32_t> max_switches;
+  ChunkKind kind = ChunkKind::kCoverage;
+
+  bool operator==(const ChunkScope&) const = default;
+  void visit_fields(auto& visit) { visit(run_id, program_index, pass, max_switches, kind); }
+};
+
+// What producing one chunk cost. It is not part of any record.
+struct ChunkStatistics {
+  uint64_t ancestor_replay_count = 0;
+  uint64_t cpu_time_us = 0;   // Of the test processes and the worker.
+  uint64_t busy_time_us = 0;  // Wall time of the worker core.
+
+  void visit_fields(auto& visit) { visit(ancestor_replay_count, cpu_time_us, busy_time_us); }
+};
+
+struct ChunkHeader {
+  ChunkScope scope;
+  KeyRange range;
+  uint32_t record_count = 0;  // Ancestors included.
+  ChunkStatistics statistics;
+
+  void visit_fields(auto& visit) { visit(scope, range, record_count, statistics); }
+};
+
+// Checks the version and the checksum, and decompresses nothing. Throws kCorruptData.
+ChunkHeader read_chunk_header(std::string_view chunk_bytes);
+
+}  // namespace heddle

@@ -1,0 +1,154 @@
+#include "search/chunk/chunk_builder.h"
+
+#include <algorithm>
+
+#include "search/chunk/chunk_layout.h"
+#include "search/chunk/encoded_record.h"
+#include "search/chunk/span_codec.h"
+#include "search/schedule/binary_codec.h"
+
+namespace heddle {
+
+struct ChunkBuilder::State {
+  // Where a record is in the columns.
+  struct RecordLocation {
+    uint32_t preemption_count = 0;
+    uint8_t flags = 0;
+    uint64_t fingerprint = 0;
+    size_t spans_offset = 0;
+    size_t texts_offset = 0;
+  };
+
+  // Writes the length that `prefix` shares with the previous one, then the other forced switches.
+  // The first of those is relative to the switch that it replaces, if there is one.
+  void append_prefix(const Prefix& prefix, uint32_t preemption_count) {
+    const size_t shared_length = std::ranges::mismatch(prefix, last_prefix).in1 - prefix.begin();
+    BinaryWriter writer(columns.prefixes);
+    writer(preemption_count, shared_length, prefix.size() - shared_length);
+    for (size_t index = shared_length; index < prefix.size(); ++index) {
+      ForcedSwitch forced = prefix[index];
+      if (index == shared_length && index < last_prefix.size()) {
+        forced.step = last_prefix[index].step - forced.step;
+        if (forced.step == 0) forced.thread -= last_prefix[index].thread;
+      }
+      writer(forced);
+    }
+    last_prefix = prefix;
+  }
+
+  // Uses `prefix` instead of record.prefix, which saves a copy.
+  void append_record(const Prefix& prefix, const EncodedRecord& record) {
+    if (header.scope.kind == ChunkKind::kCoverage) {
+      if (prefix.size() > path.size()) {
+        throw Error(ErrorCode::kInternal,
+                    "the record of " + format_prefix(prefix) + " was added before its parent");
+      }
+      path.resize(prefix.size());
+      path.push_back({record.preemption_count, record.flags, record.fingerprint,
+                      columns.spans.size(), columns.texts.size()});
+    }
+    append_prefix(prefix, record.preemption_count);
+    columns.flags.push_back(static_cast<char>(record.flags));
+    columns.fingerprints.append(reinterpret_cast<const char*>(&record.fingerprint),
+                                sizeof record.fingerprint);
+    columns.spans.append(record.spans).push_back('\0');
+    if (record.has_flag(kDetailsFlag)) BinaryWriter{columns.texts}(record.details);
+    if (record.has_flag(kOutputFlag)) BinaryWriter{columns.texts}(record.output);
+    ++header.record_count;
+  }
+
+  // Empties the chunk, except for the proper ancestors of `begin_key`.
+  void start_chunk(const Prefix& begin_key) {
+    const ChunkColumns old_columns = std::exchange(columns, {});
+    const std::vector<RecordLocation> old_path = std::exchange(path, {});
+    const Prefix old_prefix = std::exchange(last_prefix, {});
+    columns.spans.reserve(old_columns.spans.size());
+    header.range.begin = begin_key;
+    header.record_count = 0;
+    added_count = 0;
+    for (size_t depth = 0; depth < old_path.size(); ++depth) {
+      const Prefix prefix(old_prefix.data(), old_prefix.data() + depth);
+      if (!is_proper_ancestor(prefix, begin_key)) break;
+      const RecordLocation& location = old_path[depth];
+      EncodedRecord record{.preemption_count = location.preemption_count,
+                           .flags = static_cast<uint8_t>(location.flags & ~kReusedFlag),
+                           .fingerprint = location.fingerprint,
+                           .spans = old_columns.spans.c_str() + location.spans_offset};
+      // The output is repeated too, because the chunk with the first copy may never be stored.
+      BinaryReader texts(std::string_view(old_columns.texts).substr(location.texts_offset));
+      if (record.has_flag(kDetailsFlag)) texts(record.details);
+      if (record.has_flag(kOutputFlag)) texts(record.output);
+      append_record(prefix, record);
+    }
+  }
+
+  ChunkHeader header;
+  ChunkColumns columns;
+  uint32_t added_count = 0;
+  Prefix last_prefix;
+  std::vector<RecordLocation> path;  // The last record and its ancestors, by depth.
+  std::string span_buffer;
+  std::string details_buffer;
+};
+
+ChunkBuilder::ChunkBuilder(ChunkScope scope, Prefix begin_key) : state_(std::make_unique<State>()) {
+  state_->header.scope = std::move(scope);
+  state_->header.range.begin = std::move(begin_key);
+}
+
+ChunkBuilder::ChunkBuilder(ChunkBuilder&&) noexcept = default;
+ChunkBuilder& ChunkBuilder::operator=(ChunkBuilder&&) noexcept = default;
+ChunkBuilder::~ChunkBuilder() = default;
+
+void ChunkBuilder::add_record(const Record& record, std::string_view output, bool is_reused) {
+  EncodedRecord encoded{.preemption_count = record.preemption_count, .output = output};
+  state_->details_buffer.clear();
+  BinaryWriter details_writer(state_->details_buffer);
+  if (record.divergence) {
+    encoded.flags = kDivergedFlag;
+    details_writer(*record.divergence);
+  } else if (record.blocked_cause) {
+    encoded.flags = kBlockedFlag;
+    details_writer(*record.blocked_cause);
+  } else {
+    encoded.fingerprint = record.fingerprint;
+    if (state_->header.scope.kind == ChunkKind::kCoverage) {
+      encoded.spans = encode_spans(record.switch_points, record.prefix, state_->span_buffer);
+    }
+    if (!record.findings.empty() || !record.matched_suppressions.empty()) {
+      details_writer(record.findings, record.matched_suppressions);
+    }
+    if (record.reached_step_limit) encoded.flags |= kStepLimitFlag;
+    if (record.fairness_excluded_choice) encoded.flags |= kFairnessFlag;
+  }
+  encoded.details = state_->details_buffer;
+  if (!encoded.details.empty()) encoded.flags |= kDetailsFlag;
+  if (!output.empty()) encoded.flags |= kOutputFlag;
+  if (is_reused) encoded.flags |= kReusedFlag;
+  state_->append_record(record.prefix, encoded);
+  ++state_->added_count;
+}
+
+uint32_t ChunkBuilder::get_record_count() const { return state_->added_count; }
+
+bool ChunkBuilder::is_full() const {
+  constexpr size_t kLimitToTargetRatio = 8;
+  const ChunkColumns& columns = state_->columns;
+  const size_t byte_count = columns.get_byte_count();
+  return state_->added_count > 0 &&
+         (byte_count >= kMaxDecompressedChunkBytes / kLimitToTargetRatio ||
+          byte_count - columns.spans.size() >= kMaxChunkBytes / kLimitToTargetRatio ||
+          state_->header.record_count >= kMaxChunkRecordCount / kLimitToTargetRatio);
+}
+
+std::string ChunkBuilder::finish_chunk(const Prefix& end_key, const ChunkStatistics& statistics) {
+  ChunkHeader& header = state_->header;
+  // During the seek, the next visited key is an ancestor, which is below the range.
+  header.range.end = std::max(end_key, header.range.begin);
+  header.statistics = statistics;
+  std::string bytes = pack_chunk(header, state_->columns);
+  state_->start_chunk(header.range.end);
+  return bytes;
+}
+
+}  // namespace heddle

@@ -1,0 +1,56 @@
+#include "search/chunk/encoded_record.h"
+
+#include <xxhash.h>
+
+#include "search/chunk/span_codec.h"
+#include "search/schedule/binary_codec.h"
+
+namespace heddle {
+namespace {
+
+constexpr uint8_t kResultFlags = kReusedFlag - 1;
+
+}  // namespace
+
+Outcome EncodedRecord::get_outcome() const {
+  Outcome outcome = Outcome::kPass;
+  BinaryReader reader(details);
+  if (!reader.empty() && is_explored() && reader.read_varint() > 0) reader(outcome);
+  return outcome;
+}
+
+bool EncodedRecord::has_same_result(const EncodedRecord& other) const {
+  return preemption_count == other.preemption_count && fingerprint == other.fingerprint &&
+         ((flags ^ other.flags) & kResultFlags) == 0 && spans == other.spans &&
+         details == other.details;
+}
+
+uint64_t EncodedRecord::compute_hash() const {
+  const std::array<uint64_t, 5> parts = {
+      XXH3_64bits(prefix.data(), prefix.size() * sizeof(ForcedSwitch)),
+      uint64_t{preemption_count} << 8 | (flags & kResultFlags), fingerprint,
+      XXH3_64bits(spans.data(), spans.size()), XXH3_64bits(details.data(), details.size())};
+  return XXH3_64bits(parts.data(), sizeof parts);
+}
+
+Record EncodedRecord::decode_record() const {
+  Record record{.prefix = prefix, .preemption_count = preemption_count};
+  if (has_flag(kDivergedFlag)) {
+    record.divergence = decode_fields<Divergence>(details);
+  } else if (has_flag(kBlockedFlag)) {
+    record.blocked_cause = decode_fields<std::string>(details);
+  } else {
+    record.fingerprint = fingerprint;
+    decode_spans(spans, prefix, {true, true}, record.switch_points);
+    if (!details.empty()) {
+      auto decoded = decode_fields<RecordFindings>(details);
+      record.findings = std::move(decoded.findings);
+      record.matched_suppressions = std::move(decoded.matched_suppressions);
+    }
+    record.reached_step_limit = has_flag(kStepLimitFlag);
+    record.fairness_excluded_choice = has_flag(kFairnessFlag);
+  }
+  return record;
+}
+
+}  // namespace heddle

@@ -1,0 +1,55 @@
+// A record whose switch points and findings are still encoded. Counting, comparing and listing
+// records needs neither expanded.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "search/schedule/record.h"
+
+namespace heddle {
+
+// The values are stored.
+enum RecordFlag : uint8_t {
+  kDivergedFlag = 1,
+  kBlockedFlag = 2,
+  kStepLimitFlag = 4,
+  kFairnessFlag = 8,
+  kDetailsFlag = 16,
+  // These two describe an execution, and are not part of the record.
+  kReusedFlag = 32,
+  kOutputFlag = 64,
+};
+
+// The details of an explored record.
+struct RecordFindings {
+  std::vector<Finding> findings;
+  std::vector<std::string> matched_suppressions;
+
+  void visit_fields(auto& visit) { visit(findings, matched_suppressions); }
+};
+
+// Methods that decode throw kCorruptData.
+struct EncodedRecord {
+  Prefix prefix;
+  uint32_t preemption_count = 0;
+  uint8_t flags = 0;
+  uint64_t fingerprint = 0;
+  std::string_view spans;
+  std::string_view details;  // A Divergence, a blocked cause, RecordFindings or nothing.
+  std::string_view output;
+
+  bool has_flag(RecordFlag flag) const { return (flags & flag) != 0; }
+  bool is_explored() const { return (flags & (kDivergedFlag | kBlockedFlag)) == 0; }
+  bool has_runnable_children() const { return is_explored() && !has_flag(kStepLimitFlag); }
+
+  Outcome get_outcome() const;
+  // Record equality, for two records of one prefix.
+  bool has_same_result(const EncodedRecord& other) const;
+  // Equal for equal records. It covers the prefix.
+  uint64_t compute_hash() const;
+  Record decode_record() const;
+};
+
+}  // namespace heddle

@@ -1,0 +1,83 @@
+#include "search/chunk/tally.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "search/schedule/binary_codec.h"
+
+namespace heddle {
+namespace {
+
+BugGroup& get_bug_group(Tally& tally, Outcome kind, const std::string& location) {
+  // Any real example is better than the initial one.
+  const BugGroup initial{.kind = kind, .location = location, .preemption_count = UINT32_MAX};
+  return tally.bugs.try_emplace({kind, location}, initial).first->second;
+}
+
+// Among executions of one schedule, the one with output is better.
+void improve_example(BugGroup& group, uint32_t preemption_count, const Prefix& prefix,
+                     uint64_t fingerprint, const std::string& message, std::string_view output) {
+  if (std::forward_as_tuple(preemption_count, prefix, output.empty(), output) >=
+      std::forward_as_tuple(group.preemption_count, group.prefix, group.output.empty(),
+                            std::string_view(group.output))) {
+    return;
+  }
+  group.preemption_count = preemption_count;
+  group.prefix = prefix;
+  group.fingerprint = fingerprint;
+  group.message = message;
+  group.output = output;
+}
+
+}  // namespace
+
+void Tally::merge_examples(const Tally& other) {
+  for (const auto& [key, group] : other.bugs) {
+    improve_example(get_bug_group(*this, key.first, key.second), group.preemption_count,
+                    group.prefix, group.fingerprint, group.message, group.output);
+  }
+}
+
+void Tally::merge_tally(const Tally& other) {
+  schedule_count += other.schedule_count;
+  reused_count += other.reused_count;
+  fairness_excluded_choice |= other.fairness_excluded_choice;
+  has_switch_points |= other.has_switch_points;
+  merge_examples(other);
+  for (const auto& [key, group] : other.bugs) bugs.at(key).schedule_count += group.schedule_count;
+  for (const auto& [rule, count] : other.suppression_counts) suppression_counts[rule] += count;
+}
+
+void TallyBuilder::decode_details(std::string_view details) {
+  findings_ = decode_fields<RecordFindings>(details);
+  details_ = details;
+  groups_.clear();
+  for (const Finding& finding : findings_.findings) {
+    BugGroup* group = &get_bug_group(tally_, finding.kind, finding.location);
+    if (std::ranges::none_of(groups_, [&](const auto& entry) { return entry.first == group; })) {
+      groups_.emplace_back(group, &finding);
+    }
+  }
+}
+
+void TallyBuilder::offer_example(const EncodedRecord& record) {
+  if (record.details.empty()) return;
+  if (record.details != details_) decode_details(record.details);
+  for (const auto& [group, finding] : groups_) {
+    improve_example(*group, record.preemption_count, record.prefix, record.fingerprint,
+                    finding->message, record.output);
+  }
+}
+
+void TallyBuilder::count_record(const EncodedRecord& record) {
+  ++tally_.schedule_count;
+  tally_.reused_count += record.has_flag(kReusedFlag) ? 1 : 0;
+  tally_.fairness_excluded_choice |= record.has_flag(kFairnessFlag);
+  tally_.has_switch_points |= !record.spans.empty() || !record.prefix.empty();
+  if (record.details.empty()) return;
+  offer_example(record);
+  for (const auto& [group, finding] : groups_) ++group->schedule_count;
+  for (const std::string& rule : findings_.matched_suppressions) ++tally_.suppression_counts[rule];
+}
+
+}  // namespace heddle

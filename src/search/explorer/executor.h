@@ -1,0 +1,45 @@
+// Runs schedules of one program. The tree walk sees every executor through this interface.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "search/schedule/record.h"
+
+namespace heddle {
+
+struct Execution {
+  // For a diverged or blocked record, the caller sets `preemption_count` from the parent.
+  Record record;
+  // The end of the program's output. It is set at least when the schedule is the best example (the
+  // fewest preemptions, then the lowest key) of a bug that this executor has seen.
+  std::string output;
+  bool is_reused = false;  // Whether memoized segments replaced part of the execution.
+};
+
+// Not thread-safe. Calls block. An infrastructure failure throws kUnavailable, and the executor
+// stays usable; it is never a record. A failure that no delay would cure, such as an exceeded
+// limit, throws kPermissionDenied.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  // Runs a leading part of `prefixes`: at least one, and no more once `time_budget_ms` has passed.
+  // Any order is correct; neighbours in key order are fastest. A call costs one round trip to the
+  // test process, and a schedule may cost as little as a few microseconds.
+  virtual std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
+                                                   uint32_t time_budget_ms) = 0;
+
+  // Runs one PCT schedule with `depth` - 1 priority changes. The record has an ordinary prefix.
+  virtual Execution sample_schedule(uint64_t seed, uint32_t depth) = 0;
+
+  // The CPU time of all test processes so far.
+  virtual double get_cpu_seconds() const = 0;
+
+  // Makes the current and all later calls throw kUnavailable. Callable from any thread.
+  virtual void cancel_execution() = 0;
+};
+
+}  // namespace heddle

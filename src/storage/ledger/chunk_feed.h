@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "storage/ledger/replica_set.h"
+
+namespace heddle {
+
+namespace v1 {
+class ListChunksResponse;
+}
+
+struct ChunkEntry {
+  std::string_view id;
+  std::string_view summary;                       // An encoded ChunkSummary.
+  std::shared_ptr<const std::string> page_bytes;  // The storage of the views.
+};
+
+// Delivers each chunk of one run once, and only when it is on a majority.
+class ChunkFeed {
+ public:
+  // `on_page` runs during a refresh, so that the caller can take new entries while the next page is
+  // in flight.
+  ChunkFeed(LedgerClient& ledger, std::string run_id, EventLoop::Task on_page);
+
+  // Lists a majority of the nodes to their end, and writes the chunks that only some of them have
+  // back to a majority. The value tells whether that majority was caught up. One call at a time.
+  void refresh_entries(const Callback<bool>& on_done);
+
+  // The chunks that are on a majority and that the caller has not yet removed.
+  std::deque<ChunkEntry>& get_new_entries() { return new_entries_; }
+
+ private:
+  enum class ListingState : uint8_t { kRunning, kFailed, kFinished, kFinishedCaughtUp };
+
+  struct NodeListing {
+    uint64_t cursor = 0;
+    bool has_pending_request = false;
+    ListingState state = ListingState::kRunning;  // In the current round.
+  };
+
+  // The leading 128 bits of a chunk ID.
+  using ChunkKey = std::pair<uint64_t, uint64_t>;
+
+  struct MinorityChunk {
+    NodeMask holders = 0;
+    ChunkEntry entry;
+  };
+
+  struct Page;
+
+  static ChunkKey parse_chunk_key(std::string_view id);
+  static Page parse_page(const std::string& response_bytes);
+
+  void list_majority(Callback<bool> on_done);
+  void start_round();
+  void request_page(size_t node);
+  void handle_page(size_t node, uint64_t round_number, Result<Page> page);
+  void advance_cursor(size_t node, const v1::ListChunksResponse& page);
+  void add_entries(size_t node, const Page& page);
+  void evaluate_round();
+  // Those that a node of the listed majority has, sorted.
+  std::vector<ObjectId> list_minority_chunks() const;
+  void write_back_chunk(const ObjectId& id, const Callback<>& on_done);
+  void deliver_chunk(const ChunkKey& key);
+
+  LedgerClient& ledger_;
+  ReplicaSet& replicas_;
+  const std::string run_id_;
+  const EventLoop::Task on_page_;
+  std::vector<NodeListing> listings_;
+  std::vector<Epoch> epochs_;  // Of each node's last page.
+  std::vector<std::string> errors_;
+
+  absl::flat_hash_map<ChunkKey, MinorityChunk> minority_chunks_;
+  absl::flat_hash_set<ChunkKey> delivered_keys_;
+  std::deque<ChunkEntry> new_entries_;
+
+  Callback<bool> on_listed_;  // Set while a refresh is listing.
+  uint64_t round_number_ = 0;
+  uint32_t retry_count_ = 0;
+  int64_t deadline_ms_ = 0;
+  OperationQueue write_backs_;
+  TaskScope scope_;
+};
+
+}  // namespace heddle

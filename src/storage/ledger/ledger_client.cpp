@@ -1,0 +1,129 @@
+#include "storage/ledger/ledger_client.h"
+
+#include <fmt/core.h>
+
+#include "base/hash.h"
+#include "base/log.h"
+#include "search/chunk/chunk.h"
+#include "storage/ledger/replica_set.h"
+#include "storage/ledger/storage_methods.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxConcurrentUploads = 16;
+// With 1,000 workers on 3 nodes, each node then buffers at most 667 blocks.
+constexpr size_t kMaxConcurrentDownloads = 2;
+constexpr int64_t kStatusTimeoutMs = 2'000;
+
+struct ChunkRequest {
+  std::string run_id;
+  ObjectId chunk_id;
+  QuorumRequest write;
+};
+
+ChunkRequest make_chunk_request(const std::string& chunk_bytes) try {
+  v1::PutObjectRequest request;
+  request.set_run_id(read_chunk_header(chunk_bytes).scope.run_id);
+  request.mutable_object()->set_kind(static_cast<uint32_t>(ObjectKind::kChunk));
+  request.mutable_object()->set_id(compute_content_hash(chunk_bytes));
+  request.mutable_object()->set_content(chunk_bytes);
+  return {request.run_id(),
+          request.object().id(),
+          {storage_methods::kPutChunk.path, request.SerializeAsString()}};
+} catch (const Error& error) {
+  throw Error(ErrorCode::kInvalidInput, error.what());
+}
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(EventLoop& loop, Transport& transport, LedgerClientOptions options)
+    : transport(transport),
+      node_names(std::move(options.storage_node_names)),
+      timeout_ms(options.timeout_ms),
+      unanswered_write_bytes(node_names.size()),
+      block_uploads(loop, kMaxConcurrentUploads),
+      block_downloads(loop, kMaxConcurrentDownloads),
+      scope(loop) {
+  check_storage_node_count(node_names.size());
+  preferred_node_index = loop.generate_random_number() % node_names.size();
+}
+
+int64_t ReplicaSet::choose_retry_delay_ms(uint32_t retry_count) const {
+  const uint64_t base_ms = uint64_t{16} << std::min(retry_count, 5U);
+  return static_cast<int64_t>(base_ms + scope.get_loop().generate_random_number() % base_ms);
+}
+
+Error ReplicaSet::make_quorum_error(std::string_view action,
+                                    const std::vector<std::string>& node_errors) const {
+  std::string message =
+      fmt::format("cannot {} a majority of the {} storage nodes", action, node_names.size());
+  for (size_t node = 0; node < node_names.size(); ++node) {
+    if (node_errors[node].empty()) continue;
+    message += fmt::format("; {}: {}", node_names[node], node_errors[node]);
+  }
+  return {ErrorCode::kUnavailable, message};
+}
+
+bool is_permanent_error(const Error& error) {
+  return error.get_code() == ErrorCode::kInvalidInput || error.get_code() == ErrorCode::kNotFound ||
+         error.get_code() == ErrorCode::kPermissionDenied;
+}
+
+LedgerClient::LedgerClient(EventLoop& loop, Transport& transport, LedgerClientOptions options)
+    : replicas_(std::make_unique<ReplicaSet>(loop, transport, std::move(options))) {}
+
+LedgerClient::~LedgerClient() = default;
+
+EventLoop& LedgerClient::get_loop() const { return replicas_->scope.get_loop(); }
+
+void LedgerClient::put_chunk(std::string chunk_bytes, Callback<> on_done) {
+  replicas_->scope.run_blocking_task<ChunkRequest>(
+      [chunk_bytes = std::move(chunk_bytes)] { return make_chunk_request(chunk_bytes); },
+      [this, on_done = std::move(on_done)](Result<ChunkRequest> result) {
+        if (!result.is_ok()) return on_done(result.get_error());
+        ChunkRequest& request = result.get_value();
+        const auto on_written = [on_done, run_id = request.run_id,
+                                 id = request.chunk_id](const Result<>& written) {
+          if (written.is_ok()) log_info("chunk acknowledged", {{"run", run_id}, {"chunk", id}});
+          on_done(written);
+        };
+        write_to_quorum(*replicas_, std::move(request.write), on_written);
+      });
+}
+
+void LedgerClient::get_chunk(const std::string& run_id, const ObjectId& chunk_id,
+                             Callback<std::string> on_bytes) {
+  fetch_objects(*replicas_, run_id, {chunk_id},
+                [on_bytes = std::move(on_bytes)](Result<std::vector<FetchedObject>> objects) {
+                  if (!objects.is_ok()) return on_bytes(objects.get_error());
+                  on_bytes(std::move(objects.get_value().front().content));
+                });
+}
+
+void LedgerClient::delete_run(const std::string& run_id, Callback<> on_done) {
+  v1::DeleteStoredRunRequest request;
+  request.set_run_id(run_id);
+  write_to_quorum(*replicas_, {storage_methods::kDeleteRun.path, request.SerializeAsString()},
+                  std::move(on_done));
+}
+
+void LedgerClient::get_storage_status(Callback<std::vector<StorageStatus>> on_status) {
+  const auto statuses = std::make_shared<std::vector<StorageStatus>>(replicas_->get_node_count());
+  const Callback<> on_node = join_callbacks(
+      statuses->size(),
+      [statuses, on_status = std::move(on_status)](const Result<>&) { on_status(*statuses); });
+  for (size_t node = 0; node < statuses->size(); ++node) {
+    const std::string& name = replicas_->node_names[node];
+    const auto on_response = [=](Result<v1::StorageStatusResponse> response) {
+      (*statuses)[node] =
+          response.is_ok() ? storage_methods::convert_status(name, response.get_value())
+                           : StorageStatus{.node_name = name, .error = response.get_error().what()};
+      on_node(std::monostate());
+    };
+    call_method(replicas_->transport, name, storage_methods::kGetStatus, {}, kStatusTimeoutMs,
+                replicas_->scope.bind_callback(on_response));
+  }
+}
+
+}  // namespace heddle

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/event_loop.h"
+#include "rpc/transport.h"
+#include "storage/ledger/storage_status.h"
+
+namespace heddle {
+
+inline constexpr uint64_t kMaxArtifactBytes = uint64_t{1} << 30;
+
+// The name of a chunk, an artifact or a block of one: compute_content_hash of its bytes.
+using ObjectId = std::string;
+
+struct LedgerClientOptions {
+  std::vector<std::string> storage_node_names;  // In the same order as on the storage nodes.
+  // Each quorum write or read is retried with backoff for this long, then fails with kUnavailable.
+  int64_t timeout_ms = 10'000;
+};
+
+class ReplicaSet;
+
+// Quorum access to the storage nodes. Every operation is idempotent. Callbacks run on the loop,
+// never before the call returns and never after the client is destroyed.
+class LedgerClient {
+ public:
+  LedgerClient(EventLoop& loop, Transport& transport, LedgerClientOptions options);
+  ~LedgerClient();
+
+  // Succeeds once a majority has synced the chunk in one epoch. Only kUnavailable is worth a retry:
+  // kNotFound means that the run was deleted, and kInvalidInput that the chunk is invalid.
+  void put_chunk(std::string chunk_bytes, Callback<> on_done);
+  void get_chunk(const std::string& run_id, const ObjectId& chunk_id,
+                 Callback<std::string> on_bytes);
+
+  // Stores `bytes` until every run that put them is deleted. Uploads only the missing blocks.
+  void put_artifact(const std::string& run_id, std::string bytes,
+                    Callback<std::string> on_artifact_id);
+  void get_artifact(const std::string& artifact_id, Callback<std::string> on_bytes);
+
+  // Permanently deletes the run's chunks, and the artifacts that no other run references.
+  void delete_run(const std::string& run_id, Callback<> on_done);
+
+  // Queries each node once. Never fails: a node that does not answer is reported as unreachable.
+  void get_storage_status(Callback<std::vector<StorageStatus>> on_status);
+
+  EventLoop& get_loop() const;
+  ReplicaSet& get_replicas() const { return *replicas_; }
+
+ private:
+  std::unique_ptr<ReplicaSet> replicas_;
+};
+
+}  // namespace heddle

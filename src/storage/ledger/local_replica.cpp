@@ -1,0 +1,175 @@
+#include "storage/ledger/local_replica.h"
+
+#include <fmt/core.h>
+
+#include "base/log.h"
+
+namespace heddle {
+namespace {
+
+// A validation holds one decompressed chunk in memory.
+constexpr size_t kMaxConcurrentValidations = 8;
+constexpr size_t kMaxConcurrentReads = 16;
+constexpr size_t kMaxWaitingReads = 4096;
+constexpr uint64_t kWriteOverheadBytes = 1024;
+constexpr int64_t kFirstScrubDelayMs = 10'000;
+constexpr int64_t kScrubPauseMs = 200;
+
+}  // namespace
+
+LocalReplica::LocalReplica(EventLoop& loop, const StorageNodeOptions& options, size_t node_index,
+                           std::shared_ptr<ObjectStore> store, RunStates runs,
+                           std::function<void(const Error&)> on_disk_failure)
+    : options_(options),
+      node_index_(node_index),
+      store_(std::move(store)),
+      on_disk_failure_(std::move(on_disk_failure)),
+      epoch_(options.storage_node_names.size()),
+      runs_(std::move(runs)),
+      validations_(loop, kMaxConcurrentValidations),
+      reads_(loop, kMaxConcurrentReads),
+      compactions_(loop, 1),
+      scope_(loop) {
+  epoch_[node_index] = loop.generate_random_number() | 1;
+  // Without a peer there is nothing to repair from.
+  if (epoch_.size() > 1) schedule_scrub(kFirstScrubDelayMs, "");
+}
+
+const v1::StoredRunState& LocalReplica::get_run(const std::string& run_id) const {
+  const auto run = runs_.find(run_id);
+  return run == runs_.end() ? v1::StoredRunState::default_instance() : run->second;
+}
+
+void LocalReplica::write_objects(std::vector<StoreWrite> writes, Callback<WriteStatus> on_status) {
+  if (queued_bytes_ >= options_.max_queued_bytes) {
+    return on_status(
+        Error(ErrorCode::kUnavailable,
+              fmt::format("overloaded: {} bytes of writes are queued", queued_bytes_)));
+  }
+  uint64_t byte_count = 0;
+  for (const StoreWrite& write : writes) {
+    byte_count += kWriteOverheadBytes + (write.object ? write.object->content().size() : 0);
+  }
+  queued_bytes_ += byte_count;
+  const WriteGroup group{writes.size(), [this, byte_count, on_status = std::move(on_status)](
+                                            Result<WriteStatus> status) {
+                           queued_bytes_ -= byte_count;
+                           on_status(std::move(status));
+                         }};
+  auto batch = std::make_shared<std::vector<StoreWrite>>(std::move(writes));
+  validations_.add_operation([this, batch, group](const EventLoop::Task& release) {
+    scope_.run_blocking_task<std::monostate>(
+        [batch] {
+          for (StoreWrite& write : *batch) validate_write(write);
+          return std::monostate();
+        },
+        [this, batch, group, release](const Result<>& result) {
+          release();
+          if (!result.is_ok()) return group.on_status(result.get_error());
+          for (StoreWrite& write : *batch) queued_writes_.push_back(std::move(write));
+          queued_groups_.push_back(group);
+          start_commit();
+        });
+  });
+}
+
+void LocalReplica::start_commit() {
+  if (is_committing_ || failure_ || queued_groups_.empty()) return;
+  is_committing_ = true;
+  const int64_t start_ms = scope_.get_loop().get_monotonic_time_ms();
+  scope_.run_blocking_task<CommitResult>(
+      [store = store_, writes = std::exchange(queued_writes_, {})] {
+        return store->commit_writes(writes);
+      },
+      [this, start_ms, groups = std::exchange(queued_groups_, {})](Result<CommitResult> result) {
+        commit_latency_.observe_seconds(
+            static_cast<double>(scope_.get_loop().get_monotonic_time_ms() - start_ms) / 1000);
+        finish_commit(groups, std::move(result));
+      });
+}
+
+void LocalReplica::finish_commit(const std::vector<WriteGroup>& groups,
+                                 Result<CommitResult> result) {
+  is_committing_ = false;
+  if (!result.is_ok() && !failure_) failure_ = result.get_error();
+  if (failure_) {
+    queued_groups_.insert(queued_groups_.end(), groups.begin(), groups.end());
+    return report_failure();
+  }
+  for (const auto& [run_id, run] : result.get_value().changed_runs) {
+    runs_[run_id] = run;
+    if (run.is_deleted()) compact_run(run_id);
+  }
+  write_counter_.add_value(static_cast<double>(result.get_value().statuses.size()));
+  auto next_status = result.get_value().statuses.begin();
+  for (const WriteGroup& group : groups) {
+    WriteStatus status = WriteStatus::kStored;
+    for (size_t index = 0; index < group.write_count; ++index, ++next_status) {
+      if (status == WriteStatus::kStored) status = *next_status;
+    }
+    group.on_status(status);
+  }
+  start_commit();
+}
+
+// The store must not be reopened during a commit, so finish_commit reports a concurrent failure.
+void LocalReplica::report_failure() {
+  if (is_committing_) return;
+  scope_.post_task(0, [this, on_disk_failure = on_disk_failure_, failure = *failure_] {
+    for (const WriteGroup& group : std::exchange(queued_groups_, {})) {
+      group.on_status(Error(ErrorCode::kUnavailable, failure.what()));
+    }
+    on_disk_failure(failure);
+  });
+}
+
+void LocalReplica::run_read(std::function<void(const ObjectStore&)> read, Callback<> on_done) {
+  if (reads_.get_waiting_count() >= kMaxWaitingReads) {
+    return on_done(Error(ErrorCode::kUnavailable,
+                         fmt::format("overloaded: {} reads are queued", kMaxWaitingReads)));
+  }
+  reads_.add_operation(
+      [this, read = std::move(read), on_done = std::move(on_done)](const EventLoop::Task& release) {
+        scope_.run_blocking_task<std::monostate>(
+            [store = store_, read] {
+              read(*store);
+              return std::monostate();
+            },
+            [this, release, on_done](const Result<>& result) {
+              release();
+              if (!result.is_ok() && epoch_.size() > 1) {
+                failure_ = result.get_error();
+                report_failure();
+              }
+              on_done(result);
+            });
+      });
+}
+
+void LocalReplica::compact_run(const std::string& run_id) {
+  compactions_.add_operation([this, run_id](const EventLoop::Task& release) {
+    scope_.run_blocking_task([store = store_, run_id] { store->compact_run(run_id); },
+                             [release, run_id](const Result<>& result) {
+                               release();
+                               if (result.is_ok()) return;
+                               log_warning(
+                                   "compaction failed",
+                                   {{"run_id", run_id}, {"error", result.get_error().what()}});
+                             });
+  });
+}
+
+void LocalReplica::schedule_scrub(int64_t delay_ms, const std::string& cursor) {
+  scope_.post_task(delay_ms, [this, cursor] {
+    read_store<std::string>(
+        [cursor](const ObjectStore& store) { return store.scrub_objects(cursor); },
+        [this, cursor](Result<std::string> result) {
+          if (!result.is_ok()) return schedule_scrub(kFirstScrubDelayMs, cursor);
+          const std::string& next_cursor = result.get_value();
+          schedule_scrub(next_cursor.empty() ? options_.scrub_interval_ms : kScrubPauseMs,
+                         next_cursor);
+        });
+  });
+}
+
+}  // namespace heddle

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/task_scope.h"
+#include "storage/ledger/epoch.h"
+#include "storage/ledger/object_store.h"
+#include "storage/ledger/storage_node.h"
+
+namespace heddle {
+
+// One incarnation of a storage node: its epoch, and access to its open store from the event loop.
+// Concurrent writes share one sync.
+class LocalReplica {
+ public:
+  // `on_disk_failure` runs in a task of its own after a failed commit or, with peers, a failed
+  // read. The replica commits nothing after a failed commit, and must then be replaced.
+  LocalReplica(EventLoop& loop, const StorageNodeOptions& options, size_t node_index,
+               std::shared_ptr<ObjectStore> store, RunStates runs,
+               std::function<void(const Error&)> on_disk_failure);
+
+  size_t get_node_index() const { return node_index_; }
+  uint64_t get_incarnation() const { return epoch_[node_index_]; }
+  const Epoch& get_epoch() const { return epoch_; }
+  void adopt_incarnation(size_t peer_index, uint64_t incarnation) {
+    epoch_[peer_index] = incarnation;
+  }
+
+  // These reflect synced writes only. A run that has none has the default state.
+  const RunStates& get_runs() const { return runs_; }
+  const v1::StoredRunState& get_run(const std::string& run_id) const;
+
+  // Validates and commits `writes`. `on_status` receives the first status other than kStored, if
+  // any, and runs after get_runs reflects the writes.
+  void write_objects(std::vector<StoreWrite> writes, Callback<WriteStatus> on_status);
+
+  // Runs `read` off the loop. Fails with kUnavailable if too many reads are waiting.
+  template <typename Value>
+  void read_store(std::function<Value(const ObjectStore&)> read, Callback<Value> on_value) {
+    auto value = std::make_shared<Value>();
+    run_read([value, read = std::move(read)](const ObjectStore& store) { *value = read(store); },
+             [value, on_value = std::move(on_value)](const Result<>& result) {
+               if (!result.is_ok()) return on_value(result.get_error());
+               on_value(std::move(*value));
+             });
+  }
+
+ private:
+  struct WriteGroup {
+    size_t write_count = 0;
+    Callback<WriteStatus> on_status;
+  };
+
+  void run_read(std::function<void(const ObjectStore&)> read, Callback<> on_done);
+  void start_commit();
+  void finish_commit(const std::vector<WriteGroup>& groups, Result<CommitResult> result);
+  void compact_run(const std::string& run_id);
+  void schedule_scrub(int64_t delay_ms, const std::string& cursor);
+  void report_failure();
+
+  const StorageNodeOptions& options_;
+  const size_t node_index_;
+  const std::shared_ptr<ObjectStore> store_;
+  const std::function<void(const Error&)> on_disk_failure_;
+  Epoch epoch_;
+  RunStates runs_;
+
+  std::vector<StoreWrite> queued_writes_;
+  std::vector<WriteGroup> queued_groups_;
+  uint64_t queued_bytes_ = 0;  // Of the writes that are being validated, queued or committed.
+  bool is_committing_ = false;
+  std::optional<Error> failure_;
+
+  OperationQueue validations_;
+  OperationQueue reads_;
+  OperationQueue compactions_;
+  Counter write_counter_{"heddle_storage_writes_total", "Object writes committed."};
+  LatencyHistogram commit_latency_{"heddle_storage_commit_seconds", "Time of one write and sync."};
+  TaskScope scope_;
+};
+
+}  // namespace heddle

@@ -1,0 +1,90 @@
+// The layout of objects on one disk. docs/formats.md lists the keys.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/storage.pb.h"
+#include "storage/ledger/disk.h"
+#include "storage/ledger/object.h"
+
+namespace heddle {
+
+using RunStates = std::map<std::string, v1::StoredRunState>;
+
+struct StoreWrite {
+  std::string run_id;
+  std::optional<v1::StorageObject> object;  // If unset, the write deletes the run.
+  std::string summary;                      // Set by validate_write, for a chunk.
+};
+
+// A stored object is its kind in one byte, then its content. Throws kCorruptData.
+v1::StorageObject decode_stored_object(const ObjectId& id, std::string_view value);
+
+// Checks the IDs and the content, and computes the summary. Throws kInvalidInput.
+void validate_write(StoreWrite& write);
+
+enum class WriteStatus : uint8_t { kStored, kNeedsContent, kRunDeleted, kDiskFull };
+
+struct DiskUsage {
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+struct CommitResult {
+  std::vector<WriteStatus> statuses;
+  RunStates changed_runs;
+};
+
+// Calls block, and throw the disk's errors. The const methods may run concurrently with anything.
+// Of the others only one may run at a time, and after one throws, open_store must be the next.
+class ObjectStore {
+ public:
+  explicit ObjectStore(std::shared_ptr<Disk> disk) : disk_(std::move(disk)) {}
+
+  // With `is_damaged`, starts a new store that has the intact objects of the current one.
+  RunStates open_store(bool is_damaged);
+
+  // Applies validated writes in order, with one sync.
+  CommitResult commit_writes(const std::vector<StoreWrite>& writes);
+
+  bool has_object(const std::string& run_id, ObjectKind kind, const ObjectId& id) const;
+
+  // Reads the chunks of request.run_id, or artifact objects if that is empty.
+  v1::GetObjectsResponse read_objects(const v1::GetObjectsRequest& request) const;
+
+  // These list one page of the entries in (after_sequence, last_sequence]: the chunks with their
+  // summaries, and all objects without.
+  v1::ListChunksResponse list_chunks(const std::string& run_id, uint64_t after_sequence,
+                                     uint64_t last_sequence) const;
+  v1::ListEntriesResponse list_objects(const std::string& run_id, uint64_t after_sequence,
+                                       uint64_t last_sequence) const;
+
+  // Verifies a few megabytes from `cursor` on. Returns the next cursor, or "" at the end.
+  std::string scrub_objects(const std::string& cursor) const;
+
+  // Releases the space of a deleted run.
+  void compact_run(const std::string& run_id) const;
+
+  DiskUsage get_usage() const { return {disk_->get_used_bytes(), disk_->get_available_bytes()}; }
+
+ private:
+  struct Transaction;
+
+  std::optional<std::string> read_chunk(const std::string& run_id, const ObjectId& id) const;
+  void salvage_objects(Disk& damaged);
+  WriteStatus add_object(const StoreWrite& write, Transaction& transaction);
+  void delete_run(const std::string& run_id, Transaction& transaction);
+  uint64_t& get_reference_count(const ObjectId& id, Transaction& transaction) const;
+  v1::StoredRunState& update_run(const std::string& run_id, Transaction& transaction);
+  void write_transaction(Transaction& transaction);
+
+  std::shared_ptr<Disk> disk_;
+  RunStates runs_;
+  uint64_t last_sequence_ = 0;
+};
+
+}  // namespace heddle

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "rpc/transport.h"
+#include "storage/ledger/local_replica.h"
+
+namespace heddle {
+
+// Copies from one peer, in rounds, the objects and deletions that the local replica lacks. A round
+// starts once the peer has adopted the replica's incarnation, and includes everything that the peer
+// had committed by then. The first round is recovery, and the later ones are background repair.
+class PeerMerger {
+ public:
+  // The mergers of one replica share `transfers`, so that they do not fetch an object twice.
+  PeerMerger(EventLoop& loop, Transport& transport, const StorageNodeOptions& options,
+             LocalReplica& replica, OperationQueue& transfers, size_t peer_index);
+
+  bool has_finished_round() const { return has_finished_round_; }
+  bool has_merged() const { return has_merged_; }
+  // Whether the peer was caught up at the start of a successful round.
+  bool has_merged_caught_up_peer() const { return has_merged_caught_up_peer_; }
+
+ private:
+  void start_round();
+  void handle_epoch(const v1::ExchangeEpochResponse& response);
+  void merge_next_run();
+  void handle_page(const v1::ListEntriesResponse& page);
+  void merge_page(const v1::ListEntriesResponse& page);
+  void copy_missing_objects(const Callback<>& on_done);
+  void store_writes(std::vector<StoreWrite> writes, const Callback<>& on_done);
+  void finish_round(const Result<>& result);
+
+  Transport& transport_;
+  const StorageNodeOptions& options_;
+  LocalReplica& replica_;
+  OperationQueue& transfers_;
+  const size_t peer_index_;
+  const std::string& peer_name_;
+  bool has_finished_round_ = false;
+  bool has_merged_ = false;
+  bool has_merged_caught_up_peer_ = false;
+  bool is_failing_ = false;
+
+  // Progress, in the sequence numbers of the peer's current incarnation.
+  Epoch peer_epoch_;
+  uint64_t merged_sequence_ = 0;
+  std::map<std::string, uint64_t> run_cursors_;
+
+  // The current round.
+  uint64_t round_sequence_ = 0;
+  bool is_peer_caught_up_ = false;
+  std::deque<v1::StoredRunState> remaining_runs_;
+  std::deque<v1::LedgerEntry> missing_entries_;
+
+  TaskScope scope_;
+};
+
+}  // namespace heddle

@@ -1,0 +1,120 @@
+#include <bit>
+
+#include "storage/ledger/replica_set.h"
+#include "storage/ledger/storage_methods.h"
+
+namespace heddle {
+namespace {
+
+// A node that is this far behind gets no more writes until it answers. Repair supplies the rest.
+constexpr uint64_t kMaxUnansweredWriteBytes = uint64_t{32} << 20;
+constexpr uint64_t kRequestOverheadBytes = 8192;
+
+class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
+ public:
+  QuorumWrite(ReplicaSet& replicas, QuorumRequest request, Callback<> on_done)
+      : replicas_(replicas),
+        request_(std::move(request)),
+        on_done_(std::move(on_done)),
+        start_time_ms_(replicas.get_time_ms()),
+        deadline_ms_(start_time_ms_ + replicas.timeout_ms),
+        epochs_(replicas.get_node_count()),
+        errors_(replicas.get_node_count()) {}
+
+  void send_round() {
+    is_retry_scheduled_ = false;
+    if (!on_done_) return;
+    if (has_timed_out()) return finish_write(replicas_.make_quorum_error("write to", errors_));
+    // If a majority has acknowledged, then in different epochs, and all must acknowledge again.
+    const bool repeats_all = is_majority(acknowledged_nodes_);
+    const NodeMask skipped_nodes = pending_nodes_ | (repeats_all ? 0 : acknowledged_nodes_);
+    for (size_t node = 0; node < epochs_.size(); ++node) {
+      if ((skipped_nodes >> node & 1) == 0) send_message(node, request_.message);
+    }
+  }
+
+ private:
+  bool is_majority(NodeMask nodes) const {
+    return std::cmp_greater_equal(std::popcount(nodes), get_majority_count(epochs_.size()));
+  }
+
+  bool has_timed_out() const {
+    const int64_t now_ms = replicas_.get_time_ms();
+    return now_ms >= deadline_ms_ ||
+           (now_ms - start_time_ms_ >= request_.error_timeout_ms && is_majority(failed_nodes_));
+  }
+
+  void send_message(size_t node, const std::string& message) {
+    if (replicas_.unanswered_write_bytes[node] >= kMaxUnansweredWriteBytes) {
+      errors_[node] = "too many unanswered writes";
+      return schedule_retry();
+    }
+    const uint64_t byte_count = message.size() + kRequestOverheadBytes;
+    replicas_.unanswered_write_bytes[node] += byte_count;
+    pending_nodes_ |= 1U << node;
+    if (errors_[node].empty()) errors_[node] = "no response";
+    replicas_.transport.send_request(
+        replicas_.node_names[node], request_.path, message,
+        std::max<int64_t>(deadline_ms_ - replicas_.get_time_ms(), replicas_.timeout_ms / 10),
+        replicas_.scope.bind_callback(
+            [self = shared_from_this(), node, byte_count](Result<std::string> bytes) {
+              self->replicas_.unanswered_write_bytes[node] -= byte_count;
+              self->pending_nodes_ &= ~(1U << node);
+              if (!bytes.is_ok()) return self->handle_response(node, bytes.get_error());
+              self->handle_response(node, parse_message<v1::PutObjectResponse>(bytes.get_value()));
+            }));
+  }
+
+  void handle_response(size_t node, Result<v1::PutObjectResponse> result) {
+    if (!result.is_ok()) {
+      errors_[node] = result.get_error().what();
+      failed_nodes_ |= 1U << node;
+      return is_permanent_error(result.get_error()) ? finish_write(result.get_error())
+                                                    : schedule_retry();
+    }
+    failed_nodes_ &= ~(1U << node);
+    const v1::PutObjectResponse& response = result.get_value();
+    if (response.needs_content()) return send_message(node, request_.message_with_content);
+    errors_[node].clear();
+    epochs_[node].assign(response.epoch().begin(), response.epoch().end());
+    acknowledged_nodes_ |= 1U << node;
+    if (contains_quorum(epochs_, acknowledged_nodes_)) return finish_write(std::monostate());
+    if (is_majority(acknowledged_nodes_)) {
+      errors_[node] = "acknowledged in another epoch";
+      schedule_retry();
+    }
+  }
+
+  void schedule_retry() {
+    if (!on_done_ || std::exchange(is_retry_scheduled_, true)) return;
+    const int64_t remaining_ms = std::max<int64_t>(deadline_ms_ - replicas_.get_time_ms(), 0);
+    replicas_.scope.post_task(
+        std::min(replicas_.choose_retry_delay_ms(retry_count_++), remaining_ms),
+        [self = shared_from_this()] { self->send_round(); });
+  }
+
+  void finish_write(Result<> result) {
+    if (on_done_) std::exchange(on_done_, nullptr)(std::move(result));
+  }
+
+  ReplicaSet& replicas_;
+  const QuorumRequest request_;
+  Callback<> on_done_;  // Null once the write has finished.
+  const int64_t start_time_ms_;
+  const int64_t deadline_ms_;
+  std::vector<Epoch> epochs_;
+  std::vector<std::string> errors_;
+  NodeMask pending_nodes_ = 0;
+  NodeMask acknowledged_nodes_ = 0;
+  NodeMask failed_nodes_ = 0;
+  uint32_t retry_count_ = 0;
+  bool is_retry_scheduled_ = false;
+};
+
+}  // namespace
+
+void write_to_quorum(ReplicaSet& replicas, QuorumRequest request, Callback<> on_done) {
+  std::make_shared<QuorumWrite>(replicas, std::move(request), std::move(on_done))->send_round();
+}
+
+}  // namespace heddle

@@ -1,0 +1,63 @@
+// The state that the operations of one LedgerClient share, and those operations.
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "base/task_scope.h"
+#include "storage/ledger/epoch.h"
+#include "storage/ledger/object.h"
+
+namespace heddle {
+
+class ReplicaSet {
+ public:
+  ReplicaSet(EventLoop& loop, Transport& transport, LedgerClientOptions options);
+
+  size_t get_node_count() const { return node_names.size(); }
+  int64_t get_time_ms() const { return scope.get_loop().get_monotonic_time_ms(); }
+
+  // Exponential backoff with jitter, so that 1,000 clients do not retry together.
+  int64_t choose_retry_delay_ms(uint32_t retry_count) const;
+
+  // `node_errors` has the last error of each node, or "".
+  Error make_quorum_error(std::string_view action,
+                          const std::vector<std::string>& node_errors) const;
+
+  Transport& transport;
+  const std::vector<std::string> node_names;
+  const int64_t timeout_ms;
+  std::vector<uint64_t> unanswered_write_bytes;  // By node.
+  size_t preferred_node_index;                   // The node that answered the last read first.
+  std::optional<int64_t> peak_read_time_ms;      // A decaying maximum over the recent reads.
+  OperationQueue block_uploads;
+  OperationQueue block_downloads;
+  TaskScope scope;
+};
+
+// Whether no other node and no later attempt would answer differently.
+bool is_permanent_error(const Error& error);
+
+struct QuorumRequest {
+  const char* path = nullptr;
+  std::string message;
+  std::string message_with_content;  // For the nodes that respond with needs_content.
+  // From this age on, the write fails once a majority's latest attempts have failed.
+  int64_t error_timeout_ms = INT64_MAX;
+};
+
+// Sends `request` to all nodes, and succeeds once a majority has acknowledged it in one epoch.
+void write_to_quorum(ReplicaSet& replicas, QuorumRequest request, Callback<> on_done);
+
+struct FetchedObject {
+  ObjectKind kind = ObjectKind::kChunk;
+  std::string content;
+};
+
+// Reads and verifies the chunks of `run_id`, or artifact objects if it is empty, from any nodes
+// that have them. Fails with kNotFound if a caught-up majority lacks one.
+void fetch_objects(ReplicaSet& replicas, const std::string& run_id, std::vector<ObjectId> ids,
+                   Callback<std::vector<FetchedObject>> on_objects);
+
+}  // namespace heddle

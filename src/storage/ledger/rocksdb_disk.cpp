@@ -1,0 +1,246 @@
+#include <fmt/core.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+
+#include <array>
+#include <atomic>
+#include <cstdio>
+#include <filesystem>
+#include <mutex>
+#include <shared_mutex>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "storage/ledger/disk.h"
+
+namespace heddle {
+namespace {
+
+// Replaces RocksDB's log file, whose writer aborts the process after an I/O error in Debian's
+// build.
+class ForwardingLogger final : public rocksdb::Logger {
+ public:
+  using rocksdb::Logger::Logv;
+
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level < rocksdb::WARN_LEVEL || level == rocksdb::HEADER_LEVEL) return;
+    std::array<char, 1024> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    log_warning("RocksDB message", {{"text", text.data()}});
+  }
+};
+
+rocksdb::Options make_database_options() {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.max_background_jobs = 4;
+  options.max_bytes_for_level_base = size_t{128} << 20;
+  options.target_file_size_base = size_t{32} << 20;
+  options.compression = rocksdb::kLZ4Compression;
+  options.write_buffer_size = size_t{32} << 20;
+  options.max_write_buffer_number = 4;
+  // These shorten opening, which `heddle run` waits for.
+  options.max_file_opening_threads = 1;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.info_log = std::make_shared<ForwardingLogger>();
+  options.allow_fallocate = false;
+  options.max_open_files = 256;
+  rocksdb::BlockBasedTableOptions table_options;
+  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  return options;
+}
+
+// Whether a read failed with EIO. RocksDB keeps the system call and errno only as text.
+bool is_read_error(const rocksdb::Status& status) {
+  const std::string text = status.ToString();
+  const auto contains = [&](std::string_view part) { return text.find(part) != std::string::npos; };
+  return contains(std::generic_category().message(EIO)) &&
+         (contains("While pread") || contains("While reading"));
+}
+
+class RocksDbDisk final : public Disk {
+ public:
+  explicit RocksDbDisk(std::filesystem::path path, bool is_only_copy = false)
+      : path_(std::move(path)), is_only_copy_(is_only_copy) {}
+
+  void open_store() override {
+    const std::unique_lock lock(mutex_);
+    database_.reset();
+    is_read_error_damage_ = has_read_error_.exchange(false);
+    try {
+      open_database();
+    } catch (const Error& error) {
+      if (!is_only_copy_ || error.get_code() != ErrorCode::kCorruptData) throw;
+      // Opening for reading tolerates a damaged write-ahead log, and no other damage.
+      if (!open_read_only_database()) throw;
+      replace_database();
+    }
+  }
+
+  void reset_store() override {
+    const std::unique_lock lock(mutex_);
+    replace_database();
+  }
+
+  // The last salvaged store stays available for inspection.
+  void salvage_damaged_stores(const std::function<void(Disk&)>& salvage) override {
+    for (size_t index = count_damaged_stores(); index-- > 0;) {
+      const std::string damaged_path = get_damaged_path(index);
+      if (RocksDbDisk damaged(damaged_path); damaged.open_damaged_database()) salvage(damaged);
+      const std::string salvaged_path = path_.string() + ".salvaged";
+      std::filesystem::remove_all(salvaged_path);
+      std::filesystem::rename(damaged_path, salvaged_path);
+    }
+  }
+
+  std::optional<std::string> read_value(const std::string& key) override {
+    const auto lock = begin_access();
+    std::string value;
+    const rocksdb::Status status = database_->Get({}, key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    check_status(status, "read");
+    return value;
+  }
+
+  void scan_range(const std::string& begin_key, const std::string& end_key,
+                  const ScanVisitor& visit) override {
+    const auto lock = begin_access();
+    const rocksdb::Slice upper_bound(end_key);
+    rocksdb::ReadOptions options;
+    options.iterate_upper_bound = &upper_bound;
+    options.fill_cache = false;
+    // An iterator of RocksDB 7.8 that applies range deletions drops an error in the first block of
+    // a file, and omits the rest of that level with an OK status.
+    options.ignore_range_deletions = true;
+    const std::unique_ptr<rocksdb::Iterator> entry(database_->NewIterator(options));
+    entry->Seek(begin_key);
+    while (entry->Valid() && visit(entry->key().ToStringView(), entry->value().ToStringView())) {
+      entry->Next();
+    }
+    check_status(entry->status(), "scan");
+  }
+
+  void write_batch(const std::vector<DiskMutation>& mutations) override {
+    rocksdb::WriteBatch batch;
+    for (const auto& [kind, key, value] : mutations) {
+      check_status(kind == DiskMutation::Kind::kPut      ? batch.Put(key, value)
+                   : kind == DiskMutation::Kind::kDelete ? batch.Delete(key)
+                                                         : batch.DeleteRange(key, value),
+                   "write");
+    }
+    const auto lock = begin_access();
+    check_status(database_->Write({}, &batch), "write");
+  }
+
+  void sync_writes() override {
+    const auto lock = begin_access();
+    check_status(database_->SyncWAL(), "sync");
+  }
+
+  void compact_range(const std::string& begin_key, const std::string& end_key) override {
+    const auto lock = begin_access();
+    const rocksdb::Slice begin(begin_key);
+    const rocksdb::Slice end(end_key);
+    rocksdb::CompactRangeOptions options;
+    options.exclusive_manual_compaction = false;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+    check_status(database_->CompactRange(options, &begin, &end), "compact");
+  }
+
+  uint64_t get_used_bytes() override {
+    std::vector<rocksdb::Env::FileAttributes> files;
+    check_status(rocksdb::Env::Default()->GetChildrenFileAttributes(path_, &files), "measure");
+    uint64_t byte_count = 0;
+    for (const auto& file : files) byte_count += file.size_bytes;
+    return byte_count;
+  }
+
+  uint64_t get_available_bytes() override {
+    const std::filesystem::space_info space = std::filesystem::space(path_);
+    const uint64_t reserve_bytes = std::min<uint64_t>(uint64_t{256} << 20, space.capacity / 8);
+    return space.available - std::min<uint64_t>(space.available, reserve_bytes);
+  }
+
+ private:
+  std::string get_damaged_path(size_t index) const {
+    return fmt::format("{}.damaged.{}", path_.string(), index);
+  }
+
+  size_t count_damaged_stores() const {
+    size_t count = 0;
+    while (std::filesystem::exists(get_damaged_path(count))) ++count;
+    return count;
+  }
+
+  // Rebuilds the database's metadata from its readable files. Returns whether it then opens.
+  bool open_damaged_database() {
+    is_read_error_damage_ = true;
+    if (rocksdb::RepairDB(path_, make_database_options()).ok()) {
+      database_ = open_read_only_database();
+    }
+    return database_ != nullptr;
+  }
+
+  // Returns null on failure.
+  std::unique_ptr<rocksdb::DB> open_read_only_database() const {
+    rocksdb::DB* database = nullptr;
+    rocksdb::DB::OpenForReadOnly(make_database_options(), path_, &database).PermitUncheckedError();
+    return std::unique_ptr<rocksdb::DB>(database);
+  }
+
+  void replace_database() {
+    database_.reset();
+    has_read_error_ = is_read_error_damage_ = false;
+    if (std::filesystem::exists(path_)) {
+      std::filesystem::rename(path_, get_damaged_path(count_damaged_stores()));
+    }
+    open_database();
+  }
+
+  void open_database() {
+    std::filesystem::create_directories(path_);
+    rocksdb::DB* database = nullptr;
+    rocksdb::Options options = make_database_options();
+    if (is_only_copy_) {
+      options.wal_recovery_mode = rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
+    }
+    check_status(rocksdb::DB::Open(options, path_, &database), "open");
+    database_.reset(database);
+  }
+
+  std::shared_lock<std::shared_mutex> begin_access() {
+    std::shared_lock lock(mutex_);
+    if (!database_) {
+      throw Error(ErrorCode::kUnavailable, fmt::format("store {} is not open", path_.string()));
+    }
+    return lock;
+  }
+
+  void check_status(const rocksdb::Status& status, const char* action) {
+    if (status.ok()) return;
+    if (is_read_error(status)) has_read_error_ = true;
+    const bool is_damaged = status.IsCorruption() || status.IsPathNotFound() ||
+                            (is_read_error_damage_ && is_read_error(status));
+    throw Error(is_damaged ? ErrorCode::kCorruptData : ErrorCode::kUnavailable,
+                fmt::format("cannot {} store {}: {}", action, path_.string(), status.ToString()));
+  }
+
+  const std::filesystem::path path_;
+  const bool is_only_copy_;
+  std::shared_mutex mutex_;  // Held exclusively while database_ is replaced.
+  std::unique_ptr<rocksdb::DB> database_;
+  std::atomic<bool> has_read_error_ = false;  // Since the store was last opened.
+  bool is_read_error_damage_ = false;         // A read error preceded that opening.
+};
+
+}  // namespace
+
+std::shared_ptr<Disk> make_rocksdb_disk(const std::string& directory, bool is_only_copy) {
+  return std::make_shared<RocksDbDisk>(directory + "/store", is_only_copy);
+}
+
+}  // namespace heddle

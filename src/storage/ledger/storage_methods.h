@@ -1,0 +1,41 @@
+#pragma once
+
+#include "proto/storage.pb.h"
+#include "rpc/transport.h"
+#include "storage/ledger/storage_status.h"
+
+namespace heddle::storage_methods {
+
+inline constexpr uint32_t kReaderRoles = kClientRole | kCoordinatorRole;
+
+using PutMethod = Method<v1::PutObjectRequest, v1::PutObjectResponse>;
+using GetMethod = Method<v1::GetObjectsRequest, v1::GetObjectsResponse>;
+template <typename Response>
+using ListMethod = Method<v1::ListEntriesRequest, Response>;
+
+// Readers put chunks too, when they write one back to a majority.
+inline constexpr PutMethod kPutChunk{"/heddle.v1.Storage/PutChunk", kReaderRoles | kWorkerRole};
+inline constexpr PutMethod kPutBlock{"/heddle.v1.Storage/PutBlock", kReaderRoles};
+inline constexpr GetMethod kGetChunks{"/heddle.v1.Storage/GetChunks", kReaderRoles | kStorageRole};
+inline constexpr GetMethod kGetBlocks{"/heddle.v1.Storage/GetBlocks",
+                                      kReaderRoles | kStorageRole | kWorkerRole};
+// Lists chunks with their summaries.
+inline constexpr ListMethod<v1::ListChunksResponse> kListChunks{"/heddle.v1.Storage/ListChunks",
+                                                                kReaderRoles};
+// Lists all objects without summaries, during recovery too.
+inline constexpr ListMethod<v1::ListEntriesResponse> kListObjects{"/heddle.v1.Storage/ListObjects",
+                                                                  kStorageRole};
+inline constexpr Method<v1::ExchangeEpochRequest, v1::ExchangeEpochResponse> kExchangeEpoch{
+    "/heddle.v1.Storage/ExchangeEpoch", kStorageRole};
+inline constexpr Method<v1::DeleteStoredRunRequest, v1::PutObjectResponse> kDeleteRun{
+    "/heddle.v1.Storage/DeleteRun", kReaderRoles};
+inline constexpr Method<v1::StorageStatusRequest, v1::StorageStatusResponse> kGetStatus{
+    "/heddle.v1.Storage/GetStatus", kReaderRoles};
+
+// The most IDs in one GetObjectsRequest.
+inline constexpr int kMaxRequestedObjectCount = 256;
+
+StorageStatus convert_status(const std::string& node_name,
+                             const v1::StorageStatusResponse& response);
+
+}  // namespace heddle::storage_methods

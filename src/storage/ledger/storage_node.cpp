@@ -1,0 +1,300 @@
+#include "storage/ledger/storage_node.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <list>
+
+#include "base/log.h"
+#include "storage/ledger/peer_merger.h"
+#include "storage/ledger/storage_methods.h"
+
+namespace heddle {
+namespace {
+
+constexpr int64_t kReopenDelayMs = 1'000;
+constexpr size_t kMaxDeferredRequests = 256;
+
+Error make_deleted_run_error(const std::string& run_id) {
+  return {ErrorCode::kNotFound, fmt::format("run {} has been deleted", run_id)};
+}
+
+}  // namespace
+
+class StorageNode::Service {
+ public:
+  Service(EventLoop& loop, Transport& transport, std::shared_ptr<Disk> disk,
+          StorageNodeOptions options)
+      : transport_(transport),
+        options_(std::move(options)),
+        names_(options_.storage_node_names),
+        node_index_(std::ranges::find(names_, options_.node_name) - names_.begin()),
+        store_(std::make_shared<ObjectStore>(std::move(disk))),
+        scope_(loop) {
+    check_storage_node_count(names_.size());
+    if (node_index_ == names_.size()) {
+      throw Error(ErrorCode::kInvalidInput, options_.node_name + " is not a storage node");
+    }
+    register_method(storage_methods::kPutChunk, &Service::put_object<true>);
+    register_method(storage_methods::kPutBlock, &Service::put_object<false>);
+    register_method(storage_methods::kGetChunks, &Service::get_objects<true>);
+    register_method(storage_methods::kGetBlocks, &Service::get_objects<false>);
+    register_method(storage_methods::kListChunks,
+                    &Service::list_entries<&ObjectStore::list_chunks, v1::ListChunksResponse>);
+    register_method(storage_methods::kListObjects,
+                    &Service::list_entries<&ObjectStore::list_objects, v1::ListEntriesResponse>);
+    register_method(storage_methods::kExchangeEpoch, &Service::exchange_epoch);
+    register_method(storage_methods::kDeleteRun, &Service::delete_run);
+    register_method(storage_methods::kGetStatus, &Service::report_status);
+    open_store(/*is_damaged=*/false);
+  }
+
+  StorageStatus get_status() const {
+    return storage_methods::convert_status(options_.node_name, make_status_response());
+  }
+
+ private:
+  // Everything that is discarded when the store is reopened.
+  struct Incarnation {
+    LocalReplica replica;
+    OperationQueue transfers;
+    std::list<PeerMerger> mergers;
+  };
+
+  // Requests that arrive before the first attempt to open the store has ended wait for it.
+  template <typename Request, typename Response>
+  void register_method(const Method<Request, Response>& method,
+                       void (Service::*handler)(Request&, const Callback<Response>&)) {
+    const auto dispatch = [this, handler](Request& request, const Callback<Response>& respond) {
+      try {
+        (this->*handler)(request, respond);
+      } catch (const Error& error) {
+        respond(error);
+      }
+    };
+    serve_method(
+        transport_, method,
+        scope_.bind_callback([this, dispatch](Request request, Callback<Response> respond) {
+          if (!is_starting_ || deferred_requests_.size() == kMaxDeferredRequests) {
+            return dispatch(request, respond);
+          }
+          deferred_requests_.emplace_back([=]() mutable { dispatch(request, respond); });
+        }));
+  }
+
+  void open_store(bool is_damaged) {
+    scope_.run_blocking_task<RunStates>(
+        [store = store_, is_damaged] { return store->open_store(is_damaged); },
+        [this](Result<RunStates> runs) {
+          runs.is_ok() ? start_incarnation(std::move(runs.get_value()))
+                       : handle_disk_failure(runs.get_error());
+          is_starting_ = false;
+          for (const EventLoop::Task& dispatch : std::exchange(deferred_requests_, {})) dispatch();
+        });
+  }
+
+  void start_incarnation(RunStates runs) {
+    EventLoop& loop = scope_.get_loop();
+    log_info("store opened", {{"run_count", runs.size()}});
+    disk_error_.clear();
+    incarnation_.reset(
+        new Incarnation{LocalReplica(loop, options_, node_index_, store_, std::move(runs),
+                                     [this](const Error& error) { handle_disk_failure(error); }),
+                        OperationQueue(loop, 1)});
+    for (size_t peer_index = 0; peer_index < names_.size(); ++peer_index) {
+      if (peer_index == node_index_) continue;
+      incarnation_->mergers.emplace_back(loop, transport_, options_, incarnation_->replica,
+                                         incarnation_->transfers, peer_index);
+    }
+  }
+
+  // A damaged store is replaced and recovered from the peers, unless it is the only copy.
+  void handle_disk_failure(const Error& error) {
+    const bool is_damaged = error.get_code() == ErrorCode::kCorruptData && names_.size() > 1;
+    if (disk_error_ != error.what()) {
+      log_error(is_damaged ? "store is damaged; recovering from peers" : "disk failure",
+                {{"error", error.what()}});
+    }
+    disk_error_ = error.what();
+    incarnation_.reset();
+    scope_.post_task(kReopenDelayMs, [this, is_damaged] { open_store(is_damaged); });
+  }
+
+  size_t count_merged_peers() const {
+    return std::ranges::count_if(incarnation_->mergers, &PeerMerger::has_merged);
+  }
+
+  // The node has merged from every peer that is up, and forms a majority with those.
+  bool is_serving() const {
+    return incarnation_ &&
+           std::ranges::all_of(incarnation_->mergers, &PeerMerger::has_finished_round) &&
+           count_merged_peers() + 1 >= get_majority_count(names_.size());
+  }
+
+  // The merged peers intersect every majority that this node was part of. A peer that is not caught
+  // up may have lost its disk too, so it counts only together with all others.
+  bool is_caught_up() const {
+    if (!is_serving()) return false;
+    const size_t caught_up_count =
+        std::ranges::count_if(incarnation_->mergers, &PeerMerger::has_merged_caught_up_peer);
+    return caught_up_count >= get_majority_count(names_.size()) ||
+           count_merged_peers() == names_.size() - 1;
+  }
+
+  LocalReplica& get_open_replica() {
+    if (incarnation_) return incarnation_->replica;
+    throw Error(ErrorCode::kUnavailable, is_starting_ ? "the store is being opened" : disk_error_);
+  }
+
+  LocalReplica& get_serving_replica() {
+    LocalReplica& replica = get_open_replica();
+    if (!is_serving()) throw Error(ErrorCode::kUnavailable, "recovering from its peers");
+    return replica;
+  }
+
+  void set_epoch(auto& response) const {
+    const Epoch& epoch = incarnation_->replica.get_epoch();
+    response.mutable_epoch()->Assign(epoch.begin(), epoch.end());
+  }
+
+  void commit_write(StoreWrite write, const Callback<v1::PutObjectResponse>& respond) {
+    const auto on_status = [this, respond, run_id = write.run_id](Result<WriteStatus> status) {
+      if (!status.is_ok()) return respond(status.get_error());
+      if (status.get_value() == WriteStatus::kRunDeleted) {
+        return respond(make_deleted_run_error(run_id));
+      }
+      if (status.get_value() == WriteStatus::kDiskFull) {
+        return respond(
+            Error(ErrorCode::kUnavailable, "the disk is full; delete runs or add space"));
+      }
+      v1::PutObjectResponse response;
+      response.set_needs_content(status.get_value() == WriteStatus::kNeedsContent);
+      set_epoch(response);
+      respond(std::move(response));
+    };
+    // A full disk can stall recovery, so a recovering node takes deletions.
+    LocalReplica& replica = write.object ? get_serving_replica() : get_open_replica();
+    std::vector<StoreWrite> writes;
+    writes.push_back(std::move(write));
+    replica.write_objects(std::move(writes), on_status);
+  }
+
+  template <bool kIsChunk>
+  void put_object(v1::PutObjectRequest& request, const Callback<v1::PutObjectResponse>& respond) {
+    if (kIsChunk != (static_cast<ObjectKind>(request.object().kind()) == ObjectKind::kChunk)) {
+      throw Error(ErrorCode::kInvalidInput, "the object's kind does not match the method");
+    }
+    commit_write({request.run_id(), std::move(*request.mutable_object())}, respond);
+  }
+
+  void delete_run(v1::DeleteStoredRunRequest& request,
+                  const Callback<v1::PutObjectResponse>& respond) {
+    commit_write({.run_id = request.run_id()}, respond);
+  }
+
+  // A recovering node answers too, since an object is verified by its ID.
+  template <bool kIsChunk>
+  void get_objects(v1::GetObjectsRequest& request,
+                   const Callback<v1::GetObjectsResponse>& respond) {
+    if (kIsChunk == request.run_id().empty() ||
+        request.ids_size() > storage_methods::kMaxRequestedObjectCount) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "run_id does not match the method, or the request has too many IDs");
+    }
+    get_open_replica().read_store<v1::GetObjectsResponse>(
+        [request = std::move(request), is_caught_up = is_caught_up()](const ObjectStore& store) {
+          v1::GetObjectsResponse response = store.read_objects(request);
+          response.set_is_caught_up(is_caught_up);
+          return response;
+        },
+        respond);
+  }
+
+  template <auto kListPage, typename Response>
+  void list_entries(v1::ListEntriesRequest& request, const Callback<Response>& respond) {
+    constexpr bool kListsSummaries = std::is_same_v<Response, v1::ListChunksResponse>;
+    LocalReplica& replica = kListsSummaries ? get_serving_replica() : get_open_replica();
+    const v1::StoredRunState& run = replica.get_run(request.run_id());
+    if (run.is_deleted()) throw make_deleted_run_error(request.run_id());
+    if (request.incarnation() != replica.get_incarnation()) request.set_after_sequence(0);
+    replica.read_store<Response>(
+        [request, last_sequence = run.last_sequence()](const ObjectStore& store) {
+          return (store.*kListPage)(request.run_id(), request.after_sequence(), last_sequence);
+        },
+        [this, respond, is_caught_up = is_caught_up()](Result<Response> response) {
+          if (response.is_ok()) {
+            response.get_value().set_is_caught_up(is_caught_up);
+            set_epoch(response.get_value());
+          }
+          respond(std::move(response));
+        });
+  }
+
+  void exchange_epoch(v1::ExchangeEpochRequest& request,
+                      const Callback<v1::ExchangeEpochResponse>& respond) {
+    const size_t peer_index = request.node_index();
+    if (!std::ranges::equal(request.storage_node_names(), names_) || peer_index >= names_.size() ||
+        peer_index == node_index_) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the lists of storage nodes differ; use the same cluster file on all nodes");
+    }
+    LocalReplica& replica = get_open_replica();
+    if (request.expected_peer_incarnation() == replica.get_incarnation() &&
+        request.expected_own_incarnation() == replica.get_epoch()[peer_index]) {
+      replica.adopt_incarnation(peer_index, request.incarnation());
+    }
+    v1::ExchangeEpochResponse response;
+    response.set_is_caught_up(is_caught_up());
+    set_epoch(response);
+    for (const auto& [run_id, run] : replica.get_runs()) {
+      if (run.last_sequence() > request.merged_sequence()) *response.add_runs() = run;
+    }
+    respond(std::move(response));
+  }
+
+  v1::StorageStatusResponse make_status_response() const {
+    v1::StorageStatusResponse response;
+    response.set_is_serving(is_serving());
+    response.set_is_caught_up(is_caught_up());
+    response.set_error(disk_error_);
+    response.set_used_bytes(usage_.used_bytes);
+    response.set_available_bytes(usage_.available_bytes);
+    if (!incarnation_) return response;
+    for (const auto& [run_id, run] : incarnation_->replica.get_runs()) {
+      if (!run.is_deleted()) *response.add_runs() = run;
+    }
+    return response;
+  }
+
+  void report_status(v1::StorageStatusRequest&,
+                     const Callback<v1::StorageStatusResponse>& respond) {
+    if (!incarnation_) return respond(make_status_response());
+    incarnation_->replica.read_store<DiskUsage>(&ObjectStore::get_usage,
+                                                [this, respond](Result<DiskUsage> usage) {
+                                                  if (usage.is_ok()) usage_ = usage.get_value();
+                                                  respond(make_status_response());
+                                                });
+  }
+
+  Transport& transport_;
+  const StorageNodeOptions options_;
+  const std::vector<std::string>& names_;
+  const size_t node_index_;
+  const std::shared_ptr<ObjectStore> store_;
+  std::unique_ptr<Incarnation> incarnation_;  // Null while the store is not open.
+  bool is_starting_ = true;
+  std::vector<EventLoop::Task> deferred_requests_;
+  std::string disk_error_;
+  DiskUsage usage_;  // As of the last status request.
+  TaskScope scope_;
+};
+
+StorageNode::StorageNode(EventLoop& loop, Transport& transport, std::shared_ptr<Disk> disk,
+                         StorageNodeOptions options)
+    : service_(std::make_unique<Service>(loop, transport, std::move(disk), std::move(options))) {}
+
+StorageNode::~StorageNode() = default;
+
+StorageStatus StorageNode::get_status() const { return service_->get_status(); }
+
+}  // namespace heddle

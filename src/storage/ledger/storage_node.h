@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "rpc/transport.h"
+#include "storage/ledger/disk.h"
+#include "storage/ledger/storage_status.h"
+
+namespace heddle {
+
+struct StorageNodeOptions {
+  std::string node_name;
+  std::vector<std::string> storage_node_names;  // All of them, in the same order on every node.
+  int64_t repair_interval_ms = 2'000;
+  int64_t peer_timeout_ms = 3'000;
+  int64_t scrub_interval_ms = 86'400'000;
+  uint64_t max_queued_bytes = uint64_t{128} << 20;  // Writes beyond this are refused.
+};
+
+// One replica of the ledger. The constructor registers the handlers, then the node opens `disk`
+// and recovers in the background. Destroying it is equivalent to a crash.
+class StorageNode {
+ public:
+  StorageNode(EventLoop& loop, Transport& transport, std::shared_ptr<Disk> disk,
+              StorageNodeOptions options);
+  ~StorageNode();
+
+  StorageStatus get_status() const;
+
+ private:
+  class Service;
+  std::unique_ptr<Service> service_;
+};
+
+}  // namespace heddle

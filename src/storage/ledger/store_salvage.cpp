@@ -1,0 +1,92 @@
+// Copies the intact objects of a damaged store into its replacement. Damage that affects every node
+// at once then loses only the objects that no node can read.
+#include "base/log.h"
+#include "base/task_scope.h"
+#include "storage/ledger/object_store.h"
+#include "storage/ledger/store_keys.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kSalvageBatchBytes = size_t{16} << 20;
+
+// Returns false if `read` encountered damaged data, and throws its other errors.
+bool attempt_read(const std::function<void()>& read) {
+  const Result<> result = capture_result(read);
+  if (result.is_ok()) return true;
+  if (result.get_error().get_code() != ErrorCode::kCorruptData) throw Error(result.get_error());
+  log_warning("salvage skips damaged data", {{"error", result.get_error().what()}});
+  return false;
+}
+
+std::vector<StoreWrite> read_deletions(Disk& damaged) {
+  std::vector<StoreWrite> deletions;
+  attempt_read([&] {
+    damaged.scan_range("r", "s", [&](std::string_view, std::string_view value) {
+      v1::StoredRunState run;
+      if (run.ParseFromString(std::string(value)) && run.is_deleted()) {
+        deletions.push_back({.run_id = run.run_id()});
+      }
+      return true;
+    });
+  });
+  return deletions;
+}
+
+// Reads the chunks and block references from `cursor` on, and advances it; to "" at the end.
+std::map<std::string, std::string> read_object_keys(Disk& damaged, std::string& cursor) {
+  std::map<std::string, std::string> values;
+  std::string last_key;
+  size_t byte_count = 0;
+  const bool is_intact = attempt_read([&] {
+    damaged.scan_range(cursor, "e", [&](std::string_view key, std::string_view value) {
+      last_key = key;
+      const char tag = parse_run_key(key).tag;
+      if (tag == kChunkTag || tag == kReferenceTag) values.emplace(key, value);
+      byte_count += tag == kReferenceTag ? kBlockBytes : value.size();
+      return byte_count < kSalvageBatchBytes;
+    });
+  });
+  if (last_key.empty()) {
+    cursor.clear();
+  } else {
+    cursor = is_intact ? last_key + '\0' : make_run_key(parse_run_key(last_key).run_id, kEndTag);
+  }
+  return values;
+}
+
+std::vector<StoreWrite> read_intact_objects(Disk& damaged, std::string& cursor) {
+  std::vector<StoreWrite> writes;
+  for (auto& entry : read_object_keys(damaged, cursor)) {
+    const RunKey key = parse_run_key(entry.first);
+    const ObjectId id = get_key_object_id(entry.first);
+    std::string& value = entry.second;
+    if (key.tag == kReferenceTag) {
+      value.clear();
+      attempt_read([&] { value = damaged.read_value("b" + id).value_or(""); });
+    }
+    StoreWrite write{key.run_id};
+    const Result<> validation = capture_result([&] {
+      write.object = decode_stored_object(id, value);
+      validate_write(write);
+    });
+    if (validation.is_ok()) writes.push_back(std::move(write));
+  }
+  return writes;
+}
+
+}  // namespace
+
+void ObjectStore::salvage_objects(Disk& damaged) {
+  commit_writes(read_deletions(damaged));
+  for (std::string cursor = "d"; !cursor.empty();) {
+    for (const WriteStatus status : commit_writes(read_intact_objects(damaged, cursor)).statuses) {
+      if (status != WriteStatus::kDiskFull) continue;
+      throw Error(ErrorCode::kUnavailable,
+                  "the disk is too full to copy the damaged store; add space, or remove the "
+                  "directories store.damaged.* if the other storage nodes are caught up");
+    }
+  }
+}
+
+}  // namespace heddle

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "search/schedule/key_range.h"
+#include "storage/ledger/ledger_client.h"
+
+namespace heddle {
+
+// Where the records of a coverage chunk lie in the key space.
+struct ChunkExtent {
+  ObjectId id;
+  uint64_t size_bytes = 0;
+  KeyRange range;
+  std::vector<uint64_t> begin_path;  // As in RangeSummary.
+  std::vector<uint64_t> end_path;
+
+  void visit_fields(auto& visit) { visit(id, size_bytes, range, begin_path, end_path); }
+};
+
+// An append-only list of extents. It is kept encoded, since a run can have millions of chunks.
+class ChunkSet {
+ public:
+  ChunkSet();
+  // Takes the result of get_bytes. Throws kCorruptData.
+  explicit ChunkSet(std::string bytes);
+
+  const std::string& get_bytes() const { return bytes_; }
+
+  // Returns the offset for get_extent.
+  size_t add_extent(const ChunkExtent& extent);
+  ChunkExtent get_extent(size_t offset) const;
+  std::vector<ChunkExtent> get_extents() const;
+
+ private:
+  std::string bytes_;
+};
+
+}  // namespace heddle

@@ -1,0 +1,108 @@
+#include "storage/verifier/chunk_stream.h"
+
+#include "storage/verifier/listing_writer.h"
+#include "storage/verifier/record_merger.h"
+
+namespace heddle {
+namespace {
+
+constexpr uint64_t kBatchBytes = uint64_t{2} << 20;
+
+class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
+ public:
+  ChunkStream(ReplicaSet& replicas, const TaskScope& scope, AuditRequest request,
+              Callback<AuditResult> on_result)
+      : replicas_(replicas),
+        scope_(scope),
+        request_(std::move(request)),
+        on_result_(std::move(on_result)),
+        listing_(request_.listing),
+        auditor_(request_.limits, listing_ ? &*listing_ : nullptr) {}
+
+  void start_stream() {
+    const auto self = shared_from_this();
+    scope_.run_blocking_task<std::monostate>(
+        [self] {
+          self->sources_ = plan_sources(ChunkSet(std::move(self->request_.chunk_set_bytes)));
+          return std::monostate();
+        },
+        [self](const Result<>& result) { self->advance_stream(result); });
+  }
+
+ private:
+  void advance_stream(const Result<>& previous_result) {
+    if (!previous_result.is_ok()) return on_result_(previous_result.get_error());
+    if (fetch_error_) return on_result_(*fetch_error_);
+    const size_t merge_index = fetch_index_ - fetched_chunks_.size();
+    if (merge_index == sources_.size() || (listing_ && listing_->is_closed())) {
+      return finish_stream();
+    }
+    const auto self = shared_from_this();
+    const Callback<> on_part =
+        join_callbacks(2, [self](const Result<>& result) { self->advance_stream(result); });
+    scope_.run_blocking_task<std::monostate>(
+        [self, merge_index, chunks = std::exchange(fetched_chunks_, {})] {
+          for (size_t index = 0; index < chunks.size(); ++index) {
+            self->merger_.add_source(self->sources_[merge_index + index].range,
+                                     chunks[index].content);
+          }
+          return std::monostate();
+        },
+        on_part);
+    fetch_batch(on_part);
+  }
+
+  // A failure is reported only after the concurrent merge, which may still be writing lines.
+  void fetch_batch(const Callback<>& on_done) {
+    std::vector<ObjectId> ids;
+    for (uint64_t byte_count = 0; fetch_index_ < sources_.size() && byte_count < kBatchBytes;
+         ++fetch_index_) {
+      ids.push_back(sources_[fetch_index_].chunk_id);
+      byte_count += sources_[fetch_index_].size_bytes;
+    }
+    fetch_objects(replicas_, request_.run_id, std::move(ids),
+                  scope_.bind_callback([self = shared_from_this(),
+                                        on_done](Result<std::vector<FetchedObject>> chunks) {
+                    if (chunks.is_ok()) {
+                      self->fetched_chunks_ = std::move(chunks.get_value());
+                    } else {
+                      self->fetch_error_ = chunks.get_error();
+                    }
+                    on_done(std::monostate());
+                  }));
+  }
+
+  void finish_stream() {
+    scope_.run_blocking_task<AuditResult>(
+        [self = shared_from_this()] {
+          if (self->listing_ && self->listing_->is_closed()) return AuditResult();
+          self->merger_.finish_merge();
+          AuditResult result = self->auditor_.finish_audit();
+          if (self->listing_) self->listing_->flush_lines();
+          return result;
+        },
+        std::exchange(on_result_, nullptr));
+  }
+
+  ReplicaSet& replicas_;
+  const TaskScope& scope_;
+  AuditRequest request_;
+  Callback<AuditResult> on_result_;
+  std::optional<ListingWriter> listing_;
+  TreeAuditor auditor_;
+  RecordMerger merger_{auditor_};
+  std::vector<RecordSource> sources_;
+  size_t fetch_index_ = 0;
+  std::vector<FetchedObject> fetched_chunks_;  // Of the sources just before fetch_index_.
+  std::optional<Error> fetch_error_;
+};
+
+}  // namespace
+
+void audit_chunk_set(ReplicaSet& replicas, const TaskScope& scope, AuditRequest request,
+                     Callback<AuditResult> on_result) {
+  std::make_shared<ChunkStream>(replicas, scope, std::move(request), std::move(on_result))
+      ->start_stream();
+}
+
+}  // namespace heddle

@@ -1,0 +1,25 @@
+#include "storage/verifier/overlap.h"
+
+namespace heddle {
+
+OverlapResolution resolve_overlap(const Overlap& overlap, std::span<const FetchedObject> chunks) {
+  const std::string& new_chunk = chunks.front().content;
+  OverlapResolution resolution;
+  for (const KeyRange& range : overlap.new_ranges) {
+    resolution.new_summaries.push_back(summarize_range(new_chunk, range));
+  }
+  for (const KeyRange& range : overlap.repeated_ranges) {
+    resolution.repeated_count += summarize_range(new_chunk, range).tally.schedule_count;
+  }
+  for (size_t index = 0; index < overlap.compared_ranges.size(); ++index) {
+    const KeyRange& range = overlap.compared_ranges[index];
+    const RangeSummary expected = summarize_range(chunks[index + 1].content, range);
+    const RangeSummary actual = summarize_range(new_chunk, range);
+    resolution.has_conflict |= actual.primary_digest != expected.primary_digest ||
+                               actual.ancestor_digest != expected.ancestor_digest ||
+                               actual.begin_path != expected.begin_path;
+  }
+  return resolution;
+}
+
+}  // namespace heddle

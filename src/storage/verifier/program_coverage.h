@@ -1,0 +1,84 @@
+// Incremental verification of one program from chunk summaries. The covered keys of each pass are
+// partitioned into pieces, and each piece is counted from the first chunk that covered it.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "storage/verifier/chunk_set.h"
+#include "storage/verifier/count_correction.h"
+#include "storage/verifier/overlap.h"
+#include "storage/verifier/piece_index.h"
+#include "storage/verifier/run_verifier.h"
+
+namespace heddle {
+
+class ProgramCoverage {
+ public:
+  explicit ProgramCoverage(const TreeLimits& limits);
+  ProgramCoverage(const ProgramCoverage&) = delete;
+  ProgramCoverage& operator=(const ProgramCoverage&) = delete;
+
+  // If this returns an overlap, apply_overlap must follow before the next check_passes.
+  std::optional<Overlap> add_chunk(const ObjectId& id, const ChunkSummary& summary);
+  void apply_overlap(const Overlap& overlap, const OverlapResolution& resolution);
+
+  // Compares fully covered passes with each other, and finds the passes that must be empty.
+  void check_passes();
+
+  const TreeLimits& get_limits() const { return limits_; }
+  const ChunkSet& get_chunk_set() const { return chunk_set_; }
+  CountCorrection& get_correction() { return correction_; }
+  const PassCoverage& get_coverage(uint32_t pass) const;
+  bool has_bug() const { return has_bug_; }
+  bool has_divergence() const { return has_divergence_; }
+
+  // Whether a chunk has copies of records that no digest has compared with the others.
+  bool has_uncompared_records() const;
+
+  // The counts that the summaries give, without findings. They are exact if the result is complete
+  // and there are no uncompared records. Requires check_passes.
+  ProgramResult count_schedules() const;
+  Tally merge_tallies() const;
+
+  // Adds the findings of `tally`, the samples and the statistics to `counts`.
+  ProgramResult make_result(ProgramResult counts, Tally tally) const;
+
+ private:
+  struct PassState {
+    PassCoverage coverage;
+    RangeSet repeated;
+    PieceIndex pieces;
+    // The ancestors' hashes at each piece boundary whose other side is not yet covered.
+    std::map<Prefix, std::vector<uint64_t>> open_boundaries;
+    RangeSummary totals;
+
+    bool is_covered() const { return coverage.covered.contains(KeyRange{}); }
+  };
+
+  PassState& get_pass(const ChunkScope& scope);
+  const PassCoverage& get_stored_coverage(uint32_t pass) const;
+  const PassState* find_covered_pass(uint32_t pass) const;
+  // Adds a chunk that overlaps covered keys or has blocked subtrees.
+  Overlap add_partial_chunk(const ObjectId& id, const ChunkSummary& summary, size_t extent_offset);
+  void count_piece(PassState& pass, const KeyRange& range, const RangeSummary& summary);
+  void compare_boundary(PassState& pass, const Prefix& key, const std::vector<uint64_t>& path);
+  void plan_repetition(PassState& pass, const KeyRange& range, Overlap& overlap) const;
+  void add_sample_counts(ProgramResult& result) const;
+
+  TreeLimits limits_;
+  ChunkSet chunk_set_;
+  std::map<uint32_t, PassState> passes_;
+  CountCorrection correction_;
+  std::optional<PassState> samples_;
+  std::string blocked_sample_cause_;  // The latest one.
+  std::vector<DivergedPrefix> diverged_samples_;
+  uint64_t diverged_sample_count_ = 0;
+  uint32_t last_pass_;  // No schedule within the limits has more preemptions.
+  ResultStatistics statistics_;
+  bool has_bug_ = false;
+  bool has_divergence_ = false;
+  bool has_blocked_record_ = false;
+};
+
+}  // namespace heddle

@@ -1,0 +1,97 @@
+// What the verifier has established about one program of a run.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "search/chunk/bug_group.h"
+#include "search/schedule/record.h"
+
+namespace heddle {
+
+struct DivergedPrefix {
+  Prefix prefix;
+  Divergence divergence;
+
+  bool operator==(const DivergedPrefix&) const = default;
+  void visit_fields(auto& visit) { visit(prefix, divergence); }
+};
+
+// The unexplored prefixes that are blocked for one cause.
+struct BlockedGroup {
+  std::string cause;
+  uint64_t prefix_count = 0;
+  Prefix first_prefix;
+
+  bool operator==(const BlockedGroup&) const = default;
+  void visit_fields(auto& visit) { visit(cause, prefix_count, first_prefix); }
+};
+
+struct SuppressionCount {
+  std::string rule;
+  uint64_t schedule_count = 0;
+
+  bool operator==(const SuppressionCount&) const = default;
+  void visit_fields(auto& visit) { visit(rule, schedule_count); }
+};
+
+// The figures that may differ between two complete runs.
+struct ResultStatistics {
+  uint64_t repeated_count = 0;  // Schedules stored more than once, ancestor records aside.
+  uint64_t reused_count = 0;
+  uint64_t ancestor_replay_count = 0;
+  uint64_t cpu_time_us = 0;
+  uint64_t busy_time_us = 0;
+  uint64_t chunk_count = 0;
+  uint64_t stored_bytes = 0;  // Of the chunks, per replica.
+
+  bool operator==(const ResultStatistics&) const = default;
+  void visit_fields(auto& visit) {
+    visit(repeated_count, reused_count, ancestor_replay_count, cpu_time_us, busy_time_us,
+          chunk_count, stored_bytes);
+  }
+};
+
+inline constexpr size_t kMaxListedDivergences = 100;
+
+struct ProgramResult {
+  bool is_complete = false;  // Never set for a sampling run.
+  std::optional<uint32_t> completed_bound;
+  uint64_t schedule_count = 0;
+  std::vector<uint64_t> schedule_counts_by_preemptions;  // bound + 1 elements.
+  uint64_t unexplored_prefix_count = 0;                  // Pending, diverged and blocked.
+  uint64_t divergence_count = 0;
+  std::vector<DivergedPrefix> divergences;     // The first kMaxListedDivergences in key order.
+  std::vector<BlockedGroup> blocked_groups;    // Sorted by cause.
+  std::vector<BugGroup> bugs;                  // Sorted by kind and location.
+  std::vector<SuppressionCount> suppressions;  // Sorted by rule.
+  bool fairness_excluded_choice = false;
+  bool has_switch_points = false;  // If not, nothing ran concurrently.
+  uint64_t sample_count = 0;       // PCT schedules. They are not in schedule_count.
+  ResultStatistics statistics;
+
+  bool operator==(const ProgramResult&) const = default;
+  void visit_fields(auto& visit) {
+    visit(is_complete, completed_bound, schedule_count, schedule_counts_by_preemptions,
+          unexplored_prefix_count, divergence_count, divergences, blocked_groups, bugs,
+          suppressions, fairness_excluded_choice, has_switch_points, sample_count, statistics);
+  }
+};
+
+// The results of a run's programs, by program index.
+struct RunResult {
+  std::vector<ProgramResult> programs;
+  // In a sealed result, the artifact that lists each program's chunks; otherwise empty.
+  std::vector<std::string> chunk_set_ids;
+
+  void visit_fields(auto& visit) { visit(programs, chunk_set_ids); }
+};
+
+// The versioned binary form, for messages and artifacts. decode_run_result throws kCorruptData.
+std::string encode_run_result(const RunResult& result);
+RunResult decode_run_result(std::string_view bytes);
+
+}  // namespace heddle

@@ -1,0 +1,252 @@
+#include "storage/verifier/run_verifier.h"
+
+#include <list>
+
+#include "search/schedule/binary_codec.h"
+#include "storage/ledger/chunk_feed.h"
+#include "storage/verifier/chunk_stream.h"
+#include "storage/verifier/result_builder.h"
+
+namespace heddle {
+namespace {
+
+constexpr size_t kMaxConcurrentOverlaps = 16;
+constexpr size_t kMaxConcurrentAudits = 16;
+constexpr size_t kMaxConcurrentChunkSetUploads = 8;
+
+}  // namespace
+
+class RunVerifier::State {
+ public:
+  State(LedgerClient& ledger, std::string run_id, const std::vector<TreeLimits>& limits)
+      : ledger_(ledger),
+        run_id_(std::move(run_id)),
+        programs_(limits.begin(), limits.end()),
+        feed_(ledger, run_id_, [this] { add_new_chunks(); }),
+        calls_(ledger.get_loop(), 1),
+        overlap_queue_(ledger.get_loop(), kMaxConcurrentOverlaps),
+        audit_queue_(ledger.get_loop(), kMaxConcurrentAudits),
+        upload_queue_(ledger.get_loop(), kMaxConcurrentChunkSetUploads),
+        scope_(ledger.get_loop()) {
+    for (ProgramCoverage& program : programs_) {
+      builders_.emplace_back(ledger.get_replicas(), scope_, run_id_, program);
+    }
+  }
+
+  const ProgramCoverage& get_program(uint32_t index) const { return programs_.at(index); }
+
+  template <typename Value>
+  void enqueue_call(std::function<void(State&, Callback<Value>)> call, Callback<Value> on_result) {
+    calls_.add_operation([this, call = std::move(call),
+                          on_result = std::move(on_result)](const EventLoop::Task& release) {
+      call(*this, [=, this](Result<Value> result) {
+        // In a task of its own, `on_result` can destroy the verifier.
+        scope_.post_task(0, [release, on_result, result = std::move(result)]() mutable {
+          release();
+          on_result(std::move(result));
+        });
+      });
+    });
+  }
+
+  void refresh_chunks(const Callback<bool>& on_done) {
+    feed_.refresh_entries([this, on_done](const Result<bool>& listing) {
+      if (const Result<> added = add_new_chunks(); !added.is_ok())
+        return on_done(added.get_error());
+      resolve_overlaps(chain_callback(on_done, [=](std::monostate) { on_done(listing); }));
+    });
+  }
+
+  template <auto kBuildProgramResult>
+  void build_result(const Callback<RunResult>& on_result) {
+    resolve_overlaps(chain_callback(on_result, [this, on_result](std::monostate) {
+      const auto result = std::make_shared<RunResult>();
+      result->programs.resize(programs_.size());
+      const auto build_program = [this, result](size_t index, const Callback<>& on_done) {
+        std::invoke(kBuildProgramResult, builders_[index],
+                    chain_callback<ProgramResult>(on_done, [=](ProgramResult program) {
+                      result->programs[index] = std::move(program);
+                      on_done(std::monostate());
+                    }));
+      };
+      run_operations(
+          audit_queue_, programs_.size(), build_program,
+          chain_callback(on_result, [=](std::monostate) { on_result(std::move(*result)); }));
+    }));
+  }
+
+  // Chunk sets only grow, so their sizes identify them while later calls proceed.
+  struct SealContents {
+    RunResult result;
+    std::vector<size_t> chunk_set_sizes;
+  };
+
+  void build_seal_contents(const Callback<SealContents>& on_contents) {
+    build_result<&ResultBuilder::build_exact_result>(
+        chain_callback<RunResult>(on_contents, [=, this](RunResult result) {
+          SealContents contents{std::move(result)};
+          for (const ProgramCoverage& program : programs_) {
+            contents.chunk_set_sizes.push_back(program.get_chunk_set().get_bytes().size());
+          }
+          on_contents(std::move(contents));
+        }));
+  }
+
+  void store_seal(const Callback<SealedResult>& on_sealed, SealContents seal_contents) {
+    const auto contents = std::make_shared<SealContents>(std::move(seal_contents));
+    contents->result.chunk_set_ids.resize(programs_.size());
+    const auto store_chunk_set = [this, contents](size_t index, const Callback<>& on_done) {
+      store_artifact(
+          programs_[index].get_chunk_set().get_bytes().substr(0, contents->chunk_set_sizes[index]),
+          chain_callback<std::string>(on_done, [=](const std::string& id) {
+            contents->result.chunk_set_ids[index] = id;
+            on_done(std::monostate());
+          }));
+    };
+    const auto store_result = [=, this](std::monostate) {
+      store_artifact(encode_run_result(contents->result),
+                     chain_callback<std::string>(on_sealed, [=](const std::string& id) {
+                       on_sealed(SealedResult{id, std::move(contents->result)});
+                     }));
+    };
+    run_operations(upload_queue_, programs_.size(), store_chunk_set,
+                   chain_callback(on_sealed, store_result));
+  }
+
+  uint64_t get_chunk_count() const { return chunk_count_; }
+
+  void stream_listing(const ListingRequest& request, const Callback<>& on_done) {
+    if (request.program_index >= programs_.size()) {
+      return on_done(Error(ErrorCode::kNotFound, "the run has no program with index " +
+                                                     std::to_string(request.program_index)));
+    }
+    const ProgramCoverage& program = programs_[request.program_index];
+    const auto list_chunk_set = [=, this, &program](Result<std::string> bytes) {
+      if (!bytes.is_ok()) return on_done(bytes.get_error());
+      audit_chunk_set(ledger_.get_replicas(), scope_,
+                      {run_id_, program.get_limits(), std::move(bytes.get_value()), request},
+                      [on_done](const Result<AuditResult>& audit) {
+                        audit.is_ok() ? on_done(std::monostate()) : on_done(audit.get_error());
+                      });
+    };
+    if (request.chunk_set_id.empty()) return list_chunk_set(program.get_chunk_set().get_bytes());
+    ledger_.get_artifact(request.chunk_set_id, scope_.bind_callback(list_chunk_set));
+  }
+
+ private:
+  void store_artifact(std::string bytes, Callback<std::string> on_id) {
+    ledger_.put_artifact(run_id_, std::move(bytes), scope_.bind_callback(std::move(on_id)));
+  }
+
+  // An entry that fails stays in the feed, so the next call fails too.
+  Result<> add_new_chunks() {
+    return capture_result([this] {
+      ChunkSummary summary;  // Reused for the capacity of its vectors.
+      for (std::deque<ChunkEntry>& entries = feed_.get_new_entries(); !entries.empty();
+           entries.pop_front()) {
+        BinaryReader reader(entries.front().summary);
+        reader(summary);
+        require_valid(reader.empty(), "a chunk summary has trailing bytes");
+        add_chunk(ObjectId(entries.front().id), summary);
+      }
+    });
+  }
+
+  void add_chunk(const ObjectId& id, const ChunkSummary& summary) {
+    const uint32_t program_index = summary.header.scope.program_index;
+    if (program_index >= programs_.size()) return;
+    ++chunk_count_;
+    if (auto overlap = programs_[program_index].add_chunk(id, summary)) {
+      overlaps_.push_back(std::move(*overlap));
+    }
+  }
+
+  // An overlap whose chunks cannot be read stays in overlaps_ for the next call.
+  void resolve_overlaps(const Callback<>& on_done) {
+    const auto next = std::make_shared<std::list<Overlap>::iterator>(overlaps_.begin());
+    run_operations(
+        overlap_queue_, overlaps_.size(),
+        [this, next](size_t, const Callback<>& on_read) { read_overlap((*next)++, on_read); },
+        [this, on_done](const Result<>& result) {
+          if (result.is_ok()) std::ranges::for_each(programs_, &ProgramCoverage::check_passes);
+          on_done(result);
+        });
+  }
+
+  void read_overlap(std::list<Overlap>::iterator overlap, const Callback<>& on_done) {
+    const auto apply_resolution = [=, this](Result<OverlapResolution> resolution) {
+      if (!resolution.is_ok()) return on_done(resolution.get_error());
+      programs_[overlap->scope.program_index].apply_overlap(*overlap, resolution.get_value());
+      overlaps_.erase(overlap);
+      on_done(std::monostate());
+    };
+    fetch_objects(ledger_.get_replicas(), run_id_, overlap->chunk_ids,
+                  scope_.bind_callback([=, this](Result<std::vector<FetchedObject>> chunks) {
+                    if (!chunks.is_ok()) return on_done(chunks.get_error());
+                    scope_.run_blocking_task<OverlapResolution>(
+                        [overlap = *overlap, chunks = std::move(chunks.get_value())] {
+                          return resolve_overlap(overlap, chunks);
+                        },
+                        apply_resolution);
+                  }));
+  }
+
+  LedgerClient& ledger_;
+  const std::string run_id_;
+  std::vector<ProgramCoverage> programs_;
+  std::vector<ResultBuilder> builders_;
+  uint64_t chunk_count_ = 0;
+  std::list<Overlap> overlaps_;
+  ChunkFeed feed_;
+  OperationQueue calls_;
+  OperationQueue overlap_queue_;
+  OperationQueue audit_queue_;
+  OperationQueue upload_queue_;
+  TaskScope scope_;
+};
+
+RunVerifier::RunVerifier(LedgerClient& ledger, std::string run_id, std::vector<TreeLimits> limits)
+    : state_(std::make_unique<State>(ledger, std::move(run_id), limits)) {}
+
+RunVerifier::~RunVerifier() = default;
+
+void RunVerifier::refresh_chunks(Callback<bool> on_done) {
+  state_->enqueue_call<bool>(&State::refresh_chunks, std::move(on_done));
+}
+
+const PassCoverage& RunVerifier::get_coverage(uint32_t program_index, uint32_t pass) const {
+  return state_->get_program(program_index).get_coverage(pass);
+}
+
+bool RunVerifier::has_bug(uint32_t program_index) const {
+  return state_->get_program(program_index).has_bug();
+}
+
+uint64_t RunVerifier::get_chunk_count() const { return state_->get_chunk_count(); }
+
+void RunVerifier::build_live_result(Callback<RunResult> on_result) {
+  state_->enqueue_call<RunResult>(&State::build_result<&ResultBuilder::build_live_result>,
+                                  std::move(on_result));
+}
+
+void RunVerifier::build_exact_result(Callback<RunResult> on_result) {
+  state_->enqueue_call<RunResult>(&State::build_result<&ResultBuilder::build_exact_result>,
+                                  std::move(on_result));
+}
+
+void RunVerifier::prepare_seal(Callback<SealedResult> on_sealed) {
+  auto store_seal = std::bind_front(&State::store_seal, state_.get(), on_sealed);
+  state_->enqueue_call<State::SealContents>(
+      &State::build_seal_contents,
+      chain_callback<State::SealContents>(std::move(on_sealed), std::move(store_seal)));
+}
+
+void RunVerifier::stream_listing(ListingRequest request, Callback<> on_done) {
+  state_->enqueue_call<std::monostate>(
+      [request = std::move(request)](State& state, const Callback<>& on_listed) {
+        state.stream_listing(request, on_listed);
+      },
+      std::move(on_done));
+}
+
+}  // namespace heddle

@@ -1,0 +1,83 @@
+// The verifier: the only code that declares a program complete. docs/verifier.md has the argument.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "search/schedule/key_range.h"
+#include "search/schedule/tree.h"
+#include "storage/ledger/ledger_client.h"
+#include "storage/verifier/program_result.h"
+
+namespace heddle {
+
+// The verified state of one pass of one program. The free ranges are the gaps of `covered`, without
+// `blocked` unless those are to be retried.
+struct PassCoverage {
+  RangeSet covered;  // Needs no more work. It includes the subtrees of diverged records.
+  RangeSet blocked;  // In the subtree of a blocked record, and not in `covered`.
+  uint64_t schedule_count = 0;
+};
+
+struct SealedResult {
+  std::string artifact_id;  // Of encode_run_result(result). The seal stores it.
+  RunResult result;
+};
+
+enum class ListingKind : uint8_t { kSchedules, kUnexplored };
+
+struct ListingRequest {
+  ListingKind kind = ListingKind::kSchedules;
+  uint32_t program_index = 0;
+  // Writes one JSON object per line, with `program_name` and, for a schedule, its whole record.
+  bool is_json = false;
+  std::string program_name;
+  // From RunResult::chunk_set_ids; needs no refresh. If empty, the refreshed chunks are listed.
+  std::string chunk_set_id;
+  // Receives whole output lines in key order, off the loop, one call at a time. It may block.
+  // Returning false ends the listing early and successfully.
+  std::function<bool(std::string_view lines)> write_lines;
+};
+
+// Follows one run's chunks. Keep it alive: each refresh reads only the summaries of new chunks.
+// Asynchronous calls run one after another in call order, and callbacks never run before the call
+// returns or after destruction. A callback may destroy the verifier. `ledger` must outlive it.
+class RunVerifier {
+ public:
+  // `limits` has one element per program. A changed bound needs a new verifier.
+  RunVerifier(LedgerClient& ledger, std::string run_id, std::vector<TreeLimits> limits);
+  ~RunVerifier();
+
+  // Takes in the chunks that are on a majority. The value tells whether a caught-up majority
+  // answered, so that every chunk acknowledged before the call is included. If it is false, the
+  // coverage is good for assigning work, but only a complete result may be shown or sealed.
+  void refresh_chunks(Callback<bool> on_done);
+
+  // The coverage summary. The samples of a sampling run are in pass 0.
+  const PassCoverage& get_coverage(uint32_t program_index, uint32_t pass) const;
+  bool has_bug(uint32_t program_index) const;
+  uint64_t get_chunk_count() const;
+
+  // The result for live status. Its schedule counts are exact, except that they can include the
+  // subtrees of divergences that it does not list. For an unfinished program, the other counts are
+  // provisional. It reads few chunks unless a program has a divergence.
+  void build_live_result(Callback<RunResult> on_result);
+
+  // The exact result of the refreshed chunks. It streams the chunks of each incomplete program.
+  void build_exact_result(Callback<RunResult> on_result);
+
+  // Stores the exact result and its chunk sets as artifacts, for the sealing compare-and-swap.
+  // Later calls do not wait for the uploads.
+  void prepare_seal(Callback<SealedResult> on_sealed);
+
+  // Streams the output of `heddle schedules` or `heddle unexplored`.
+  void stream_listing(ListingRequest request, Callback<> on_done);
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace heddle

@@ -1,0 +1,183 @@
+#include "storage/verifier/tree_auditor.h"
+
+#include <fmt/core.h>
+
+#include "search/chunk/span_codec.h"
+#include "search/schedule/binary_codec.h"
+#include "search/schedule/outcome.h"
+#include "storage/verifier/listing_writer.h"
+
+namespace heddle {
+namespace {
+
+constexpr ForcedSwitch kAfterAllSwitches{0, ThreadSet::kEnd};
+constexpr const char* kStepLimitCause = "the parent schedule reached the step limit";
+
+std::string describe_record(const EncodedRecord& record) {
+  return fmt::format("outcome {}, fingerprint {:016x}, record hash {:016x}",
+                     get_outcome_name(record.get_outcome()), record.fingerprint,
+                     record.compute_hash());
+}
+
+// One copy of each kind, among the copies of one prefix.
+struct ClassifiedCopies {
+  const EncodedRecord* explored = nullptr;
+  const EncodedRecord* conflicting = nullptr;  // Explored, and different from `explored`.
+  const EncodedRecord* diverged = nullptr;
+  const EncodedRecord* blocked = nullptr;
+};
+
+ClassifiedCopies classify_copies(std::span<const EncodedRecord* const> copies) {
+  ClassifiedCopies classified;
+  for (const EncodedRecord* copy : copies) {
+    if (copy->has_flag(kDivergedFlag)) {
+      classified.diverged = copy;
+    } else if (copy->has_flag(kBlockedFlag)) {
+      classified.blocked = copy;
+    } else if (classified.explored == nullptr) {
+      classified.explored = copy;
+    } else if (!copy->has_same_result(*classified.explored)) {
+      classified.conflicting = copy;
+    }
+  }
+  return classified;
+}
+
+}  // namespace
+
+TreeAuditor::TreeAuditor(const TreeLimits& limits, ListingWriter* listing)
+    : limits_(limits), listing_(listing) {
+  result_.counts.schedule_counts_by_preemptions.resize(size_t{limits.bound} + 1);
+}
+
+void TreeAuditor::add_copies(std::span<const EncodedRecord* const> copies) {
+  if (copies.front()->prefix < excluded_subtree_end_) return;
+  excluded_subtree_end_.clear();
+  descend_to_record(*copies.front());
+  const auto [explored, conflicting, diverged, blocked] = classify_copies(copies);
+  if (diverged != nullptr) {
+    add_unexplored_record(*diverged, diverged->decode_record().divergence);
+  } else if (conflicting != nullptr) {
+    add_unexplored_record(
+        *explored, Divergence{{}, describe_record(*explored), describe_record(*conflicting)});
+  } else if (explored == nullptr) {
+    add_unexplored_record(*blocked, std::nullopt);
+  } else {
+    add_explored_record(*explored, blocked);
+    for (const EncodedRecord* copy : copies) {
+      if (!copy->output.empty() && copy->is_explored()) tally_builder_.offer_example(*copy);
+    }
+  }
+}
+
+// Makes the record's parent the top frame, and moves the parent's cursor past the record.
+void TreeAuditor::descend_to_record(const EncodedRecord& record) {
+  if (record.prefix.empty()) {
+    has_root_ = true;
+    return;
+  }
+  while (frame_count_ > record.prefix.size()) pop_frame();
+  require_valid(frame_count_ == record.prefix.size() && is_proper_ancestor(path_, record.prefix),
+                "a stored record has no stored parent");
+  skip_children(record.prefix.back());
+  Frame& parent = frames_[frame_count_ - 1];
+  require_valid(parent.cursor.is_valid() && parent.cursor.get_switch() == record.prefix.back() &&
+                    record.preemption_count ==
+                        parent.preemption_count + (parent.cursor.is_preemption() ? 1 : 0),
+                "a stored record is not a child of its parent");
+  parent.cursor.advance_cursor();
+}
+
+void TreeAuditor::add_explored_record(const EncodedRecord& record,
+                                      const EncodedRecord* blocked_copy) {
+  ++result_.counts.schedule_count;
+  ++result_.counts.schedule_counts_by_preemptions.at(record.preemption_count);
+  tally_builder_.count_record(record);
+  if (listing_ != nullptr) listing_->write_schedule(record);
+
+  if (frame_count_ == frames_.size()) frames_.emplace_back();
+  const size_t depth = frame_count_++;
+  Frame& frame = frames_[depth];
+  if (depth > 0) path_.push_back(record.prefix.back());
+  const ChildFilter filter = limits_.get_child_filter(depth, record.preemption_count);
+  decode_spans(record.spans, record.prefix, filter, frame.spans);
+  frame.cursor = ChildCursor(frame.spans, filter);
+  frame.preemption_count = record.preemption_count;
+  if (record.has_flag(kStepLimitFlag)) {
+    frame.blocked_cause = kStepLimitCause;
+  } else if (blocked_copy != nullptr) {
+    // A worker could not replay this ancestor, so it could not reach the descendants.
+    frame.blocked_cause = blocked_copy->decode_record().blocked_cause;
+  } else if (depth > 0) {
+    frame.blocked_cause = frames_[depth - 1].blocked_cause;
+  }
+}
+
+void TreeAuditor::add_unexplored_record(const EncodedRecord& record,
+                                        std::optional<Divergence> divergence) {
+  excluded_subtree_end_ = get_subtree_end_key(record.prefix);
+  count_unexplored(record.prefix, record.preemption_count, 1, record.decode_record().blocked_cause);
+  if (listing_ != nullptr && listing_->lists_unexplored()) {
+    listing_->write_unexplored(record.prefix,
+                               divergence ? UnexploredState::kDiverged : UnexploredState::kBlocked);
+  }
+  if (divergence && ++result_.counts.divergence_count <= kMaxListedDivergences) {
+    result_.counts.divergences.push_back({record.prefix, std::move(*divergence)});
+  }
+}
+
+void TreeAuditor::skip_children(ForcedSwitch end) {
+  Frame& frame = frames_[frame_count_ - 1];
+  ChildCursor& cursor = frame.cursor;
+  while (cursor.is_valid() && cursor.get_switch() < end) {
+    path_.push_back(cursor.get_switch());
+    const uint32_t preemption_count = frame.preemption_count + (cursor.is_preemption() ? 1 : 0);
+    uint64_t prefix_count = 1;
+    if (listing_ != nullptr && listing_->lists_unexplored()) {
+      listing_->write_unexplored(
+          path_, frame.blocked_cause ? UnexploredState::kBlocked : UnexploredState::kPending);
+      cursor.advance_cursor();
+    } else {
+      const ForcedSwitch span_end{cursor.get_span().first_step, ThreadSet::kEnd};
+      prefix_count = cursor.seek_switch(std::min(end, span_end));
+    }
+    count_unexplored(path_, preemption_count, prefix_count, frame.blocked_cause);
+    path_.pop_back();
+  }
+}
+
+void TreeAuditor::pop_frame() {
+  skip_children(kAfterAllSwitches);
+  if (--frame_count_ > 0) path_.pop_back();
+}
+
+void TreeAuditor::count_unexplored(const Prefix& first_prefix, uint32_t preemption_count,
+                                   uint64_t prefix_count,
+                                   const std::optional<std::string>& blocked_cause) {
+  result_.counts.unexplored_prefix_count += prefix_count;
+  lowest_unexplored_preemption_count_ =
+      std::min(lowest_unexplored_preemption_count_, preemption_count);
+  if (!blocked_cause) return;
+  BlockedGroup& group = blocked_groups_[*blocked_cause];
+  if (group.prefix_count == 0) group = {*blocked_cause, 0, first_prefix};
+  group.prefix_count += prefix_count;
+}
+
+AuditResult TreeAuditor::finish_audit() {
+  while (frame_count_ > 0) pop_frame();
+  if (!has_root_) {
+    count_unexplored({}, 0, 1, std::nullopt);
+    if (listing_ != nullptr && listing_->lists_unexplored()) {
+      listing_->write_unexplored({}, UnexploredState::kPending);
+    }
+  }
+  ProgramResult& counts = result_.counts;
+  counts.is_complete = counts.unexplored_prefix_count == 0;
+  if (lowest_unexplored_preemption_count_ > 0) {
+    counts.completed_bound = std::min(lowest_unexplored_preemption_count_ - 1, limits_.bound);
+  }
+  for (auto& [cause, group] : blocked_groups_) counts.blocked_groups.push_back(std::move(group));
+  return std::move(result_);
+}
+
+}  // namespace heddle
