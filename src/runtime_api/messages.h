@@ -17,11 +17,8 @@
 
 namespace heddle::runtime_api {
 
-// A stored program keeps the runtime that it was submitted with, so an executor speaks every
-// version from kMinProtocolVersion on. A version may add fields in visit_fields, but must not
-// change the layout of a struct that has no visit_fields.
-inline constexpr uint32_t kProtocolVersion = 2;
-inline constexpr uint32_t kMinProtocolVersion = 1;
+// An executor refuses a runtime with another version. The layout of Hello never changes.
+inline constexpr uint32_t kProtocolVersion = 3;
 inline constexpr int kControlDescriptor = 200;
 inline constexpr int kScratchDescriptor = 202;  // The directory in which the program may write.
 inline constexpr const char* kControlVariable = "HEDDLE_CONTROL";
@@ -43,8 +40,6 @@ enum class Mode : uint8_t {
   kMonitorMemoize,
   kMonitorReplay,
 };
-
-inline constexpr uint32_t kMinMonitorProtocolVersion = 2;
 
 constexpr bool is_monitor_mode(Mode mode) {
   return mode == Mode::kMonitorMemoize || mode == Mode::kMonitorReplay;
@@ -168,11 +163,10 @@ struct ScheduleResult {
   std::vector<Stack> step_stacks;     // Where each step's visible operation was called.
   std::vector<HighWords> high_words;  // With TraceDetail::kStepsAndStacks, by ascending step.
   uint32_t extended_step_count = 0;   // The steps in extended polling loops, which PCT skips.
-  uint32_t protocol_version = kProtocolVersion;  // Of the runtime. The executor sets it from Hello.
 
   void visit_fields(auto& visit) {
-    visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks);
-    if (visit.protocol_version >= 2) visit(high_words, extended_step_count);
+    visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
+          high_words, extended_step_count);
   }
 };
 

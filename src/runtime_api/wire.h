@@ -22,8 +22,6 @@ class FieldVisitor {
  public:
   void operator()(auto&... fields) { (visit_field(fields), ...); }
 
-  uint32_t protocol_version = kProtocolVersion;
-
  private:
   template <typename Field>
   void visit_field(Field& field) {
@@ -90,10 +88,8 @@ inline bool transfer_all(auto transfer, int socket, char* data, size_t size) {
 
 // Returns false if the peer has closed `socket`.
 template <typename Message>
-bool send_message(int socket, const Message& message,
-                  uint32_t protocol_version = kProtocolVersion) {
+bool send_message(int socket, const Message& message) {
   Encoder encoder;
-  encoder.protocol_version = protocol_version;
   uint32_t size = 0;
   encoder(size, const_cast<Message&>(message));
   size = encoder.bytes.size() - sizeof size;
@@ -103,14 +99,13 @@ bool send_message(int socket, const Message& message,
 
 // Returns false at end of file or on a malformed message. Field values are not validated.
 template <typename Message>
-bool receive_message(int socket, Message& message, uint32_t protocol_version = kProtocolVersion) {
+bool receive_message(int socket, Message& message) {
   uint32_t size = 0;
   if (!transfer_all(::recv, socket, reinterpret_cast<char*>(&size), sizeof size)) return false;
   if (size > kMaxMessageBytes) return false;
   std::string bytes(size, '\0');
   if (!transfer_all(::recv, socket, bytes.data(), size)) return false;
   Decoder decoder;
-  decoder.protocol_version = protocol_version;
   decoder.bytes = bytes;
   decoder(message);
   return decoder.is_valid && decoder.bytes.empty();

@@ -47,14 +47,6 @@ std::optional<std::string> make_premature_free_key(const runtime_api::RawFinding
   return fmt::format("{} {} {}", raw.sites[0].thread, raw.sites[1].thread, raw.message);
 }
 
-// The stored records of version 1 have locations in these frames, and a resumed run must repeat
-// them.
-void restore_version_1_frames(std::vector<Frame>& frames) {
-  for (Frame& frame : frames) {
-    if (is_system_header_since_version_2(frame.file)) frame.is_system = false;
-  }
-}
-
 }  // namespace
 
 std::string make_record_text(std::string_view text, size_t max_bytes) {
@@ -90,9 +82,7 @@ ResolvedFinding RecordBuilder::symbolize_finding(const runtime_api::RawFinding& 
   for (size_t index = 0; index < raw.sites.size(); ++index) {
     if (!is_grouping_site(raw, index)) continue;
     const runtime_api::FindingSite& site = raw.sites[index];
-    std::vector<Frame> frames = symbolizer_.resolve_stack(site.stack);
-    if (protocol_version_ == 1) restore_version_1_frames(frames);
-    const std::string location = format_location(frames);
+    const std::string location = format_location(symbolizer_.resolve_stack(site.stack));
     if (!location.empty()) locations.insert(location);
     if (raw.sites.size() == 1) continue;
 
@@ -120,7 +110,6 @@ const ResolvedFinding& RecordBuilder::resolve_finding(const runtime_api::RawFind
 }
 
 Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& result) {
-  protocol_version_ = result.protocol_version;
   const runtime_api::ScheduleSummary& summary = result.summary;
   if (summary.status == runtime_api::ScheduleStatus::kDiverged) {
     const auto forced =
@@ -156,8 +145,7 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
   std::set<std::string> premature_free_keys;
   const auto is_consequence = [&](const runtime_api::RawFinding& raw) {
     const std::optional<std::string> key = make_premature_free_key(raw);
-    // The stored records of version 1 have all findings, and a resumed run must repeat them.
-    return result.protocol_version >= 2 && key && !premature_free_keys.insert(*key).second;
+    return key && !premature_free_keys.insert(*key).second;
   };
   for (const runtime_api::RawFinding& raw : result.findings) {
     const ResolvedFinding& resolved = resolve_finding(raw);

@@ -40,7 +40,6 @@ class RecordBuilder {
   Symbolizer& symbolizer_;
   const std::vector<std::string>& suppressions_;
   std::unordered_map<std::string, ResolvedFinding> findings_by_encoding_;
-  uint32_t protocol_version_ = runtime_api::kProtocolVersion;  // Of the program's runtime.
 };
 
 Record make_diverged_record(Prefix prefix, Divergence divergence);

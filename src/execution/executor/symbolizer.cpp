@@ -16,18 +16,14 @@ constexpr size_t kMaxStackDepth = 64;
 // third-party header may well be the code under test.
 bool is_system_header(const std::string& path) {
   return path.find("/include/c++/") != std::string::npos ||
-         is_system_header_since_version_2(path) || path.find("/lib/heddle/") != std::string::npos ||
+         path.find("/include/x86_64-linux-gnu/c++/") != std::string::npos ||
+         path == "/usr/include/stdlib.h" || path.find("/lib/heddle/") != std::string::npos ||
          path.ends_with("/heddle_builtins.h") ||
          path.starts_with("/usr/include/x86_64-linux-gnu/bits/") ||
          path.starts_with("/usr/include/bits/") || path.starts_with("/usr/lib/");
 }
 
 }  // namespace
-
-bool is_system_header_since_version_2(const std::string& path) {
-  return path.find("/include/x86_64-linux-gnu/c++/") != std::string::npos ||
-         path == "/usr/include/stdlib.h";
-}
 
 // The test process supplies `loaded_path`, so it only selects among the manifest's files.
 std::filesystem::path Symbolizer::get_module_path(const std::string& loaded_path) const {

@@ -14,10 +14,6 @@
 
 namespace heddle {
 
-// Whether `path` is a system header that records of protocol version 1 took for the program's: one
-// of libstdc++'s for the target, which hold the calls of std::mutex, or the one that defines atoi.
-bool is_system_header_since_version_2(const std::string& path);
-
 // Not thread-safe. Opens each file on first use.
 class Symbolizer {
  public:

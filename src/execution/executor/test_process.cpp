@@ -94,7 +94,7 @@ void TestProcess::receive_or_fail(auto& message) {
       !wait_until_readable(socket_.get(), process_->get_process_id())) {
     fail_process("was stopped or blocked in a system call");
   }
-  if (!runtime_api::receive_message(socket_.get(), message, protocol_version_)) {
+  if (!runtime_api::receive_message(socket_.get(), message)) {
     fail_process("ended without a response");
   }
 }
@@ -131,9 +131,8 @@ pid_t TestProcess::start_process() {
 
   runtime_api::Hello hello;
   receive_or_fail(hello);
-  if (hello.protocol_version < runtime_api::kMinProtocolVersion ||
-      hello.protocol_version > runtime_api::kProtocolVersion ||
-      hello.semantics_version > kSemanticsVersion) {
+  if (hello.protocol_version != runtime_api::kProtocolVersion ||
+      hello.semantics_version != kSemanticsVersion) {
     stop_process();
     throw Error(ErrorCode::kPermissionDenied,
                 fmt::format("the program's runtime has protocol version {} and semantics version "
@@ -141,7 +140,6 @@ pid_t TestProcess::start_process() {
                             hello.protocol_version, hello.semantics_version,
                             runtime_api::kProtocolVersion, kSemanticsVersion));
   }
-  protocol_version_ = hello.protocol_version;
   return process_->get_process_id();
 }
 
@@ -158,8 +156,8 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_batch(
 
 bool TestProcess::send_configuration() const {
   const Manifest& manifest = image_.get_manifest();
-  if (!runtime_api::send_message(
-          socket_.get(), runtime_api::Configuration{mode_, manifest.settings}, protocol_version_)) {
+  if (!runtime_api::send_message(socket_.get(),
+                                 runtime_api::Configuration{mode_, manifest.settings})) {
     return false;
   }
   if (!runtime_api::is_monitor_mode(mode_)) return true;
@@ -168,7 +166,7 @@ bool TestProcess::send_configuration() const {
   for (const MonitoredCode& code : manifest.monitored_code) {
     modules.push_back({code.library_name, code.boundaries});
   }
-  return runtime_api::send_message(socket_.get(), modules, protocol_version_);
+  return runtime_api::send_message(socket_.get(), modules);
 }
 
 std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
@@ -178,14 +176,8 @@ std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
   if (is_scratch_modified_) scratch_.reset_content();
   is_scratch_modified_ = false;
 
-  if (runtime_api::is_monitor_mode(mode_) &&
-      protocol_version_ < runtime_api::kMinMonitorProtocolVersion) {
-    return {
-        {.summary = {.status = runtime_api::ScheduleStatus::kRefused},
-         .detail = "the program links the runtime of an earlier release, which cannot check it"}};
-  }
   is_configured_ = is_configured_ || send_configuration();
-  if (!is_configured_ || !runtime_api::send_message(socket_.get(), request, protocol_version_)) {
+  if (!is_configured_ || !runtime_api::send_message(socket_.get(), request)) {
     fail_process("did not accept a request");
   }
   runtime_api::BatchResponse response;
@@ -196,7 +188,6 @@ std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
   current_cpu_seconds_ =
       std::max(current_cpu_seconds_, static_cast<double>(response.cpu_time_us) / 1e6);
   for (runtime_api::ScheduleResult& result : response.results) {
-    result.protocol_version = protocol_version_;
     is_scratch_modified_ = is_scratch_modified_ || result.summary.modified_files;
     if (result.output.size() > settings.max_output_bytes) {
       result.output.erase(0, result.output.size() - settings.max_output_bytes);

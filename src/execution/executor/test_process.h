@@ -55,7 +55,6 @@ class TestProcess {
   std::unique_ptr<SandboxedProcess> process_;
 
   FileDescriptor socket_;
-  uint32_t protocol_version_ = runtime_api::kProtocolVersion;  // Of the program's runtime.
   bool is_configured_ = false;
   bool is_scratch_modified_ = false;
   std::vector<runtime_api::Module> modules_;

@@ -87,14 +87,6 @@ std::set<std::string> expand_input_paths(const ProgramSource& source) {
   return names;
 }
 
-// The runtime of release 0.1.0 cannot check uninstrumented code, so that of this installation
-// replaces it.
-bool is_runtime_without_monitor(const SharedLibrary& library) {
-  return library.name == kRuntimeLibraryName &&
-         std::ranges::count(ElfFile(library.path).get_symbols(), "__heddle_hook_instruction",
-                            &ElfSymbol::name) == 0;
-}
-
 class ProgramLoader {
  public:
   explicit ProgramLoader(const ProgramSource& source) : source_(source) {}
@@ -163,10 +155,6 @@ class ProgramLoader {
     } else if (const char* inherited = std::getenv(kSearchPathVariable)) {
       query.search_path = inherited;
     }
-    std::vector<SharedLibrary> libraries = list_shared_libraries(query);
-    if (std::ranges::none_of(libraries, is_runtime_without_monitor)) return libraries;
-    const fs::path own_directory = get_executable_path().parent_path().parent_path() / "lib";
-    query.search_path.insert(0, own_directory.string() + (query.search_path.empty() ? "" : ":"));
     return list_shared_libraries(query);
   }
 
