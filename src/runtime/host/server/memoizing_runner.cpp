@@ -2,11 +2,9 @@
 // the step where the two differ.
 
 #include <algorithm>
-#include <utility>
 
 #include "runtime/guest/state.h"
-#include "runtime/host/machine/merge/merge_policy.h"
-#include "runtime/host/machine/merge/merging_machine.h"
+#include "runtime/host/machine/memo/memoizing_machine.h"
 #include "runtime/host/machine/native/helpers.h"
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/machine/native/timestamp_counter.h"
@@ -35,7 +33,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       obstacle_ = kSuspectedFinding;
     }
     first_step_ = scheduler_.get_progress().step_count;
-    machine_.start_tracking(scheduler_.get_detector(), scheduler_.get_thread(0).request);
+    machine_.take_snapshot(scheduler_.get_detector());
     undo_log_.start_logging();
     begin_step();
   }
@@ -43,16 +41,12 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   void run_schedule(const Prefix& prefix, const runtime_api::BatchRequest& request,
                     runtime_api::ScheduleResult& result) override {
     if (obstacle_ != nullptr) return request_replay(obstacle_, result);
-    maintain_caches();
-    const bool needs_all_steps = request.trace_detail != runtime_api::TraceDetail::kNone;
-    const uint32_t step = needs_all_steps ? 0 : find_first_new_step(prefix);
-    const uint64_t start_ticks = __builtin_ia32_rdtsc();
-    if (!is_merging_ || !predict_schedule(step, prefix, request, result)) {
-      execute_schedule(step, prefix, request, result);
+    if (machine_.is_cache_full()) {
+      return_to_step(0);
+      machine_.shrink_cache();
     }
-    const uint32_t end_step = scheduler_.get_progress().step_count;
-    merge_policy_.add_schedule(end_step - std::min(step, end_step),
-                               __builtin_ia32_rdtsc() - start_ticks);
+    const bool needs_all_steps = request.trace_detail != runtime_api::TraceDetail::kNone;
+    execute_schedule(needs_all_steps ? 0 : find_first_new_step(prefix), prefix, request, result);
     previous_prefix_ = request.sample.depth != 0 ? result.sampled_prefix : prefix;
     if (!has_unwatched_suspects() ||
         result.summary.status == runtime_api::ScheduleStatus::kNeedsReplay)
@@ -73,8 +67,6 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   }
 
  private:
-  using Mode = MergingMachine::Mode;
-
   static constexpr const char* kSuspectedFinding = "a possible data race or use after free";
 
   static constexpr uint64_t kMaxWatchedGranuleCount = kMebibyte / kGranuleSize;
@@ -86,11 +78,6 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   static void request_replay(const char* reason, runtime_api::ScheduleResult& result) {
     result = {{.status = runtime_api::ScheduleStatus::kNeedsReplay}, reason};
-  }
-
-  static bool has_passed(const runtime_api::ScheduleResult& result) {
-    return result.summary.status == runtime_api::ScheduleStatus::kExecuted &&
-           result.findings.empty();
   }
 
   bool has_unwatched_suspects() const {
@@ -110,47 +97,13 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     return detector.watch_granules(suspects);
   }
 
-  void maintain_caches() {
-    if (is_merging_ == merge_policy_.is_merging() && !machine_.must_clear_traces() &&
-        !machine_.is_cache_full()) {
-      return;
-    }
-    return_to_step(0);
-    is_merging_ = merge_policy_.is_merging();
-    if (machine_.must_clear_traces()) machine_.clear_traces();
-    if (machine_.is_cache_full()) machine_.shrink_cache();
-  }
-
-  // Returns false, with `result` in its default state, if the schedule has a new trace.
-  bool predict_schedule(uint32_t step, const Prefix& prefix,
-                        const runtime_api::BatchRequest& request,
-                        runtime_api::ScheduleResult& result) {
-    return_to_step(step);
-    first_predicted_step_ = std::min(first_predicted_step_, scheduler_.get_progress().step_count);
-    set_mode(Mode::kPredict);
-    finish_schedule(scheduler_, prefix, request, *this, result);
-    if (has_passed(result) && machine_.is_prediction_exact())
-      return result.summary.is_reused = true;
-    result = {};
-    return false;
-  }
-
   void execute_schedule(uint32_t step, const Prefix& prefix,
                         const runtime_api::BatchRequest& request,
                         runtime_api::ScheduleResult& result) {
     const uint64_t reuse_count = machine_.get_reuse_count();
-    return_to_step(std::min(step, std::exchange(first_predicted_step_, UINT32_MAX)));
-    set_mode(is_merging_ ? Mode::kRecord : Mode::kOff);
+    return_to_step(step);
     finish_schedule(scheduler_, prefix, request, *this, result);
     result.summary.is_reused = machine_.get_reuse_count() != reuse_count;
-    if (has_passed(result) && !scheduler_.get_detector().has_suspect_access()) {
-      machine_.certify_recorded_trace();
-    }
-  }
-
-  void set_mode(Mode mode) {
-    machine_.set_mode(mode);
-    scheduler_.suspend_detection(mode == Mode::kPredict);
   }
 
   // The result is at most the step of the last forced switch, from which the record starts.
@@ -173,15 +126,12 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   UndoLog undo_log_;
   HappensBefore happens_before_{undo_log_};
-  MergingMachine machine_{undo_log_, happens_before_};
+  MemoizingMachine machine_;
   Scheduler scheduler_{machine_, undo_log_, happens_before_, guest_configuration.settings};
-  MergePolicy merge_policy_;
-  bool is_merging_ = merge_policy_.is_merging();
   std::string discarded_output_;
   const char* obstacle_ = nullptr;  // Why no schedule of the program can be memoized.
   uint32_t first_step_ = 0;
-  uint32_t first_predicted_step_ = UINT32_MAX;  // Guest memory is as it was before this step.
-  std::vector<Checkpoint> checkpoints_;         // One per step from first_step_ on.
+  std::vector<Checkpoint> checkpoints_;  // One per step from first_step_ on.
   Prefix previous_prefix_;
 };
 
