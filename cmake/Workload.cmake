@@ -11,8 +11,8 @@ function(heddle_add_instrumented_program group name source)
     set(standard c++20)
   endif()
   add_custom_command(OUTPUT ${name}
-    COMMAND ${compiler} -std=${standard} -O2 -pthread -I${CMAKE_CURRENT_SOURCE_DIR} ${ARGN}
-            ${CMAKE_CURRENT_SOURCE_DIR}/${source} -MMD -MF ${name}.d -o ${name}
+    COMMAND ${compiler} -std=${standard} -O2 -pthread -I${CMAKE_CURRENT_SOURCE_DIR}
+            ${CMAKE_CURRENT_SOURCE_DIR}/${source} ${ARGN} -MMD -MF ${name}.d -o ${name}
     DEPENDS ${compiler} ${source}
     DEPFILE ${name}.d
     VERBATIM)

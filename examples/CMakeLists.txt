@@ -10,6 +10,17 @@ foreach(program IN ITEMS buffer_pool commit_index deduplication epoch_reclamatio
   heddle_add_native_program(examples ${program}_test tests/${program}_test.cpp)
 endforeach()
 
+foreach(program IN ITEMS anti_entropy block_cache compaction erasure_coding multipart_upload
+                         ordered_index request_timers snapshot_isolation socket_replication
+                         state_machine write_ahead_log)
+  heddle_add_instrumented_program(examples ${program}_test storage/${program}_test.cpp)
+  heddle_add_native_program(examples ${program}_test storage/${program}_test.cpp)
+endforeach()
+heddle_add_instrumented_program(examples segment_compression_test
+  storage/segment_compression_test.cpp -lzstd)
+heddle_add_native_program(examples segment_compression_test storage/segment_compression_test.cpp)
+target_link_libraries(native_segment_compression_test PRIVATE zstd)
+
 function(add_seeded_bug program bug)
   heddle_add_instrumented_program(examples ${program}_bug tests/${program}_test.cpp
     -DSEEDED_BUG=${bug})
