@@ -1,7 +1,7 @@
 # libFuzzer targets. They need Clang; scripts/fuzz.sh configures, builds and runs them.
 foreach(name chunk prefix record)
   add_executable(${name}_fuzzer EXCLUDE_FROM_ALL ${name}_fuzzer.cpp)
-  target_link_libraries(${name}_fuzzer PRIVATE heddle_test_support heddle_audit xxhash)
+  target_link_libraries(${name}_fuzzer PRIVATE heddle_test_support heddle_audit heddle_ledger xxhash)
   target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
 endforeach()
 

@@ -3,7 +3,7 @@
 
 #include <cstdlib>
 
-#include "search/chunk/chunk_summary.h"
+#include "storage/ledger/summary_codec.h"
 #include "storage/verifier/record_merger.h"
 
 namespace heddle {
@@ -18,8 +18,10 @@ inline void check_chunk_properties(std::string_view chunk_bytes) {
     if (error.get_code() != ErrorCode::kCorruptData) throw;
     return;
   }
-  const std::string summary_bytes = encode_fields(summary);
-  if (encode_fields(decode_fields<ChunkSummary>(summary_bytes)) != summary_bytes) std::abort();
+  const std::string summary_bytes = encode_summary(summary);
+  ChunkSummary decoded;
+  decode_summary(summary_bytes, decoded);
+  if (encode_summary(decoded) != summary_bytes) std::abort();
 
   constexpr uint32_t kMaxAuditedPass = 1'000;
   const ChunkScope& scope = summary.header.scope;

@@ -1,1 +1,2 @@
-heddle_add_component(run SOURCES run.cpp run_id.cpp LIBRARIES heddle_base heddle_schedule)
+heddle_add_component(run SOURCES run.cpp run_codec.cpp run_id.cpp
+  LIBRARIES heddle_base heddle_proto heddle_schedule)

@@ -2,16 +2,15 @@
 
 #include <fmt/core.h>
 
+#include <array>
 #include <set>
 
 #include "base/text.h"
 #include "cluster/run/cluster_status.h"
-#include "search/schedule/binary_codec.h"
 
 namespace heddle {
 namespace {
 
-constexpr uint32_t kRunFormatVersion = 1;
 constexpr size_t kMaxEncodedRunBytes = 1'000'000;  // etcd refuses requests over 1.5 MiB.
 constexpr int64_t kMaxDeadlineMs = int64_t{3'650} * 24 * 3'600'000;
 
@@ -85,22 +84,6 @@ std::vector<TreeLimits> list_tree_limits(const RunInfo& run) {
 Error make_catch_up_error() {
   return {ErrorCode::kUnavailable,
           "no majority of the storage nodes has caught up; start those that are down"};
-}
-
-std::string encode_run(const RunInfo& run) { return encode_fields(kRunFormatVersion, run); }
-
-RunInfo decode_run(std::string_view bytes) {
-  BinaryReader reader(bytes);
-  if (const uint64_t version = reader.read_varint(); version != kRunFormatVersion) {
-    throw Error(ErrorCode::kCorruptData,
-                fmt::format("a run has format version {}, but this build reads version {}; use the "
-                            "Heddle version that submitted it",
-                            version, kRunFormatVersion));
-  }
-  auto run = decode_fields<RunInfo>(reader.get_remainder());
-  require_valid(run.phase <= RunPhase::kDeleting && run.stop_reason <= StopReason::kFailFast,
-                "a run's phase or stop reason is unknown");
-  return run;
 }
 
 }  // namespace heddle

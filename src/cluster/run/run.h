@@ -1,4 +1,4 @@
-// A run as the metadata store holds it: what was submitted, and its lifecycle state.
+// A run as the catalog holds it: what was submitted, and its lifecycle state.
 #pragma once
 
 #include <cstdint>
@@ -24,7 +24,6 @@ struct SampleSpec {
   uint64_t first_seed = 0;  // Of sample 0. sample_seed.h converts it from and to --seed.
 
   bool operator==(const SampleSpec&) const = default;
-  void visit_fields(auto& visit) { visit(sample_count, depth, first_seed); }
 };
 
 struct ProgramSpec {
@@ -36,11 +35,6 @@ struct ProgramSpec {
   std::vector<std::string> uninstrumented_functions;
 
   bool operator==(const ProgramSpec&) const = default;
-  void visit_fields(auto& visit) {
-    visit(name, limits, manifest_id, settings.max_step_accesses, settings.max_steps,
-          settings.step_cpu_limit_ms, settings.memory_limit_mib, settings.max_output_bytes,
-          settings.max_spurious_events, settings.race_check, uninstrumented_functions);
-  }
 };
 
 struct RunOptions {
@@ -53,9 +47,6 @@ struct RunOptions {
   std::optional<SampleSpec> sample;  // If set, the run samples schedules and covers nothing.
 
   bool operator==(const RunOptions&) const = default;
-  void visit_fields(auto& visit) {
-    visit(label, deadline_ms, priority, max_slots, fail_fast, use_replay_executor, sample);
-  }
 };
 
 // The values of these enumerations are stored.
@@ -72,8 +63,6 @@ enum class RunStatus { kRunning, kComplete, kIncomplete };
 struct ThroughputSample {
   int64_t unix_time_ms = 0;
   uint64_t schedule_count = 0;  // Cumulative.
-
-  void visit_fields(auto& visit) { visit(unix_time_ms, schedule_count); }
 };
 
 // The totals of the last sealed generation.
@@ -85,17 +74,13 @@ struct RunSeal {
   uint64_t bug_count = 0;
   uint64_t divergence_count = 0;
   uint64_t chunk_count = 0;
-
-  void visit_fields(auto& visit) {
-    visit(result_id, finish_unix_time_ms, is_complete, schedule_count, bug_count, divergence_count,
-          chunk_count);
-  }
 };
 
 struct RunInfo {
   std::string run_id;
   RunOptions options;
   std::vector<ProgramSpec> programs;
+  uint32_t semantics_version = kSemanticsVersion;  // Of the release that submitted the run.
 
   RunPhase phase = RunPhase::kExploring;
   StopReason stop_reason = StopReason::kNone;
@@ -110,10 +95,6 @@ struct RunInfo {
   RunStatus get_status() const {
     if (!is_sealed()) return RunStatus::kRunning;
     return seal.is_complete ? RunStatus::kComplete : RunStatus::kIncomplete;
-  }
-  void visit_fields(auto& visit) {
-    visit(run_id, options, programs, phase, stop_reason, generation, request_id,
-          submit_unix_time_ms, start_unix_time_ms, seal, throughput);
   }
 };
 

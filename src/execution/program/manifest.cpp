@@ -39,7 +39,7 @@ ProgramFile decode_file(const v1::ProgramManifest::File& message,
 std::string encode_manifest(const Manifest& manifest) {
   v1::ProgramManifest message;
   message.set_format_version(kManifestFormatVersion);
-  message.set_semantics_version(kSemanticsVersion);
+  message.set_semantics_version(manifest.semantics_version);
   encode_file(manifest.executable, *message.mutable_executable());
   for (const auto& file : manifest.libraries) encode_file(file, *message.add_libraries());
   for (const auto& file : manifest.input_files) encode_file(file, *message.add_input_files());
@@ -89,6 +89,7 @@ Manifest decode_manifest(std::string_view bytes) {
   }
 
   Manifest manifest;
+  manifest.semantics_version = message.semantics_version();
   manifest.executable = decode_file(message.executable(), is_plain_file_name);
   for (const auto& file : message.libraries()) {
     manifest.libraries.push_back(decode_file(file, is_plain_file_name));

@@ -43,6 +43,7 @@ struct Manifest {
   // because its binary does not identify it. Reports list it.
   std::vector<std::string> uninstrumented_functions;
   std::vector<MonitoredCode> monitored_code;
+  uint32_t semantics_version = kSemanticsVersion;  // Of the release that submitted the program.
 
   bool operator==(const Manifest&) const = default;
 };
@@ -50,7 +51,7 @@ struct Manifest {
 // The encoding is canonical and includes the format and semantics versions.
 std::string encode_manifest(const Manifest& manifest);
 
-// Throws kCorruptData for malformed bytes or unsafe file names, kInvalidInput for another version.
+// Throws kCorruptData for malformed bytes or unsafe file names, kInvalidInput for a later version.
 Manifest decode_manifest(std::string_view bytes);
 
 // Returns the SHA-256 hash of the encoded manifest, in hexadecimal.

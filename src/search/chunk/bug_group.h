@@ -20,9 +20,6 @@ struct BugGroup {
   std::string output;
 
   bool operator==(const BugGroup&) const = default;
-  void visit_fields(auto& visit) {
-    visit(kind, location, schedule_count, prefix, preemption_count, fingerprint, message, output);
-  }
 };
 
 }  // namespace heddle

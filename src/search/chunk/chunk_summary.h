@@ -30,20 +30,12 @@ struct RangeSummary {
   // For sample chunks only, which are never streamed.
   std::string blocked_sample_cause;
   std::vector<std::pair<Prefix, Divergence>> diverged_samples;
-
-  void visit_fields(auto& visit) {
-    visit(tally, children, blocked_children, primary_digest, ancestor_digest, next_pass_digest,
-          begin_path, end_path, has_divergence, blocked_prefixes, blocked_sample_cause,
-          diverged_samples);
-  }
 };
 
 struct ChunkSummary {
   ChunkHeader header;
   uint64_t size_bytes = 0;
   RangeSummary records;
-
-  void visit_fields(auto& visit) { visit(header, size_bytes, records); }
 };
 
 // Validates a chunk, proves its range and summarizes it. Throws kCorruptData.

@@ -24,11 +24,6 @@ struct Tally {
   void merge_tally(const Tally& other);
   // Takes the better bug examples of `other` and counts nothing.
   void merge_examples(const Tally& other);
-
-  void visit_fields(auto& visit) {
-    visit(schedule_count, reused_count, fairness_excluded_choice, has_switch_points, bugs,
-          suppression_counts);
-  }
 };
 
 // Adds explored records to a Tally. Consecutive equal findings are decoded once.

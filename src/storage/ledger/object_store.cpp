@@ -7,16 +7,17 @@
 
 #include "base/hash.h"
 #include "rpc/transport.h"
-#include "search/chunk/chunk_summary.h"
 #include "search/schedule/binary_codec.h"
 #include "storage/ledger/store_keys.h"
+#include "storage/ledger/summary_codec.h"
 
 namespace heddle {
 namespace {
 
 using MutationKind = DiskMutation::Kind;
 
-constexpr const char* kStoreVersion = "1";
+// Version 2 can hold all that version 1 can, so the first commit only replaces the number.
+constexpr const char* kStoreVersion = "2";
 constexpr const char* kVersionKey = "v";
 constexpr size_t kMaxRunIdLength = 128;
 constexpr size_t kPageBytes = size_t{4} << 20;
@@ -35,7 +36,7 @@ std::string make_log_key(const std::string& run_id, uint64_t sequence) {
 std::string summarize_written_chunk(const StoreWrite& write) {
   const ChunkSummary summary = summarize_chunk(write.object->content());
   require_valid(summary.header.scope.run_id == write.run_id, "the chunk belongs to another run");
-  std::string bytes = encode_fields(summary);
+  std::string bytes = encode_summary(summary);
   require_valid(bytes.size() <= kMaxChunkBytes, "the chunk's summary exceeds the size limit");
   return bytes;
 }
@@ -112,11 +113,14 @@ struct ObjectStore::Transaction {
 
 RunStates ObjectStore::open_store(bool is_damaged) {
   is_damaged ? disk_->reset_store() : disk_->open_store();
-  if (const auto version = disk_->read_value(kVersionKey); version && *version != kStoreVersion) {
-    throw Error(ErrorCode::kInvalidInput,
-                fmt::format("the store has format version {}, but this build reads version {}; "
-                            "use the Heddle version that wrote it",
-                            *version, kStoreVersion));
+  const std::optional<std::string> version = disk_->read_value(kVersionKey);
+  has_current_version_ = version == kStoreVersion;
+  if (version && version != "1" && !has_current_version_) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        fmt::format("the store has format version {}, but this build reads versions 1 to {}; "
+                    "use the Heddle version that wrote it",
+                    *version, kStoreVersion));
   }
   runs_.clear();
   last_sequence_ = 0;
@@ -135,7 +139,8 @@ RunStates ObjectStore::open_store(bool is_damaged) {
 CommitResult ObjectStore::commit_writes(const std::vector<StoreWrite>& writes) {
   CommitResult result;
   Transaction transaction{.available_bytes = disk_->get_available_bytes()};
-  if (runs_.empty()) transaction.mutations.push_back({.key = kVersionKey, .value = kStoreVersion});
+  if (!has_current_version_)
+    transaction.mutations.push_back({.key = kVersionKey, .value = kStoreVersion});
   for (const StoreWrite& write : writes) {
     if (!write.object) delete_run(write.run_id, transaction);
     result.statuses.push_back(write.object ? add_object(write, transaction) : WriteStatus::kStored);
@@ -143,6 +148,7 @@ CommitResult ObjectStore::commit_writes(const std::vector<StoreWrite>& writes) {
   if (transaction.changed_run_ids.empty()) return result;
   write_transaction(transaction);
   disk_->sync_writes();
+  has_current_version_ = true;
   for (const std::string& run_id : transaction.changed_run_ids) {
     result.changed_runs[run_id] = runs_[run_id];
   }

@@ -85,6 +85,7 @@ class ObjectStore {
   std::shared_ptr<Disk> disk_;
   RunStates runs_;
   uint64_t last_sequence_ = 0;
+  bool has_current_version_ = false;
 };
 
 }  // namespace heddle

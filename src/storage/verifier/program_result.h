@@ -17,7 +17,6 @@ struct DivergedPrefix {
   Divergence divergence;
 
   bool operator==(const DivergedPrefix&) const = default;
-  void visit_fields(auto& visit) { visit(prefix, divergence); }
 };
 
 // The unexplored prefixes that are blocked for one cause.
@@ -27,7 +26,6 @@ struct BlockedGroup {
   Prefix first_prefix;
 
   bool operator==(const BlockedGroup&) const = default;
-  void visit_fields(auto& visit) { visit(cause, prefix_count, first_prefix); }
 };
 
 struct SuppressionCount {
@@ -35,7 +33,6 @@ struct SuppressionCount {
   uint64_t schedule_count = 0;
 
   bool operator==(const SuppressionCount&) const = default;
-  void visit_fields(auto& visit) { visit(rule, schedule_count); }
 };
 
 // The figures that may differ between two complete runs.
@@ -49,10 +46,6 @@ struct ResultStatistics {
   uint64_t stored_bytes = 0;  // Of the chunks, per replica.
 
   bool operator==(const ResultStatistics&) const = default;
-  void visit_fields(auto& visit) {
-    visit(repeated_count, reused_count, ancestor_replay_count, cpu_time_us, busy_time_us,
-          chunk_count, stored_bytes);
-  }
 };
 
 inline constexpr size_t kMaxListedDivergences = 100;
@@ -74,11 +67,6 @@ struct ProgramResult {
   ResultStatistics statistics;
 
   bool operator==(const ProgramResult&) const = default;
-  void visit_fields(auto& visit) {
-    visit(is_complete, completed_bound, schedule_count, schedule_counts_by_preemptions,
-          unexplored_prefix_count, divergence_count, divergences, blocked_groups, bugs,
-          suppressions, fairness_excluded_choice, has_switch_points, sample_count, statistics);
-  }
 };
 
 // The results of a run's programs, by program index.
@@ -86,8 +74,6 @@ struct RunResult {
   std::vector<ProgramResult> programs;
   // In a sealed result, the artifact that lists each program's chunks; otherwise empty.
   std::vector<std::string> chunk_set_ids;
-
-  void visit_fields(auto& visit) { visit(programs, chunk_set_ids); }
 };
 
 // The versioned binary form, for messages and artifacts. decode_run_result throws kCorruptData.

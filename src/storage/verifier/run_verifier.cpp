@@ -2,8 +2,8 @@
 
 #include <list>
 
-#include "search/schedule/binary_codec.h"
 #include "storage/ledger/chunk_feed.h"
+#include "storage/ledger/summary_codec.h"
 #include "storage/verifier/chunk_stream.h"
 #include "storage/verifier/result_builder.h"
 
@@ -144,9 +144,7 @@ class RunVerifier::State {
       ChunkSummary summary;  // Reused for the capacity of its vectors.
       for (std::deque<ChunkEntry>& entries = feed_.get_new_entries(); !entries.empty();
            entries.pop_front()) {
-        BinaryReader reader(entries.front().summary);
-        reader(summary);
-        require_valid(reader.empty(), "a chunk summary has trailing bytes");
+        decode_summary(entries.front().summary, summary);
         add_chunk(ObjectId(entries.front().id), summary);
       }
     });

@@ -79,7 +79,9 @@ TEST(ManifestTest, AcceptsEarlierSemanticsVersionsOnly) {
   const std::string bytes = encode_manifest(make_manifest());
   const std::string semantics_version_1 = "\x10\x01";
   const std::string semantics_version_99 = "\x10\x63";
-  EXPECT_EQ(decode_manifest(bytes + semantics_version_1), make_manifest());
+  Manifest expected = make_manifest();
+  expected.semantics_version = 1;
+  EXPECT_EQ(decode_manifest(bytes + semantics_version_1), expected);
   EXPECT_THROW(decode_manifest(bytes + semantics_version_99), Error);
 }
 

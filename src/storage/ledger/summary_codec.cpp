@@ -1,0 +1,66 @@
+#include "storage/ledger/summary_codec.h"
+
+#include "storage/ledger/message_mapping.h"
+
+namespace heddle {
+
+// Format version 1 starts with the length of a run ID, which is never 0.
+constexpr std::string_view kSummaryHeader("\0", 1);
+
+template <>
+struct MessageMapping<std::pair<Outcome, std::string>> {
+  static void copy_fields(auto& native, auto& proto) {
+    HEDDLE_MAP_FIELD(native.first, kind)
+    HEDDLE_MAP_FIELD(native.second, location)
+  }
+};
+
+HEDDLE_MAP_STRUCT(ChunkScope, run_id, program_index, pass, max_switches, kind);
+HEDDLE_MAP_STRUCT(KeyRange, begin, end);
+HEDDLE_MAP_STRUCT(ChunkStatistics, ancestor_replay_count, cpu_time_us, busy_time_us);
+HEDDLE_MAP_STRUCT(ChunkHeader, scope, range, record_count, statistics);
+HEDDLE_MAP_STRUCT(Tally, schedule_count, reused_count, fairness_excluded_choice, has_switch_points,
+                  bugs, suppression_counts);
+HEDDLE_MAP_STRUCT(ChildCounts, free_switch_count, preemption_count);
+HEDDLE_MAP_STRUCT(RangeSummary, tally, children, blocked_children, primary_digest, ancestor_digest,
+                  next_pass_digest, begin_path, end_path, has_divergence, blocked_prefixes,
+                  blocked_sample_cause, diverged_samples);
+HEDDLE_MAP_STRUCT(ChunkSummary, header, size_bytes, records);
+
+namespace {
+
+// This positional layout never changes.
+ChunkSummary decode_version_1_summary(std::string_view bytes) {
+  ChunkSummary summary;
+  ChunkHeader& header = summary.header;
+  RangeSummary& records = summary.records;
+  Tally& tally = records.tally;
+  BinaryReader read(bytes);
+  read(header.scope.run_id, header.scope.program_index, header.scope.pass,
+       header.scope.max_switches, header.scope.kind, header.range, header.record_count,
+       header.statistics.ancestor_replay_count, header.statistics.cpu_time_us,
+       header.statistics.busy_time_us, summary.size_bytes);
+  read(tally.schedule_count, tally.reused_count, tally.fairness_excluded_choice,
+       tally.has_switch_points, tally.bugs, tally.suppression_counts);
+  read(records.children, records.blocked_children, records.primary_digest, records.ancestor_digest,
+       records.next_pass_digest, records.begin_path, records.end_path, records.has_divergence,
+       records.blocked_prefixes, records.blocked_sample_cause, records.diverged_samples);
+  require_valid(read.empty(), "a chunk summary has trailing bytes");
+  return summary;
+}
+
+}  // namespace
+
+std::string encode_summary(const ChunkSummary& summary) {
+  return encode_message<stored::ChunkSummary>(kSummaryHeader, summary);
+}
+
+void decode_summary(std::string_view bytes, ChunkSummary& summary) {
+  if (bytes.starts_with(kSummaryHeader)) {
+    decode_message<stored::ChunkSummary>(bytes.substr(kSummaryHeader.size()), summary);
+  } else {
+    summary = decode_version_1_summary(bytes);
+  }
+}
+
+}  // namespace heddle
