@@ -60,8 +60,8 @@ std::optional<int64_t> emulate_mapping_call(const SystemCall& call) {
   }
   if (call.number == SYS_mmap) return map_anonymous_memory(call);
   const auto advice = static_cast<uint32_t>(call.arguments[2]);
-  const bool is_hint =
-      advice <= MADV_WILLNEED || advice == MADV_HUGEPAGE || advice == MADV_NOHUGEPAGE;
+  const bool is_hint = advice <= MADV_WILLNEED || advice == MADV_FREE ||
+                       (advice >= MADV_DONTFORK && advice <= MADV_POPULATE_WRITE);
   if (call.number == SYS_madvise && is_hint) return 0;
   return std::nullopt;
 }

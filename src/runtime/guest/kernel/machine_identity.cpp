@@ -1,6 +1,8 @@
 #include "runtime/guest/kernel/machine_identity.h"
 
 #include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/sysinfo.h>
 #include <unistd.h>
 
@@ -8,6 +10,79 @@
 #include "runtime/host/support/hash.h"
 
 namespace heddle::runtime {
+namespace {
+
+template <typename Value>
+int64_t store_result(uint64_t address, const Value& value) {
+  if (!kGuestMemory.contains(address)) return -EFAULT;
+  heddle_check_write(to_pointer(address), sizeof value);
+  *to_pointer<Value>(address) = value;
+  return 0;
+}
+
+int64_t get_resource_limit(uint32_t resource, uint64_t address) {
+  if (resource >= RLIM_NLIMITS) return -EINVAL;
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  if (resource == RLIMIT_STACK) limit.rlim_cur = 8 * kMebibyte;
+  if (resource == RLIMIT_NOFILE) limit = {kMaxDescriptorCount, kMaxDescriptorCount};
+  return store_result(address, limit);
+}
+
+int64_t get_priority_limit(int policy, int real_time_limit) {
+  if (policy == SCHED_FIFO || policy == SCHED_RR) return real_time_limit;
+  return policy == SCHED_OTHER || policy == SCHED_BATCH || policy == SCHED_IDLE ? 0 : -EINVAL;
+}
+
+}  // namespace
+
+std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
+  const auto& arguments = call.arguments;
+  switch (call.number) {
+    case SYS_sysinfo: {
+      struct sysinfo machine {};
+      machine.totalram = guest_configuration.settings.memory_limit_mib * kMebibyte;
+      machine.freeram = machine.totalram;
+      machine.uptime = 100'000;
+      machine.procs = machine.mem_unit = 1;
+      return store_result(arguments[0], machine);
+    }
+    case SYS_getuid:
+    case SYS_geteuid:
+    case SYS_getgid:
+    case SYS_getegid:
+      if (!guest_configuration.is_sandboxed) return std::nullopt;
+      return kVirtualUserId;
+    case SYS_getgroups:
+      return 0;
+    case SYS_getpgrp:
+    case SYS_getpgid:
+    case SYS_getsid:
+      return kVirtualProcessId;
+    case SYS_getrlimit:
+      return get_resource_limit(arguments[0], arguments[1]);
+    case SYS_prlimit64:
+      if (arguments[2] != 0) return std::nullopt;
+      return get_resource_limit(arguments[1], arguments[3]);
+    case SYS_clock_getres:
+      return arguments[1] == 0 ? 0 : store_result(arguments[1], timespec{0, 1});
+    case SYS_sched_get_priority_min:
+      return get_priority_limit(static_cast<int>(arguments[0]), 1);
+    case SYS_sched_get_priority_max:
+      return get_priority_limit(static_cast<int>(arguments[0]), 99);
+    // These affect only residency or the process's attributes.
+    case SYS_mlock:
+    case SYS_mlock2:
+    case SYS_munlock:
+    case SYS_mlockall:
+    case SYS_munlockall:
+    case SYS_mbind:
+    case SYS_set_mempolicy:
+    case SYS_prctl:
+      return 0;
+    default:
+      return std::nullopt;
+  }
+}
 
 void fill_random_bytes(uint8_t* destination, size_t size) {
   note_hidden_change();

@@ -1,10 +1,20 @@
-// The CPU count and the random bytes, which are the same on every machine.
+// The CPU count, memory size, user, resource limits and random bytes, which are the same on every
+// machine.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 namespace heddle::runtime {
+
+struct SystemCall;
+
+inline constexpr uint32_t kVirtualUserId = 1000;  // Also the group ID.
+inline constexpr int kMaxDescriptorCount = 16384;
+
+// Returns nothing unless `call` asks for a property of the machine or the process.
+std::optional<int64_t> emulate_machine_query(const SystemCall& call);
 
 // Each thread has its own fixed sequence.
 void fill_random_bytes(uint8_t* destination, size_t size);

@@ -261,8 +261,8 @@ CallResult emulate_random_device_call(const SystemCall& call) {
 
 extern "C" int64_t heddle_emulate_system_call(const SystemCall* call) {
   for (auto emulate_call :
-       {emulate_scheduling_call, emulate_identity_call, emulate_signal_call, emulate_output_call,
-        emulate_random_device_call, emulate_mapping_call}) {
+       {emulate_scheduling_call, emulate_identity_call, emulate_machine_query, emulate_signal_call,
+        emulate_output_call, emulate_random_device_call, emulate_mapping_call}) {
     if (const CallResult result = emulate_call(*call)) return *result;
   }
   return forward_system_call(*call);

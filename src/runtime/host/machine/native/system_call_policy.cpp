@@ -17,56 +17,15 @@
 namespace heddle::runtime {
 namespace {
 
-constexpr uint64_t kReadingCalls[] = {SYS_read,
-                                      SYS_readv,
-                                      SYS_pread64,
-                                      SYS_preadv,
-                                      SYS_preadv2,
-                                      SYS_open,
-                                      SYS_openat,
-                                      SYS_close,
-                                      SYS_lseek,
-                                      SYS_stat,
-                                      SYS_lstat,
-                                      SYS_fstat,
-                                      SYS_newfstatat,
-                                      SYS_statx,
-                                      SYS_statfs,
-                                      SYS_fstatfs,
-                                      SYS_access,
-                                      SYS_faccessat,
-                                      SYS_faccessat2,
-                                      SYS_readlink,
-                                      SYS_readlinkat,
-                                      SYS_getdents64,
-                                      SYS_getcwd,
-                                      SYS_chdir,
-                                      SYS_fchdir,
-                                      SYS_dup,
-                                      SYS_dup2,
-                                      SYS_dup3,
-                                      SYS_fcntl,
-                                      SYS_flock,
-                                      SYS_ioctl,
-                                      SYS_umask,
-                                      SYS_fadvise64,
-                                      SYS_memfd_create,
-                                      SYS_mmap,
-                                      SYS_munmap,
-                                      SYS_mremap,
-                                      SYS_mprotect,
-                                      SYS_madvise,
-                                      SYS_brk,
-                                      SYS_getuid,
-                                      SYS_geteuid,
-                                      SYS_getgid,
-                                      SYS_getegid,
-                                      SYS_getrlimit,
-                                      SYS_prlimit64,
-                                      SYS_sysinfo,
-                                      SYS_clock_getres,
-                                      SYS_sched_get_priority_min,
-                                      SYS_sched_get_priority_max};
+constexpr uint64_t kReadingCalls[] = {
+    SYS_read,       SYS_readv,    SYS_pread64,    SYS_preadv,       SYS_preadv2, SYS_open,
+    SYS_openat,     SYS_close,    SYS_lseek,      SYS_stat,         SYS_lstat,   SYS_fstat,
+    SYS_newfstatat, SYS_statx,    SYS_statfs,     SYS_fstatfs,      SYS_access,  SYS_faccessat,
+    SYS_faccessat2, SYS_readlink, SYS_readlinkat, SYS_getdents64,   SYS_getcwd,  SYS_chdir,
+    SYS_fchdir,     SYS_dup,      SYS_dup2,       SYS_dup3,         SYS_fcntl,   SYS_flock,
+    SYS_ioctl,      SYS_umask,    SYS_fadvise64,  SYS_memfd_create, SYS_mmap,    SYS_munmap,
+    SYS_mremap,     SYS_mprotect, SYS_madvise,    SYS_brk,          SYS_getuid,  SYS_geteuid,
+    SYS_getgid,     SYS_getegid,  SYS_prlimit64};
 
 constexpr uint64_t kWritingCalls[] = {
     SYS_write,     SYS_writev,    SYS_pwrite64,  SYS_pwritev,  SYS_pwritev2,        SYS_creat,
@@ -75,11 +34,9 @@ constexpr uint64_t kWritingCalls[] = {
     SYS_renameat2, SYS_link,      SYS_linkat,    SYS_symlink,  SYS_symlinkat,       SYS_chmod,
     SYS_fchmod,    SYS_fchmodat,  SYS_utimensat};
 
-// They affect only durability, residency or the process's attributes, and succeed without effect.
-constexpr uint64_t kIgnoredCalls[] = {
-    SYS_fsync, SYS_fdatasync, SYS_sync_file_range, SYS_sync,         SYS_syncfs,
-    SYS_msync, SYS_mlock,     SYS_munlock,         SYS_mlockall,     SYS_munlockall,
-    SYS_prctl, SYS_mlock2,    SYS_mbind,           SYS_set_mempolicy};
+// They affect only durability, and succeed without effect.
+constexpr uint64_t kIgnoredCalls[] = {SYS_fsync, SYS_fdatasync, SYS_sync_file_range,
+                                      SYS_sync,  SYS_syncfs,    SYS_msync};
 
 struct RefusedCall {
   uint64_t number;
