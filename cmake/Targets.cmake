@@ -12,6 +12,9 @@ target_compile_options(heddle_options INTERFACE
   $<$<COMPILE_LANGUAGE:CXX>:-Wall -Wextra -Werror -Wno-missing-field-initializers>
   $<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-restrict>)
 
+# Most of the compile time is in the headers that the files of a target share.
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+
 add_custom_target(unit_tests)
 
 # heddle_add_component(NAME SOURCES ... [LIBRARIES ...]) declares the static library heddle_NAME.
@@ -19,6 +22,7 @@ function(heddle_add_component name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;LIBRARIES")
   add_library(heddle_${name} STATIC ${argument_SOURCES})
   target_link_libraries(heddle_${name} PUBLIC heddle_options ${argument_LIBRARIES})
+  set_target_properties(heddle_${name} PROPERTIES UNITY_BUILD ON)
 endfunction()
 
 # heddle_add_unit_test(NAME SOURCES ... [LIBRARIES ...]) declares the GoogleTest binary NAME_test,
@@ -29,7 +33,8 @@ function(heddle_add_unit_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_options(${name}_test PRIVATE -O0)
   target_link_libraries(${name}_test PRIVATE heddle_unit_test_main ${argument_LIBRARIES})
-  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  set_target_properties(${name}_test PROPERTIES
+    UNITY_BUILD ON RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   add_dependencies(unit_tests ${name}_test)
   add_test(NAME ${name} COMMAND ${name}_test)
 endfunction()

@@ -3,6 +3,8 @@
 file(GLOB_RECURSE runtime_sources CONFIGURE_DEPENDS *.cpp *.S)
 add_library(heddle_runtime SHARED ${runtime_sources})
 set_target_properties(heddle_runtime PROPERTIES
+  UNITY_BUILD ON
+  UNITY_BUILD_MODE GROUP
   CXX_VISIBILITY_PRESET hidden
   VISIBILITY_INLINES_HIDDEN ON
   LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
@@ -20,6 +22,12 @@ target_link_options(heddle_runtime PRIVATE
   # The runtime's std::random_device replaces the one in libstdc++.a.
   LINKER:--allow-multiple-definition,--gc-sections)
 
+# Each directory of the host is one translation unit.
+foreach(source IN LISTS runtime_sources)
+  if(source MATCHES "/runtime/host/(.*/)?([^/]+)/[^/]+$")
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${CMAKE_MATCH_2})
+  endif()
+endforeach()
 set_source_files_properties(host/shadow/touch_page.cpp host/machine/memo/prepare_page.cpp PROPERTIES
   COMPILE_OPTIONS "-mgeneral-regs-only;-Wno-psabi")
 set_source_files_properties(guest/libc/strings.cpp guest/libc/string_wrappers.cpp PROPERTIES

@@ -4,6 +4,7 @@ add_executable(heddle
   cluster_commands.cpp command_line.cpp command_support.cpp estimate_command.cpp
   interrupt_handler.cpp main.cpp progress_display.cpp query_commands.cpp replay_command.cpp
   run_commands.cpp submission.cpp)
+set_target_properties(heddle PROPERTIES UNITY_BUILD ON)
 target_compile_definitions(heddle PRIVATE HEDDLE_VERSION="${PROJECT_VERSION}")
 # Nothing here is performance-critical, and CLI11 is slow to optimize.
 target_compile_options(heddle PRIVATE -O0)
