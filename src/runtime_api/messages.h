@@ -129,9 +129,22 @@ struct HighWords {
   uint64_t stored_value = 0;
 };
 
+// A deviation that a schedule has taken.
+struct Deviation {
+  static constexpr uint32_t kNoStep = UINT32_MAX;
+
+  uint32_t step_index = 0;
+  Choice choice;
+  // The store that a stale read returns, or that a delayed store follows; kNoStep for the object's
+  // initial value.
+  uint32_t older_store_step = kNoStep;
+  // The first newer store with another value, or the store that a delayed store precedes.
+  uint32_t newer_store_step = kNoStep;
+};
+
 enum class ScheduleStatus : uint8_t {
   kExecuted,
-  kDiverged,     // The forced switch at `step_count` is impossible; `detail` says why.
+  kDiverged,     // A prefix entry at `step_count` is impossible; `detail` says why.
   kRefused,      // The program used something that is not modelled; `detail` names it.
   kFailed,       // An infrastructure failure, described by `detail`.
   kNeedsReplay,  // Mode::kMemoize cannot give the exact result; `detail` says why.
@@ -155,18 +168,19 @@ struct ScheduleSummary {
 struct ScheduleResult {
   ScheduleSummary summary;
   std::string detail;
-  Prefix sampled_prefix;  // The forced switches that PCT chose.
+  Prefix sampled_prefix;  // The entries that PCT chose.
   std::vector<SwitchPointSpan> switch_points;
   std::vector<RawFinding> findings;  // Ordered as in Record.
   std::string output;                // The end of stdout and stderr; Mode::kReplay only.
   std::vector<Step> steps;
   std::vector<Stack> step_stacks;     // Where each step's visible operation was called.
   std::vector<HighWords> high_words;  // With TraceDetail::kStepsAndStacks, by ascending step.
+  std::vector<Deviation> deviations;  // With TraceDetail::kStepsAndStacks, by ascending step.
   uint32_t extended_step_count = 0;   // The steps in extended polling loops, which PCT skips.
 
   void visit_fields(auto& visit) {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
-          high_words, extended_step_count);
+          high_words, deviations, extended_step_count);
   }
 };
 

@@ -44,7 +44,6 @@ enum class OperationKind : uint8_t {
   kThreadCancel,
   kFileOperation,
   kWakeupChoice,
-  kSpuriousFailureChoice,
 };
 
 inline const char* get_operation_name(OperationKind kind) {
@@ -83,9 +82,8 @@ inline const char* get_operation_name(OperationKind kind) {
                                         "sleep",
                                         "cancel",
                                         "file_operation",
-                                        "wakeup_choice",
-                                        "spurious_failure_choice"};
-  static_assert(kNames.size() == static_cast<size_t>(OperationKind::kSpuriousFailureChoice) + 1);
+                                        "wakeup_choice"};
+  static_assert(kNames.size() == static_cast<size_t>(OperationKind::kWakeupChoice) + 1);
   const auto index = static_cast<size_t>(kind);
   return index < kNames.size() ? kNames[index] : "unknown";
 }

@@ -107,7 +107,7 @@ Record compute_synthetic_record(const SyntheticProgram& program, const Prefix& p
     const bool is_replaying = next_switch != prefix.end();
     uint32_t max_step_count = is_preemption ? UINT32_MAX : 1;
     if (is_replaying && next_switch->step == step) {
-      thread = (next_switch++)->thread;
+      thread = (next_switch++)->choice.get_index();
       if (!enabled.contains(thread)) return make_diverged_record(record);
       record.preemption_count += is_preemption;
       hash = mix_hash(hash, uint64_t{step} << 8 | thread);

@@ -10,8 +10,9 @@ constexpr uint32_t kRunFormatVersion = 2;
 
 HEDDLE_MAP_STRUCT(SampleSpec, sample_count, depth, first_seed);
 HEDDLE_MAP_STRUCT(TreeLimits, bound, max_switches);
-HEDDLE_MAP_STRUCT(ScheduleSettings, max_step_accesses, max_steps, step_cpu_limit_ms,
-                  memory_limit_mib, max_output_bytes, max_spurious_events, race_check);
+HEDDLE_MAP_STRUCT(ScheduleSettings, max_step_accesses, max_stall_ms, max_steps, step_cpu_limit_ms,
+                  memory_limit_mib, max_output_bytes, max_spurious_events, race_check,
+                  memory_model);
 HEDDLE_MAP_STRUCT(ProgramSpec, name, limits, manifest_id, settings, uninstrumented_functions);
 HEDDLE_MAP_STRUCT(RunOptions, label, deadline_ms, priority, max_slots, fail_fast,
                   use_replay_executor, sample);

@@ -20,26 +20,18 @@ llvm::LoadInst* create_atomic_load(llvm::IRBuilder<>& builder, llvm::Type* type,
 // For an operation that the macros of heddle_builtins.h do not cover: one on an _Atomic type in
 // C++, or in a file of the option -include.
 void add_spurious_failure(llvm::AtomicCmpXchgInst& exchange) {
+  llvm::Module& module = *exchange.getModule();
   llvm::IRBuilder<> builder(&exchange);
-  llvm::CallInst* fails = builder.CreateCall(
-      exchange.getModule()->getOrInsertFunction("__heddle_fails_spuriously", builder.getInt32Ty()));
-  llvm::Instruction* failure_branch = nullptr;
-  llvm::Instruction* exchange_branch = nullptr;
-  llvm::SplitBlockAndInsertIfThenElse(builder.CreateIsNotNull(fails), &exchange, &failure_branch,
-                                      &exchange_branch);
-  llvm::PHINode* result = llvm::PHINode::Create(exchange.getType(), 2, "", &exchange);
-  exchange.replaceAllUsesWith(result);
-  exchange.moveBefore(exchange_branch);
-  exchange.setWeak(false);
-  result->addIncoming(&exchange, exchange.getParent());
-
-  builder.SetInsertPoint(failure_branch);
-  llvm::Value* value = create_atomic_load(builder, exchange.getCompareOperand()->getType(),
-                                          exchange.getPointerOperand(), exchange.getAlign(),
-                                          exchange.getFailureOrdering());
-  result->addIncoming(
-      builder.CreateInsertValue(llvm::Constant::getNullValue(exchange.getType()), value, 0),
-      failure_branch->getParent());
+  builder.CreateCall(
+      module.getOrInsertFunction("__heddle_begin_weak_exchange", builder.getVoidTy()));
+  auto* strong_exchange = llvm::cast<llvm::AtomicCmpXchgInst>(builder.Insert(exchange.clone()));
+  strong_exchange->setWeak(false);
+  llvm::Value* is_performed = builder.CreateIsNull(builder.CreateCall(
+      module.getOrInsertFunction("__heddle_end_weak_exchange", builder.getInt32Ty())));
+  llvm::Value* has_succeeded =
+      builder.CreateAnd(builder.CreateExtractValue(strong_exchange, 1), is_performed);
+  exchange.replaceAllUsesWith(builder.CreateInsertValue(strong_exchange, has_succeeded, 1));
+  exchange.eraseFromParent();
 }
 
 // The sanitizer interface has no function for these operations.

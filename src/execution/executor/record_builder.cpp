@@ -47,6 +47,18 @@ std::optional<std::string> make_premature_free_key(const runtime_api::RawFinding
   return fmt::format("{} {} {}", raw.sites[0].thread, raw.sites[1].thread, raw.message);
 }
 
+// Describes the entries that `prefix` has at `step`.
+std::string describe_forced_step(const Prefix& prefix, uint32_t step) {
+  std::string text;
+  for (const auto& [entry_step, choice] : prefix) {
+    if (entry_step != step) continue;
+    text += fmt::format("{}{}{} {}", text.empty() ? "" : " and ",
+                        choice.is_deviation() ? "" : "a forced switch to ",
+                        get_choice_kind_name(choice.get_kind()).description, choice.get_index());
+  }
+  return fmt::format("{} at step {}", text, step);
+}
+
 }  // namespace
 
 std::string make_record_text(std::string_view text, size_t max_bytes) {
@@ -113,11 +125,9 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
   const runtime_api::ScheduleSummary& summary = result.summary;
   if (summary.status == runtime_api::ScheduleStatus::kDiverged) {
     const auto forced =
-        std::ranges::lower_bound(prefix, summary.step_count, {}, &ForcedSwitch::step);
+        std::ranges::lower_bound(prefix, summary.step_count, {}, &PrefixEntry::step);
     const std::string expected =
-        forced == prefix.end()
-            ? "all forced switches"
-            : fmt::format("a forced switch to thread {} at step {}", forced->thread, forced->step);
+        forced == prefix.end() ? "all forced switches" : describe_forced_step(prefix, forced->step);
     return make_diverged_record(std::move(prefix), {summary.step_count, expected, result.detail});
   }
   if (summary.status == runtime_api::ScheduleStatus::kRefused) {

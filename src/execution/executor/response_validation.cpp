@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "search/schedule/tree.h"
+
 namespace heddle {
 namespace {
 
@@ -15,24 +17,25 @@ bool is_valid_step(const runtime_api::Step& step) {
 }
 
 bool is_valid_finding(const runtime_api::RawFinding& finding) {
-  return finding.kind != Outcome::kPass && finding.kind <= Outcome::kUseAfterFree &&
+  return finding.kind != Outcome::kPass && finding.kind <= kLastOutcome &&
          finding.sites.size() <= size_t{2} * ThreadSet::kEnd;
 }
 
 bool are_valid_switch_points(const Prefix& prefix, const runtime_api::ScheduleResult& result) {
-  uint64_t next_step = 0;
-  for (const ForcedSwitch& forced : prefix) {
-    if (forced.step < next_step || forced.thread >= ThreadSet::kEnd) return false;
-    next_step = uint64_t{forced.step} + 1;
+  const uint32_t step_count = result.summary.step_count;
+  for (size_t index = 0; index < prefix.size(); ++index) {
+    const PrefixEntry& entry = prefix[index];
+    if (!entry.choice.is_valid() || entry.step >= step_count) return false;
+    if (index > 0 && !entry.can_follow(prefix[index - 1])) return false;
   }
+  SpanOrderChecker order(prefix);
   for (const SwitchPointSpan& span : result.switch_points) {
-    if (span.first_step < next_step || span.step_count == 0 || span.alternatives.empty() ||
-        !are_valid_booleans(span.is_preemption)) {
+    if (!are_valid_booleans(span.is_preemption) || !order.add_span(span) ||
+        uint64_t{span.first_step} + span.step_count > step_count) {
       return false;
     }
-    next_step = uint64_t{span.first_step} + span.step_count;
   }
-  return next_step <= result.summary.step_count && result.summary.preemption_count <= prefix.size();
+  return result.summary.preemption_count <= prefix.size();
 }
 
 bool is_valid_result(const Prefix& prefix, const runtime_api::ScheduleResult& result) {
@@ -41,6 +44,8 @@ bool is_valid_result(const Prefix& prefix, const runtime_api::ScheduleResult& re
          are_valid_booleans(summary.reached_step_limit, summary.fairness_excluded_choice,
                             summary.is_reused, summary.modified_files) &&
          std::ranges::all_of(result.steps, is_valid_step) &&
+         std::ranges::all_of(result.deviations, &Choice::is_valid,
+                             &runtime_api::Deviation::choice) &&
          std::ranges::all_of(result.findings, is_valid_finding) &&
          (summary.status != runtime_api::ScheduleStatus::kExecuted ||
           are_valid_switch_points(prefix, result));

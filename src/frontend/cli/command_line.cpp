@@ -17,6 +17,13 @@ namespace {
 using ValueHandler = std::function<void(const std::string&)>;
 
 // Calls `on_value` for each occurrence of the option, and adds its name to any Error.
+// Returns "--max-steps" for the suite file key "max_steps".
+std::string get_option_name(std::string_view key) {
+  std::string name = fmt::format("--{}", key);
+  std::ranges::replace(name, '_', '-');
+  return name;
+}
+
 CLI::Option* add_value_option(CLI::App& app, const std::string& name, const std::string& type_name,
                               const std::string& description, const ValueHandler& on_value) {
   const CLI::callback_t handle_values = [name, on_value](const CLI::results_t& values) {
@@ -183,12 +190,14 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     for (const IntegerOption& option : kIntegerOptions) {
       if (!includes_tree_limits && (option.key == "bound" || option.key == "max_switches"))
         continue;
-      std::string name = fmt::format("--{}", option.key);
-      std::ranges::replace(name, '_', '-');
       const std::optional<uint64_t> default_value = get_default_program_options().*option.member;
-      add_integer_option(app, name, option.min, option.max, option.description,
-                         options.*option.member)
+      add_integer_option(app, get_option_name(option.key), option.min, option.max,
+                         option.description, options.*option.member)
           ->default_str(default_value ? std::to_string(*default_value) : "");
+    }
+    for (const TextOption& option : kTextOptions) {
+      add_value_option(app, get_option_name(option.key), option.type_name, option.description,
+                       [&](const std::string& text) { option.parse_value(text, options); });
     }
     app.add_flag_callback(
         "--no-race-check", [&options] { options.race_check = false; },

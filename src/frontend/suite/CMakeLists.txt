@@ -1,1 +1,1 @@
-heddle_add_component(suite SOURCES suite.cpp LIBRARIES heddle_toml)
+heddle_add_component(suite SOURCES suite.cpp suite_options.cpp LIBRARIES heddle_toml)

@@ -24,6 +24,8 @@ ProgramOptions merge_program_options(std::initializer_list<ProgramOptions> layer
     for (const IntegerOption& option : kIntegerOptions) {
       override_value(merged.*option.member, layer.*option.member);
     }
+    override_value(merged.max_stall_ms, layer.max_stall_ms);
+    override_value(merged.memory_model, layer.memory_model);
     override_value(merged.race_check, layer.race_check);
     override_value(merged.gtest, layer.gtest);
     override_value(merged.suppressions, layer.suppressions);
@@ -42,6 +44,14 @@ ProgramOptions read_program_options(const TomlTable& table,
   ProgramOptions options;
   for (const IntegerOption& option : kIntegerOptions) {
     options.*option.member = table.get_integer(declare_key(option.key), option.min, option.max);
+  }
+  for (const TextOption& option : kTextOptions) {
+    const std::optional<std::string> text = table.get_string(declare_key(option.key));
+    try {
+      if (text) option.parse_value(*text, options);
+    } catch (const Error& error) {
+      table.throw_error(option.key, quote_text(option.key) + ": " + error.what());
+    }
   }
   options.race_check = table.get_boolean(declare_key("race_check"));
   options.gtest = table.get_boolean(declare_key("gtest"));
@@ -99,6 +109,8 @@ ProgramOptions get_default_program_options() {
           .memory_limit_mib = settings.memory_limit_mib,
           .max_output_bytes = settings.max_output_bytes,
           .max_spurious_events = settings.max_spurious_events,
+          .max_stall_ms = settings.max_stall_ms,
+          .memory_model = settings.memory_model,
           .race_check = settings.race_check,
           .gtest = false,
           .suppressions = ""};

@@ -21,6 +21,8 @@ struct ProgramOptions {
   std::optional<uint64_t> memory_limit_mib;
   std::optional<uint64_t> max_output_bytes;
   std::optional<uint64_t> max_spurious_events;
+  std::optional<uint64_t> max_stall_ms;  // The key is `max_stall`.
+  std::optional<MemoryModel> memory_model;
   std::optional<bool> race_check;
   std::optional<bool> gtest;
   std::optional<std::string> suppressions;
@@ -56,6 +58,16 @@ inline constexpr std::array<IntegerOption, 8> kIntegerOptions = {{
     {"max_spurious_events", &ProgramOptions::max_spurious_events, 0, 1'000,
      "Spurious wakeups and weak compare-exchange failures per schedule"},
 }};
+
+// A setting whose value is text.
+struct TextOption {
+  std::string_view key;
+  const char* type_name;
+  const char* description;
+  void (*parse_value)(std::string_view text, ProgramOptions& options);  // Throws kInvalidInput.
+};
+
+extern const std::array<TextOption, 2> kTextOptions;
 
 struct SuiteOptions {
   std::optional<int64_t> deadline_ms;

@@ -19,6 +19,7 @@ enum class Service : uint8_t {
   kRelease,         // A happens-before edge to `object`. Returns `value`.
   kReturnValue,     // Returns `value`.
   kReportChange,    // The guest has changed the atomic at `object`.
+  kProcessFence,    // Acts as a seq_cst fence in every thread, as membarrier does.
   kReadClock,       // Returns the virtual time in nanoseconds.
   kAllocatePages,   // The `value` bytes at `object` are in use again.
   kFreePages,       // The `value` bytes at `object` are freed.
@@ -26,7 +27,10 @@ enum class Service : uint8_t {
   kDoubleFree,      // Of `object`.
   kIgnoreAccesses,  // Adds `value` to the thread's count of open regions without race checks.
   kIgnoreRange,     // Races on the `value` bytes at `object` are intended.
-  kSystemCall,      // `object` points to a SystemCall.
+  // Offers `operand` deviations of the ChoiceKind `value`. Returns 0, or 1 + the index taken.
+  kOfferDeviation,
+  kHasFailedSpuriously,  // Returns whether the step's weak compare-exchange has.
+  kSystemCall,           // `object` points to a SystemCall.
 
   // These end the schedule.
   kAssertion,    // `object` is the expression, `value` the file and `operand` the line.
@@ -42,12 +46,23 @@ enum class WaitMode : uint8_t {
   kTimed,  // May return ETIMEDOUT. `operand` is the deadline in virtual nanoseconds.
 };
 
+enum AtomicFlag : uint8_t {
+  // A compare-exchange that may fail spuriously. It then returns the expected value, with
+  // kSpuriousFailureBit if its size is less than that of a Word.
+  kWeakExchangeFlag = 1,
+  kX86OrderFlag = 2,     // The operation is a machine instruction, with the guarantees of x86.
+  kLargeObjectFlag = 4,  // The object is no word, and `value` points to a LargeAtomicOperands.
+};
+
+inline constexpr Word kSpuriousFailureBit = Word{1} << 127;
+
 struct RequestHeader {
   OperationKind operation{};
   Service service = Service::kNone;
   uint8_t size = 0;  // The bytes of state at `object`, which the host reads and writes.
   uint8_t order = 0;
-  uint8_t failure_order = 0;
+  uint8_t failure_order : 4 = 0;
+  uint8_t atomic_flags : 4 = 0;  // AtomicFlag values.
   WaitMode wait_mode = WaitMode::kBlock;
   bool is_silent = false;       // The operation is a step only if it would block.
   bool is_cancellable = false;  // If the thread is cancelled, it returns ECANCELED instead.
@@ -58,6 +73,13 @@ struct Request {
   uint64_t object = 0;
   Word value = 0;
   Word operand = 0;  // The expected value of a compare-exchange, or a deadline.
+};
+
+struct LargeAtomicOperands {
+  uint64_t size;
+  uint64_t value_address;     // Of the value to store.
+  uint64_t expected_address;  // Of the expected value of a compare-exchange.
+  uint64_t result_address;    // Receives the value read.
 };
 
 struct SystemCall {

@@ -3,10 +3,12 @@
 
 #include <cerrno>
 #include <ctime>
+#include <optional>
 
 #include "runtime/abi/transitions.h"
 #include "runtime/guest/kernel/clocks.h"
 #include "runtime/guest/state.h"
+#include "search/schedule/choice.h"
 
 namespace heddle::runtime {
 
@@ -22,6 +24,14 @@ inline Word call_service(Service service, const volatile void* object = nullptr,
                                       Word operand = 0) {
   call_service(service, text, value, operand);
   __builtin_trap();
+}
+
+// As DeviationOffers::offer.
+inline std::optional<uint32_t> offer_deviation(ChoiceKind kind, uint32_t count = 1) {
+  const auto reply = static_cast<uint32_t>(
+      call_service(Service::kOfferDeviation, nullptr, static_cast<Word>(kind), count));
+  if (reply == 0) return std::nullopt;
+  return reply - 1;
 }
 
 // How long an operation may block.

@@ -60,6 +60,9 @@ struct GuestThread {
   bool is_cancellation_disabled;
   bool is_cancellation_asynchronous;
   char hidden_state;  // See note_hidden_change.
+  // Between __heddle_begin_weak_exchange and __heddle_end_weak_exchange.
+  bool is_exchange_weak;
+  bool has_exchange_failed_spuriously;
   void* (*routine)(void*);
   void* argument;
   void* result;

@@ -19,17 +19,20 @@ struct ChunkBuilder::State {
     size_t texts_offset = 0;
   };
 
-  // Writes the length that `prefix` shares with the previous one, then the other forced switches.
-  // The first of those is relative to the switch that it replaces, if there is one.
+  // Writes the length that `prefix` shares with the previous one, then the other entries.
+  // The first of those is relative to the entry that it replaces, if there is one.
   void append_prefix(const Prefix& prefix, uint32_t preemption_count) {
     const size_t shared_length = std::ranges::mismatch(prefix, last_prefix).in1 - prefix.begin();
     BinaryWriter writer(columns.prefixes);
     writer(preemption_count, shared_length, prefix.size() - shared_length);
     for (size_t index = shared_length; index < prefix.size(); ++index) {
-      ForcedSwitch forced = prefix[index];
+      PrefixEntry forced = prefix[index];
       if (index == shared_length && index < last_prefix.size()) {
         forced.step = last_prefix[index].step - forced.step;
-        if (forced.step == 0) forced.thread -= last_prefix[index].thread;
+        if (forced.step == 0) {
+          forced.choice =
+              Choice::from_code(forced.choice.get_code() - last_prefix[index].choice.get_code());
+        }
       }
       writer(forced);
     }

@@ -15,7 +15,8 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "stored words are little-endian");
 
 constexpr std::string_view kChunkMagic = "HDLC";
-constexpr char kChunkVersion = 1;
+// Version 1 is the subset without deviations.
+constexpr char kChunkVersion = 2;
 constexpr int kCompressionLevel = 3;
 
 std::string compute_checksum(std::string_view bytes) {
@@ -55,10 +56,10 @@ BinaryReader open_chunk(std::string_view chunk_bytes, ChunkHeader& header) {
   require_valid(chunk_bytes.size() <= kMaxChunkBytes, "a chunk exceeds the size limit");
   BinaryReader reader(chunk_bytes);
   require_valid(reader.read_bytes(kChunkMagic.size()) == kChunkMagic, "the input is not a chunk");
-  if (const int version = reader.read_byte(); version != kChunkVersion) {
+  if (const int version = reader.read_byte(); version < 1 || version > kChunkVersion) {
     throw Error(ErrorCode::kCorruptData,
-                fmt::format("a chunk has format version {}, but this build reads version {}; use "
-                            "the same Heddle version on all nodes",
+                fmt::format("a chunk has format version {}, but this build reads versions 1 to {}; "
+                            "use the same Heddle version on all nodes",
                             version, int{kChunkVersion}));
   }
   const std::string_view checksum = reader.read_bytes(sizeof(uint64_t));

@@ -21,11 +21,12 @@ void ChunkReader::read_prefix() {
   prefixes_(record_.preemption_count, shared_length, suffix_length);
   require_valid(shared_length <= prefix.size(), "a prefix shares more than the previous one has");
   if (suffix_length > 0 && shared_length < prefix.size()) {
-    ForcedSwitch difference;
+    PrefixEntry difference;
     prefixes_(difference);
-    ForcedSwitch& forced = prefix[shared_length++];
+    PrefixEntry& forced = prefix[shared_length++];
     forced.step -= difference.step;
-    forced.thread = difference.thread + (difference.step == 0 ? forced.thread : 0);
+    forced.choice = Choice::from_code(difference.choice.get_code() +
+                                      (difference.step == 0 ? forced.choice.get_code() : 0));
     --suffix_length;
   }
   prefix.resize(shared_length);

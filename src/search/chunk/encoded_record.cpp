@@ -27,7 +27,7 @@ bool EncodedRecord::has_same_result(const EncodedRecord& other) const {
 
 uint64_t EncodedRecord::compute_hash() const {
   const std::array<uint64_t, 5> parts = {
-      XXH3_64bits(prefix.data(), prefix.size() * sizeof(ForcedSwitch)),
+      XXH3_64bits(prefix.data(), prefix.size() * sizeof(PrefixEntry)),
       uint64_t{preemption_count} << 8 | (flags & kResultFlags), fingerprint,
       XXH3_64bits(spans.data(), spans.size()), XXH3_64bits(details.data(), details.size())};
   return XXH3_64bits(parts.data(), sizeof parts);

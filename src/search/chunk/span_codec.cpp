@@ -13,8 +13,11 @@ constexpr int kStepCountShift = 4;
 // The change field is the number of threads that enter or leave the alternatives, or this value if
 // the change is a list of intervals.
 constexpr uint64_t kIntervalChange = 3;
+// A step count of 0 marks a span of deviations. Its first varint has these fields instead.
+constexpr uint64_t kKindMask = 7;
+constexpr uint64_t kDeviationOffsetBit = 8;
 
-constexpr size_t kMaxEncodedSpanBytes = 3 * kMaxVarintBytes + size_t{2} * (ThreadSet::kEnd + 1);
+constexpr size_t kMaxEncodedSpanBytes = 4 * kMaxVarintBytes + size_t{2} * (ThreadSet::kEnd + 1);
 
 uint64_t get_first_unforced_step(const Prefix& prefix) {
   return prefix.empty() ? 0 : uint64_t{prefix.back().step} + 1;
@@ -34,94 +37,164 @@ char* write_intervals(char* output, std::span<const uint16_t> threads) {
   return output;
 }
 
+using IndexBuffer = std::array<uint16_t, ThreadSet::kEnd>;
+
+// Returns the members of exactly one of the sets, in `buffer`.
+std::span<const uint16_t> list_differences(const ThreadSet& left, const ThreadSet& right,
+                                           IndexBuffer& buffer) {
+  size_t count = 0;
+  for (size_t index = 0; index < left.words.size(); ++index) {
+    for (uint64_t word = left.words[index] ^ right.words[index]; word != 0; word &= word - 1) {
+      buffer[count++] = index * 64 + std::countr_zero(word);
+    }
+  }
+  return {buffer.data(), count};
+}
+
+char* write_thread_span(char* output, const SwitchPointSpan& span, uint64_t next_step,
+                        std::span<const uint16_t> changes) {
+  const uint64_t gap = span.first_step - next_step;
+  const uint64_t head = uint64_t{span.step_count} << kStepCountShift |
+                        std::min(changes.size(), kIntervalChange) << kChangeShift |
+                        (gap > 0 ? kGapBit : 0) | (span.is_preemption ? kPreemptionBit : 0);
+  output = write_varint(output, head);
+  if (gap > 0) output = write_varint(output, gap);
+  if (changes.size() >= kIntervalChange) return write_intervals(output, changes);
+  for (const uint16_t thread : changes) output = write_varint(output, thread + 1);
+  return output;
+}
+
+// The step is at least next_step - 1, so its offset is never 0.
+char* write_deviation_span(char* output, const SwitchPointSpan& span, uint64_t next_step,
+                           std::span<const uint16_t> indexes) {
+  const bool has_offset = span.first_step != next_step;
+  output = write_varint(output,
+                        static_cast<uint64_t>(span.kind) | (has_offset ? kDeviationOffsetBit : 0));
+  if (has_offset) output = write_varint(output, uint64_t{span.first_step} + 2 - next_step);
+  if (indexes.back() == indexes.size() - 1) return write_varint(output, indexes.size() + 1);
+  return write_intervals(write_varint(output, 1), indexes);
+}
+
 class SpanDecoder {
  public:
   SpanDecoder(std::string_view bytes, const Prefix& prefix)
-      : reader_(bytes), next_step_(get_first_unforced_step(prefix)) {}
+      : reader_(bytes), deviation_order_(prefix), next_step_(get_first_unforced_step(prefix)) {}
 
   // Returns false at the end of the input.
   [[gnu::always_inline]] bool read_span() {
     if (reader_.empty()) return false;
     const uint64_t head = reader_.read_varint();
-    const uint64_t gap = (head & kGapBit) != 0 ? reader_.read_varint() : 0;
-    step_count_ = head >> kStepCountShift;
-    next_step_ += gap + step_count_;
-    require_valid(step_count_ > 0 && (gap | next_step_) <= UINT32_MAX, "a span has invalid steps");
-    is_preemption_ = (head & kPreemptionBit) != 0;
-
-    const uint64_t change = (head >> kChangeShift) & kIntervalChange;
-    if (change == kIntervalChange) {
-      for (uint64_t count = reader_.read_varint(); count > 0; --count) {
-        uint64_t thread = reader_.read_varint() - 1;
-        for (uint64_t length = reader_.read_varint(); length > 0; --length) toggle_thread(thread++);
-      }
+    if (head >> kStepCountShift == 0) {
+      read_deviation_span(head);
     } else {
-      for (uint64_t count = change; count > 0; --count) toggle_thread(reader_.read_varint() - 1);
+      read_thread_span(head);
     }
-    require_valid(alternative_count_ > 0, "a span has no alternatives");
     return true;
   }
 
-  bool is_preemption() const { return is_preemption_; }
-  uint64_t get_child_count() const { return step_count_ * alternative_count_; }
-  SwitchPointSpan get_span() const {
-    return {static_cast<uint32_t>(next_step_ - step_count_), static_cast<uint32_t>(step_count_),
-            alternatives_, is_preemption_};
+  bool is_preemption() const { return current_->span.is_preemption; }
+  uint64_t get_child_count() const {
+    return uint64_t{current_->span.step_count} * current_->alternative_count;
   }
+  const SwitchPointSpan& get_span() const { return current_->span; }
 
  private:
-  void toggle_thread(uint64_t thread) {
-    require_valid(thread < ThreadSet::kEnd, "a span names an invalid thread");
-    alternative_count_ += alternatives_.contains(thread) ? -1 : 1;
-    alternatives_.words[thread / 64] ^= uint64_t{1} << (thread % 64);
+  struct CountedSpan {
+    SwitchPointSpan span;
+    int alternative_count = 0;
+  };
+
+  [[gnu::always_inline]] void read_thread_span(uint64_t head) {
+    current_ = &threads_;
+    const uint64_t gap = (head & kGapBit) != 0 ? reader_.read_varint() : 0;
+    const uint64_t first_step = next_step_ + gap;
+    next_step_ = first_step + (head >> kStepCountShift);
+    require_valid((gap | next_step_) <= UINT32_MAX && first_step >= min_thread_step_,
+                  "a span has invalid steps");
+    threads_.span.first_step = first_step;
+    threads_.span.step_count = next_step_ - first_step;
+    threads_.span.is_preemption = (head & kPreemptionBit) != 0;
+
+    const uint64_t change = (head >> kChangeShift) & kIntervalChange;
+    if (change == kIntervalChange) {
+      read_intervals();
+    } else {
+      for (uint64_t count = change; count > 0; --count)
+        toggle_alternative(reader_.read_varint() - 1);
+    }
+    require_valid(threads_.alternative_count > 0, "a span has no alternatives");
+  }
+
+  void read_deviation_span(uint64_t head) {
+    if ((head & kDeviationOffsetBit) != 0) next_step_ += reader_.read_varint() - 2;
+    current_ = &deviations_;
+    deviations_ = {{static_cast<uint32_t>(next_step_),
+                    1,
+                    {},
+                    true,
+                    static_cast<ChoiceKind>(head & kKindMask)}};
+    const uint64_t index_count = reader_.read_varint() - 1;
+    if (index_count == 0) read_intervals();
+    for (uint64_t index = 0; index < index_count; ++index) toggle_alternative(index);
+    require_valid(next_step_ < UINT32_MAX &&
+                      next_step_ >= threads_.span.first_step + threads_.span.step_count &&
+                      deviation_order_.add_span(deviations_.span) && (head & kKindMask) != 0,
+                  "a span of deviations is invalid or out of order");
+  }
+
+  void read_intervals() {
+    for (uint64_t count = reader_.read_varint(); count > 0; --count) {
+      uint64_t index = reader_.read_varint() - 1;
+      for (uint64_t length = reader_.read_varint(); length > 0; --length)
+        toggle_alternative(index++);
+    }
+  }
+
+  void toggle_alternative(uint64_t index) {
+    require_valid(index < ThreadSet::kEnd, "a span names an invalid alternative");
+    ThreadSet& alternatives = current_->span.alternatives;
+    current_->alternative_count += alternatives.contains(index) ? -1 : 1;
+    alternatives.words[index / 64] ^= uint64_t{1} << (index % 64);
   }
 
   BinaryReader reader_;
-  uint64_t next_step_;
-  uint64_t step_count_ = 0;
-  int alternative_count_ = 0;
-  bool is_preemption_ = false;
-  ThreadSet alternatives_;
+  SpanOrderChecker deviation_order_;
+  uint64_t next_step_;  // The step of the last deviation span, or the end of a later thread span.
+  const uint64_t min_thread_step_ = next_step_;
+  CountedSpan threads_;
+  CountedSpan deviations_;
+  CountedSpan* current_ = &threads_;
 };
 
 }  // namespace
 
 std::string_view encode_spans(std::span<const SwitchPointSpan> spans, const Prefix& prefix,
                               std::string& buffer) {
-  static constexpr ThreadSet kNoThreads;
-  const ThreadSet* previous = &kNoThreads;
+  static constexpr ThreadSet kEmptySet;
+  const ThreadSet* previous_threads = &kEmptySet;
+  SpanOrderChecker order(prefix);
   uint64_t next_step = get_first_unforced_step(prefix);
   size_t size = 0;
-  std::array<uint16_t, ThreadSet::kEnd> changes;
+  IndexBuffer indexes;
   for (const SwitchPointSpan& span : spans) {
-    if (span.first_step < next_step || span.step_count == 0 || span.alternatives.empty()) {
+    if (!order.add_span(span)) {
       throw Error(ErrorCode::kInternal, "the record of " + format_prefix(prefix) +
                                             " has an invalid switch point at step " +
                                             std::to_string(span.first_step));
     }
-    uint64_t change_count = 0;
-    for (size_t index = 0; index < previous->words.size(); ++index) {
-      for (uint64_t word = span.alternatives.words[index] ^ previous->words[index]; word != 0;
-           word &= word - 1) {
-        changes[change_count++] = index * 64 + std::countr_zero(word);
-      }
-    }
     if (buffer.size() < size + kMaxEncodedSpanBytes) buffer.resize(2 * size + kMaxEncodedSpanBytes);
-    const uint64_t gap = span.first_step - next_step;
-    const uint64_t head = uint64_t{span.step_count} << kStepCountShift |
-                          std::min(change_count, kIntervalChange) << kChangeShift |
-                          (gap > 0 ? kGapBit : 0) | (span.is_preemption ? kPreemptionBit : 0);
-    char* output = write_varint(buffer.data() + size, head);
-    if (gap > 0) output = write_varint(output, gap);
-    const std::span<const uint16_t> threads(changes.data(), change_count);
-    if (change_count >= kIntervalChange) {
-      output = write_intervals(output, threads);
+    char* output = buffer.data() + size;
+    if (span.kind == ChoiceKind::kThread) {
+      output = write_thread_span(output, span, next_step,
+                                 list_differences(span.alternatives, *previous_threads, indexes));
+      next_step = uint64_t{span.first_step} + span.step_count;
+      previous_threads = &span.alternatives;
     } else {
-      for (const uint16_t thread : threads) output = write_varint(output, thread + 1);
+      output = write_deviation_span(output, span, next_step,
+                                    list_differences(span.alternatives, kEmptySet, indexes));
+      next_step = span.first_step;
     }
     size = output - buffer.data();
-    next_step = uint64_t{span.first_step} + span.step_count;
-    previous = &span.alternatives;
   }
   return {buffer.data(), size};
 }

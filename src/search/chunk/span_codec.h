@@ -24,7 +24,7 @@ struct ChildCounts {
 };
 
 // Encodes the spans of the record with `prefix` into `buffer`, and returns the part used. Throws
-// kInternal if a span is empty, out of order or not after the last forced switch.
+// kInternal if a span is empty, out of order or not after the last prefix entry.
 std::string_view encode_spans(std::span<const SwitchPointSpan> spans, const Prefix& prefix,
                               std::string& buffer);
 

@@ -72,11 +72,12 @@ void sample_children(const std::vector<Candidate>& candidates, double width, dou
     for (; offset < expected_count; offset += 1) {
       const uint64_t index =
           std::min(static_cast<uint64_t>(offset / probability), group.get_child_count() - 1);
-      auto thread = group.span->alternatives.begin();
-      for (uint64_t count = index / group.step_count; count > 0; --count) ++thread;
+      auto alternative = group.span->alternatives.begin();
+      for (uint64_t count = index / group.step_count; count > 0; --count) ++alternative;
       sample.prefixes.push_back(parent->record.prefix);
       sample.prefixes.back().push_back(
-          {group.first_step + static_cast<uint32_t>(index % group.step_count), *thread});
+          {group.first_step + static_cast<uint32_t>(index % group.step_count),
+           {group.span->kind, *alternative}});
       sample.weights.push_back(std::min(parent->weight / probability, kMaxEstimatedCount));
     }
     offset -= expected_count;

@@ -122,18 +122,18 @@ std::vector<TreeWalk::SiblingGroup> TreeWalk::list_remaining_siblings() const {
   double scale = 1;
   for (size_t depth = path_.size() - 1; depth-- > 0;) {
     const Node& parent = *path_[depth];
-    const ForcedSwitch current = path_[depth + 1]->get_prefix().back();
-    const ForcedSwitch after_current{current.step, current.thread + 1};
+    const PrefixEntry current = path_[depth + 1]->get_prefix().back();
+    const PrefixEntry after_current{current.step, current.choice.get_successor()};
     const bool is_current_visited = depth + 2 < path_.size();
-    const ForcedSwitch end = is_proper_ancestor(parent.get_prefix(), range_.end)
-                                 ? range_.end[depth]
-                                 : get_end_key().front();
+    const PrefixEntry end = is_proper_ancestor(parent.get_prefix(), range_.end)
+                                ? range_.end[depth]
+                                : get_end_key().front();
 
     const size_t level_start = siblings.size();
     double predicted_finished_count = 0;
     ChildCursor cursor = find_first_child(parent);
     for (const ChildGroup& group : list_child_groups(parent.execution.record, limits_)) {
-      const ForcedSwitch group_end = std::min(end, {group.first_step, ThreadSet::kEnd});
+      const PrefixEntry group_end = std::min(end, group.span->get_step_end(group.first_step));
       predicted_finished_count +=
           group.subtree_size * cursor.seek_switch(std::min(current, group_end));
       if (is_current_visited) cursor.seek_switch(std::min(after_current, group_end));

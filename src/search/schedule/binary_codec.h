@@ -17,7 +17,7 @@
 
 namespace heddle {
 
-void visit_fields(ForcedSwitch& value, auto& visit) { visit(value.step, value.thread); }
+void visit_fields(PrefixEntry& value, auto& visit) { visit(value.step, value.choice); }
 void visit_fields(Finding& value, auto& visit) { visit(value.kind, value.location, value.message); }
 void visit_fields(Divergence& value, auto& visit) {
   visit(value.step, value.expected, value.actual);
@@ -112,7 +112,7 @@ class BinaryReader {
       field = static_cast<Field>(value);
       require_valid(static_cast<uint64_t>(field) == value, "an integer is out of range");
       if constexpr (std::is_same_v<Field, Outcome>) {
-        require_valid(field <= Outcome::kUseAfterFree, "an outcome is unknown");
+        require_valid(field <= kLastOutcome, "an outcome is unknown");
       }
     } else if constexpr (std::is_convertible_v<Field, std::string_view>) {
       field = read_bytes(read_varint());

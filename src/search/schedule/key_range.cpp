@@ -6,7 +6,7 @@
 
 namespace heddle {
 
-Prefix get_end_key() { return {{0, ThreadSet::kEnd}}; }
+Prefix get_end_key() { return {{0, Choice::get_end()}}; }
 
 Prefix get_successor_key(Prefix key) {
   key.push_back({UINT32_MAX, 0});
@@ -15,7 +15,7 @@ Prefix get_successor_key(Prefix key) {
 
 Prefix get_subtree_end_key(Prefix prefix) {
   if (prefix.empty()) return get_end_key();
-  ++prefix.back().thread;
+  prefix.back().choice = prefix.back().choice.get_successor();
   return prefix;
 }
 

@@ -6,8 +6,7 @@
 
 namespace heddle {
 
-// Returns "pass", "assertion", "crash", "exit_code", "deadlock", "hang", "data_race" or
-// "use_after_free".
+// Returns the name in reports, such as "pass" or "data_race".
 std::string_view get_outcome_name(Outcome outcome);
 
 }  // namespace heddle

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/error.h"
@@ -12,8 +13,8 @@ namespace {
 [[noreturn]] void reject_prefix(std::string_view text, const std::string& cause) {
   constexpr size_t kMaxQuotedLength = 200;
   throw Error(ErrorCode::kInvalidInput,
-              fmt::format("invalid prefix \"{}\": {}; write \"root\" or STEP:THREAD pairs such as "
-                          "\"7:2,11:1\"",
+              fmt::format("invalid prefix \"{}\": {}; write \"root\" or STEP:CHOICE pairs such as "
+                          "\"7:2,11:stale0\"",
                           text.substr(0, kMaxQuotedLength), cause));
 }
 
@@ -27,31 +28,51 @@ uint32_t parse_prefix_number(std::string_view text, std::string_view digits, con
   return value;
 }
 
-ForcedSwitch parse_forced_switch(std::string_view text, std::string_view pair) {
+Choice parse_choice(std::string_view text, std::string_view choice_text) {
+  // The keyword of a thread is empty, so the search ends there.
+  auto kind = static_cast<ChoiceKind>(kChoiceKindNames.size() - 1);
+  while (!choice_text.starts_with(get_choice_kind_name(kind).keyword)) {
+    kind = static_cast<ChoiceKind>(static_cast<int>(kind) - 1);
+  }
+  choice_text.remove_prefix(get_choice_kind_name(kind).keyword.size());
+  const char* name = kind == ChoiceKind::kThread ? "thread" : "deviation index";
+  const uint32_t index = parse_prefix_number(text, choice_text, name);
+  if (index >= Choice::kIndexLimit) {
+    reject_prefix(text, fmt::format("{} {} exceeds {}", name, index, Choice::kIndexLimit - 1));
+  }
+  return {kind, index};
+}
+
+PrefixEntry parse_prefix_entry(std::string_view text, std::string_view pair) {
   const size_t colon = pair.find(':');
   if (colon == std::string_view::npos) {
-    reject_prefix(text, fmt::format("forced switch \"{:.20}\" has no colon", pair));
+    reject_prefix(text, fmt::format("entry \"{:.20}\" has no colon", pair));
   }
-  const ForcedSwitch forced{parse_prefix_number(text, pair.substr(0, colon), "step"),
-                            parse_prefix_number(text, pair.substr(colon + 1), "thread")};
-  if (forced.thread >= ThreadSet::kEnd) {
-    reject_prefix(text, fmt::format("thread {} exceeds {}", forced.thread, ThreadSet::kEnd - 1));
-  }
-  return forced;
+  return {parse_prefix_number(text, pair.substr(0, colon), "step"),
+          parse_choice(text, pair.substr(colon + 1))};
 }
 
 }  // namespace
 
+uint32_t count_deviations(const Prefix& prefix) {
+  return std::ranges::count_if(prefix, &Choice::is_deviation, &PrefixEntry::choice);
+}
+
 void append_prefix(const Prefix& prefix, std::string& text) {
   if (prefix.empty()) text += "root";
-  for (const ForcedSwitch& forced : prefix) {
-    constexpr size_t kMaxDigitCount = 10;
-    std::array<char, 2 * kMaxDigitCount + 2> buffer;
+  for (const PrefixEntry& entry : prefix) {
+    constexpr size_t kMaxFieldLength = 10;  // Of a number or a keyword.
+    std::array<char, 3 * kMaxFieldLength + 2> buffer;
     char* end = buffer.data();
-    if (&forced != prefix.data()) *end++ = ',';
-    end = std::to_chars(end, end + kMaxDigitCount, forced.step).ptr;
+    if (&entry != prefix.data()) *end++ = ',';
+    end = std::to_chars(end, end + kMaxFieldLength, entry.step).ptr;
     *end++ = ':';
-    end = std::to_chars(end, end + kMaxDigitCount, forced.thread).ptr;
+    uint32_t number = entry.choice.get_code();
+    if (entry.choice.is_deviation() && entry.choice.is_valid()) {
+      end = std::ranges::copy(get_choice_kind_name(entry.choice.get_kind()).keyword, end).out;
+      number = entry.choice.get_index();
+    }
+    end = std::to_chars(end, end + kMaxFieldLength, number).ptr;
     text.append(buffer.data(), end - buffer.data());
   }
 }
@@ -68,12 +89,13 @@ Prefix parse_prefix(std::string_view text) {
   Prefix prefix;
   for (size_t offset = 0; offset <= text.size();) {
     const std::string_view pair = text.substr(offset, text.find(',', offset) - offset);
-    const ForcedSwitch forced = parse_forced_switch(text, pair);
-    if (!prefix.empty() && forced.step <= prefix.back().step) {
-      reject_prefix(text, fmt::format("steps must be strictly increasing, but {} follows {}",
-                                      forced.step, prefix.back().step));
+    const PrefixEntry entry = parse_prefix_entry(text, pair);
+    if (!prefix.empty() && !entry.can_follow(prefix.back())) {
+      reject_prefix(text, fmt::format("steps must be increasing, and so must the kinds of choice "
+                                      "at one step, but {} follows {}",
+                                      format_prefix({entry}), format_prefix({prefix.back()})));
     }
-    prefix.push_back(forced);
+    prefix.push_back(entry);
     offset += pair.size() + 1;
   }
   return prefix;

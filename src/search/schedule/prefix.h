@@ -1,5 +1,5 @@
 // Prefixes and their key order. The comparison operators of Prefix give the key order: ancestors
-// first; among siblings the latest step first, then the lowest thread.
+// first; among siblings the latest step first, then the lowest choice.
 #pragma once
 
 #include <compare>
@@ -8,24 +8,33 @@
 #include <string_view>
 #include <vector>
 
-#include "search/schedule/thread_set.h"
+#include "search/schedule/choice.h"
 
 namespace heddle {
 
-struct ForcedSwitch {
+// A forced switch or a deviation.
+struct PrefixEntry {
   uint32_t step = 0;
-  ThreadId thread = 0;
+  Choice choice;
 
-  bool operator==(const ForcedSwitch&) const = default;
-  std::strong_ordering operator<=>(const ForcedSwitch& other) const {
-    return step != other.step ? other.step <=> step : thread <=> other.thread;
+  // Whether a schedule can have this entry after `previous`.
+  bool can_follow(const PrefixEntry& previous) const {
+    return step != previous.step ? step > previous.step
+                                 : choice.get_kind() > previous.choice.get_kind();
+  }
+
+  bool operator==(const PrefixEntry&) const = default;
+  std::strong_ordering operator<=>(const PrefixEntry& other) const {
+    return step != other.step ? other.step <=> step : choice <=> other.choice;
   }
 };
 
-// Steps are strictly increasing in a prefix that names a schedule.
-using Prefix = std::vector<ForcedSwitch>;
+// In a prefix that names a schedule, each entry can follow the previous one.
+using Prefix = std::vector<PrefixEntry>;
 
-// Returns "root" or a list such as "7:2,11:1".
+uint32_t count_deviations(const Prefix& prefix);
+
+// Returns "root" or a list such as "7:2,7:stale0,11:1".
 std::string format_prefix(const Prefix& prefix);
 
 // Appends format_prefix(prefix) to `text`.

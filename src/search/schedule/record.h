@@ -21,15 +21,25 @@ enum class Outcome : uint8_t {
   kHang = 5,
   kDataRace = 6,
   kUseAfterFree = 7,
+  kBufferOverflow = 8,
+  kTimingAssumption = 9,  // No bug: a check failed after a stall longer than max_stall.
 };
 
-// Consecutive switch points with the same alternatives. Each (step, alternative) is one child.
+inline constexpr Outcome kLastOutcome = Outcome::kTimingAssumption;
+
+// Consecutive steps with the same alternatives of one kind. Each (step, alternative) is one child.
+// A span of deviations has one step, and is_preemption is set.
 struct SwitchPointSpan {
   uint32_t first_step = 0;
   uint32_t step_count = 0;
-  ThreadSet alternatives;      // The enabled threads without the default choice; never empty.
-  bool is_preemption = false;  // Whether forcing an alternative is a preemption.
+  // The enabled threads without the default one, or the indexes of deviations; never empty.
+  ThreadSet alternatives;
+  bool is_preemption = false;  // Whether forcing an alternative counts as a preemption.
+  ChoiceKind kind = ChoiceKind::kThread;
 
+  Choice get_first_choice() const { return {kind, alternatives.find_first()}; }
+  // The bound above the children at `step`, and below those of the next span in key order.
+  PrefixEntry get_step_end(uint32_t step) const { return {step, {kind, Choice::kIndexLimit + 1}}; }
   bool operator==(const SwitchPointSpan&) const = default;
 };
 
@@ -54,8 +64,8 @@ struct Record {
   uint32_t preemption_count = 0;
   uint64_t fingerprint = 0;
 
-  // The switch points after the last forced switch, by ascending step, whatever the bound. The
-  // earlier ones are in the ancestors' records.
+  // The switch points after the last prefix entry, whatever the bound, in reverse key order: by
+  // ascending step, then by descending kind. The earlier ones are in the ancestors' records.
   std::vector<SwitchPointSpan> switch_points;
 
   // The finding that ended the schedule, if any, then the others in order of occurrence.
@@ -69,6 +79,9 @@ struct Record {
   // If either is set, the schedule is not explored, and only `prefix` and `preemption_count` hold.
   std::optional<Divergence> divergence;
   std::optional<std::string> blocked_cause;
+
+  // The source lines of the loops at which a heuristic removed choices, sorted.
+  std::vector<std::string> restricted_loops;
 
   Outcome get_outcome() const { return findings.empty() ? Outcome::kPass : findings.front().kind; }
   bool operator==(const Record&) const = default;

@@ -1,23 +1,51 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <string_view>
 
 namespace heddle {
 
 // The version of the scheduling rules in docs/semantics.md. A stored program contains its runtime,
 // which implements its own version, so all earlier versions remain executable.
-inline constexpr uint32_t kSemanticsVersion = 2;
+inline constexpr uint32_t kSemanticsVersion = 3;
+
+// The values are stored.
+enum class MemoryModel : uint8_t {
+  kSequentialConsistency = 0,
+  kCpp20 = 1,  // With stale reads and delayed stores.
+};
+
+// By MemoryModel.
+inline constexpr std::array<std::string_view, 2> kMemoryModelNames = {"sequential_consistency",
+                                                                      "c++20"};
+
+constexpr std::string_view get_memory_model_name(MemoryModel model) {
+  return kMemoryModelNames[model == MemoryModel::kCpp20 ? 1 : 0];
+}
+
+// The ScheduleSettings::max_stall_ms for max_stall = "unlimited".
+inline constexpr uint64_t kUnlimitedStall = 0;
 
 // The settings that the runtime applies to each schedule. They are part of a program's identity.
 struct ScheduleSettings {
   uint64_t max_step_accesses = 4'000'000'000;  // Instrumented accesses in one step.
+  uint64_t max_stall_ms = 1'000;               // Or kUnlimitedStall.
   uint32_t max_steps = 1'000'000;
   uint32_t step_cpu_limit_ms = 3'000;  // CPU time without a step or an instrumented access.
   uint32_t memory_limit_mib = 4'096;
   uint32_t max_output_bytes = 16'384;
   uint32_t max_spurious_events = 0;  // Spurious wakeups and weak compare-exchange failures.
   bool race_check = true;            // Detect data races and use after free.
+  MemoryModel memory_model = MemoryModel::kCpp20;
 
+  // Returns UINT64_MAX if there is no limit.
+  uint64_t get_max_stall_ns() const {
+    constexpr uint64_t kNanosecondsPerMillisecond = 1'000'000;
+    const bool is_unlimited =
+        max_stall_ms == kUnlimitedStall || max_stall_ms > UINT64_MAX / kNanosecondsPerMillisecond;
+    return is_unlimited ? UINT64_MAX : max_stall_ms * kNanosecondsPerMillisecond;
+  }
   bool operator==(const ScheduleSettings&) const = default;
 };
 

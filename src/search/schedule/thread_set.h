@@ -11,8 +11,6 @@ using ThreadId = uint32_t;
 
 // A schedule may create this many threads, main included.
 inline constexpr ThreadId kMaxThreadCount = 255;
-// Not a thread: forcing it makes a weak compare-exchange fail spuriously.
-inline constexpr ThreadId kSpuriousFailureChoice = 255;
 
 // A set of thread numbers from 0 to 255. Iteration is in ascending order.
 struct ThreadSet {

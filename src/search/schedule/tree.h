@@ -9,7 +9,7 @@
 
 namespace heddle {
 
-// Selects children by the kind of their last forced switch.
+// Selects children by whether their last entry counts as a preemption.
 struct ChildFilter {
   bool free_switches = false;
   bool preemptions = false;
@@ -51,6 +51,19 @@ struct TreeLimits {
   void visit_fields(auto& visit) { visit(bound, max_switches); }
 };
 
+// Checks the spans of one record against the rules of Record::switch_points.
+class SpanOrderChecker {
+ public:
+  explicit SpanOrderChecker(const Prefix& prefix) : prefix_(prefix) {}
+
+  // Returns whether `span` is well-formed and may follow the prefix and the spans added so far.
+  bool add_span(const SwitchPointSpan& span);
+
+ private:
+  const Prefix& prefix_;
+  uint64_t last_position_ = 0;  // Ascends with the step, and descends with the kind.
+};
+
 // Enumerates children in key order. The storage of `spans` must outlive the cursor.
 class ChildCursor {
  public:
@@ -60,13 +73,13 @@ class ChildCursor {
   bool is_valid() const { return !spans_.empty(); }
 
   // These four require is_valid().
-  ForcedSwitch get_switch() const { return current_; }
+  PrefixEntry get_switch() const { return current_; }
   const SwitchPointSpan& get_span() const { return spans_.back(); }
   bool is_preemption() const { return spans_.back().is_preemption; }
   void advance_cursor();
 
   // Moves forward to the first child at or after `target`. Returns the number of children skipped.
-  uint64_t seek_switch(ForcedSwitch target);
+  uint64_t seek_switch(PrefixEntry target);
 
  private:
   // Moves to the first child of the last accepted span in spans_.
@@ -76,7 +89,7 @@ class ChildCursor {
 
   std::span<const SwitchPointSpan> spans_;  // The last one contains current_.
   ChildFilter filter_;
-  ForcedSwitch current_;
+  PrefixEntry current_;
 };
 
 }  // namespace heddle

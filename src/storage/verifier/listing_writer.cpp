@@ -44,12 +44,21 @@ void append_record_json(std::string_view program_name_json, const Record& record
       record.matched_suppressions.empty() ? "[]" : format_json_line(record.matched_suppressions),
       record.reached_step_limit, record.fairness_excluded_choice);
   for (std::string_view separator; const SwitchPointSpan& span : record.switch_points) {
+    if (span.kind != ChoiceKind::kThread) continue;
     fmt::format_to(output, FMT_COMPILE(R"({}{{"first_step":{},"step_count":{},"alternatives":[)"),
                    std::exchange(separator, ","), span.first_step, span.step_count);
     for (std::string_view comma; const ThreadId thread : span.alternatives) {
       fmt::format_to(output, FMT_COMPILE("{}{}"), std::exchange(comma, ","), thread);
     }
     fmt::format_to(output, FMT_COMPILE(R"(],"is_preemption":{}}})"), span.is_preemption);
+  }
+  fmt::format_to(output, FMT_COMPILE(R"(],"deviation_points":[)"));
+  for (std::string_view separator; const SwitchPointSpan& span : record.switch_points) {
+    if (span.kind == ChoiceKind::kThread) continue;
+    for (const uint32_t index : span.alternatives) {
+      fmt::format_to(output, FMT_COMPILE(R"({}"{}")"), std::exchange(separator, ","),
+                     format_prefix({{span.first_step, {span.kind, index}}}));
+    }
   }
   lines.append(line.data(), line.size()).append("]}");
 }

@@ -10,7 +10,7 @@
 namespace heddle {
 namespace {
 
-constexpr ForcedSwitch kAfterAllSwitches{0, ThreadSet::kEnd};
+constexpr PrefixEntry kAfterAllSwitches{0, Choice::get_end()};
 constexpr const char* kStepLimitCause = "the parent schedule reached the step limit";
 
 std::string describe_record(const EncodedRecord& record) {
@@ -126,7 +126,7 @@ void TreeAuditor::add_unexplored_record(const EncodedRecord& record,
   }
 }
 
-void TreeAuditor::skip_children(ForcedSwitch end) {
+void TreeAuditor::skip_children(PrefixEntry end) {
   Frame& frame = frames_[frame_count_ - 1];
   ChildCursor& cursor = frame.cursor;
   while (cursor.is_valid() && cursor.get_switch() < end) {
@@ -138,7 +138,7 @@ void TreeAuditor::skip_children(ForcedSwitch end) {
           path_, frame.blocked_cause ? UnexploredState::kBlocked : UnexploredState::kPending);
       cursor.advance_cursor();
     } else {
-      const ForcedSwitch span_end{cursor.get_span().first_step, ThreadSet::kEnd};
+      const PrefixEntry span_end = cursor.get_span().get_step_end(cursor.get_span().first_step);
       prefix_count = cursor.seek_switch(std::min(end, span_end));
     }
     count_unexplored(path_, preemption_count, prefix_count, frame.blocked_cause);

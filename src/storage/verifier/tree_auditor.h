@@ -46,7 +46,7 @@ class TreeAuditor {
   void add_explored_record(const EncodedRecord& record, const EncodedRecord* blocked_copy);
   void add_unexplored_record(const EncodedRecord& record, std::optional<Divergence> divergence);
   // Reports the top frame's children before `end` as unexplored.
-  void skip_children(ForcedSwitch end);
+  void skip_children(PrefixEntry end);
   void pop_frame();
   void count_unexplored(const Prefix& first_prefix, uint32_t preemption_count,
                         uint64_t prefix_count, const std::optional<std::string>& blocked_cause);

@@ -25,6 +25,11 @@ Record make_random_root(std::mt19937_64& random) {
                 .fairness_excluded_choice = random() % 2 == 0};
   uint32_t step = 0;
   for (uint64_t count = random() % 20; count > 0; --count) {
+    step += random() % 3;
+    for (const ChoiceKind kind : {ChoiceKind::kOtherReuse, ChoiceKind::kStall}) {
+      const ThreadSet indexes{{1 + random() % 7, 0, 0, random() % 2 << 63}};
+      if (random() % 2 == 0) record.switch_points.push_back({step, 1, indexes, true, kind});
+    }
     SwitchPointSpan& span = record.switch_points.emplace_back();
     span.first_step = step + (random() % 2 == 0 ? 0 : random() % 100'000);
     span.step_count = 1 + random() % 300;
@@ -44,6 +49,8 @@ TEST(ChunkTest, DecodesRandomRecordsUnchanged) {
     const std::vector<Record> records = {
         make_random_root(random),
         {.prefix = {{9, 200}}, .preemption_count = 1, .divergence = Divergence{9, "load", "store"}},
+        {.prefix = parse_prefix("9:stale1"),
+         .switch_points = {{9, 1, {{1}}, true, ChoiceKind::kOtherReuse}, {10, 2, {{2}}}}},
         {.prefix = {{2, 1}}, .blocked_cause = ""}};
     ASSERT_EQ(decode_chunk_records(build_chunk(records, kScope)), records);
   }

@@ -87,7 +87,7 @@ struct ExpectedResult {
     }
     add_schedule(*record);
     if (prefix.size() == run.limits.max_switches) return;
-    std::map<ForcedSwitch, uint32_t> children;
+    std::map<PrefixEntry, uint32_t> children;
     for (const SwitchPointSpan& span : record->switch_points) {
       for (uint32_t offset = 0; offset < span.step_count; ++offset) {
         for (const ThreadId thread : span.alternatives) {

@@ -11,17 +11,25 @@ namespace heddle {
 namespace {
 
 TEST(PrefixTest, ParsesWhatItFormats) {
-  for (const char* text : {"root", "0:0", "7:2,11:1", "4294967295:255"}) {
+  for (const char* text : {"root", "0:0", "7:2,11:1", "4294967295:255",
+                           "3:stall2,3:yields0,7:2,7:stale1,7:reuse0,8:delay255,9:spurious0"}) {
     EXPECT_EQ(format_prefix(parse_prefix(text)), text);
   }
 }
 
 TEST(PrefixTest, NamesTheCauseOfInvalidText) {
-  const std::vector<std::pair<const char*, const char*>> cases = {
-      {"", "is empty"},         {"7", "no colon"},          {"7:2,", "no colon"},
-      {"x:1", "step \"x\""},    {"1:-1", "thread \"-1\""},  {"1:2:3", "thread \"2:3\""},
-      {"1:256", "exceeds 255"}, {"4294967296:1", "32-bit"}, {"5:1,5:2", "increasing"},
-      {"root,1:1", "no colon"}};
+  const std::vector<std::pair<const char*, const char*>> cases = {{"", "is empty"},
+                                                                  {"7", "no colon"},
+                                                                  {"7:2,", "no colon"},
+                                                                  {"x:1", "step \"x\""},
+                                                                  {"1:-1", "thread \"-1\""},
+                                                                  {"1:2:3", "thread \"2:3\""},
+                                                                  {"1:256", "exceeds 255"},
+                                                                  {"4294967296:1", "32-bit"},
+                                                                  {"5:1,5:2", "increasing"},
+                                                                  {"root,1:1", "no colon"},
+                                                                  {"5:stale0,5:2", "increasing"},
+                                                                  {"5:stale", "deviation index"}};
   for (const auto& [text, expected_cause] : cases) {
     try {
       parse_prefix(text);
@@ -42,7 +50,13 @@ TEST(KeyTest, OrdersAncestorsFirstAndLatestStepFirst) {
                                     parse_prefix("9:1,10:255"),
                                     get_subtree_end_key(parse_prefix("9:1")),
                                     parse_prefix("9:3"),
+                                    parse_prefix("9:3,10:1"),
+                                    parse_prefix("9:3,9:stale0"),
+                                    parse_prefix("9:stall1"),
+                                    get_subtree_end_key(parse_prefix("9:stall255")),
+                                    parse_prefix("9:stale0"),
                                     parse_prefix("0:255,1:255"),
+                                    parse_prefix("0:reuse255"),
                                     get_end_key()};
   EXPECT_EQ(std::ranges::adjacent_find(keys, std::greater_equal()), keys.end());
   for (const Prefix& key : keys) EXPECT_EQ(decode_key(encode_key(key)), key);
@@ -108,12 +122,30 @@ TEST(ChildCursorTest, SeeksToTheLowerBoundOfAnyKey) {
   for (const uint32_t step : {0U, 1U, 2U, 3U, 5U, 6U, 7U, UINT32_MAX}) {
     for (const ThreadId thread : {0, 1, 2, 3, 255, 256}) {
       const auto expected =
-          std::lower_bound(children.begin(), children.end(), ForcedSwitch{step, thread});
+          std::lower_bound(children.begin(), children.end(), PrefixEntry{step, thread});
       ChildCursor cursor(kSpans, {true, true});
       EXPECT_EQ(cursor.seek_switch({step, thread}), uint64_t(expected - children.begin()));
       EXPECT_EQ(list_children(cursor), Prefix(expected, children.end()));
     }
   }
+}
+
+TEST(ChildCursorTest, ListsDeviationsAfterTheThreadsOfTheirStep) {
+  const std::vector<SwitchPointSpan> spans = {{1, 1, {{0b1}}, true, ChoiceKind::kOtherReuse},
+                                              {2, 1, {{0b1}}, true, ChoiceKind::kSpuriousEvent},
+                                              {2, 1, {{0b11}}, true, ChoiceKind::kStaleRead},
+                                              {2, 2, {{0b100}}, false}};
+  EXPECT_EQ(format_prefix(list_children({spans, {true, true}})),
+            "3:2,2:2,2:stale0,2:stale1,2:spurious0,1:reuse0");
+  EXPECT_EQ(format_prefix(list_children({spans, {true, false}})), "3:2,2:2");
+  EXPECT_EQ(ChildCursor(spans, {true, true}).seek_switch(spans[3].get_step_end(2)), 2U);
+  EXPECT_EQ(ChildCursor(spans, {true, true}).seek_switch(spans[2].get_step_end(2)), 4U);
+
+  const Prefix prefix = parse_prefix("1:stale0");
+  SpanOrderChecker order(prefix);
+  EXPECT_FALSE(order.add_span({1, 1, {{0b1}}, true, ChoiceKind::kStaleRead}));
+  for (const SwitchPointSpan& span : spans) EXPECT_TRUE(order.add_span(span));
+  EXPECT_FALSE(order.add_span({3, 1, {{0b1}}, true, ChoiceKind::kStaleRead}));
 }
 
 TEST(TreeLimitsTest, PassSkipsChildrenThatCannotReachIt) {

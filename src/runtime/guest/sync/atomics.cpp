@@ -1,6 +1,7 @@
 // The atomic operations of the compilers' sanitizer interface and of libatomic.
 
 #include <cstring>
+#include <utility>
 
 #include "runtime/guest/host_calls.h"
 
@@ -11,42 +12,58 @@ namespace {
 // without a frame, whose unused bytes would delay spin detection.
 [[gnu::always_inline]] inline Word call_atomic(OperationKind operation, const volatile void* object,
                                                size_t size, Word value, int order,
-                                               Word expected = 0, int failure_order = 0) {
+                                               Word expected = 0, int failure_order = 0,
+                                               uint8_t flags = 0) {
   return heddle_call_host({.operation = operation,
                            .size = static_cast<uint8_t>(size),
                            .order = static_cast<uint8_t>(order),
-                           .failure_order = static_cast<uint8_t>(failure_order)},
+                           .failure_order = static_cast<uint8_t>(failure_order),
+                           .atomic_flags = flags},
                           to_address(object), value, expected);
 }
 
-template <typename Type>
+// `reply` is that of a weak compare-exchange of `size` bytes.
+bool has_failed_spuriously(size_t size, Word reply) {
+  return size < sizeof(Word) ? (reply & kSpuriousFailureBit) != 0
+                             : call_service(Service::kHasFailedSpuriously) != 0;
+}
+
+[[gnu::noinline]] Word call_announced_weak_exchange(const volatile void* object, size_t size,
+                                                    Word desired, int order, Word expected,
+                                                    int failure_order) {
+  const Word reply = call_atomic(OperationKind::kAtomicCompareExchange, object, size, desired,
+                                 order, expected, failure_order, kWeakExchangeFlag);
+  get_guest_thread().has_exchange_failed_spuriously = has_failed_spuriously(size, reply);
+  return reply;
+}
+
+// The exchange is weak if __heddle_begin_weak_exchange has announced it.
+[[gnu::always_inline]] inline Word call_compare_exchange(const volatile void* object, size_t size,
+                                                         Word desired, int order, Word expected,
+                                                         int failure_order) {
+  if (get_guest_thread().is_exchange_weak) {
+    return call_announced_weak_exchange(object, size, desired, order, expected, failure_order);
+  }
+  return call_atomic(OperationKind::kAtomicCompareExchange, object, size, desired, order, expected,
+                     failure_order);
+}
+
+template <bool kIsWeak, typename Type>
 bool compare_exchange(volatile Type* object, Type* expected, Type desired, int order,
                       int failure_order) {
   heddle_check_read(expected, sizeof(Type));
   const Type expected_value = *expected;
-  const auto actual =
-      static_cast<Type>(call_atomic(OperationKind::kAtomicCompareExchange, object, sizeof(Type),
-                                    desired, order, expected_value, failure_order));
-  if (actual == expected_value) return true;
+  const bool is_weak = kIsWeak && guest_configuration.settings.max_spurious_events != 0;
+  const Word reply =
+      is_weak ? call_atomic(OperationKind::kAtomicCompareExchange, object, sizeof(Type), desired,
+                            order, expected_value, failure_order, kWeakExchangeFlag)
+              : call_compare_exchange(object, sizeof(Type), desired, order, expected_value,
+                                      failure_order);
+  const auto actual = static_cast<Type>(reply);
+  if (actual == expected_value) return !is_weak || !has_failed_spuriously(sizeof(Type), reply);
   heddle_check_write(expected, sizeof(Type));
   *expected = actual;
   return false;
-}
-
-bool fails_spuriously() {
-  return guest_configuration.settings.max_spurious_events != 0 &&
-         call_operation(OperationKind::kSpuriousFailureChoice, nullptr, 0) != 0;
-}
-
-template <typename Type>
-bool compare_exchange_weak(volatile Type* object, Type* expected, Type desired, int order,
-                           int failure_order) {
-  if (fails_spuriously()) {
-    *expected = static_cast<Type>(
-        call_atomic(OperationKind::kAtomicLoad, object, sizeof(Type), 0, failure_order));
-    return false;
-  }
-  return compare_exchange(object, expected, desired, order, failure_order);
 }
 
 bool is_word_size(size_t size) { return size <= sizeof(Word) && std::has_single_bit(size); }
@@ -66,30 +83,29 @@ Word load_word(const void* source, size_t size) {
   }
 
 // NOLINTBEGIN(bugprone-macro-parentheses): Type is a type name.
-#define HEDDLE_ATOMICS(bits, Type)                                                           \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, store, OperationKind::kAtomicStore)                       \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, exchange, OperationKind::kAtomicExchange)                 \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_add, OperationKind::kAtomicAdd)                     \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_sub, OperationKind::kAtomicSubtract)                \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_and, OperationKind::kAtomicAnd)                     \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_or, OperationKind::kAtomicOr)                       \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_xor, OperationKind::kAtomicXor)                     \
-  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_nand, OperationKind::kAtomicNand)                   \
-  HEDDLE_EXPORT Word __tsan_atomic##bits##_load(const volatile void* object, int order) {    \
-    return call_atomic(OperationKind::kAtomicLoad, object, sizeof(Type), 0, order);          \
-  }                                                                                          \
-  HEDDLE_EXPORT Word __tsan_atomic##bits##_compare_exchange_val(                             \
-      volatile void* object, Type expected, Type desired, int order, int failure_order) {    \
-    return call_atomic(OperationKind::kAtomicCompareExchange, object, sizeof(Type), desired, \
-                       order, expected, failure_order);                                      \
-  }                                                                                          \
-  HEDDLE_EXPORT int __tsan_atomic##bits##_compare_exchange_strong(                           \
-      volatile Type* object, Type* expected, Type desired, int order, int failure_order) {   \
-    return compare_exchange(object, expected, desired, order, failure_order);                \
-  }                                                                                          \
-  HEDDLE_EXPORT int __tsan_atomic##bits##_compare_exchange_weak(                             \
-      volatile Type* object, Type* expected, Type desired, int order, int failure_order) {   \
-    return compare_exchange_weak(object, expected, desired, order, failure_order);           \
+#define HEDDLE_ATOMICS(bits, Type)                                                               \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, store, OperationKind::kAtomicStore)                           \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, exchange, OperationKind::kAtomicExchange)                     \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_add, OperationKind::kAtomicAdd)                         \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_sub, OperationKind::kAtomicSubtract)                    \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_and, OperationKind::kAtomicAnd)                         \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_or, OperationKind::kAtomicOr)                           \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_xor, OperationKind::kAtomicXor)                         \
+  HEDDLE_ATOMIC_UPDATE(bits, Type, fetch_nand, OperationKind::kAtomicNand)                       \
+  HEDDLE_EXPORT Word __tsan_atomic##bits##_load(const volatile void* object, int order) {        \
+    return call_atomic(OperationKind::kAtomicLoad, object, sizeof(Type), 0, order);              \
+  }                                                                                              \
+  HEDDLE_EXPORT Word __tsan_atomic##bits##_compare_exchange_val(                                 \
+      volatile void* object, Type expected, Type desired, int order, int failure_order) {        \
+    return call_compare_exchange(object, sizeof(Type), desired, order, expected, failure_order); \
+  }                                                                                              \
+  HEDDLE_EXPORT int __tsan_atomic##bits##_compare_exchange_strong(                               \
+      volatile Type* object, Type* expected, Type desired, int order, int failure_order) {       \
+    return compare_exchange<false>(object, expected, desired, order, failure_order);             \
+  }                                                                                              \
+  HEDDLE_EXPORT int __tsan_atomic##bits##_compare_exchange_weak(                                 \
+      volatile Type* object, Type* expected, Type desired, int order, int failure_order) {       \
+    return compare_exchange<true>(object, expected, desired, order, failure_order);              \
   }
 // NOLINTEND(bugprone-macro-parentheses)
 
@@ -122,8 +138,17 @@ HEDDLE_LIBATOMIC_ALIASES(4, 32)
 HEDDLE_LIBATOMIC_ALIASES(8, 64)
 HEDDLE_LIBATOMIC_ALIASES(16, 128)
 
-// Called from compiler/clang/heddle_builtins.h.
-HEDDLE_EXPORT int __heddle_fails_spuriously() { return fails_spuriously() ? 1 : 0; }
+// Clang instruments a weak compare-exchange as a strong one, so heddle-cc puts it between these
+// calls. After a spurious failure the strong one appears to have succeeded, and the second call
+// returns 1.
+HEDDLE_EXPORT void __heddle_begin_weak_exchange() {
+  get_guest_thread().is_exchange_weak = guest_configuration.settings.max_spurious_events != 0;
+}
+
+HEDDLE_EXPORT int __heddle_end_weak_exchange() {
+  get_guest_thread().is_exchange_weak = false;
+  return std::exchange(get_guest_thread().has_exchange_failed_spuriously, false) ? 1 : 0;
+}
 
 HEDDLE_EXPORT void __tsan_atomic_thread_fence(int order) {
   heddle_call_host({.service = Service::kFence, .order = static_cast<uint8_t>(order)}, 0, 0, 0);
@@ -190,9 +215,8 @@ bool compare_exchange_atomic_object(size_t size, void* object, void* expected, v
                                     int order, int failure_order) {
   void* actual = __builtin_alloca(size);
   if (is_word_size(size)) {
-    const Word word =
-        call_atomic(OperationKind::kAtomicCompareExchange, object, size, load_word(desired, size),
-                    order, load_word(expected, size), failure_order);
+    const Word word = call_compare_exchange(object, size, load_word(desired, size), order,
+                                            load_word(expected, size), failure_order);
     copy_unchecked(actual, &word, size);
   } else {
     begin_object_update(object, order);

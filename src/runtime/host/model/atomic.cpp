@@ -60,6 +60,11 @@ Word execute_on_cells(Operation& operation, const auto& cells) {
     read_cells(operation, cells, header.failure_order);
     return old_value;
   }
+  if ((header.atomic_flags & kWeakExchangeFlag) != 0 &&
+      operation.sync.deviations.offer(ChoiceKind::kSpuriousEvent)) {
+    read_cells(operation, cells, header.failure_order);
+    return header.size < sizeof(Word) ? old_value | kSpuriousFailureBit : old_value;
+  }
   const bool is_read = header.operation != OperationKind::kAtomicStore;
   if (is_read) read_cells(operation, cells, header.order);
   if (header.operation != OperationKind::kAtomicLoad) {

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "runtime/host/detect/happens_before.h"
+#include "runtime/host/model/deviation_offers.h"
 #include "runtime/host/model/machine.h"
 #include "runtime/host/model/virtual_clock.h"
 #include "runtime/host/support/hash.h"
@@ -58,6 +59,7 @@ struct SyncState {
   UndoLog& undo_log;
   HappensBefore& happens_before;
   VirtualClock clock{undo_log};
+  DeviationOffers deviations;
   tsl::robin_map<uint64_t, SyncObject*, AddressHash> objects;
   // By line number, the mask of the bytes that belong to an AtomicCell.
   tsl::robin_map<uint64_t, std::unique_ptr<uint64_t>, AddressHash> cell_masks;

@@ -13,31 +13,34 @@ void execute_traced_step(Scheduler& scheduler, ThreadId thread, TraceDetail trac
                          ScheduleResult& result) {
   bool needs_high_words = false;
   if (trace_detail == TraceDetail::kStepsAndStacks) {
-    const ThreadId running =
-        thread == kSpuriousFailureChoice ? scheduler.get_progress().previous_thread : thread;
-    result.step_stacks.push_back(get_thread_stack(scheduler, running));
-    needs_high_words = scheduler.get_thread(running).request.header.size == sizeof(Word);
+    result.step_stacks.push_back(get_thread_stack(scheduler, thread));
+    needs_high_words = scheduler.get_thread(thread).request.header.size == sizeof(Word);
   }
   const runtime_api::Step step = scheduler.execute_step(thread);
   if (needs_high_words && is_atomic_operation(step.operation)) {
     result.high_words.emplace_back(scheduler.get_high_words()).step_index = result.steps.size();
   }
   if (trace_detail != TraceDetail::kNone) result.steps.push_back(step);
+  if (trace_detail == TraceDetail::kStepsAndStacks) {
+    const auto taken = scheduler.get_deviations().get_taken_deviations();
+    result.deviations.insert(result.deviations.end(), taken.begin(), taken.end());
+  }
 }
 
-void add_switch_point(std::vector<SwitchPointSpan>& spans, uint32_t step, const Choice& choice) {
-  ThreadSet alternatives = choice.enabled;
-  alternatives.erase(choice.default_thread);
+void add_switch_point(std::vector<SwitchPointSpan>& spans, uint32_t step,
+                      const StepOptions& options) {
+  ThreadSet alternatives = options.enabled;
+  alternatives.erase(options.default_thread);
   if (alternatives.empty()) return;
   if (!spans.empty()) {
     SwitchPointSpan& last = spans.back();
     if (last.first_step + last.step_count == step && last.alternatives == alternatives &&
-        last.is_preemption == choice.is_preemptive) {
+        last.is_preemption == options.is_preemptive && last.kind == ChoiceKind::kThread) {
       ++last.step_count;
       return;
     }
   }
-  spans.push_back({step, 1, alternatives, choice.is_preemptive});
+  spans.push_back({step, 1, alternatives, options.is_preemptive});
 }
 
 // Removes the steps of `ranges` from `spans`, and returns whether any of them was a switch point.
@@ -54,7 +57,7 @@ bool remove_switch_points(std::vector<SwitchPointSpan>& spans, std::span<const S
         step = range->end;
       } else {
         const uint32_t end = range != ranges.end() ? std::min(span_end, range->begin) : span_end;
-        spans.push_back({step, end - step, span.alternatives, span.is_preemption});
+        spans.push_back({step, end - step, span.alternatives, span.is_preemption, span.kind});
         step = end;
       }
     }
@@ -63,22 +66,75 @@ bool remove_switch_points(std::vector<SwitchPointSpan>& spans, std::span<const S
 }
 
 // Returns why `thread` cannot be forced, or an empty string.
-std::string check_forced_thread(const Choice& choice, ThreadId thread) {
-  const bool is_enabled = thread < ThreadSet::kEnd && choice.enabled.contains(thread);
-  if (is_enabled && thread != choice.default_thread) return "";
+std::string check_forced_thread(const StepOptions& options, ThreadId thread) {
+  const bool is_enabled = thread < ThreadSet::kEnd && options.enabled.contains(thread);
+  if (is_enabled && thread != options.default_thread) return "";
   return "thread " + std::to_string(thread) +
          (is_enabled ? " is the default choice" : " is not enabled");
+}
+
+// Returns the thread of a step that has no forced switch.
+ThreadId offer_stalls(Scheduler& scheduler, const StepOptions& options) {
+  if (options.stalls.empty()) return options.default_thread;
+  return scheduler.get_deviations()
+      .offer(ChoiceKind::kStall, options.stalls)
+      .value_or(options.default_thread);
+}
+
+// Runs a step that has the prefix entries `entries`. Returns why that is impossible, or an empty
+// string.
+std::string run_forced_step(Scheduler& scheduler, const StepOptions& options,
+                            std::span<const PrefixEntry> entries, TraceDetail trace_detail,
+                            StepObserver& observer, ScheduleResult& result) {
+  const PrefixEntry first = entries.front();
+  const bool has_switch = !first.choice.is_deviation();
+  const auto forced_deviations = entries.subspan(has_switch ? 1 : 0);
+  scheduler.get_deviations().begin_step(first.step, forced_deviations);
+  const ThreadId thread = has_switch ? first.choice.get_index() : offer_stalls(scheduler, options);
+  if (has_switch) {
+    if (std::string cause = check_forced_thread(options, thread); !cause.empty()) return cause;
+  }
+  observer.force_switch(thread);
+  execute_traced_step(scheduler, thread, trace_detail, result);
+  const size_t taken_count = scheduler.get_deviations().get_taken_deviations().size();
+  if (taken_count == forced_deviations.size()) return "";
+  const Choice missing = forced_deviations[taken_count].choice;
+  return std::string(get_choice_kind_name(missing.get_kind()).description) + " " +
+         std::to_string(missing.get_index()) + " is not possible";
+}
+
+void run_sampled_step(Scheduler& scheduler, const StepOptions& options, PctSampler& sampler,
+                      TraceDetail trace_detail, ScheduleResult& result) {
+  const PollingLoops& polling_loops = scheduler.get_polling_loops();
+  DeviationOffers& deviations = scheduler.get_deviations();
+  const uint32_t step = deviations.get_step();
+  ThreadId thread = options.default_thread;
+  if (!polling_loops.is_extended()) {
+    const uint32_t sampled_step = step - polling_loops.get_extended_step_count();
+    thread = sampler.choose_thread(sampled_step, options);
+    sampler.prepare_deviation(sampled_step, deviations);
+  }
+  if (thread != options.default_thread) {
+    result.sampled_prefix.push_back({step, thread});
+  } else {
+    thread = offer_stalls(scheduler, options);
+  }
+  execute_traced_step(scheduler, thread, trace_detail, result);
+  for (const runtime_api::Deviation& deviation : deviations.get_taken_deviations()) {
+    result.sampled_prefix.push_back({step, deviation.choice});
+    sampler.note_deviation();
+  }
 }
 
 }  // namespace
 
 bool run_sequential_steps(Scheduler& scheduler, TraceDetail trace_detail, ScheduleResult& result) {
   const auto is_sequential = [&] {
-    const OperationKind next = scheduler.get_thread(0).request.header.operation;
     return scheduler.get_sync_state().thread_count == 1 &&
-           next != OperationKind::kSpuriousFailureChoice;
+           (scheduler.get_thread(0).request.header.atomic_flags & kWeakExchangeFlag) == 0;
   };
   while (is_sequential() && scheduler.prepare_step() != nullptr) {
+    scheduler.get_deviations().begin_step(scheduler.get_progress().step_count);
     execute_traced_step(scheduler, 0, trace_detail, result);
   }
   return !scheduler.has_ended();
@@ -89,33 +145,37 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
                      ScheduleResult& result) {
   const Scheduler::Progress& progress = scheduler.get_progress();
   const PollingLoops& polling_loops = scheduler.get_polling_loops();
+  DeviationOffers& deviations = scheduler.get_deviations();
   std::optional<PctSampler> sampler;
   if (request.sample.depth != 0) sampler.emplace(request.sample, progress.step_count);
-  auto next_switch = prefix.begin() + progress.forced_switch_count;
+  auto next_entry = prefix.begin() + progress.prefix_entry_count;
 
   while (true) {
     observer.begin_step();
-    const Choice* choice = scheduler.prepare_step();
-    if (choice == nullptr) break;
+    const StepOptions* options = scheduler.prepare_step();
+    if (options == nullptr) break;
     const uint32_t step = progress.step_count;
-    ThreadId thread = choice->default_thread;
-    if (sampler && !polling_loops.is_extended()) {
-      thread = sampler->choose_thread(step - polling_loops.get_extended_step_count(), *choice);
-    }
-    if (thread != choice->default_thread) {
-      result.sampled_prefix.push_back({step, thread});
-      result.switch_points.clear();
-    } else if (next_switch == prefix.end()) {
-      add_switch_point(result.switch_points, step, *choice);
-    } else if (next_switch->step <= step) {
-      thread = next_switch->thread;
-      result.detail = next_switch->step < step ? "the step is not a switch point"
-                                               : check_forced_thread(*choice, thread);
+    const uint32_t earlier_entry_count = progress.prefix_entry_count;
+    deviations.begin_step(step);
+    if (next_entry != prefix.end() && next_entry->step == step) {
+      const auto end = std::find_if(next_entry, prefix.end(),
+                                    [&](const PrefixEntry& entry) { return entry.step != step; });
+      result.detail = run_forced_step(scheduler, *options, {next_entry, end}, request.trace_detail,
+                                      observer, result);
       if (!result.detail.empty()) break;
-      ++next_switch;
-      observer.force_switch(thread);
+      next_entry = end;
+    } else if (sampler) {
+      run_sampled_step(scheduler, *options, *sampler, request.trace_detail, result);
+    } else {
+      execute_traced_step(scheduler, offer_stalls(scheduler, *options), request.trace_detail,
+                          result);
     }
-    execute_traced_step(scheduler, thread, request.trace_detail, result);
+
+    if (next_entry != prefix.end()) continue;
+    const bool has_entry = progress.prefix_entry_count != earlier_entry_count;
+    if (has_entry) result.switch_points.clear();
+    if (deviations.has_children()) deviations.append_spans(result.switch_points);
+    if (!has_entry) add_switch_point(result.switch_points, step, *options);
   }
 
   runtime_api::ScheduleSummary& summary = result.summary;
@@ -127,12 +187,12 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
       progress.fairness_excluded_choice;
   result.extended_step_count = polling_loops.get_extended_step_count();
   if (scheduler.has_ended()) describe_ending(scheduler, result);
-  if (next_switch != prefix.end() && summary.status == runtime_api::ScheduleStatus::kExecuted) {
+  if (next_entry != prefix.end() && summary.status == runtime_api::ScheduleStatus::kExecuted) {
     if (result.detail.empty()) {
       result.detail = "the schedule ends after " + std::to_string(progress.step_count) + " steps";
     }
     summary.status = runtime_api::ScheduleStatus::kDiverged;
-    summary.step_count = next_switch->step;
+    summary.step_count = next_entry->step;
   }
 }
 

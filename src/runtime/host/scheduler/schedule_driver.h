@@ -10,6 +10,7 @@ class StepObserver {
   virtual ~StepObserver() = default;
   // Called before each Scheduler::prepare_step.
   virtual void begin_step() {}
+  // Called before each step that has a prefix entry.
   virtual void force_switch(ThreadId /*thread*/) {}
 };
 
@@ -18,7 +19,7 @@ class StepObserver {
 bool run_sequential_steps(Scheduler& scheduler, runtime_api::TraceDetail trace_detail,
                           runtime_api::ScheduleResult& result);
 
-// Runs the schedule from the scheduler's current step to its end. The forced switches of `prefix`
+// Runs the schedule from the scheduler's current step to its end. The entries of `prefix`
 // before that step must have been taken already, and its last one must not.
 void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
                      const runtime_api::BatchRequest& request, StepObserver& observer,

@@ -22,9 +22,7 @@ bool is_lock_operation(OperationKind kind) {
 // Whether the operation's whole effect is in its object's state.
 bool can_be_part_of_spin(OperationKind kind, Word reply) {
   using enum OperationKind;
-  if (kind == kConditionSignal || kind == kFutexWake || kind == kSpuriousFailureChoice) {
-    return reply == 0;
-  }
+  if (kind == kConditionSignal || kind == kFutexWake) return reply == 0;
   return is_atomic_operation(kind) || is_lock_operation(kind) || kind == kMutexUnlock ||
          kind == kReadWriteUnlock || kind == kSemaphorePost || kind == kYield || kind == kSleep;
 }
@@ -52,27 +50,22 @@ void Scheduler::resume_after_rollback() {
 }
 
 runtime_api::Step Scheduler::execute_step(ThreadId thread) {
-  runtime_api::Step step{.enabled = choice_.enabled, .is_forced = thread != choice_.default_thread};
-  step.is_preemption = step.is_forced && choice_.is_preemptive;
-  progress_.forced_switch_count += step.is_forced ? 1 : 0;
+  runtime_api::Step step{.enabled = options_.enabled, .thread = thread};
+  step.is_forced =
+      thread != options_.default_thread && !sync_.deviations.is_taken(ChoiceKind::kStall);
+  step.is_preemption = step.is_forced && options_.is_preemptive;
+  progress_.prefix_entry_count += step.is_forced ? 1 : 0;
   progress_.preemption_count += step.is_preemption ? 1 : 0;
   ++progress_.step_count;
 
-  const bool fails_spuriously = thread == kSpuriousFailureChoice;
-  step.thread = fails_spuriously ? progress_.previous_thread : thread;
   const bool is_wakeup_choice = sync_.pending_wakeup.count != 0;
   Word reply = 0;
   if (is_wakeup_choice) {
     step.operation = OperationKind::kWakeupChoice;
     step.object = thread;
     choose_waiter(thread);
-  } else if (fails_spuriously) {
-    step.operation = OperationKind::kSpuriousFailureChoice;
-    ++progress_.spurious_event_count;
-    spins_.note_side_effect(step.thread);
-    reply = 1;
   } else {
-    if (choice_.may_defer_timeouts) defer_timeouts(thread);
+    if (options_.may_defer_timeouts) defer_timeouts(thread);
     if (thread != progress_.previous_thread) {
       fairness_.note_thread_switch(thread);
       polling_loops_.restart_all_series();
@@ -84,8 +77,18 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
   static_assert(std::has_unique_object_representations_v<runtime_api::Step>);
   progress_.fingerprint =
       hash_bytes(&step, sizeof step, progress_.fingerprint + static_cast<uint64_t>(reply >> 64));
-  if (!is_wakeup_choice) run_thread(step.thread, reply);
+  if (!is_wakeup_choice) run_thread(thread, reply);
+  count_deviations();
   return step;
+}
+
+void Scheduler::count_deviations() {
+  for (const runtime_api::Deviation& deviation : sync_.deviations.get_taken_deviations()) {
+    ++progress_.prefix_entry_count;
+    ++progress_.preemption_count;
+    progress_.fingerprint =
+        hash_bytes(&deviation.choice, sizeof deviation.choice, progress_.fingerprint);
+  }
 }
 
 void Scheduler::choose_waiter(ThreadId waiter) {
@@ -254,9 +257,7 @@ void Scheduler::run_thread(ThreadId thread, Word reply) {
       continue;
     }
     suspended.object = &sync_.get_object(segment.request.object);
-    const bool has_no_choice = header.operation == OperationKind::kSpuriousFailureChoice &&
-                               progress_.spurious_event_count == settings_.max_spurious_events;
-    if (!has_no_choice && !(header.is_silent && is_ready(thread))) return suspend_thread(thread);
+    if (!header.is_silent || !is_ready(thread)) return suspend_thread(thread);
     reply = execute_operation(thread, nullptr);
   }
 }
@@ -271,6 +272,8 @@ void Scheduler::suspend_thread(ThreadId thread) {
   } else if (blocking_threads_.contains(thread)) {
     undo_log_.modify(blocking_threads_).erase(thread);
   }
+  // An iteration that has a deviation is not a spin.
+  if (!sync_.deviations.get_taken_deviations().empty()) spins_.note_side_effect(thread);
   const auto verdict = spins_.note_arrival(thread, suspended.context, suspended.request);
   if (verdict == SpinDetector::Verdict::kRunning) return;
   polling_loops_.note_wait();

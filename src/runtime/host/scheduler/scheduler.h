@@ -15,11 +15,12 @@
 namespace heddle::runtime {
 
 // The possibilities for one step.
-struct Choice {
+struct StepOptions {
   ThreadSet enabled;
   ThreadId default_thread = 0;
   bool is_preemptive = false;  // Whether any other thread would be a preemption.
   bool may_defer_timeouts = false;
+  ThreadSet stalls;  // The threads that may run the step as a ChoiceKind::kStall.
 };
 
 class Scheduler {
@@ -35,7 +36,7 @@ class Scheduler {
     uint64_t fingerprint;
     uint64_t step_limit;
     uint32_t step_count;
-    uint32_t forced_switch_count;
+    uint32_t prefix_entry_count;
     uint32_t preemption_count;
     ThreadId previous_thread;
     uint32_t spurious_event_count;
@@ -57,7 +58,7 @@ class Scheduler {
   void start_main(const Context& context);
 
   // Call these two alternately, until prepare_step returns null.
-  const Choice* prepare_step();
+  const StepOptions* prepare_step();
   runtime_api::Step execute_step(ThreadId thread);
   // Of the last step on a 16-byte object, without its step_index.
   const runtime_api::HighWords& get_high_words() const { return high_words_; }
@@ -82,6 +83,7 @@ class Scheduler {
   const SuspendedThread& get_thread(ThreadId thread) const { return threads_[thread]; }
   const ThreadSet& get_spinning_threads() const { return spins_.get_spinning_threads(); }
   const PollingLoops& get_polling_loops() const { return polling_loops_; }
+  DeviationOffers& get_deviations() { return sync_.deviations; }
   Detector& get_detector() { return detector_; }
   const Detector& get_detector() const { return detector_; }
   const ScheduleSettings& get_settings() const { return settings_; }
@@ -104,6 +106,7 @@ class Scheduler {
   ThreadId find_earliest_deadline(const ThreadSet& threads) const;
 
   // In scheduler.cpp.
+  void count_deviations();
   void choose_waiter(ThreadId waiter);
   Word execute_operation(ThreadId thread, runtime_api::Step* step);
   Word interrupt_wait(Operation& operation);
@@ -134,8 +137,8 @@ class Scheduler {
   Progress progress_{};
   ThreadSet blocking_threads_;  // Those whose next operation may block.
   std::array<SuspendedThread, kMaxThreadCount> threads_{};
-  Choice choice_;
-  // If choice_.may_defer_timeouts: the choices that do, and the waiters that could time out.
+  StepOptions options_;
+  // If options_.may_defer_timeouts: the choices that do, and the waiters that could time out.
   ThreadSet deferring_choices_;
   ThreadSet deferrable_waiters_;
   runtime_api::HighWords high_words_;

@@ -7,7 +7,7 @@ namespace heddle::runtime {
 // A prime, so that the checks fall on different operations of a loop.
 constexpr uint32_t kStarvationCheckSteps = 8191;
 
-const Choice* Scheduler::prepare_step() {
+const StepOptions* Scheduler::prepare_step() {
   if (!ending_ && progress_.step_count >= progress_.step_limit) ending_ = Ending::kStepLimit;
   if (ending_) return nullptr;
   undo_log_.modify(progress_);
@@ -15,13 +15,7 @@ const Choice* Scheduler::prepare_step() {
 
   if (sync_.pending_wakeup.count != 0) {
     const ThreadSet& waiters = sync_.pending_wakeup.object->waiters;
-    return &(choice_ = {waiters, waiters.find_first()});
-  }
-  if (threads_[previous].request.header.operation == OperationKind::kSpuriousFailureChoice) {
-    choice_ = {.default_thread = previous};
-    choice_.enabled.insert(previous);
-    choice_.enabled.insert(kSpuriousFailureChoice);
-    return &choice_;
+    return &(options_ = {waiters, waiters.find_first()});
   }
 
   Candidates candidates = list_candidates();
@@ -56,13 +50,13 @@ const Choice* Scheduler::prepare_step() {
 
   // A timeout is the default only if nothing else can run, and a spurious wakeup never is.
   const ThreadSet ready = candidates.ready & schedulable;
-  choice_ = {schedulable | candidates.waking_spuriously, previous, ready.contains(previous)};
-  if (!choice_.is_preemptive) {
-    choice_.default_thread =
+  options_ = {schedulable | candidates.waking_spuriously, previous, ready.contains(previous)};
+  if (!options_.is_preemptive) {
+    options_.default_thread =
         ready.empty() ? find_earliest_deadline(schedulable) : ready.find_first();
     if (ready.empty() && schedulable != enabled) add_deferring_choices(candidates, schedulable);
   }
-  return &choice_;
+  return &options_;
 }
 
 Scheduler::Candidates Scheduler::list_candidates() {
@@ -118,8 +112,8 @@ void Scheduler::add_deferring_choices(const Candidates& candidates, const Thread
       }
     }
   }
-  choice_.enabled = choice_.enabled | deferring_choices_;
-  choice_.may_defer_timeouts = true;
+  options_.enabled = options_.enabled | deferring_choices_;
+  options_.may_defer_timeouts = true;
 }
 
 void Scheduler::defer_timeouts(ThreadId chosen_thread) {

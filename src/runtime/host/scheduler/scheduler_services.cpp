@@ -43,6 +43,16 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     case Service::kFence:
       happens_before.apply_fence(thread, request.header.order);
       return 0;
+    case Service::kProcessFence:
+      happens_before.apply_fence(thread, __ATOMIC_SEQ_CST);
+      return 0;
+    case Service::kOfferDeviation: {
+      const std::optional<uint32_t> index = sync_.deviations.offer(
+          static_cast<ChoiceKind>(request.value), static_cast<uint32_t>(request.operand));
+      return index ? *index + 1 : 0;
+    }
+    case Service::kHasFailedSpuriously:
+      return sync_.deviations.is_taken(ChoiceKind::kSpuriousEvent);
     case Service::kAcquire:
       acquire_object(request.object);
       return request.value;

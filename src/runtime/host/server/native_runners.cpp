@@ -76,10 +76,7 @@ class DebugRunner final : public SingleScheduleRunner<DebugMachine> {
     }
   }
 
-  void force_switch(ThreadId thread) override {
-    if (thread == kSpuriousFailureChoice) thread = scheduler_.get_progress().previous_thread;
-    stop_in_thread(thread, heddle_on_forced_switch);
-  }
+  void force_switch(ThreadId thread) override { stop_in_thread(thread, heddle_on_forced_switch); }
 
  private:
   void stop_in_thread(ThreadId thread, void (*hook)(void*)) {

@@ -1,0 +1,37 @@
+#include "frontend/suite/suite_options.h"
+
+#include <algorithm>
+
+#include "base/duration.h"
+#include "base/text.h"
+
+namespace heddle {
+namespace {
+
+void parse_memory_model(std::string_view text, ProgramOptions& options) {
+  const auto name = std::ranges::find(kMemoryModelNames, text);
+  if (name == kMemoryModelNames.end()) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        quote_text(text) + R"( is no memory model; write "c++20" or "sequential_consistency")");
+  }
+  options.memory_model = static_cast<MemoryModel>(name - kMemoryModelNames.begin());
+}
+
+void parse_max_stall(std::string_view text, ProgramOptions& options) {
+  try {
+    options.max_stall_ms = text == "unlimited" ? kUnlimitedStall : parse_duration_ms(text);
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kInvalidInput, std::string(error.what()) + R"(, or "unlimited")");
+  }
+}
+
+}  // namespace
+
+const std::array<TextOption, 2> kTextOptions = {{
+    {"memory_model", "NAME", "c++20 (default) or sequential_consistency", parse_memory_model},
+    {"max_stall", "DURATION",
+     "The longest stall that a test must tolerate (default 1s), or unlimited", parse_max_stall},
+}};
+
+}  // namespace heddle

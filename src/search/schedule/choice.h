@@ -1,0 +1,88 @@
+// One alternative at a step: a thread, or a deviation with a kind and an index.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <string_view>
+
+#include "search/schedule/thread_set.h"
+
+namespace heddle {
+
+// A step takes at most one choice of each kind, and a prefix lists them in this order. The values
+// are stored.
+enum class ChoiceKind : uint8_t {
+  kThread = 0,
+  kStall = 1,  // The index is the thread whose sleep or timeout ends.
+  kIneffectiveYields = 2,
+  kStaleRead = 3,     // Index 0 is the newest of the older stores.
+  kDelayedStore = 4,  // Index 0 is the latest of the earlier positions.
+  kSpuriousEvent = 5,
+  kOtherReuse = 6,
+};
+
+struct ChoiceKindName {
+  std::string_view keyword;  // Precedes the index in the text of a prefix.
+  std::string_view description;
+};
+
+// By ChoiceKind.
+inline constexpr std::array<ChoiceKindName, 7> kChoiceKindNames = {{
+    {"", "thread"},
+    {"stall", "stall"},
+    {"yields", "ineffective yields"},
+    {"stale", "stale read"},
+    {"delay", "delayed store"},
+    {"spurious", "spurious event"},
+    {"reuse", "other reuse"},
+}};
+
+constexpr const ChoiceKindName& get_choice_kind_name(ChoiceKind kind) {
+  return kChoiceKindNames[static_cast<size_t>(kind)];
+}
+
+// Choices are ordered by kind, then by index. Those in the bounds of key ranges may be invalid.
+class Choice {
+ public:
+  // Indexes are below this, so that a ThreadSet can hold them.
+  static constexpr uint32_t kIndexLimit = ThreadSet::kEnd;
+
+  constexpr Choice() = default;
+  // NOLINTNEXTLINE(google-explicit-constructor): a thread is a choice.
+  constexpr Choice(ThreadId thread) : code_(thread) {}
+  constexpr Choice(ChoiceKind kind, uint32_t index)
+      : code_(static_cast<uint32_t>(kind) * kCodesPerKind + index) {}
+
+  // The bound above all choices.
+  static constexpr Choice get_end() { return kEndCode; }
+  // A bound above this choice and not above any later one of a schedule.
+  constexpr Choice get_successor() const { return code_ + 1; }
+
+  constexpr bool is_valid() const {
+    return code_ / kCodesPerKind < kChoiceKindNames.size() && get_index() < kIndexLimit;
+  }
+  constexpr bool is_deviation() const { return code_ >= kCodesPerKind; }
+  constexpr ChoiceKind get_kind() const { return static_cast<ChoiceKind>(code_ / kCodesPerKind); }
+  constexpr uint32_t get_index() const { return code_ % kCodesPerKind; }
+
+  bool operator==(const Choice&) const = default;
+  constexpr std::strong_ordering operator<=>(const Choice& other) const {
+    return get_rank() <=> other.get_rank();
+  }
+  // The stored form.
+  constexpr uint32_t get_code() const { return code_; }
+  static constexpr Choice from_code(uint32_t code) { return code; }
+  void visit_fields(auto& visit) { visit(code_); }
+
+ private:
+  static constexpr uint32_t kCodesPerKind = 2 * kIndexLimit;
+  // Chunks of format version 1 have this code in their end keys.
+  static constexpr uint32_t kEndCode = kIndexLimit;
+
+  constexpr uint64_t get_rank() const { return code_ == kEndCode ? UINT64_MAX : code_; }
+
+  uint32_t code_ = 0;
+};
+
+}  // namespace heddle
