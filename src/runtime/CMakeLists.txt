@@ -22,10 +22,12 @@ target_link_options(heddle_runtime PRIVATE
   # The runtime's std::random_device replaces the one in libstdc++.a.
   LINKER:--allow-multiple-definition,--gc-sections)
 
-# Each directory of the host is one translation unit.
+# Each directory of the host and of the kernel model is one translation unit.
 foreach(source IN LISTS runtime_sources)
   if(source MATCHES "/runtime/host/(.*/)?([^/]+)/[^/]+$")
     set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${CMAKE_MATCH_2})
+  elseif(source MATCHES "/runtime/guest/kernel/([^/]+)/")
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${CMAKE_MATCH_1})
   endif()
 endforeach()
 set_source_files_properties(host/shadow/touch_page.cpp host/machine/memo/prepare_page.cpp PROPERTIES

@@ -132,11 +132,10 @@ def test_stored_library_is_used_instead_of_the_installed_one(client, tmp_path, l
     [
         'write(open("log", O_WRONLY | O_CREAT | O_APPEND, 0600), data, sizeof data)',
         "write(fileno(tmpfile()), data, sizeof data)",
-        'posix_fallocate(creat("log", 0600), 0, 64 << 20)',
     ],
-    ids=["named", "unlinked", "preallocated"],
+    ids=["named", "unlinked"],
 )
-def test_files_beyond_the_quota_block_the_schedule(client, statement):
+def test_files_beyond_the_memory_limit_block_the_schedule(client, statement):
     binary = compile_text(f"""
         #include <fcntl.h>
         #include <stdio.h>
@@ -144,8 +143,6 @@ def test_files_beyond_the_quota_block_the_schedule(client, statement):
         char data[4 << 20];
         int main(void) {{
           for (int index = 0; index < 150; ++index) {statement};
-          // The quota is measured periodically. Unless it kills the process, this ends as a hang.
-          for (unsigned long count = 0;; ++count) __asm__ volatile("" : "+r"(count));
         }}
     """)
     run = client.explore_program(binary, options=["--memory-limit-mib", 32])

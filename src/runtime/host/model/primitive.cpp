@@ -49,6 +49,8 @@ const Primitive& get_primitive(OperationKind kind) {
       return kOnceEnterPrimitive;
     case kOnceLeave:
       return kOnceLeavePrimitive;
+    case kFileOperation:
+      return kKernelCallPrimitive;
     default:
       return kNoEffect;
   }

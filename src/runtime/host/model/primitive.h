@@ -39,7 +39,7 @@ extern const Primitive kCreatePrimitive, kStartPrimitive, kJoinPrimitive, kCance
     kReadLockPrimitive, kWriteLockPrimitive, kReadWriteUnlockPrimitive, kConditionWaitPrimitive,
     kConditionResumePrimitive, kFutexWaitPrimitive, kWakePrimitive, kResumePrimitive,
     kSemaphoreWaitPrimitive, kSemaphorePostPrimitive, kBarrierArrivePrimitive, kOnceEnterPrimitive,
-    kOnceLeavePrimitive;
+    kOnceLeavePrimitive, kKernelCallPrimitive;
 
 // The state of a mutex or a read-write lock.
 struct LockState {

@@ -26,6 +26,8 @@ class VirtualClock {
     return state.time_ns += get_reading_duration_ns();
   }
 
+  uint64_t get_time_ns() const { return state_.time_ns; }
+
   // Whether `deadline_ns` has passed, or a polled clock will pass it in about ten readings.
   bool is_due(uint64_t deadline_ns) const {
     return deadline_ns <= state_.time_ns + (is_polled() ? get_reading_duration_ns() << 10 : 0);

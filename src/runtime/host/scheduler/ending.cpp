@@ -41,6 +41,11 @@ std::vector<FindingSite> list_waiting_threads(const Scheduler& scheduler) {
       joins.push_back(std::move(site));
       continue;
     }
+    if (kind == OperationKind::kFileOperation && request.header.wait_mode != WaitMode::kTry) {
+      site.description = read_guest_string(sync.machine, request.value);
+      sites.push_back(std::move(site));
+      continue;
+    }
     site.object = request.object;
     if (kind == OperationKind::kConditionResume && sync.woken_threads.contains(thread)) {
       kind = OperationKind::kMutexLock;

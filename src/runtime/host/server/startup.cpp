@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "runtime/guest/kernel/modelled_calls.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/machine/native/watchdog.h"
@@ -53,6 +54,7 @@ uint64_t get_cpu_time_us() {
 [[noreturn]] void run_standalone(const Context& start) {
   configure_guest({.max_step_accesses = UINT64_MAX, .max_steps = UINT32_MAX, .race_check = false},
                   false);
+  initialize_kernel_model();
   runtime_api::ScheduleResult result;
   create_native_runner(start)->run_schedule({}, {}, result);
   if (!result.detail.empty()) exit_with_error(result.detail.c_str());
@@ -97,6 +99,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
     configuration.settings.race_check = true;
   }
   configure_guest(configuration.settings, true);
+  initialize_kernel_model();
   const std::unique_ptr<ScheduleRunner> runner = create_runner(configuration.mode, start);
   runtime_api::BatchResponse response{.modules = list_modules()};
   for (runtime_api::BatchRequest request;

@@ -9,7 +9,6 @@
 #include <cerrno>
 #include <initializer_list>
 
-#include "runtime/guest/kernel/files.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/support/modules.h"
 #include "runtime/host/support/system.h"
@@ -49,27 +48,15 @@ constexpr RefusedCall kRefusedCalls[] = {
     {SYS_fork, "fork"},
     {SYS_vfork, "vfork"},
     {SYS_execve, "execve"},
-    {SYS_pipe, "pipe"},
-    {SYS_pipe2, "pipe"},
-    {SYS_socket, "socket"},
-    {SYS_socketpair, "socketpair"},
-    {SYS_eventfd2, "eventfd"},
-    {SYS_epoll_create, "epoll_create"},
-    {SYS_epoll_create1, "epoll_create1"},
-    {SYS_poll, "poll"},
-    {SYS_ppoll, "ppoll"},
-    {SYS_select, "select"},
-    {SYS_pselect6, "select"},
+    {SYS_splice, "splice"},
+    {SYS_tee, "tee"},
     {SYS_mknodat, "mkfifo"},
     {SYS_alarm, "alarm"},
     {SYS_setitimer, "setitimer"},
     {SYS_timer_create, "timer_create"},
-    {SYS_timerfd_create, "timerfd_create"},
-    {SYS_pause, "pause"},
-    {SYS_rt_sigsuspend, "sigsuspend"},
-    {SYS_rt_sigtimedwait, "sigwait"},
+    {SYS_rt_sigqueueinfo, "sigqueue"},
+    {SYS_rt_tgsigqueueinfo, "pthread_sigqueue"},
     {SYS_signalfd4, "signalfd"},
-    {SYS_membarrier, "membarrier"},
     {SYS_shmget, "shmget"},
     {SYS_semget, "semget"},
     {SYS_io_setup, "io_setup"},
@@ -100,36 +87,6 @@ bool make_lock_nonblocking(SystemCall& call) {
   return command != original;
 }
 
-// The sandbox denies truncate, because Landlock restricts its path only since Linux 6.2.
-int64_t truncate_through_descriptor(const SystemCall& call) {
-  const int64_t descriptor = call_kernel(SYS_open, call.arguments[0], O_WRONLY);
-  if (descriptor < 0) return descriptor;
-  const int64_t value = call_kernel(SYS_ftruncate, descriptor, call.arguments[1]);
-  call_kernel(SYS_close, descriptor);
-  return value;
-}
-
-// Executes getcwd, and replaces the real path of the scratch directory by kScratchDirectory.
-int64_t get_working_directory(const SystemCall& call) {
-  const auto read_link = [](const char* path) {
-    std::string target(PATH_MAX, 0);
-    target.resize(std::max<int64_t>(call_kernel(SYS_readlink, path, target.data(), PATH_MAX), 0));
-    return target;
-  };
-  std::string path = read_link("/proc/self/cwd");
-  std::string alias(kScratchDirectory);
-  std::string ancestor = read_link(alias.c_str());
-  while (!ancestor.empty() && !(path + "/").starts_with(ancestor + "/")) {
-    ancestor.resize(ancestor.rfind('/'));
-    alias += "/..";
-  }
-  path.replace(0, ancestor.size(), alias);
-  const size_t size = path.size() + 1;
-  if (call.arguments[1] < size) return -ERANGE;
-  if (!heddle_copy_or_fail(to_pointer(call.arguments[0]), path.c_str(), size)) return -EFAULT;
-  return static_cast<int64_t>(size);
-}
-
 bool makes_constants_writable(const SystemCall& call) {
   if (call.number != SYS_mprotect || (call.arguments[2] & PROT_WRITE) == 0) return false;
   return std::ranges::any_of(list_constant_ranges(), [&](const AddressRange& range) {
@@ -141,9 +98,6 @@ bool makes_constants_writable(const SystemCall& call) {
 
 SystemCallResult execute_system_call(SystemCall call) {
   if (is_call_in(kIgnoredCalls, call.number)) return {};
-  if (call.number == SYS_getcwd && guest_configuration.is_sandboxed) {
-    return {.value = get_working_directory(call)};
-  }
   SystemCallResult result{.modifies_files = is_call_in(kWritingCalls, call.number)};
   if (!result.modifies_files && !is_call_in(kReadingCalls, call.number)) {
     return {.refusal = get_call_name(call.number)};
@@ -153,14 +107,9 @@ SystemCallResult execute_system_call(SystemCall call) {
     result.modifies_files = (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != O_RDONLY;
   }
   const bool is_lock_wait = make_lock_nonblocking(call);
-  result.value = call.number == SYS_truncate ? truncate_through_descriptor(call)
-                                             : heddle_run_system_call(&call);
+  result.value = heddle_run_system_call(&call);
   if (is_lock_wait && (result.value == -EAGAIN || result.value == -EACCES)) {
     result.refusal = "blocking on a file lock (flock or fcntl)";
-  }
-  // A shortage on this machine must not become the schedule's outcome.
-  for (int error_number : {ENOSPC, EDQUOT, EIO, ENFILE}) {
-    if (result.value == -error_number) exit_with_error("the scratch directory's disk has failed");
   }
   if (call.number == SYS_mmap && result.value >= 0) {
     if ((call.arguments[3] & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED)

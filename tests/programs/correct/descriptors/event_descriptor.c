@@ -1,5 +1,4 @@
 // Threads synchronize through an eventfd.
-// cause: eventfd
 #include <sys/eventfd.h>
 
 #include "test_threads.h"

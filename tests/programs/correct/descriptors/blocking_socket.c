@@ -1,5 +1,4 @@
 // Threads synchronize through a pair of connected sockets.
-// cause: socketpair
 #include <sys/socket.h>
 
 #include "test_threads.h"

@@ -1,5 +1,4 @@
 // Threads synchronize through a pipe.
-// cause: not supported: pipe
 #include <unistd.h>
 
 #include "test_threads.h"

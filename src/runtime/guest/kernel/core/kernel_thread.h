@@ -1,0 +1,96 @@
+// The kernel model's state for each thread, and its memory.
+//
+// Objects come from an arena of the thread that creates them, so their addresses do not depend on
+// what other threads did. They are never freed. The race detector must not see writes to them, so
+// the model uses copy_bytes and clear_bytes instead of memcpy and memset.
+#pragma once
+
+#include <array>
+#include <new>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "runtime/abi/address_space.h"
+
+namespace heddle::runtime {
+
+inline constexpr ThreadRegion kKernelArenas{0x5c00'0000'0000, 8 * kGibibyte};
+inline constexpr AddressRange kInputFileMemory{0x5e00'0000'0000, 0x6000'0000'0000};
+inline constexpr uint64_t kMaxBufferSize = 256 * 1024;
+
+extern constinit thread_local ThreadId current_thread_id;
+
+inline void copy_bytes(void* destination, const void* source, size_t size) {
+  asm volatile("rep movsb" : "+D"(destination), "+S"(source), "+c"(size) : : "memory");
+}
+
+inline void clear_bytes(void* destination, size_t size) {
+  asm volatile("rep stosb" : "+D"(destination), "+c"(size) : "a"(0) : "memory");
+}
+
+// Null-terminated text for the host. What exceeds the capacity is dropped.
+struct Message {
+  Message& append_text(std::string_view text);
+  Message& append_number(uint64_t number);
+
+  uint64_t size;
+  std::array<char, 504> characters;
+};
+
+struct FileMapping;
+
+// The start of a thread's arena.
+struct KernelThread {
+  uint64_t used_bytes;
+  std::array<void*, std::bit_width(kMaxBufferSize)> free_buffers;  // By the size's logarithm.
+  FileMapping* mappings;  // Those in the thread's part of the address space.
+  const char* call_name;
+  uint64_t pending_signals;
+  uint64_t awaited_signals;                   // By sigwait.
+  std::optional<uint64_t> saved_signal_mask;  // While a call such as ppoll replaces the mask.
+  uint32_t used_port_count;
+  bool has_program_buffer;  // The current read or write is not one of libc's streams.
+  bool has_made_step;       // In the current call.
+  bool is_waiting;
+  bool is_resolving_name;
+  Message message;
+  std::array<char, 4 * kPageSize> buffer;  // Keeps large temporary data off the stack.
+};
+
+inline KernelThread& get_kernel_thread(ThreadId thread = current_thread_id) {
+  return *to_pointer<KernelThread>(kKernelArenas.get_slot(thread).begin);
+}
+
+// Returns zeroed memory.
+void* allocate_memory(uint64_t size);
+
+template <typename Type, typename... Arguments>
+Type* create_object(const Arguments&... arguments) {
+  return new (allocate_memory(sizeof(Type))) Type{arguments...};
+}
+
+std::string_view duplicate_text(std::string_view text);
+
+// Memory for at most kMaxBufferSize bytes of data, which a thread reuses once its arena is large.
+uint8_t* allocate_buffer(uint64_t size, bool is_zeroed);
+void free_buffer(uint8_t* buffer, uint64_t size);
+
+// Returns the thread's message, reset to `text`.
+Message& begin_message(std::string_view text);
+
+// Ends the schedule as blocked. `feature` names what the model lacks.
+[[noreturn]] void refuse_feature(const char* feature);
+[[noreturn]] inline void refuse_feature(const Message& feature) {
+  refuse_feature(feature.characters.data());
+}
+
+// Removes `node`, if present, from the list that starts at `head` and is linked by `next`.
+template <typename Node>
+void remove_node(Node*& head, const Node* node, Node* Node::*next) {
+  Node** link = &head;
+  while (*link != nullptr && *link != node) link = &((*link)->*next);
+  if (*link != nullptr) *link = node->*next;
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,95 @@
+#include "runtime/guest/kernel/core/scheduling.h"
+
+#include <sys/single_threaded.h>
+
+#include <algorithm>
+
+#include "runtime/abi/kernel_command.h"
+#include "runtime/guest/kernel/core/kernel_thread.h"
+#include "runtime/guest/kernel/signals.h"
+#include "runtime/guest/sync/cancellation.h"
+
+namespace heddle::runtime {
+namespace {
+
+uint64_t send_command(KernelCommand command, const void* object, uint64_t operand) {
+  return heddle_call_host(
+      {.operation = OperationKind::kFileOperation, .wait_mode = WaitMode::kTry, .is_silent = true},
+      to_address(object), static_cast<Word>(command), operand);
+}
+
+}  // namespace
+
+void OrderingClock::release() {
+  if (__libc_single_threaded != 0) return;
+  const uint16_t self = current_thread_id + 1;
+  releaser_ = releaser_ == 0 || releaser_ == self ? self : UINT16_MAX;
+  call_service(Service::kRelease, this);
+}
+
+void OrderingClock::acquire() const {
+  if (releaser_ != 0 && releaser_ != current_thread_id + 1) call_service(Service::kAcquire, this);
+}
+
+void begin_step(const void* object) {
+  // With kNoWait, a loop that polls a descriptor counts as polling for fair scheduling.
+  call_operation(OperationKind::kFileOperation, object, 0, 0, kNoWait);
+  get_kernel_thread().has_made_step = true;
+}
+
+int wait_for_wakeup(uint64_t deadline_ns) {
+  if (has_deliverable_signal()) return -EINTR;
+  KernelThread& thread = get_kernel_thread();
+  thread.is_waiting = true;
+  const int error = call_cancellable_operation(
+      OperationKind::kFileOperation, &thread, 0, to_address(thread.message.characters.data()),
+      deadline_ns >= kNeverNs ? Wait{} : Wait{WaitMode::kTimed, deadline_ns});
+  thread.is_waiting = false;
+  thread.has_made_step = true;
+  return -error;
+}
+
+int wait_in_queue(ThreadSet& waiters, uint64_t deadline_ns) {
+  waiters.insert(current_thread_id);
+  const int result = wait_for_wakeup(deadline_ns);
+  waiters.erase(current_thread_id);
+  return result;
+}
+
+void wake_thread(ThreadId thread) {
+  KernelThread& waiter = get_kernel_thread(thread);
+  if (!waiter.is_waiting) return;
+  waiter.is_waiting = false;
+  send_command(KernelCommand::kWake, &waiter, thread);
+}
+
+void wake_threads(const ThreadSet& threads) {
+  for (ThreadId thread : threads) wake_thread(thread);
+}
+
+void interrupt_thread(ThreadId /*thread*/) {
+  refuse_feature(
+      "a signal (kill or pthread_kill) for a thread that is not blocked in a system call");
+}
+
+ThreadId find_unfinished_thread(ThreadId minimum) {
+  return send_command(KernelCommand::kFindThread, nullptr, minimum);
+}
+
+uint64_t read_virtual_time_ns() { return to_virtual_time(CLOCK_MONOTONIC, get_time_after({})); }
+
+uint64_t compute_deadline_ns(uint64_t duration_ns) {
+  return duration_ns >= kNeverNs ? kNeverNs
+                                 : std::min(read_virtual_time_ns() + duration_ns, kNeverNs);
+}
+
+timespec read_file_time() {
+  constexpr uint64_t kTickNs = 4'000'000;
+  // The clock's value at virtual time 0 follows from the virtual time of any later value.
+  constexpr timespec kLaterTime{INT32_MAX, 0};
+  const uint64_t start_ns =
+      to_nanoseconds(kLaterTime) - to_virtual_time(CLOCK_REALTIME, kLaterTime);
+  return to_timespec(start_ns + send_command(KernelCommand::kReadTime, nullptr, kTickNs));
+}
+
+}  // namespace heddle::runtime

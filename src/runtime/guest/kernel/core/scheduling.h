@@ -1,0 +1,67 @@
+// What the kernel model needs from the scheduler: steps, waits, time and happens-before edges.
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+
+#include "runtime/guest/kernel/clocks.h"
+#include "search/schedule/thread_set.h"
+
+namespace heddle::runtime {
+
+inline constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+
+// Orders the calls that observe a change after the calls that made it. Edges that can have no
+// effect cost no request.
+class OrderingClock {
+ public:
+  void release();
+  void acquire() const;
+
+ private:
+  uint16_t releaser_ = 0;  // 0 if none, 1 + the thread if only one, and UINT16_MAX if several.
+};
+
+// Makes the visible operation of a call on `object`, which may be null.
+void begin_step(const void* object);
+
+// Blocks until wake_threads names this thread, and returns 0. Returns -ETIMEDOUT at `deadline_ns`
+// and -EINTR if a signal needs handling. A deadlock report shows the thread's message.
+int wait_for_wakeup(uint64_t deadline_ns = kNeverNs);
+
+// As above, as a member of `waiters`.
+int wait_in_queue(ThreadSet& waiters, uint64_t deadline_ns = kNeverNs);
+
+// These ignore a thread that is not in wait_for_wakeup.
+void wake_thread(ThreadId thread);
+void wake_threads(const ThreadSet& threads);
+
+// Makes `thread` run its signal handlers before its pending operation.
+void interrupt_thread(ThreadId thread);
+
+// Returns the lowest unfinished thread from `minimum` up, or ThreadSet::kEnd.
+ThreadId find_unfinished_thread(ThreadId minimum);
+
+uint64_t read_virtual_time_ns();
+
+// Returns the deadline that is `duration_ns` from now, or kNeverNs.
+uint64_t compute_deadline_ns(uint64_t duration_ns);
+
+// The real time in ticks of 4 ms, as in the kernel. Reading it takes no time.
+timespec read_file_time();
+
+inline bool is_valid_duration(const timespec& duration) {
+  return duration.tv_sec >= 0 && duration.tv_nsec >= 0 && duration.tv_nsec < kNanosecondsPerSecond;
+}
+
+// `duration` must be valid. The result is at most kNeverNs.
+inline uint64_t to_nanoseconds(const timespec& duration) {
+  if (static_cast<uint64_t>(duration.tv_sec) >= kNeverNs / kNanosecondsPerSecond) return kNeverNs;
+  return duration.tv_sec * kNanosecondsPerSecond + duration.tv_nsec;
+}
+
+inline timespec to_timespec(int64_t duration_ns) {
+  return {duration_ns / kNanosecondsPerSecond, duration_ns % kNanosecondsPerSecond};
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,118 @@
+// Open file descriptions, and the table that maps descriptors to them.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+
+#include "runtime/guest/kernel/core/scheduling.h"
+#include "runtime/guest/kernel/core/user_memory.h"
+
+namespace heddle::runtime {
+
+inline constexpr uint32_t kInputEvents = EPOLLIN | EPOLLRDNORM;
+inline constexpr uint32_t kOutputEvents = EPOLLOUT | EPOLLWRNORM;
+inline constexpr uint32_t kFailureEvents = EPOLLERR | EPOLLHUP;  // Reported without a request.
+inline constexpr uint32_t kAllEvents = 0xffff;
+
+struct EpollItem;
+struct Inode;
+
+enum class FileKind : uint8_t {
+  kPath,
+  kFile,
+  kDirectory,
+  kDevice,
+  kOutput,
+  kPipe,
+  kEventCounter,
+  kTimer,
+  kEpoll,
+  kSocket
+};
+
+struct OpenFile {
+  OpenFile(FileKind kind, Inode* inode, int flags) : inode(inode), flags(flags), kind(kind) {}
+
+  // These two never block. They return -EAGAIN if the transfer should continue after a change,
+  // another error, 0, or the call's result if that is not the size transferred.
+  virtual int64_t read_bytes(Transfer& /*transfer*/) { return -EINVAL; }
+  virtual int64_t write_bytes(Transfer& /*transfer*/) { return -EINVAL; }
+  virtual int64_t count_readable_bytes() { return -ENOTTY; }
+
+  virtual uint32_t get_events() { return kInputEvents | kOutputEvents; }
+  // Orders the thread after the calls that caused `events`.
+  virtual void acquire_events(uint32_t /*events*/) {}
+  // Applies the passage of time. Returns when that next causes an event.
+  virtual uint64_t advance_timers() { return kNeverNs; }
+
+  // Called when the last reference is dropped.
+  virtual void finish_close() {}
+
+  bool is_readable() const {
+    return (flags & O_ACCMODE) == O_RDONLY || (flags & O_ACCMODE) == O_RDWR;
+  }
+  bool is_writable() const {
+    return (flags & O_ACCMODE) == O_WRONLY || (flags & O_ACCMODE) == O_RDWR;
+  }
+  bool is_seekable() const { return kind <= FileKind::kDevice; }
+
+  // Wakes the threads and the epoll instances that wait for one of `events`.
+  void notify_waiters(uint32_t events);
+  void drop_reference();
+
+  // Blocks until the next notification of input, or of output if `is_output`. Returns 0, or the
+  // error of the call on `descriptor`. `deadline_ns` must be 0 for a call's first wait.
+  int wait_for_change(int descriptor, bool is_output, uint64_t& deadline_ns);
+
+  Inode* const inode;
+  int flags;
+  const FileKind kind;
+  uint32_t reference_count = 0;  // Descriptors, mappings and blocked calls.
+  int64_t offset = 0;
+  EpollItem* watchers = nullptr;
+  // Those for input, then those for output.
+  std::array<uint64_t, 2> timeouts_ns{kNeverNs, kNeverNs};
+  std::array<ThreadSet, 2> waiters{};
+};
+
+// Keeps a file open during a call that may block, even if another thread closes its descriptor.
+class FileReference {
+ public:
+  explicit FileReference(OpenFile& file) : file_(file) { ++file.reference_count; }
+  FileReference(const FileReference&) = delete;
+  ~FileReference() { file_.drop_reference(); }
+
+ private:
+  OpenFile& file_;
+};
+
+// These return null if `descriptor` is not open. The first also rejects one opened with O_PATH.
+OpenFile* find_file(int descriptor);
+OpenFile* find_file_or_path(int descriptor);
+
+// Returns the lowest free descriptor, now referring to `file`, or -EMFILE. Of `flags`, only
+// O_CLOEXEC matters. Calls on the descriptor are steps if `is_scheduled`.
+int install_file(OpenFile* file, int flags, bool is_scheduled = true);
+int close_descriptor(int descriptor);
+// Installs two files and stores their descriptors in the program's array. Returns 0 or an error.
+int install_file_pair(OpenFile* first, OpenFile* second, int flags, int* descriptors);
+
+// Makes the step of a call on `descriptor`, if it has one.
+void begin_descriptor_step(int descriptor);
+
+// Starts the thread's message with the name of the current call.
+void begin_wait_description();
+// Adds text such as "descriptor 3 (pipe)" to it.
+void describe_descriptor(int descriptor, const OpenFile& file);
+
+// Reads or writes, and blocks if the file and the transfer permit that. Returns the call's result.
+int64_t run_transfer(int descriptor, OpenFile& file, Transfer& transfer, bool is_write);
+
+// The parts of epoll.cpp that every file needs.
+void notify_watchers(OpenFile& file, uint32_t events);
+void remove_watchers(OpenFile& file);
+
+// F_GETPIPE_SZ and F_SETPIPE_SZ.
+int64_t control_pipe_size(OpenFile& file, int command, uint32_t size);
+
+}  // namespace heddle::runtime

@@ -1,0 +1,244 @@
+// The calls that list or change directories.
+
+#include <dirent.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/files/path_resolution.h"
+
+namespace heddle::runtime {
+namespace {
+
+int create_entry(int base, const char* path, uint32_t mode, std::string_view link_target = {}) {
+  std::string_view text;
+  if (const int error = load_path(path, text)) return error;
+  ResolvedPath resolved;
+  if (const int error = resolve_new_entry(base, text, S_ISDIR(mode), resolved)) return error;
+  Inode* inode = create_file_inode(mode);
+  if (inode->is_link()) inode->text = duplicate_text(link_target);
+  resolved.set_entry(inode);
+  return 0;
+}
+
+int create_directory(int base, const char* path, uint32_t mode) {
+  return create_entry(base, path, S_IFDIR | (mode & (ACCESSPERMS | S_ISVTX)));
+}
+
+int create_symbolic_link(const char* target, int base, const char* path) {
+  std::string_view text;
+  if (const int error = load_path(target, text)) return error;
+  return create_entry(base, path, S_IFLNK | ACCESSPERMS, text);
+}
+
+int create_hard_link(int old_base, const char* old_path, int new_base, const char* new_path,
+                     int flags) {
+  if ((flags & ~(AT_SYMLINK_FOLLOW | AT_EMPTY_PATH)) != 0) return -EINVAL;
+  if ((flags & AT_SYMLINK_FOLLOW) == 0) flags |= AT_SYMLINK_NOFOLLOW;
+  Inode* inode = nullptr;
+  if (const int error = find_inode(old_base, old_path, flags, inode)) return error;
+  std::string_view text;
+  if (const int error = load_path(new_path, text)) return error;
+  ResolvedPath resolved;
+  if (const int error = resolve_new_entry(new_base, text, false, resolved)) return error;
+  if (inode->is_directory()) return -EPERM;
+  resolved.set_entry(inode);
+  return 0;
+}
+
+// Checks that the existing entry may be replaced by a directory if `is_directory`, else by a file.
+int check_removal(const ResolvedPath& path, bool is_directory) {
+  if (const int error = path.check_modification()) return error;
+  if (path.inode->is_directory() == is_directory) return 0;
+  return is_directory ? -ENOTDIR : -EISDIR;
+}
+
+int remove_entry(int base, const char* path, int flags) {
+  if ((flags & ~AT_REMOVEDIR) != 0) return -EINVAL;
+  const bool is_directory = flags != 0;
+  ResolvedPath resolved;
+  if (const int error = resolve_path(base, path, LastComponent::kEntry, resolved)) return error;
+  if (!resolved.has_entry_name()) {
+    if (!is_directory) return -EISDIR;
+    if (resolved.name.empty()) return -EBUSY;
+    return resolved.name == "." ? -EINVAL : -ENOTEMPTY;
+  }
+  if (resolved.inode == nullptr) return -ENOENT;
+  if (!is_directory && resolved.has_trailing_slash)
+    return resolved.inode->is_directory() ? -EISDIR : -ENOTDIR;
+  if (const int error = check_removal(resolved, is_directory)) return error;
+  if (resolved.inode->find_next_entry(0) != nullptr) return -ENOTEMPTY;
+  resolved.set_entry(nullptr);
+  return 0;
+}
+
+bool is_within(const Inode* directory, const Inode* ancestor) {
+  while (directory != ancestor && directory != file_system.root) directory = directory->parent;
+  return directory == ancestor;
+}
+
+int check_rename_paths(const ResolvedPath& source, const ResolvedPath& target, uint32_t flags) {
+  const bool is_exchange = flags == RENAME_EXCHANGE;
+  if (!source.has_entry_name()) return -EBUSY;
+  if (!target.has_entry_name()) return flags == RENAME_NOREPLACE ? -EEXIST : -EBUSY;
+  if (source.inode == nullptr || target.directory->link_count == 0 ||
+      (is_exchange && target.inode == nullptr))
+    return -ENOENT;
+  if (flags == RENAME_NOREPLACE && target.inode != nullptr) return -EEXIST;
+  if ((source.has_trailing_slash && !source.inode->is_directory()) ||
+      (target.has_trailing_slash && !(is_exchange ? target : source).inode->is_directory())) {
+    return -ENOTDIR;
+  }
+  if (is_within(target.directory, source.inode)) return -EINVAL;
+  if (is_within(source.directory, target.inode)) return is_exchange ? -EINVAL : -ENOTEMPTY;
+  return 0;
+}
+
+int rename_entry(int old_base, const char* old_path, int new_base, const char* new_path,
+                 uint32_t flags) {
+  const bool is_exchange = flags == RENAME_EXCHANGE;
+  if (flags != 0 && flags != RENAME_NOREPLACE && !is_exchange) return -EINVAL;
+  ResolvedPath source;
+  ResolvedPath target;
+  if (const int error = resolve_path(old_base, old_path, LastComponent::kEntry, source))
+    return error;
+  if (const int error = resolve_path(new_base, new_path, LastComponent::kEntry, target))
+    return error;
+  if (const int error = check_rename_paths(source, target, flags)) return error;
+  if (source.inode == target.inode) return 0;
+  if (const int error = source.check_modification()) return error;
+  if (const int error = target.inode == nullptr || is_exchange
+                            ? target.check_modification()
+                            : check_removal(target, source.inode->is_directory()))
+    return error;
+  // Moving a directory changes its entry "..".
+  const auto is_movable = [&](const Inode& inode) {
+    return source.directory == target.directory || !inode.is_directory() ||
+           inode.permits_access(W_OK);
+  };
+  if (!is_movable(*source.inode) || (is_exchange && !is_movable(*target.inode))) return -EACCES;
+  if (!is_exchange && target.inode != nullptr && target.inode->find_next_entry(0) != nullptr)
+    return -ENOTEMPTY;
+
+  if (is_exchange) ++target.inode->open_count;  // It has no entry between the two changes.
+  target.set_entry(source.inode);
+  source.set_entry(is_exchange ? target.inode : nullptr);
+  if (is_exchange) --target.inode->open_count;
+  return 0;
+}
+
+int read_link(int base, const char* path, char* buffer, int capacity) {
+  if (capacity <= 0) return -EINVAL;
+  Inode* inode = nullptr;
+  if (const int error = find_inode(
+          base, path, AT_SYMLINK_NOFOLLOW | (path != nullptr ? AT_EMPTY_PATH : 0), inode))
+    return error;
+  if (!inode->is_link()) return *path == 0 ? -ENOENT : -EINVAL;
+  const int size = std::min<int>(inode->text.size(), capacity);
+  return copy_to_user(buffer, inode->text.data(), size) != 0 ? -EFAULT : size;
+}
+
+// The buffer is not checked for races, since readdir protects it by an invisible lock.
+int64_t list_entries(int descriptor, char* buffer, uint32_t capacity) {
+  OpenFile* file = find_file(descriptor);
+  if (file == nullptr) return -EBADF;
+  Inode& directory = *file->inode;
+  if (!directory.is_directory()) return -ENOTDIR;
+  if (directory.link_count == 0) return -ENOENT;
+  if (!is_user_address(buffer)) return -EFAULT;
+  const DirectoryEntry dot_entries[] = {{0, ".", &directory}, {1, "..", directory.parent}};
+  int64_t size = 0;
+  while (const DirectoryEntry* entry = file->offset < 2 ? &dot_entries[file->offset]
+                                                        : directory.find_next_entry(file->offset)) {
+    const uint16_t length = align_up(offsetof(dirent64, d_name) + entry->name.size() + 1, 8);
+    if (size + length > capacity) return size != 0 ? size : -EINVAL;
+    auto* record = reinterpret_cast<dirent64*>(buffer + size);
+    clear_bytes(record, length);
+    record->d_ino = entry->inode->get_number();
+    record->d_off = file->offset = entry->hash + 1;
+    record->d_reclen = length;
+    record->d_type = IFTODT(entry->inode->mode);
+    copy_bytes(record->d_name, entry->name.data(), entry->name.size());
+    size += length;
+  }
+  return size;
+}
+
+int change_directory(int base, const char* path, int flags) {
+  Inode* inode = nullptr;
+  if (const int error = find_inode(base, path, flags, inode)) return error;
+  if (!inode->is_directory()) return -ENOTDIR;
+  if (!inode->permits_access(X_OK)) return -EACCES;
+  file_system.working_directory = inode;
+  return 0;
+}
+
+int64_t get_working_directory(char* buffer, uint64_t capacity) {
+  const Inode* directory = file_system.working_directory;
+  if (directory->link_count == 0) return -ENOENT;
+  auto& path = get_kernel_thread().buffer;
+  char* begin = &path.back();
+  *begin = 0;
+  if (directory == file_system.root) *--begin = '/';
+  for (; directory != file_system.root; directory = directory->parent) {
+    if (directory->text.size() >= static_cast<size_t>(begin - path.data())) return -ENAMETOOLONG;
+    begin -= directory->text.size();
+    copy_bytes(begin, directory->text.data(), directory->text.size());
+    *--begin = '/';
+  }
+  const uint64_t size = path.end() - begin;
+  if (size > capacity) return -ERANGE;
+  return copy_to_user(buffer, begin, size) != 0 ? -EFAULT : size;
+}
+
+constexpr ModelledCall kDirectoryTable[] = {
+    HEDDLE_CALL(mkdirat, kFileSystem, create_directory),
+    HEDDLE_CALL(
+        mkdir, kFileSystem,
+        [](const char* path, uint32_t mode) { return create_directory(AT_FDCWD, path, mode); }),
+    HEDDLE_CALL(symlinkat, kFileSystem, create_symbolic_link),
+    HEDDLE_CALL(symlink, kFileSystem,
+                [](const char* target, const char* path) {
+                  return create_symbolic_link(target, AT_FDCWD, path);
+                }),
+    HEDDLE_CALL(linkat, kFileSystem, create_hard_link),
+    HEDDLE_CALL(link, kFileSystem,
+                [](const char* old_path, const char* new_path) {
+                  return create_hard_link(AT_FDCWD, old_path, AT_FDCWD, new_path, 0);
+                }),
+    HEDDLE_CALL(unlinkat, kFileSystem, remove_entry),
+    HEDDLE_CALL(unlink, kFileSystem,
+                [](const char* path) { return remove_entry(AT_FDCWD, path, 0); }),
+    HEDDLE_CALL(rmdir, kFileSystem,
+                [](const char* path) { return remove_entry(AT_FDCWD, path, AT_REMOVEDIR); }),
+    HEDDLE_CALL(renameat2, kFileSystem, rename_entry),
+    HEDDLE_CALL(renameat, kFileSystem,
+                [](int old_base, const char* old_path, int new_base, const char* new_path) {
+                  return rename_entry(old_base, old_path, new_base, new_path, 0);
+                }),
+    HEDDLE_CALL(rename, kFileSystem,
+                [](const char* old_path, const char* new_path) {
+                  return rename_entry(AT_FDCWD, old_path, AT_FDCWD, new_path, 0);
+                }),
+    HEDDLE_CALL(readlinkat, kRelativePath, read_link),
+    HEDDLE_CALL(readlink, kPath,
+                [](const char* path, char* buffer, int capacity) {
+                  return read_link(AT_FDCWD, path, buffer, capacity);
+                }),
+    HEDDLE_CALL(getdents64, kDescriptor, list_entries),
+    HEDDLE_CALL(chdir, kFileSystem,
+                [](const char* path) { return change_directory(AT_FDCWD, path, 0); }),
+    HEDDLE_CALL(
+        fchdir, kDescriptor,
+        [](int descriptor) { return change_directory(descriptor, nullptr, AT_EMPTY_PATH); }),
+    HEDDLE_CALL(getcwd, kFileSystem, get_working_directory),
+};
+
+}  // namespace
+
+constinit const CallList kDirectoryCalls = kDirectoryTable;
+
+}  // namespace heddle::runtime

@@ -1,0 +1,16 @@
+// A mapping of a file is a copy in anonymous memory, which snapshots and memoization cover. Calls
+// on the file keep shared mappings coherent with it.
+#pragma once
+
+#include "runtime/guest/kernel/files/inode.h"
+
+namespace heddle::runtime {
+
+// Makes the stores to writable mappings of the offsets in `range` part of the file's content.
+void copy_from_mappings(Inode& inode, AddressRange range);
+// Makes all mappings of the offsets in `range` show the file's content.
+void copy_to_mappings(const Inode& inode, AddressRange range);
+// The file is about to shrink to `size`. That races with accesses to the pages that it removes.
+void truncate_mappings(const Inode& inode, uint64_t size);
+
+}  // namespace heddle::runtime

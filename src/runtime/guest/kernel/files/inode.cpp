@@ -1,0 +1,89 @@
+#include "runtime/guest/kernel/files/inode.h"
+
+#include "runtime/host/support/hash.h"
+
+namespace heddle::runtime {
+namespace {
+
+// A hash is also an offset in the directory. The offsets 0 and 1 are those of "." and "..".
+uint64_t hash_name(std::string_view name) {
+  return (hash_bytes(name.data(), name.size()) >> 2) + 2;
+}
+
+// Returns the link to the entry, or the null link where it belongs.
+auto* find_entry_link(auto* link, std::string_view name, uint64_t hash) {
+  while (*link != nullptr && ((*link)->hash != hash || (*link)->name != name)) {
+    link = &(*link)->children[hash > (*link)->hash];
+  }
+  return link;
+}
+
+const DirectoryEntry* find_first_entry(const DirectoryEntry* entry, uint64_t hash) {
+  for (; entry != nullptr; entry = entry->children[1]) {
+    if (entry->hash < hash) continue;
+    if (const DirectoryEntry* lower = find_first_entry(entry->children[0], hash)) return lower;
+    entry->clock.acquire();
+    if (entry->inode != nullptr) return entry;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+constinit FileSystem file_system{};
+
+Inode* create_inode(uint32_t mode) { return create_object<Inode>(mode); }
+
+Inode* create_file_inode(uint32_t mode) {
+  Inode* inode = create_inode(S_ISLNK(mode) ? mode : mode & ~file_system.umask);
+  inode->update_times(true);
+  inode->access_time = inode->change_time;
+  return inode;
+}
+
+void Inode::update_times(bool is_content) {
+  change_time = read_file_time();
+  if (is_content) modification_time = change_time;
+}
+
+void Inode::publish_change(bool is_content) {
+  update_times(is_content);
+  clock.release();
+}
+
+void Inode::discard_if_unused() {
+  if (link_count == 0 && open_count == 0) content.set_size(0);
+}
+
+Inode* Inode::find_child(std::string_view child_name) const {
+  const DirectoryEntry* entry = *find_entry_link(&entries, child_name, hash_name(child_name));
+  if (entry == nullptr) return nullptr;
+  entry->clock.acquire();
+  return entry->inode;
+}
+
+const DirectoryEntry* Inode::find_next_entry(uint64_t hash) const {
+  return find_first_entry(entries, hash);
+}
+
+void Inode::set_child(std::string_view child_name, Inode* child) {
+  const uint64_t hash = hash_name(child_name);
+  DirectoryEntry*& entry = *find_entry_link(&entries, child_name, hash);
+  if (entry == nullptr) entry = create_object<DirectoryEntry>(hash, duplicate_text(child_name));
+  if (child != nullptr) {
+    ++child->link_count;
+    if (child->is_directory()) {
+      ++subdirectory_count;
+      child->parent = this;
+      child->text = entry->name;
+    }
+  }
+  if (Inode* previous = std::exchange(entry->inode, child)) {
+    --previous->link_count;
+    if (previous->is_directory()) --subdirectory_count;
+    previous->discard_if_unused();
+  }
+  entry->clock.release();
+}
+
+}  // namespace heddle::runtime

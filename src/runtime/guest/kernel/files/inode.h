@@ -1,0 +1,85 @@
+// The nodes of the in-memory file system. One unprivileged user owns them all.
+#pragma once
+
+#include <sys/stat.h>
+
+#include "runtime/guest/kernel/core/scheduling.h"
+#include "runtime/guest/kernel/files/file_content.h"
+
+namespace heddle::runtime {
+
+struct FileLock;
+struct Inode;
+struct Socket;
+
+// A directory is a search tree ordered by the hashes of the names, so a listing does not depend on
+// the order of creation. A removed entry stays in the tree, with its clock.
+struct DirectoryEntry {
+  uint64_t hash;
+  std::string_view name;
+  Inode* inode = nullptr;  // Null if it was removed.
+  std::array<DirectoryEntry*, 2> children{};
+  OrderingClock clock{};
+};
+
+enum class Device : uint8_t { kNone, kNull, kZero, kFull, kRandom, kOutput, kErrorOutput };
+
+struct Inode {
+  bool is_directory() const { return S_ISDIR(mode); }
+  bool is_regular() const { return S_ISREG(mode); }
+  bool is_link() const { return S_ISLNK(mode); }
+  // `access` is a combination of R_OK, W_OK and X_OK.
+  bool permits_access(uint32_t access) const { return (mode >> 6 & access) == access; }
+  uint64_t get_number() const { return (to_address(this) - kKernelArenas.begin) / 16; }
+
+  // Sets the change time, and the modification time if `is_content`.
+  void update_times(bool is_content);
+  // As above, and orders later readers after the thread.
+  void publish_change(bool is_content);
+  // Frees the content of a file that nothing refers to.
+  void discard_if_unused();
+
+  // The remaining functions are for directories. Both searches order the thread after the last
+  // change of the entries that decide their result.
+  Inode* find_child(std::string_view child_name) const;
+  // Returns the entry with the lowest hash that is at least `hash`, or null.
+  const DirectoryEntry* find_next_entry(uint64_t hash) const;
+  // Adds, replaces or, if `child` is null, removes an entry, and updates the link counts.
+  void set_child(std::string_view child_name, Inode* child);
+
+  uint32_t mode;
+  uint32_t link_count = 0;  // The entries that refer to it, without "." and "..".
+  uint32_t subdirectory_count = 0;
+  uint32_t open_count = 0;
+  OrderingClock clock{};
+  OrderingClock lock_clock{};
+  Device device = Device::kNone;
+  bool is_system_directory = false;  // A real machine would have more entries in it.
+  timespec access_time{};
+  timespec modification_time{};
+  timespec change_time{};
+  FileContent content{};
+  std::string_view text{};  // The target of a link, or the name of a directory.
+  Inode* parent = nullptr;
+  DirectoryEntry* entries = nullptr;
+  FileMapping* mappings = nullptr;
+  FileLock* locks = nullptr;
+  Socket* socket = nullptr;  // The one that is bound to it.
+  ThreadSet lock_waiters{};
+};
+
+// The times are 0.
+Inode* create_inode(uint32_t mode);
+// Applies the umask, and sets the times to now.
+Inode* create_file_inode(uint32_t mode);
+
+struct alignas(kPageSize) FileSystem {
+  Inode* root;
+  Inode* working_directory;
+  Inode* descriptor_directory;  // /proc/self/fd
+  uint32_t umask;
+};
+
+extern FileSystem file_system;
+
+}  // namespace heddle::runtime

@@ -1,0 +1,136 @@
+#include "runtime/guest/kernel/files/path_resolution.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <climits>
+#include <cstring>
+
+#include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/files/initial_files.h"
+
+namespace heddle::runtime {
+namespace {
+
+struct PathWalk {
+  std::string_view absolute_path;  // The last one that the walk has started.
+  int remaining_link_count = 40;
+};
+
+Inode* find_component(Inode& directory, std::string_view name) {
+  if (name == ".") return &directory;
+  if (name == "..") return directory.parent;
+  Inode* child = directory.find_child(name);
+  if (child != nullptr || &directory != file_system.descriptor_directory) return child;
+  int descriptor = -1;
+  if (std::from_chars(name.begin(), name.end(), descriptor).ptr != name.end()) return nullptr;
+  const OpenFile* file = find_file_or_path(descriptor);
+  return file != nullptr ? file->inode : nullptr;
+}
+
+void remove_leading_slashes(std::string_view& path) {
+  while (path.starts_with('/')) path.remove_prefix(1);
+}
+
+int walk_path(Inode* directory, std::string_view path, LastComponent mode, PathWalk& walk,
+              ResolvedPath& result) {
+  if (path.starts_with('/')) {
+    directory = file_system.root;
+    walk.absolute_path = path;
+  }
+  remove_leading_slashes(path);
+  result = {directory, directory, {}};
+  while (!path.empty()) {
+    if (result.inode == nullptr) return -ENOENT;
+    directory = result.inode;
+    if (!directory->is_directory()) return -ENOTDIR;
+    if (!directory->permits_access(X_OK)) return -EACCES;
+    const std::string_view name(path.begin(), std::ranges::find(path, '/'));
+    path.remove_prefix(name.size());
+    const bool has_slash = !path.empty();
+    remove_leading_slashes(path);
+    const bool is_last = path.empty();
+    result = {directory, find_component(*directory, name), name, has_slash};
+    if (is_last && has_slash && mode == LastComponent::kFollowToCreate && result.has_entry_name())
+      return -EISDIR;
+    if (name.size() > NAME_MAX) return -ENAMETOOLONG;
+    // The program may add entries to a sticky directory such as /dev/shm.
+    const bool may_be_new = is_last && (directory->mode & S_ISVTX) != 0;
+    if (result.inode == nullptr && directory->is_system_directory && !may_be_new &&
+        !walk.absolute_path.empty()) {
+      refuse_unless_absent(walk.absolute_path);
+    }
+    if (result.inode == nullptr || (is_last && mode == LastComponent::kEntry)) continue;
+    if (result.inode->is_link() && (has_slash || mode != LastComponent::kKeep)) {
+      if (walk.remaining_link_count-- == 0) return -ELOOP;
+      const LastComponent link_mode = has_slash ? LastComponent::kFollow : mode;
+      if (const int error = walk_path(directory, result.inode->text, link_mode, walk, result))
+        return error;
+    }
+    if (has_slash && result.inode != nullptr && !result.inode->is_directory()) return -ENOTDIR;
+  }
+  return 0;
+}
+
+Inode* find_base_inode(int base) {
+  if (base == AT_FDCWD) return file_system.working_directory;
+  const OpenFile* file = find_file_or_path(base);
+  return file != nullptr ? file->inode : nullptr;
+}
+
+}  // namespace
+
+int ResolvedPath::check_modification() const {
+  if (directory->link_count == 0) return -ENOENT;
+  return directory->permits_access(W_OK | X_OK) ? 0 : -EACCES;
+}
+
+void ResolvedPath::set_entry(Inode* child) const {
+  directory->set_child(name, child);
+  directory->update_times(true);
+  for (Inode* changed : {inode, child}) {
+    if (changed != nullptr) changed->change_time = directory->change_time;
+  }
+}
+
+int load_path(const char* pointer, std::string_view& path) {
+  if (!is_user_address(pointer)) return -EFAULT;
+  path = {pointer, strnlen(pointer, PATH_MAX)};
+  if (path.size() == PATH_MAX) return -ENAMETOOLONG;
+  return path.empty() ? -ENOENT : 0;
+}
+
+int resolve_path(int base, std::string_view path, LastComponent mode, ResolvedPath& result) {
+  Inode* directory = path.starts_with('/') ? file_system.root : find_base_inode(base);
+  if (directory == nullptr) return -EBADF;
+  PathWalk walk;
+  return walk_path(directory, path, mode, walk, result);
+}
+
+int resolve_path(int base, const char* path, LastComponent mode, ResolvedPath& result) {
+  std::string_view text;
+  if (const int error = load_path(path, text)) return error;
+  return resolve_path(base, text, mode, result);
+}
+
+int find_inode(int base, const char* path, int flags, Inode*& inode) {
+  if ((flags & AT_EMPTY_PATH) != 0 && (path == nullptr || (is_user_address(path) && *path == 0))) {
+    inode = find_base_inode(base);
+    return inode != nullptr ? 0 : -EBADF;
+  }
+  ResolvedPath result;
+  const auto mode =
+      (flags & AT_SYMLINK_NOFOLLOW) != 0 ? LastComponent::kKeep : LastComponent::kFollow;
+  if (const int error = resolve_path(base, path, mode, result)) return error;
+  inode = result.inode;
+  return inode != nullptr ? 0 : -ENOENT;
+}
+
+int resolve_new_entry(int base, std::string_view path, bool is_directory, ResolvedPath& result) {
+  if (const int error = resolve_path(base, path, LastComponent::kEntry, result)) return error;
+  if (result.inode != nullptr) return -EEXIST;
+  return result.has_trailing_slash && !is_directory ? -ENOENT : result.check_modification();
+}
+
+}  // namespace heddle::runtime

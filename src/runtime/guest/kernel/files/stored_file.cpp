@@ -1,0 +1,276 @@
+#include "runtime/guest/kernel/files/stored_file.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/files/file_mappings.h"
+#include "runtime/guest/kernel/files/initial_files.h"
+#include "runtime/guest/kernel/files/path_resolution.h"
+#include "runtime/guest/kernel/machine_identity.h"
+#include "runtime/guest/kernel/modelled_calls.h"
+
+namespace heddle::runtime {
+namespace {
+
+constexpr int kLargeFileFlag = 0100000;  // The kernel's O_LARGEFILE; glibc defines it as 0.
+
+void resize_file(Inode& inode, uint64_t size) {
+  if (size < inode.content.get_size()) truncate_mappings(inode, size);
+  inode.content.set_size(size);
+}
+
+struct RegularFile final : OpenFile {
+  RegularFile(FileKind kind, Inode* inode, int flags) : OpenFile(kind, inode, flags) {
+    ++inode->open_count;
+  }
+
+  int64_t read_bytes(Transfer& transfer) override {
+    if (kind == FileKind::kDirectory) return -EISDIR;
+    inode->clock.acquire();
+    const uint64_t begin = transfer.offset < 0 ? offset : transfer.offset;
+    const uint64_t end = std::min(begin + transfer.get_remaining_size(), inode->content.get_size());
+    if (begin >= end) return 0;
+    copy_from_mappings(*inode, {begin, end});
+    for (uint64_t position = begin; position < end;) {
+      const FileContent::Extent extent = inode->content.find_extent(position, end - position);
+      transfer.store_bytes(extent.bytes, extent.size);
+      position += extent.size;
+    }
+    if (transfer.offset < 0) offset = end;
+    return 0;
+  }
+
+  int64_t write_bytes(Transfer& transfer) override {
+    if (transfer.get_remaining_size() == 0) return 0;
+    FileContent& content = inode->content;
+    uint64_t begin = transfer.offset < 0 ? offset : transfer.offset;
+    if (transfer.is_append || (flags & O_APPEND) != 0) begin = content.get_size();
+    const uint64_t end = begin + transfer.get_remaining_size();
+    if (end > FileContent::kMaxSize) return -EFBIG;
+    if (end > content.get_size()) content.set_size(end);
+    for (uint64_t position = begin; position < end;) {
+      const FileContent::Extent extent = content.create_extent(position, end - position);
+      transfer.load_bytes(extent.bytes, extent.size);
+      position += extent.size;
+    }
+    copy_to_mappings(*inode, {begin, end});
+    if (transfer.offset < 0) offset = end;
+    inode->publish_change(true);
+    return 0;
+  }
+
+  int64_t count_readable_bytes() override {
+    if (kind != FileKind::kFile) return -ENOTTY;
+    inode->clock.acquire();
+    return static_cast<uint32_t>(inode->content.get_size() - offset);
+  }
+
+  void finish_close() override {
+    --inode->open_count;
+    inode->discard_if_unused();
+  }
+};
+
+struct DeviceFile final : OpenFile {
+  DeviceFile(Inode* inode, int flags)
+      : OpenFile(inode->device >= Device::kOutput ? FileKind::kOutput : FileKind::kDevice, inode,
+                 flags) {}
+
+  int64_t read_bytes(Transfer& transfer) override {
+    if (inode->device == Device::kNull) return 0;
+    if (inode->device != Device::kRandom)
+      transfer.store_bytes(nullptr, transfer.get_remaining_size());
+    auto& buffer = get_kernel_thread().buffer;
+    while (const uint64_t size = std::min(transfer.get_remaining_size(), buffer.size())) {
+      fill_random_bytes(reinterpret_cast<uint8_t*>(buffer.data()), size);
+      transfer.store_bytes(buffer.data(), size);
+    }
+    return 0;
+  }
+
+  int64_t write_bytes(Transfer& transfer) override {
+    if (inode->device == Device::kFull) return -ENOSPC;
+    if (kind != FileKind::kOutput) transfer.load_bytes(nullptr, transfer.get_remaining_size());
+    auto& buffer = get_kernel_thread().buffer;
+    while (const uint64_t size = std::min(transfer.get_remaining_size(), buffer.size())) {
+      transfer.load_bytes(buffer.data(), size);
+      write_program_output({buffer.data(), size}, inode->device == Device::kErrorOutput);
+    }
+    return 0;
+  }
+
+  uint32_t get_events() override {
+    return kind == FileKind::kOutput ? kOutputEvents : OpenFile::get_events();
+  }
+};
+
+int check_existing_file(const Inode& inode, int flags) {
+  if ((flags & O_CREAT) != 0 && (flags & O_EXCL) != 0) return -EEXIST;
+  if ((flags & O_CREAT) != 0 && inode.is_directory()) return -EISDIR;
+  if ((flags & O_DIRECTORY) != 0 && !inode.is_directory()) return -ENOTDIR;
+  if ((flags & O_PATH) != 0) return 0;
+  if ((flags & O_TMPFILE) == O_TMPFILE) return inode.permits_access(W_OK | X_OK) ? 0 : -EACCES;
+  if (inode.is_link()) return -ELOOP;
+  const bool is_write = (flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY;
+  if (is_write && inode.is_directory()) return -EISDIR;
+  if (!inode.permits_access((is_write ? W_OK : 0) | ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0)))
+    return -EACCES;
+  if (inode.is_regular() || inode.is_directory() || inode.device != Device::kNone) return 0;
+  if (S_ISFIFO(inode.mode)) refuse_feature("opening a pipe through /proc/self/fd");
+  return -ENXIO;
+}
+
+int open_file(int base, const char* path, int flags, uint32_t mode) {
+  flags |= kLargeFileFlag;
+  if ((flags & O_PATH) != 0) flags &= O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+  const bool is_creating = (flags & O_CREAT) != 0;
+  const bool is_temporary = (flags & O_TMPFILE) == O_TMPFILE;
+  if ((is_creating && (flags & O_DIRECTORY) != 0) ||
+      (is_temporary && (flags & O_ACCMODE) == O_RDONLY))
+    return -EINVAL;
+  auto last = (flags & O_NOFOLLOW) != 0 ? LastComponent::kKeep : LastComponent::kFollow;
+  if (is_creating)
+    last = (flags & (O_NOFOLLOW | O_EXCL)) != 0 ? LastComponent::kEntry
+                                                : LastComponent::kFollowToCreate;
+  ResolvedPath resolved;
+  if (const int error = resolve_path(base, path, last, resolved)) return error;
+  if (is_creating && resolved.has_trailing_slash && resolved.has_entry_name()) return -EISDIR;
+
+  Inode* inode = resolved.inode;
+  if (inode == nullptr && !is_creating) return -ENOENT;
+  if (const int error =
+          inode != nullptr ? check_existing_file(*inode, flags) : resolved.check_modification())
+    return error;
+  if (inode == nullptr || is_temporary) {
+    inode = create_file_inode(S_IFREG | (mode & ALLPERMS));
+    if (!is_temporary) resolved.set_entry(inode);
+  } else if ((flags & O_TRUNC) != 0 && inode->is_regular()) {
+    resize_file(*inode, 0);
+    inode->publish_change(true);
+  }
+  const int status_flags = flags & ~(O_CREAT | O_EXCL | O_NOCTTY | O_TRUNC | O_CLOEXEC);
+  return install_file(create_stored_file(*inode, status_flags), flags, !is_unscheduled_path(path));
+}
+
+int create_memory_file(const char* /*name*/, uint32_t flags) {
+  Inode* inode = create_file_inode(S_IFREG);
+  inode->mode |= ACCESSPERMS;
+  return install_file(create_stored_file(*inode, O_RDWR | kLargeFileFlag),
+                      (flags & MFD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
+}
+
+// The whole file counts as data, which SEEK_DATA and SEEK_HOLE permit.
+int64_t seek_file(int descriptor, int64_t offset, uint32_t origin) {
+  OpenFile* file = find_file(descriptor);
+  if (file == nullptr) return -EBADF;
+  if (origin > SEEK_HOLE) return -EINVAL;
+  if (S_ISFIFO(file->inode->mode) || file->kind == FileKind::kSocket) return -ESPIPE;
+  if (file->kind != FileKind::kFile && file->kind != FileKind::kDirectory) return 0;
+  int64_t base = origin == SEEK_CUR ? file->offset : 0;
+  if (origin >= SEEK_END) {
+    file->inode->clock.acquire();
+    const int64_t size = file->inode->content.get_size();
+    if (origin != SEEK_END && (offset < 0 || offset >= size)) return -ENXIO;
+    if (origin == SEEK_END) base = size;
+    if (origin == SEEK_HOLE) offset = size;
+  }
+  if (__builtin_add_overflow(base, offset, &offset) || offset < 0) return -EINVAL;
+  return file->offset = offset;
+}
+
+int truncate_inode(Inode& inode, uint64_t size) {
+  if (size > FileContent::kMaxSize) return -EFBIG;
+  resize_file(inode, size);
+  inode.publish_change(true);
+  return 0;
+}
+
+int truncate_descriptor(int descriptor, int64_t size) {
+  if (size < 0) return -EINVAL;
+  const OpenFile* file = find_file(descriptor);
+  if (file == nullptr) return -EBADF;
+  return file->kind == FileKind::kFile && file->is_writable() ? truncate_inode(*file->inode, size)
+                                                              : -EINVAL;
+}
+
+int truncate_path(const char* path, int64_t size) {
+  if (size < 0) return -EINVAL;
+  Inode* inode = nullptr;
+  if (const int error = find_inode(AT_FDCWD, path, 0, inode)) return error;
+  if (!inode->is_regular()) return inode->is_directory() ? -EISDIR : -EINVAL;
+  return inode->permits_access(W_OK) ? truncate_inode(*inode, size) : -EACCES;
+}
+
+int allocate_range(int descriptor, int mode, int64_t offset, int64_t size) {
+  const OpenFile* file = find_file(descriptor);
+  if (file == nullptr) return -EBADF;
+  if (offset < 0 || size <= 0) return -EINVAL;
+  const int operation = mode & ~FALLOC_FL_KEEP_SIZE;
+  if (operation != 0 && operation != FALLOC_FL_ZERO_RANGE &&
+      mode != (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE))
+    return -EOPNOTSUPP;
+  if (!file->is_writable()) return -EBADF;
+  Inode& inode = *file->inode;
+  if (!inode.is_regular()) return S_ISFIFO(inode.mode) ? -ESPIPE : -ENODEV;
+  const AddressRange range{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset) + size};
+  if (range.end > FileContent::kMaxSize) return -EFBIG;
+  if (mode == operation && range.end > inode.content.get_size()) inode.content.set_size(range.end);
+  if (operation != 0) {
+    inode.content.clear_range(range);
+    copy_to_mappings(inode, range);
+  }
+  inode.publish_change(true);
+  return 0;
+}
+
+int synchronize_file(int descriptor) {
+  const OpenFile* file = find_file(descriptor);
+  if (file == nullptr) return -EBADF;
+  return file->kind == FileKind::kFile || file->kind == FileKind::kDirectory ? 0 : -EINVAL;
+}
+
+int accept_hint(int descriptor) {
+  const OpenFile* file = find_file(descriptor);
+  if (file == nullptr) return -EBADF;
+  return S_ISFIFO(file->inode->mode) ? -ESPIPE : 0;
+}
+
+constexpr ModelledCall kOpenTable[] = {
+    HEDDLE_CALL(openat, kRelativePath, open_file),
+    HEDDLE_CALL(open, kPath,
+                [](const char* path, int flags, uint32_t mode) {
+                  return open_file(AT_FDCWD, path, flags, mode);
+                }),
+    HEDDLE_CALL(creat, kPath,
+                [](const char* path, uint32_t mode) {
+                  return open_file(AT_FDCWD, path, O_CREAT | O_WRONLY | O_TRUNC, mode);
+                }),
+    HEDDLE_CALL(memfd_create, kFileSystem, create_memory_file),
+    HEDDLE_CALL(lseek, kDescriptor, seek_file),
+    HEDDLE_CALL(ftruncate, kDescriptor, truncate_descriptor),
+    HEDDLE_CALL(truncate, kPath, truncate_path),
+    HEDDLE_CALL(fallocate, kDescriptor, allocate_range),
+    HEDDLE_CALL(fsync, kDescriptor, synchronize_file),
+    HEDDLE_CALL(fdatasync, kDescriptor, synchronize_file),
+    HEDDLE_CALL(sync, kThread, [] { return 0; }),
+    HEDDLE_CALL(syncfs, kDescriptor, accept_hint),
+    HEDDLE_CALL(sync_file_range, kDescriptor, accept_hint),
+    HEDDLE_CALL(fadvise64, kDescriptor, accept_hint),
+    HEDDLE_CALL(readahead, kDescriptor, accept_hint),
+};
+
+}  // namespace
+
+constinit const CallList kOpenCalls = kOpenTable;
+
+OpenFile* create_stored_file(Inode& inode, int flags) {
+  if ((flags & O_PATH) != 0) return create_object<RegularFile>(FileKind::kPath, &inode, flags);
+  if (inode.device != Device::kNone) return create_object<DeviceFile>(&inode, flags);
+  return create_object<RegularFile>(inode.is_directory() ? FileKind::kDirectory : FileKind::kFile,
+                                    &inode, flags);
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,11 @@
+// Open files, directories and devices.
+#pragma once
+
+#include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/files/inode.h"
+
+namespace heddle::runtime {
+
+OpenFile* create_stored_file(Inode& inode, int flags);
+
+}  // namespace heddle::runtime

@@ -1,0 +1,130 @@
+#include "runtime/guest/kernel/modelled_calls.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "runtime/guest/heap/mappings.h"
+#include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/files/initial_files.h"
+#include "runtime/guest/kernel/signals.h"
+#include "runtime/guest/sync/cancellation.h"
+
+namespace heddle::runtime {
+namespace {
+
+// More than the handlers use, unless they follow many symbolic links.
+constexpr uint64_t kHandlerStackBytes = 1536;
+
+struct alignas(kPageSize) CallIndex {
+  std::array<const ModelledCall*, 512> calls_by_number;
+};
+
+constinit CallIndex call_index{};
+
+// libc makes none of these on its own, when it could not be cancelled.
+bool is_cancellation_point(uint64_t number) {
+  constexpr std::array kNumbers{SYS_pread64,    SYS_pwrite64,    SYS_readv,    SYS_fsync,
+                                SYS_fdatasync,  SYS_poll,        SYS_ppoll,    SYS_pselect6,
+                                SYS_epoll_wait, SYS_epoll_pwait, SYS_accept,   SYS_accept4,
+                                SYS_sendto,     SYS_sendmsg,     SYS_recvfrom, SYS_recvmsg};
+  return std::ranges::count(kNumbers, static_cast<int>(number)) != 0;
+}
+
+// Makes the call's step, if it has one. Returns false if the real kernel must execute the call.
+bool begin_call(CallScope scope, const uint64_t* arguments) {
+  if (scope == CallScope::kThread) return true;
+  const char* path = to_pointer<char>(arguments[scope == CallScope::kRelativePath ? 1 : 0]);
+  const auto descriptor = static_cast<int>(arguments[0]);
+  if (scope == CallScope::kDescriptor ||
+      (scope == CallScope::kRelativePath && (!is_user_address(path) || *path == 0))) {
+    const bool is_real = !has_modelled_files() && find_file_or_path(descriptor) == nullptr;
+    if (!is_real || descriptor > STDERR_FILENO) begin_descriptor_step(descriptor);
+    return !is_real;
+  }
+  const bool has_path = scope == CallScope::kPath || scope == CallScope::kRelativePath;
+  if (!has_path || !is_unscheduled_path(path)) begin_step(nullptr);
+  return scope == CallScope::kProcess || has_modelled_files();
+}
+
+// Removes what the handler left below the stack pointer, and starts a new segment.
+[[gnu::always_inline]] inline int64_t end_model_segment(int64_t result) {
+  asm volatile("lea %c0(%%rsp), %%rdi; mov %1, %%ecx; rep stosb"
+               :
+               : "i"(-kHandlerStackBytes), "i"(kHandlerStackBytes), "a"(0)
+               : "rdi", "rcx", "memory");
+  if (result > 0) note_hidden_change();
+  return static_cast<int64_t>(
+      call_service(Service::kReturnValue, nullptr, static_cast<uint64_t>(result)));
+}
+
+ssize_t transfer_program_buffer(uint64_t number, uint32_t descriptor, const void* buffer,
+                                size_t size) {
+  const SystemCall call{number, {descriptor, to_address(buffer), size}};
+  int64_t result = run_modelled_call(call, true);
+  if (result == kNotModelled) result = call_service(Service::kSystemCall, &call);
+  return result < 0 ? report_through_errno(-result) : result;
+}
+
+}  // namespace
+
+void initialize_kernel_model() {
+  for (const CallList& calls :
+       {kDescriptorCalls, kTransferCalls, kPipeCalls, kCounterCalls, kPollCalls, kEpollCalls,
+        kOpenCalls, kDirectoryCalls, kMetadataCalls, kMappingCalls, kConnectionCalls, kMessageCalls,
+        kOptionCalls, kSignalCalls}) {
+    for (const ModelledCall& call : calls) call_index.calls_by_number[call.number] = &call;
+  }
+  create_initial_files(has_modelled_files());
+}
+
+int64_t run_modelled_call(const SystemCall& call, bool has_program_buffer) {
+  const auto& calls = call_index.calls_by_number;
+  const ModelledCall* model = call.number < calls.size() ? calls[call.number] : nullptr;
+  if (model == nullptr) return kNotModelled;
+  if (get_guest_thread().is_cancelled &&
+      (has_program_buffer || is_cancellation_point(call.number))) {
+    pthread_testcancel();
+  }
+  KernelThread& thread = get_kernel_thread();
+  int64_t result = 0;
+  do {
+    thread.has_made_step = false;
+    if (!begin_call(model->scope, call.arguments)) return kNotModelled;
+    thread.call_name = model->name;
+    thread.has_program_buffer = has_program_buffer;
+    result = model->handler(call.arguments);
+    if (thread.has_made_step) result = end_model_segment(result);
+    if (result == -ECANCELED) exit_if_cancelled(ECANCELED);
+  } while (deliver_signals(result));
+  return result == -kRestartError ? -EINTR : result;
+}
+
+bool has_modelled_files() { return guest_configuration.is_sandboxed; }
+
+int64_t forward_call(uint64_t number, const std::array<uint64_t, 6>& arguments) {
+  const auto& [first, second, third, fourth, fifth, sixth] = arguments;
+  const SystemCall call{number, {first, second, third, fourth, fifth, sixth}};
+  // The model maps shared pages only over equal content, which is no write.
+  if (number != SYS_mmap || (fourth & MAP_SHARED) == 0) {
+    if (const std::optional<int64_t> result = emulate_mapping_call(call)) return *result;
+  }
+  return static_cast<int64_t>(call_service(Service::kSystemCall, &call));
+}
+
+void write_program_output(std::string_view text, bool /*is_standard_error*/) {
+  heddle_write_output(text.data(), text.size());
+  guest_process.google_test_failure.observe_output(text);
+}
+
+HEDDLE_EXPORT ssize_t read(int descriptor, void* buffer, size_t size) {
+  return transfer_program_buffer(SYS_read, descriptor, buffer, size);
+}
+
+HEDDLE_EXPORT ssize_t write(int descriptor, const void* buffer, size_t size) {
+  return transfer_program_buffer(SYS_write, descriptor, buffer, size);
+}
+
+}  // namespace heddle::runtime

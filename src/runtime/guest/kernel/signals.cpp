@@ -1,0 +1,273 @@
+#include "runtime/guest/kernel/signals.h"
+
+#include <ucontext.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/descriptors/polling.h"
+#include "runtime/guest/kernel/machine_identity.h"
+#include "runtime/guest/kernel/modelled_calls.h"
+#include "runtime/guest/sync/threads.h"
+
+namespace heddle::runtime {
+namespace {
+
+constexpr uint32_t kMaxSignal = 64;
+constexpr uint32_t kFirstQueuedSignal = 32;
+
+constexpr uint64_t to_mask(int signal) { return uint64_t{1} << (signal - 1); }
+
+constexpr uint64_t kUnblockableSignals = to_mask(SIGKILL) | to_mask(SIGSTOP);
+constexpr uint64_t kSignalsIgnoredByDefault =
+    to_mask(SIGCHLD) | to_mask(SIGCONT) | to_mask(SIGURG) | to_mask(SIGWINCH);
+constexpr uint64_t kStopSignals =
+    to_mask(SIGSTOP) | to_mask(SIGTSTP) | to_mask(SIGTTIN) | to_mask(SIGTTOU);
+// Programs raise these to report a failure, and test frameworks handle them only to print it.
+constexpr uint64_t kFailureSignals =
+    to_mask(SIGABRT) | to_mask(SIGSEGV) | to_mask(SIGTRAP) | to_mask(SIGFPE);
+
+// The layout of SignalAction.
+struct KernelAction {
+  uint64_t handler;
+  uint64_t flags;
+  uint64_t restorer;
+  uint64_t mask;
+};
+
+// Signals for the process that every thread blocked.
+struct alignas(kPageSize) ProcessSignals {
+  uint64_t pending;
+};
+
+constinit ProcessSignals process_signals{};
+
+SignalAction& get_action(int signal) { return guest_process.signal_actions[signal % kMaxSignal]; }
+
+bool is_ignored(int signal) {
+  const uint64_t handler = get_action(signal)[0];
+  return handler == to_address(SIG_IGN) ||
+         (handler == 0 && (to_mask(signal) & kSignalsIgnoredByDefault) != 0);
+}
+
+[[noreturn]] void apply_default_action(int signal) {
+  if ((to_mask(signal) & kStopSignals) != 0) refuse_feature("a signal that stops the process");
+  Message& message = begin_message("terminated by signal ").append_number(signal);
+  if (const char* name = sigabbrev_np(signal))
+    message.append_text(" (SIG").append_text(name).append_text(")");
+  end_schedule(Service::kCrash, message.characters.data());
+}
+
+void add_pending_signal(uint64_t& pending, uint32_t signal) {
+  if (signal >= kFirstQueuedSignal && (pending & to_mask(signal)) != 0) {
+    refuse_feature("several pending instances of a real-time signal");
+  }
+  pending |= to_mask(signal);
+  call_service(Service::kRelease, &pending);
+}
+
+// Removes the lowest pending signal in `mask`, and describes it. Returns false if there is none.
+bool take_pending_signal(uint64_t mask, siginfo_t& information) {
+  for (uint64_t* pending : {&get_kernel_thread().pending_signals, &process_signals.pending}) {
+    if ((*pending & mask) == 0) continue;
+    information.si_signo = std::countr_zero(*pending & mask) + 1;
+    information.si_code = pending == &process_signals.pending ? SI_USER : SI_TKILL;
+    information.si_pid = kVirtualProcessId;
+    information.si_uid = kVirtualUserId;
+    *pending &= ~to_mask(information.si_signo);
+    call_service(Service::kAcquire, pending);
+    return true;
+  }
+  return false;
+}
+
+bool accepts_signal(ThreadId thread, int signal) {
+  return ((~get_guest_thread(thread).blocked_signals | get_kernel_thread(thread).awaited_signals) &
+          to_mask(signal)) != 0;
+}
+
+void post_signal(ThreadId thread, int signal) {
+  KernelThread& target = get_kernel_thread(thread);
+  const bool is_blocked = (get_guest_thread(thread).blocked_signals & to_mask(signal)) != 0;
+  if (!is_blocked && is_ignored(signal)) return;
+  if (!is_blocked && get_action(signal)[0] == 0) apply_default_action(signal);
+  add_pending_signal(target.pending_signals, signal);
+  if (thread == current_thread_id || !accepts_signal(thread, signal)) return;
+  if (target.is_waiting || is_blocked) return wake_thread(thread);
+  interrupt_thread(thread);
+}
+
+// Returns an error, 0 if there is nothing to send, or 1 after the step.
+int begin_sending(int process, uint32_t signal) {
+  if (signal > kMaxSignal) return -EINVAL;
+  if (process != kVirtualProcessId) return -ESRCH;
+  if (signal == 0) return 0;
+  if ((to_mask(signal) & kFailureSignals) != 0) end_schedule(Service::kCrash, nullptr, signal);
+  begin_step(nullptr);
+  return 1;
+}
+
+int signal_thread(int process, int thread_id, uint32_t signal) {
+  const int result = begin_sending(process, signal);
+  if (result < 0) return result;
+  const ThreadId thread = thread_id - kVirtualProcessId;
+  if (thread >= kMaxThreadCount || find_unfinished_thread(thread) != thread) return -ESRCH;
+  if (result != 0) post_signal(thread, signal);
+  return 0;
+}
+
+// Like Linux, this prefers the main thread.
+int signal_process(int process, uint32_t signal) {
+  if (process == 0 || process == -kVirtualProcessId) process = kVirtualProcessId;
+  if (const int result = begin_sending(process, signal); result <= 0) return result;
+  ThreadId thread = find_unfinished_thread(0);
+  while (thread != ThreadSet::kEnd && !accepts_signal(thread, signal))
+    thread = find_unfinished_thread(thread + 1);
+  if (thread == ThreadSet::kEnd) {
+    add_pending_signal(process_signals.pending, signal);
+  } else {
+    post_signal(thread, signal);
+  }
+  return 0;
+}
+
+int exchange_action(uint32_t signal, const SignalAction* action, SignalAction* old_action) {
+  if (signal == 0 || signal > kMaxSignal ||
+      (action != nullptr && (to_mask(signal) & kUnblockableSignals) != 0))
+    return -EINVAL;
+  const SignalAction previous = get_action(signal);
+  if (action != nullptr) {
+    if (const int error = load_from_user(get_action(signal), action)) return error;
+    if (is_ignored(signal)) {
+      get_kernel_thread().pending_signals &= ~to_mask(signal);
+      process_signals.pending &= ~to_mask(signal);
+    }
+  }
+  return old_action != nullptr ? store_to_user(old_action, previous) : 0;
+}
+
+int exchange_mask(int mode, const uint64_t* pointer, uint64_t* old_mask) {
+  uint64_t& blocked = get_guest_thread().blocked_signals;
+  const uint64_t previous = blocked;
+  if (pointer != nullptr) {
+    uint64_t mask = 0;
+    if (const int error = load_from_user(mask, pointer)) return error;
+    if (mode != SIG_BLOCK && mode != SIG_UNBLOCK && mode != SIG_SETMASK) return -EINVAL;
+    if (mode == SIG_BLOCK) mask |= previous;
+    if (mode == SIG_UNBLOCK) mask = previous & ~mask;
+    blocked = mask & ~kUnblockableSignals;
+  }
+  return old_mask != nullptr ? store_to_user(old_mask, previous) : 0;
+}
+
+int suspend_thread(const uint64_t* mask) {
+  begin_step(nullptr);
+  int error = set_call_signal_mask(mask);
+  begin_wait_description();
+  while (error == 0) error = wait_for_wakeup();
+  return error;
+}
+
+int wait_for_signal(const uint64_t* set, siginfo_t* result, const timespec* duration) {
+  uint64_t mask = 0;
+  if (const int error = load_from_user(mask, set)) return error;
+  EventTimeout timeout;
+  if (const int error = timeout.load_duration(duration)) return error;
+  siginfo_t information{};
+  while (!take_pending_signal(mask, information)) {
+    if (timeout.has_expired()) return -EAGAIN;
+    begin_wait_description();
+    get_kernel_thread().awaited_signals = mask;
+    const int error = timeout.wait_for_event(kNeverNs);
+    get_kernel_thread().awaited_signals = 0;
+    if (error != 0) return error;
+  }
+  return result != nullptr && store_to_user(result, information) != 0 ? -EFAULT
+                                                                      : information.si_signo;
+}
+
+int list_pending_signals(uint64_t* set) {
+  return store_to_user(set, get_kernel_thread().pending_signals | process_signals.pending);
+}
+
+// Handlers run on the thread's own stack, which is large enough.
+int exchange_alternate_stack(const stack_t* /*stack*/, stack_t* old_stack) {
+  return old_stack != nullptr ? store_to_user(old_stack, {nullptr, SS_DISABLE, 0}) : 0;
+}
+
+// Returns whether a call that ended with `result` restarts.
+[[gnu::noinline]] bool run_handlers(int64_t result) {
+  uint64_t& blocked = get_guest_thread().blocked_signals;
+  bool is_restarted = result == -EINTR || result == -kRestartError;
+  for (siginfo_t information{}; take_pending_signal(~blocked, information);) {
+    const int signal = information.si_signo;
+    if (is_ignored(signal)) continue;
+    const auto action = std::bit_cast<KernelAction>(get_action(signal));
+    if (action.handler == 0) apply_default_action(signal);
+    if ((action.flags & SA_RESETHAND) != 0) get_action(signal)[0] = 0;
+    if (result == -EINTR || (action.flags & SA_RESTART) == 0) is_restarted = false;
+    const uint64_t previous = blocked;
+    blocked |= (action.mask & ~kUnblockableSignals) |
+               ((action.flags & SA_NODEFER) != 0 ? 0 : to_mask(signal));
+    ucontext_t context{};
+    to_pointer<void(int, siginfo_t*, void*)>(action.handler)(signal, &information, &context);
+    blocked = previous;
+  }
+  return is_restarted;
+}
+
+constexpr ModelledCall kCalls[] = {
+    HEDDLE_CALL(kill, kThread, signal_process),
+    HEDDLE_CALL(tgkill, kThread, signal_thread),
+    HEDDLE_CALL(tkill, kThread,
+                [](int thread_id, uint32_t signal) {
+                  return signal_thread(kVirtualProcessId, thread_id, signal);
+                }),
+    HEDDLE_CALL(rt_sigaction, kThread, exchange_action),
+    HEDDLE_CALL(rt_sigprocmask, kThread, exchange_mask),
+    HEDDLE_CALL(sigaltstack, kThread, exchange_alternate_stack),
+    HEDDLE_CALL(rt_sigsuspend, kThread, suspend_thread),
+    HEDDLE_CALL(pause, kThread, [] { return suspend_thread(nullptr); }),
+    HEDDLE_CALL(rt_sigtimedwait, kProcess, wait_for_signal),
+    HEDDLE_CALL(rt_sigpending, kProcess, list_pending_signals),
+};
+
+}  // namespace
+
+constinit const CallList kSignalCalls = kCalls;
+
+void raise_signal(int signal) { post_signal(current_thread_id, signal); }
+
+bool has_deliverable_signal() {
+  return ((get_kernel_thread().pending_signals | process_signals.pending) &
+          ~get_guest_thread().blocked_signals) != 0;
+}
+
+int set_call_signal_mask(const uint64_t* mask) {
+  if (mask == nullptr) return 0;
+  get_kernel_thread().saved_signal_mask = get_guest_thread().blocked_signals;
+  return exchange_mask(SIG_SETMASK, mask, nullptr);
+}
+
+bool deliver_signals(int64_t result) {
+  bool is_restarted = false;
+  if (std::optional<uint64_t>& saved_mask = get_kernel_thread().saved_signal_mask) {
+    const uint64_t mask = *std::exchange(saved_mask, std::nullopt);
+    is_restarted = std::exchange(result, 0) == -EINTR && run_handlers(-EINTR);
+    get_guest_thread().blocked_signals = mask;
+  }
+  return (has_deliverable_signal() && run_handlers(result)) || is_restarted;
+}
+
+HEDDLE_EXPORT int pthread_kill(pthread_t handle, int signal) noexcept {
+  const GuestThread* thread = find_thread(handle);
+  if (thread == nullptr) return ESRCH;
+  const SystemCall call{SYS_tkill, {kVirtualProcessId + thread->id, static_cast<uint64_t>(signal)}};
+  const int error = -run_modelled_call(call, false);
+  return error == ESRCH ? 0 : error;  // As in glibc, for a thread that has ended.
+}
+
+}  // namespace heddle::runtime

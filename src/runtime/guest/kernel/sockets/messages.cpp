@@ -1,0 +1,301 @@
+// Sending, receiving and readiness.
+
+#include <algorithm>
+#include <climits>
+#include <csignal>
+
+#include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/signals.h"
+#include "runtime/guest/kernel/sockets/socket.h"
+
+namespace heddle::runtime {
+namespace {
+
+using State = Socket::State;
+
+constexpr uint64_t kMaxUdpSize = 65507;
+
+int64_t fail_broken_connection(Socket& socket, const Transfer& transfer) {
+  socket.state_clock.acquire();
+  if (transfer.get_completed_size() != 0) return 0;
+  if (socket.is_tcp() && socket.error != 0) {
+    if (const int error = socket.take_error(); error != -EPIPE) return error;
+  }
+  if ((transfer.flags & MSG_NOSIGNAL) == 0) raise_signal(SIGPIPE);
+  return -EPIPE;
+}
+
+int64_t send_stream(Socket& socket, Transfer& transfer) {
+  if (socket.is_unix() && socket.state != State::kConnected) return -ENOTCONN;
+  if (socket.state != State::kConnected || socket.is_send_shut_down)
+    return fail_broken_connection(socket, transfer);
+  if (transfer.get_remaining_size() == 0) return 0;
+  Socket& peer = *socket.peer;
+  const uint64_t capacity = socket.get_send_capacity();
+  if (peer.is_receive_shut_down && peer.is_send_shut_down) {
+    transfer.load_bytes(nullptr, std::min(transfer.get_remaining_size(), capacity));
+    peer.reset_connection();
+    socket.reset_connection();
+    return 0;
+  }
+  while (transfer.get_remaining_size() != 0) {
+    if (peer.queue.get_charge() >= capacity) return -EAGAIN;
+    // As in Linux, a small write is never split.
+    const uint64_t size = std::min(transfer.get_remaining_size(), 8 * kPageSize);
+    peer.queue.acquire_space(capacity);
+    peer.queue.append_packet(transfer, size, size);
+    peer.notify_waiters(kInputEvents);
+  }
+  return 0;
+}
+
+void deliver_datagram(Transfer& transfer, const SocketAddress& source, Socket& destination) {
+  const uint64_t size = transfer.get_remaining_size();
+  destination.queue.append_packet(transfer, size, size + 1, create_object<SocketAddress>(source));
+  destination.notify_waiters(kInputEvents);
+}
+
+// The receiver's queue is unlimited, so no datagram is lost.
+int64_t send_udp(Socket& socket, Transfer& transfer) {
+  if (!socket.is_bound()) bind_address(socket, socket.local_address);
+  if (transfer.get_remaining_size() > kMaxUdpSize) return -EMSGSIZE;
+  if (transfer.address == nullptr && socket.state != State::kConnected) return -EDESTADDRREQ;
+  SocketAddress address = transfer.address != nullptr ? *transfer.address : socket.remote_address;
+  if (address.port == 0) return -EINVAL;
+  if (socket.error != 0) return socket.take_error();
+  if (socket.is_send_shut_down) return -EPIPE;
+  Socket* destination = nullptr;
+  find_destination(socket, address, destination);
+  const SocketAddress source = get_source_address(socket, address);
+  if (destination != nullptr &&
+      (destination->state != State::kConnected || destination->remote_address == source)) {
+    deliver_datagram(transfer, source, *destination);
+    return 0;
+  }
+  transfer.load_bytes(nullptr, transfer.get_remaining_size());
+  if (socket.state == State::kConnected && socket.remote_address == address) {
+    socket.error = ECONNREFUSED;
+    socket.publish_state();
+  }
+  return 0;
+}
+
+// Only sockets that are connected to each other have a limited queue.
+int64_t send_unix_datagram(Socket& socket, Transfer& transfer) {
+  if (socket.error != 0) return socket.take_error();
+  if (transfer.address == nullptr && socket.state != State::kConnected) return -ENOTCONN;
+  const uint64_t capacity = socket.get_send_capacity();
+  if (transfer.get_remaining_size() + 32 > std::min(capacity, kMaxBufferSize)) return -EMSGSIZE;
+  if (socket.is_send_shut_down) {
+    socket.state_clock.acquire();
+    return -EPIPE;
+  }
+  Socket* destination = socket.peer;
+  if (transfer.address != nullptr) {
+    SocketAddress address = *transfer.address;
+    if (const int error = find_destination(socket, address, destination)) return error;
+  }
+  if (destination->is_closed) {
+    socket.peer = nullptr;
+    socket.state = State::kClosed;
+    socket.queue.discard_packets();
+    return -ECONNREFUSED;
+  }
+  if (destination->peer != nullptr && destination->peer != &socket) return -EPERM;
+  if (destination->is_receive_shut_down) return -EPIPE;
+  if (socket.peer == destination && destination->peer == &socket) {
+    if (destination->queue.get_charge() >= capacity) return -EAGAIN;
+    destination->queue.acquire_space(capacity);
+  }
+  deliver_datagram(transfer, socket.local_address, *destination);
+  return 0;
+}
+
+// The result of a read when the queue is empty.
+int64_t report_end_of_data(Socket& socket, const Transfer& transfer) {
+  if (socket.error == 0 && !socket.is_receive_shut_down) {
+    return socket.is_tcp() && socket.state == State::kClosed ? -ENOTCONN : -EAGAIN;
+  }
+  socket.state_clock.acquire();
+  if (socket.has_received_end || transfer.get_completed_size() != 0) return 0;
+  const bool is_nonblocking =
+      (socket.flags & O_NONBLOCK) != 0 || (transfer.flags & MSG_DONTWAIT) != 0;
+  return socket.error == 0 && socket.type == SOCK_DGRAM && is_nonblocking ? -EAGAIN
+                                                                          : socket.take_error();
+}
+
+bool has_send_space(const Socket& socket) {
+  return socket.state != State::kConnected || socket.peer == nullptr ||
+         socket.peer->peer != &socket ||
+         socket.peer->queue.get_charge() < socket.get_send_capacity();
+}
+
+int64_t send_message(int descriptor, const msghdr& message, int flags) {
+  Socket* socket = nullptr;
+  if (const int error = find_socket(descriptor, socket)) return error;
+  if ((flags & (MSG_OOB | MSG_FASTOPEN)) != 0 || message.msg_controllen != 0) {
+    refuse_feature("sending ancillary data, MSG_OOB or MSG_FASTOPEN");
+  }
+  if (message.msg_iovlen > IOV_MAX) return -EMSGSIZE;
+  Transfer transfer;
+  transfer.flags = flags;
+  if (const int error = transfer.set_buffers(message.msg_iov, message.msg_iovlen)) return error;
+  SocketAddress address;
+  if (message.msg_name != nullptr && message.msg_namelen != 0) {
+    if (socket->is_unix() && socket->type == SOCK_STREAM)
+      return socket->state == State::kConnected ? -EISCONN : -EOPNOTSUPP;
+    if (socket->type == SOCK_DGRAM) {
+      if (const int error = load_address(*socket, static_cast<sockaddr*>(message.msg_name),
+                                         message.msg_namelen, address))
+        return error;
+      transfer.address = &address;
+    }
+  }
+  return run_transfer(descriptor, *socket, transfer, true);
+}
+
+// `address_size` and `result_flags` point into the program's memory. The latter may be null.
+int64_t receive_message(int descriptor, const msghdr& message, int flags, socklen_t* address_size,
+                        int* result_flags) {
+  Socket* socket = nullptr;
+  if (const int error = find_socket(descriptor, socket)) return error;
+  if (message.msg_iovlen > IOV_MAX) return -EMSGSIZE;
+  if ((flags & MSG_OOB) != 0) return -EINVAL;
+  if ((flags & MSG_ERRQUEUE) != 0) return -EAGAIN;
+  if ((flags & MSG_TRUNC) != 0 && socket->is_tcp()) refuse_feature("MSG_TRUNC on a TCP socket");
+  Transfer transfer;
+  transfer.flags = flags;
+  if (const int error = transfer.set_buffers(message.msg_iov, message.msg_iovlen)) return error;
+  const int64_t result = run_transfer(descriptor, *socket, transfer, false);
+  if (result < 0) return result;
+  if (result_flags != nullptr) store_to_user(result_flags, transfer.is_truncated ? MSG_TRUNC : 0);
+  if (message.msg_name == nullptr) return result;
+  const bool has_source = transfer.address != nullptr && *transfer.address != SocketAddress{};
+  const int error = has_source
+                        ? store_address(socket->family, *transfer.address,
+                                        static_cast<sockaddr*>(message.msg_name), address_size)
+                        : store_to_user(address_size, 0);
+  return error != 0 ? error : result;
+}
+
+int64_t send_buffer(int descriptor, void* buffer, size_t size, int flags, sockaddr* address,
+                    socklen_t address_size) {
+  iovec part{buffer, size};
+  return send_message(descriptor, {address, address_size, &part, 1, nullptr, 0, 0}, flags);
+}
+
+int64_t receive_buffer(int descriptor, void* buffer, size_t size, int flags, sockaddr* address,
+                       socklen_t* address_size) {
+  iovec part{buffer, size};
+  return receive_message(descriptor, {address, 0, &part, 1, nullptr, 0, 0}, flags, address_size,
+                         nullptr);
+}
+
+int64_t send_with_header(int descriptor, msghdr* header, int flags) {
+  msghdr message{};
+  if (const int error = load_from_user(message, header)) return error;
+  return send_message(descriptor, message, flags);
+}
+
+int64_t receive_with_header(int descriptor, msghdr* header, int flags) {
+  msghdr message{};
+  if (const int error = load_from_user(message, header)) return error;
+  const int64_t result =
+      receive_message(descriptor, message, flags, &header->msg_namelen, &header->msg_flags);
+  if (result >= 0) store_to_user(&header->msg_controllen, 0);
+  return result;
+}
+
+template <auto kTransferMessage>
+int64_t transfer_messages(int descriptor, mmsghdr* headers, uint32_t count, int flags) {
+  for (uint32_t index = 0; index < count; ++index) {
+    const int64_t result = kTransferMessage(descriptor, &headers[index].msg_hdr, flags);
+    if (result < 0) return index != 0 ? index : result;
+    store_to_user(&headers[index].msg_len, result);
+    if ((flags & MSG_WAITFORONE) != 0) flags |= MSG_DONTWAIT;
+  }
+  return count;
+}
+
+int64_t receive_messages(int descriptor, mmsghdr* headers, uint32_t count, int flags,
+                         const timespec* timeout) {
+  if (timeout != nullptr) refuse_feature("recvmmsg with a timeout");
+  return transfer_messages<receive_with_header>(descriptor, headers, count, flags);
+}
+
+constexpr ModelledCall kMessageTable[] = {
+    HEDDLE_CALL(sendto, kDescriptor, send_buffer),
+    HEDDLE_CALL(recvfrom, kDescriptor, receive_buffer),
+    HEDDLE_CALL(sendmsg, kDescriptor, send_with_header),
+    HEDDLE_CALL(recvmsg, kDescriptor, receive_with_header),
+    HEDDLE_CALL(sendmmsg, kDescriptor, transfer_messages<send_with_header>),
+    HEDDLE_CALL(recvmmsg, kDescriptor, receive_messages),
+};
+
+}  // namespace
+
+constinit const CallList kMessageCalls = kMessageTable;
+
+int64_t Socket::write_bytes(Transfer& transfer) {
+  if (type == SOCK_STREAM) return send_stream(*this, transfer);
+  return is_unix() ? send_unix_datagram(*this, transfer) : send_udp(*this, transfer);
+}
+
+int64_t Socket::read_bytes(Transfer& transfer) {
+  if (is_unix() && type != SOCK_DGRAM && state != State::kConnected)
+    return type == SOCK_STREAM ? -EINVAL : -ENOTCONN;
+  if (state == State::kListening) return -ENOTCONN;
+  if (queue.is_empty() || (type != SOCK_STREAM && error != 0))
+    return report_end_of_data(*this, transfer);
+  const uint64_t old_charge = queue.get_charge();
+  int64_t result = 0;
+  if (type == SOCK_STREAM) {
+    queue.read_stream(transfer);
+  } else {
+    result = queue.read_datagram(transfer);
+  }
+  if (peer != nullptr && queue.get_charge() != old_charge && has_send_space(*peer) &&
+      (is_unix() || old_charge >= peer->get_send_capacity())) {
+    peer->notify_waiters(kOutputEvents);
+  }
+  if (type != SOCK_STREAM || (transfer.flags & MSG_WAITALL) == 0 ||
+      transfer.get_remaining_size() == 0)
+    return result;
+  if ((transfer.flags & MSG_PEEK) != 0) refuse_feature("waiting with MSG_PEEK and MSG_WAITALL");
+  return report_end_of_data(*this, transfer);
+}
+
+int64_t Socket::count_readable_bytes() {
+  if (state == State::kListening) return -EINVAL;
+  if (type != SOCK_DGRAM) return queue.count_bytes();
+  queue.acquire_data();
+  return queue.get_first_packet_size();
+}
+
+uint32_t Socket::get_events() {
+  uint32_t events = queue.is_empty() && pending_count == 0 ? 0 : kInputEvents;
+  if (is_tcp() && state == State::kListening) return events;
+  if (error != 0) events |= EPOLLERR;
+  if (is_receive_shut_down) events |= kInputEvents | EPOLLRDHUP;
+  if ((is_receive_shut_down && is_send_shut_down) ||
+      (type != SOCK_DGRAM && state == State::kClosed))
+    events |= EPOLLHUP;
+  if (state != State::kListening && (has_send_space(*this) || (is_tcp() && is_send_shut_down))) {
+    events |= is_tcp() ? kOutputEvents : kOutputEvents | EPOLLWRBAND;
+  }
+  return events;
+}
+
+void Socket::acquire_events(uint32_t events) {
+  if ((events & kInputEvents) != 0) {
+    queue.acquire_data();
+    if (pending_count != 0) next_pending->state_clock.acquire();
+  }
+  if ((events & kOutputEvents) != 0 && peer != nullptr)
+    peer->queue.acquire_space(get_send_capacity());
+  if ((events & (kFailureEvents | EPOLLRDHUP)) != 0 ||
+      ((events & kInputEvents) != 0 && queue.is_empty()))
+    state_clock.acquire();
+}
+
+}  // namespace heddle::runtime

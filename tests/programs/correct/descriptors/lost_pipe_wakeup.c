@@ -1,0 +1,2 @@
+#define FIXED
+#include "../../buggy/descriptors/lost_pipe_wakeup.c"

@@ -1,0 +1,2 @@
+#define FIXED
+#include "../../buggy/files/rename_during_read.c"

@@ -1,0 +1,2 @@
+#define FIXED
+#include "../../buggy/descriptors/undrained_edge.c"

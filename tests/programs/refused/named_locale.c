@@ -1,0 +1,5 @@
+// cause: LOCPATH.*/usr/lib/locale/de_DE
+#include <locale.h>
+#include <stddef.h>
+
+int main(void) { return setlocale(LC_NUMERIC, "de_DE.UTF-8") == NULL; }
