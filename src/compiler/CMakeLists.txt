@@ -43,3 +43,5 @@ heddle_add_compiler_wrapper(heddle-c++ HEDDLE_CXX g++)
 
 configure_file(libstdcxx/bits/c++config.h
   ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/heddle/libstdcxx/bits/c++config.h COPYONLY)
+configure_file(include/heddle_sync_builtins.h
+  ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/heddle/libstdcxx/heddle_sync_builtins.h COPYONLY)

@@ -26,7 +26,7 @@ def test_verdict_of_each_scenario(client, tmp_path, compiler, optimization):
         for name, outcome in scenarios
         if has_avx512 or "avx512" not in name
     }
-    settings = {"bound": 1, "max_spurious_events": 1}
+    settings = {"bound": 1}
     entries = [{"name": name, "command": [binary, name]} | settings for name in expected]
     run = client.explore_suite(write_suite(tmp_path / "suite.toml", entries))
     assert {

@@ -111,6 +111,7 @@ def test_races_equal_oracle(client, tmp_path, batch_index):
     )
     entries = [
         {"name": f"program_{index}", "command": [binary, index], "bound": bound}
+        | {"memory_model": "sequential_consistency"}  # The oracle has no stale reads.
         for index, (_, bound, _) in enumerate(cases)
     ]
     comparison = compare_executors(client, tmp_path, entries)

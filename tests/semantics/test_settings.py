@@ -48,15 +48,13 @@ def test_suppressed_race_does_not_hide_another(client, tmp_path):
     assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["data_race"]
 
 
-def test_spurious_events_are_off_by_default_and_named_when_on(client, tmp_path):
+def test_max_spurious_events_adds_later_wakeups(client, tmp_path):
     binary = compile_program("buggy/waits/wait_without_loop.c")
-    assert client.explore_program(binary).exit_code == 0
+    default_count = client.explore_program(binary).get_program()["schedule_count"]
     entry = {"command": [binary], "max_spurious_events": 1}
     run = explore_with_both_executors(client, tmp_path, entry)
-    assert run.exit_code == 1
-    assert (
-        "spurious events: up to 1 per schedule" in client.run_command("report", run.run_id).stdout
-    )
+    assert run.get_program()["schedule_count"] > default_count
+    assert "wakeups: up to 1 per schedule" in client.run_command("report", run.run_id).stdout
 
 
 def test_report_says_whether_fairness_excluded_a_choice(client, counter_program):

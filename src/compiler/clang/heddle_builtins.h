@@ -3,6 +3,8 @@
 #if !defined(__ASSEMBLER__) && !defined(__HEDDLE_WEAK_EXCHANGE)
 #pragma clang system_header
 
+#include <heddle_sync_builtins.h>
+
 #if __clang_major__ != 14
 #error "Heddle's plugin needs Clang 14; set HEDDLE_CC and HEDDLE_CXX to that version or to GCC"
 #endif

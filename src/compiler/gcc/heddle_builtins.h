@@ -1,7 +1,9 @@
 /* heddle-cc includes this file first when it runs GCC, in which these attributes would also hide a
-   function's atomic loads and stores from the scheduler. It adds no text to the output of -E. */
+   function's atomic loads and stores from the scheduler. */
 #ifndef __ASSEMBLER__
 #pragma GCC system_header
+
+#include <heddle_sync_builtins.h>
 
 #define no_sanitize(...) __unused__
 #define __no_sanitize__(...) __unused__

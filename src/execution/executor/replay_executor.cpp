@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "execution/executor/deviation_text.h"
+#include "search/schedule/example_output.h"
 
 namespace heddle {
 namespace {
@@ -63,6 +65,9 @@ Execution ReplayExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
 
 Execution ReplayExecutor::confirm_record(const Record& expected) {
   Execution actual = replay_schedule(expected.prefix);
+  if (!actual.record.findings.empty() && count_deviations(expected.prefix) > 0) {
+    explain_deviations(actual);
+  }
   if (actual.record.divergence || actual.record == expected) return actual;
   // The schedule has diverged whatever the next run gives; that run may show the differing step.
   Execution repetition = replay_schedule(expected.prefix);
@@ -94,6 +99,17 @@ Execution ReplayExecutor::finish_schedule(const Prefix& prefix,
   if (!record.reached_step_limit) history_.add_steps(prefix, std::move(result.steps));
   if (record.findings.empty()) result.output.clear();
   return {std::move(record), std::move(result.output)};
+}
+
+void ReplayExecutor::explain_deviations(Execution& execution) {
+  const runtime_api::ScheduleResult result =
+      process_.run_schedule(execution.record.prefix, runtime_api::TraceDetail::kStepsAndStacks);
+  ++schedule_count_;
+  ExampleOutput output{.program_output = std::move(execution.output)};
+  for (const runtime_api::Deviation& deviation : result.deviations) {
+    output.deviations.push_back(describe_deviation(result, deviation, symbolizer_));
+  }
+  execution.output = output.encode_output();
 }
 
 // Stacks are too costly to collect for every schedule, so this takes another run.

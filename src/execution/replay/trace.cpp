@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/error.h"
+#include "execution/executor/deviation_text.h"
 #include "execution/executor/factory.h"
 #include "execution/executor/record_builder.h"
 #include "execution/executor/step_history.h"
@@ -74,17 +74,13 @@ const runtime_api::HighWords* find_high_words(const runtime_api::ScheduleResult&
 TraceStep resolve_step(const runtime_api::ScheduleResult& result, size_t index,
                        Symbolizer& symbolizer) {
   const runtime_api::Step& step = result.steps[index];
-  static constexpr std::array kMemoryOrderNames = {"relaxed", "consume", "acquire",
-                                                   "release", "acq_rel", "seq_cst"};
-  const bool has_order =
-      is_atomic_operation(step.operation) && step.memory_order < kMemoryOrderNames.size();
   const std::vector<Frame> frames = symbolizer.resolve_stack(result.step_stacks[index]);
   const std::string location = format_location(frames);
   return {.thread = step.thread,
           .operation = get_operation_name(step.operation),
           .object = describe_step_object(step, symbolizer),
           .value = describe_step_value(step, find_high_words(result, index), symbolizer),
-          .memory_order = has_order ? kMemoryOrderNames[step.memory_order] : "",
+          .memory_order = get_memory_order_name(step),
           .location = location,
           .function = location.empty() ? "" : find_user_frame(frames)->function,
           .is_forced = step.is_forced,
@@ -137,6 +133,11 @@ Trace capture_trace(const Program& program, const Prefix& prefix,
   result.step_stacks.resize(result.steps.size());
   for (size_t index = 0; index < result.steps.size(); ++index) {
     trace.steps.push_back(resolve_step(result, index, symbolizer));
+  }
+  for (const runtime_api::Deviation& deviation : result.deviations) {
+    if (deviation.step_index >= trace.steps.size()) continue;
+    trace.steps[deviation.step_index].deviations.push_back(
+        describe_deviation(result, deviation, symbolizer));
   }
 
   if (const auto mismatch = history.find_mismatch(prefix, result.steps)) {

@@ -22,6 +22,7 @@ struct TraceStep {
   std::string function;
   bool is_forced = false;
   bool is_preemption = false;
+  std::vector<std::string> deviations;  // An explanation of each one that the step takes.
 };
 
 struct TraceSite {

@@ -18,7 +18,8 @@ Json convert_step(size_t index, const TraceStep& step) {
           {"location", step.location},
           {"function", step.function},
           {"is_forced", step.is_forced},
-          {"is_preemption", step.is_preemption}};
+          {"is_preemption", step.is_preemption},
+          {"deviations", step.deviations}};
 }
 
 Json convert_site(const TraceSite& site) {
@@ -62,6 +63,7 @@ std::string format_trace_json(const Trace& trace, bool fold_steps) {
                          {"prefix", format_prefix(trace.record.prefix)},
                          {"outcome", get_trace_outcome_name(trace)},
                          {"preemption_count", trace.record.preemption_count},
+                         {"deviation_count", count_deviations(trace.record.prefix)},
                          {"thread_count", count_trace_threads(trace)},
                          {"step_count", trace.steps.size()},
                          {"steps", std::move(steps)},

@@ -17,7 +17,8 @@ constexpr size_t kMaxConflictingStepCount = 12;
 
 bool is_same_operation(const TraceStep& left, const TraceStep& right) {
   return left.thread == right.thread && left.operation == right.operation &&
-         left.object == right.object && left.location == right.location && !right.is_forced;
+         left.object == right.object && left.location == right.location && !right.is_forced &&
+         right.deviations.empty();
 }
 
 // Keeps the first and the last iteration of each loop.
@@ -61,6 +62,19 @@ void mark_preemption(const std::vector<TraceStep>& steps, size_t switch_index,
   }
 }
 
+// Marks the last earlier steps on the object of the step that has a deviation.
+void mark_deviation(const std::vector<TraceStep>& steps, size_t deviation_index,
+                    std::vector<bool>& is_relevant) {
+  mark_context(deviation_index, is_relevant);
+  const std::string& object = steps[deviation_index].object;
+  size_t marked_count = 0;
+  for (size_t index = deviation_index; index-- > 0 && !object.empty();) {
+    if (steps[index].object != object) continue;
+    is_relevant[index] = true;
+    if (++marked_count == kMaxConflictingStepCount) break;
+  }
+}
+
 std::vector<bool> find_relevant_steps(const Trace& trace) {
   std::set<ThreadId> failing_threads;
   for (const TraceFinding& finding : trace.findings) {
@@ -75,6 +89,7 @@ std::vector<bool> find_relevant_steps(const Trace& trace) {
     const TraceStep& step = trace.steps[index];
     const bool is_last_of_failing_thread = failing_threads.erase(step.thread) > 0;
     if (step.is_forced || is_last_of_failing_thread) mark_context(index, is_relevant);
+    if (!step.deviations.empty()) mark_deviation(trace.steps, index, is_relevant);
     if (step.is_preemption && index > 0) mark_preemption(trace.steps, index, is_relevant);
   }
   return is_relevant;

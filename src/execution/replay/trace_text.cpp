@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <sstream>
+#include <utility>
 
 #include "base/text.h"
 #include "execution/replay/trace_format.h"
@@ -76,6 +77,10 @@ class StepTable {
               ? fmt::format("=== preemption: thread {} -> thread {} ===", previous, step.thread)
               : fmt::format("--- free switch to thread {} ---", step.thread));
     }
+    for (const std::string& deviation : step.deviations) {
+      text +=
+          format_row("", "", fmt::format("=== {} ===", deviation.substr(0, deviation.find(':'))));
+    }
     std::string columns;
     for (ThreadId thread = 0; thread < step.thread; ++thread) {
       columns += fmt::format("{:<{}}", "|", thread_width_);
@@ -126,6 +131,11 @@ std::string format_trace_finding(const TraceFinding& entry) {
 
 std::string format_trace_text(const Trace& trace, bool fold_steps) {
   std::string text = StepTable(trace).format_rows(choose_step_display(trace, fold_steps));
+  for (const char* heading = "\ndeviations:\n"; const TraceStep& step : trace.steps) {
+    for (const std::string& deviation : step.deviations) {
+      text += fmt::format("{}  {}\n", std::exchange(heading, ""), deviation);
+    }
+  }
   if (!trace.output.empty()) text += "\nprogram output:\n";
   std::istringstream lines(escape_terminal_lines(trace.output));
   for (std::string line; std::getline(lines, line);) text += fmt::format("  | {}\n", line);
@@ -140,7 +150,8 @@ std::string format_trace_text(const Trace& trace, bool fold_steps) {
   return text + fmt::format("\nschedule {}: {} (steps: {}, preemptions: {})\n",
                             format_prefix(trace.record.prefix), get_trace_outcome_name(trace),
                             trace.steps.size(),
-                            std::ranges::count_if(trace.steps, &TraceStep::is_preemption));
+                            std::ranges::count_if(trace.steps, &TraceStep::is_preemption) +
+                                count_deviations(trace.record.prefix));
 }
 
 }  // namespace heddle

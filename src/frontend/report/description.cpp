@@ -122,7 +122,8 @@ std::string summarize_program(const RunReport& report, size_t program_index) {
 }
 
 std::string describe_model(const ScheduleSettings& settings) {
-  return fmt::format("memory model: sequential consistency; race check: {}; spurious events: {}",
+  return fmt::format("memory model: {}; race check: {}; later spurious wakeups: {}",
+                     get_memory_model_name(settings.memory_model),
                      settings.race_check ? "on" : "off",
                      settings.max_spurious_events == 0
                          ? "none"

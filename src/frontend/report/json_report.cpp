@@ -3,6 +3,7 @@
 #include "base/json.h"
 #include "cluster/run/sample_seed.h"
 #include "frontend/report/description.h"
+#include "search/schedule/example_output.h"
 #include "search/schedule/outcome.h"
 
 namespace heddle {
@@ -12,13 +13,16 @@ namespace {
 constexpr size_t kMaxTraceCount = 50;
 
 Json build_bug_json(const BugGroup& bug) {
+  const ExampleOutput output = ExampleOutput::decode_output(bug.output);
   return {{"kind", get_outcome_name(bug.kind)},
           {"prefix", format_prefix(bug.prefix)},
           {"preemption_count", bug.preemption_count},
+          {"deviation_count", count_deviations(bug.prefix)},
           {"schedule_count", bug.schedule_count},
           {"message", bug.message},
           {"location", bug.location},
-          {"output", bug.output}};
+          {"deviations", output.deviations},
+          {"output", output.program_output}};
 }
 
 Json build_divergence_json(const DivergedPrefix& diverged) {
@@ -79,7 +83,7 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"bound", program.limits.bound},
           {"max_switches", convert_optional(program.limits.max_switches)},
           {"completed_bound", convert_optional(result.completed_bound)},
-          {"memory_model", "sequential_consistency"},
+          {"memory_model", get_memory_model_name(program.settings.memory_model)},
           {"race_check", program.settings.race_check},
           {"max_spurious_events", program.settings.max_spurious_events},
           {"schedule_count", result.schedule_count},

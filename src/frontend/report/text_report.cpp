@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "frontend/report/description.h"
 #include "frontend/report/text_table.h"
+#include "search/schedule/example_output.h"
 
 namespace heddle {
 namespace {
@@ -43,7 +44,10 @@ std::string format_bug_text(const BugGroup& bug, const std::string& replay_comma
   text += fmt::format("    prefix {} ({}); found in {}\n", format_prefix(bug.prefix),
                       format_quantity(bug.preemption_count, "preemption"),
                       format_quantity(bug.schedule_count, "schedule"));
-  return text + format_output_text(bug.output) + format_line("    replay: ", replay_command);
+  const ExampleOutput output = ExampleOutput::decode_output(bug.output);
+  for (const std::string& deviation : output.deviations) text += format_line("    ", deviation);
+  return text + format_output_text(output.program_output) +
+         format_line("    replay: ", replay_command);
 }
 
 std::string format_run_text(const RunReport& report, const ReportOptions& options) {

@@ -75,13 +75,6 @@ struct Request {
   Word operand = 0;  // The expected value of a compare-exchange, or a deadline.
 };
 
-struct LargeAtomicOperands {
-  uint64_t size;
-  uint64_t value_address;     // Of the value to store.
-  uint64_t expected_address;  // Of the expected value of a compare-exchange.
-  uint64_t result_address;    // Receives the value read.
-};
-
 struct SystemCall {
   uint64_t number;
   uint64_t arguments[6];

@@ -63,6 +63,7 @@ struct GuestThread {
   // Between __heddle_begin_weak_exchange and __heddle_end_weak_exchange.
   bool is_exchange_weak;
   bool has_exchange_failed_spuriously;
+  uint8_t announced_sync_builtin_count;  // See __heddle_announce_sync_builtin.
   void* (*routine)(void*);
   void* argument;
   void* result;

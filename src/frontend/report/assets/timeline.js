@@ -6,7 +6,7 @@ const TIMELINE_WIDTH = 980;
 const MIN_LABELED_COLUMN_WIDTH = 18;
 
 function describeStep(step) {
-  const parts = [step.operation, step.object, step.value, step.memory_order, step.location];
+  const parts = [step.operation, step.object, step.value, step.memory_order, step.location, ...step.deviations];
   return `step ${step.index}: ${parts.filter(Boolean).join("  ")}`;
 }
 
@@ -40,7 +40,7 @@ function createTimeline(trace) {
   });
   const markers = steps.map((step, column) => {
     const isFailure = endsInFailure && column === steps.length - 1;
-    const color = isFailure ? "failure" : "accent";
+    const color = isFailure ? "failure" : step.deviations.length > 0 ? "warning" : "accent";
     const circle = { class: color, cx: getX(column), cy: getY(step.thread), r: isFailure ? 6 : 4 };
     const label = { transform: `translate(${getX(column) + 3} ${labelY}) rotate(-35)`, "text-anchor": "end" };
     return [
@@ -85,6 +85,7 @@ function createTraceView(trace) {
       createElement("p", { class: "muted legend" },
         createElement("span", { class: "warning" }, "\u25bc"), " preemption (step:thread)",
         foldedCount > 0 && `; dotted lines omit ${formatQuantity(foldedCount, "step")}`),
+      trace.steps.flatMap((step) => step.deviations).map((text) => createElement("p", { class: "warning" }, text)),
       createDetails("Steps", createStepTable(trace.steps)),
     ],
     sites.length > 0 && createDetails("Stacks", createElement("pre", {}, sites.map(formatSite).join("\n\n"))));

@@ -1,8 +1,11 @@
 // The atomic operations of the compilers' sanitizer interface and of libatomic.
 
+#include <sys/single_threaded.h>
+
 #include <cstring>
 #include <utility>
 
+#include "runtime/abi/large_atomic.h"
 #include "runtime/guest/host_calls.h"
 
 namespace heddle::runtime {
@@ -20,6 +23,30 @@ namespace {
                            .failure_order = static_cast<uint8_t>(failure_order),
                            .atomic_flags = flags},
                           to_address(object), value, expected);
+}
+
+// The call sites, with their stack depth, of the weak compare-exchanges before the second thread.
+struct alignas(kPageSize) SequentialExchangeSites {
+  std::array<uint64_t, kPageSize / sizeof(uint64_t)> keys;
+} sequential_exchange_sites;
+
+// Each spurious failure before the second thread repeats the whole search, and tests fill their
+// containers there. So only the first call at each site may fail.
+bool may_fail_spuriously(const void* call_site) {
+  if (__libc_single_threaded == 0) return true;
+  const uint64_t key = to_address(call_site) ^ to_address(__builtin_frame_address(0)) << 32;
+  for (uint64_t& known_key : sequential_exchange_sites.keys) {
+    if (known_key == key || known_key == 0) return std::exchange(known_key, key) == 0;
+  }
+  return true;
+}
+
+// Returns kX86OrderFlag if __heddle_announce_sync_builtin has announced the operation.
+[[gnu::always_inline]] inline uint8_t take_sync_builtin_flag() {
+  uint8_t& count = get_guest_thread().announced_sync_builtin_count;
+  if (count == 0) return 0;
+  --count;
+  return kX86OrderFlag;
 }
 
 // `reply` is that of a weak compare-exchange of `size` bytes.
@@ -45,15 +72,15 @@ bool has_failed_spuriously(size_t size, Word reply) {
     return call_announced_weak_exchange(object, size, desired, order, expected, failure_order);
   }
   return call_atomic(OperationKind::kAtomicCompareExchange, object, size, desired, order, expected,
-                     failure_order);
+                     failure_order, take_sync_builtin_flag());
 }
 
 template <bool kIsWeak, typename Type>
 bool compare_exchange(volatile Type* object, Type* expected, Type desired, int order,
-                      int failure_order) {
+                      int failure_order, const void* call_site = nullptr) {
   heddle_check_read(expected, sizeof(Type));
   const Type expected_value = *expected;
-  const bool is_weak = kIsWeak && guest_configuration.settings.max_spurious_events != 0;
+  const bool is_weak = kIsWeak && may_fail_spuriously(call_site);
   const Word reply =
       is_weak ? call_atomic(OperationKind::kAtomicCompareExchange, object, sizeof(Type), desired,
                             order, expected_value, failure_order, kWeakExchangeFlag)
@@ -79,7 +106,8 @@ Word load_word(const void* source, size_t size) {
 // The entry points return a Word, of which the caller reads its own width, to permit a tail call.
 #define HEDDLE_ATOMIC_UPDATE(bits, Type, name, operation)                                         \
   HEDDLE_EXPORT Word __tsan_atomic##bits##_##name(volatile void* object, Type value, int order) { \
-    return call_atomic(operation, object, sizeof(Type), value, order);                            \
+    return call_atomic(operation, object, sizeof(Type), value, order, 0, 0,                       \
+                       take_sync_builtin_flag());                                                 \
   }
 
 // NOLINTBEGIN(bugprone-macro-parentheses): Type is a type name.
@@ -105,7 +133,8 @@ Word load_word(const void* source, size_t size) {
   }                                                                                              \
   HEDDLE_EXPORT int __tsan_atomic##bits##_compare_exchange_weak(                                 \
       volatile Type* object, Type* expected, Type desired, int order, int failure_order) {       \
-    return compare_exchange<true>(object, expected, desired, order, failure_order);              \
+    return compare_exchange<true>(object, expected, desired, order, failure_order,               \
+                                  __builtin_return_address(0));                                  \
   }
 // NOLINTEND(bugprone-macro-parentheses)
 
@@ -142,12 +171,18 @@ HEDDLE_LIBATOMIC_ALIASES(16, 128)
 // calls. After a spurious failure the strong one appears to have succeeded, and the second call
 // returns 1.
 HEDDLE_EXPORT void __heddle_begin_weak_exchange() {
-  get_guest_thread().is_exchange_weak = guest_configuration.settings.max_spurious_events != 0;
+  get_guest_thread().is_exchange_weak = may_fail_spuriously(__builtin_return_address(0));
 }
 
 HEDDLE_EXPORT int __heddle_end_weak_exchange() {
   get_guest_thread().is_exchange_weak = false;
   return std::exchange(get_guest_thread().has_exchange_failed_spuriously, false) ? 1 : 0;
+}
+
+// The compilers instrument a __sync builtin as the __atomic one, which is no full barrier. So
+// heddle-cc calls this first. The calls nest if a builtin is the argument of another.
+HEDDLE_EXPORT void __heddle_announce_sync_builtin() {
+  ++get_guest_thread().announced_sync_builtin_count;
 }
 
 HEDDLE_EXPORT void __tsan_atomic_thread_fence(int order) {
@@ -167,15 +202,20 @@ HEDDLE_EXPORT bool compare_exchange_atomic_object(
     size_t size, void* object, void* expected, void* desired, int order,
     int failure_order) asm("__atomic_compare_exchange");
 
-// For an object that is not a word, the step is a load or a read-modify-write of its first byte
-// that changes nothing. The guest accesses the object in the same step, and reports a change.
 namespace {
 
-void begin_object_update(void* object, int order) {
-  call_atomic(OperationKind::kAtomicOr, object, 1, 0, order);
-}
-
-void finish_object_update(void* object, const void* value, size_t size) {
+// The step's object is the first byte. `result` must not overlap the other operands.
+void call_large_atomic(OperationKind operation, void* object, size_t size, const void* value,
+                       void* result, int order, const void* expected = nullptr,
+                       int failure_order = 0) {
+  GuestThread& thread = get_guest_thread();
+  const LargeAtomicOperands operands{size, to_address(value), to_address(expected),
+                                     to_address(result)};
+  const Word reply =
+      call_atomic(operation, object, 1, to_address(&operands), order, 0, failure_order,
+                  kLargeObjectFlag | (thread.is_exchange_weak ? kWeakExchangeFlag : 0));
+  if ((reply & kSpuriousFailureBit) != 0) thread.has_exchange_failed_spuriously = true;
+  if ((reply & kLargeChangeBit) == 0) return;
   copy_unchecked(object, value, size);
   call_service(Service::kReportChange, object);
 }
@@ -183,18 +223,18 @@ void finish_object_update(void* object, const void* value, size_t size) {
 }  // namespace
 
 void load_atomic_object(size_t size, void* object, void* result, int order) {
-  const Word word =
-      call_atomic(OperationKind::kAtomicLoad, object, is_word_size(size) ? size : 1, 0, order);
-  copy_unchecked(result, is_word_size(size) ? &word : object, size);
+  if (!is_word_size(size)) {
+    return call_large_atomic(OperationKind::kAtomicLoad, object, size, nullptr, result, order);
+  }
+  const Word word = call_atomic(OperationKind::kAtomicLoad, object, size, 0, order);
+  copy_unchecked(result, &word, size);
 }
 
 void store_atomic_object(size_t size, void* object, void* value, int order) {
-  if (is_word_size(size)) {
-    call_atomic(OperationKind::kAtomicStore, object, size, load_word(value, size), order);
-    return;
+  if (!is_word_size(size)) {
+    return call_large_atomic(OperationKind::kAtomicStore, object, size, value, nullptr, order);
   }
-  begin_object_update(object, order);
-  finish_object_update(object, value, size);
+  call_atomic(OperationKind::kAtomicStore, object, size, load_word(value, size), order);
 }
 
 void exchange_atomic_object(size_t size, void* object, void* value, void* result, int order) {
@@ -204,10 +244,8 @@ void exchange_atomic_object(size_t size, void* object, void* value, void* result
     copy_unchecked(result, &word, size);
     return;
   }
-  begin_object_update(object, order);
   void* previous = __builtin_alloca(size);  // `value` and `result` may be the same buffer.
-  copy_unchecked(previous, object, size);
-  finish_object_update(object, value, size);
+  call_large_atomic(OperationKind::kAtomicExchange, object, size, value, previous, order);
   copy_unchecked(result, previous, size);
 }
 
@@ -219,12 +257,11 @@ bool compare_exchange_atomic_object(size_t size, void* object, void* expected, v
                                             load_word(expected, size), failure_order);
     copy_unchecked(actual, &word, size);
   } else {
-    begin_object_update(object, order);
-    copy_unchecked(actual, object, size);
+    call_large_atomic(OperationKind::kAtomicCompareExchange, object, size, desired, actual, order,
+                      expected, failure_order);
   }
   const bool is_equal = std::memcmp(actual, expected, size) == 0;
   if (!is_equal) std::memcpy(expected, actual, size);
-  if (is_equal && !is_word_size(size)) finish_object_update(object, desired, size);
   return is_equal;
 }
 

@@ -132,7 +132,8 @@ class HookedInstruction {
     return heddle_call_host({.operation = operation,
                              .size = static_cast<uint8_t>(access_.size),
                              .order = order,
-                             .failure_order = order},
+                             .failure_order = order,
+                             .atomic_flags = kX86OrderFlag},
                             to_address(get_object()), truncate_value(operand, get_bit_count()),
                             truncate_value(get_expected_value(), get_bit_count()));
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <utility>
 
 #include "runtime/host/support/undo_log.h"
 
@@ -42,6 +43,13 @@ class HappensBefore {
   // Returns whether the fence of `write`, and a read of its value or of a successor, happen before
   // `thread`'s next access. Returns false if `write` is 0.
   bool has_observed(ThreadId thread, FencedWriteId write) const;
+
+  // Calls `function` while `thread` has its earlier clock `clock` again.
+  void call_with_clock(ThreadId thread, VectorClock clock, auto function) {
+    std::swap(threads_[thread].clock, clock);
+    function();
+    threads_[thread].clock = clock;
+  }
 
   void merge_clock(VectorClock& target, const VectorClock& source);
   void acquire_clock(ThreadId thread, const VectorClock& object);

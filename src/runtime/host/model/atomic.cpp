@@ -1,7 +1,7 @@
-// Atomics execute sequentially consistently. Their memory orders affect only happens-before.
+#include "runtime/host/model/atomic.h"
 
 #include "runtime/host/model/atomic_cells.h"
-#include "runtime/host/model/primitive.h"
+#include "runtime/host/model/memory_deviations.h"
 
 namespace heddle::runtime {
 namespace {
@@ -25,15 +25,14 @@ Word compute_new_value(OperationKind kind, Word old_value, Word value) {
   }
 }
 
-// `cells` is a range of SyncObject pointers.
-void read_cells(const Operation& operation, const auto& cells, int order) {
+// `source` is a Store or a SyncObject.
+void acquire_source(const Operation& operation, const auto& source, int order) {
   HappensBefore& happens_before = operation.sync.happens_before;
-  for (const SyncObject* cell : cells) {
-    happens_before.apply_atomic_read(operation.thread, cell->clock, order);
-    if (cell->fenced_write != 0) happens_before.add_reader(cell->fenced_write, operation.thread);
-  }
+  happens_before.apply_atomic_read(operation.thread, source.clock, order);
+  if (source.fenced_write != 0) happens_before.add_reader(source.fenced_write, operation.thread);
 }
 
+// `cells` is a range of SyncObject pointers.
 void write_cells(Operation& operation, const auto& cells, bool is_read_modify_write) {
   HappensBefore& happens_before = operation.sync.happens_before;
   UndoLog& undo_log = operation.sync.undo_log;
@@ -52,43 +51,225 @@ void write_cells(Operation& operation, const auto& cells, bool is_read_modify_wr
   }
 }
 
-Word execute_on_cells(Operation& operation, const auto& cells) {
+// Returns the newest store of the operation's object, or null. The history ends at a plain write,
+// and at an atomic operation on an overlapping range, for which C++ has no rules.
+Store* find_newest_store(const Operation& operation, const auto& cells,
+                         const AtomicOperands& operands) {
+  constexpr int kAddressBits = 48;
+  const uint64_t range_key = operands.size << kAddressBits | operation.request.object;
+  UndoLog& undo_log = operation.sync.undo_log;
+  Store*& newest = operation.object.history.newest;
+  bool is_current = newest == nullptr || newest->value.halves == operands.current.halves;
+  for (SyncObject* cell : cells) {
+    if (cell->history.range_key == range_key) continue;
+    undo_log.modify(cell->history.range_key) = range_key;
+    is_current = false;
+  }
+  if (!is_current) undo_log.modify(newest) = nullptr;
+  return newest;
+}
+
+// Returns the operation's store, without its clock. Call it before the write advances the time.
+Store* create_store(const Operation& operation, Store& older, const AtomicValue& value) {
+  SyncState& sync = operation.sync;
   const RequestHeader& header = operation.request.header;
-  const Word old_value = operation.state;
-  if (header.operation == OperationKind::kAtomicCompareExchange &&
-      old_value != operation.request.operand) {
-    read_cells(operation, cells, header.failure_order);
-    return old_value;
+  Store* store = sync.undo_log.allocate<Store>();
+  *store = {.value = value,
+            .older = &older,
+            .sequence_head =
+                header.operation == OperationKind::kAtomicStore ? store : older.sequence_head,
+            .thread = operation.thread,
+            .time = sync.happens_before.get_time(operation.thread),
+            .step = sync.deviations.get_step()};
+  sync.visibility.note_write(*store, header.order);
+  return store;
+}
+
+Store* create_initial_store(SyncState& sync, const auto& cells, const AtomicValue& value) {
+  Store* store = sync.undo_log.allocate<Store>();
+  *store = {.value = value,
+            .sequence_head = store,
+            .fenced_write = static_cast<FencedWriteId>(cells[0]->fenced_write)};
+  for (const SyncObject* cell : cells) sync.happens_before.merge_clock(store->clock, cell->clock);
+  return store;
+}
+
+AtomicValue compute_stored_value(const RequestHeader& header, const AtomicValue& old_value,
+                                 const AtomicValue& operand) {
+  if ((header.atomic_flags & kLargeObjectFlag) != 0) return operand;
+  const Word value_mask = ~Word{0} >> (8 * (sizeof(Word) - header.size));
+  return AtomicValue(compute_new_value(header.operation, old_value.get_word(), operand.get_word()) &
+                     value_mask);
+}
+
+// The memory order of an operation that writes nothing.
+int get_load_order(const RequestHeader& header) {
+  return header.operation == OperationKind::kAtomicLoad ? header.order : header.failure_order;
+}
+
+// `store` is null if the object has no history.
+void note_load(const Operation& operation, Store* store) {
+  const int order = get_load_order(operation.request.header);
+  StoreVisibility& visibility = operation.sync.visibility;
+  if (store != nullptr) visibility.note_read(operation.thread, *store, order);
+  if (order == __ATOMIC_SEQ_CST) visibility.note_seq_cst_load(operation.thread);
+}
+
+AtomicResult execute_at_older_position(Operation& operation, const AtomicOperands& operands,
+                                       OlderPosition position) {
+  const RequestHeader& header = operation.request.header;
+  Store& older = *position.successor->older;
+  if (!position.is_write) {
+    acquire_source(operation, older, get_load_order(header));
+    note_load(operation, &older);
+    return {.read_value = older.value, .is_older = true};
   }
-  if ((header.atomic_flags & kWeakExchangeFlag) != 0 &&
-      operation.sync.deviations.offer(ChoiceKind::kSpuriousEvent)) {
-    read_cells(operation, cells, header.failure_order);
-    return header.size < sizeof(Word) ? old_value | kSpuriousFailureBit : old_value;
+  HappensBefore& happens_before = operation.sync.happens_before;
+  Store* store =
+      create_store(operation, older, compute_stored_value(header, older.value, operands.value));
+  const bool is_read = store->is_read_modify_write();
+  if (is_read) {
+    acquire_source(operation, older, header.order);
+    store->clock = older.clock;
   }
+  operation.access_kind = AccessKind::kAtomicWrite;
+  operation.fenced_write =
+      happens_before.apply_atomic_write(operation.thread, store->clock, header.order, is_read);
+  store->fenced_write = happens_before.link_fenced_write(older.fenced_write, operation.thread,
+                                                         operation.fenced_write, is_read);
+  operation.sync.undo_log.modify(position.successor->older) = store;
+  return {.read_value = older.value, .is_older = true};
+}
+
+// Returns the value written.
+Word write_newest_store(Operation& operation, const auto& cells, const AtomicOperands& operands,
+                        Store* newest) {
+  SyncState& sync = operation.sync;
+  const RequestHeader& header = operation.request.header;
   const bool is_read = header.operation != OperationKind::kAtomicStore;
-  if (is_read) read_cells(operation, cells, header.order);
-  if (header.operation != OperationKind::kAtomicLoad) {
-    const Word value_mask = ~Word{0} >> (8 * (sizeof(Word) - header.size));
-    operation.state =
-        compute_new_value(header.operation, old_value, operation.request.value) & value_mask;
-    operation.access_kind = AccessKind::kAtomicWrite;
-    write_cells(operation, cells, is_read);
+  if (is_read) {
+    for (const SyncObject* cell : cells) acquire_source(operation, *cell, header.order);
   }
-  return is_read ? old_value : 0;
+  const AtomicValue value = compute_stored_value(header, operands.current, operands.value);
+  Store* store = nullptr;
+  // A store of the only unfinished thread happens before all later operations.
+  if (sync.has_weak_memory && sync.unfinished_threads.size() > 1) {
+    if (newest == nullptr) newest = create_initial_store(sync, cells, operands.current);
+    store = create_store(operation, *newest, value);
+  }
+  operation.access_kind = AccessKind::kAtomicWrite;
+  write_cells(operation, cells, is_read);
+  if (store != nullptr) {
+    store->clock = operation.object.clock;
+    store->fenced_write = operation.object.fenced_write;
+  }
+  if (store != newest) sync.undo_log.modify(operation.object.history.newest) = store;
+  return value.get_word();
+}
+
+AtomicResult execute_on_cells(Operation& operation, const auto& cells,
+                              const AtomicOperands& operands) {
+  SyncState& sync = operation.sync;
+  const RequestHeader& header = operation.request.header;
+  Store* newest = find_newest_store(operation, cells, operands);
+  if (newest != nullptr && !header.is_silent &&
+      !sync.visibility.is_known(*newest, operation.thread)) {
+    if (const auto position = offer_older_positions(operation, *newest, operands.expected)) {
+      return execute_at_older_position(operation, operands, *position);
+    }
+  }
+
+  AtomicResult result{operands.current};
+  const bool is_load = header.operation == OperationKind::kAtomicLoad ||
+                       (header.operation == OperationKind::kAtomicCompareExchange &&
+                        operands.current.get_word() != operands.expected);
+  result.has_failed_spuriously = !is_load && (header.atomic_flags & kWeakExchangeFlag) != 0 &&
+                                 sync.deviations.offer(ChoiceKind::kSpuriousEvent);
+  if (is_load || result.has_failed_spuriously) {
+    for (const SyncObject* cell : cells) acquire_source(operation, *cell, get_load_order(header));
+    note_load(operation, newest);
+  } else {
+    result.newest_value = write_newest_store(operation, cells, operands, newest);
+  }
+  return result;
+}
+
+// Applies the barrier, if any, of the x86 instruction behind the operation.
+void apply_instruction_barrier(const Operation& operation) {
+  const RequestHeader& header = operation.request.header;
+  const bool is_move =
+      header.operation == OperationKind::kAtomicLoad ||
+      (header.operation == OperationKind::kAtomicStore && header.order != __ATOMIC_SEQ_CST);
+  if (is_move) return;
+  SyncState& sync = operation.sync;
+  if ((header.atomic_flags & kX86OrderFlag) != 0)
+    return add_visibility_fence(sync, operation.thread);
+  sync.visibility.note_x86_barrier(operation.thread, sync.deviations.get_step());
+}
+
+void displace_value(const Operation& operation, Word stale_value) {
+  WordWrite write{.value = operation.state,
+                  .address = operation.request.object,
+                  .size = operation.request.header.size};
+  operation.sync.displaced_value = {write, stale_value};
+  write.value = stale_value;
+  operation.sync.machine.write_word(write);
 }
 
 Word execute_atomic(Operation& operation) {
   const Request& request = operation.request;
-  const AtomicCell& cell = operation.object.cell;
-  if (cell.size == request.header.size && cell.max_access_size >= cell.size) [[likely]] {
-    return execute_on_cells(operation, std::array{&operation.object});
-  }
-  CellBuffer buffer;
-  const AddressRange range{request.object, request.object + request.header.size};
-  return execute_on_cells(operation, list_atomic_cells(operation.sync, range, buffer));
+  const RequestHeader& header = request.header;
+  if ((header.atomic_flags & kLargeObjectFlag) != 0) return execute_large_atomic(operation);
+  const AtomicResult result = execute_atomic_access(
+      operation,
+      {AtomicValue(operation.state), AtomicValue(request.value), request.operand, header.size});
+  apply_instruction_barrier(operation);
+  const Word read_value = result.read_value.get_word();
+  if (result.is_older && (header.atomic_flags & kX86OrderFlag) != 0)
+    displace_value(operation, read_value);
+  if (result.newest_value) operation.state = *result.newest_value;
+  if (header.operation == OperationKind::kAtomicStore) return 0;
+  const bool has_failure_bit = result.has_failed_spuriously && header.size < sizeof(Word);
+  return has_failure_bit ? read_value | kSpuriousFailureBit : read_value;
 }
 
 }  // namespace
+
+AtomicResult execute_atomic_access(Operation& operation, const AtomicOperands& operands) {
+  const Request& request = operation.request;
+  const AtomicCell& cell = operation.object.cell;
+  if (cell.size == request.header.size && cell.max_access_size >= cell.size) [[likely]] {
+    return execute_on_cells(operation, std::array{&operation.object}, operands);
+  }
+  CellBuffer buffer;
+  const AddressRange range{request.object, request.object + request.header.size};
+  return execute_on_cells(operation, list_atomic_cells(operation.sync, range, buffer), operands);
+}
+
+void add_visibility_fence(SyncState& sync, ThreadId thread) {
+  if (sync.has_weak_memory && sync.thread_count > 1) {
+    sync.visibility.add_fence(thread, sync.deviations.get_step());
+  }
+}
+
+void execute_fence(SyncState& sync, ThreadId thread, int order) {
+  HappensBefore& happens_before = sync.happens_before;
+  if (order != __ATOMIC_SEQ_CST) return happens_before.apply_fence(thread, order);
+  happens_before.apply_fence(thread, __ATOMIC_ACQUIRE);
+  add_visibility_fence(sync, thread);
+  happens_before.apply_fence(thread, __ATOMIC_RELEASE);
+}
+
+void execute_process_fence(SyncState& sync, ThreadId thread) {
+  HappensBefore& happens_before = sync.happens_before;
+  // The undo log keeps the address of a clock that changes, so it cannot be a local variable.
+  VectorClock& clock = *sync.undo_log.allocate<VectorClock>() = {};
+  for (ThreadId other = 0; other < sync.thread_count; ++other)
+    happens_before.release_clock(other, clock);
+  happens_before.acquire_clock(thread, clock);
+  execute_fence(sync, thread, __ATOMIC_SEQ_CST);
+  for (ThreadId other : sync.unfinished_threads) happens_before.acquire_clock(other, clock);
+}
 
 const Primitive kAtomicPrimitive{execute_atomic};
 

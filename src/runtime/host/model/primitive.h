@@ -13,8 +13,11 @@ struct Operation {
   SyncObject& object;
   // The request.header.size bytes at request.object. The scheduler reads them and writes them back.
   Word state = 0;
+  // For the trace of a stale read or a delayed store: the value at its position afterwards.
+  std::optional<Word> older_state{};
   // How the detector records the access to those bytes.
   AccessKind access_kind = AccessKind::kAtomicRead;
+  uint64_t access_size = request.header.size;
   FencedWriteId fenced_write = 0;
   const char* usage_error = nullptr;  // If set, the schedule ends as a crash with this message.
 

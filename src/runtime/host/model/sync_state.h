@@ -9,6 +9,7 @@
 #include "runtime/host/detect/happens_before.h"
 #include "runtime/host/model/deviation_offers.h"
 #include "runtime/host/model/machine.h"
+#include "runtime/host/model/store_visibility.h"
 #include "runtime/host/model/virtual_clock.h"
 #include "runtime/host/support/hash.h"
 
@@ -31,6 +32,7 @@ struct alignas(8) AtomicCell {
 struct SyncObject {
   VectorClock clock;  // What acquiring the object acquires.
   AtomicCell cell;
+  StoreHistory history;
   uint64_t fenced_write;     // The last FencedWriteId that a read of the object observes, or 0.
   VectorClock shared_clock;  // What the readers of a read-write lock have released.
   ThreadSet waiters;
@@ -60,6 +62,10 @@ struct SyncState {
   HappensBefore& happens_before;
   VirtualClock clock{undo_log};
   DeviationOffers deviations;
+  bool has_weak_memory = false;  // Whether stores are recorded, so that older ones can be offered.
+  StoreVisibility visibility{undo_log, happens_before};
+  // The write that restores an object, and the stale value that it holds for one segment.
+  std::optional<std::pair<WordWrite, Word>> displaced_value;
   tsl::robin_map<uint64_t, SyncObject*, AddressHash> objects;
   // By line number, the mask of the bytes that belong to an AtomicCell.
   tsl::robin_map<uint64_t, std::unique_ptr<uint64_t>, AddressHash> cell_masks;

@@ -10,6 +10,7 @@ Word create_thread(Operation& operation) {
   const ThreadId child = sync.undo_log.modify(sync.thread_count)++;
   sync.undo_log.modify(sync.unfinished_threads).insert(child);
   sync.happens_before.create_thread(operation.thread, child);
+  sync.visibility.note_x86_barrier(child, sync.deviations.get_step());
   sync.machine.prepare_thread(child);
   return child;
 }

@@ -1,24 +1,32 @@
-// Condition variables and futexes. Neither adds a happens-before edge.
+// Condition variables and futexes. Neither adds a happens-before edge. The kernel has a full memory
+// barrier in each futex call, and compares the newest value of the futex word.
 
 #include <cerrno>
 
-#include "runtime/host/model/primitive.h"
+#include "runtime/host/model/atomic.h"
 
 namespace heddle::runtime {
 namespace {
 
 Word join_waiters(Operation& operation) {
-  operation.sync.undo_log.modify(operation.object.waiters).insert(operation.thread);
+  SyncState& sync = operation.sync;
+  const bool returns_at_once = sync.deviations.offer(ChoiceKind::kSpuriousEvent).has_value();
+  sync.undo_log.modify(returns_at_once ? sync.woken_threads : operation.object.waiters)
+      .insert(operation.thread);
   return 0;
 }
 
 Word join_waiters_if_equal(Operation& operation) {
+  add_visibility_fence(operation.sync, operation.thread);
   return operation.state == operation.request.value ? join_waiters(operation) : EAGAIN;
 }
 
 // Wakes at most request.value waiters and returns their number.
 Word wake_waiters(Operation& operation) {
   SyncState& sync = operation.sync;
+  if (operation.request.header.operation == OperationKind::kFutexWake) {
+    add_visibility_fence(sync, operation.thread);
+  }
   const uint64_t waiter_count = operation.object.waiters.size();
   const auto limit = static_cast<uint64_t>(operation.request.value);
   if (limit < waiter_count) {
@@ -44,6 +52,9 @@ bool is_woken_and_mutex_free(const Operation& operation) {
 }
 
 Word resume_waiter(Operation& operation) {
+  if (operation.request.header.operation == OperationKind::kFutexResume) {
+    add_visibility_fence(operation.sync, operation.thread);
+  }
   operation.sync.undo_log.modify(operation.sync.woken_threads).erase(operation.thread);
   return 0;
 }

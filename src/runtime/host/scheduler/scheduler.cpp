@@ -7,6 +7,8 @@
 #include <csignal>
 #include <utility>
 
+#include "runtime/host/model/atomic.h"
+
 namespace heddle::runtime {
 namespace {
 
@@ -36,6 +38,7 @@ Request make_fault_request(uint64_t address) {
 Scheduler::Scheduler(Machine& machine, UndoLog& undo_log, HappensBefore& happens_before,
                      const ScheduleSettings& settings)
     : settings_(settings), undo_log_(undo_log), sync_(machine, undo_log, happens_before) {
+  sync_.has_weak_memory = settings.memory_model == MemoryModel::kCpp20;
   progress_.step_limit = std::min(kSequentialStepFactor * settings.max_steps, kMaxStepCount);
 }
 
@@ -125,6 +128,10 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
 
   const Word old_state = operation.state;
   const uint32_t time = sync_.happens_before.get_time(thread);
+  const VectorClock clock = sync_.happens_before.get_clock(thread);
+  if (!is_atomic_operation(kind) && kind != OperationKind::kThreadStart) {
+    sync_.visibility.note_x86_barrier(thread, sync_.deviations.get_step());
+  }
   const Primitive& primitive = get_primitive(kind);
   const bool is_blocked =
       operation.is_cancelled() || (primitive.is_ready != nullptr && !primitive.is_ready(operation));
@@ -150,15 +157,20 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
     Detector::Accessor accessor = get_accessor(thread);
     accessor.time = time;
     accessor.fenced_write = operation.fenced_write;
-    detector_.add_atomic_access(accessor, operation.access_kind,
-                                {request.object, request.object + size}, suspended.context);
+    // What the operation acquires does not order its own access.
+    sync_.happens_before.call_with_clock(thread, clock, [&] {
+      detector_.add_atomic_access(accessor, operation.access_kind,
+                                  {request.object, request.object + operation.access_size},
+                                  suspended.context);
+    });
   }
   if (step == nullptr) return reply;
   note_step(operation, old_state, reply);
-  if (is_atomic_operation(kind)) step->stored_value = static_cast<uint64_t>(operation.state);
+  const Word stored_value = operation.older_state.value_or(operation.state);
+  if (is_atomic_operation(kind)) step->stored_value = static_cast<uint64_t>(stored_value);
   if (size == sizeof(Word)) {
-    high_words_ = {.value = static_cast<uint64_t>(old_state >> 64),
-                   .stored_value = static_cast<uint64_t>(operation.state >> 64)};
+    high_words_ = {.value = static_cast<uint64_t>(reply >> 64),
+                   .stored_value = static_cast<uint64_t>(stored_value >> 64)};
   }
   if (kind == OperationKind::kThreadCreate) {
     step->object = static_cast<uint64_t>(reply);
@@ -250,6 +262,7 @@ void Scheduler::run_thread(ThreadId thread, Word reply) {
     }
 
     const RequestHeader header = segment.request.header;
+    restore_displaced_value(sync_);
     if (header.service != Service::kNone) {
       const std::optional<Word> result = execute_service(thread);
       if (!result) return;

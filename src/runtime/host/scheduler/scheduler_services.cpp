@@ -1,5 +1,6 @@
 // The requests that are not visible operations.
 
+#include "runtime/host/model/atomic.h"
 #include "runtime/host/scheduler/scheduler.h"
 
 namespace heddle::runtime {
@@ -41,10 +42,10 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
       undo_log_.modify(sync_.unfinished_threads).erase(thread);
       return std::nullopt;
     case Service::kFence:
-      happens_before.apply_fence(thread, request.header.order);
+      execute_fence(sync_, thread, request.header.order);
       return 0;
     case Service::kProcessFence:
-      happens_before.apply_fence(thread, __ATOMIC_SEQ_CST);
+      execute_process_fence(sync_, thread);
       return 0;
     case Service::kOfferDeviation: {
       const std::optional<uint32_t> index = sync_.deviations.offer(

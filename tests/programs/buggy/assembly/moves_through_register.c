@@ -1,5 +1,6 @@
 // A load and a store through a pointer in a register are steps, and can lose an update.
 // outcomes: pass assertion
+// settings: memory_model = "sequential_consistency"
 // schedule_counts: 3 9 20
 // minimum_preemptions: 1
 #include "test_threads.h"

@@ -1,5 +1,6 @@
 // Atomics are steps even in a function that opts out of ThreadSanitizer.
 // outcomes: pass assertion
+// settings: memory_model = "sequential_consistency"
 // schedule_counts: 3 9 20
 #include "test_threads.h"
 

@@ -1,5 +1,4 @@
 // A weak compare-exchange may fail although the values are equal.
-// settings: max_spurious_events = 1
 // outcomes: pass assertion
 #include "test_threads.h"
 

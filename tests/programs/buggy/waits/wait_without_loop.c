@@ -1,5 +1,4 @@
 // A wait without a predicate loop fails after a spurious wakeup.
-// settings: max_spurious_events = 1
 // outcomes: pass assertion
 #include "test_threads.h"
 

@@ -1,5 +1,4 @@
 // A weak compare-exchange loop loses no update, also when it fails spuriously.
-// settings: max_spurious_events = 1
 #include "test_threads.h"
 
 static atomic_int counter;

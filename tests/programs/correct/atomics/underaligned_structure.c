@@ -1,5 +1,6 @@
 // Clang calls libatomic for an 8-byte structure with 4-byte alignment.
 // flags: -latomic
+// settings: memory_model = "sequential_consistency"
 // schedule_counts: 3 9 20
 #include "test_threads.h"
 

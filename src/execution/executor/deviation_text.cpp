@@ -1,0 +1,68 @@
+#include "execution/executor/deviation_text.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/text.h"
+
+namespace heddle {
+namespace {
+
+using runtime_api::OperationKind;
+
+// Returns a phrase such as "the release store of thread 1 at log.h:88 (step 5)".
+std::string describe_step(const runtime_api::ScheduleResult& result, uint32_t index,
+                          Symbolizer& symbolizer) {
+  if (index >= std::min(result.steps.size(), result.step_stacks.size())) return "the initial value";
+  const runtime_api::Step& step = result.steps[index];
+  const std::string order = get_memory_order_name(step);
+  const std::string location = format_location(symbolizer.resolve_stack(result.step_stacks[index]));
+  return fmt::format("the {}{} of thread {}{} (step {})", order.empty() ? "" : order + " ",
+                     get_operation_name(step.operation), step.thread,
+                     location.empty() ? "" : " at " + escape_terminal_text(location), index);
+}
+
+std::string describe_effect(const runtime_api::ScheduleResult& result,
+                            const runtime_api::Deviation& deviation, Symbolizer& symbolizer) {
+  const std::string older_store = describe_step(result, deviation.older_store_step, symbolizer);
+  const std::string newer_store = describe_step(result, deviation.newer_store_step, symbolizer);
+  switch (deviation.choice.get_kind()) {
+    case ChoiceKind::kStaleRead:
+      return fmt::format("reads {} instead of {}", older_store, newer_store);
+    case ChoiceKind::kDelayedStore:
+      return fmt::format("takes effect after {} and before {}", older_store, newer_store);
+    case ChoiceKind::kSpuriousEvent:
+      return deviation.step_index < result.steps.size() &&
+                     result.steps[deviation.step_index].operation ==
+                         OperationKind::kAtomicCompareExchange
+                 ? "is weak, and fails although the values are equal"
+                 : "returns although no thread has woken it";
+    case ChoiceKind::kStall:
+      return "reaches its deadline while another thread could still run, or ahead of an earlier "
+             "deadline";
+    case ChoiceKind::kIneffectiveYields:
+      return "lets no other thread run, and neither does the rest of its loop";
+    default:
+      return "is followed by an allocation or a thread creation that gets another address";
+  }
+}
+
+}  // namespace
+
+std::string get_memory_order_name(const runtime_api::Step& step) {
+  static constexpr std::array kNames = {"relaxed", "consume", "acquire",
+                                        "release", "acq_rel", "seq_cst"};
+  const bool has_order = is_atomic_operation(step.operation) && step.memory_order < kNames.size();
+  return has_order ? kNames[step.memory_order] : "";
+}
+
+std::string describe_deviation(const runtime_api::ScheduleResult& result,
+                               const runtime_api::Deviation& deviation, Symbolizer& symbolizer) {
+  return fmt::format("{}: {} {}", get_choice_kind_name(deviation.choice.get_kind()).description,
+                     describe_step(result, deviation.step_index, symbolizer),
+                     describe_effect(result, deviation, symbolizer));
+}
+
+}  // namespace heddle

@@ -1,0 +1,80 @@
+#include "runtime/host/model/memory_deviations.h"
+
+namespace heddle::runtime {
+namespace {
+
+bool is_x86_instruction(const Operation& operation) {
+  return (operation.request.header.atomic_flags & kX86OrderFlag) != 0;
+}
+
+// Offers one deviation for each store that `is_candidate` accepts and that is newer than all
+// visible ones. Returns the chosen store, or null.
+Store* offer_successors(const Operation& operation, Store& newest, ChoiceKind kind, int order,
+                        auto is_candidate) {
+  const StoreVisibility& visibility = operation.sync.visibility;
+  const StoreVisibility::View view =
+      visibility.get_view(operation.thread, order, is_x86_instruction(operation));
+  std::array<Store*, Choice::kIndexLimit> candidates;
+  uint32_t count = 0;
+  for (Store* store = &newest; !visibility.is_visible(*store, view); store = store->older) {
+    if (!is_candidate(*store)) continue;
+    // Of too many candidates, the last index stands for the oldest one.
+    count = std::min(count + 1, Choice::kIndexLimit);
+    candidates[count - 1] = store;
+  }
+  if (count == 0) return nullptr;
+  const std::optional<uint32_t> index = operation.sync.deviations.offer(kind, count);
+  return index ? candidates[*index] : nullptr;
+}
+
+// Whether reading `store` has the same consequences as reading its predecessor.
+bool is_equivalent_to_predecessor(const Store& store) {
+  return store.is_read_modify_write() && store.value.halves == store.older->value.halves &&
+         store.clock.values == store.older->clock.values;
+}
+
+Store* offer_stale_reads(const Operation& operation, Store& newest, Word expected) {
+  const RequestHeader& header = operation.request.header;
+  const bool is_load = header.operation == OperationKind::kAtomicLoad;
+  const int order = is_load ? header.order : header.failure_order;
+  // What an x86 load reads also limits the later loads of other objects.
+  const bool skips_equivalents = !is_x86_instruction(operation);
+  return offer_successors(operation, newest, ChoiceKind::kStaleRead, order,
+                          [&](const Store& successor) {
+                            return (is_load || successor.older->value.get_word() != expected) &&
+                                   !(skips_equivalents && is_equivalent_to_predecessor(successor));
+                          });
+}
+
+Store* offer_delayed_stores(const Operation& operation, Store& newest, Word expected) {
+  if (operation.sync.visibility.is_known(*newest.sequence_head, operation.thread)) return nullptr;
+  const RequestHeader& header = operation.request.header;
+  const bool is_conditional = header.operation == OperationKind::kAtomicCompareExchange;
+  return offer_successors(
+      operation, newest, ChoiceKind::kDelayedStore, header.order, [&](const Store& successor) {
+        return !successor.is_read_modify_write() &&
+               (!is_conditional || successor.older->value.get_word() == expected);
+      });
+}
+
+}  // namespace
+
+std::optional<OlderPosition> offer_older_positions(const Operation& operation, Store& newest,
+                                                   Word expected) {
+  const OperationKind kind = operation.request.header.operation;
+  const bool is_load = kind == OperationKind::kAtomicLoad;
+  if (is_x86_instruction(operation) && !is_load) return std::nullopt;
+  DeviationOffers& deviations = operation.sync.deviations;
+  if (is_load || kind == OperationKind::kAtomicCompareExchange) {
+    if (Store* successor = offer_stale_reads(operation, newest, expected)) {
+      deviations.set_store_steps(successor->older->step, newest.step);
+      return OlderPosition{successor, false};
+    }
+  }
+  Store* successor = is_load ? nullptr : offer_delayed_stores(operation, newest, expected);
+  if (successor == nullptr) return std::nullopt;
+  deviations.set_store_steps(successor->older->step, successor->step);
+  return OlderPosition{successor, true};
+}
+
+}  // namespace heddle::runtime

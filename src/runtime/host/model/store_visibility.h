@@ -1,0 +1,81 @@
+// A store is visible to an operation if the operation may neither read an older store nor precede
+// it in modification order. There are three causes:
+//
+// - Coherence: the store, or a read of it, happens before the operation.
+// - The total order of seq_cst operations and fences ([atomics.order] in C++20), for which Heddle
+//   takes the order of execution. An operation sees what that order had covered at its own position
+//   if it is seq_cst, or else at the last seq_cst fence that happens before it. The order covers a
+//   store once a seq_cst operation has accessed it, or once an access of it happens before a fence.
+// - For machine instructions, x86-TSO in its dual form: stores reach memory at once, and each
+//   thread loads from a past state of memory that only moves forward.
+#pragma once
+
+#include <array>
+
+#include "runtime/host/model/store_history.h"
+
+namespace heddle::runtime {
+
+class StoreVisibility {
+ public:
+  // What one operation sees besides the accesses that happen before it.
+  struct View {
+    ThreadId thread;
+    VectorClock fenced_accesses;
+    uint64_t fence_count;
+    uint64_t step_count;  // The stores of this many steps are visible.
+  };
+
+  StoreVisibility(UndoLog& undo_log, HappensBefore& happens_before)
+      : undo_log_(undo_log), happens_before_(happens_before) {}
+
+  // A sufficient condition that needs no View.
+  bool is_known(const Store& store, ThreadId thread) const {
+    return happens_before_.is_ordered(store.thread, store.time, thread) ||
+           (thread < 64 && (store.reads.thread_mask >> thread & 1) != 0);
+  }
+  View get_view(ThreadId thread, int order, bool is_x86_instruction) const;
+  bool is_visible(const Store& store, const View& view) const;
+
+  // Call these after the operation's effects on happens-before.
+  void note_read(ThreadId thread, Store& store, int order);
+  void note_write(Store& store, int order);
+  // The thread's earlier read-modify-writes count as seq_cst from now on.
+  void note_seq_cst_load(ThreadId thread);
+  // A seq_cst fence, without its acquire and release.
+  void add_fence(ThreadId thread, uint32_t step);
+  // On x86, the operation of `step` would empty the thread's store buffer.
+  void note_x86_barrier(ThreadId thread, uint32_t step) {
+    undo_log_.modify(threads_[thread].x86_step_count) = uint64_t{step} + 1;
+  }
+
+ private:
+  struct Fence {
+    VectorClock fenced_accesses;  // What happens before this fence or an earlier one of any thread.
+    uint64_t number = 0;          // From 1, among all threads.
+    uint32_t time = 0;
+    // The fences of one thread form a list with skew-binary jumps, for a logarithmic search.
+    uint32_t depth = 0;
+    const Fence* previous = this;
+    const Fence* jump = this;
+  };
+
+  struct ThreadState {
+    const Fence* last_fence = &kNoFence;
+    Store* last_update = nullptr;  // The read-modify-writes since its last seq_cst load.
+    uint64_t x86_step_count = 0;
+  };
+
+  static const Fence kNoFence;
+
+  const Fence* find_last_fence_before(ThreadId thread) const;
+  void mark_sequenced(Store& store);
+
+  UndoLog& undo_log_;
+  HappensBefore& happens_before_;
+  const Fence* last_fence_ = &kNoFence;
+  ThreadSet fencing_threads_;
+  std::array<ThreadState, kMaxThreadCount> threads_;
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,78 @@
+"""Stale reads and delayed stores in each command."""
+
+import json
+import re
+
+import pytest
+
+from support.client import write_suite
+from support.compiler import compile_text
+
+SOURCE = """#include "test_orders.h"
+static int data, flag;
+static void write_data(void) {
+  STORE(data, 1, RELEASE);
+  STORE(data, 2, RELAXED);
+  STORE(flag, 1, RELAXED);
+}
+static void read_data(void) {
+  if (!LOAD(flag, RELAXED)) return;
+  const int value = LOAD(data, ACQUIRE);
+  assert(value != 1);
+}
+int main(void) { RUN_THREADS(write_data, read_data); }
+"""
+EXPLANATION = (
+    r"stale read: the acquire load of thread 2 at \S+:10 \(step 9\) "
+    r"reads the release store of thread 1 at \S+:4 \(step 3\) "
+    r"instead of the relaxed store of thread 1 at \S+:5 \(step 4\)"
+)
+
+
+@pytest.fixture(scope="module")
+def binary():
+    return compile_text(SOURCE)
+
+
+def test_report_and_trace_explain_a_stale_read(client, binary):
+    run = client.explore_program(binary, options=["--bound", "1"])
+    (bug,) = run.get_program()["bugs"]
+    assert run.get_program()["memory_model"] == "c++20"
+    assert (bug["prefix"], bug["preemption_count"], bug["deviation_count"]) == ("9:stale0", 1, 1)
+    assert re.fullmatch(EXPLANATION, *bug["deviations"])
+    assert "stale read" not in bug["output"]
+    assert re.search(EXPLANATION, client.run_command("report", run.run_id).stdout)
+    replay = client.run_command("replay", "--prefix", bug["prefix"], run.run_id, exit_codes=(1,))
+    assert re.search(EXPLANATION, replay.stdout)
+
+
+@pytest.mark.parametrize("prefix", ["9:stale2", "9:delay0", "3:stale0"])
+def test_impossible_deviation_diverges(client, binary, prefix):
+    result = client.run_command("replay", "--prefix", prefix, "--", binary, exit_codes=(3,))
+    assert "is not possible" in result.stdout
+
+
+def test_sequential_consistency_has_no_stale_read(client, binary):
+    run = client.explore_program(binary, options=["--memory-model", "sequential_consistency"])
+    assert (run.exit_code, run.get_program()["memory_model"]) == (0, "sequential_consistency")
+
+
+@pytest.mark.parametrize("setting", [{"memory_model": "tso"}, {"max_stall": "forever"}])
+def test_invalid_setting_is_refused(client, tmp_path, binary, setting):
+    suite = write_suite(tmp_path / "suite.toml", [{"command": [binary]} | setting])
+    ((key, value),) = setting.items()
+    message = client.run_command("run", suite, exit_codes=(2,)).stderr
+    assert re.search(rf'suite.toml:\d+: "{key}": .*"{value}"', message)
+
+
+def test_sample_takes_deviations(client, binary):
+    arguments = ("--count", "200", "--seed", "1", "--format", "json", "--", binary)
+    report = json.loads(client.run_command("sample", *arguments, exit_codes=(1,)).stdout)
+    assert ":stale0" in report["programs"][0]["bugs"][0]["prefix"]
+
+
+def test_estimate_counts_deviations(client, binary):
+    run = client.explore_program(binary, options=["--bound", "1"])
+    result = client.run_command("estimate", "--bound", "1", "--format", "json", "--", binary)
+    estimate = json.loads(result.stdout)["programs"][0]
+    assert estimate["bounds"][1]["schedule_count"] == run.get_program()["schedule_count"]
