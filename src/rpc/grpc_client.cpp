@@ -120,43 +120,6 @@ struct GrpcClient::State : std::enable_shared_from_this<State> {
   std::set<grpc::ClientContext*> active_calls;
 };
 
-struct GrpcClient::Stream : std::enable_shared_from_this<Stream> {
-  // Returns the tag of an operation after which `next_step` runs, or the stream ends on a failure.
-  void* make_step_tag(void (Stream::*next_step)()) {
-    return make_completion_tag([self = shared_from_this(), next_step](bool is_ok) {
-      std::invoke(is_ok ? next_step : &Stream::finish_stream, self);
-    });
-  }
-
-  void write_request() { call->Write(request, make_step_tag(&Stream::read_message)); }
-  void read_message() { call->Read(&response, make_step_tag(&Stream::deliver_message)); }
-
-  void deliver_message() {
-    state->post_callback([self = shared_from_this(), message = drain_byte_buffer(response)] {
-      if (!self->on_message || self->on_message(message)) return;
-      self->on_message = nullptr;
-      self->context.TryCancel();
-    });
-    read_message();
-  }
-
-  void finish_stream() {
-    call->Finish(&status, make_completion_tag([self = shared_from_this()](bool) {
-      self->state->post_callback(std::move(self->on_end));
-      self->state->end_call(self->context);
-    }));
-  }
-
-  State* state = nullptr;
-  MessageHandler on_message;
-  EventLoop::Task on_end;
-  grpc::ClientContext context;
-  std::unique_ptr<grpc::GenericClientAsyncReaderWriter> call;
-  grpc::ByteBuffer request;
-  grpc::ByteBuffer response;
-  grpc::Status status;
-};
-
 GrpcClient::GrpcClient(EventLoop& loop, NodeAddresses addresses,
                        const std::optional<TlsIdentity>& identity, Headers headers)
     : state_(std::make_shared<State>(loop)) {
@@ -211,20 +174,6 @@ void GrpcClient::send_request(const std::string& node_name, const std::string& p
         state->end_call(call->context);
       });
   call->reader->Finish(&call->response, &call->status, tag);
-}
-
-void GrpcClient::read_stream(const std::string& node_name, const std::string& path,
-                             const std::string& request, MessageHandler on_message,
-                             EventLoop::Task on_end) {
-  const auto stream = std::make_shared<Stream>();
-  stream->state = state_.get();
-  stream->on_message = std::move(on_message);
-  stream->on_end = std::move(on_end);
-  stream->request = make_byte_buffer(request);
-  grpc::GenericStub stub(state_->get_channel(node_name));
-  state_->begin_call(stream->context);
-  stream->call = stub.PrepareCall(&stream->context, path, &state_->queue);
-  stream->call->StartCall(stream->make_step_tag(&Stream::write_request));
 }
 
 }  // namespace heddle

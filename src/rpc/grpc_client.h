@@ -20,8 +20,6 @@ using NodeAddresses = std::map<std::string, std::string>;
 class GrpcClient {
  public:
   using Headers = std::map<std::string, std::string>;
-  // Returns whether to keep reading.
-  using MessageHandler = std::function<bool(const std::string& message)>;
 
   // Without `identity`, connections are not encrypted, which suits only Unix sockets.
   GrpcClient(EventLoop& loop, NodeAddresses addresses, const std::optional<TlsIdentity>& identity,
@@ -37,14 +35,8 @@ class GrpcClient {
                     const std::string& request, int64_t timeout_ms,
                     Callback<std::string> on_response);
 
-  // Sends one message on a bidirectional stream and reads responses, with no deadline. Calls
-  // `on_end` once, after the stream has failed or `on_message` has returned false.
-  void read_stream(const std::string& node_name, const std::string& path,
-                   const std::string& request, MessageHandler on_message, EventLoop::Task on_end);
-
  private:
   struct State;
-  struct Stream;
   std::shared_ptr<State> state_;
 };
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/event_loop.h"
+#include "base/task_scope.h"
 #include "rpc/transport.h"
 
 namespace heddle {
@@ -15,14 +15,21 @@ class LocalTransport final : public Transport {
   static constexpr int64_t kMinTimeoutMs = 10'000;
   static constexpr int64_t kMaxTimeoutMs = 640'000;
 
-  LocalTransport(EventLoop& loop, Transport& transport) : loop_(loop), transport_(transport) {}
+  // `check_server` runs after a failed request. An Error that it throws becomes the response.
+  LocalTransport(
+      EventLoop& loop, Transport& transport, EventLoop::Task check_server = [] {})
+      : loop_(loop), transport_(transport), check_server_(std::move(check_server)) {}
 
   void send_request(const std::string& node_name, const std::string& path, std::string request,
                     int64_t timeout_ms, Callback<std::string> on_response) override {
     timeout_ms = std::max(timeout_ms, kMinTimeoutMs);
     const int64_t start_time_ms = loop_.get_monotonic_time_ms();
     auto finish_attempt = [=, this](Result<std::string> response) {
-      if (response.is_ok() || response.get_error().get_code() != ErrorCode::kUnavailable ||
+      if (response.is_ok()) return on_response(std::move(response));
+      if (const Result<> server = capture_result(check_server_); !server.is_ok()) {
+        return on_response(server.get_error());
+      }
+      if (response.get_error().get_code() != ErrorCode::kUnavailable ||
           loop_.get_monotonic_time_ms() - start_time_ms < kMinTimeoutMs / 2 ||
           timeout_ms >= kMaxTimeoutMs) {
         return on_response(std::move(response));
@@ -40,6 +47,7 @@ class LocalTransport final : public Transport {
  private:
   EventLoop& loop_;
   Transport& transport_;
+  EventLoop::Task check_server_;
 };
 
 }  // namespace heddle

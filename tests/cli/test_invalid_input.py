@@ -41,6 +41,9 @@ def expect_refusal(directory, arguments, expected_message):
         ("list -- counter", "counter"),
         ("cluster up local --storage 0", "--storage"),
         ("cluster init production host:7400", "without a port"),
+        ("cluster init production a b a", 'host "a" is listed twice'),
+        ("cluster init production a --storage b,c,b", 'host "b" is listed twice'),
+        ("run --deadline 36501d -- counter", "between 1ms and 36500d"),
     ],
 )
 def test_invalid_command_line(tmp_path, counter_program, command_line, expected_message):
@@ -83,6 +86,10 @@ def test_uninstrumented_binary(tmp_path):
         ('[[node]]\nname = "a"\nrole = "storage"', "cluster.toml:1: this node needs address"),
         ('[[node]]\nname = "../a"\nrole = "worker"', 'cluster.toml:2: "name" must have'),
         ('[[node]]\nname = "a"\nrole = "worker"', 'needs a [[node]] with role = "etcd"'),
+        (
+            '[[node]]\nname = "a"\nrole = "etcd"\naddress = "h:1"\npeer_address = "h:1"',
+            "cluster.toml:5: the address h:1 is used twice",
+        ),
     ],
 )
 def test_invalid_cluster_file(tmp_path, text, expected_message):

@@ -1,4 +1,4 @@
-"""However a run on one machine stops, its report is exact and `resume` completes it."""
+"""However a run on one machine stops, its report is exact and `resume` continues it."""
 
 import json
 import os
@@ -40,8 +40,14 @@ def check_resume_completes(client, run_id, *options):
 
 
 def check_stopped_endless_run(client, run_id):
-    check_partition(client.read_report("report", run_id), ENDLESS_BOUND)
-    check_resume_completes(client, run_id, "--bound", FINITE_BOUND)
+    stopped = client.read_report("report", run_id)
+    check_partition(stopped, ENDLESS_BOUND)
+    stopped_schedules = set(stopped.list_schedules())
+    client.run_command("resume", "--detach", "--jobs=1", run_id, exit_codes=(0,))
+    wait_for_schedules(client, run_id, min_count=len(stopped_schedules) + 1)
+    resumed = client.read_report("cancel", run_id)
+    check_partition(resumed, ENDLESS_BOUND)
+    assert stopped_schedules < set(resumed.list_schedules())
 
 
 @contextmanager
@@ -119,8 +125,31 @@ def test_simultaneous_runs_share_a_long_data_directory(counter_program, tmp_path
     assert len({run.run_id for run in runs}) == 8
 
 
-def test_damaged_metadata_is_refused_and_kept(client, counter_program, tmp_path):
+def test_resume_refuses_a_lower_limit(client, lost_update_program):
+    run = client.explore_program(lost_update_program)
+    for option in ("--bound=0", "--max-switches=5"):
+        assert (
+            "can only raise"
+            in client.run_command("resume", run.run_id, option, exit_codes=(2,)).stderr
+        )
+    assert client.read_report("report", run.run_id).report == run.report
+
+
+def test_damaged_store_is_refused_with_a_remedy_that_works(client, counter_program, tmp_path):
     run_id = client.explore_program(counter_program, 2, 1).run_id
-    (tmp_path / "data/metadata").write_text("damaged")
-    assert "metadata is damaged" in client.run_command("report", run_id, exit_codes=(4,)).stderr
-    assert (tmp_path / "data/metadata").read_text() == "damaged"
+    store_directory = tmp_path / "data/storage/store"
+    (store_directory / "CURRENT").write_text("damaged")
+    message = client.run_command("report", run_id, exit_codes=(4,)).stderr
+    assert str(store_directory) in message
+    assert "move it away" in message
+    store_directory.rename(tmp_path / "damaged")
+    assert client.explore_program(counter_program, 2, 1).exit_code == 0
+
+
+def test_killed_server_is_reported_with_the_remedy(client, counter_program, tmp_path):
+    with start_foreground_run(client, make_endless_run_arguments(counter_program)) as (process, _):
+        os.kill(int((tmp_path / "data/server/pid").read_text()), signal.SIGKILL)
+        _, message = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
+    assert process.returncode == 4
+    assert "heddle-server was killed" in message
+    assert "heddle resume" in message

@@ -7,7 +7,6 @@ from support.background_run import (
     FINITE_BOUND,
     list_counter_schedules,
     make_counter_run_arguments,
-    make_endless_run_arguments,
     start_run,
     wait_for_schedules,
     wait_until,
@@ -33,25 +32,16 @@ def test_new_worker_has_its_own_libc_in_the_artifact_cache(cluster):
 
 
 def test_report_survives_the_loss_of_nodes_of_each_role(cluster, client, counter_program):
-    run_id = start_run(cluster.client, *make_endless_run_arguments(counter_program))
+    arguments = make_counter_run_arguments(counter_program, FINITE_BOUND)
+    run_id = start_run(cluster.client, *arguments)
     wait_for_schedules(cluster.client, run_id)
     for name in ("etcd-0", "storage-0", "coordinator-0", *WORKER_NAMES[:-1]):
         cluster.signal_node(name)
 
-    def get_schedule_counts():
-        status = cluster.client.read_report("status", run_id)
-        return status.get_program()["schedule_counts_by_preemptions"]
-
-    # `resume` discards all leases, so the run must recover the lost ranges before it.
-    expected_schedules = list_counter_schedules(FINITE_BOUND)
-    count_after_kill = sum(get_schedule_counts())
-    wait_until(lambda: sum(get_schedule_counts()) > count_after_kill)
-    wait_until(lambda: sum(get_schedule_counts()[: FINITE_BOUND + 1]) == len(expected_schedules))
-
-    run = cluster.client.read_report("resume", run_id, "--bound", FINITE_BOUND)
+    run = cluster.client.read_report("wait", run_id)
     assert run.exit_code == 0
-    assert run.list_schedules() == expected_schedules
-    expected = client.read_report("run", *make_counter_run_arguments(counter_program, FINITE_BOUND))
+    assert run.list_schedules() == list_counter_schedules(FINITE_BOUND)
+    expected = client.read_report("run", *arguments)
     assert remove_run_details(run.report) == remove_run_details(expected.report)
 
     health = cluster.get_health()

@@ -66,7 +66,9 @@ class FaultCluster(LocalCluster):
             command = [*self.network.get_command_prefix(name), BINARY_DIRECTORY / "heddle", "node"]
             command += ["--cluster", self.cluster_file, "--name", name]
             with (self.directory / name / "log").open("a") as log:
-                self._processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+                self._processes[name] = subprocess.Popen(
+                    command, stdout=log, stderr=log, process_group=0
+                )
 
     def kill_processes(self, *names):
         self.check_processes()
@@ -78,6 +80,11 @@ class FaultCluster(LocalCluster):
 
     def get_process_id(self, node_name):
         return self._processes[node_name].pid
+
+    def signal_node(self, node_name, signal_number):
+        """An etcd node has two processes."""
+        send_signal = os.killpg if node_name.startswith("etcd") else os.kill
+        send_signal(self.get_process_id(node_name), signal_number)
 
     def signal_test_processes(self, worker_name, signal_number):
         """Sends the signal to all descendants of the worker, but not to the worker."""
@@ -118,8 +125,7 @@ class FaultCluster(LocalCluster):
         def is_healthy():
             self.check_processes()
             health = self.get_health()
-            names = set(self.node_names) - set(self.list_names("etcd"))
-            return all(health.get(name) == "healthy" for name in names)
+            return all(health.get(name) == "healthy" for name in self.node_names)
 
         wait_until(is_healthy)
 

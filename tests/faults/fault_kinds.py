@@ -81,12 +81,14 @@ def fail_disks(cluster, names):
 @contextmanager
 def wipe_disk(cluster, names):
     with kill_nodes(cluster, names):
-        cluster.disks[names[0]].wipe_contents()
+        for name in names:
+            cluster.disks[name].wipe_contents()
         yield
 
 
 @contextmanager
 def restore_old_disk(cluster, names):
     with kill_nodes(cluster, names):
-        cluster.disks[names[0]].swap_with_backup()
+        for name in names:
+            cluster.disks[name].swap_with_backup()
         yield

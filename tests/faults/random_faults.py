@@ -44,6 +44,8 @@ FAULT_KINDS = (
     (fail_disks, "worker-0", 1, 1),
     (wipe_disk, "storage", 1, 1),
     (restore_old_disk, "storage", 1, 1),
+    (wipe_disk, "etcd", 1, 3),
+    (restore_old_disk, "etcd", 1, 3),
     (kill_test_processes, "worker", 1, 2),
     (pause_test_processes, "worker", 1, 2),
 )
@@ -75,7 +77,7 @@ class FaultRunner:
             set(names) & set(active_names) for _, active_names, _ in self._active_faults
         ):
             self._end_next_fault()
-        if fault in (wipe_disk, restore_old_disk):
+        if fault in (wipe_disk, restore_old_disk) and names[0].startswith("storage"):
             self._wait_for_recovery()
             self._recovering_name = names[0]
         self._cluster.history.record_event(

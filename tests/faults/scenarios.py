@@ -1,7 +1,10 @@
 """Scenarios with one kind of fault each. The history is checked after each of them."""
 
 import hashlib
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from faults.fault_kinds import (
     cut_power,
@@ -77,8 +80,7 @@ def fill_storage_majority(harness):
 def fill_worker_disks(harness):
     """No worker has disk space for 3 s after the first failure. The run completes by itself."""
     cluster, client = harness.cluster, harness.client
-    suite_path = harness.write_suite("finite", [(2, 2)])
-    harness.record_reference(suite_path)
+    suite_path = write_small_suite(harness)
     with fill_disks(cluster, cluster.list_names("worker")):
         run_id = wait_until(lambda: client.submit_run(suite_path))
         wait_until(lambda: "cannot run a schedule" in cluster.read_log("worker-0"))
@@ -116,26 +118,112 @@ def replace_storage_disks(harness):
     assert harness.client.record_final_report(run_id)
 
 
-def stop_etcd_majority(harness):
-    """Without a quorum of etcd, submissions are refused, but results are still stored."""
-    cluster, client = harness.cluster, harness.client
-    suite_path = harness.write_suite("finite", [(3, 2)])
+def finish_run(harness, suite_path):
+    """Returns the ID of a new run, once its report equals the reference."""
+    run_id = wait_until(lambda: harness.client.submit_run(suite_path))
+    wait_until(lambda: harness.client.record_final_report(run_id))
+    return run_id
+
+
+def write_small_suite(harness):
+    suite_path = harness.write_suite("small", [(2, 2)])
     harness.record_reference(suite_path)
+    return suite_path
 
-    def is_run_known_to_all_coordinators():
-        return all(node["partition_count"] > 0 for node in cluster.get_status()["coordinators"])
 
-    with kill_nodes(cluster, ["etcd-0"]):
-        with pause_nodes(cluster, ["worker-0"]):
-            run_id = wait_until(lambda: client.submit_run(suite_path))
-            client.poll_status(run_id, bool)
-            # The watches moved from etcd-0, so a coordinator may not know the run yet.
-            wait_until(is_run_known_to_all_coordinators)
-            cluster.kill_processes("etcd-1")
-        check_submission_is_refused(harness, suite_path)
-        wait_until(cluster.list_acknowledgements)
-        cluster.start_processes("etcd-1")
-        wait_until(lambda: client.record_final_report(run_id))
+def stop_etcd_majority(harness):
+    """Without a quorum of etcd, the last known leader accepts and seals runs."""
+    suite_path = write_small_suite(harness)
+    with kill_nodes(harness.cluster, ["etcd-0", "etcd-1"]):
+        finish_run(harness, suite_path)
+
+
+def wipe_etcd_member_while_peer_lags(harness):
+    """The only etcd member that has seen a finished run returns after the two others."""
+    cluster = harness.cluster
+    suite_path = write_small_suite(harness)
+    cluster.kill_processes("etcd-2")
+    run_id = finish_run(harness, suite_path)
+    with kill_nodes(cluster, ["etcd-1"]):
+        with wipe_disk(cluster, ["etcd-0"]):
+            pass
+        # etcd refuses an empty disk if a peer that knows the member is already up.
+        wait_until(lambda: (cluster.disks["etcd-0"].directory / "member/wal").exists())
+        cluster.start_processes("etcd-2")
+        wait_until(lambda: cluster.get_health()["etcd-2"] == "healthy")
+    wait_until(lambda: harness.client.record_final_report(run_id))
+
+
+def lose_all_etcd_data(harness):
+    """First while the other nodes run, then in a cold restart of every node."""
+    cluster, client = harness.cluster, harness.client
+    suite_path = write_small_suite(harness)
+    run_ids = [finish_run(harness, suite_path)]
+    client.repeat_command("delete", finish_run(harness, suite_path))
+    for stopped_names in (cluster.list_names("etcd"), cluster.node_names):
+        cluster.signal_node("worker-0", signal.SIGSTOP)
+        run_ids.append(wait_until(lambda: client.submit_run(suite_path)))
+        with cut_power(cluster, stopped_names):
+            for name in cluster.list_names("etcd"):
+                cluster.disks[name].wipe_contents()
+        cluster.signal_node("worker-0", signal.SIGCONT)
+        assert sorted(wait_until(client.list_runs)["run_ids"]) == sorted(run_ids)
+        for run_id in run_ids:
+            wait_until(partial(client.record_final_report, run_id))
+
+
+def replace_etcd_disks(harness):
+    """A member with an empty disk, then one with an old disk, rejoins the live quorum."""
+    cluster = harness.cluster
+    suite_path = write_small_suite(harness)
+    for _ in range(2):
+        with restore_old_disk(cluster, ["etcd-0"]):
+            finish_run(harness, suite_path)
+        cluster.wait_until_healthy()
+    # The change of the leader needs the vote of the replaced member.
+    with kill_nodes(cluster, ["etcd-1", "coordinator-0"]):
+        finish_run(harness, suite_path)
+
+
+def wipe_storage_node_while_peer_lags(harness):
+    """The run finishes on a majority that lacks acknowledged chunks, and must not be sealed."""
+    cluster = harness.cluster
+    cluster.kill_processes("storage-0")
+    suite_path = write_small_suite(harness)
+    harness.record_reference(suite_path, "bound 1")
+    run_id = wait_until(lambda: harness.client.submit_run(suite_path, variant="bound 1"))
+    harness.client.poll_status(run_id, lambda status: status["status"] == "complete")
+    with pause_nodes(cluster, ["worker-0"]):
+        harness.client.repeat_command("resume", run_id, "--bound=2", "--detach")
+        cluster.kill_processes("storage-2")
+        with wipe_disk(cluster, ["storage-1"]):
+            cluster.start_processes("storage-0")
+        acknowledgement_count = len(cluster.list_acknowledgements())
+    wait_until(lambda: len(cluster.list_acknowledgements()) > acknowledgement_count)
+    wait_until(
+        lambda: all(node["partition_count"] == 0 for node in cluster.get_status()["coordinators"])
+    )
+    assert harness.client.get_status(run_id) is None
+    cluster.start_processes("storage-2")
+    wait_until(lambda: harness.client.record_final_report(run_id))
+
+
+def pause_leader_of_stopping_run(harness):
+    """The leader returns after its successor has sealed the run."""
+    cluster, client = harness.cluster, harness.client
+    suite_path = harness.write_suite("endless", [(12, 5)], bound=5)
+    run_id = wait_until(lambda: client.submit_run(suite_path, *SLOW_EXECUTION))
+    client.poll_status(run_id, lambda status: status["counts"][1] > 0)
+    cluster.signal_node("worker-0", signal.SIGSTOP)  # The seal waits for its results.
+    with ThreadPoolExecutor() as executor:
+        cancellation = executor.submit(client.repeat_command, "cancel", run_id)
+        client.poll_status(run_id, lambda status: status["stop_reason"])
+        with pause_nodes(cluster, ["coordinator-0"]):
+            cancellation.result()
+            digest = client.poll_status(run_id, bool)["digest"]
+            cluster.signal_node("worker-0", signal.SIGCONT)
+    cluster.wait_until_healthy()
+    assert client.poll_status(run_id, bool)["digest"] == digest
 
 
 SCENARIOS = {
@@ -148,5 +236,10 @@ SCENARIOS = {
         cut_storage_power,
         replace_storage_disks,
         stop_etcd_majority,
+        wipe_etcd_member_while_peer_lags,
+        lose_all_etcd_data,
+        replace_etcd_disks,
+        wipe_storage_node_while_peer_lags,
+        pause_leader_of_stopping_run,
     )
 }

@@ -28,7 +28,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
           &Self::crash_all_storage_nodes, &Self::pause_node, &Self::jump_clock,
           &Self::slow_down_disk, &Self::fail_disk, &Self::fail_disk_sync, &Self::fill_disk,
           &Self::lose_disk, &Self::corrupt_disk, &Self::lose_disk_while_peer_lags,
-          &Self::fill_worker_disk, &Self::exhaust_worker_memory}) {
+          &Self::fill_worker_disk, &Self::exhaust_worker_memory, &Self::lose_metadata,
+          &Self::crash_all_nodes, &Self::pause_leader_with_one_storage_node}) {
       if (simulation_.draw_boolean(0.4)) enabled_faults_.push_back(fault);
     }
   }
@@ -172,15 +173,14 @@ void FaultInjector::crash_node() {
   start_fault(loses_power ? "power loss" : "crash", name, [=, this] { restart_node(name); });
 }
 
-void FaultInjector::crash_all_storage_nodes() {
-  for (const std::string& name : cluster_.storage_names) {
+void FaultInjector::cut_power(const std::vector<std::string>& node_names) {
+  for (const std::string& name : node_names) {
     stop_node(name, /*loses_power=*/true);
     start_fault("power loss", name, [=, this] { restart_node(name); });
   }
 }
 
-void FaultInjector::pause_node() {
-  const std::string name = draw_name(process_names_);
+void FaultInjector::start_pause(const std::string& name) {
   const auto set_paused = [=, this](bool is_paused) {
     if (cluster_.is_running(name)) cluster_.get_node(name).set_paused(is_paused);
   };
@@ -254,12 +254,38 @@ void FaultInjector::lose_disk_while_peer_lags() {
   start_fault("lagging minority", names.front(), [=, this] {
     replace_disk(names[minority_count]);
     restart_node(names[minority_count]);
-    for (const std::string& name : std::span(names).subspan(minority_count + 1)) {
-      stop_node(name, /*loses_power=*/true);
-      start_fault("power loss", name, [=, this] { restart_node(name); });
-    }
+    cut_power({names.begin() + minority_count + 1, names.end()});
     reopen_links();
   });
+}
+
+// The store becomes empty, or returns to its state at the previous fault of this kind. As in etcd,
+// a restored lease starts anew.
+void FaultInjector::lose_metadata() {
+  MetadataDatabase& database = cluster_.get_metadata();
+  MetadataEntries backup = std::exchange(metadata_backup_, database.list_entries(""));
+  if (simulation_.draw_boolean(0.5)) backup.clear();
+  database.erase_contents();
+  const MetadataLeaseId lease_id = database.grant_lease(CoordinatorOptions().membership_ttl_ms);
+  for (const auto& [key, entry] : backup) {
+    database.put_entry(key, {entry.value, entry.lease_id != 0 ? lease_id : 0});
+  }
+  start_fault(backup.empty() ? "wiped metadata" : "rolled-back metadata", "", [] {});
+}
+
+// The leader's catalog writes reach one storage node at most. It pauses after the first one.
+void FaultInjector::pause_leader_with_one_storage_node() {
+  const std::string leader_name = cluster_.coordinator_names.front();
+  const std::string storage_name = draw_name(cluster_.storage_names);
+  simulation_.drops_request = [=, this, has_paused = false](const std::string& source,
+                                                            const std::string& destination,
+                                                            const std::string& path) mutable {
+    if (source != leader_name || !path.ends_with("PutCatalog")) return false;
+    if (!std::exchange(has_paused, true)) start_pause(leader_name);
+    return destination != storage_name;
+  };
+  start_fault("half-written records", storage_name,
+              [this] { simulation_.drops_request = nullptr; });
 }
 
 void FaultInjector::fill_worker_disk() {

@@ -33,6 +33,8 @@ class FaultInjector {
 
   void stop_node(const std::string& node_name, bool loses_power);
   void restart_node(const std::string& node_name);
+  void cut_power(const std::vector<std::string>& node_names);
+  void start_pause(const std::string& name);
   // Returns the action that reopens the links.
   Action block_links(std::vector<Link> links);
   std::vector<Link> list_crossing_links(const std::set<std::string>& side, bool is_one_way) const;
@@ -44,8 +46,11 @@ class FaultInjector {
   void partition_network();
   void isolate_node();
   void crash_node();
-  void crash_all_storage_nodes();
-  void pause_node();
+  void crash_all_storage_nodes() { cut_power(cluster_.storage_names); }
+  void crash_all_nodes() { cut_power(process_names_); }
+  void pause_node() { start_pause(draw_name(process_names_)); }
+  void pause_leader_with_one_storage_node();
+  void lose_metadata();
   void jump_clock();
   void slow_down_disk();
   void fail_disk();
@@ -69,6 +74,7 @@ class FaultInjector {
   std::map<uint64_t, Action> undo_actions_;
   std::list<std::vector<Link>> partitions_;
   std::map<std::string, MemoryDisk::Contents> disk_backups_;
+  MetadataEntries metadata_backup_;
   std::set<std::string> recovering_node_names_;
 };
 

@@ -26,7 +26,7 @@ def make_counter_run_arguments(counter_program, bound):
 
 
 def make_endless_run_arguments(counter_program):
-    """No delay of the test lets this run finish. `resume --bound FINITE_BOUND` completes it."""
+    """No delay of the test lets this run finish."""
     return make_counter_run_arguments(counter_program, ENDLESS_BOUND)
 
 
@@ -41,11 +41,11 @@ def start_run(client, *arguments):
     return client.run_command("run", "--detach", *arguments, exit_codes=(0,)).stdout.strip()
 
 
-def wait_for_schedules(client, run_id):
-    """Returns the status once the run has stored a schedule."""
+def wait_for_schedules(client, run_id, min_count=1):
+    """Returns the status once the run has stored `min_count` schedules."""
 
     def get_started_status():
         run = client.read_report("status", run_id)
-        return run if run.get_program()["schedule_count"] > 0 else None
+        return run if run.get_program()["schedule_count"] >= min_count else None
 
     return wait_until(get_started_status)

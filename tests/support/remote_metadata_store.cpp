@@ -6,7 +6,6 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kMetadataTimeoutMs = 2'000;
-constexpr int64_t kWatchReconnectDelayMs = 500;
 
 class RemoteMetadataStore final : public MetadataStore {
  public:
@@ -17,52 +16,22 @@ class RemoteMetadataStore final : public MetadataStore {
         database_(database),
         scope_(node) {}
 
-  void get_entry(const std::string& key, Callback<std::optional<MetadataEntry>> on_done) override {
-    send_operation(&MetadataDatabase::get_entry, key, std::move(on_done));
+  void list_entries(const std::string& prefix, Callback<MetadataEntries> on_done) override {
+    send_operation(std::move(on_done), &MetadataDatabase::list_entries, prefix);
   }
-  void commit_transaction(MetadataTransaction transaction,
-                          Callback<MetadataCommit> on_done) override {
-    send_operation(&MetadataDatabase::commit_transaction, transaction, std::move(on_done));
+  void put_entry(const std::string& key, const MetadataEntry& entry, Callback<> on_done) override {
+    send_operation(std::move(on_done), &MetadataDatabase::put_entry, key, entry);
   }
   void grant_lease(int64_t ttl_ms, Callback<MetadataLeaseId> on_done) override {
-    send_operation(&MetadataDatabase::grant_lease, ttl_ms, std::move(on_done));
+    send_operation(std::move(on_done), &MetadataDatabase::grant_lease, ttl_ms);
   }
   void renew_lease(MetadataLeaseId lease_id, Callback<> on_done) override {
-    send_operation(&MetadataDatabase::renew_lease, lease_id, std::move(on_done));
-  }
-
-  // Updates arrive in order. The first one that a partition drops ends the stream, and a new stream
-  // starts with a snapshot.
-  void watch_prefix(const std::string& prefix, UpdateHandler on_update) override {
-    const auto reconnect = [=, this] {
-      scope_.post_task(kWatchReconnectDelayMs, [=, this] { watch_prefix(prefix, on_update); });
-    };
-    if (!is_connected()) return reconnect();
-    const auto updates = std::make_shared<std::deque<MetadataUpdate>>();
-    const auto is_closed = std::make_shared<bool>();
-    const auto deliver_update = [=] {
-      if (!*is_closed) on_update(updates->front());
-      updates->pop_front();
-    };
-    const auto send_update = [=, this](const MetadataUpdate& update) {
-      if (*is_closed) return;
-      *is_closed = !is_connected();
-      if (*is_closed) return reconnect();
-      updates->push_back(update);
-      scope_.post_task(simulation_.draw_integer(0, simulation_.conditions.max_delay_us / 1000),
-                       deliver_update);
-    };
-    database_.watch_prefix(prefix, scope_.bind_callback(send_update));
+    send_operation(std::move(on_done), &MetadataDatabase::renew_lease, lease_id);
   }
 
  private:
-  bool is_connected() const {
-    return simulation_.is_link_open(node_name_, kMetadataNodeName) &&
-           simulation_.is_link_open(kMetadataNodeName, node_name_);
-  }
-
   template <typename Value>
-  void send_operation(auto method, auto argument, Callback<Value> on_done) {
+  void send_operation(Callback<Value> on_done, auto method, auto... arguments) {
     const auto pending = std::make_shared<Callback<Value>>(std::move(on_done));
     const auto finish = [pending](const Result<Value>& result) {
       if (*pending) std::exchange(*pending, nullptr)(result);
@@ -75,7 +44,7 @@ class RemoteMetadataStore final : public MetadataStore {
         });
     // The request outlives a crash of its sender.
     const auto execute = [=, &simulation = simulation_, &database = database_, name = node_name_] {
-      const auto result = capture_result<Value>([&] { return (database.*method)(argument); });
+      const auto result = capture_result<Value>([&] { return (database.*method)(arguments...); });
       simulation.transmit_message(kMetadataNodeName, name, std::bind_front(receive, result));
     };
     simulation_.transmit_message(node_name_, kMetadataNodeName, execute);

@@ -47,6 +47,7 @@ class SimulatedCluster {
   SimulatedEnvironment& get_environment(const std::string& node_name) {
     return *environments_.at(node_name);
   }
+  MetadataDatabase& get_metadata() { return database_; }
   Client& get_client() { return *processes_.at("client").client; }
 
   // The programs are named program-0, program-1 and so on.

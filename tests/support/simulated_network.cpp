@@ -168,6 +168,7 @@ void SimulatedNode::send_request(const std::string& node_name, const std::string
   simulation.schedule_event(
       timeout_ms * 1000,
       bind_completion(simulation, call, Error(ErrorCode::kUnavailable, node_name + ": timeout")));
+  if (simulation.drops_request && simulation.drops_request(process_->name, node_name, path)) return;
 
   const Callback<std::string> respond = [&simulation, call](Result<std::string> response) {
     simulation.transmit_message(call->destination, call->caller->name,

@@ -72,6 +72,10 @@ class Simulation {
                         EventLoop::Task deliver);
 
   NetworkConditions conditions;
+  // If set, it selects requests that are lost.
+  std::function<bool(const std::string& source, const std::string& destination,
+                     const std::string& path)>
+      drops_request;
   // Called just before each response callback.
   std::function<void(const ObservedCall&)> observe_call;
 

@@ -23,7 +23,8 @@ void send_conditional_change(ClusterConnection& connection, const MethodType& me
   const auto on_run = [=, &connection](const RunReport& report) {
     v1::ChangeRunRequest conditional_request = request;
     conditional_request.set_observed_request_id(report.run.request_id);
-    connection.send_command(method, conditional_request, on_done);
+    connection.send_command(method, conditional_request,
+                            explain_unknown_outcome("command", request.run_id(), on_done));
   };
   connection.query_run(request.run_id(), 0, false, chain_callback<RunReport>(on_done, on_run));
 }
@@ -54,6 +55,13 @@ Client::Client(EventLoop& loop, Transport& transport, ClientOptions options)
 
 Client::~Client() = default;
 
+void Client::get_run(const std::string& run_id, Callback<RunInfo> on_run) {
+  connection_->query_run(run_id, 0, false,
+                         chain_callback<RunReport>(on_run, [on_run](RunReport report) {
+                           on_run(std::move(report.run));
+                         }));
+}
+
 void Client::cancel_run(const std::string& run_id, Callback<> on_done) {
   send_conditional_change(*connection_, kCancelRunMethod, make_change_request(run_id), on_done);
 }
@@ -62,6 +70,7 @@ void Client::resume_run(const std::string& run_id, ResumeOptions options, Callba
   v1::ChangeRunRequest request = make_change_request(run_id);
   request.set_request_id(connection_->scope.get_loop().generate_random_number() | 1);
   if (options.bound) request.set_bound(*options.bound);
+  if (options.max_switches) request.set_max_switches(*options.max_switches);
   if (options.deadline_ms) request.set_deadline_ms(*options.deadline_ms);
   if (options.max_slots) request.set_max_slots(*options.max_slots);
   send_conditional_change(*connection_, kResumeRunMethod, request, on_done);
@@ -76,7 +85,8 @@ void Client::delete_run(const std::string& run_id, Callback<> on_done) {
   };
   connection_->query_run(
       run_id, 0, false, chain_callback<RunReport>(on_done, [=, this](const RunReport&) {
-        connection_->send_command(kRemoveRunMethod, make_change_request(run_id), on_removal);
+        connection_->send_command(kRemoveRunMethod, make_change_request(run_id),
+                                  explain_unknown_outcome("deletion", run_id, on_removal));
       }));
 }
 

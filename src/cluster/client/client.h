@@ -30,6 +30,7 @@ struct SubmittedProgram {
   std::string name;
   Program program;
   TreeLimits limits;
+  bool is_skipped = false;
 };
 
 struct Submission {
@@ -39,9 +40,10 @@ struct Submission {
 
 // A resumed run has no deadline unless one is given here, and does not stop at its first bug.
 struct ResumeOptions {
-  std::optional<uint32_t> bound;  // For all programs.
+  std::optional<uint32_t> bound;  // For all programs. A lower limit is refused.
   std::optional<int64_t> deadline_ms;
   std::optional<uint32_t> max_slots;
+  std::optional<uint32_t> max_switches;  // For the programs that have this limit.
 };
 
 class ClusterConnection;
@@ -58,6 +60,8 @@ class Client {
   // Uploads the programs and yields the run ID once the run is durable. Retries create one run.
   void submit_run(Submission submission, Callback<std::string> on_run_id);
 
+  // The run without its results.
+  void get_run(const std::string& run_id, Callback<RunInfo> on_run);
   // The sealed report, or the live counts, bugs and estimates of a running run.
   void get_status(const std::string& run_id, Callback<RunReport> on_report);
   // As get_status, but for a running run it reads all stored chunks, so every count is exact.
@@ -80,9 +84,14 @@ class Client {
   // Fails with kInvalidInput for a running run.
   void delete_run(const std::string& run_id, Callback<> on_done);
 
-  // Downloads a stored program into the existing `artifact_directory`.
+  // Downloads a stored program into the existing `artifact_directory`. Fails with kInvalidInput if
+  // this release cannot execute it.
   void fetch_program(const std::string& run_id, const std::string& program_name,
                      const std::filesystem::path& artifact_directory, Callback<Program> on_program);
+  // The same for a program of any release.
+  void fetch_program_files(const std::string& manifest_id,
+                           const std::filesystem::path& artifact_directory,
+                           Callback<Program> on_program);
 
   // Queries each coordinator and storage node once. Never fails.
   void get_cluster_status(Callback<ClusterStatus> on_status);

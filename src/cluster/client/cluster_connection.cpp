@@ -1,5 +1,7 @@
 #include "cluster/client/cluster_connection.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "search/schedule/binary_codec.h"
@@ -12,9 +14,6 @@ constexpr int64_t kMaxCallBackoffMs = 500;
 
 RunReport decode_run_response(const v1::GetRunResponse& response) {
   RunReport report{decode_run(response.run())};
-  if (report.run.phase == RunPhase::kDeleting) {
-    throw Error(ErrorCode::kNotFound, "run " + report.run.run_id + " is deleted");
-  }
   if (!response.live_result().empty()) {
     report.result = decode_run_result(response.live_result());
     report.progress = decode_fields<RunProgress>(response.progress());
@@ -63,44 +62,24 @@ void ClusterConnection::query_run(const std::string& run_id, int64_t max_wait_ms
   request.set_run_id(run_id);
   request.set_max_wait_ms(max_wait_ms);
   request.set_include_live_result(include_live_result);
-  send_run_query(request, on_report);
+  call_coordinator(kGetRunMethod, request,
+                   [on_report = std::move(on_report)](Result<v1::GetRunResponse> response) {
+                     on_report(capture_result<RunReport>(
+                         [&] { return decode_run_response(response.get_value()); }));
+                   });
 }
 
-void ClusterConnection::send_run_query(const v1::GetRunRequest& request,
-                                       const Callback<RunReport>& on_report) {
-  call_coordinator(kGetRunMethod, request, [=, this](Result<v1::GetRunResponse> response) {
-    auto report =
-        capture_result<RunReport>([&] { return decode_run_response(response.get_value()); });
-    if (!report.is_ok() || !response.get_value().is_cached_run())
-      return on_report(std::move(report));
-    confirm_cached_run(report.get_value().run, [=, this](const Result<>& confirmed) {
-      if (confirmed.is_ok()) return on_report(report);
-      v1::GetRunRequest uncached_request = request;
-      uncached_request.set_forbids_cached_run(true);
-      send_run_query(uncached_request, on_report);
-    });
-  });
-}
-
-// Some coordinator knows of each change that any client has seen, or that any seal depends on.
-void ClusterConnection::confirm_cached_run(const RunInfo& run, const Callback<>& on_done) {
-  v1::GetRunRequest request;
-  request.set_protocol_version(kControlProtocolVersion);
-  request.set_run_id(run.run_id);
-  const auto on_response = [generation = run.generation, phase = run.phase,
-                            on_answer = join_callbacks(options.coordinator_names.size(), on_done)](
-                               Result<v1::GetRunResponse> response) {
-    on_answer(capture_result([&] {
-      const RunInfo other = decode_run(response.get_value().run());
-      if (other.generation != generation || other.phase != phase) {
-        throw Error(ErrorCode::kUnavailable, "the coordinators disagree about run " + other.run_id);
-      }
-    }));
+Callback<> explain_unknown_outcome(const std::string& change, const std::string& run_id,
+                                   Callback<> on_done) {
+  return [=, on_done = std::move(on_done)](const Result<>& result) {
+    if (result.is_ok() || result.get_error().get_code() != ErrorCode::kUnavailable) {
+      return on_done(result);
+    }
+    on_done(
+        Error(ErrorCode::kUnavailable, fmt::format("{0}; the outcome is unknown: the {1} may still "
+                                                   "take effect, so check `heddle status {2}`",
+                                                   result.get_error().what(), change, run_id)));
   };
-  for (const std::string& name : options.coordinator_names) {
-    call_method(transport, name, kGetRunMethod, request, options.timeout_ms / 2,
-                scope.bind_callback(on_response));
-  }
 }
 
 }  // namespace heddle

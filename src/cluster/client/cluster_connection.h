@@ -60,11 +60,12 @@ class ClusterConnection {
   };
 
   void send_attempt(const std::shared_ptr<Call>& call);
-  void send_run_query(const v1::GetRunRequest& request, const Callback<RunReport>& on_report);
-  // Succeeds if all coordinators have the generation and the phase of `run`.
-  void confirm_cached_run(const RunInfo& run, const Callback<>& on_done);
 
   size_t coordinator_index_ = 0;
 };
+
+// Returns a callback that adds to a kUnavailable error that `change` may have been applied.
+Callback<> explain_unknown_outcome(const std::string& change, const std::string& run_id,
+                                   Callback<> on_done);
 
 }  // namespace heddle

@@ -69,11 +69,11 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
               std::move(submission.options)};
   const auto upload = std::make_shared<ArtifactUpload>(ArtifactUpload{*connection_, run.run_id});
   const Result<> validated = capture_result([&] {
-    for (const auto& [name, program, limits] : submission.programs) {
+    for (const auto& [name, program, limits, is_skipped] : submission.programs) {
       const Manifest& manifest = program.manifest;
       const std::string manifest_id = compute_program_identity(manifest);
-      run.programs.push_back(
-          {name, limits, manifest_id, manifest.settings, manifest.uninstrumented_functions});
+      run.programs.push_back({name, limits, manifest_id, manifest.settings,
+                              manifest.uninstrumented_functions, is_skipped});
       upload->sources_by_hash[manifest_id].manifest_bytes = encode_manifest(manifest);
       for (const std::string& hash : list_file_hashes(manifest)) {
         upload->sources_by_hash[hash].path = program.paths_by_hash.at(hash);
@@ -94,7 +94,9 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
     if (upload->running_count == 0) return;
     if (uploaded.is_ok()) {
       if (--upload->running_count > 0) return;
-      return connection_->send_command(kSubmitRunMethod, request, on_submitted);
+      return connection_->send_command(
+          kSubmitRunMethod, request,
+          explain_unknown_outcome("submission", upload->run_id, on_submitted));
     }
     upload->running_count = 0;
     upload->sources_by_hash.clear();
@@ -105,9 +107,9 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
     upload_artifacts(upload, on_uploaded);
 }
 
-void Client::fetch_program(const std::string& run_id, const std::string& program_name,
-                           const std::filesystem::path& artifact_directory,
-                           Callback<Program> on_program) {
+void Client::fetch_program_files(const std::string& manifest_id,
+                                 const std::filesystem::path& artifact_directory,
+                                 Callback<Program> on_program) {
   const auto on_manifest = [=, this](Result<std::string> bytes) {
     auto program = capture_result<Program>(
         [&] { return locate_program(decode_manifest(bytes.get_value()), artifact_directory); });
@@ -115,13 +117,20 @@ void Client::fetch_program(const std::string& run_id, const std::string& program
     download_files(*connection_, program.get_value(),
                    list_file_hashes(program.get_value().manifest), on_program);
   };
+  connection_->ledger.get_artifact(manifest_id, on_manifest);
+}
+
+void Client::fetch_program(const std::string& run_id, const std::string& program_name,
+                           const std::filesystem::path& artifact_directory,
+                           Callback<Program> on_program) {
   connection_->query_run(run_id, 0, false, [=, this](Result<RunReport> report) {
     auto manifest_id = capture_result<std::string>([&] {
       const RunInfo& run = report.get_value().run;
+      check_semantics_version(run);
       return run.programs[find_program_index(run, program_name)].manifest_id;
     });
     if (!manifest_id.is_ok()) return on_program(manifest_id.get_error());
-    connection_->ledger.get_artifact(manifest_id.get_value(), on_manifest);
+    fetch_program_files(manifest_id.get_value(), artifact_directory, on_program);
   });
 }
 

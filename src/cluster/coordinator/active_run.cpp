@@ -150,6 +150,7 @@ void ActiveRun::advance_lifecycle(bool has_live_lease) {
     if (!has_live_lease || scope_.get_time_ms() - *stop_time_ms_ > kFlushTimeoutMs) seal_run();
     return;
   }
+  if (info_.semantics_version != kSemanticsVersion) return stop_run(StopReason::kCancelled);
   if (std::ranges::all_of(programs_, &ProgramState::is_finished)) return seal_run();
   if (get_time_left_ms() == 0) return stop_run(StopReason::kDeadline);
   for (uint32_t index = 0; info_.options.fail_fast && index < programs_.size(); ++index) {
@@ -187,16 +188,15 @@ void ActiveRun::seal_run() {
   const Callback<> on_error = std::bind_front(&ActiveRun::finish_transition, this);
   const bool was_stopping = stop_time_ms_.has_value();
   refresh_ledger(chain_callback<bool>(on_error, [=, this](bool is_current) {
+    // A complete report, too, depends on an absence: that of a conflicting record.
+    if (!is_current) return on_error(make_catch_up_error());
     verifier_.prepare_seal(chain_callback<SealedResult>(
-        on_error,
-        [=, this](const SealedResult& sealed) { commit_seal(sealed, is_current, was_stopping); }));
+        on_error, [=, this](const SealedResult& sealed) { commit_seal(sealed, was_stopping); }));
   }));
 }
 
-void ActiveRun::commit_seal(const SealedResult& sealed, bool is_current, bool was_stopping) {
+void ActiveRun::commit_seal(const SealedResult& sealed, bool was_stopping) {
   RunSeal seal = summarize_result(sealed);
-  // An incomplete report depends on the absence of chunks.
-  if (!is_current && !seal.is_complete) return finish_transition(make_catch_up_error());
   // While the run explores, a reader may count a chunk that this seal lacks.
   if (!was_stopping && !seal.is_complete) return stop_run(StopReason::kNone);
   seal.finish_unix_time_ms = scope_.get_loop().get_unix_time_ms();

@@ -33,7 +33,9 @@ class ActiveRun {
   std::optional<int64_t> get_time_left_ms() const;
 
   // Whether the coverage and the leases are known well enough to assign work.
-  bool is_schedulable() const { return has_refreshed_ && !is_recovering(); }
+  bool is_schedulable() const {
+    return has_refreshed_ && !is_recovering() && info_.semantics_version == kSemanticsVersion;
+  }
   bool is_recovering() const;
   // Whether the first refresh of an inherited run is still reading the ledger.
   bool is_rebuilding() const {
@@ -59,7 +61,7 @@ class ActiveRun {
   void stop_run(StopReason reason);
   void publish_stopping_status();
   void seal_run();
-  void commit_seal(const SealedResult& sealed, bool is_current, bool was_stopping);
+  void commit_seal(const SealedResult& sealed, bool was_stopping);
   void change_run(const std::function<void(RunInfo&)>& change);
   void finish_transition(const Result<>& result);
 

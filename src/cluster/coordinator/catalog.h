@@ -1,4 +1,4 @@
-// A coordinator's copy of the runs and of the drained workers in the metadata store.
+// A coordinator's copy of the runs and of the drained workers, which the ledger's catalog holds.
 #pragma once
 
 #include <map>
@@ -6,57 +6,79 @@
 
 #include "base/task_scope.h"
 #include "cluster/run/run.h"
+#include "storage/ledger/catalog_client.h"
 #include "storage/metadata/metadata_store.h"
 
 namespace heddle {
+
+// The value of a run's key is the encoded run, or is empty if its ID is revoked. That of a worker's
+// key is empty unless it is drained.
+inline const std::string kRunKeyPrefix = "runs/";
+inline const std::string kDrainKeyPrefix = "drained/";
+// Marks the results of a run that an earlier release lost together with its metadata store.
+inline const std::string kLostRunKeyPrefix = "lost/";
+
+struct CatalogHandlers {
+  EventLoop::Task on_change;  // The copy has changed.
+  EventLoop::Task on_write;   // The other coordinators should call refresh_copy.
+};
 
 class Catalog {
  public:
   // Changes `run` and returns true, or returns false to leave it. It may throw, and run repeatedly.
   using RunMutator = std::function<bool(RunInfo& run)>;
 
-  struct Entry {
-    RunInfo run;
-    int64_t revision = 0;
-  };
+  Catalog(LedgerClient& ledger, MetadataStore& metadata, CatalogHandlers handlers);
 
-  // `on_change` runs after the copy has changed.
-  Catalog(EventLoop& loop, MetadataStore& metadata, EventLoop::Task on_change);
-
-  bool is_loaded() const { return is_loaded_; }
-  const std::map<std::string, Entry>& get_runs() const { return runs_; }
+  // Whether the copy is good for assigning work. It may be older than the catalog.
+  bool is_loaded() const { return client_.has_listed_majority(); }
+  // Whether the copy has been read from a caught-up majority at least once.
+  bool is_rebuilt() const { return is_rebuilt_; }
+  // Whether the last attempt at that succeeded.
+  bool is_readable() const { return is_readable_; }
+  const std::map<std::string, RunInfo>& get_runs() const { return runs_; }
   const RunInfo* find_run(const std::string& run_id) const;
+  bool is_revoked(const std::string& run_id) const { return revoked_run_ids_.contains(run_id); }
+  bool is_lost_run(const std::string& run_id) const {
+    return keys_.contains(kLostRunKeyPrefix + run_id) && !is_revoked(run_id);
+  }
   const std::set<std::string>& get_drained_workers() const { return drained_workers_; }
 
-  // Succeeds if get_runs has every creation and update that preceded the call. Fails with
-  // kUnavailable otherwise.
-  void check_runs_are_current(Callback<> on_done);
-
-  // These are linearizable, and update the copy before their callbacks run. All but create_run and
-  // erase_run fail with kNotFound for an unknown run.
-  void read_run(const std::string& run_id, Callback<Entry> on_entry);
+  // The following are linearizable, and update the copy before their callbacks run. They fail with
+  // kUnavailable without a caught-up majority of the storage nodes.
+  void refresh_copy(const Callback<>& on_done);
+  // These two fail with kNotFound for an unknown run. A mutator that sets the phase kDeleting
+  // removes the run and revokes its ID.
+  void read_run(const std::string& run_id, const Callback<RunInfo>& on_run);
+  void update_run(const std::string& run_id, RunMutator mutate, const Callback<>& on_done);
   // Succeeds too if the run exists. Fails with kUnavailable if its ID is revoked.
-  void create_run(const RunInfo& run, Callback<> on_done);
-  void update_run(const std::string& run_id, RunMutator mutate, Callback<> on_done);
-  // Also revokes the ID for a day, so that a delayed attempt to submit the run cannot recreate it.
-  void erase_run(const std::string& run_id, Callback<> on_done);
-  // Makes every later create_run of `run_id` fail. Yields false if the run exists.
-  void revoke_run_id(const std::string& run_id, Callback<bool> on_done);
-
-  void set_worker_drained(const std::string& worker_name, bool is_drained, Callback<> on_done);
+  void create_run(const RunInfo& run, const Callback<>& on_done);
+  // Makes every later create_run of `run_id` fail, unless the run exists.
+  void revoke_run_id(const std::string& run_id, const Callback<>& on_done);
+  void set_worker_drained(const std::string& worker_name, bool is_drained,
+                          const Callback<>& on_done);
 
  private:
-  void apply_run_update(const MetadataUpdate& update);
-  void apply_drain_update(const MetadataUpdate& update);
-  // Takes in a read or written value unless the copy is newer.
-  void merge_entry(const Entry& entry);
+  void refresh_periodically();
+  void rebuild_copy(Callback<> on_done);
+  void apply_values(const CatalogValues& values);
+  const RunInfo& get_run(const std::string& run_id) const;
+  // `compute_value` returns nothing to leave the key unchanged.
+  void update_value(const std::string& key,
+                    std::function<std::optional<std::string>()> compute_value,
+                    const Callback<>& on_done);
 
+  LedgerClient& ledger_;
   MetadataStore& metadata_;
   EventLoop::Task on_change_;
-  std::map<std::string, Entry> runs_;
+  CatalogClient client_;
+  std::map<std::string, RunInfo> runs_;
+  std::set<std::string> revoked_run_ids_;
   std::set<std::string> drained_workers_;
-  int64_t watched_revision_ = 0;
-  bool is_loaded_ = false;
+  std::set<std::string> keys_;
+  std::vector<Callback<>> rebuild_callbacks_;
+  bool is_rebuilt_ = false;
+  bool is_readable_ = false;
   TaskScope scope_;
 };
 

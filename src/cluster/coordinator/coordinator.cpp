@@ -21,24 +21,29 @@ class Coordinator::Service {
       : loop_(loop),
         options_(std::move(options)),
         ledger_(loop, transport, {options_.storage_node_names, kCoordinatorLedgerTimeoutMs}),
-        catalog_(loop, metadata, [this] { handle_catalog_change(); }),
+        catalog_(ledger_, metadata,
+                 {[this] { handle_catalog_change(); },
+                  [this, &transport] { announce_catalog_change(transport); }}),
         membership_(loop, metadata, options_, [this] { scheduler_.request_round(); }),
         workers_(loop, std::bind_front(&Service::handle_worker_event, this)),
         housekeeper_(ledger_, catalog_, membership_, options_.retention),
         scheduler_(loop, options_, catalog_, membership_, workers_, runs_),
-        run_service_(loop, transport,
-                     {catalog_, membership_, workers_, runs_, scheduler_, housekeeper_}) {
+        run_service_(loop, transport, {catalog_, runs_, scheduler_, housekeeper_}) {
     serve_control_method(transport, kHeartbeatMethod,
                          std::bind_front(&Service::handle_heartbeat, this));
     serve_control_method(transport, kGetNodesMethod, std::bind_front(&Service::get_nodes, this));
     serve_control_method(transport, kDrainWorkerMethod,
                          std::bind_front(&Service::drain_worker, this));
+    serve_control_method(transport, kRefreshCatalogMethod,
+                         [this](const v1::ClusterQuery&, const Acknowledge& respond) {
+                           catalog_.refresh_copy(make_acknowledger(respond));
+                         });
   }
 
   CoordinatorStatus get_status() const {
     CoordinatorStatus status{.node_name = options_.node_name,
                              .is_reachable = true,
-                             .is_ready = catalog_.is_loaded() && membership_.is_member(),
+                             .is_ready = catalog_.is_readable() && membership_.is_member(),
                              .granted_range_count = scheduler_.get_grant_count()};
     for (const auto& [run_id, run] : runs_) {
       for (const ProgramState& program : run->get_programs()) {
@@ -65,14 +70,24 @@ class Coordinator::Service {
     const ActiveRunContext context{ledger_, catalog_, options_.coordinator_names.size(),
                                    [this] { scheduler_.request_round(); },
                                    std::bind_front(&Housekeeper::forget_uploads, &housekeeper_)};
-    for (const auto& [run_id, entry] : catalog_.get_runs()) {
-      if (entry.run.is_sealed()) continue;
+    for (const auto& [run_id, info] : catalog_.get_runs()) {
+      if (info.is_sealed()) continue;
       std::unique_ptr<ActiveRun>& run = runs_[run_id];
-      if (!run) run = std::make_unique<ActiveRun>(context, entry.run, !catalog_.is_loaded());
-      run->update_info(entry.run);
+      if (!run) run = std::make_unique<ActiveRun>(context, info, !catalog_.is_rebuilt());
+      run->update_info(info);
     }
     run_service_.answer_finished_queries();
     scheduler_.request_round();
+  }
+
+  void announce_catalog_change(Transport& transport) const {
+    v1::ClusterQuery request;
+    request.set_protocol_version(kControlProtocolVersion);
+    for (const std::string& name : options_.coordinator_names) {
+      if (name == options_.node_name) continue;
+      call_method(transport, name, kRefreshCatalogMethod, request, kCoordinatorLedgerTimeoutMs,
+                  [](const Result<v1::ControlAcknowledgement>&) {});
+    }
   }
 
   void handle_heartbeat(v1::HeartbeatRequest request, Callback<v1::HeartbeatResponse> respond) {

@@ -12,7 +12,7 @@ constexpr int64_t kAuditIntervalMs = 1'000;
 constexpr int64_t kUploadMemoryMs = 600'000;
 constexpr int64_t kRetentionIntervalMs = 60'000;
 constexpr int64_t kFirstRetentionDelayMs = 1'000;
-constexpr size_t kMaxRetainedRunCount = 5'000;  // Bounds the size of the metadata store.
+constexpr size_t kMaxRetainedRunCount = 5'000;  // Bounds the size of the catalog.
 
 }  // namespace
 
@@ -88,14 +88,15 @@ void Housekeeper::delete_run(const std::string& run_id, Callback<> on_done) {
       throw Error(ErrorCode::kInvalidInput,
                   "run " + run.run_id + " is running; stop it with `heddle cancel` first");
     }
-    return std::exchange(run.phase, RunPhase::kDeleting) != RunPhase::kDeleting;
-  };
-  const auto erase_run = [this, run_id, on_done](std::monostate) {
-    catalog_.erase_run(run_id, on_done);
+    run.phase = RunPhase::kDeleting;
+    return true;
   };
   catalog_.update_run(run_id, mark_run, chain_callback(on_done, [=, this](std::monostate) {
                         log_info("deleting a run", {{"run", run_id}});
-                        ledger_.delete_run(run_id, chain_callback(on_done, erase_run));
+                        // The deletion is durable. If the data remains, upload_collector_ removes
+                        // it.
+                        ledger_.delete_run(
+                            run_id, [on_done](const Result<>&) { on_done(std::monostate()); });
                       }));
 }
 
@@ -118,13 +119,24 @@ void Housekeeper::find_unreported_uploads(const std::vector<StorageStatus>& stor
 void Housekeeper::apply_retention() {
   scope_.post_task(kRetentionIntervalMs, [this] { apply_retention(); });
   if (!membership_.is_leader() || !membership_.is_member()) return;
-  ledger_.get_storage_status([this](Result<std::vector<StorageStatus>> storage_nodes) {
+  const auto on_status = [this](Result<std::vector<StorageStatus>> storage_nodes) {
     find_unreported_uploads(storage_nodes.get_value());
-    upload_collector_.collect_uploads(storage_nodes.get_value());
+    upload_collector_.collect_uploads(
+        storage_nodes.get_value(),
+        retention_.max_age_ms > 0 ? get_retention_time_ms() - retention_.max_age_ms : 0);
     for (const std::string& run_id : list_expired_runs(storage_nodes.get_value())) {
       delete_run(run_id, [](const Result<>&) {});  // The next interval retries a failure.
     }
+  };
+  catalog_.refresh_copy([this, on_status](const Result<>& refreshed) {
+    if (refreshed.is_ok()) ledger_.get_storage_status(on_status);
   });
+}
+
+// A forward jump of the wall clock must not delete runs.
+int64_t Housekeeper::get_retention_time_ms() const {
+  return std::min(scope_.get_loop().get_unix_time_ms(),
+                  scope_.get_time_ms() + initial_clock_offset_ms_);
 }
 
 std::vector<std::string> Housekeeper::list_expired_runs(
@@ -135,17 +147,13 @@ std::vector<std::string> Housekeeper::list_expired_runs(
       bytes_by_run[run_id] = std::max(bytes_by_run[run_id], bytes);
     }
   }
-  // A forward jump of the wall clock must not delete runs.
-  const int64_t unix_time_ms = std::min(scope_.get_loop().get_unix_time_ms(),
-                                        scope_.get_time_ms() + initial_clock_offset_ms_);
+  const int64_t unix_time_ms = get_retention_time_ms();
   std::vector<std::string> expired_ids;
   std::multimap<int64_t, std::string> sealed_ids_by_age;
   uint64_t total_bytes = 0;
-  for (const auto& [run_id, entry] : catalog_.get_runs()) {
-    if (entry.run.phase == RunPhase::kDeleting) {
-      expired_ids.push_back(run_id);
-    } else if (entry.run.is_sealed()) {
-      sealed_ids_by_age.emplace(unix_time_ms - entry.run.seal.finish_unix_time_ms, run_id);
+  for (const auto& [run_id, run] : catalog_.get_runs()) {
+    if (run.is_sealed()) {
+      sealed_ids_by_age.emplace(unix_time_ms - run.seal.finish_unix_time_ms, run_id);
     } else {
       total_bytes += bytes_by_run[run_id];
     }

@@ -27,6 +27,7 @@ class Housekeeper {
   void audit_run(const RunInfo& run, const Callback<>& on_done);
   void find_unreported_uploads(const std::vector<StorageStatus>& storage_nodes);
   void apply_retention();
+  int64_t get_retention_time_ms() const;
   std::vector<std::string> list_expired_runs(const std::vector<StorageStatus>& storage_nodes) const;
 
   LedgerClient& ledger_;

@@ -6,6 +6,7 @@ namespace heddle {
 namespace {
 
 const std::string kMemberKeyPrefix = "/heddle/coordinators/";
+constexpr int64_t kMemberPollIntervalMs = 250;
 
 std::string encode_eligibility(bool is_eligible) { return is_eligible ? "eligible" : "standby"; }
 
@@ -14,8 +15,7 @@ std::string encode_eligibility(bool is_eligible) { return is_eligible ? "eligibl
 Membership::Membership(EventLoop& loop, MetadataStore& metadata, const CoordinatorOptions& options,
                        EventLoop::Task on_change)
     : metadata_(metadata), options_(options), on_change_(std::move(on_change)), scope_(loop) {
-  metadata_.watch_prefix(kMemberKeyPrefix,
-                         scope_.bind_callback(std::bind_front(&Membership::apply_update, this)));
+  read_members_periodically();
   renew_lease();
 }
 
@@ -52,29 +52,36 @@ void Membership::renew_lease() {
 // After a failure, the next renewal retries.
 void Membership::publish_eligibility() {
   if (lease_id_ == 0 || is_publishing_) return;
-  const std::string value = encode_eligibility(is_eligible_);
-  const auto own = entries_by_name_.find(options_.node_name);
-  if (own != entries_by_name_.end() && own->second.value == value &&
-      own->second.lease_id == lease_id_) {
-    return;
-  }
+  const MetadataEntry entry{encode_eligibility(is_eligible_), lease_id_};
+  const std::string key = kMemberKeyPrefix + options_.node_name;
+  if (entries_.contains(key) && entries_.at(key) == entry) return;
   is_publishing_ = true;
-  metadata_.commit_transaction(
-      {.puts = {{kMemberKeyPrefix + options_.node_name, value, lease_id_}}},
-      scope_.bind_callback([this](const Result<MetadataCommit>&) { is_publishing_ = false; }));
+  metadata_.put_entry(key, entry, scope_.bind_callback([this](const Result<>&) {
+    read_members([this] { is_publishing_ = false; });
+  }));
 }
 
-void Membership::apply_update(const MetadataUpdate& update) {
-  if (update.is_snapshot) entries_by_name_.clear();
-  for (const MetadataEntry& entry : update.entries) {
-    entries_by_name_[entry.key.substr(kMemberKeyPrefix.size())] = entry;
-  }
-  for (const std::string& key : update.deleted_keys) {
-    entries_by_name_.erase(key.substr(kMemberKeyPrefix.size()));
-  }
+void Membership::read_members_periodically() {
+  read_members(
+      [this] { scope_.post_task(kMemberPollIntervalMs, [this] { read_members_periodically(); }); });
+}
+
+void Membership::read_members(const EventLoop::Task& on_done) {
+  metadata_.list_entries(kMemberKeyPrefix,
+                         scope_.bind_callback([this, on_done](Result<MetadataEntries> entries) {
+                           if (entries.is_ok()) {
+                             entries_ = std::move(entries.get_value());
+                             update_owners();
+                           }
+                           on_done();
+                         }));
+}
+
+void Membership::update_owners() {
   std::vector<std::string> eligible_names;
   std::vector<std::string> all_names;
-  for (const auto& [name, entry] : entries_by_name_) {
+  for (const auto& [key, entry] : entries_) {
+    const std::string name = key.substr(kMemberKeyPrefix.size());
     all_names.push_back(name);
     if (entry.value == encode_eligibility(true)) eligible_names.push_back(name);
   }

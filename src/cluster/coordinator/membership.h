@@ -1,5 +1,8 @@
 // Which coordinator owns what. Each holds one key under a metadata lease, and ownership is a
 // function of the live keys. Two coordinators that disagree only repeat work.
+//
+// The keys are polled. A watch would be cheaper, but etcd 3.4.23 can lose a watch event, and a
+// partition would then stay without an owner.
 #pragma once
 
 #include <map>
@@ -28,7 +31,9 @@ class Membership {
  private:
   void renew_lease();
   void publish_eligibility();
-  void apply_update(const MetadataUpdate& update);
+  void read_members_periodically();
+  void read_members(const EventLoop::Task& on_done);
+  void update_owners();
 
   MetadataStore& metadata_;
   const CoordinatorOptions& options_;
@@ -38,7 +43,7 @@ class Membership {
   int64_t lease_end_time_ms_ = 0;
   bool is_eligible_ = false;
   bool is_publishing_ = false;
-  std::map<std::string, MetadataEntry> entries_by_name_;
+  MetadataEntries entries_;
   std::vector<std::string> owner_names_;
   TaskScope scope_;
 };

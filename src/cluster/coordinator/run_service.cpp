@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/text.h"
 #include "cluster/coordinator/progress.h"
 #include "search/schedule/binary_codec.h"
 
@@ -37,14 +38,40 @@ bool is_superseded(const v1::ChangeRunRequest& request, const RunInfo& run) {
   return request.has_observed_request_id() && request.observed_request_id() != run.request_id;
 }
 
+// A lower limit would drop explored schedules, and their bugs, from the report.
+void raise_limits(const v1::ChangeRunRequest& request, RunInfo& run) {
+  const auto check_limit = [&](const ProgramSpec& program, std::string_view option,
+                               std::optional<uint32_t> current_limit, uint32_t new_limit) {
+    if (current_limit && new_limit >= *current_limit) return;
+    throw Error(ErrorCode::kInvalidInput,
+                fmt::format("{} {} is lower than the limit of program {} in run {} ({}); resume "
+                            "can only raise a limit, so start a new run for a lower one",
+                            option, new_limit, quote_text(program.name), run.run_id,
+                            current_limit ? std::to_string(*current_limit) : "unlimited"));
+  };
+  const bool has_switch_limit = std::ranges::any_of(run.programs, [](const ProgramSpec& program) {
+    return program.limits.max_switches.has_value();
+  });
+  for (ProgramSpec& program : run.programs) {
+    if (request.has_bound()) {
+      check_limit(program, "--bound", program.limits.bound, request.bound());
+      program.limits.bound = request.bound();
+    }
+    // In a suite with limited programs, the unlimited ones stay unlimited.
+    if (request.has_max_switches() && (program.limits.max_switches || !has_switch_limit)) {
+      check_limit(program, "--max-switches", program.limits.max_switches, request.max_switches());
+      program.limits.max_switches = request.max_switches();
+    }
+  }
+}
+
 v1::ListRunsResponse make_run_page(const Catalog& catalog, const v1::ListRunsRequest& request) {
   v1::ListRunsResponse response;
   const auto& runs = catalog.get_runs();
   const uint64_t page_bytes = request.has_page_bytes() ? request.page_bytes() : UINT64_MAX;
   auto next = runs.upper_bound(request.after_run_id());
   for (size_t byte_count = 0; next != runs.end() && byte_count < page_bytes; ++next) {
-    if (next->second.run.phase == RunPhase::kDeleting) continue;
-    RunInfo summary = next->second.run;
+    RunInfo summary = next->second;
     summary.throughput.clear();
     for (ProgramSpec& program : summary.programs) program = {program.name, program.limits};
     response.add_runs(encode_run(summary));
@@ -89,7 +116,9 @@ void RunService::check_active_run_limit(const std::string& run_id) const {
 
 void RunService::submit_run(const v1::SubmitRunRequest& request, const Acknowledge& respond) {
   RunInfo submitted = decode_run(request.run());
-  RunInfo run{submitted.run_id, submitted.options, std::move(submitted.programs)};
+  RunInfo run{submitted.run_id, submitted.options, std::move(submitted.programs),
+              submitted.semantics_version};
+  check_semantics_version(run);
   run.submit_unix_time_ms = run.start_unix_time_ms = scope_.get_loop().get_unix_time_ms();
   validate_run(run);
   check_active_run_limit(run.run_id);
@@ -109,9 +138,7 @@ void RunService::cancel_run(const v1::ChangeRunRequest& request, const Acknowled
 void RunService::resume_run(const v1::ChangeRunRequest& request, const Acknowledge& respond) {
   check_active_run_limit(request.run_id());
   const auto resume = [request, now_ms = scope_.get_loop().get_unix_time_ms()](RunInfo& run) {
-    if (run.phase == RunPhase::kDeleting) {
-      throw Error(ErrorCode::kNotFound, "run " + run.run_id + " is deleted");
-    }
+    check_semantics_version(run);
     if (run.request_id == request.request_id()) return false;
     if (is_superseded(request, run)) {
       throw Error(ErrorCode::kUnavailable,
@@ -126,9 +153,7 @@ void RunService::resume_run(const v1::ChangeRunRequest& request, const Acknowled
     run.options.deadline_ms.reset();
     if (request.has_deadline_ms()) run.options.deadline_ms = request.deadline_ms();
     if (request.has_max_slots()) run.options.max_slots = request.max_slots();
-    if (request.has_bound()) {
-      for (ProgramSpec& program : run.programs) program.limits.bound = request.bound();
-    }
+    raise_limits(request, run);
     validate_run(run);
     return true;
   };
@@ -139,16 +164,9 @@ void RunService::remove_run(const v1::ChangeRunRequest& request, const Acknowled
   context_.housekeeper.delete_run(request.run_id(), make_acknowledger(respond));
 }
 
-bool RunService::is_metadata_down() const {
-  if (context_.membership.is_member()) return false;
-  return std::ranges::any_of(context_.workers.get_workers(), [](const auto& entry) {
-    return entry.second.is_live && !entry.second.get_heartbeat().has_member_coordinator();
-  });
-}
-
 void RunService::list_runs(const v1::ListRunsRequest& request,
                            const Callback<v1::ListRunsResponse>& respond) {
-  context_.catalog.check_runs_are_current(chain_callback(
+  context_.catalog.refresh_copy(chain_callback(
       respond, [=, this](std::monostate) { respond(make_run_page(context_.catalog, request)); }));
 }
 
@@ -157,21 +175,11 @@ void RunService::get_run(const v1::GetRunRequest& request,
   if (queries_.size() >= kMaxWaitingQueryCount) {
     throw Error(ErrorCode::kUnavailable, "the coordinator has too many waiting clients");
   }
-  const auto active = context_.runs.find(request.run_id());
-  if (active != context_.runs.end() && !request.forbids_cached_run() && is_metadata_down()) {
-    const auto respond_cached =
-        chain_callback<v1::GetRunResponse>(respond, [respond](v1::GetRunResponse response) {
-          response.set_is_cached_run(true);
-          respond(std::move(response));
-        });
-    return add_query({request, respond_cached, active->second->get_info().generation});
-  }
-  context_.catalog.read_run(
-      request.run_id(),
-      chain_callback<Catalog::Entry>(respond, [=, this](const Catalog::Entry& entry) {
-        if (entry.run.is_sealed()) return respond(make_run_response(entry.run));
-        add_query({request, respond, entry.run.generation});
-      }));
+  context_.catalog.read_run(request.run_id(),
+                            chain_callback<RunInfo>(respond, [=, this](const RunInfo& run) {
+                              if (run.is_sealed()) return respond(make_run_response(run));
+                              add_query({request, respond, run.generation});
+                            }));
 }
 
 void RunService::add_query(RunQuery query) {

@@ -8,8 +8,6 @@ namespace heddle {
 
 struct RunServiceContext {
   Catalog& catalog;
-  const Membership& membership;
-  WorkerRegistry& workers;
   const ActiveRunMap& runs;
   const Scheduler& scheduler;
   Housekeeper& housekeeper;
@@ -56,8 +54,6 @@ class RunService {
   void get_run(const v1::GetRunRequest& request, const Callback<v1::GetRunResponse>& respond);
 
   void check_active_run_limit(const std::string& run_id) const;
-  // Whether some worker knows of no coordinator that reaches the metadata store.
-  bool is_metadata_down() const;
   void add_query(RunQuery query);
   void answer_running_query(uint64_t query_id);
   void finish_query(uint64_t query_id, Result<v1::GetRunResponse> response);

@@ -216,7 +216,8 @@ RoundContext Scheduler::update_workers() {
   }
   has_spare_slot_ = spare_slot_count > 0;
   context.min_piece_ms = std::max(kMinPieceMs, (slot_count_ - spare_slot_count) / kMaxGrantsPerMs);
-  membership_.set_eligible(has_live_worker && std::ranges::none_of(runs_, [](const auto& entry) {
+  membership_.set_eligible(has_live_worker && catalog_.is_readable() &&
+                           std::ranges::none_of(runs_, [](const auto& entry) {
                              return entry.second->is_recovering() ||
                                     entry.second->get_storage_uptime_ms() == 0;
                            }));

@@ -5,13 +5,16 @@
 
 namespace heddle {
 
-// Deletes the artifacts that a client uploaded for a run that it never submitted.
+// Deletes the stored data that belongs to no run: what a client uploaded and never submitted, and
+// what an interrupted deletion left.
 class UploadCollector {
  public:
   UploadCollector(LedgerClient& ledger, Catalog& catalog) : ledger_(ledger), catalog_(catalog) {}
 
-  // The leader calls this once a minute.
-  void collect_uploads(const std::vector<StorageStatus>& storage_nodes);
+  // The leader calls this once a minute, after a refresh of the catalog. A lost run is kept
+  // unless the date in its run ID precedes that of `expiry_unix_time_ms`.
+  void collect_uploads(const std::vector<StorageStatus>& storage_nodes,
+                       int64_t expiry_unix_time_ms);
 
  private:
   struct Upload {
@@ -20,7 +23,7 @@ class UploadCollector {
   };
 
   std::map<std::string, Upload> find_unsubmitted_uploads(
-      const std::vector<StorageStatus>& storage_nodes) const;
+      const std::vector<StorageStatus>& storage_nodes, int64_t expiry_unix_time_ms) const;
   void delete_upload(const std::string& run_id);
 
   LedgerClient& ledger_;

@@ -148,10 +148,16 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   config.retention_disk_bytes = table.get_integer("retention_disk_mib", 1, UINT32_MAX).value_or(0)
                                 << 20;
   std::set<std::string> names;
+  std::set<std::string> addresses;
   for (const TomlTable& node_table : table.get_tables("node")) {
     const NodeConfig& node = config.nodes.emplace_back(read_node(node_table, directory));
     if (!names.insert(node.name).second) {
       node_table.throw_error("name", "duplicate node name " + quote_text(node.name));
+    }
+    for (const auto& [key, address] :
+         {std::pair("address", node.address), std::pair("peer_address", node.peer_address)}) {
+      if (address.empty() || addresses.insert(address).second) continue;
+      node_table.throw_error(key, "the address " + address + " is used twice; choose another port");
     }
   }
   for (const NodeRole role : {NodeRole::kEtcd, NodeRole::kStorage, NodeRole::kCoordinator}) {

@@ -49,6 +49,17 @@ NodeConfig make_host_node(NodeRole role, size_t index, const std::string& host, 
   return node;
 }
 
+void check_hosts_differ(const std::vector<std::string>& hosts) {
+  std::set<std::string> distinct_hosts;
+  for (const std::string& host : hosts) {
+    if (distinct_hosts.insert(host).second) continue;
+    throw Error(ErrorCode::kInvalidInput,
+                fmt::format("host {} is listed twice, so its failure would stop two replicas; list "
+                            "each host once, or use `heddle cluster up` on one machine",
+                            quote_text(host)));
+  }
+}
+
 bool can_bind_loopback_port(uint16_t port) {
   const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
@@ -88,6 +99,7 @@ std::vector<NodeConfig> plan_host_nodes(const std::vector<std::string>& hosts,
   constexpr int kPortsPerNode = 2;
   std::vector<NodeConfig> nodes;
   std::map<std::string, int> node_counts_by_host;
+  check_hosts_differ(hosts);
   for (const NodeRole role :
        {NodeRole::kEtcd, NodeRole::kStorage, NodeRole::kCoordinator, NodeRole::kWorker}) {
     std::vector<std::string>& role_hosts = assigned_hosts[role];
@@ -99,6 +111,7 @@ std::vector<NodeConfig> plan_host_nodes(const std::vector<std::string>& hosts,
                   fmt::format("no host has the role {}; list the hosts after the directory",
                               get_node_role_name(role)));
     }
+    if (role == NodeRole::kEtcd || role == NodeRole::kStorage) check_hosts_differ(role_hosts);
     for (size_t index = 0; const std::string& host : role_hosts) {
       const int first_port = base_port + kPortsPerNode * node_counts_by_host[host]++;
       nodes.push_back(make_host_node(role, index++, host, first_port));

@@ -42,7 +42,7 @@ class Connection {
   std::unique_ptr<EmbeddedSession> session_;
   SystemEventLoop loop_;
   GrpcTransport transport_;
-  LocalTransport local_transport_{loop_, transport_};
+  LocalTransport local_transport_{loop_, transport_, [this] { session_->check_server(); }};
   Client client_;
 };
 

@@ -17,6 +17,7 @@
 #include "rpc/grpc_server.h"
 #include "rpc/in_process_transport.h"
 #include "storage/ledger/storage_node.h"
+#include "storage/metadata/memory_metadata_store.h"
 #include "storage/metadata/metadata_file.h"
 
 namespace heddle {
@@ -42,15 +43,21 @@ class EmbeddedServer {
  public:
   EmbeddedServer(const std::filesystem::path& data_directory, int listener)
       : listener_(listener),
-        database_(open_metadata_file(loop_, data_directory / kMetadataFileName)),
+        metadata_path_(data_directory / kMetadataFileName),
+        database_(loop_, read_metadata_file(metadata_path_)),
         storage_(loop_, transport_,
-                 make_rocksdb_disk(data_directory / "storage", /*is_only_copy=*/true),
+                 make_rocksdb_disk(data_directory / kStorageDirectoryName, /*is_only_copy=*/true),
                  {kEmbeddedStorageName, {kEmbeddedStorageName}}) {}
 
   // Returns the last session to end, whose client waits for this process to exit.
   Session serve_sessions(const Session& first_session,
                          const std::filesystem::path& worker_directory, uint32_t slot_count) {
+    wait_for_store();
     stop_interrupted_runs();
+    // The coordinator has listed the runs, so it has migrated them.
+    if (std::filesystem::exists(metadata_path_)) {
+      std::filesystem::rename(metadata_path_, metadata_path_.string() + ".migrated");
+    }
     const Worker worker(
         loop_, transport_, make_system_environment(worker_directory),
         add_embedded_peers(WorkerOptions{.node_name = "worker-0", .slot_count = slot_count}));
@@ -67,6 +74,15 @@ class EmbeddedServer {
   }
 
  private:
+  void wait_for_store() {
+    StorageStatus status;
+    loop_.run_until([&] {
+      status = storage_.get_status();
+      return status.is_serving || !status.error.empty();
+    });
+    if (!status.is_serving) throw Error(ErrorCode::kUnavailable, status.error);
+  }
+
   // A run that is active at the start lost its server to a kill or a power loss.
   void stop_interrupted_runs() {
     const auto runs = await_result<std::vector<RunInfo>>(
@@ -141,6 +157,7 @@ class EmbeddedServer {
   }
 
   int listener_;
+  std::filesystem::path metadata_path_;
   SystemEventLoop loop_;
   InProcessTransport transport_{loop_};
   MetadataDatabase database_;

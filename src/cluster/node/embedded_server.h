@@ -9,7 +9,8 @@ namespace heddle {
 inline constexpr char kEmbeddedStorageName[] = "storage-0";
 inline constexpr char kEmbeddedCoordinatorName[] = "coordinator-0";
 
-inline constexpr char kMetadataFileName[] = "metadata";
+inline constexpr char kStorageDirectoryName[] = "storage";
+inline constexpr char kMetadataFileName[] = "metadata";  // Only earlier releases wrote it.
 // A subdirectory of the data directory with mode 0700, which is the sockets' access control.
 inline constexpr char kServerDirectoryName[] = "server";
 inline constexpr char kSessionSocketName[] = "session";

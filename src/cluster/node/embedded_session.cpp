@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -39,6 +40,7 @@ EmbeddedSession::EmbeddedSession(const std::filesystem::path& data_directory, ui
   const auto server_path = std::filesystem::absolute(data_directory / kServerDirectoryName);
   create_private_directory(server_path.parent_path());
   create_private_directory(server_path);
+  log_path_ = server_path / "log";
   server_directory_ = open_file(server_path, O_RDONLY | O_DIRECTORY);
   for (int attempt = 0; attempt < kMaxSessionAttempts; ++attempt) {
     session_ = connect_to_server(server_path.parent_path(), slot_count);
@@ -47,7 +49,17 @@ EmbeddedSession::EmbeddedSession(const std::filesystem::path& data_directory, ui
     if (!greeting.empty()) throw Error(ErrorCode::kUnavailable, greeting);
   }
   throw Error(ErrorCode::kUnavailable,
-              "the embedded server exits on start; see " + (server_path / "log").string());
+              "the embedded server exits on start; see " + log_path_.string());
+}
+
+void EmbeddedSession::check_server() const {
+  pollfd session{.fd = session_.get(), .events = POLLRDHUP};
+  if (poll(&session, 1, 0) <= 0) return;
+  throw Error(ErrorCode::kPermissionDenied,
+              fmt::format("the local server process heddle-server was killed or has crashed (see "
+                          "{}); stored results are kept, so find the run with `heddle list` and "
+                          "continue it with `heddle resume RUN_ID`",
+                          log_path_.string()));
 }
 
 void EmbeddedSession::release_server() const { shutdown(session_.get(), SHUT_WR); }
@@ -79,7 +91,7 @@ FileDescriptor EmbeddedSession::connect_to_server(const std::filesystem::path& d
   const std::string path = get_socket_path(kSessionSocketName);
   if (std::optional<FileDescriptor> session = connect_session(path)) return std::move(*session);
 
-  const FileDescriptor log = open_file(server_path / "log", O_WRONLY | O_CREAT | O_APPEND);
+  const FileDescriptor log = open_file(log_path_, O_WRONLY | O_CREAT | O_APPEND);
   const FileDescriptor listener = listen_for_sessions(path);
   FileDescriptor session = connect_session(path).value();
   started_server_id_ = fork();

@@ -19,6 +19,9 @@ class EmbeddedSession {
   // Has the server cancel the run if it is still active when this session ends.
   void attach_run(const std::string& run_id) const;
 
+  // Throws kPermissionDenied, which no caller retries, if the server process has ended.
+  void check_server() const;
+
   // Ends the session early, so that the server exits while this process cleans up.
   void release_server() const;
 
@@ -27,6 +30,7 @@ class EmbeddedSession {
   FileDescriptor connect_to_server(const std::filesystem::path& data_directory,
                                    uint32_t slot_count);
 
+  std::filesystem::path log_path_;
   FileDescriptor server_directory_;
   FileDescriptor session_;
   pid_t started_server_id_ = 0;

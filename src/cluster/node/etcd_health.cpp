@@ -1,21 +1,35 @@
 #include "cluster/node/etcd_health.h"
 
 #include <algorithm>
-#include <list>
+#include <optional>
 
 #include "base/task_scope.h"
 #include "cluster/node/credentials.h"
+#include "proto/etcd.pb.h"
 #include "search/schedule/binary_codec.h"
-#include "storage/metadata/etcd_metadata_store.h"
 
 namespace heddle {
 namespace {
 
 constexpr char kEtcdStatusPath[] = "/heddle.v1.Coordinator/GetEtcdStatus";
-// Longer than the coordinator's own timeout for a read from etcd.
-constexpr int64_t kEtcdStatusTimeoutMs = 3'000;
+constexpr int64_t kEtcdProbeTimeoutMs = 2'000;
+constexpr int64_t kEtcdStatusTimeoutMs = kEtcdProbeTimeoutMs + 1'000;
 
-EtcdMemberStatus describe_failed_read(const std::string& member_name, const Error& error) {
+EtcdMemberStatus describe_member(const std::string& member_name, Result<std::string> response) try {
+  EtcdMemberStatus member{member_name, EtcdHealth::kHealthy};
+  auto message = parse_message<etcd::AlarmResponse>(response.get_value());
+  for (const etcd::AlarmMember& alarm : message.get_value().alarms()) {
+    const std::string& name = etcd::AlarmMember::Type_Name(alarm.alarm());
+    if (std::ranges::count(member.alarms, name) > 0) continue;
+    member.alarms.push_back(name);
+    member.error += "alarm " + name + ": ";
+  }
+  if (member.alarms.empty()) return member;
+  member.health = EtcdHealth::kFaulty;
+  member.error +=
+      "etcd refuses writes; stop all its members, empty their data directories and start them";
+  return member;
+} catch (const Error& error) {
   const bool is_from_etcd = std::string_view(error.what()).find("etcdserver:") != std::string::npos;
   return {member_name, is_from_etcd ? EtcdHealth::kRecovering : EtcdHealth::kUnreachable,
           error.what()};
@@ -36,22 +50,24 @@ void probe_etcd_members(EventLoop& loop, const ClusterConfig& config,
   const TlsIdentity identity = get_etcd_authority(config).load_identity(holder_name);
   const NodeAddresses addresses = config.get_addresses({NodeRole::kEtcd});
   const auto members = std::make_shared<EtcdStatus>();
-  const auto stores = std::make_shared<std::list<EtcdMetadataStore>>();
+  const auto client = std::make_shared<std::optional<GrpcClient>>(
+      std::in_place, loop, addresses, identity, GrpcClient::Headers{{"hasleader", "true"}});
   const Callback<> on_member = join_callbacks(addresses.size(), [=, &loop](const Result<>&) {
     loop.post_task(0, [=] {
-      stores->clear();
+      client->reset();
       on_status(*members);
     });
   });
   for (const auto& address : addresses) {
     const size_t index = members->size();
-    members->push_back({address.first, EtcdHealth::kHealthy});
-    stores->emplace_back(loop, NodeAddresses{address}, identity)
-        .get_entry("health", [=](const auto& entry) {
-          EtcdMemberStatus& member = (*members)[index];
-          if (!entry.is_ok()) member = describe_failed_read(member.node_name, entry.get_error());
-          on_member(std::monostate());
-        });
+    members->emplace_back();
+    // A member answers this request only after it has passed through the replicated log.
+    (*client)->send_request(address.first, "/etcdserverpb.Maintenance/Alarm", "",
+                            kEtcdProbeTimeoutMs, [=](Result<std::string> response) {
+                              (*members)[index] =
+                                  describe_member(address.first, std::move(response));
+                              on_member(std::monostate());
+                            });
   }
 }
 

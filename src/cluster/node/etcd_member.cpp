@@ -7,10 +7,15 @@
 
 namespace heddle {
 
-std::vector<std::string> make_etcd_command(const ClusterConfig& config, const NodeConfig& node) {
+std::string get_etcd_peer_url(const NodeConfig& node) { return "https://" + node.peer_address; }
+
+std::vector<std::string> make_etcd_command(const ClusterConfig& config, const NodeConfig& node,
+                                           const std::vector<std::string>& existing_member_names) {
+  const bool is_new_cluster = existing_member_names.empty();
   std::vector<std::string> members;
-  for (const std::string& name : config.list_node_names(NodeRole::kEtcd)) {
-    members.push_back(name + "=https://" + config.get_node(name).peer_address);
+  for (const std::string& name :
+       is_new_cluster ? config.list_node_names(NodeRole::kEtcd) : existing_member_names) {
+    members.push_back(name + "=" + get_etcd_peer_url(config.get_node(name)));
   }
   const auto bundled_etcd = get_executable_path().parent_path() / "../libexec/heddle/etcd";
   std::vector<std::string> command = {
@@ -19,13 +24,16 @@ std::vector<std::string> make_etcd_command(const ClusterConfig& config, const No
       "--listen-client-urls=https://" + node.listen_address,
       "--advertise-client-urls=https://" + node.address,
       "--listen-peer-urls=https://" + node.peer_listen_address,
-      "--initial-advertise-peer-urls=https://" + node.peer_address,
+      "--initial-advertise-peer-urls=" + get_etcd_peer_url(node),
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+      fmt::format("--initial-cluster-state={}", is_new_cluster ? "new" : "existing"),
+      // The check refuses to replace a member while any other one is down.
+      "--strict-reconfig-check=false",
       // A member's certificate is still verified, but need not name the source address, which
       // differs behind NAT and on hosts with several interfaces.
       "--experimental-peer-skip-client-san-verification", "--enable-grpc-gateway=false",
-      // 5,000 retained runs of up to 1 MB exceed the default of 2 GiB, past which etcd refuses
-      // writes and leases until an operator disarms its alarm.
+      // The runs that an earlier release stored can exceed the default of 2 GiB, past which etcd
+      // refuses writes and leases.
       fmt::format("--quota-backend-bytes={}", uint64_t{8} << 30),
       // Without it, a member that returns from a network partition forces an election.
       "--pre-vote", "--auto-compaction-retention=1h", "--grpc-keepalive-min-time=1s",

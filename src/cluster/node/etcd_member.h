@@ -4,8 +4,13 @@
 
 namespace heddle {
 
+std::string get_etcd_peer_url(const NodeConfig& node);
+
 // Returns the command that runs etcd as the member `node` with mutual TLS on both ports.
 // Uses ../libexec/heddle/etcd relative to this executable if it exists, else etcd from PATH.
-std::vector<std::string> make_etcd_command(const ClusterConfig& config, const NodeConfig& node);
+// A member without data joins `existing_member_names`, which include it, or else starts a cluster.
+std::vector<std::string> make_etcd_command(
+    const ClusterConfig& config, const NodeConfig& node,
+    const std::vector<std::string>& existing_member_names = {});
 
 }  // namespace heddle

@@ -1,15 +1,13 @@
 #include "cluster/node/node.h"
 
-#include <fcntl.h>
 #include <sys/resource.h>
 
 #include "base/log.h"
-#include "base/subprocess.h"
 #include "base/system_event_loop.h"
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/node/credentials.h"
 #include "cluster/node/etcd_health.h"
-#include "cluster/node/etcd_member.h"
+#include "cluster/node/etcd_supervisor.h"
 #include "cluster/node/metrics_server.h"
 #include "cluster/node/pid_file.h"
 #include "cluster/worker/system_environment.h"
@@ -114,8 +112,7 @@ void run_node(const ClusterConfig& config, const NodeConfig& node) {
     case NodeRole::kWorker:
       return NodeProcess(config, node).run_worker();
     case NodeRole::kEtcd:
-      fcntl(lock->get(), F_SETFD, 0);  // etcd inherits the lock.
-      execute_program(make_etcd_command(config, node));
+      supervise_etcd_member(config, node, *lock);
   }
 }
 

@@ -14,14 +14,20 @@ std::optional<FileDescriptor> acquire_pid_file(const std::filesystem::path& path
     if (errno == EAGAIN) return std::nullopt;
     throw_system_error("lock " + path.string());
   }
-  // Truncating last reuses the file's block, so that a node can restart on a full disk.
-  const std::string text = std::to_string(getpid()) + "\n";
-  write_descriptor(file.get(), path.native(), text);
-  std::filesystem::resize_file(path, text.size());
+  write_process_id(file, getpid());
   return file;
 }
 
 }  // namespace
+
+// Truncating last reuses the file's block, so that a node can restart on a full disk.
+void write_process_id(const FileDescriptor& pid_file, pid_t process_id) {
+  const std::string text = std::to_string(process_id) + "\n";
+  if (pwrite(pid_file.get(), text.data(), text.size(), 0) != std::ssize(text) ||
+      ftruncate(pid_file.get(), std::ssize(text)) != 0) {
+    throw_system_error("write the pid file");
+  }
+}
 
 void create_private_directory(const std::filesystem::path& path) {
   std::filesystem::create_directories(path.parent_path());

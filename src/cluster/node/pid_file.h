@@ -18,6 +18,9 @@ std::optional<FileDescriptor> lock_pid_file(const std::filesystem::path& path);
 // As lock_pid_file, but waits until the holder has exited.
 FileDescriptor wait_for_pid_file(const std::filesystem::path& path);
 
+// Replaces the content of a locked file.
+void write_process_id(const FileDescriptor& pid_file, pid_t process_id);
+
 // Returns the process that holds `path`. That process itself must not call this.
 std::optional<pid_t> get_pid_file_holder(const std::filesystem::path& path);
 

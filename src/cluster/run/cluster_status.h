@@ -39,7 +39,7 @@ struct WorkerStatus {
 struct CoordinatorStatus {
   std::string node_name;
   bool is_reachable = false;
-  bool is_ready = false;         // It has read the metadata store and holds a lease there.
+  bool is_ready = false;         // It can read the catalog, and holds a metadata lease.
   std::string error;             // Why it is unreachable.
   uint32_t partition_count = 0;  // The partitions of unfinished programs that it owns.
   uint64_t granted_range_count = 0;
@@ -51,18 +51,20 @@ struct CoordinatorStatus {
 
 // The values are sent between nodes.
 enum class EtcdHealth : uint8_t {
-  kHealthy = 0,     // It answers a linearizable read, so it has a leader and has caught up.
-  kRecovering = 1,  // It answers with an error.
-  kUnreachable = 2,
-  kUnknown = 3,  // No coordinator has probed it.
+  kHealthy = 0,     // It has a leader and has caught up.
+  kFaulty = 1,      // It answers, but an alarm is raised.
+  kRecovering = 2,  // It answers with an error.
+  kUnreachable = 3,
+  kUnknown = 4,  // No coordinator has probed it.
 };
 
 struct EtcdMemberStatus {
   std::string node_name;
   EtcdHealth health = EtcdHealth::kUnknown;
   std::string error;
+  std::vector<std::string> alarms;  // "NOSPACE" or "CORRUPT". An alarm affects all members.
 
-  void visit_fields(auto& visit) { visit(node_name, health, error); }
+  void visit_fields(auto& visit) { visit(node_name, health, error, alarms); }
 };
 
 struct ClusterStatus {

@@ -35,6 +35,8 @@ inline constexpr Method<v1::ClusterQuery, v1::GetNodesResponse> kGetNodesMethod{
     "/heddle.v1.Coordinator/GetNodes", kClientRole};
 inline constexpr Method<v1::DrainWorkerRequest, v1::ControlAcknowledgement> kDrainWorkerMethod{
     "/heddle.v1.Coordinator/DrainWorker", kClientRole};
+inline constexpr Method<v1::ClusterQuery, v1::ControlAcknowledgement> kRefreshCatalogMethod{
+    "/heddle.v1.Coordinator/RefreshCatalog", kCoordinatorRole};
 
 inline v1::EncodedRange encode_range(const KeyRange& range) {
   v1::EncodedRange message;

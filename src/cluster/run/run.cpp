@@ -11,8 +11,8 @@
 namespace heddle {
 namespace {
 
-constexpr size_t kMaxEncodedRunBytes = 1'000'000;  // etcd refuses requests over 1.5 MiB.
-constexpr int64_t kMaxDeadlineMs = int64_t{3'650} * 24 * 3'600'000;
+constexpr size_t kMaxEncodedRunBytes = 1'000'000;  // Each node keeps all runs in memory.
+constexpr int64_t kMaxDeadlineMs = int64_t{36'500} * 24 * 3'600'000;  // As parse_duration_ms.
 
 void require_in_range(std::string_view name, int64_t value, int64_t minimum, int64_t maximum) {
   if (value >= minimum && value <= maximum) return;
@@ -58,6 +58,19 @@ void validate_run(const RunInfo& run) {
   }
   require_in_range("the size of the run's description in bytes", std::ssize(encode_run(run)), 1,
                    kMaxEncodedRunBytes);
+}
+
+void check_semantics_version(const RunInfo& run) {
+  if (run.semantics_version == kSemanticsVersion) return;
+  const std::string release =
+      run.semantics_version <= 2
+          ? "release 27a20d6"
+          : fmt::format("a release whose --version says \"semantics {}\"", run.semantics_version);
+  throw Error(ErrorCode::kInvalidInput,
+              fmt::format("run {0} has other scheduling rules than this release (semantics {1}), "
+                          "which can only read its results; to continue or replay it, write its "
+                          "program with `heddle export {0} DIR` and run that with {2}",
+                          run.run_id, kSemanticsVersion, release));
 }
 
 uint32_t find_program_index(const RunInfo& run, const std::string& name) {

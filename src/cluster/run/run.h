@@ -33,6 +33,8 @@ struct ProgramSpec {
   // Copied from the manifest, for reports.
   ScheduleSettings settings;
   std::vector<std::string> uninstrumented_functions;
+  bool is_skipped = false;  // A test case that skips itself.
+  std::string reused_from;  // The ID of the run whose chunks were copied, or empty.
 
   bool operator==(const ProgramSpec&) const = default;
 };
@@ -45,6 +47,8 @@ struct RunOptions {
   bool fail_fast = false;
   bool use_replay_executor = false;
   std::optional<SampleSpec> sample;  // If set, the run samples schedules and covers nothing.
+  std::string baseline_run_id;       // Empty without a baseline.
+  std::string baseline_result_id;    // An artifact: a RunResult with the baseline's bugs.
 
   bool operator==(const RunOptions&) const = default;
 };
@@ -54,7 +58,7 @@ enum class RunPhase : uint8_t {
   kExploring = 0,
   kStopping = 1,  // Workers flush their results, then the run is sealed.
   kSealed = 2,
-  kDeleting = 3,
+  kDeleting = 3,  // Stored only by format version 1.
 };
 enum class StopReason : uint8_t { kNone = 0, kDeadline = 1, kCancelled = 2, kFailFast = 3 };
 
@@ -106,6 +110,9 @@ bool is_run_id(std::string_view text);
 
 // Throws kInvalidInput if `run` is malformed or exceeds a limit.
 void validate_run(const RunInfo& run);
+
+// Throws kInvalidInput, with the remedy, unless this release can execute the programs of `run`.
+void check_semantics_version(const RunInfo& run);
 
 // Returns the index of the program `name`; an empty `name` selects the only program. Throws
 // kInvalidInput with the valid names.

@@ -19,6 +19,7 @@ struct Arguments {
   std::string format = "text";
   std::string run_id;
   std::string program_name;
+  std::string output_directory;
 
   std::string suite_file;
   std::vector<std::string> program_command;  // The words after "--".

@@ -285,10 +285,12 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
                                      "RUN_ID --format junit > report.xml"));
     add_run_command("cancel", execute_cancel, false, "Stop a run and keep its results", "RUN_ID");
     CLI::App& resume = add_run_command("resume", execute_resume, true,
-                                       "Continue a stopped run, or raise its bound",
+                                       "Continue a stopped run, or raise its limits",
                                        "RUN_ID --bound 3 --deadline 8h");
     add_integer_option(resume, "--bound", 0, kMaxRunBound, "The new bound of all programs",
                        arguments_.suite_options.program.bound);
+    add_integer_option(resume, "--max-switches", 0, INT32_MAX, "The new limit of prefix entries",
+                       arguments_.suite_options.program.max_switches);
     add_budget_options(resume);
     add_detach_options(resume);
     add_program_name_option(
@@ -327,10 +329,21 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     app.add_flag("--undo", arguments_.ends_draining, "Return the worker to service");
   }
 
+  void add_export_command() {
+    CLI::App& app = add_run_command("export", execute_export, false,
+                                    "Write out a stored program, its libraries and its input files",
+                                    "RUN_ID --program ring exported");
+    app.remove_option(app.get_option("--format"));
+    add_program_name_option(app);
+    add_string_option(app, "DIR", "", "A new or empty directory", arguments_.output_directory)
+        ->required();
+  }
+
   void add_operation_commands() {
     add_target_options(
         add_command(root_, "list", execute_list, "List the runs, newest first", {"--format json"}));
     add_run_command("delete", execute_delete, false, "Delete a stopped run permanently", "RUN_ID");
+    add_export_command();
     CLI::App& dashboard = add_command(root_, "dashboard", execute_dashboard,
                                       "Serve the web dashboard", {"--cluster cluster.toml"});
     add_target_options(dashboard);

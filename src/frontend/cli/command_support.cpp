@@ -36,9 +36,9 @@ void print_message(std::string_view message) {
 }
 
 bool is_unused_data_directory(const Arguments& arguments) {
+  const std::filesystem::path directory = arguments.data_directory;
   return arguments.cluster_file.empty() &&
-         !std::filesystem::exists(std::filesystem::path(arguments.data_directory) /
-                                  kMetadataFileName);
+         !std::filesystem::exists(directory / kStorageDirectoryName);
 }
 
 Connection open_connection(const Arguments& arguments) {

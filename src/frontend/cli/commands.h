@@ -24,6 +24,9 @@ ExitCode execute_dashboard(const Arguments& arguments);
 // replay_command.cpp
 ExitCode execute_replay(const Arguments& arguments);
 
+// export_command.cpp
+ExitCode execute_export(const Arguments& arguments);
+
 // estimate_command.cpp
 ExitCode execute_estimate(const Arguments& arguments);
 

@@ -89,10 +89,12 @@ ExitCode execute_sample(const Arguments& arguments) {
 
 ExitCode execute_resume(const Arguments& arguments) {
   return launch_run(arguments, [&](Connection& connection) {
-    connection.call_client(&Client::resume_run, arguments.run_id,
-                           ResumeOptions{.bound = arguments.suite_options.program.bound,
-                                         .deadline_ms = arguments.suite_options.deadline_ms,
-                                         .max_slots = arguments.job_count});
+    connection.call_client(
+        &Client::resume_run, arguments.run_id,
+        ResumeOptions{.bound = arguments.suite_options.program.bound,
+                      .deadline_ms = arguments.suite_options.deadline_ms,
+                      .max_slots = arguments.job_count,
+                      .max_switches = arguments.suite_options.program.max_switches});
     return arguments.run_id;
   });
 }

@@ -21,7 +21,10 @@ Json build_listed_run_json(const RunInfo& run) {
 }
 
 Json build_etcd_member_json(const EtcdMemberStatus& node) {
-  return {{"name", node.node_name}, {"health", get_health_name(node)}, {"error", node.error}};
+  return {{"name", node.node_name},
+          {"health", get_health_name(node)},
+          {"error", node.error},
+          {"alarms", node.alarms}};
 }
 
 Json build_storage_node_json(const StorageStatus& node) {
@@ -84,7 +87,7 @@ std::string_view get_health_name(const CoordinatorStatus& node) {
 }
 
 std::string_view get_health_name(const EtcdMemberStatus& node) {
-  constexpr std::array kNames{"healthy", "recovering", "unreachable", "unknown"};
+  constexpr std::array kNames{"healthy", "faulty", "recovering", "unreachable", "unknown"};
   return kNames.at(static_cast<size_t>(node.health));
 }
 

@@ -37,9 +37,9 @@ std::string format_cluster_status_text(const ClusterStatus& status) {
                         format_count(node.available_bytes >> 20)));
   }
   for (const CoordinatorStatus& node : status.coordinators) {
-    add_row(
-        node.node_name, get_health_name(node), node.error,
-        node.is_ready ? format_quantity(node.partition_count, "partition") : "waiting for etcd");
+    add_row(node.node_name, get_health_name(node), node.error,
+            node.is_ready ? format_quantity(node.partition_count, "partition")
+                          : "waiting for etcd or for the storage nodes");
   }
   for (const WorkerStatus& node : status.workers) {
     add_row(node.node_name, get_health_name(node.health), node.fault,

@@ -88,6 +88,7 @@ v1::StorageObject decode_stored_object(const ObjectId& id, std::string_view valu
 }
 
 void validate_write(StoreWrite& write) try {
+  if (write.catalog_record) return;
   require_valid(!write.run_id.empty() && write.run_id.size() <= kMaxRunIdLength &&
                     write.run_id.find('/') == std::string::npos,
                 "run_id must have 1 to 128 bytes and no slash");
@@ -111,7 +112,7 @@ struct ObjectStore::Transaction {
   uint64_t available_bytes = 0;
 };
 
-RunStates ObjectStore::open_store(bool is_damaged) {
+StoreContents ObjectStore::open_store(bool is_damaged) {
   is_damaged ? disk_->reset_store() : disk_->open_store();
   const std::optional<std::string> version = disk_->read_value(kVersionKey);
   has_current_version_ = version == kStoreVersion;
@@ -131,9 +132,15 @@ RunStates ObjectStore::open_store(bool is_damaged) {
     return true;
   });
   // A crashed process can leave writes that are readable but not yet durable.
-  if (!runs_.empty()) disk_->sync_writes();
+  if (version) disk_->sync_writes();
   disk_->salvage_damaged_stores([this](Disk& damaged) { salvage_objects(damaged); });
-  return runs_;
+  StoreContents contents{runs_};
+  disk_->scan_range("k", "l", [&](std::string_view, std::string_view value) {
+    contents.catalog_records.push_back(
+        parse_message<v1::CatalogRecord>(std::string(value)).get_value());
+    return true;
+  });
+  return contents;
 }
 
 CommitResult ObjectStore::commit_writes(const std::vector<StoreWrite>& writes) {
@@ -141,11 +148,18 @@ CommitResult ObjectStore::commit_writes(const std::vector<StoreWrite>& writes) {
   Transaction transaction{.available_bytes = disk_->get_available_bytes()};
   if (!has_current_version_)
     transaction.mutations.push_back({.key = kVersionKey, .value = kStoreVersion});
+  bool changes_catalog = false;
   for (const StoreWrite& write : writes) {
-    if (!write.object) delete_run(write.run_id, transaction);
+    if (const auto& record = write.catalog_record) {
+      transaction.mutations.push_back(
+          {.key = "k" + record->key(), .value = record->SerializeAsString()});
+      changes_catalog = true;
+    } else if (!write.object) {
+      delete_run(write.run_id, transaction);
+    }
     result.statuses.push_back(write.object ? add_object(write, transaction) : WriteStatus::kStored);
   }
-  if (transaction.changed_run_ids.empty()) return result;
+  if (transaction.changed_run_ids.empty() && !changes_catalog) return result;
   write_transaction(transaction);
   disk_->sync_writes();
   has_current_version_ = true;

@@ -19,6 +19,13 @@ struct StoreWrite {
   std::string run_id;
   std::optional<v1::StorageObject> object;  // If unset, the write deletes the run.
   std::string summary;                      // Set by validate_write, for a chunk.
+  // If set, the write stores only this, also on a full disk.
+  std::optional<v1::CatalogRecord> catalog_record;
+};
+
+struct StoreContents {
+  RunStates runs;
+  std::vector<v1::CatalogRecord> catalog_records;
 };
 
 // A stored object is its kind in one byte, then its content. Throws kCorruptData.
@@ -46,7 +53,7 @@ class ObjectStore {
   explicit ObjectStore(std::shared_ptr<Disk> disk) : disk_(std::move(disk)) {}
 
   // With `is_damaged`, starts a new store that has the intact objects of the current one.
-  RunStates open_store(bool is_damaged);
+  StoreContents open_store(bool is_damaged);
 
   // Applies validated writes in order, with one sync.
   CommitResult commit_writes(const std::vector<StoreWrite>& writes);

@@ -17,10 +17,12 @@ bool is_chunk_entry(const v1::LedgerEntry& entry) {
 }  // namespace
 
 PeerMerger::PeerMerger(EventLoop& loop, Transport& transport, const StorageNodeOptions& options,
-                       LocalReplica& replica, OperationQueue& transfers, size_t peer_index)
+                       LocalReplica& replica, CatalogReplica& catalog, OperationQueue& transfers,
+                       size_t peer_index)
     : transport_(transport),
       options_(options),
       replica_(replica),
+      catalog_(catalog),
       transfers_(transfers),
       peer_index_(peer_index),
       peer_name_(options.storage_node_names[peer_index]),
@@ -57,7 +59,7 @@ void PeerMerger::handle_epoch(const v1::ExchangeEpochResponse& response) {
     replica_.adopt_incarnation(peer_index_, epoch[peer_index_]);
   }
   if (has_restarted) {
-    merged_sequence_ = 0;
+    merged_sequence_ = catalog_cursor_ = 0;
     run_cursors_.clear();
   }
   if (has_restarted || epoch[replica_.get_node_index()] != replica_.get_incarnation()) {
@@ -71,7 +73,37 @@ void PeerMerger::handle_epoch(const v1::ExchangeEpochResponse& response) {
     // Deletions go first: they succeed on a full disk, and release space.
     run.is_deleted() ? remaining_runs_.push_front(run) : remaining_runs_.push_back(run);
   }
-  merge_next_run();
+  catalog_cursor_ < response.catalog_sequence() ? merge_catalog() : merge_next_run();
+}
+
+bool PeerMerger::check_incarnation(const auto& page) {
+  if (std::cmp_equal(page.epoch_size(), peer_epoch_.size()) &&
+      page.epoch(static_cast<int>(peer_index_)) == peer_epoch_[peer_index_]) {
+    return true;
+  }
+  finish_round(Error(ErrorCode::kUnavailable, "the peer restarted during the merge"));
+  return false;
+}
+
+void PeerMerger::merge_catalog() {
+  v1::ListCatalogRequest request;
+  request.set_incarnation(peer_epoch_[peer_index_]);
+  request.set_after_sequence(catalog_cursor_);
+  const auto on_page = [this](Result<v1::ListCatalogResponse> response) {
+    if (!response.is_ok()) return finish_round(response.get_error());
+    const v1::ListCatalogResponse& page = response.get_value();
+    if (!check_incarnation(page)) return;
+    std::vector<v1::CatalogRecord> records(page.records().begin(), page.records().end());
+    for (v1::CatalogRecord& record : records) record.set_is_copy(true);
+    catalog_.store_records(std::move(records), [this, cursor = page.last_sequence(),
+                                                is_end = page.is_end()](const Result<>& result) {
+      if (!result.is_ok()) return finish_round(result);
+      catalog_cursor_ = cursor;
+      is_end ? merge_next_run() : merge_catalog();
+    });
+  };
+  call_method(transport_, peer_name_, storage_methods::kListCatalog, request,
+              kTransferTimeoutFactor * options_.peer_timeout_ms, scope_.bind_callback(on_page));
 }
 
 void PeerMerger::merge_next_run() {
@@ -107,10 +139,7 @@ void PeerMerger::merge_next_run() {
 }
 
 void PeerMerger::handle_page(const v1::ListEntriesResponse& page) {
-  if (std::cmp_not_equal(page.epoch_size(), peer_epoch_.size()) ||
-      page.epoch(static_cast<int>(peer_index_)) != peer_epoch_[peer_index_]) {
-    return finish_round(Error(ErrorCode::kUnavailable, "the peer restarted during the merge"));
-  }
+  if (!check_incarnation(page)) return;
   // Runs share most of their artifacts. A write without content references the local copy, if any.
   std::vector<StoreWrite> references;
   for (const v1::LedgerEntry& entry : page.entries()) {

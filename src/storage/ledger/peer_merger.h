@@ -5,18 +5,20 @@
 #include <string>
 
 #include "rpc/transport.h"
-#include "storage/ledger/local_replica.h"
+#include "storage/ledger/catalog_replica.h"
 
 namespace heddle {
 
-// Copies from one peer, in rounds, the objects and deletions that the local replica lacks. A round
-// starts once the peer has adopted the replica's incarnation, and includes everything that the peer
-// had committed by then. The first round is recovery, and the later ones are background repair.
+// Copies from one peer, in rounds, the catalog records, objects and deletions that this node lacks.
+// A round starts once the peer has adopted the replica's incarnation, and includes everything that
+// the peer had committed by then. The first round is recovery, and the later ones are background
+// repair.
 class PeerMerger {
  public:
   // The mergers of one replica share `transfers`, so that they do not fetch an object twice.
   PeerMerger(EventLoop& loop, Transport& transport, const StorageNodeOptions& options,
-             LocalReplica& replica, OperationQueue& transfers, size_t peer_index);
+             LocalReplica& replica, CatalogReplica& catalog, OperationQueue& transfers,
+             size_t peer_index);
 
   bool has_finished_round() const { return has_finished_round_; }
   bool has_merged() const { return has_merged_; }
@@ -26,6 +28,9 @@ class PeerMerger {
  private:
   void start_round();
   void handle_epoch(const v1::ExchangeEpochResponse& response);
+  void merge_catalog();
+  // If `page` is of another incarnation than the round, ends the round and returns false.
+  bool check_incarnation(const auto& page);
   void merge_next_run();
   void handle_page(const v1::ListEntriesResponse& page);
   void merge_page(const v1::ListEntriesResponse& page);
@@ -36,6 +41,7 @@ class PeerMerger {
   Transport& transport_;
   const StorageNodeOptions& options_;
   LocalReplica& replica_;
+  CatalogReplica& catalog_;
   OperationQueue& transfers_;
   const size_t peer_index_;
   const std::string& peer_name_;
@@ -47,6 +53,7 @@ class PeerMerger {
   // Progress, in the sequence numbers of the peer's current incarnation.
   Epoch peer_epoch_;
   uint64_t merged_sequence_ = 0;
+  uint64_t catalog_cursor_ = 0;
   std::map<std::string, uint64_t> run_cursors_;
 
   // The current round.

@@ -36,6 +36,11 @@ class ReplicaSet {
   TaskScope scope;
 };
 
+inline bool has_caught_up_majority(const std::vector<StorageStatus>& storage_nodes) {
+  const size_t caught_up_count = std::ranges::count_if(storage_nodes, &StorageStatus::is_caught_up);
+  return caught_up_count >= get_majority_count(storage_nodes.size());
+}
+
 // Whether no other node and no later attempt would answer differently.
 bool is_permanent_error(const Error& error);
 

@@ -225,8 +225,14 @@ class RocksDbDisk final : public Disk {
     if (is_read_error(status)) has_read_error_ = true;
     const bool is_damaged = status.IsCorruption() || status.IsPathNotFound() ||
                             (is_read_error_damage_ && is_read_error(status));
-    throw Error(is_damaged ? ErrorCode::kCorruptData : ErrorCode::kUnavailable,
-                fmt::format("cannot {} store {}: {}", action, path_.string(), status.ToString()));
+    std::string message =
+        fmt::format("cannot {} store {}: {}", action, path_.string(), status.ToString());
+    if (is_damaged && is_only_copy_) {
+      message +=
+          "; the store is damaged and has no replica: restore it from a backup, or move it away to "
+          "start without the stored runs";
+    }
+    throw Error(is_damaged ? ErrorCode::kCorruptData : ErrorCode::kUnavailable, message);
   }
 
   const std::filesystem::path path_;

@@ -31,6 +31,10 @@ inline constexpr Method<v1::DeleteStoredRunRequest, v1::PutObjectResponse> kDele
     "/heddle.v1.Storage/DeleteRun", kReaderRoles};
 inline constexpr Method<v1::StorageStatusRequest, v1::StorageStatusResponse> kGetStatus{
     "/heddle.v1.Storage/GetStatus", kReaderRoles};
+inline constexpr Method<v1::PutCatalogRequest, v1::PutObjectResponse> kPutCatalog{
+    "/heddle.v1.Storage/PutCatalog", kCoordinatorRole};
+inline constexpr Method<v1::ListCatalogRequest, v1::ListCatalogResponse> kListCatalog{
+    "/heddle.v1.Storage/ListCatalog", kCoordinatorRole | kStorageRole};
 
 // The most IDs in one GetObjectsRequest.
 inline constexpr int kMaxRequestedObjectCount = 256;

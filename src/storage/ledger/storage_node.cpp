@@ -46,6 +46,8 @@ class StorageNode::Service {
     register_method(storage_methods::kExchangeEpoch, &Service::exchange_epoch);
     register_method(storage_methods::kDeleteRun, &Service::delete_run);
     register_method(storage_methods::kGetStatus, &Service::report_status);
+    register_method(storage_methods::kPutCatalog, &Service::put_catalog);
+    register_method(storage_methods::kListCatalog, &Service::list_catalog);
     open_store(/*is_damaged=*/false);
   }
 
@@ -58,6 +60,7 @@ class StorageNode::Service {
   struct Incarnation {
     LocalReplica replica;
     OperationQueue transfers;
+    std::optional<CatalogReplica> catalog;
     std::list<PeerMerger> mergers;
   };
 
@@ -83,28 +86,30 @@ class StorageNode::Service {
   }
 
   void open_store(bool is_damaged) {
-    scope_.run_blocking_task<RunStates>(
+    scope_.run_blocking_task<StoreContents>(
         [store = store_, is_damaged] { return store->open_store(is_damaged); },
-        [this](Result<RunStates> runs) {
-          runs.is_ok() ? start_incarnation(std::move(runs.get_value()))
-                       : handle_disk_failure(runs.get_error());
+        [this](Result<StoreContents> contents) {
+          contents.is_ok() ? start_incarnation(std::move(contents.get_value()))
+                           : handle_disk_failure(contents.get_error());
           is_starting_ = false;
           for (const EventLoop::Task& dispatch : std::exchange(deferred_requests_, {})) dispatch();
         });
   }
 
-  void start_incarnation(RunStates runs) {
+  void start_incarnation(StoreContents contents) {
     EventLoop& loop = scope_.get_loop();
-    log_info("store opened", {{"run_count", runs.size()}});
+    log_info("store opened", {{"run_count", contents.runs.size()}});
     disk_error_.clear();
     incarnation_.reset(
-        new Incarnation{LocalReplica(loop, options_, node_index_, store_, std::move(runs),
+        new Incarnation{LocalReplica(loop, options_, node_index_, store_, std::move(contents.runs),
                                      [this](const Error& error) { handle_disk_failure(error); }),
                         OperationQueue(loop, 1)});
+    incarnation_->catalog.emplace(loop, incarnation_->replica, std::move(contents.catalog_records));
     for (size_t peer_index = 0; peer_index < names_.size(); ++peer_index) {
       if (peer_index == node_index_) continue;
       incarnation_->mergers.emplace_back(loop, transport_, options_, incarnation_->replica,
-                                         incarnation_->transfers, peer_index);
+                                         *incarnation_->catalog, incarnation_->transfers,
+                                         peer_index);
     }
   }
 
@@ -230,6 +235,28 @@ class StorageNode::Service {
         });
   }
 
+  // Until it has caught up, the node may lack a promise that it gave before its start.
+  void put_catalog(v1::PutCatalogRequest& request, const Callback<v1::PutObjectResponse>& respond) {
+    get_serving_replica();
+    if (!is_caught_up()) throw Error(ErrorCode::kUnavailable, "it has not caught up");
+    incarnation_->catalog->store_records({request.records().begin(), request.records().end()},
+                                         chain_callback(respond, [this, respond](std::monostate) {
+                                           v1::PutObjectResponse response;
+                                           set_epoch(response);
+                                           respond(std::move(response));
+                                         }));
+  }
+
+  void list_catalog(v1::ListCatalogRequest& request,
+                    const Callback<v1::ListCatalogResponse>& respond) {
+    const bool is_continued = request.incarnation() == get_open_replica().get_incarnation();
+    v1::ListCatalogResponse response =
+        incarnation_->catalog->list_records(is_continued ? request.after_sequence() : 0);
+    response.set_is_caught_up(is_caught_up());
+    set_epoch(response);
+    respond(std::move(response));
+  }
+
   void exchange_epoch(v1::ExchangeEpochRequest& request,
                       const Callback<v1::ExchangeEpochResponse>& respond) {
     const size_t peer_index = request.node_index();
@@ -245,6 +272,7 @@ class StorageNode::Service {
     }
     v1::ExchangeEpochResponse response;
     response.set_is_caught_up(is_caught_up());
+    response.set_catalog_sequence(incarnation_->catalog->get_last_sequence());
     set_epoch(response);
     for (const auto& [run_id, run] : replica.get_runs()) {
       if (run.last_sequence() > request.merged_sequence()) *response.add_runs() = run;

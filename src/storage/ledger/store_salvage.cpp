@@ -33,6 +33,18 @@ std::vector<StoreWrite> read_deletions(Disk& damaged) {
   return deletions;
 }
 
+std::vector<StoreWrite> read_catalog_records(Disk& damaged) {
+  std::vector<StoreWrite> writes;
+  attempt_read([&] {
+    damaged.scan_range("k", "l", [&](std::string_view, std::string_view value) {
+      v1::CatalogRecord record;
+      if (record.ParseFromString(std::string(value))) writes.push_back({.catalog_record = record});
+      return true;
+    });
+  });
+  return writes;
+}
+
 // Reads the chunks and block references from `cursor` on, and advances it; to "" at the end.
 std::map<std::string, std::string> read_object_keys(Disk& damaged, std::string& cursor) {
   std::map<std::string, std::string> values;
@@ -79,6 +91,12 @@ std::vector<StoreWrite> read_intact_objects(Disk& damaged, std::string& cursor) 
 
 void ObjectStore::salvage_objects(Disk& damaged) {
   commit_writes(read_deletions(damaged));
+  // Damaged stores are salvaged newest first, so a record that is already here is the later one.
+  std::vector<StoreWrite> records = read_catalog_records(damaged);
+  std::erase_if(records, [this](const StoreWrite& write) {
+    return disk_->read_value("k" + write.catalog_record->key()).has_value();
+  });
+  commit_writes(records);
   for (std::string cursor = "d"; !cursor.empty();) {
     for (const WriteStatus status : commit_writes(read_intact_objects(damaged, cursor)).statuses) {
       if (status != WriteStatus::kDiskFull) continue;

@@ -11,12 +11,10 @@ class EtcdMetadataStore final : public MetadataStore {
  public:
   EtcdMetadataStore(EventLoop& loop, const NodeAddresses& members, const TlsIdentity& identity);
 
-  void get_entry(const std::string& key, Callback<std::optional<MetadataEntry>> on_done) override;
-  void commit_transaction(MetadataTransaction transaction,
-                          Callback<MetadataCommit> on_done) override;
+  void list_entries(const std::string& prefix, Callback<MetadataEntries> on_done) override;
+  void put_entry(const std::string& key, const MetadataEntry& entry, Callback<> on_done) override;
   void grant_lease(int64_t ttl_ms, Callback<MetadataLeaseId> on_done) override;
   void renew_lease(MetadataLeaseId lease_id, Callback<> on_done) override;
-  void watch_prefix(const std::string& prefix, UpdateHandler on_update) override;
 
  private:
   struct Call {
@@ -30,14 +28,9 @@ class EtcdMetadataStore final : public MetadataStore {
   void send_call(Call call, Callback<Value> on_done, Converter convert);
   void send_with_failover(Call call, Callback<std::string> on_response);
   void skip_member(size_t failed_index);
-  void read_snapshot(const std::string& prefix, Callback<MetadataUpdate> on_done);
-  void read_pages(const std::string& prefix, const std::shared_ptr<MetadataUpdate>& snapshot,
-                  Callback<MetadataUpdate> on_done);
-  void stream_changes(const std::string& prefix, int64_t start_revision,
-                      const UpdateHandler& on_update);
-  void restart_watch(const std::string& prefix, const UpdateHandler& on_update);
+  void read_pages(const std::string& prefix, const std::shared_ptr<MetadataEntries>& entries,
+                  Callback<MetadataEntries> on_done);
 
-  EventLoop& loop_;
   GrpcClient client_;
   std::vector<std::string> member_names_;
   size_t member_index_ = 0;

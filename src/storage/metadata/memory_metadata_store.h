@@ -13,26 +13,16 @@ namespace heddle {
 // forms of those in MetadataStore. Not thread-safe.
 class MetadataDatabase {
  public:
-  struct Contents {
-    std::map<std::string, MetadataEntry> entries;
-    int64_t revision = 0;
-  };
-  // Receives the contents before a change to a key without a lease takes effect. If it throws an
-  // Error, the transaction fails.
-  using Persister = std::function<void(const Contents&)>;
-
   // Leases expire by the clock of `loop`, which must run no task after this object's destruction.
-  explicit MetadataDatabase(EventLoop& loop) : loop_(loop) {}
-  MetadataDatabase(EventLoop& loop, Contents contents, Persister persist)
-      : loop_(loop), contents_(std::move(contents)), persist_(std::move(persist)) {}
+  explicit MetadataDatabase(EventLoop& loop, MetadataEntries entries = {})
+      : loop_(loop), entries_(std::move(entries)) {}
 
-  std::optional<MetadataEntry> get_entry(const std::string& key) const;
-  std::vector<MetadataEntry> list_entries(const std::string& prefix) const;
-  MetadataCommit commit_transaction(const MetadataTransaction& transaction);
+  MetadataEntries list_entries(const std::string& prefix) const;
+  void put_entry(const std::string& key, const MetadataEntry& entry);
   MetadataLeaseId grant_lease(int64_t ttl_ms);
   void renew_lease(MetadataLeaseId lease_id);
-  // `on_update` must not call back into this object.
-  void watch_prefix(const std::string& prefix, MetadataStore::UpdateHandler on_update);
+  // Removes all keys and leases, as the loss of the store does.
+  void erase_contents();
 
  private:
   struct Lease {
@@ -42,29 +32,23 @@ class MetadataDatabase {
 
   Lease& get_lease(MetadataLeaseId lease_id);
   void expire_lease(MetadataLeaseId lease_id);
-  bool changes_durable_key(const MetadataUpdate& update) const;
-  void notify_watches(const MetadataUpdate& update) const;
 
   EventLoop& loop_;
-  Contents contents_;
-  Persister persist_;
+  MetadataEntries entries_;
   std::map<MetadataLeaseId, Lease> leases_;
   MetadataLeaseId last_lease_id_ = 0;
-  std::vector<std::pair<std::string, MetadataStore::UpdateHandler>> watches_;
 };
 
-// One node's connection to a MetadataDatabase. Destruction drops its pending callbacks and watches.
+// One node's connection to a MetadataDatabase. Destruction drops its pending callbacks.
 class MemoryMetadataStore final : public MetadataStore {
  public:
   MemoryMetadataStore(EventLoop& loop, MetadataDatabase& database)
       : loop_(loop), database_(database) {}
 
-  void get_entry(const std::string& key, Callback<std::optional<MetadataEntry>> on_done) override;
-  void commit_transaction(MetadataTransaction transaction,
-                          Callback<MetadataCommit> on_done) override;
+  void list_entries(const std::string& prefix, Callback<MetadataEntries> on_done) override;
+  void put_entry(const std::string& key, const MetadataEntry& entry, Callback<> on_done) override;
   void grant_lease(int64_t ttl_ms, Callback<MetadataLeaseId> on_done) override;
   void renew_lease(MetadataLeaseId lease_id, Callback<> on_done) override;
-  void watch_prefix(const std::string& prefix, UpdateHandler on_update) override;
 
  private:
   template <typename Value, typename Operation>

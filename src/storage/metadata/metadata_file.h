@@ -2,12 +2,12 @@
 
 #include <filesystem>
 
-#include "storage/metadata/memory_metadata_store.h"
+#include "storage/metadata/metadata_store.h"
 
 namespace heddle {
 
-// Returns a database that keeps its keys without a lease in the file `path`, which each commit
-// replaces durably. The caller excludes other processes. Throws kCorruptData for a damaged file.
-MetadataDatabase open_metadata_file(EventLoop& loop, const std::filesystem::path& path);
+// Reads the file in which releases up to commit 27a20d6 kept the runs of a data directory. Returns
+// no entries if it does not exist. Throws kCorruptData if it is damaged.
+MetadataEntries read_metadata_file(const std::filesystem::path& path);
 
 }  // namespace heddle

@@ -1,4 +1,5 @@
 heddle_add_unit_test(coordinator
-  SOURCES failure_test.cpp lifecycle_test.cpp scheduling_test.cpp stale_state_test.cpp
+  SOURCES catalog_test.cpp failure_test.cpp lifecycle_test.cpp scheduling_test.cpp
+          stale_state_test.cpp
   LIBRARIES heddle_simulated_cluster)
 set_target_properties(coordinator_test PROPERTIES UNITY_BUILD ON)

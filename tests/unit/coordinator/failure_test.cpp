@@ -104,7 +104,7 @@ TEST(FailureTest, ALargeSubmissionIsRefusedAfterOneTimeout) {
     SimulatedCluster cluster;
     Submission submission = cluster.make_submission(std::vector(6, kSmallProgram));
     const TemporaryDirectory directory;
-    for (auto& [name, program, limits] : submission.programs) {
+    for (auto& [name, program, limits, is_skipped] : submission.programs) {
       const std::string content = name + std::string(size_t{3} << 20, 'x');
       const std::string hash = compute_content_hash(content);
       program.manifest.executable.hash = hash;

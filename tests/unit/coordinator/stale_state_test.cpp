@@ -25,7 +25,10 @@ class StaleStateTest : public testing::Test {
     cluster.simulation.run_for(1'000);
   }
 
-  void disconnect_from_metadata(const std::string& coordinator_name) {
+  void disconnect_from_stores(const std::string& coordinator_name) {
+    for (const std::string& name : cluster.storage_names) {
+      cluster.simulation.block_link(coordinator_name, name);
+    }
     cluster.simulation.block_link(coordinator_name, kMetadataNodeName);
     cluster.simulation.block_link(kMetadataNodeName, coordinator_name);
   }
@@ -49,10 +52,10 @@ TEST_F(StaleStateTest, ADelayedCancelDoesNotStopAResumedRun) {
 TEST_F(StaleStateTest, ADelayedResumeDoesNotUndoALaterOne) {
   const std::string run_id = cluster.submit_run({kLargeProgram});
   copy_next_request(kResumeRunMethod.path);
-  cluster.resume_run(run_id, {.bound = 0});
-  cluster.resume_run(run_id, {.bound = 2});
+  cluster.resume_run(run_id, {.max_slots = 1});
+  cluster.resume_run(run_id, {.max_slots = 2});
   deliver_delayed_request();
-  EXPECT_EQ(cluster.get_status(run_id).run.programs[0].limits.bound, 2U);
+  EXPECT_EQ(cluster.get_status(run_id).run.options.max_slots, 2U);
 }
 
 TEST_F(StaleStateTest, ADelayedSubmissionDoesNotRecreateADeletedRun) {
@@ -67,7 +70,7 @@ TEST_F(StaleStateTest, ADelayedSubmissionDoesNotRecreateADeletedRun) {
 }
 
 TEST_F(StaleStateTest, TheListHasARunThatAnotherCoordinatorAccepted) {
-  disconnect_from_metadata("coordinator-0");
+  disconnect_from_stores("coordinator-0");
   cluster.simulation.block_link("worker-0", "coordinator-1");
   const std::string run_id = cluster.submit_run({kSmallProgram});
   cluster.simulation.run_for(10'000);
@@ -77,7 +80,7 @@ TEST_F(StaleStateTest, TheListHasARunThatAnotherCoordinatorAccepted) {
 
 TEST_F(StaleStateTest, ASealedRunIsNotReportedAsRunning) {
   const std::string run_id = cluster.submit_run({kLargeProgram});
-  disconnect_from_metadata("coordinator-0");
+  disconnect_from_stores("coordinator-0");
   cluster.cancel_run(run_id);
   cluster.wait_for_run(run_id);
   cluster.simulation.block_link("worker-0", "coordinator-1");
@@ -89,12 +92,14 @@ TEST_F(StaleStateTest, ASealedRunIsNotReportedAsRunning) {
   EXPECT_EQ(get_error_code([&] { cluster.get_status(run_id); }), ErrorCode::kUnavailable);
 }
 
-TEST_F(StaleStateTest, AllCoordinatorsTogetherReportProgressWithoutTheMetadataStore) {
+TEST_F(StaleStateTest, ARunReportsProgressAndFinishesWithoutTheMetadataStore) {
   const std::string run_id = cluster.submit_run({kLargeProgram});
   cluster.simulation.run_for(100);
   cluster.simulation.isolate_node(kMetadataNodeName);
   cluster.simulation.run_for(10'000);
   EXPECT_GT(cluster.get_status(run_id).result.programs[0].schedule_count, 100U);
+  cluster.cancel_run(run_id);
+  expect_complete(cluster.wait_for_run(cluster.submit_run({kSmallProgram})), kSmallCount);
 }
 
 TEST(ExpiredUploadTest, TheSubmissionIsRefusedAsUnavailable) {

@@ -51,7 +51,7 @@ TEST(RocksDbDiskTest, KeepsObjectsAcrossReopeningAndReleasesDeletedSpace) {
   for (uint32_t seed = 1; seed <= 10; ++seed) {
     store.commit_writes({make_random_block_write("deleted", seed)});
   }
-  ASSERT_EQ(store.open_store(false).at("deleted").object_count(), 10U);
+  ASSERT_EQ(store.open_store(false).runs.at("deleted").object_count(), 10U);
   EXPECT_EQ(store.list_objects("deleted", 4, 11).entries_size(), 7);
   EXPECT_EQ(store.scrub_objects(""), "");
   EXPECT_GT(store.get_usage().used_bytes, 2'000'000U);
@@ -90,7 +90,7 @@ TEST(RocksDbDiskTest, OnlyCopyKeepsTheWritesAfterADamagedLogRecord) {
     bytes.at(100'000) ^= 1;
     write_file_atomically(file.path(), bytes);
   }
-  const RunStates runs = store.open_store(false);
+  const RunStates runs = store.open_store(false).runs;
   EXPECT_FALSE(runs.contains("damaged"));
   EXPECT_TRUE(runs.contains("later"));
 }
@@ -117,7 +117,7 @@ TEST(RocksDbDiskTest, ReadErrorThatSurvivesReopeningIsDamage) {
       EXPECT_EQ(error.get_code(), expected_code) << error.what();
     }
   }
-  const RunStates runs = store.open_store(true);
+  const RunStates runs = store.open_store(true).runs;
   EXPECT_TRUE(runs.contains("intact"));
   EXPECT_FALSE(runs.contains("unreadable"));
   EXPECT_EQ(store.scrub_objects(""), "");
@@ -176,7 +176,7 @@ TEST(RocksDbDiskTest, DetectsDamagedFilesAndSalvagesTheOthers) {
       } catch (const Error& error) {
         EXPECT_EQ(error.get_code(), ErrorCode::kCorruptData) << error.what();
       }
-      EXPECT_EQ(store.open_store(true).contains("run"), name != ".sst");
+      EXPECT_EQ(store.open_store(true).runs.contains("run"), name != ".sst");
     }
   }
 }

@@ -12,29 +12,24 @@
 #include "cluster/node/etcd_member.h"
 #include "proto/etcd.pb.h"
 #include "storage/metadata/etcd_metadata_store.h"
-#include "storage/metadata/metadata_file.h"
+#include "storage/metadata/memory_metadata_store.h"
 
 namespace heddle {
 namespace {
 
-using Values = std::map<std::string, std::string>;
-
-// Blocking access to a store, and a watched copy of its prefix "a/".
+// Blocking access to a store.
 struct StoreDriver {
-  template <typename Value = std::monostate, typename StoreMethod, typename Argument>
-  Value call_store(StoreMethod method, const Argument& argument) {
-    return await_result<Value>(loop, [&](auto on_done) { (store.*method)(argument, on_done); });
-  }
-
-  MetadataCommit commit_transaction(const MetadataTransaction& transaction) {
-    return call_store<MetadataCommit>(&MetadataStore::commit_transaction, transaction);
+  template <typename Value = std::monostate>
+  Value call_store(auto method, const auto&... arguments) {
+    return await_result<Value>(loop, [&](auto on_done) { (store.*method)(arguments..., on_done); });
   }
 
   // Retries while etcd starts or elects a leader.
-  int64_t put_value(const std::string& key, const std::string& value) {
+  void put_value(const std::string& key, const std::string& value) {
     for (int attempt = 0;; ++attempt) {
       try {
-        return commit_transaction({.puts = {{key, value}}}).revision;
+        call_store(&MetadataStore::put_entry, key, MetadataEntry{value});
+        return;
       } catch (const Error&) {
         if (attempt == 2'000) throw;
         usleep(50'000);
@@ -42,63 +37,28 @@ struct StoreDriver {
     }
   }
 
-  void start_watch() {
-    store.watch_prefix("a/", [this](const MetadataUpdate& update) {
-      if (update.is_snapshot) watched_values.clear();
-      for (const MetadataEntry& entry : update.entries) watched_values[entry.key] = entry.value;
-      for (const std::string& key : update.deleted_keys) watched_values.erase(key);
-    });
-  }
-
-  void wait_until(const std::function<bool()>& is_done) {
-    const auto has_timed_out = std::make_shared<bool>();
-    loop.post_task(120'000, [has_timed_out] { *has_timed_out = true; });
-    loop.run_until([&] { return is_done() || *has_timed_out; });
-  }
-
-  void expect_watched_values(const Values& expected) {
-    wait_until([&] { return watched_values == expected; });
-    EXPECT_EQ(watched_values, expected);
+  MetadataEntries list_entries() {
+    return call_store<MetadataEntries>(&MetadataStore::list_entries, "a/");
   }
 
   SystemEventLoop& loop;
   MetadataStore& store;
-  Values watched_values;
 };
 
-void check_transactions(StoreDriver& driver) {
-  const MetadataTransaction creation{.conditions = {{"a/1", 0}},
-                                     .puts = {{"a/1", "x"}, {"a/2", "y"}, {"a0", "outside"}}};
-  const MetadataCommit commit = driver.commit_transaction(creation);
-  EXPECT_TRUE(commit.is_committed);
-  EXPECT_FALSE(driver.commit_transaction(creation).is_committed);
-  const auto entry =
-      driver.call_store<std::optional<MetadataEntry>>(&MetadataStore::get_entry, "a/2");
-  ASSERT_TRUE(entry);
-  EXPECT_EQ(entry->value, "y");
-  EXPECT_EQ(entry->revision, commit.revision);
-
-  driver.start_watch();
-  driver.expect_watched_values({{"a/1", "x"}, {"a/2", "y"}});
-  const MetadataTransaction change{
-      .conditions = {{"a/1", commit.revision}}, .puts = {{"a/1", "z"}}, .deleted_keys = {"a/2"}};
-  EXPECT_TRUE(driver.commit_transaction(change).is_committed);
-  EXPECT_FALSE(driver.commit_transaction(change).is_committed);
-  EXPECT_FALSE(driver.call_store<std::optional<MetadataEntry>>(&MetadataStore::get_entry, "a/2"));
-  driver.expect_watched_values({{"a/1", "z"}});
-}
-
+// Returns the lease of the key "a/1".
 MetadataLeaseId check_live_lease(StoreDriver& driver) {
+  driver.put_value("a0", "outside");
+  driver.put_value("a/2", "unleased");
   const auto lease_id = driver.call_store<MetadataLeaseId>(&MetadataStore::grant_lease, 600'000);
-  driver.commit_transaction({.puts = {{"a/1", "leased", lease_id}}});
+  driver.call_store(&MetadataStore::put_entry, "a/1", MetadataEntry{"leased", lease_id});
   driver.call_store(&MetadataStore::renew_lease, lease_id);
-  driver.expect_watched_values({{"a/1", "leased"}});
+  EXPECT_EQ(driver.list_entries(),
+            (MetadataEntries{{"a/1", {"leased", lease_id}}, {"a/2", {"unleased"}}}));
   return lease_id;
 }
 
-// The key "a/1" must have been written with `lease_id`.
 void check_ended_lease(StoreDriver& driver, MetadataLeaseId lease_id) {
-  driver.expect_watched_values({});
+  EXPECT_EQ(driver.list_entries(), (MetadataEntries{{"a/2", {"unleased"}}}));
   const auto expect_not_found = [](auto operation) {
     try {
       operation();
@@ -108,7 +68,9 @@ void check_ended_lease(StoreDriver& driver, MetadataLeaseId lease_id) {
     }
   };
   expect_not_found([&] { driver.call_store(&MetadataStore::renew_lease, lease_id); });
-  expect_not_found([&] { driver.commit_transaction({.puts = {{"a/1", "leased", lease_id}}}); });
+  expect_not_found([&] {
+    driver.call_store(&MetadataStore::put_entry, "a/1", MetadataEntry{"leased", lease_id});
+  });
 }
 
 TEST(MemoryMetadataStore, FollowsTheContract) {
@@ -116,33 +78,11 @@ TEST(MemoryMetadataStore, FollowsTheContract) {
   MetadataDatabase database(loop);
   MemoryMetadataStore store(loop, database);
   StoreDriver driver{loop, store};
-  check_transactions(driver);
   check_live_lease(driver);
   const MetadataLeaseId short_lease_id = database.grant_lease(10);
-  database.commit_transaction({.puts = {{"a/1", "leased", short_lease_id}}});
+  database.put_entry("a/1", {"leased", short_lease_id});
+  loop.run_until([&] { return database.list_entries("a/1").empty(); });
   check_ended_lease(driver, short_lease_id);
-  database.commit_transaction(
-      {.puts = {{"a/1", "expires", database.grant_lease(10)}, {"a/2", "y"}}});
-  driver.expect_watched_values({{"a/2", "y"}});
-}
-
-TEST(MetadataFile, KeepsUnleasedKeysAndDetectsDamage) {
-  SystemEventLoop loop;
-  const TemporaryDirectory directory;
-  const auto path = directory.get_path() / "metadata";
-  MetadataDatabase database = open_metadata_file(loop, path);
-  const MetadataCommit commit = database.commit_transaction(
-      {.puts = {{"durable", "x"}, {"leased", "y", database.grant_lease(1'000)}}});
-
-  MetadataDatabase reopened = open_metadata_file(loop, path);
-  EXPECT_EQ(reopened.get_entry("durable").value().revision, commit.revision);
-  EXPECT_FALSE(reopened.get_entry("leased"));
-  EXPECT_GT(reopened.commit_transaction({.puts = {{"durable", "z"}}}).revision, commit.revision);
-
-  std::string bytes = read_file(path);
-  bytes.back() ^= 1;
-  write_file_atomically(path, bytes);
-  EXPECT_THROW(open_metadata_file(loop, path), Error);
 }
 
 class EtcdTest : public testing::Test {
@@ -193,29 +133,12 @@ TEST_F(EtcdTest, FollowsTheContract) {
   start_cluster(1);
   EtcdMetadataStore store(loop_, members_, identity_);
   StoreDriver driver{loop_, store};
-  driver.put_value("ready", "");
-  check_transactions(driver);
   const MetadataLeaseId lease_id = check_live_lease(driver);
   send_integer_request("/etcdserverpb.Lease/LeaseRevoke", lease_id);
   check_ended_lease(driver, lease_id);
 }
 
-TEST_F(EtcdTest, WatchRecoversFromCompaction) {
-  start_cluster(1);
-  EtcdMetadataStore store(loop_, members_, identity_);
-  StoreDriver writer{loop_, store};
-  SystemEventLoop watcher_loop;
-  EtcdMetadataStore watcher_store(watcher_loop, members_, identity_);
-  StoreDriver watcher{watcher_loop, watcher_store};
-  watcher.put_value("a/1", "old");
-  // The snapshot is read now, but the stream starts only when watcher_loop runs again.
-  watcher.start_watch();
-  for (int index = 0; index < 5; ++index) writer.put_value("a/1", std::to_string(index));
-  send_integer_request("/etcdserverpb.KV/Compact", writer.put_value("b", ""));
-  watcher.expect_watched_values({{"a/1", "4"}});
-}
-
-TEST_F(EtcdTest, SnapshotMayExceedTheMessageSizeLimit) {
+TEST_F(EtcdTest, ListingMayExceedTheMessageSizeLimit) {
   start_cluster(1);
   EtcdMetadataStore store(loop_, members_, identity_);
   StoreDriver driver{loop_, store};
@@ -224,9 +147,7 @@ TEST_F(EtcdTest, SnapshotMayExceedTheMessageSizeLimit) {
   for (size_t index = 0; index < entry_count; ++index) {
     driver.put_value("a/" + std::to_string(index), value);
   }
-  driver.start_watch();
-  driver.wait_until([&] { return !driver.watched_values.empty(); });
-  EXPECT_EQ(driver.watched_values.size(), entry_count);
+  EXPECT_EQ(driver.list_entries().size(), entry_count);
 }
 
 TEST_F(EtcdTest, SurvivesTheLossOfEachMember) {
@@ -234,11 +155,10 @@ TEST_F(EtcdTest, SurvivesTheLossOfEachMember) {
   EtcdMetadataStore store(loop_, members_, identity_);
   StoreDriver driver{loop_, store};
   driver.put_value("ready", "");
-  driver.start_watch();
   for (const NodeConfig& node : config_.nodes) {
     kill_member(node.name);
     driver.put_value("a/lost", node.name);
-    driver.expect_watched_values({{"a/lost", node.name}});
+    EXPECT_EQ(driver.list_entries().at("a/lost").value, node.name);
     start_member(node);
   }
 }

@@ -1,0 +1,248 @@
+#include "cluster/node/etcd_supervisor.h"
+
+#include <fmt/core.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "base/log.h"
+#include "base/subprocess.h"
+#include "base/system_event_loop.h"
+#include "base/task_scope.h"
+#include "cluster/node/credentials.h"
+#include "cluster/node/etcd_member.h"
+#include "cluster/node/pid_file.h"
+#include "proto/etcd.pb.h"
+#include "rpc/transport.h"
+#include "storage/metadata/metadata_store.h"
+
+namespace heddle {
+namespace {
+
+constexpr std::chrono::milliseconds kProbeInterval(1'000);
+constexpr int kMaxFailedProbeCount = 10;
+constexpr int64_t kMembershipChangeTimeoutMs = 5'000;
+// etcd refuses to start a new cluster until the other members have discarded the old one.
+constexpr int kMaxFailedStartCountWithPeers = 3 * kMaxFailedProbeCount;
+constexpr int kMaxFailedStartCountAlone = 2;
+constexpr int kExecFailureExitCode = 127;
+constexpr int kSignalExitCodeBase = 128;
+
+// The child ends with this process, also after SIGKILL.
+pid_t spawn_dependent_process(const std::vector<std::string>& command) {
+  const std::vector<char*> arguments = make_pointer_array(command);
+  const pid_t parent_id = getpid();
+  const pid_t process_id = fork();
+  if (process_id < 0) throw_system_error("run " + command[0]);
+  if (process_id > 0) return process_id;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() == parent_id) execvp(arguments[0], arguments.data());
+  _exit(kExecFailureExitCode);
+}
+
+struct ChildState {
+  bool is_paused = false;
+  bool is_killed = false;  // By the supervisor.
+  bool has_ended = false;
+  std::optional<int> exit_code;
+};
+
+class EtcdSupervisor {
+ public:
+  EtcdSupervisor(const ClusterConfig& config, const NodeConfig& node,
+                 const FileDescriptor& pid_file)
+      : config_(config),
+        node_(node),
+        pid_file_(pid_file),
+        member_names_(config.list_node_names(NodeRole::kEtcd)),
+        member_directory_(node.directory / "data" / "member"),
+        disposable_marker_path_(node.directory / "data" / "disposable"),
+        client_(loop_, config.get_addresses({NodeRole::kEtcd}),
+                get_etcd_authority(config).load_identity(node.name), {{"hasleader", "true"}}) {}
+
+  [[noreturn]] void run_member() {
+    const int max_failed_start_count =
+        member_names_.size() > 1 ? kMaxFailedStartCountWithPeers : kMaxFailedStartCountAlone;
+    while (true) {
+      const std::optional<int> exit_code = monitor_process(start_process());
+      write_process_id(pid_file_, getpid());
+      if (exit_code == kExecFailureExitCode) {
+        throw Error(ErrorCode::kInvalidInput, "cannot run etcd; install the package etcd-server");
+      }
+      if (exit_code && ++failed_start_count_ >= max_failed_start_count) {
+        throw Error(
+            ErrorCode::kUnavailable,
+            fmt::format("etcd exits with code {} on every start; its messages above give the cause",
+                        *exit_code));
+      }
+      discard_data(exit_code ? fmt::format("exit code {}", *exit_code) : "no answer");
+    }
+  }
+
+ private:
+  std::string call_member(const std::string& name, const char* path, const std::string& request,
+                          int64_t timeout_ms = kMembershipChangeTimeoutMs) {
+    return await_result<std::string>(loop_, [&](const Callback<std::string>& on_response) {
+      client_.send_request(name, path, request, timeout_ms, on_response);
+    });
+  }
+
+  // Returns whether the member is part of a quorum.
+  bool probe_member(const std::string& name) {
+    etcd::RangeRequest request;
+    request.set_key(kDisposableMetadataKey);
+    return capture_result([&] {
+             const std::string response =
+                 call_member(name, "/etcdserverpb.KV/Range", request.SerializeAsString(),
+                             kProbeInterval.count());
+             if (!parse_message<etcd::RangeResponse>(response).get_value().kvs().empty()) {
+               mark_disposable();
+             }
+           })
+        .is_ok();
+  }
+
+  std::optional<std::string> find_peer_with_quorum() {
+    for (const std::string& name : member_names_) {
+      if (name != node_.name && probe_member(name)) return name;
+    }
+    return std::nullopt;
+  }
+
+  void mark_disposable() const {
+    if (!std::filesystem::exists(disposable_marker_path_)) {
+      write_file_durably(disposable_marker_path_, "");
+    }
+  }
+
+  // Data that an earlier release wrote may be the only copy of its runs.
+  bool is_replaceable() {
+    return std::filesystem::exists(disposable_marker_path_) || find_peer_with_quorum().has_value();
+  }
+
+  void discard_data(const std::string& cause) {
+    if (!is_replaceable()) return;
+    log_warning("replacing the etcd member", {{"cause", cause}});
+    const std::filesystem::path backup_path = node_.directory / "data" / "member.previous";
+    if (!std::filesystem::exists(disposable_marker_path_) &&
+        !std::filesystem::exists(backup_path)) {
+      std::filesystem::rename(member_directory_, backup_path);
+    }
+    std::filesystem::remove_all(member_directory_);
+  }
+
+  bool is_member_of_node(const etcd::Member& member, const std::string& name) const {
+    return std::ranges::count(member.peer_urls(), get_etcd_peer_url(config_.get_node(name))) > 0;
+  }
+
+  // A member must not forget its votes, so the node gets a new member ID. Returns all members.
+  std::vector<std::string> replace_member(const std::string& peer_name) {
+    auto list = parse_message<etcd::MemberListResponse>(
+        call_member(peer_name, "/etcdserverpb.Cluster/MemberList", ""));
+    for (const etcd::Member& member : list.get_value().members()) {
+      if (!is_member_of_node(member, node_.name)) continue;
+      etcd::MemberRemoveRequest removal;
+      removal.set_id(member.id());
+      call_member(peer_name, "/etcdserverpb.Cluster/MemberRemove", removal.SerializeAsString());
+    }
+    etcd::MemberAddRequest addition;
+    addition.add_peer_urls(get_etcd_peer_url(node_));
+    auto added = parse_message<etcd::MemberAddResponse>(
+        call_member(peer_name, "/etcdserverpb.Cluster/MemberAdd", addition.SerializeAsString()));
+    std::vector<std::string> names = member_names_;
+    std::erase_if(names, [&](const std::string& name) {
+      return std::ranges::none_of(added.get_value().members(), [&](const etcd::Member& member) {
+        return is_member_of_node(member, name);
+      });
+    });
+    return names;
+  }
+
+  // Returns the members of the cluster to join, or none if there is no quorum.
+  std::vector<std::string> join_quorum() {
+    while (const std::optional<std::string> peer_name = find_peer_with_quorum()) {
+      try {
+        return replace_member(*peer_name);
+      } catch (const Error& error) {
+        log_warning("cannot rejoin etcd", {{"peer", *peer_name}, {"cause", error.what()}});
+        std::this_thread::sleep_for(kProbeInterval);
+      }
+    }
+    return {};
+  }
+
+  pid_t start_process() {
+    std::vector<std::string> existing_member_names;
+    if (!std::filesystem::exists(member_directory_)) {
+      mark_disposable();
+      existing_member_names = join_quorum();
+    }
+    const pid_t process_id =
+        spawn_dependent_process(make_etcd_command(config_, node_, existing_member_names));
+    write_process_id(pid_file_, process_id);
+    return process_id;
+  }
+
+  // The node must release its lock as soon as a signal has ended etcd, so that it can be restarted.
+  void wait_for_state_change(pid_t process_id) {
+    const auto status = std::make_shared<int>();
+    loop_.run_blocking_task(
+        [process_id, status] {
+          TEMP_FAILURE_RETRY(waitpid(process_id, status.get(), WUNTRACED | WCONTINUED));
+        },
+        [this, process_id, status] {
+          if (WIFSIGNALED(*status) && !process_.is_killed) {
+            log_error("a signal ended etcd", {{"signal", WTERMSIG(*status)}});
+            _exit(kSignalExitCodeBase + WTERMSIG(*status));
+          }
+          if (WIFEXITED(*status)) process_.exit_code = WEXITSTATUS(*status);
+          process_.has_ended = WIFEXITED(*status) || WIFSIGNALED(*status);
+          process_.is_paused = WIFSTOPPED(*status);
+          if (!process_.has_ended) wait_for_state_change(process_id);
+        });
+  }
+
+  // Returns the exit code, or nothing if the process stopped answering and has been killed.
+  std::optional<int> monitor_process(pid_t process_id) {
+    process_ = {};
+    wait_for_state_change(process_id);
+    for (int failed_probe_count = 0; !process_.has_ended;) {
+      if (failed_probe_count >= kMaxFailedProbeCount && !std::exchange(process_.is_killed, true)) {
+        kill(process_id, SIGKILL);
+      }
+      await_result(loop_, [&](const Callback<>& on_interval) {
+        loop_.post_task(kProbeInterval.count(), [on_interval] { on_interval(std::monostate()); });
+        if (probe_member(node_.name)) {
+          failed_probe_count = failed_start_count_ = 0;
+        } else if (!process_.is_paused && is_replaceable()) {
+          ++failed_probe_count;
+        }
+      });
+    }
+    return process_.exit_code;
+  }
+
+  const ClusterConfig& config_;
+  const NodeConfig& node_;
+  const FileDescriptor& pid_file_;
+  const std::vector<std::string> member_names_;
+  const std::filesystem::path member_directory_;
+  const std::filesystem::path disposable_marker_path_;
+  SystemEventLoop loop_;
+  GrpcClient client_;
+  ChildState process_;
+  int failed_start_count_ = 0;
+};
+
+}  // namespace
+
+void supervise_etcd_member(const ClusterConfig& config, const NodeConfig& node,
+                           const FileDescriptor& pid_file) {
+  EtcdSupervisor(config, node, pid_file).run_member();
+}
+
+}  // namespace heddle

@@ -1,0 +1,17 @@
+// etcd holds nothing that the coordinators cannot write again, so a member that fails is replaced
+// instead of repaired. That covers an empty, an old and a damaged disk alike.
+#pragma once
+
+#include "base/file.h"
+#include "cluster/node/cluster_config.h"
+
+namespace heddle {
+
+// Runs etcd as a child process, whose ID it writes to `pid_file`. If etcd exits, or answers no read
+// for about 10 s, its data is discarded. It then joins a live quorum as a new member, or else
+// starts a new cluster with the others. Exits if a signal ends etcd, and throws if etcd cannot
+// start.
+[[noreturn]] void supervise_etcd_member(const ClusterConfig& config, const NodeConfig& node,
+                                        const FileDescriptor& pid_file);
+
+}  // namespace heddle

@@ -1,0 +1,110 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "execution/program/input_path.h"
+#include "frontend/cli/command_support.h"
+#include "frontend/cli/commands.h"
+
+namespace heddle {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Input files may lie above the working directory, so that is nested as deeply as they need.
+fs::path choose_working_directory(const Manifest& manifest, const fs::path& output_directory) {
+  int depth = 0;
+  for (const ProgramFile& file : manifest.input_files) {
+    depth = std::max(depth, count_parent_references(file.name));
+  }
+  fs::path directory = output_directory / "files";
+  for (; depth > 0; --depth) directory /= "_";
+  return directory;
+}
+
+void write_program_files(const Program& program, const fs::path& output_directory) {
+  const Manifest& manifest = program.manifest;
+  const auto write_file = [&](const ProgramFile& file, const fs::path& directory, mode_t mode) {
+    const fs::path path = (directory / file.name).lexically_normal();
+    fs::create_directories(path.parent_path());
+    write_file_atomically(path, read_file(program.paths_by_hash.at(file.hash)), mode);
+  };
+  write_file(manifest.executable, output_directory / "bin", 0755);
+  for (const ProgramFile& file : manifest.libraries)
+    write_file(file, output_directory / "lib", 0755);
+  const fs::path working_directory = choose_working_directory(manifest, output_directory);
+  fs::create_directories(working_directory);
+  for (const ProgramFile& file : manifest.input_files) write_file(file, working_directory, 0644);
+  if (manifest.suppressions.empty()) return;
+  write_file_atomically(output_directory / "suppressions",
+                        fmt::format("{}\n", fmt::join(manifest.suppressions, "\n")));
+}
+
+std::string format_run_command(const Manifest& manifest, const TreeLimits& limits,
+                               const fs::path& output_directory) {
+  std::string command = fmt::format(
+      "cd {} && heddle run",
+      quote_shell_argument(choose_working_directory(manifest, output_directory).string()));
+  const auto add_option = [&](std::string_view name, const auto& value) {
+    command += " " + quote_shell_argument(fmt::format("{}={}", name, value));
+  };
+  const auto add_setting = [&](std::string_view name, auto member) {
+    if (manifest.settings.*member != ScheduleSettings().*member) {
+      add_option(name, manifest.settings.*member);
+    }
+  };
+  add_option("--bound", limits.bound);
+  if (limits.max_switches) add_option("--max-switches", *limits.max_switches);
+  add_setting("--max-step-accesses", &ScheduleSettings::max_step_accesses);
+  add_setting("--max-steps", &ScheduleSettings::max_steps);
+  add_setting("--step-cpu-limit-ms", &ScheduleSettings::step_cpu_limit_ms);
+  add_setting("--memory-limit-mib", &ScheduleSettings::memory_limit_mib);
+  add_setting("--max-output-bytes", &ScheduleSettings::max_output_bytes);
+  add_setting("--max-spurious-events", &ScheduleSettings::max_spurious_events);
+  if (manifest.semantics_version >= 3) {  // Earlier releases lack these options.
+    const uint64_t max_stall_ms = manifest.settings.max_stall_ms;
+    add_option("--max-stall",
+               max_stall_ms == kUnlimitedStall ? "unlimited" : fmt::format("{}ms", max_stall_ms));
+    add_option("--memory-model", get_memory_model_name(manifest.settings.memory_model));
+  }
+  if (!manifest.settings.race_check) command += " --no-race-check";
+  if (!manifest.suppressions.empty()) {
+    add_option("--suppressions", (output_directory / "suppressions").string());
+  }
+  add_option("--env", "LD_LIBRARY_PATH=" + (output_directory / "lib").string());
+  for (const auto& [name, value] : manifest.environment)
+    add_option("--env", fmt::format("{}={}", name, value));
+  for (const ProgramFile& file : manifest.input_files) add_option("--file", file.name);
+  command +=
+      " -- " + quote_shell_argument((output_directory / "bin" / manifest.executable.name).string());
+  for (const std::string& argument : manifest.arguments) {
+    command += " " + quote_shell_argument(argument);
+  }
+  return command;
+}
+
+}  // namespace
+
+ExitCode execute_export(const Arguments& arguments) {
+  const fs::path output_directory = fs::absolute(arguments.output_directory).lexically_normal();
+  if (fs::exists(output_directory) &&
+      !(fs::is_directory(output_directory) && fs::is_empty(output_directory))) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        arguments.output_directory + " exists and is not an empty directory; name a new one");
+  }
+  Connection connection = open_connection(arguments);
+  const auto run = connection.call_client<RunInfo>(&Client::get_run, arguments.run_id);
+  const ProgramSpec& spec = run.programs[find_program_index(run, arguments.program_name)];
+  const TemporaryDirectory artifacts;
+  const auto program = connection.call_client<Program>(&Client::fetch_program_files,
+                                                       spec.manifest_id, artifacts.get_path());
+  write_program_files(program, output_directory);
+  print_message(fmt::format("exported {} to {}; this command explores it", quote_text(spec.name),
+                            arguments.output_directory));
+  print_output(format_run_command(program.manifest, spec.limits, output_directory) + "\n");
+  return ExitCode::kSuccess;
+}
+
+}  // namespace heddle
