@@ -14,13 +14,13 @@ namespace heddle {
 namespace {
 
 constexpr size_t kMaxCachedFindingCount = 4096;
-constexpr size_t kMaxRecordFindingCount = 64;
 // In libstdc++ 12, std::atomic<std::shared_ptr>::load unlocks with a relaxed operation. The
 // standard promises the program that this is no race.
 constexpr const char* kStandardLibraryRule = "race_top:bits/shared_ptr_atomic.h";
 
 bool is_memory_finding(const runtime_api::RawFinding& raw) {
-  return raw.kind == Outcome::kDataRace || raw.kind == Outcome::kUseAfterFree;
+  return raw.kind == Outcome::kDataRace || raw.kind == Outcome::kUseAfterFree ||
+         raw.kind == Outcome::kBufferOverflow;
 }
 
 bool is_join_site(const runtime_api::FindingSite& site) {
@@ -31,7 +31,7 @@ bool is_join_site(const runtime_api::FindingSite& site) {
 // Whether the site at `index` is a part of the location that groups `raw` with other findings. A
 // thread that joins a blocked thread is not a cause, and would split one deadlock into many groups.
 bool is_grouping_site(const runtime_api::RawFinding& raw, size_t index) {
-  if (is_memory_finding(raw)) return index < 2;
+  if (raw.kind == Outcome::kDataRace || raw.kind == Outcome::kUseAfterFree) return index < 2;
   if (raw.kind != Outcome::kDeadlock && raw.kind != Outcome::kHang) return index == 0;
   return !is_join_site(raw.sites[index]) || std::ranges::all_of(raw.sites, is_join_site);
 }
@@ -153,19 +153,17 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
                 .fairness_excluded_choice = summary.fairness_excluded_choice};
   std::set<std::string> matched_rules;
   std::set<std::string> premature_free_keys;
+  std::set<std::pair<Outcome, std::string>> bug_keys;
   const auto is_consequence = [&](const runtime_api::RawFinding& raw) {
     const std::optional<std::string> key = make_premature_free_key(raw);
     return key && !premature_free_keys.insert(*key).second;
   };
   for (const runtime_api::RawFinding& raw : result.findings) {
     const ResolvedFinding& resolved = resolve_finding(raw);
-    const auto is_same_bug = [&](const Finding& other) {
-      return other.kind == resolved.finding.kind && other.location == resolved.finding.location;
-    };
     if (!resolved.suppression.empty()) {
       matched_rules.insert(resolved.suppression);
-    } else if (!is_consequence(raw) && record.findings.size() < kMaxRecordFindingCount &&
-               std::ranges::none_of(record.findings, is_same_bug)) {
+    } else if (!is_consequence(raw) &&
+               bug_keys.emplace(resolved.finding.kind, resolved.finding.location).second) {
       record.findings.push_back(resolved.finding);
     }
   }

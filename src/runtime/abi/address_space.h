@@ -60,6 +60,8 @@ struct ThreadRegion {
 
 inline constexpr ThreadRegion kThreadAreas{0x6000'0000'0000, 128 * kMebibyte};
 inline constexpr ThreadRegion kHeaps{0x6100'0000'0000, 32 * kGibibyte};
+// For the blocks that libc allocates, which its own locks protect.
+inline constexpr ThreadRegion kLibcHeaps{0x6900'0000'0000, 4 * kGibibyte};
 inline constexpr ThreadRegion kHugePageHeaps{0x6a00'0000'0000, 32 * kGibibyte};
 inline constexpr ThreadRegion kAnonymousMappings{0x5800'0000'0000, 16 * kGibibyte};
 

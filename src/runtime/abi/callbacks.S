@@ -215,10 +215,10 @@ internal heddle_check_read
   range_callback write, HEDDLE_MAX_CALLBACK_SIZE
 internal heddle_check_write
   helper_call heddle_on_check_write, ret
-internal heddle_mark_allocated
-  helper_call heddle_on_mark_allocated, ret
-internal heddle_mark_freed
-  helper_call heddle_on_mark_freed, ret
+.irp name, mark_new_block, mark_reused_block, mark_freed_block, mark_resized_block, check_block_write
+internal heddle_\name
+  helper_call heddle_on_\name, ret
+.endr
 internal heddle_describe_instruction
   helper_call heddle_on_describe_instruction, ret
 internal heddle_write_output

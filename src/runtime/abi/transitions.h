@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "runtime/abi/address_space.h"
+#include "runtime/abi/heap_block.h"
 #include "runtime/abi/request.h"
 
 namespace heddle::runtime {
@@ -29,7 +30,8 @@ struct ControlBlock {
   uint64_t jump_target;
   int64_t access_budget;  // The instrumented accesses that the segment may still make.
   uint64_t helper_argument;
-  uint64_t thread_pointer;  // The current %fs base.
+  uint64_t thread_pointer;     // The current %fs base.
+  HeapActivity heap_activity;  // Of the running segment.
 };
 
 static_assert(offsetof(Context, rsp) == HEDDLE_CONTEXT_RSP);
@@ -75,8 +77,6 @@ int64_t heddle_run_system_call(const SystemCall* call);
 // Guest: calls of helpers, which do not end the segment.
 void heddle_check_read(const void* address, size_t size);
 void heddle_check_write(const void* address, size_t size);
-void heddle_mark_allocated(const void* address, size_t size);
-void heddle_mark_freed(const void* address, size_t size);
 void heddle_write_output(const void* address, size_t size);
 
 // Labels that the translator and the signal handlers refer to.

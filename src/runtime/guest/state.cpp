@@ -61,6 +61,8 @@ void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
   std::vector<AddressRange> libraries = list_system_library_ranges();
   libraries.resize(guest_configuration.system_libraries.size());
   std::ranges::copy(libraries, guest_configuration.system_libraries.begin());
+  guest_configuration.libc_range = *std::ranges::find_if(
+      libraries, [&](AddressRange range) { return range.contains(to_address(libc.start_main)); });
 }
 
 }  // namespace heddle::runtime

@@ -9,9 +9,9 @@
 #include <climits>
 #include <cstdint>
 
+#include "runtime/abi/size_class.h"
 #include "runtime/abi/transitions.h"
 #include "runtime/guest/sanitizer/google_test_failure.h"
-#include "runtime/host/support/size_class.h"
 #include "search/schedule/settings.h"
 
 // Marks a function that replaces the one in libc, libstdc++, libatomic or libtsan.
@@ -27,15 +27,23 @@ inline constexpr int kVirtualProcessId = 1000;
 inline constexpr int kVirtualCpuCount = 8;
 
 struct ThreadExitAction;
-struct BlockHeader;
-using FreeLists = std::array<BlockHeader*, kSizeClassCount>;
+using FreeLists = std::array<uint64_t, kSizeClassCount>;  // The first block of each, or 0.
+
+struct HeapArena {
+  uint64_t used_bytes;
+  FreeLists free_lists;
+};
 
 struct ThreadHeap {
-  uint64_t used_bytes;
+  // 0, or 1 + the donor of host/model/heap_reuse.h. The host sets it for the length of one step.
+  uint64_t donor_number;
   uint64_t used_huge_page_bytes;
   uint64_t used_mapping_bytes;
-  uint64_t cached_large_bytes;
-  FreeLists free_lists;
+  uint64_t cached_large_bytes;  // In the free lists of `program_arena`.
+  HeapArena program_arena;
+  HeapArena libc_arena;
+
+  HeapArena& get_arena(bool is_for_libc) { return is_for_libc ? libc_arena : program_arena; }
 };
 
 struct KeyValue {
@@ -110,6 +118,7 @@ struct alignas(kPageSize) GuestConfiguration {
   bool is_sandboxed;
   pthread_t main_thread;
   std::array<AddressRange, 8> system_libraries;
+  AddressRange libc_range;
   // The addresses of std::cin, cout, cerr and clog. Concurrent use of them is not a data race
   // ([iostream.objects.overview]).
   std::array<uint64_t, 4> standard_streams;

@@ -1,6 +1,7 @@
 // The guest's malloc. Each thread takes new blocks from its own heap and reuses the blocks that it
 // freed itself, last in first out. Addresses therefore repeat, which exposes ABA bugs, and depend
-// only on the thread's own history, which lets its segments be reused.
+// only on the thread's own history, which lets its segments be reused. host/model/heap_reuse.h
+// describes the deviations from that order.
 
 #include <malloc.h>
 #include <sys/single_threaded.h>
@@ -9,159 +10,217 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "runtime/abi/heap_block.h"
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/host/support/system.h"
 
 namespace heddle::runtime {
 
-// Precedes the user's bytes, so a write after free does not corrupt the free lists.
-struct BlockHeader {
-  enum State : uint16_t { kInUse = 0xa110, kFree = 0xf4ee };
-
-  BlockHeader* next_free;
-  uint32_t alignment_offset;  // From the start of the block to the user's bytes.
-  uint16_t size_class;
-  State state;
-};
-
 namespace {
 
+// Precedes the program's bytes, so a write after free does not corrupt the free lists. A padded
+// block has a second header before its start.
+struct BlockHeader {
+  // Before the start of a free block, the next block of the free list. After padding, the start of
+  // the block.
+  uint64_t link;
+  BlockDescriptor descriptor;
+};
+
+static_assert(sizeof(BlockHeader) == kBlockHeaderSize);
+
+struct AllocationOptions {
+  bool is_zeroed = false;
+  bool is_for_libc = false;
+};
+
 constexpr uint64_t kMinAlignment = sizeof(BlockHeader);
-// Large blocks are whole pages, and the detectors learn of them by a request instead of by marks.
-constexpr uint64_t kLargeBlockSize = 8 * kPageSize;
 constexpr uint64_t kHugePageBlockSize = 4 * kMebibyte;
 // Above this, a thread passes freed large blocks to all threads, which bounds the memory of a
 // program that allocates in one thread and frees in another.
 constexpr uint64_t kMaxCachedLargeBytes = 64 * kMebibyte;
-// A realloc in place is a write to at most this many bytes, so growth by one element stays linear.
-constexpr uint64_t kMaxResizeCheckBytes = kPageSize;
 
-BlockHeader& get_header(void* pointer) {
-  return *to_pointer<BlockHeader>(to_address(pointer) - sizeof(BlockHeader));
+BlockHeader& get_header(uint64_t address) {
+  return *to_pointer<BlockHeader>(address - sizeof(BlockHeader));
 }
 
-uint64_t get_usable_size(const BlockHeader& header) {
-  return get_class_size(header.size_class) - header.alignment_offset;
+bool is_libc_code(const void* return_address) {
+  return guest_configuration.libc_range.contains(to_address(return_address));
 }
 
-uint64_t create_block(ThreadHeap& heap, uint64_t size) {
-  const bool uses_huge_pages = size >= kHugePageBlockSize;
-  uint64_t& used_bytes = uses_huge_pages ? heap.used_huge_page_bytes : heap.used_bytes;
-  const uint64_t offset = align_up(used_bytes + sizeof(BlockHeader),
-                                   size >= kLargeBlockSize ? kPageSize : kMinAlignment);
-  used_bytes = offset + size;
-  const AddressRange slot = (uses_huge_pages ? kHugePageHeaps : kHeaps).get_slot(current_thread_id);
-  const uint64_t limit_bytes = guest_configuration.settings.memory_limit_mib * kMebibyte;
-  if (heap.used_bytes + heap.used_huge_page_bytes > std::min(limit_bytes, slot.size())) {
+uint64_t create_block(ThreadHeap& heap, BlockDescriptor descriptor, bool is_for_libc) {
+  const bool uses_huge_pages = descriptor.get_block_size() >= kHugePageBlockSize;
+  uint64_t& used_bytes =
+      uses_huge_pages ? heap.used_huge_page_bytes : heap.get_arena(is_for_libc).used_bytes;
+  const uint64_t offset =
+      align_up(used_bytes + sizeof(BlockHeader), descriptor.is_large() ? kPageSize : kMinAlignment);
+  used_bytes = offset + descriptor.get_block_size() + descriptor.get_gap_size();
+  const AddressRange slot = (uses_huge_pages ? kHugePageHeaps
+                             : is_for_libc   ? kLibcHeaps
+                                             : kHeaps)
+                                .get_slot(current_thread_id);
+  const uint64_t total_bytes =
+      heap.program_arena.used_bytes + heap.libc_arena.used_bytes + heap.used_huge_page_bytes;
+  if (used_bytes >= slot.size() ||
+      total_bytes > guest_configuration.settings.memory_limit_mib * kMebibyte) {
     end_schedule(Service::kRefuse, "using more memory than memory_limit_mib");
   }
   return slot.begin + offset;
 }
 
 // Returns the start of a free block, or 0.
-uint64_t pop_free_block(FreeLists& lists, uint32_t size_class) {
-  const BlockHeader* header = lists[size_class];
-  if (header == nullptr) return 0;
-  lists[size_class] = header->next_free;
-  return to_address(header + 1) - header->alignment_offset;
+uint64_t pop_free_block(uint64_t& list) {
+  const uint64_t block = list;
+  if (block != 0) list = get_header(block).link;
+  return block;
 }
 
-void* allocate_block(uint64_t size, uint64_t alignment, bool is_zeroed = false) {
+// Returns the heap whose free list serves the allocation, or null if it needs a new block.
+ThreadHeap* select_heap(ThreadHeap& heap, uint32_t size_class, bool is_for_libc) {
+  if (heap.donor_number == 0 || is_for_libc) return &heap;
+  ThreadHeap& donor = get_guest_thread(heap.donor_number - 1).heap;
+  const uint64_t block = donor.program_arena.free_lists[size_class];
+  if (block == 0 || !get_header(block).descriptor.was_shared) return &heap;
+  return &donor == &heap ? nullptr : &donor;
+}
+
+// Returns the start of a block that has been freed, or 0.
+uint64_t take_free_block(ThreadHeap& own_heap, BlockDescriptor descriptor, bool is_for_libc) {
+  ThreadHeap* heap = select_heap(own_heap, descriptor.size_class, is_for_libc);
+  if (heap == nullptr) return 0;
+  const uint64_t block =
+      pop_free_block(heap->get_arena(is_for_libc).free_lists[descriptor.size_class]);
+  if (!descriptor.is_large() || is_for_libc) return block;
+  if (block == 0) return pop_free_block(guest_process.shared_free_lists[descriptor.size_class]);
+  heap->cached_large_bytes -= descriptor.get_block_size();
+  return block;
+}
+
+// Returns the lists to which the freed `block` is added.
+FreeLists& reserve_free_list(uint64_t block, BlockDescriptor descriptor) {
+  ThreadHeap& heap = get_guest_thread().heap;
+  if (kLibcHeaps.get_range().contains(block)) return heap.libc_arena.free_lists;
+  if (descriptor.is_large()) {
+    if (heap.cached_large_bytes > kMaxCachedLargeBytes) return guest_process.shared_free_lists;
+    heap.cached_large_bytes += descriptor.get_block_size();
+  }
+  return heap.program_arena.free_lists;
+}
+
+// The zeros of a new block are a write. A request for whole pages keeps a large sparse table cheap.
+void check_initial_zeros(uint8_t* pointer, uint64_t size) {
+  const uint64_t paged_size = size >= kHugePageBlockSize ? size / kPageSize * kPageSize : 0;
+  if (paged_size != 0) call_service(Service::kDiscardPages, pointer, paged_size);
+  heddle_check_write(pointer + paged_size, size - paged_size);
+}
+
+void* allocate_block(uint64_t size, uint64_t alignment, AllocationOptions options = {}) {
+  // An allocation by the host would give the two executors different heap addresses.
+  if (!kGuestMemory.contains(to_address(__builtin_frame_address(0)))) {
+    exit_with_error("the host has called the guest's malloc");
+  }
   if (size > kMaxAllocationSize || alignment > kGibibyte) {
     errno = ENOMEM;
     return nullptr;
   }
+  size = std::max<uint64_t>(size, 1);
   alignment = std::max(std::bit_ceil(alignment), kMinAlignment);
   const bool is_aligned = size >= kLargeBlockSize && alignment <= kPageSize;
-  const uint32_t size_class =
-      get_size_class(is_aligned ? size : std::max<uint64_t>(size, 1) + alignment - kMinAlignment);
-  const uint64_t block_size = get_class_size(size_class);
-  const bool is_large = block_size >= kLargeBlockSize;
+  BlockDescriptor descriptor{
+      .size = size,
+      .size_class = get_size_class(is_aligned ? size : size + alignment - kMinAlignment),
+      .state = BlockDescriptor::kInUse};
 
   ThreadHeap& heap = get_guest_thread().heap;
-  uint64_t block = pop_free_block(heap.free_lists, size_class);
-  if (is_large && block != 0) heap.cached_large_bytes -= block_size;
-  if (is_large && block == 0) block = pop_free_block(guest_process.shared_free_lists, size_class);
+  uint64_t block = take_free_block(heap, descriptor, options.is_for_libc);
   const bool is_reused = block != 0;
-  if (!is_reused) block = create_block(heap, block_size);
+  if (!is_reused) block = create_block(heap, descriptor, options.is_for_libc);
 
   uint8_t* pointer = to_pointer(align_up(block, alignment));
-  get_header(pointer) = {nullptr, static_cast<uint32_t>(to_address(pointer) - block),
-                         static_cast<uint16_t>(size_class), BlockHeader::kInUse};
+  descriptor.is_padded = to_address(pointer) != block;
+  descriptor.was_shared = is_reused && get_header(block).descriptor.was_shared;
+  get_header(to_address(pointer)) = {block, descriptor};
   if (!is_reused) {
-    // The zeros are a write. The limit keeps a large sparse table cheap.
-    if (is_zeroed && __libc_single_threaded == 0) {
-      heddle_check_write(pointer, std::min(size, kHugePageBlockSize));
-    }
+    heddle_mark_new_block(pointer, descriptor, block);
+    if (options.is_zeroed && __libc_single_threaded == 0) check_initial_zeros(pointer, size);
     return pointer;
   }
-  if (is_large) {
-    call_service(Service::kAllocatePages, to_pointer(block), block_size);
-  } else {
-    heddle_mark_allocated(to_pointer(block), block_size);
+  if (descriptor.is_large()) {
+    call_service(Service::kAllocatePages, to_pointer(block), descriptor.get_block_size());
   }
-  return is_zeroed ? std::memset(pointer, 0, size) : pointer;
+  heddle_mark_reused_block(pointer, descriptor, block);
+  return options.is_zeroed ? std::memset(pointer, 0, size) : pointer;
 }
 
 // Returns whether `pointer` is in use, and reports it otherwise.
 bool check_block(void* pointer) {
-  const BlockHeader::State state = get_header(pointer).state;
-  if (state == BlockHeader::kInUse) return true;
-  if (state != BlockHeader::kFree) {
+  const BlockDescriptor::State state = get_header(to_address(pointer)).descriptor.state;
+  if (state == BlockDescriptor::kInUse) return true;
+  if (state != BlockDescriptor::kFree) {
     end_schedule(Service::kCrash, "free of an invalid pointer or of a corrupted heap block");
   }
   call_service(Service::kDoubleFree, pointer);
   return false;
 }
 
+bool can_resize_in_place(BlockDescriptor descriptor, uint64_t size) {
+  const uint64_t block_size = descriptor.get_block_size();
+  return !descriptor.is_padded && size <= block_size &&
+         (!descriptor.is_large() || size > block_size / 2);
+}
+
 }  // namespace
 
 HEDDLE_EXPORT void free(void* pointer) noexcept {
   if (pointer == nullptr || !check_block(pointer)) return;
-  BlockHeader& header = get_header(pointer);
-  const uint8_t* block = static_cast<uint8_t*>(pointer) - header.alignment_offset;
-  const uint64_t block_size = get_class_size(header.size_class);
-  const bool is_large = block_size >= kLargeBlockSize;
-
-  ThreadHeap& heap = get_guest_thread().heap;
-  const bool is_shared = is_large && heap.cached_large_bytes > kMaxCachedLargeBytes;
-  if (is_large && !is_shared) heap.cached_large_bytes += block_size;
-  FreeLists& lists = is_shared ? guest_process.shared_free_lists : heap.free_lists;
-  header.state = BlockHeader::kFree;
-  header.next_free = lists[header.size_class];
-  lists[header.size_class] = &header;
-  if (is_large) {
-    call_service(Service::kFreePages, block, block_size);
-  } else {
-    heddle_mark_freed(block, block_size);
+  BlockHeader& header = get_header(to_address(pointer));
+  BlockDescriptor descriptor = header.descriptor;
+  const uint64_t block = descriptor.is_padded ? header.link : to_address(pointer);
+  descriptor.was_shared =
+      heddle_mark_freed_block(pointer, descriptor, block) && __libc_single_threaded == 0;
+  descriptor.state = BlockDescriptor::kFree;
+  header.descriptor = descriptor;
+  uint64_t& list = reserve_free_list(block, descriptor)[descriptor.size_class];
+  get_header(block) = {list, descriptor};
+  list = block;
+  if (descriptor.is_large()) {
+    call_service(Service::kFreePages, to_pointer(block), descriptor.get_block_size());
   }
 }
 
-HEDDLE_EXPORT void* malloc(size_t size) noexcept { return allocate_block(size, kMinAlignment); }
+HEDDLE_EXPORT void* malloc(size_t size) noexcept {
+  return allocate_block(size, kMinAlignment,
+                        {.is_for_libc = is_libc_code(__builtin_return_address(0))});
+}
 
 HEDDLE_EXPORT void* calloc(size_t count, size_t element_size) noexcept {
   size_t size = 0;
   if (__builtin_mul_overflow(count, element_size, &size)) size = SIZE_MAX;
-  return allocate_block(size, kMinAlignment, true);
+  return allocate_block(
+      size, kMinAlignment,
+      {.is_zeroed = true, .is_for_libc = is_libc_code(__builtin_return_address(0))});
 }
 
 HEDDLE_EXPORT void* realloc(void* pointer, size_t size) noexcept {
-  if (pointer == nullptr) return malloc(size);
-  if (size == 0) {
+  const AllocationOptions options{.is_for_libc = is_libc_code(__builtin_return_address(0))};
+  if (pointer != nullptr && size == 0) {
     free(pointer);
     return nullptr;
   }
-  const bool is_in_use = check_block(pointer);
-  const uint64_t usable_size = get_usable_size(get_header(pointer));
-  if (is_in_use && size <= usable_size) {
+  if (pointer == nullptr || !check_block(pointer)) {
+    return allocate_block(size, kMinAlignment, options);
+  }
+  BlockDescriptor& descriptor = get_header(to_address(pointer)).descriptor;
+  if (can_resize_in_place(descriptor, size)) {
     // Another allocator could move the block. libc protects its own blocks by invisible locks.
-    if (!is_in_system_library(to_address(__builtin_return_address(0)))) {
-      heddle_check_write(pointer, std::min(usable_size, kMaxResizeCheckBytes));
-    }
+    if (!options.is_for_libc) heddle_check_block_write(pointer, descriptor.size);
+    heddle_mark_resized_block(pointer, descriptor, size);
+    descriptor.size = size;
     return pointer;
   }
-  void* moved = malloc(size);
-  if (moved == nullptr || !is_in_use) return moved;
-  std::memcpy(moved, pointer, usable_size);
+  void* moved = allocate_block(size, kMinAlignment, options);
+  if (moved == nullptr) return nullptr;
+  std::memcpy(moved, pointer, std::min<uint64_t>(descriptor.size, size));
   free(pointer);
   return moved;
 }
@@ -189,7 +248,7 @@ HEDDLE_EXPORT void* pvalloc(size_t size) noexcept {
 }
 
 HEDDLE_EXPORT size_t malloc_usable_size(void* pointer) noexcept {
-  return pointer == nullptr ? 0 : get_usable_size(get_header(pointer));
+  return pointer == nullptr ? 0 : get_header(to_address(pointer)).descriptor.size;
 }
 
 }  // namespace heddle::runtime

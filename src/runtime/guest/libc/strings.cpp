@@ -9,7 +9,6 @@
 
 extern "C" {
 [[noreturn]] void __chk_fail();
-char* __strndup(const char* text, size_t limit);
 char* strchrnul(const char* text, int character);
 void* memrchr(const void* data, int byte, size_t size);
 }
@@ -88,8 +87,10 @@ HEDDLE_EXPORT char* strncat(char* destination, const char* source, size_t limit)
 
 HEDDLE_EXPORT char* strndup(const char* text, size_t limit) {
   const size_t length = strnlen(text, limit);
-  char* copy = __strndup(text, length);
-  if (copy != nullptr) heddle_check_write(copy, length + 1);
+  auto* copy = static_cast<char*>(__builtin_malloc(length + 1));
+  if (copy == nullptr) return nullptr;
+  *static_cast<char*>(mempcpy(copy, text, length)) = 0;
+  heddle_check_write(copy + length, 1);
   return copy;
 }
 

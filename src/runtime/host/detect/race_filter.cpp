@@ -64,14 +64,15 @@ void RaceFilter::add_page_access(const Accessor& accessor, uint64_t page,
 void RaceFilter::check_page(ThreadId thread, uint64_t page, const PageAccess& access) {
   const PageRecord& record = records_[page];
   Granules suspects = find_conflicts(record, thread, access);
-  if (record.freed != nullptr) suspects |= get_granules(access.bytes) & *record.freed;
+  if (record.freed != nullptr) suspects |= record.freed->find_common_granules(access.bytes);
   if (suspects.any()) suspects_.push_back({{page, page + 1}, suspects});
 }
 
 Granules RaceFilter::find_granules_with_history(uint64_t page) const {
   if (freed_pages_.contains(page) || runs_.contains(page)) return kAllGranules;
   const PageRecord& record = records_[page];
-  Granules granules = record.freed != nullptr ? *record.freed : Granules{};
+  Granules granules =
+      record.freed != nullptr ? record.freed->find_common_granules({kAllBits}) : Granules{};
   for (const History* history = record.histories; history != nullptr; history = history->next) {
     for (const auto* entry = history->entries.newest; entry != nullptr; entry = entry->older) {
       granules |= get_granules(entry->bytes);
@@ -80,16 +81,26 @@ Granules RaceFilter::find_granules_with_history(uint64_t page) const {
   return granules;
 }
 
+Granules RaceFilter::FreedBytes::find_common_granules(const ByteSet& bytes) const {
+  Granules granules;
+  for_each_bit(lines & bytes.lines, [&](uint64_t line) {
+    const uint64_t common = masks[line] & bytes.get_mask(line);
+    if (common != 0) granules |= get_granules({uint64_t{1} << line, &common});
+  });
+  return granules;
+}
+
 void RaceFilter::set_freed(PageRecord& record, const ByteSet& bytes, bool is_freed) {
-  if (bytes.is_whole_page()) {
-    undo_log_.modify(record.freed) = is_freed ? &kAllGranules : nullptr;
-    return;
-  }
-  auto* updated = undo_log_.allocate<Granules>();
-  const Granules granules = get_granules(bytes);
-  const Granules previous = record.freed != nullptr ? *record.freed : Granules{};
-  *updated = is_freed ? previous | granules : previous & ~granules;
-  undo_log_.modify(record.freed) = updated;
+  if (record.freed == nullptr) record.freed = new FreedBytes{};
+  FreedBytes& freed = *record.freed;
+  undo_log_.modify(freed.lines);
+  for_each_bit(bytes.lines, [&](uint64_t line) {
+    const uint64_t mask = bytes.get_mask(line);
+    const uint64_t updated = is_freed ? freed.masks[line] | mask : freed.masks[line] & ~mask;
+    if (updated == freed.masks[line]) return;
+    undo_log_.modify(freed.masks[line]) = updated;
+    freed.lines = (freed.lines & ~(uint64_t{1} << line)) | uint64_t{updated != 0} << line;
+  });
 }
 
 Granules RaceFilter::find_conflicts(const PageRecord& record, ThreadId thread,

@@ -56,10 +56,18 @@ class RaceFilter {
     History* next;
   };
 
+  // The bytes of a page that are freed or in a red zone.
+  struct FreedBytes {
+    uint64_t lines;  // Those whose mask is not 0.
+    std::array<uint64_t, kLinesPerPage> masks;
+
+    Granules find_common_granules(const ByteSet& bytes) const;
+  };
+
   struct PageRecord {
     std::array<uint64_t, kRecordedKindCount> lines;  // Per kind, over all threads.
     History* histories;
-    const Granules* freed;  // Null if nothing is freed.
+    FreedBytes* freed;  // Null if no schedule so far has freed any. A rollback keeps the pointer.
   };
 
   void add_run(const Accessor& accessor, const PageAccess& access);

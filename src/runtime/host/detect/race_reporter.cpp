@@ -13,6 +13,10 @@ bool is_atomic_access(AccessKind kind) {
   return kind == AccessKind::kAtomicRead || kind == AccessKind::kAtomicWrite;
 }
 
+bool is_invalidation(AccessKind kind) {
+  return kind == AccessKind::kFree || kind == AccessKind::kRedZone;
+}
+
 // Calls visit(address, byte mask) for each watched word that `range` touches.
 void for_each_watched_word(AddressRange range, const GranuleSet& watched, auto visit) {
   watched.for_each_part(range, [&](AddressRange part) {
@@ -79,8 +83,9 @@ RaceReporter::WordAccess RaceReporter::make_word_access(const Access& access) {
 // The caller must add a finding if the result is true.
 bool RaceReporter::is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index) {
   if (findings_.size() == kMaxFindingCount) return false;
-  const auto [stack_pair, is_new] =
-      reported_stack_pairs_.insert({stack_index, earlier_stack_index});
+  const auto [stack_pair, is_new] = reported_stack_pairs_.insert(
+      {stacks_.get_group(stack_index),
+       earlier_stack_index == UINT32_MAX ? UINT32_MAX : stacks_.get_group(earlier_stack_index)});
   if (!is_new) return false;
   stack_pairs_of_findings_.push_back(stack_pair);
   ++undo_log_.modify(finding_count_);
@@ -138,8 +143,8 @@ void RaceReporter::add_access(const Access& access, const GranuleSet& watched) {
                           !is_called_by_system_library(current.stack_index, is_allocation ? 2 : 1);
   for_each_watched_word(access.range, watched, [&](uint64_t word_address, uint8_t byte_mask) {
     current.byte_mask = byte_mask;
-    if (is_allocation) return record_allocation(word_address, is_checked);
-    if (is_checked) check_word(word_address, current);
+    if (is_allocation) return record_allocation(word_address, byte_mask, is_checked);
+    if (is_checked && access.kind != AccessKind::kRedZone) check_word(word_address, current);
     record_word(word_address, current);
   });
 }
@@ -152,56 +157,69 @@ bool RaceReporter::is_unordered(const WordAccess& earlier, ThreadId thread) cons
 void RaceReporter::check_word(uint64_t word_address, const WordAccess& current) {
   for (const WordAccess& earlier : words_[word_address]) {
     const uint8_t common_bytes = earlier.byte_mask & current.byte_mask;
-    const bool is_after_free = earlier.kind == AccessKind::kFree;
     const bool is_race =
         are_conflicting(earlier.kind, current.kind) && is_unordered(earlier, current.thread);
     const uint64_t address = word_address + std::countr_zero(common_bytes);
-    if (common_bytes == 0 || !(is_after_free || (is_race && !is_ignored(address))) ||
-        !is_new_finding(current.stack_index, earlier.stack_index)) {
-      continue;
+    if (common_bytes != 0 && (is_invalidation(earlier.kind) || (is_race && !is_ignored(address)))) {
+      report_conflict(current, earlier, address);
     }
-    const bool is_double_free = current.kind == AccessKind::kUseAfterFree;
-    findings_.push_back(
-        {.kind = is_after_free ? Outcome::kUseAfterFree : Outcome::kDataRace,
-         .message = is_double_free  ? "double free"
-                    : is_after_free ? "use after free"
-                                    : "data race",
-         .sites = {describe_access(current, address), describe_access(earlier, address)}});
   }
+}
+
+void RaceReporter::report_conflict(const WordAccess& current, const WordAccess& earlier,
+                                   uint64_t address) {
+  if (!is_new_finding(current.stack_index, earlier.stack_index)) return;
+  runtime_api::RawFinding finding{
+      .kind = Outcome::kDataRace,
+      .message = "data race",
+      .sites = {describe_access(current, address), describe_access(earlier, address)}};
+  if (earlier.kind == AccessKind::kRedZone) {
+    finding.kind = Outcome::kBufferOverflow;
+    finding.message = "access outside a heap block";
+  } else if (earlier.kind == AccessKind::kFree) {
+    finding.kind = Outcome::kUseAfterFree;
+    finding.message = "use after free";
+  }
+  if (current.kind == AccessKind::kUseAfterFree) finding.message = "double free";
+  findings_.push_back(std::move(finding));
 }
 
 // An access through a pointer to the previous block may follow. It races with the free unless that
 // happens before it.
-void RaceReporter::record_allocation(uint64_t word_address, bool keeps_free) {
+void RaceReporter::record_allocation(uint64_t word_address, uint8_t byte_mask, bool keeps_free) {
   std::vector<WordAccess>& accesses = modify_word(word_address);
-  if (keeps_free && !accesses.empty() && accesses.front().kind == AccessKind::kFree) {
-    accesses.front().kind = AccessKind::kAllocate;
-  } else {
-    accesses.clear();
-  }
-}
-
-void RaceReporter::record_word(uint64_t word_address, const WordAccess& current) {
-  if (current.kind == AccessKind::kUseAfterFree) return;
-  std::vector<WordAccess>& accesses = modify_word(word_address);
-  if (current.kind == AccessKind::kFree) accesses.clear();
-  const bool is_freed = !accesses.empty() && accesses.front().kind == AccessKind::kFree;
-  if (is_freed) return;
   for (WordAccess& earlier : accesses) {
-    if ((current.kind == earlier.kind || current.kind == AccessKind::kWrite) &&
-        happens_before_.is_ordered(earlier.thread, earlier.time, current.thread)) {
-      earlier.byte_mask &= ~current.byte_mask;
+    if (keeps_free && earlier.kind == AccessKind::kFree) {
+      earlier.kind = AccessKind::kAllocate;
+    } else {
+      earlier.byte_mask &= ~byte_mask;
     }
   }
   std::erase_if(accesses, [](const WordAccess& earlier) { return earlier.byte_mask == 0; });
+}
+
+void RaceReporter::record_word(uint64_t word_address, WordAccess current) {
+  if (current.kind == AccessKind::kUseAfterFree) return;
+  std::vector<WordAccess>& accesses = modify_word(word_address);
+  for (WordAccess& earlier : accesses) {
+    if (is_invalidation(earlier.kind) && !is_invalidation(current.kind)) {
+      current.byte_mask &= ~earlier.byte_mask;
+    } else if (is_invalidation(current.kind) ||
+               ((current.kind == earlier.kind || current.kind == AccessKind::kWrite) &&
+                happens_before_.is_ordered(earlier.thread, earlier.time, current.thread))) {
+      earlier.byte_mask &= ~current.byte_mask;
+    }
+  }
   accesses.push_back(current);
+  std::erase_if(accesses, [](const WordAccess& access) { return access.byte_mask == 0; });
 }
 
 runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,
                                                        uint64_t address) const {
   static constexpr std::array kNames = {"read", "write", "atomic read", "atomic write"};
   const auto kind = static_cast<size_t>(access.kind);
-  std::string description = runtime_api::kFreeDescription;
+  std::string description =
+      access.kind == AccessKind::kRedZone ? "allocation" : runtime_api::kFreeDescription;
   if (kind < kNames.size()) {
     description = std::string(kNames[kind]) + " of " + std::to_string(access.access_size) +
                   (access.access_size == 1 ? " byte" : " bytes");

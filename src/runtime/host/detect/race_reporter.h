@@ -1,4 +1,4 @@
-// Checks each access to the watched granules, and reports data races and uses after free with the
+// Checks each access to the watched granules, and reports data races and memory errors with the
 // stacks of both sides. Its findings are the same for any watched set that includes the granules
 // that the RaceFilter suspects.
 #pragma once
@@ -77,9 +77,10 @@ class RaceReporter {
   bool is_ordered_by_coherence(std::span<const WordAccess> accesses, ThreadId thread) const;
   void report_lifetime_error(const WordAccess& access, uint64_t address, ThreadId owner,
                              const char* relation);
+  void report_conflict(const WordAccess& current, const WordAccess& earlier, uint64_t address);
   void check_word(uint64_t word_address, const WordAccess& current);
-  void record_allocation(uint64_t word_address, bool keeps_free);
-  void record_word(uint64_t word_address, const WordAccess& current);
+  void record_allocation(uint64_t word_address, uint8_t byte_mask, bool keeps_free);
+  void record_word(uint64_t word_address, WordAccess current);
   runtime_api::FindingSite describe_access(const WordAccess& access, uint64_t address) const;
   // Returns whether the first `frame_count` frames outside the runtime are in system libraries.
   bool is_called_by_system_library(uint32_t stack_index, int frame_count) const;

@@ -1,5 +1,7 @@
 #include "runtime/host/detect/stack_table.h"
 
+#include <algorithm>
+
 namespace heddle::runtime {
 namespace {
 
@@ -29,17 +31,35 @@ bool is_trace_on_stack(const StackTrace& trace) {
 }  // namespace
 
 const StackTable::KnownTrace& StackTable::intern_stack(const Context& context) {
-  std::list<KnownTrace>& candidates = traces_by_rip_and_rsp_[{context.rip, context.rsp}];
-  for (const KnownTrace& candidate : candidates) {
-    if (is_trace_on_stack(candidate.trace)) return candidate;
+  RecentTraces& candidates = traces_by_rip_and_rsp_[{context.rip, context.rsp}];
+  for (const KnownTrace* candidate : candidates) {
+    if (candidate != nullptr && is_trace_on_stack(candidate->trace)) return *candidate;
   }
   StackTrace trace = unwind_stack(context);
-  const auto [entry, is_new] = indexes_.try_emplace(trace.addresses, stacks_.size());
-  if (is_new) stacks_.push_back(&entry->first);
+  const uint32_t index = number_stack(trace.addresses);
   include_red_zones(trace);
-  const bool is_retained = is_trace_on_stack(trace);
-  last_trace_ = {std::move(trace), entry->second, is_retained};
-  return is_retained ? candidates.emplace_back(std::move(last_trace_)) : last_trace_;
+  if (!is_trace_on_stack(trace)) return last_trace_ = {std::move(trace), index, false};
+
+  const std::pair key{index, context.rsp};
+  auto [entry, end] = traces_by_index_and_rsp_.equal_range(key);
+  while (entry != end && entry->second.trace.stack_pointers != trace.stack_pointers) ++entry;
+  if (entry == end) {
+    entry = traces_by_index_and_rsp_.emplace(key, KnownTrace{std::move(trace), index, true});
+  }
+  std::shift_right(candidates.begin(), candidates.end(), 1);
+  return *(candidates.front() = &entry->second);
+}
+
+uint32_t StackTable::number_stack(const runtime_api::Stack& addresses) {
+  const auto [entry, is_new] = indexes_.try_emplace(addresses, stacks_.size());
+  if (!is_new) return entry->second;
+  // The key of a group is the innermost address, then the set of the others.
+  runtime_api::Stack key = addresses;
+  const auto callers = key.begin() + (key.empty() ? 0 : 1);
+  std::sort(callers, key.end());
+  key.erase(std::unique(callers, key.end()), key.end());
+  stacks_.push_back({&entry->first, groups_.try_emplace(key, groups_.size()).first->second});
+  return entry->second;
 }
 
 }  // namespace heddle::runtime

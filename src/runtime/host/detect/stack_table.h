@@ -1,7 +1,7 @@
-// Numbers the distinct stacks of memory accesses, unwinding each only once.
+// Numbers the distinct stacks of memory accesses, and remembers recent ones to avoid unwinding.
 #pragma once
 
-#include <list>
+#include <array>
 #include <map>
 #include <utility>
 #include <vector>
@@ -21,13 +21,27 @@ class StackTable {
   // The stack of `context` must be current in memory. The result is valid until the next call, or
   // for the table's lifetime if it is retained.
   const KnownTrace& intern_stack(const Context& context);
-  const runtime_api::Stack& get_stack(uint32_t index) const { return *stacks_[index]; }
+  const runtime_api::Stack& get_stack(uint32_t index) const { return *stacks_[index].addresses; }
+  // Stacks have the same group if they differ only in the depth and the order of recursive calls.
+  uint32_t get_group(uint32_t index) const { return stacks_[index].group; }
 
  private:
+  struct NumberedStack {
+    const runtime_api::Stack* addresses;
+    uint32_t group;
+  };
+
+  // Newest first. A recursive function has exponentially many traces with one rip and rsp.
+  using RecentTraces = std::array<const KnownTrace*, 16>;
+
+  uint32_t number_stack(const runtime_api::Stack& addresses);
+
   KnownTrace last_trace_;
-  std::map<std::pair<uint64_t, uint64_t>, std::list<KnownTrace>> traces_by_rip_and_rsp_;
+  std::map<std::pair<uint64_t, uint64_t>, RecentTraces> traces_by_rip_and_rsp_;
+  std::multimap<std::pair<uint32_t, uint64_t>, KnownTrace> traces_by_index_and_rsp_;
   std::map<runtime_api::Stack, uint32_t> indexes_;
-  std::vector<const runtime_api::Stack*> stacks_;
+  std::map<runtime_api::Stack, uint32_t> groups_;
+  std::vector<NumberedStack> stacks_;
 };
 
 }  // namespace heddle::runtime

@@ -20,6 +20,7 @@ struct SegmentResult {
   std::span<const PageAccess>
       machine_accesses;  // All reads and writes, if the code was translated.
   std::span<const WatchedAccess> watched_accesses;  // If the segment is memoized.
+  HeapActivity heap_activity;
 };
 
 // The write of an operation to its object.

@@ -56,6 +56,7 @@ enum class AccessKind : uint8_t {
   kAllocate,
   kFree,
   kUseAfterFree,  // Known without any history: a double free, or a use within the freeing segment.
+  kRedZone,       // The bytes become a red zone. Only in a WatchedAccess; a PageAccess has kFree.
 };
 
 constexpr bool are_conflicting(AccessKind left, AccessKind right) {

@@ -55,14 +55,15 @@ bool mark_bytes(AddressRange range, uint8_t marks) {
   return had_access;
 }
 
-// Marks a whole page without using its shadow. That needs a shadow without marks, which the last
-// line of the previous page may also have set.
+// Marks a whole page without using its shadow. kTouched and kInput depend on the order of accesses,
+// so they need a shadow without marks, which the last line of the previous page may also have set.
 bool try_mark_whole_page(uint64_t page, uint8_t marks) {
   PageTracker::PageStatus& status = page_tracker->statuses[page];
-  if (status.is_watched || get_flagged_lines(page) != 0 ||
-      (get_line_flags(page * kPageSize)[-1] != 0 && *get_shadow(page * kPageSize) != 0)) {
-    return false;
-  }
+  const auto has_marks = [&] {
+    return get_flagged_lines(page) != 0 ||
+           (get_line_flags(page * kPageSize)[-1] != 0 && *get_shadow(page * kPageSize) != 0);
+  };
+  if (status.is_watched || ((marks & kTouched) != 0 && has_marks())) return false;
   status.whole_page_marks |= (status.whole_page_marks & kTouched) != 0 ? marks & ~kInput : marks;
   return true;
 }
@@ -75,7 +76,8 @@ void mark_heap_event(AddressRange range, uint8_t marks) {
     status.whole_page_marks &= ~kCheckedAccess;
     mark_bytes({page * kPageSize, (page + 1) * kPageSize}, checked);
   }
-  if (mark_bytes(range, marks) && marks == kAllocated) status.has_use_after_free = true;
+  const bool had_access = mark_bytes(range, marks == kRedZoneMarks ? uint8_t{kFreed} : marks);
+  if (had_access && marks != kFreed) status.has_use_after_free = true;
 }
 
 }  // namespace
@@ -89,7 +91,7 @@ bool mark_range(AddressRange range, uint8_t marks) {
       heddle_touch_page(page);
       is_watched |= get_page_flag(page) == 0;
     }
-    if (marks == kAllocated || marks == kFreed) {
+    if ((marks & (kAllocated | kFreed)) != 0) {
       mark_heap_event({begin, end}, marks);
     } else if (end - begin < kPageSize || !try_mark_whole_page(page, marks)) {
       mark_bytes({begin, end}, marks);

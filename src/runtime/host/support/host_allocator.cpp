@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <new>
 
-#include "runtime/host/support/size_class.h"
+#include "runtime/abi/size_class.h"
 #include "runtime/host/support/system.h"
 
 namespace heddle::runtime {

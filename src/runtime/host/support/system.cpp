@@ -48,7 +48,7 @@ void map_address_space() {
   map_region(kCodeCache, PROT_READ | PROT_WRITE | PROT_EXEC);
   const AddressRange huge_heaps = kHugePageHeaps.get_range();
   for (AddressRange range : {kPageFlags, kLineFlags, kHostMemory, kShadow, kHeaps.get_range(),
-                             kAnonymousMappings.get_range(), huge_heaps}) {
+                             kLibcHeaps.get_range(), kAnonymousMappings.get_range(), huge_heaps}) {
     map_region(range);
   }
   map_region(kThreadAreas.get_range(), PROT_NONE);

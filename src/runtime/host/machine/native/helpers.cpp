@@ -19,18 +19,8 @@ constexpr uint8_t kCopyWriteMarks = kTouched | kWritten | kCheckedWrite;
 Scheduler* attached_scheduler = nullptr;
 std::string* attached_output = nullptr;
 
-void count_accesses(uint64_t size) {
-  if ((get_control_block().access_budget -= static_cast<int64_t>(8 + size / 16)) < 0) {
-    heddle_on_access_limit(get_helper_caller().rip);
-  }
-}
-
 void track_access(const void* pointer, uint64_t size, uint8_t marks, AccessKind kind) {
-  const uint64_t address = to_address(pointer);
-  if (monitor_marking == MonitorMarking::kExclusive) marks &= ~(kTouched | kInput | kWritten);
-  if (mark_guest_range(address, size, marks)) {
-    attached_scheduler->report_watched_access(kind, {address, address + size}, get_helper_caller());
-  }
+  track_range({to_address(pointer), to_address(pointer) + size}, marks, kind);
   count_accesses(size);
 }
 
@@ -62,6 +52,19 @@ bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks) {
     abandon_segment(Service::kCrash, nullptr, SIGSEGV, address);
   }
   return mark_range({address, address + size}, marks);
+}
+
+void track_range(AddressRange range, uint8_t marks, AccessKind kind) {
+  if (monitor_marking == MonitorMarking::kExclusive) marks &= ~(kTouched | kInput | kWritten);
+  if (mark_guest_range(range.begin, range.size(), marks)) {
+    attached_scheduler->report_watched_access(kind, range, get_helper_caller());
+  }
+}
+
+void count_accesses(uint64_t size) {
+  if ((get_control_block().access_budget -= static_cast<int64_t>(8 + size / 16)) < 0) {
+    heddle_on_access_limit(get_helper_caller().rip);
+  }
 }
 
 void capture_unflushed_output() {
@@ -101,16 +104,6 @@ uint64_t heddle_on_check_read(const void* address, uint64_t size) {
 
 uint64_t heddle_on_check_write(const void* address, uint64_t size) {
   track_access(address, size, kCheckedWrite, AccessKind::kWrite);
-  return 0;
-}
-
-uint64_t heddle_on_mark_allocated(const void* address, uint64_t size) {
-  track_access(address, size, kAllocated, AccessKind::kAllocate);
-  return 0;
-}
-
-uint64_t heddle_on_mark_freed(const void* address, uint64_t size) {
-  track_access(address, size, kFreed, AccessKind::kFree);
   return 0;
 }
 

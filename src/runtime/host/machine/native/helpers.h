@@ -15,6 +15,11 @@ Scheduler& get_attached_scheduler();
 // Returns whether the range may include a watched page.
 bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks);
 
+// As mark_guest_range, and reports the access if it is watched.
+void track_range(AddressRange range, uint8_t marks, AccessKind kind);
+// Counts an access of `size` bytes toward max_step_accesses.
+void count_accesses(uint64_t size);
+
 // Appends what the guest has printed to stdout but not flushed.
 void capture_unflushed_output();
 

@@ -15,12 +15,17 @@ SegmentResult execute_segment(ThreadId thread, const Context& context, Word repl
       std::min<uint64_t>(guest_configuration.settings.max_step_accesses, INT64_MAX));
   block.thread_pointer = thread == 0 ? guest_configuration.main_thread : get_thread_pointer(thread);
   asm volatile("wrfsbase %0" : : "r"(block.thread_pointer));
+  block.heap_activity = {};
   reset_watchdog();
   heddle_enter_guest(code, reply);
   // libc's functions need a thread descriptor, and a rollback may erase any but main's.
   if (thread != 0) asm volatile("wrfsbase %0" : : "r"(guest_configuration.main_thread));
   collector.collect_marks(get_stack_range(thread));
-  return {block.context, block.request, collector.get_accesses(), collector.has_shared_write()};
+  return {.context = block.context,
+          .request = block.request,
+          .accesses = collector.get_accesses(),
+          .has_shared_write = collector.has_shared_write(),
+          .heap_activity = block.heap_activity};
 }
 
 Context get_helper_caller() {

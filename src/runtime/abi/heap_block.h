@@ -1,0 +1,62 @@
+// What the guest's allocator tells the host about a heap block, by helpers that do not end the
+// segment.
+//
+//   header | alignment padding | the program's bytes | rest of the size class | gap | next header
+//          ^ block             ^ pointer
+//
+// The bytes next to the program's are red zones, to which any checked access is a buffer overflow.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "runtime/abi/address_space.h"
+#include "runtime/abi/size_class.h"
+
+namespace heddle::runtime {
+
+inline constexpr uint64_t kBlockHeaderSize = 16;
+// Large blocks are whole pages, and the detectors learn of them by a request instead of by marks.
+inline constexpr uint64_t kLargeBlockSize = 8 * kPageSize;
+
+struct BlockDescriptor {
+  enum State : uint64_t { kInUse = 0xa110, kFree = 0xf4ee };
+
+  uint64_t size : 38;       // Of the program's bytes; at least 1.
+  uint64_t is_padded : 1;   // The pointer is not the start of the block.
+  uint64_t was_shared : 1;  // Another thread may have a pointer from before the last free.
+  uint64_t size_class : 8;
+  State state : 16;
+
+  uint64_t get_block_size() const { return get_class_size(size_class); }
+  bool is_large() const { return get_block_size() >= kLargeBlockSize; }
+  // An array of larger elements needs a wider red zone.
+  uint64_t get_gap_size() const { return std::min<uint64_t>(get_block_size() / 64 * 16, 112); }
+};
+
+static_assert(sizeof(BlockDescriptor) == sizeof(uint64_t) && kSizeClassCount <= 256);
+
+// The heap operations of one segment. Bit N of a mask stands for size class N, and bit 63 for all
+// higher ones too.
+struct HeapActivity {
+  uint64_t allocated_classes = 0;
+  // These two count only blocks with BlockDescriptor::was_shared.
+  uint64_t reused_classes = 0;
+  uint64_t freed_classes = 0;
+};
+
+#pragma GCC visibility push(hidden)
+extern "C" {
+void heddle_mark_new_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
+void heddle_mark_reused_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
+// Returns whether the block was allocated in an earlier segment. Otherwise no other thread can have
+// seen `pointer` while it was valid.
+bool heddle_mark_freed_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
+// For a block without padding.
+void heddle_mark_resized_block(void* pointer, BlockDescriptor descriptor, uint64_t new_size);
+// As heddle_check_write, but counts toward max_step_accesses by pages.
+void heddle_check_block_write(void* pointer, uint64_t size);
+}
+#pragma GCC visibility pop
+
+}  // namespace heddle::runtime

@@ -1,0 +1,91 @@
+// The helpers of abi/heap_block.h. To the race filter, a red zone is freed memory.
+
+#include "runtime/abi/heap_block.h"
+#include "runtime/host/machine/native/helpers.h"
+#include "runtime/host/shadow/range_marks.h"
+
+namespace heddle::runtime {
+namespace {
+
+constexpr uint64_t kMaxInnerRedZoneSize = 256;
+
+// This is the header's descriptor. Its other half belongs to the previous block's red zone.
+AddressRange get_left_red_zone(uint64_t pointer) {
+  return {pointer - sizeof(BlockDescriptor), pointer};
+}
+
+// Returns the part of the right red zone that is inside the block.
+AddressRange get_inner_red_zone(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
+  const uint64_t begin = pointer + descriptor.size;
+  return {begin, std::min(begin + kMaxInnerRedZoneSize, block + descriptor.get_block_size())};
+}
+
+void mark_red_zone(AddressRange range) { track_range(range, kRedZoneMarks, AccessKind::kRedZone); }
+void mark_allocated(AddressRange range) { track_range(range, kAllocated, AccessKind::kAllocate); }
+void mark_freed(AddressRange range) { track_range(range, kFreed, AccessKind::kFree); }
+
+uint64_t get_class_bit(BlockDescriptor descriptor) {
+  return uint64_t{1} << std::min<uint64_t>(descriptor.size_class, 63);
+}
+
+}  // namespace
+
+// The results have 64 defined bits because the guest sees the whole register.
+extern "C" {
+
+uint64_t heddle_on_mark_new_block(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
+  get_control_block().heap_activity.allocated_classes |= get_class_bit(descriptor);
+  const uint64_t block_end = block + descriptor.get_block_size();
+  const AddressRange inner = get_inner_red_zone(pointer, descriptor, block);
+  mark_red_zone(get_left_red_zone(pointer));
+  if (inner.end != block_end) mark_red_zone(inner);
+  mark_red_zone({inner.end == block_end ? inner.begin : block_end,
+                 block_end + descriptor.get_gap_size() + kBlockHeaderSize});
+  return 0;
+}
+
+uint64_t heddle_on_mark_reused_block(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
+  HeapActivity& activity = get_control_block().heap_activity;
+  activity.allocated_classes |= get_class_bit(descriptor);
+  if (descriptor.was_shared) activity.reused_classes |= get_class_bit(descriptor);
+  if (!descriptor.is_large()) mark_allocated({block, block + descriptor.get_block_size()});
+  if (descriptor.is_padded) mark_red_zone(get_left_red_zone(pointer));
+  mark_red_zone(get_inner_red_zone(pointer, descriptor, block));
+  count_accesses(std::min(descriptor.get_block_size(), kLargeBlockSize));
+  return 0;
+}
+
+uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
+  const bool is_new =
+      (*get_shadow(pointer) & kAllocated) != 0 || (*get_shadow(pointer - 1) & kFreed) != 0;
+  if (!is_new) get_control_block().heap_activity.freed_classes |= get_class_bit(descriptor);
+  if (descriptor.is_large()) {
+    // Service::kFreePages follows, and is a write to the whole block.
+    if (descriptor.is_padded) mark_allocated(get_left_red_zone(pointer));
+    mark_allocated(get_inner_red_zone(pointer, descriptor, block));
+  } else {
+    mark_freed({pointer, pointer + descriptor.size});
+    count_accesses(descriptor.size);
+  }
+  return is_new ? 0 : 1;
+}
+
+uint64_t heddle_on_mark_resized_block(uint64_t pointer, BlockDescriptor descriptor,
+                                      uint64_t new_size) {
+  const AddressRange old_zone = get_inner_red_zone(pointer, descriptor, pointer);
+  descriptor.size = new_size;
+  const AddressRange new_zone = get_inner_red_zone(pointer, descriptor, pointer);
+  if (new_zone.begin < old_zone.begin) mark_freed({new_zone.begin, old_zone.begin});
+  mark_allocated({std::min(old_zone.begin, new_zone.begin), old_zone.end});
+  mark_red_zone(new_zone);
+  return 0;
+}
+
+uint64_t heddle_on_check_block_write(uint64_t pointer, uint64_t size) {
+  track_range({pointer, pointer + size}, kCheckedWrite, AccessKind::kWrite);
+  count_accesses(std::min(size, kPageSize) + size / kLineSize);
+  return 0;
+}
+}
+
+}  // namespace heddle::runtime
