@@ -45,18 +45,18 @@ void upload_artifacts(const std::shared_ptr<ArtifactUpload>& upload, const Callb
       chain_callback<std::string>(on_done, on_bytes));
 }
 
-void download_files(ClusterConnection& connection, const Program& program,
-                    std::vector<std::string> hashes, const Callback<Program>& on_program) {
-  if (hashes.empty()) return on_program(program);
-  const std::string hash = hashes.back();
-  hashes.pop_back();
+void download_files(ClusterConnection& connection, const std::shared_ptr<const Program>& program,
+                    const std::string& previous_hash, const Callback<Program>& on_program) {
+  const auto entry = program->paths_by_hash.upper_bound(previous_hash);
+  if (entry == program->paths_by_hash.end()) return on_program(*program);
+  const std::string hash = entry->first;
   connection.ledger.get_artifact(hash, [=, &connection](Result<std::string> bytes) {
     connection.scope.run_blocking_task(
-        [path = program.paths_by_hash.at(hash), bytes = std::move(bytes)]() mutable {
+        [path = entry->second, bytes = std::move(bytes)]() mutable {
           write_file_atomically(path, bytes.get_value(), 0500);
         },
         chain_callback(on_program, [=, &connection](std::monostate) {
-          download_files(connection, program, hashes, on_program);
+          download_files(connection, program, hash, on_program);
         }));
   });
 }
@@ -114,8 +114,8 @@ void Client::fetch_program_files(const std::string& manifest_id,
     auto program = capture_result<Program>(
         [&] { return locate_program(decode_manifest(bytes.get_value()), artifact_directory); });
     if (!program.is_ok()) return on_program(program);
-    download_files(*connection_, program.get_value(),
-                   list_file_hashes(program.get_value().manifest), on_program);
+    download_files(*connection_, std::make_shared<const Program>(std::move(program.get_value())),
+                   "", on_program);
   };
   connection_->ledger.get_artifact(manifest_id, on_manifest);
 }

@@ -74,7 +74,9 @@ void ArtifactCache::fetch_files(const PinnedManifest& manifest) {
 
 void ArtifactCache::fetch_next_file() {
   Request& request = requests_.front();
-  if (request.missing_hashes.empty()) return finish_request(request.manifest);
+  if (request.missing_hashes.empty()) {
+    return request.has_stored_file ? enforce_size_limit() : finish_request(request.manifest);
+  }
   const std::string hash = request.missing_hashes.back();
   request.missing_hashes.pop_back();
   scope_.run_blocking_task<bool>(
@@ -96,6 +98,21 @@ void ArtifactCache::download_file(const std::string& hash) {
 }
 
 void ArtifactCache::store_file(const std::string& hash, std::string bytes) {
+  requests_.front().has_stored_file = true;
+  scope_.run_blocking_task(
+      [environment = environment_, hash, bytes = std::move(bytes)] {
+        environment->get_artifact_store().write_file(hash, bytes);
+      },
+      [this, hash](const Result<>& written) {
+        if (!written.is_ok())
+          return finish_request(Error(ErrorCode::kInternal, written.get_error().what()));
+        use_times_ms_[hash] = scope_.get_time_ms();
+        fetch_next_file();
+      });
+}
+
+// This lists the whole cache, so it runs once per program and not once per file.
+void ArtifactCache::enforce_size_limit() {
   std::map<std::string, int64_t> use_times_ms = use_times_ms_;
   for (const auto& [manifest_id, pinned] : pinned_manifests_) {
     if (const PinnedManifest manifest = pinned.lock()) {
@@ -103,22 +120,17 @@ void ArtifactCache::store_file(const std::string& hash, std::string bytes) {
         use_times_ms[name] = kPinnedUseTime;
     }
   }
-  const uint64_t max_other_bytes = max_size_bytes_ - std::min(max_size_bytes_, bytes.size());
   scope_.run_blocking_task<std::vector<std::string>>(
-      [environment = environment_, hash, bytes = std::move(bytes), use_times_ms, max_other_bytes] {
-        FileStore& store = environment->get_artifact_store();
-        std::vector<std::string> evicted_names = evict_files(store, use_times_ms, max_other_bytes);
-        store.write_file(hash, bytes);
-        return evicted_names;
+      [environment = environment_, use_times_ms, max_size_bytes = max_size_bytes_] {
+        return evict_files(environment->get_artifact_store(), use_times_ms, max_size_bytes);
       },
-      [this, hash](Result<std::vector<std::string>> evicted_names) {
+      [this](Result<std::vector<std::string>> evicted_names) {
         if (!evicted_names.is_ok()) {
           invalidate_files();  // It is unknown which files were evicted.
           return finish_request(Error(ErrorCode::kInternal, evicted_names.get_error().what()));
         }
         for (const std::string& name : evicted_names.get_value()) use_times_ms_.erase(name);
-        use_times_ms_[hash] = scope_.get_time_ms();
-        fetch_next_file();
+        finish_request(requests_.front().manifest);
       });
 }
 

@@ -32,6 +32,7 @@ class ArtifactCache {
     Callback<PinnedManifest> on_manifest;
     PinnedManifest manifest;
     std::vector<std::string> missing_hashes;
+    bool has_stored_file = false;
   };
 
   // These work on the first request.
@@ -40,6 +41,7 @@ class ArtifactCache {
   void fetch_next_file();
   void download_file(const std::string& hash);
   void store_file(const std::string& hash, std::string bytes);
+  void enforce_size_limit();
   void finish_request(Result<PinnedManifest> result);
 
   LedgerClient& ledger_;
