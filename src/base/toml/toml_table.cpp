@@ -15,6 +15,7 @@ namespace heddle {
 namespace {
 
 constexpr size_t kMaxTomlFileBytes = 16 << 20;
+constexpr size_t kMaxKeyPartCount = 16;
 
 std::string format_location(const toml::source_region& source) {
   return fmt::format("{}:{}", *source.path, source.begin.line);
@@ -42,6 +43,40 @@ std::string require_string(const toml::node& node, std::string_view key,
   return text;
 }
 
+// Returns the index after the string that starts at `index`.
+size_t find_string_end(std::string_view text, size_t index) {
+  const char quote = text[index];
+  const std::string delimiter(text.substr(index).starts_with(std::string(3, quote)) ? 3 : 1, quote);
+  index += delimiter.size();
+  while (index < text.size() && !text.substr(index).starts_with(delimiter)) {
+    index += quote == '"' && text[index] == '\\' ? 2 : 1;
+  }
+  // A multi-line string may end with more than three quotes.
+  return std::min(delimiter.size() == 1 ? index + 1 : text.find_first_not_of(quote, index),
+                  text.size());
+}
+
+// toml++ recurses once per part of a dotted key, without a limit. Counts the dots outside strings
+// and comments since the last character that cannot be in a key.
+void check_key_depths(std::string_view text, const std::filesystem::path& path) {
+  size_t dot_count = 0;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (character == '"' || character == '\'') {
+      index = find_string_end(text, index) - 1;
+    } else if (character == '#') {
+      index = std::min(text.find('\n', index), text.size()) - 1;
+    } else if (character == '\n' || character == ',' || character == '=') {
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count == kMaxKeyPartCount) {
+      throw Error(
+          ErrorCode::kInvalidInput,
+          fmt::format("{}:{}: a dotted key has more than {} parts; shorten it", path.string(),
+                      std::ranges::count(text.substr(0, index), '\n') + 1, kMaxKeyPartCount));
+    }
+  }
+}
+
 }  // namespace
 
 struct TomlTable::Node {
@@ -50,9 +85,10 @@ struct TomlTable::Node {
 };
 
 TomlTable TomlTable::parse_file(const std::filesystem::path& path) {
+  const std::string text = read_file(path, kMaxTomlFileBytes);
+  check_key_depths(text, path);
   try {
-    const auto document = std::make_shared<const toml::table>(
-        toml::parse(read_file(path, kMaxTomlFileBytes), path.string()));
+    const auto document = std::make_shared<const toml::table>(toml::parse(text, path.string()));
     return TomlTable(std::make_shared<Node>(Node{document, *document}));
   } catch (const toml::parse_error& error) {
     throw_at(error.source(), fmt::format("invalid TOML: {}", error.description()));

@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <array>
 #include <set>
-#include <sstream>
 
 #include "base/error.h"
 #include "base/text.h"
+#include "execution/program/manifest.h"
 
 namespace heddle {
 namespace {
@@ -26,6 +26,25 @@ constexpr auto kRuleTypes = std::to_array<std::string_view>(
 bool matches_frame(std::string_view pattern, const Frame& frame) {
   return matches_pattern(pattern, frame.function) || matches_pattern(pattern, frame.file) ||
          matches_pattern(pattern, frame.module);
+}
+
+// Functions that share their code, so that a stack has only one of the names.
+constexpr auto kFunctionAliases = std::to_array<std::array<std::string_view, 2>>(
+    {{"memcpy", "memmove"}, {"memcmp", "bcmp"}, {"free", "operator delete"}});
+
+// Returns the innermost frame under each of its names. As in ThreadSanitizer, a function of libc
+// that the runtime replaces is one frame, and the instrumentation's callbacks are none.
+std::vector<Frame> list_top_frames(std::span<const Frame> stack) {
+  const auto caller = std::ranges::find_if(
+      stack, [](const Frame& frame) { return frame.module != kRuntimeLibraryName; });
+  const std::string name = caller == stack.begin() ? "" : std::prev(caller)->function;
+  if (name.empty() || name.starts_with("__wrap_") || name.find("heddle") != std::string::npos) {
+    return {caller, caller == stack.end() ? caller : std::next(caller)};
+  }
+  for (const auto& [first, second] : kFunctionAliases) {
+    if (name == first || name == second) return {{std::string(first)}, {std::string(second)}};
+  }
+  return {{name}};
 }
 
 }  // namespace
@@ -47,13 +66,14 @@ bool matches_pattern(std::string_view pattern, std::string_view text) {
 
 std::vector<std::string> parse_suppressions(std::string_view text, std::string_view file_name) {
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  constexpr const char* kWhitespace = " \t\r";
+  constexpr const char* kWhitespace = " \t";
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
 
   std::set<std::string> rules;
-  std::istringstream lines{std::string(text)};
-  std::string line;
-  for (int line_number = 1; std::getline(lines, line); ++line_number) {
+  for (int line_number = 1; !text.empty(); ++line_number) {
+    std::string line(text.substr(0, text.find_first_of("\r\n")));
+    text.remove_prefix(line.size());
+    text.remove_prefix(text.starts_with("\r\n") ? 2 : std::min<size_t>(text.size(), 1));
     line.erase(0, line.find_first_not_of(kWhitespace));
     line.erase(line.find_last_not_of(kWhitespace) + 1);
     if (line.empty() || line.starts_with('#')) continue;
@@ -74,13 +94,14 @@ std::vector<std::string> parse_suppressions(std::string_view text, std::string_v
 bool matches_suppression(std::string_view rule, std::span<const Frame> stack,
                          std::string_view variable_name) {
   const std::string_view pattern = rule.substr(rule.find(':') + 1);
-  if (rule.starts_with(kTopFrameRaceRule)) {
-    return !stack.empty() && matches_frame(pattern, stack.front());
-  }
-  if (!rule.starts_with(kRaceRule)) return false;
-  return matches_pattern(pattern, variable_name) ||
-         std::ranges::any_of(stack,
-                             [&](const Frame& frame) { return matches_frame(pattern, frame); });
+  const bool is_top_rule = rule.starts_with(kTopFrameRaceRule);
+  if (!is_top_rule && !rule.starts_with(kRaceRule)) return false;
+  const auto is_match = [&](const Frame& frame) {
+    return frame.module != kRuntimeLibraryName && matches_frame(pattern, frame);
+  };
+  return std::ranges::any_of(list_top_frames(stack), is_match) ||
+         (!is_top_rule &&
+          (matches_pattern(pattern, variable_name) || std::ranges::any_of(stack, is_match)));
 }
 
 }  // namespace heddle
