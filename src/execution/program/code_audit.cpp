@@ -51,13 +51,15 @@ class CodeAudit {
 
   void check_synchronization(const NamedBinary& binary, const ElfFile& runtime) {
     std::vector<std::string> refused;
+    std::vector<std::string> accepted;
     for (const auto& [function, action] : find_invisible_synchronization(binary.file, runtime)) {
       if (find_pattern(function) != nullptr || is_binary_allowed(binary)) {
-        accept_code(function, binary);
+        accepted.push_back(function);
       } else {
         refused.push_back(fmt::format("{} {}", function, action));
       }
     }
+    if (!accepted.empty()) accept_code(join_functions(accepted), binary);
     if (refused.empty()) return;
     throw Error(
         ErrorCode::kInvalidInput,
@@ -104,7 +106,7 @@ class CodeAudit {
     const size_t allowed_count = std::erase_if(
         functions, [&](const std::string& name) { return find_pattern(name) != nullptr; });
     if (is_binary_allowed(library) ||
-        (functions.empty() && (allowed_count != 0 || is_google_test_library(library.name)))) {
+        (functions.empty() && (allowed_count != 0 || is_test_framework_library(library.name)))) {
       return accept_code("all functions", library);
     }
     monitor_code(functions.empty() ? "all functions" : join_functions(functions), library,
@@ -134,8 +136,8 @@ class CodeAudit {
     for (const std::string& pattern : matched_patterns) {
       accept_code("the functions that match " + pattern, binary);
     }
-    // GoogleTest's archives instantiate standard templates too.
-    if (names.empty() && !ExemptCode(binary.file).has_google_test()) names = template_names;
+    // A test framework's archives instantiate standard templates too.
+    if (names.empty() && !ExemptCode(binary.file).has_test_framework()) names = template_names;
     if (names.empty()) return;
     monitor_code(join_functions({names.begin(), names.end()}), binary,
                  complement_ranges(excluded_ranges));

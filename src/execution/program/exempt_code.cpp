@@ -32,18 +32,20 @@ bool is_toolchain_name(std::string_view name) {
          std::ranges::find(kNames, name.substr(0, name.find('.'))) != kNames.end();
 }
 
-// Namespace testing alone could be the user's.
-bool is_unit_test_member(std::string_view name) { return name.starts_with("_ZN7testing8UnitTest"); }
+struct TestFrameworkNames {
+  std::string_view mangled_namespace;
+  // The namespace alone could be the user's, so a binary must also have a member of this class.
+  std::string_view member_prefix;
+};
 
-bool is_google_test_name(std::string_view name) {
-  return get_qualified_name(name).starts_with("7testing") ||
-         (is_standard_library_name(name) && name.find("N7testing") != std::string_view::npos);
-}
+constexpr auto kTestFrameworks = std::to_array<TestFrameworkNames>(
+    {{"7testing", "_ZN7testing8UnitTest"}, {"5Catch", "_ZN5Catch7AutoReg"}});
 
 }  // namespace
 
-bool is_google_test_library(std::string_view file_name) {
-  return file_name.starts_with("libgtest") || file_name.starts_with("libgmock");
+bool is_test_framework_library(std::string_view file_name) {
+  return file_name.starts_with("libgtest") || file_name.starts_with("libgmock") ||
+         file_name.starts_with("libCatch2");
 }
 
 bool is_standard_library_name(std::string_view name) {
@@ -52,26 +54,40 @@ bool is_standard_library_name(std::string_view name) {
          name.starts_with("10__cxxabiv1");
 }
 
-ExemptCode::ExemptCode(const ElfFile& binary)
-    : has_google_test_(
-          std::ranges::any_of(binary.get_symbols(), is_unit_test_member, &ElfSymbol::name) ||
-          std::ranges::any_of(binary.get_imported_names(), is_unit_test_member)) {}
+ExemptCode::ExemptCode(const ElfFile& binary) {
+  for (const TestFrameworkNames& framework : kTestFrameworks) {
+    const auto is_member = [&](std::string_view name) {
+      return name.starts_with(framework.member_prefix);
+    };
+    if (std::ranges::any_of(binary.get_symbols(), is_member, &ElfSymbol::name) ||
+        std::ranges::any_of(binary.get_imported_names(), is_member)) {
+      framework_namespaces_.emplace_back(framework.mangled_namespace);
+    }
+  }
+}
+
+bool ExemptCode::is_in_framework_namespace(std::string_view name) const {
+  return std::ranges::any_of(framework_namespaces_, [&](const std::string& prefix) {
+    return get_qualified_name(name).starts_with(prefix) ||
+           (is_standard_library_name(name) && name.find("N" + prefix) != std::string_view::npos);
+  });
+}
 
 bool ExemptCode::may_lack_instrumentation(std::string_view name) const {
   // Static initializers run before the first thread is created.
-  return is_toolchain_name(name) || name.starts_with("_GLOBAL__") || is_google_test_code(name);
+  return is_toolchain_name(name) || name.starts_with("_GLOBAL__") || is_test_framework_code(name);
 }
 
-bool ExemptCode::is_google_test_code(std::string_view name) const {
-  return has_google_test_ &&
-         (is_google_test_name(name) || name == "main" || name == "DeleteThreadLocalValue");
+bool ExemptCode::is_test_framework_code(std::string_view name) const {
+  return has_test_framework() &&
+         (is_in_framework_namespace(name) || name == "main" || name == "DeleteThreadLocalValue");
 }
 
-// GoogleTest's only atomic instructions count references to its matchers and expectations. A
+// The only atomic instructions of GoogleTest and Catch2 count references and assertions. A
 // shared_ptr function that the test also uses is linked from the test's instrumented object.
 bool ExemptCode::may_have_atomic_instructions(std::string_view name) const {
-  return has_google_test_ &&
-         (is_google_test_name(name) || name.starts_with("_ZNSt16_Sp_counted_base"));
+  return has_test_framework() &&
+         (is_in_framework_namespace(name) || name.starts_with("_ZNSt16_Sp_counted_base"));
 }
 
 }  // namespace heddle

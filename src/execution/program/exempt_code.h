@@ -2,13 +2,15 @@
 // synchronize through it or because the runtime models it.
 #pragma once
 
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "execution/program/elf_file.h"
 
 namespace heddle {
 
-bool is_google_test_library(std::string_view file_name);
+bool is_test_framework_library(std::string_view file_name);
 
 // All names below are mangled.
 bool is_standard_library_name(std::string_view name);
@@ -17,13 +19,15 @@ class ExemptCode {
  public:
   explicit ExemptCode(const ElfFile& binary);
 
-  bool has_google_test() const { return has_google_test_; }
-  bool is_google_test_code(std::string_view name) const;
+  bool has_test_framework() const { return !framework_namespaces_.empty(); }
+  bool is_test_framework_code(std::string_view name) const;
   bool may_lack_instrumentation(std::string_view name) const;
   bool may_have_atomic_instructions(std::string_view name) const;
 
  private:
-  bool has_google_test_;
+  bool is_in_framework_namespace(std::string_view name) const;
+
+  std::vector<std::string> framework_namespaces_;  // Of GoogleTest and Catch2, if they are used.
 };
 
 }  // namespace heddle

@@ -87,7 +87,9 @@ bool has_instrumentation(const ElfFile& binary) {
 
 CodeClassification classify_code(const ElfFile& binary) {
   const ExemptCode exempt_code(binary);
-  const auto is_google_test = [&](auto name) { return exempt_code.is_google_test_code(name); };
+  const auto is_test_framework = [&](auto name) {
+    return exempt_code.is_test_framework_code(name);
+  };
   const auto is_exempt = [&](auto name) { return exempt_code.may_lack_instrumentation(name); };
   const std::string marker = instrumentation::encode_marker(instrumentation::kFunction);
   std::optional<DebugInfo> debug_info;
@@ -97,7 +99,7 @@ CodeClassification classify_code(const ElfFile& binary) {
       const uint64_t address = part.address + (code.data() - part.bytes.data());
       result.unmonitored_ranges.emplace(address, address + code.size());
     };
-    if (std::ranges::any_of(part.names, is_google_test) ||
+    if (std::ranges::any_of(part.names, is_test_framework) ||
         (part.has_declared_size && part.bytes.find(marker) != std::string_view::npos)) {
       exclude_code(part.bytes);
       continue;
