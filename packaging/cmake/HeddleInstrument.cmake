@@ -18,24 +18,30 @@ function(heddle_instrument_target target)
 endfunction()
 
 # Sets `output` to the link item or source `item` of the target `copy`, with a library of the
-# project replaced by its instrumented copy. Marks `copy` if `item` brings in GoogleTest, which is
-# not copied: it is not under test, and its atomics would only add steps.
+# project replaced by its instrumented copy. Marks `copy` with the suite key of the test framework
+# that `item` brings in. GoogleTest and Catch2 are not copied: they are not under test, and their
+# atomics would only add steps.
 function(_heddle_map_item copy item output)
   if(item MATCHES "^(\\$<[A-Z_]+:|\\$<\\$<.*>:)(.*)>$")
     set(expression_start "${CMAKE_MATCH_1}")
     _heddle_map_item(${copy} "${CMAKE_MATCH_2}" item)
     set(item "${expression_start}${item}>")
   elseif(item MATCHES "^GTest::|(^|^-l|/lib)g(test|mock)(_main)?(\\.a|\\.so)?$")
-    set_property(TARGET ${copy} PROPERTY HEDDLE_USES_GOOGLE_TEST ON)
+    set_property(TARGET ${copy} PROPERTY HEDDLE_TEST_FRAMEWORK gtest)
+  elseif(item MATCHES "^Catch2::|(^|^-l|/lib)Catch2(Main|WithMain)?(\\.a|\\.so)?$")
+    set_property(TARGET ${copy} PROPERTY HEDDLE_TEST_FRAMEWORK catch2)
   elseif(TARGET "${item}")
+    if(item MATCHES "^doctest(::doctest)?(_with_main)?$")
+      set_property(TARGET ${copy} PROPERTY HEDDLE_TEST_FRAMEWORK doctest)
+    endif()
     get_target_property(is_imported ${item} IMPORTED)
     if(NOT is_imported)
       get_target_property(item ${item} NAME)  # Resolves an alias.
       _heddle_copy_target(${item} item)
     endif()
-    get_target_property(uses_google_test ${item} HEDDLE_USES_GOOGLE_TEST)
-    if(uses_google_test)
-      set_property(TARGET ${copy} PROPERTY HEDDLE_USES_GOOGLE_TEST ON)
+    get_target_property(framework ${item} HEDDLE_TEST_FRAMEWORK)
+    if(framework)
+      set_property(TARGET ${copy} PROPERTY HEDDLE_TEST_FRAMEWORK ${framework})
     endif()
   endif()
   set(${output} "${item}" PARENT_SCOPE)

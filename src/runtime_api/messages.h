@@ -177,10 +177,12 @@ struct ScheduleResult {
   std::vector<HighWords> high_words;  // With TraceDetail::kStepsAndStacks, by ascending step.
   std::vector<Deviation> deviations;  // With TraceDetail::kStepsAndStacks, by ascending step.
   uint32_t extended_step_count = 0;   // The steps in extended polling loops, which PCT skips.
+  // For the root: a hash of guest memory after the step that creates the first thread.
+  uint64_t initial_state_hash = 0;
 
   void visit_fields(auto& visit) {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
-          high_words, deviations, extended_step_count);
+          high_words, deviations, extended_step_count, initial_state_hash);
   }
 };
 

@@ -112,12 +112,15 @@ def test_stored_binary_replays_after_the_original_is_deleted(client, tmp_path):
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two CPUs")
 def test_bug_with_another_trace_than_the_stored_one_diverges(client):
     binary = compile_text("""
-        #include <cpuid.h>
+        #include <stdio.h>
         _Atomic unsigned stored_cpu;
         int main(void) {
-          unsigned eax, ebx, ecx, edx;
-          __cpuid(1, eax, ebx, ecx, edx);
-          stored_cpu = ebx >> 24;  // The APIC ID.
+          FILE* status = fopen("/proc/self/status", "r");
+          unsigned cpu = 0;
+          for (char line[256]; fgets(line, sizeof line, status);) {
+            sscanf(line, "Cpus_allowed_list: %u", &cpu);
+          }
+          stored_cpu = cpu;
           return 1;
         }
     """)

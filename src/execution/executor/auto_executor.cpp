@@ -1,7 +1,6 @@
 #include "execution/executor/auto_executor.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/error.h"
 #include "base/log.h"
@@ -87,6 +86,9 @@ void AutoExecutor::check_root() {
     if (replay_.confirm_root().record.divergence) return switch_to_replay("the root diverged");
   } else if (replay_.get_record_builder().build_record({}, result) != expected) {
     return switch_to_replay("the memoized root differs from the replayed root");
+  } else if (result.initial_state_hash != replay_.get_initial_state_hash()) {
+    return switch_to_replay(
+        "the program's memory differs between processes when it creates its first thread");
   }
   state_ = State::kMemoizing;
 }
@@ -118,25 +120,14 @@ Execution AutoExecutor::finish_memoized_schedule(Prefix prefix, runtime_api::Sch
   ++costs_.memoized_count;
   if (is_sampled) ++costs_.check_count;
   Record record = replay_.get_record_builder().build_record(std::move(prefix), result);
-  const auto is_example = [&](const Finding& finding) { return is_best_example(record, finding); };
-  if (!is_sampled && !record.divergence && std::ranges::none_of(record.findings, is_example)) {
+  if (!is_sampled && !record.divergence && !replay_.needs_confirmation(record)) {
     return {.record = std::move(record), .is_reused = result.summary.is_reused};
   }
 
   Execution execution = replay_.confirm_record(record);
   if (execution.record.divergence) switch_to_replay("a schedule diverged");
-  for (const Finding& finding : record.findings) {
-    if (!is_example(finding)) continue;
-    best_examples_[{finding.kind, finding.location}] = {record.preemption_count, record.prefix};
-  }
   execution.is_reused = result.summary.is_reused;
   return execution;
-}
-
-bool AutoExecutor::is_best_example(const Record& record, const Finding& finding) const {
-  const auto best = best_examples_.find(std::tie(finding.kind, finding.location));
-  return best == best_examples_.end() ||
-         std::tie(record.preemption_count, record.prefix) <= best->second;
 }
 
 double AutoExecutor::get_cpu_seconds() const {

@@ -5,10 +5,8 @@
 // replay is used.
 #pragma once
 
-#include <map>
 #include <random>
 #include <string>
-#include <tuple>
 
 #include "execution/executor/batch_limiter.h"
 #include "execution/executor/memoization_policy.h"
@@ -30,8 +28,6 @@ class AutoExecutor final : public Executor {
 
  private:
   enum class State { kUnchecked, kMemoizing, kReplaying };
-  using BugKey = std::tuple<Outcome, std::string>;
-  using ExampleRank = std::tuple<uint32_t, Prefix>;  // The preemption count, then the key.
 
   bool select_memoization();
   void check_root();
@@ -40,7 +36,6 @@ class AutoExecutor final : public Executor {
       const runtime_api::BatchRequest& request);
   Execution finish_memoized_schedule(Prefix prefix, runtime_api::ScheduleResult& result,
                                      bool is_sampled);
-  bool is_best_example(const Record& record, const Finding& finding) const;
 
   ReplayExecutor replay_;
   SharedCacheLane shared_cache_;
@@ -48,7 +43,6 @@ class AutoExecutor final : public Executor {
   State state_ = State::kUnchecked;
   MemoizationCosts costs_;
   std::string last_fallback_cause_;
-  std::map<BugKey, ExampleRank, std::less<>> best_examples_;
   std::minstd_rand random_{std::random_device{}()};
   BatchLimiter batch_limiter_;
 

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "execution/executor/failure_location.h"
 #include "execution/program/suppressions.h"
 #include "runtime_api/wire.h"
 
@@ -104,7 +105,9 @@ ResolvedFinding RecordBuilder::symbolize_finding(const runtime_api::RawFinding& 
     if (!variable.empty()) message += fmt::format(" ({})", variable);
     if (!location.empty()) message += " at " + location;
   }
-  if (!raw.location.empty()) locations = {raw.location.substr(raw.location.rfind('/') + 1)};
+  if (raw.sites.size() == 1) {
+    locations = {format_failure_location(raw, symbolizer_.resolve_stack(raw.sites[0].stack))};
+  }
 
   std::string location;
   for (const std::string& part : locations) location += (location.empty() ? "" : ", ") + part;

@@ -45,7 +45,14 @@ std::vector<Execution> ReplayExecutor::execute_schedules(std::span<const Prefix>
                            runtime_api::TraceDetail::kSteps})) {
     // A failure throws only for the first prefix, so the caller knows which schedule failed.
     if (result.summary.status == runtime_api::ScheduleStatus::kFailed && !executions.empty()) break;
-    executions.push_back(finish_schedule(prefixes[executions.size()], result));
+    Execution execution = finish_schedule(prefixes[executions.size()], result);
+    try {
+      if (needs_confirmation(execution.record)) execution = confirm_record(execution.record);
+    } catch (const Error&) {
+      if (executions.empty()) throw;
+      break;
+    }
+    executions.push_back(std::move(execution));
   }
   return executions;
 }
@@ -63,11 +70,52 @@ Execution ReplayExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
   return record.findings.empty() ? Execution{record} : confirm_record(record);
 }
 
-Execution ReplayExecutor::confirm_record(const Record& expected) {
-  Execution actual = replay_schedule(expected.prefix);
-  if (!actual.record.findings.empty() && count_deviations(expected.prefix) > 0) {
-    explain_deviations(actual);
+// A divergence can remove the best example from the coverage, and then any other takes its place.
+bool ReplayExecutor::needs_confirmation(const Record& record) const {
+  return std::ranges::any_of(record.findings, [&](const Finding& finding) {
+    return !diverged_records_.empty() || is_best_example(record, finding);
+  });
+}
+
+bool ReplayExecutor::is_best_example(const Record& record, const Finding& finding) const {
+  const auto best = best_examples_.find(std::tie(finding.kind, finding.location));
+  return best == best_examples_.end() ||
+         std::tie(record.preemption_count, record.prefix) <= best->second;
+}
+
+// A failure that occurs at random may repeat once by chance. So the first examples, and all of a
+// program that has diverged, get more runs if those are cheap.
+int ReplayExecutor::plan_confirmations(const Record& record) {
+  constexpr uint64_t kThoroughExampleCount = 2;
+  constexpr double kMaxRunCount = 8;
+  constexpr double kMaxCpuSeconds = 0.25;
+  if (!needs_confirmation(record) || record.get_outcome() == Outcome::kHang ||
+      (++confirmed_example_count_ > kThoroughExampleCount && diverged_records_.empty())) {
+    return 1;
   }
+  const double run_limit = diverged_records_.empty() ? kMaxRunCount : 4 * kMaxRunCount;
+  return static_cast<int>(
+      std::clamp(kMaxCpuSeconds / get_mean_schedule_cpu_seconds(), 1.0, run_limit));
+}
+
+Execution ReplayExecutor::confirm_record(const Record& expected) {
+  Execution execution;
+  for (int run_count = plan_confirmations(expected); run_count > 0; --run_count) {
+    execution = compare_with_replay(expected);
+    if (execution.record.divergence) return execution;
+  }
+  for (const Finding& finding : expected.findings) {
+    if (!is_best_example(expected, finding)) continue;
+    best_examples_[{finding.kind, finding.location}] = {expected.preemption_count, expected.prefix};
+  }
+  if (!expected.findings.empty() && count_deviations(expected.prefix) > 0) {
+    explain_deviations(execution);
+  }
+  return execution;
+}
+
+Execution ReplayExecutor::compare_with_replay(const Record& expected) {
+  Execution actual = replay_schedule(expected.prefix);
   if (actual.record.divergence || actual.record == expected) return actual;
   // The schedule has diverged whatever the next run gives; that run may show the differing step.
   Execution repetition = replay_schedule(expected.prefix);
@@ -86,6 +134,7 @@ Execution ReplayExecutor::finish_schedule(const Prefix& prefix,
                                           runtime_api::ScheduleResult& result) {
   ++schedule_count_;
   if (diverged_records_.contains(prefix)) return {diverged_records_.at(prefix)};
+  if (prefix.empty()) initial_state_hash_ = result.initial_state_hash;
   if (prefix.empty()) root_step_count_ = result.summary.step_count - result.extended_step_count;
   Record record = record_builder_.build_record(prefix, result);
   if (record.blocked_cause) return {std::move(record)};

@@ -3,6 +3,8 @@
 
 #include <map>
 #include <optional>
+#include <string>
+#include <tuple>
 
 #include "execution/executor/record_builder.h"
 #include "execution/executor/step_history.h"
@@ -28,15 +30,25 @@ class ReplayExecutor final : public Executor {
   // Runs the root twice on the first call.
   const Execution& confirm_root();
 
+  // Whether `record` may become the example of a bug, which must reproduce in a fresh process.
+  bool needs_confirmation(const Record& record) const;
   // Runs the prefix of `expected`, a record from another process. If the records differ, this and
   // all later results for that prefix are diverged.
   Execution confirm_record(const Record& expected);
+  // As in ScheduleResult. Call after get_root_execution.
+  uint64_t get_initial_state_hash() const { return initial_state_hash_; }
 
   runtime_api::BatchRequest make_sample_request(uint64_t seed, uint32_t depth);
   RecordBuilder& get_record_builder() { return record_builder_; }
   double get_mean_schedule_cpu_seconds() const;
 
  private:
+  using BugKey = std::tuple<Outcome, std::string>;
+  using ExampleRank = std::tuple<uint32_t, Prefix>;  // The preemption count, then the key.
+
+  bool is_best_example(const Record& record, const Finding& finding) const;
+  int plan_confirmations(const Record& record);
+  Execution compare_with_replay(const Record& expected);
   Execution replay_schedule(const Prefix& prefix);
   Execution finish_schedule(const Prefix& prefix, runtime_api::ScheduleResult& result);
   void explain_deviations(Execution& execution);
@@ -52,7 +64,10 @@ class ReplayExecutor final : public Executor {
   std::optional<Execution> root_;
   bool is_root_confirmed_ = false;
   uint32_t root_step_count_ = 0;
+  uint64_t initial_state_hash_ = 0;
   uint64_t schedule_count_ = 0;
+  uint64_t confirmed_example_count_ = 0;
+  std::map<BugKey, ExampleRank, std::less<>> best_examples_;
   std::map<Prefix, Record> diverged_records_;
 };
 

@@ -233,6 +233,12 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     app.add_flag_callback(
         "--gtest", [&options] { options.program.gtest = true; },
         "Treat each GoogleTest case as a program");
+    app.add_flag_callback(
+        "--catch2", [&options] { options.program.catch2 = true; },
+        "Treat each Catch2 case as a program");
+    app.add_flag_callback(
+        "--doctest", [&options] { options.program.doctest = true; },
+        "Treat each doctest case as a program");
   }
 
   void add_start_commands() {

@@ -5,7 +5,7 @@
 #include "base/parallel.h"
 #include "base/subprocess.h"
 #include "base/text.h"
-#include "execution/executor/google_test.h"
+#include "execution/executor/test_cases.h"
 
 namespace heddle {
 namespace {
@@ -46,16 +46,29 @@ void call_with_location(const SuiteProgram& entry, const std::function<void()>& 
   }
 }
 
+std::optional<TestFramework> get_test_framework(const ProgramOptions& options) {
+  if (options.gtest.value() + options.catch2.value() + options.doctest.value() > 1) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "more than one of gtest, catch2 and doctest is set; set only the program's framework");
+  }
+  if (options.gtest.value()) return TestFramework::kGoogleTest;
+  if (options.catch2.value()) return TestFramework::kCatch2;
+  if (options.doctest.value()) return TestFramework::kDoctest;
+  return std::nullopt;
+}
+
 void add_program(const SuiteProgram& entry, Program program, Submission& submission) {
   const ProgramOptions& options = entry.options;
   const TreeLimits limits{static_cast<uint32_t>(options.bound.value()), options.max_switches};
-  if (!options.gtest.value()) {
+  const std::optional<TestFramework> framework = get_test_framework(options);
+  if (!framework) {
     submission.programs.push_back({entry.name, std::move(program), limits});
     return;
   }
-  for (TestCaseProgram& test_case : split_google_test_cases(program)) {
-    submission.programs.push_back(
-        {entry.name + "/" + test_case.name, std::move(test_case.program), limits});
+  for (TestCaseProgram& test_case : split_test_cases(program, *framework)) {
+    submission.programs.push_back({entry.name + "/" + test_case.name, std::move(test_case.program),
+                                   limits, test_case.is_skipped});
   }
 }
 

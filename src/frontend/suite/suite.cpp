@@ -28,6 +28,8 @@ ProgramOptions merge_program_options(std::initializer_list<ProgramOptions> layer
     override_value(merged.memory_model, layer.memory_model);
     override_value(merged.race_check, layer.race_check);
     override_value(merged.gtest, layer.gtest);
+    override_value(merged.catch2, layer.catch2);
+    override_value(merged.doctest, layer.doctest);
     override_value(merged.suppressions, layer.suppressions);
     append_strings(merged.files, layer.files);
     append_strings(merged.allow_uninstrumented, layer.allow_uninstrumented);
@@ -55,6 +57,8 @@ ProgramOptions read_program_options(const TomlTable& table,
   }
   options.race_check = table.get_boolean(declare_key("race_check"));
   options.gtest = table.get_boolean(declare_key("gtest"));
+  options.catch2 = table.get_boolean(declare_key("catch2"));
+  options.doctest = table.get_boolean(declare_key("doctest"));
   options.suppressions = table.get_string(declare_key("suppressions"));
   options.files = table.get_strings(declare_key("files"));
   options.allow_uninstrumented = table.get_strings(declare_key("allow_uninstrumented"));
@@ -113,6 +117,8 @@ ProgramOptions get_default_program_options() {
           .memory_model = settings.memory_model,
           .race_check = settings.race_check,
           .gtest = false,
+          .catch2 = false,
+          .doctest = false,
           .suppressions = ""};
 }
 

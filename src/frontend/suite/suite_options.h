@@ -25,6 +25,8 @@ struct ProgramOptions {
   std::optional<MemoryModel> memory_model;
   std::optional<bool> race_check;
   std::optional<bool> gtest;
+  std::optional<bool> catch2;
+  std::optional<bool> doctest;
   std::optional<std::string> suppressions;
   // These accumulate instead of replacing the inherited values.
   std::vector<std::string> files;

@@ -39,6 +39,11 @@ static_assert(sizeof(BlockDescriptor) == sizeof(uint64_t) && kSizeClassCount <= 
 // The heap operations of one segment. Bit N of a mask stands for size class N, and bit 63 for all
 // higher ones too.
 struct HeapActivity {
+  // A segment with more allocations or frees fills or clears whole containers.
+  static constexpr uint32_t kMaxSingleBlockCount = 16;
+
+  uint32_t allocation_count = 0;
+  uint32_t free_count = 0;  // Of blocks from earlier segments.
   uint64_t allocated_classes = 0;
   // These two count only blocks with BlockDescriptor::was_shared.
   uint64_t reused_classes = 0;
@@ -49,8 +54,8 @@ struct HeapActivity {
 extern "C" {
 void heddle_mark_new_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
 void heddle_mark_reused_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
-// Returns whether the block was allocated in an earlier segment. Otherwise no other thread can have
-// seen `pointer` while it was valid.
+// Returns BlockDescriptor::was_shared: whether the block is one of the segment's first that were
+// allocated in an earlier segment.
 bool heddle_mark_freed_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
 // For a block without padding.
 void heddle_mark_resized_block(void* pointer, BlockDescriptor descriptor, uint64_t new_size);

@@ -57,7 +57,8 @@ void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
   }
   guest_configuration.settings = settings;
   guest_configuration.is_sandboxed = is_sandboxed;
-  guest_configuration.main_thread = pthread_self();
+  guest_configuration.failure_formats = is_sandboxed ? detect_failure_formats() : 0;
+  guest_configuration.main_thread = to_address(__builtin_thread_pointer());
   std::vector<AddressRange> libraries = list_system_library_ranges();
   libraries.resize(guest_configuration.system_libraries.size());
   std::ranges::copy(libraries, guest_configuration.system_libraries.begin());

@@ -11,7 +11,7 @@
 
 #include "runtime/abi/size_class.h"
 #include "runtime/abi/transitions.h"
-#include "runtime/guest/sanitizer/google_test_failure.h"
+#include "runtime/guest/sanitizer/output_observer.h"
 #include "search/schedule/settings.h"
 
 // Marks a function that replaces the one in libc, libstdc++, libatomic or libtsan.
@@ -72,12 +72,18 @@ struct GuestThread {
   bool is_exchange_weak;
   bool has_exchange_failed_spuriously;
   uint8_t announced_sync_builtin_count;  // See __heddle_announce_sync_builtin.
+  bool has_read_handle;                  // The thread has called pthread_self.
+  pthread_t reused_handle;               // That of a joined thread, or 0 if the thread has its own.
+  ThreadId handle_successor;             // The last thread that reused this one's own handle, or 0.
+  pthread_t reusable_handle;  // Of the last thread that this one joined and that read it, or 0.
   void* (*routine)(void*);
   void* argument;
   void* result;
   uint64_t random_counter;
   uint64_t blocked_signals;
   std::array<char, 16> name;
+  AddressRange supplied_stack;                  // From pthread_attr_setstack, or empty.
+  std::array<OutputLine, 2> last_output_lines;  // Of the standard output and the standard error.
   ThreadHeap heap;
   std::array<AcquiredOnce, kOnceSlotCount> acquired_onces;
   uint32_t key_limit;  // Keys from here up have no value.
@@ -116,6 +122,7 @@ struct alignas(kPageSize) GuestConfiguration {
   LibcFunctions libc;
   ScheduleSettings settings;
   bool is_sandboxed;
+  uint8_t failure_formats;  // From detect_failure_formats.
   pthread_t main_thread;
   std::array<AddressRange, 8> system_libraries;
   AddressRange libc_range;
@@ -138,7 +145,7 @@ struct alignas(kPageSize) GuestProcess {
   char** arguments;
   void* loader_finalizer;
 
-  GoogleTestFailure google_test_failure;
+  FailedCheck failed_check;
 };
 
 extern GuestConfiguration guest_configuration;

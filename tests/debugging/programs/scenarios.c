@@ -2,6 +2,7 @@
 #include <stdio.h>
 #include <string.h>
 
+#include "test_entropy.h"
 #include "test_threads.h"
 
 static pthread_mutex_t left_mutex = PTHREAD_MUTEX_INITIALIZER;
@@ -33,10 +34,10 @@ static void count_up(void) {
   for (int index = 0; index < 500; ++index) ++counter;
 }
 
-static void store_cycle_count(void) {
-  unsigned long random_value = 0;
-  __asm__ volatile("rdrand %0" : "=r"(random_value) : : "cc");
-  counter = random_value;  // nondeterministic store
+unsigned entropy;
+
+static void store_entropy(void) {
+  counter = entropy;  // nondeterministic store
 }
 
 static void write_through_null(void) {
@@ -49,6 +50,9 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "deadlock") == 0) RUN_THREADS(lock_left_first, lock_right_first);
   if (strcmp(argv[1], "race") == 0) RUN_THREADS(reset_total, print_total);
   if (strcmp(argv[1], "loop") == 0) RUN_THREADS(count_up, count_up);
-  if (strcmp(argv[1], "nondeterminism") == 0) RUN_THREADS(store_cycle_count);
+  if (strcmp(argv[1], "nondeterminism") == 0) {
+    entropy = read_entropy();
+    RUN_THREADS(store_entropy);
+  }
   if (strcmp(argv[1], "crash") == 0) RUN_THREADS(write_through_null);
 }

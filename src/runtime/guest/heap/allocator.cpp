@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "runtime/abi/heap_block.h"
+#include "runtime/abi/libc_calls.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/host/support/system.h"
 
@@ -45,7 +46,8 @@ BlockHeader& get_header(uint64_t address) {
 }
 
 bool is_libc_code(const void* return_address) {
-  return guest_configuration.libc_range.contains(to_address(return_address));
+  return guest_configuration.libc_range.contains(to_address(return_address)) ||
+         return_address == heddle_libc_callback_return;
 }
 
 uint64_t create_block(ThreadHeap& heap, BlockDescriptor descriptor, bool is_for_libc) {

@@ -114,9 +114,9 @@ int64_t forward_call(uint64_t number, const std::array<uint64_t, 6>& arguments) 
   return static_cast<int64_t>(call_service(Service::kSystemCall, &call));
 }
 
-void write_program_output(std::string_view text, bool /*is_standard_error*/) {
+void write_program_output(std::string_view text, bool is_standard_error) {
   heddle_write_output(text.data(), text.size());
-  guest_process.google_test_failure.observe_output(text);
+  observe_output(is_standard_error ? 2 : 1, text);
 }
 
 HEDDLE_EXPORT ssize_t read(int descriptor, void* buffer, size_t size) {

@@ -9,6 +9,14 @@ namespace {
 // As in glibc, this bit of the __wrefs field selects CLOCK_MONOTONIC.
 constexpr unsigned kMonotonicConditionFlag = 2;
 
+// POSIX defines an error for the mutex types that know their owner.
+bool is_checked_mutex_of_other_owner(const pthread_mutex_t& mutex) {
+  const int type = get_mutex_type(mutex);
+  const auto owner = static_cast<uint16_t>(mutex.__data.__lock);  // As in LockState.
+  return type != PTHREAD_MUTEX_NORMAL && type != PTHREAD_MUTEX_ADAPTIVE_NP &&
+         owner != current_thread_id + 1;
+}
+
 // A wait is two steps: joining the waiters and unlocking, then resuming and locking. A thread that
 // was signalled resumes only when the mutex is free, so its lock operation adds no step.
 int wait_for_condition(pthread_cond_t* condition, pthread_mutex_t* mutex, Wait wait) {
@@ -16,6 +24,7 @@ int wait_for_condition(pthread_cond_t* condition, pthread_mutex_t* mutex, Wait w
     return call_mutex_operation({.operation = operation, .size = kStateSize, .is_silent = true},
                                 mutex);
   };
+  if (is_checked_mutex_of_other_owner(*mutex)) return EPERM;
   call_operation(OperationKind::kConditionWait, condition, kStateSize);
   if (call_mutex_silently(OperationKind::kMutexUnlock) != 0) {
     end_schedule(Service::kCrash, "wait on a condition variable without holding the mutex");

@@ -41,10 +41,13 @@ struct DescriptorHeader {
   uint64_t pointer_guard;
 };
 
-// glibc's is random, and stale copies of it reach atomics through the padding of structs.
-constexpr uint64_t kStackGuard = 0x6865'6464'6c65'2100;
+DescriptorHeader& get_own_descriptor() {
+  return *static_cast<DescriptorHeader*>(__builtin_thread_pointer());
+}
 
-DescriptorHeader& get_own_descriptor() { return *to_pointer<DescriptorHeader>(pthread_self()); }
+void set_kernel_thread_id(uint64_t descriptor, ThreadId thread) {
+  *to_pointer<uint32_t>(descriptor + _thread_db_pthread_tid[2]) = kVirtualProcessId + thread;
+}
 
 void create_descriptor(ThreadId thread) {
   const uint64_t address = get_thread_pointer(thread);
@@ -55,9 +58,9 @@ void create_descriptor(ThreadId thread) {
   *descriptor = {.thread_pointer = descriptor,
                  .self = descriptor,
                  .multiple_threads = 1,
-                 .stack_guard = kStackGuard,
+                 .stack_guard = get_own_descriptor().stack_guard,
                  .pointer_guard = get_own_descriptor().pointer_guard};
-  *to_pointer<uint32_t>(address + _thread_db_pthread_tid[2]) = kVirtualProcessId + thread;
+  set_kernel_thread_id(address, thread);
   _dl_allocate_tls(descriptor);
 }
 
@@ -76,6 +79,36 @@ void run_routine(GuestThread& thread) {
   std::exit(0);
 }
 
+[[noreturn]] void run_child_thread() {
+  run_routine(get_guest_thread());
+  __call_tls_dtors();
+  finish_thread();
+}
+
+// Returns an empty range unless pthread_attr_setstack was called.
+AddressRange get_supplied_stack(const pthread_attr_t* attributes) {
+  void* begin = nullptr;
+  size_t size = 0;
+  if (attributes != nullptr) pthread_attr_getstack(attributes, &begin, &size);
+  const uint64_t end = to_address(begin) + size;
+  return end != 0 ? AddressRange{to_address(begin), end} : AddressRange{};
+}
+
+pthread_t get_handle(const GuestThread& thread) {
+  if (thread.reused_handle != 0) return thread.reused_handle;
+  return thread.id == 0 ? guest_configuration.main_thread : get_thread_pointer(thread.id);
+}
+
+// glibc gives a new thread the pthread_t of a joined one. That is a deviation, and is offered if
+// the joined thread may have stored its ID.
+void offer_handle_reuse(GuestThread& thread) {
+  pthread_t& handle = get_guest_thread().reusable_handle;
+  if (handle == 0 || !offer_deviation(ChoiceKind::kOtherReuse)) return;
+  get_guest_thread(kThreadAreas.get_slot_index(handle)).handle_successor = thread.id;
+  set_kernel_thread_id(handle, thread.id);
+  thread.reused_handle = std::exchange(handle, 0);
+}
+
 int join_thread(pthread_t handle, void** result, Wait wait) {
   GuestThread* thread = find_thread(handle);
   if (thread == nullptr) return ESRCH;
@@ -85,6 +118,9 @@ int join_thread(pthread_t handle, void** result, Wait wait) {
       OperationKind::kThreadJoin, to_pointer(thread->id), 0, 0, wait);
   if (error == 0 && std::exchange(thread->is_joined, true)) {
     end_schedule(Service::kCrash, "join of a thread that has been joined");
+  }
+  if (error == 0 && thread->has_read_handle && thread->id != 0) {
+    get_guest_thread().reusable_handle = get_handle(*thread);
   }
   if (error == 0 && result != nullptr) *check_array_write(result) = thread->result;
   return exit_if_cancelled(error);
@@ -112,15 +148,17 @@ GuestThread* find_thread(pthread_t handle) {
   if (handle == guest_configuration.main_thread) return &get_guest_thread(0);
   if (!kThreadAreas.get_range().contains(handle)) return nullptr;
   const ThreadId thread = kThreadAreas.get_slot_index(handle);
-  return handle == get_thread_pointer(thread) ? &get_guest_thread(thread) : nullptr;
+  if (handle != get_thread_pointer(thread)) return nullptr;
+  const ThreadId successor = get_guest_thread(thread).handle_successor;
+  return &get_guest_thread(successor != 0 ? successor : thread);
 }
 
 extern "C" [[noreturn]] void heddle_run_thread(ThreadId thread) {
   current_thread_id = thread;
   uselocale(LC_GLOBAL_LOCALE);  // Initializes the thread's <ctype.h> tables.
-  run_routine(get_guest_thread());
-  __call_tls_dtors();
-  finish_thread();
+  const AddressRange stack = get_guest_thread().supplied_stack;
+  if (stack.size() != 0) heddle_switch_stack(run_child_thread, stack.end / 16 * 16);
+  run_child_thread();
 }
 
 // Moves main to a fixed stack: addresses on the initial stack depend on the kernel's version.
@@ -131,7 +169,6 @@ HEDDLE_EXPORT int __libc_start_main(int (*main)(int, char**, char**), int argume
   guest_process.argument_count = argument_count;
   guest_process.arguments = arguments;
   guest_process.loader_finalizer = loader_finalizer;
-  get_own_descriptor().stack_guard = kStackGuard;
   heddle_switch_stack(
       [] {
         guest_configuration.libc.start_main(run_main, guest_process.argument_count,
@@ -149,7 +186,8 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
     pthread_attr_getdetachstate(attributes, &detach_state);
     pthread_attr_getstacksize(attributes, &stack_size);
   }
-  if (stack_size > get_stack_range(0).size()) {
+  const AddressRange supplied_stack = get_supplied_stack(attributes);
+  if (stack_size > get_stack_range(0).size() && supplied_stack.size() == 0) {
     end_schedule(Service::kRefuse, "pthread_create with a stack of more than 64 MiB");
   }
   const ThreadId id = call_operation(OperationKind::kThreadCreate, nullptr, 0);
@@ -164,10 +202,18 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   thread.is_detached = detach_state == PTHREAD_CREATE_DETACHED;
   thread.routine = routine;
   thread.argument = argument;
+  thread.supplied_stack = supplied_stack;
   thread.blocked_signals = get_guest_thread().blocked_signals;
-  *check_array_write(handle) = get_thread_pointer(id);
+  offer_handle_reuse(thread);
+  *check_array_write(handle) = get_handle(thread);
   call_service(Service::kRelease, to_pointer(id));  // The start of the thread acquires its TLS.
   return 0;
+}
+
+HEDDLE_REPLACEMENT(pthread_t, pthread_self, void) {
+  GuestThread& thread = get_guest_thread();
+  thread.has_read_handle = true;
+  return get_handle(thread);
 }
 
 HEDDLE_EXPORT void pthread_exit(void* result) {
@@ -221,7 +267,8 @@ HEDDLE_EXPORT int pthread_getname_np(pthread_t handle, char* name, size_t size) 
 HEDDLE_EXPORT int pthread_getattr_np(pthread_t handle, pthread_attr_t* attributes) noexcept {
   const GuestThread* thread = find_thread(handle);
   if (thread == nullptr) return ESRCH;
-  const AddressRange stack = get_stack_range(thread->id);
+  const AddressRange stack =
+      thread->supplied_stack.size() != 0 ? thread->supplied_stack : get_stack_range(thread->id);
   pthread_attr_init(attributes);
   if (thread->is_detached) pthread_attr_setdetachstate(attributes, PTHREAD_CREATE_DETACHED);
   return pthread_attr_setstack(attributes, to_pointer(stack.begin), stack.size());

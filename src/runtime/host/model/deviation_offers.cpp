@@ -27,6 +27,18 @@ std::optional<uint32_t> DeviationOffers::offer(ChoiceKind kind, const ThreadSet&
   return index;
 }
 
+std::optional<uint32_t> DeviationOffers::predict_index(ChoiceKind kind,
+                                                       const ThreadSet& sampled_indexes) {
+  if (forced_.empty() && !sampled_indexes.empty()) {
+    if (const std::optional<uint32_t> index = choose_index(kind, sampled_indexes)) {
+      predicted_entry_ = {step_, {kind, *index}};
+      forced_ = {&predicted_entry_, 1};
+    }
+  }
+  if (forced_.empty() || forced_.back().choice.get_kind() != kind) return std::nullopt;
+  return forced_.back().choice.get_index();
+}
+
 std::optional<uint32_t> DeviationOffers::choose_index(ChoiceKind kind, const ThreadSet& indexes) {
   if (!forced_.empty()) {
     const Choice choice = forced_.front().choice;

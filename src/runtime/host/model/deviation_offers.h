@@ -20,6 +20,12 @@ class DeviationOffers {
   std::optional<uint32_t> offer(ChoiceKind kind, uint32_t count = 1);
   std::optional<uint32_t> offer(ChoiceKind kind, const ThreadSet& indexes);
 
+  // For a deviation that must take effect before it can be offered. Returns the index that the
+  // step's last offer, of `kind`, will take if it has that index. Sampling selects among
+  // `sampled_indexes`.
+  std::optional<uint32_t> predict_index(ChoiceKind kind, const ThreadSet& sampled_indexes);
+  bool may_deviate() const { return !forced_.empty() || random_bits_ != 0; }
+
   uint32_t get_step() const { return step_; }
   bool is_offered(ChoiceKind kind) const { return (offered_kinds_ & get_kind_bit(kind)) != 0; }
   bool is_taken(ChoiceKind kind) const { return (taken_kinds_ & get_kind_bit(kind)) != 0; }
@@ -53,6 +59,7 @@ class DeviationOffers {
   uint8_t child_kinds_ = 0;
   uint64_t random_bits_ = 0;
   std::span<const PrefixEntry> forced_;
+  PrefixEntry predicted_entry_;
   std::array<ThreadSet, kChoiceKindNames.size()> indexes_by_kind_;
   std::array<runtime_api::Deviation, kChoiceKindNames.size()> taken_;
 };

@@ -14,6 +14,11 @@ bool is_relock_error(const Operation& operation) {
          operation.request.header.wait_mode != WaitMode::kTry;
 }
 
+uint64_t& get_held_read_lock_count(const Operation& operation) {
+  return operation.sync
+      .held_read_lock_counts[operation.request.object * ThreadSet::kEnd + operation.thread];
+}
+
 bool can_lock_shared(const Operation& operation) {
   return (LockState::decode(operation.state).owner == 0 && operation.object.waiters.empty()) ||
          is_relock_error(operation);
@@ -27,7 +32,7 @@ Word lock_shared(Operation& operation) {
   if (is_relock_error(operation)) return EDEADLK;
   LockState lock = LockState::decode(operation.state);
   if (++lock.count == 0) return EAGAIN;
-  ++operation.sync.undo_log.modify(operation.sync.held_read_lock_counts[operation.thread]);
+  ++operation.sync.undo_log.modify(get_held_read_lock_count(operation));
   operation.state = lock.encode();
   operation.acquire_object();
   return 0;
@@ -44,7 +49,7 @@ Word lock_exclusive(Operation& operation) {
 
 Word unlock_read_write_lock(Operation& operation) {
   LockState lock = LockState::decode(operation.state);
-  uint64_t& held_read_lock_count = operation.sync.held_read_lock_counts[operation.thread];
+  uint64_t& held_read_lock_count = get_held_read_lock_count(operation);
   if (lock.is_held_by(operation.thread)) {
     lock.owner = 0;
     operation.release_object();

@@ -5,6 +5,7 @@
 #include <tsl/robin_map.h>
 
 #include <memory>
+#include <unordered_map>
 
 #include "runtime/host/detect/happens_before.h"
 #include "runtime/host/model/deviation_offers.h"
@@ -75,7 +76,8 @@ struct SyncState {
   ThreadSet woken_threads;  // Waiters that were signalled and have not resumed.
   ThreadSet cancelled_threads;
   PendingWakeup pending_wakeup{};
-  std::array<uint64_t, kMaxThreadCount> held_read_lock_counts{};
+  // By the lock's address times ThreadSet::kEnd plus the thread.
+  std::unordered_map<uint64_t, uint64_t> held_read_lock_counts;
 };
 
 }  // namespace heddle::runtime

@@ -81,15 +81,25 @@ bool has_signal_handler(Machine& machine, int signal) {
   return handler > to_address(SIG_IGN);
 }
 
-void add_google_test_failure(Machine& machine, RawFinding& finding) {
-  const std::string report =
-      read_guest_string(machine, to_address(guest_process.google_test_failure.report.data()));
-  const size_t separator_index = report.find(GoogleTestFailure::kSeparator);
-  if (separator_index == std::string::npos) return;
-  finding.location = report.substr(0, separator_index);
-  finding.message += " after a GoogleTest failure: " +
-                     report.substr(separator_index + GoogleTestFailure::kSeparator.size());
-  finding.message.erase(finding.message.find_last_not_of('\n') + 1);
+// Adds a test framework's first failed check, or else the last line that the thread has printed.
+void add_cause_of_exit(Machine& machine, RawFinding& finding) {
+  const std::string check =
+      read_guest_string(machine, to_address(guest_process.failed_check.data()));
+  for (const FailureFormat& format : kFailureFormats) {
+    const size_t separator_index = check.find(format.separator);
+    if (separator_index >= check.find('\n')) continue;
+    finding.location = check.substr(0, separator_index);
+    std::string text = check.substr(separator_index + format.separator.size());
+    text = text.substr(0, text.find("\n\n"));
+    finding.message += " after a " + std::string(format.framework_name) + " failure: " + text;
+    finding.message.erase(finding.message.find_last_not_of('\n') + 1);
+    return;
+  }
+  FindingSite& site = finding.sites.front();
+  for (const OutputLine& line : get_guest_thread(site.thread).last_output_lines) {
+    std::string text = read_guest_string(machine, to_address(line.text.data()));
+    if (!text.empty()) site.description = std::move(text);
+  }
 }
 
 void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleResult& result) {
@@ -117,7 +127,7 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
   switch (request.header.service) {
     case Service::kNone:
       add_finding(Outcome::kExitCode, "exit code " + std::to_string(value));
-      return add_google_test_failure(machine, result.findings.back());
+      return add_cause_of_exit(machine, result.findings.back());
     case Service::kAssertion:
       return add_finding(Outcome::kAssertion, "assertion failed: " + text,
                          read_guest_string(machine, value) + ":" + std::to_string(operand));

@@ -80,7 +80,11 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
   static_assert(std::has_unique_object_representations_v<runtime_api::Step>);
   progress_.fingerprint =
       hash_bytes(&step, sizeof step, progress_.fingerprint + static_cast<uint64_t>(reply >> 64));
-  if (!is_wakeup_choice) run_thread(thread, reply);
+  if (!is_wakeup_choice) {
+    heap_reuse_.begin_step(thread, step.operation);
+    run_thread(thread, reply);
+    heap_reuse_.end_step(thread);
+  }
   count_deviations();
   return step;
 }
@@ -249,6 +253,7 @@ void Scheduler::run_thread(ThreadId thread, Word reply) {
     const SegmentResult& segment = sync_.machine.run_segment(thread, suspended.context, reply);
     suspended.context = segment.context;
     suspended.request = segment.request;
+    heap_reuse_.add_segment(thread, segment.heap_activity);
     if (is_detecting_) {
       detector_.add_segment(get_accessor(thread), segment.accesses, segment.watched_accesses);
       if (segment.request.header.service < Service::kAssertion) {

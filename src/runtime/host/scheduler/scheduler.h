@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "runtime/host/detect/detector.h"
+#include "runtime/host/model/heap_reuse.h"
 #include "runtime/host/scheduler/fairness.h"
 #include "runtime/host/scheduler/polling_loops.h"
 #include "runtime/host/scheduler/spin_detector.h"
@@ -129,6 +130,7 @@ class Scheduler {
   Detector detector_{undo_log_, sync_.happens_before,
                      [this](ThreadId thread) { return find_context(thread); },
                      std::bind_front(&Machine::load_stack, &sync_.machine)};
+  HeapReuse heap_reuse_{sync_};
   Fairness fairness_{undo_log_};
   PollingLoops polling_loops_{undo_log_, settings_.max_steps};
   SpinDetector spins_{sync_};

@@ -10,6 +10,7 @@
 #include "runtime/host/machine/native/timestamp_counter.h"
 #include "runtime/host/machine/native/watchdog.h"
 #include "runtime/host/scheduler/schedule_driver.h"
+#include "runtime/host/server/guest_state.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/shadow/monitored_code.h"
 
@@ -32,6 +33,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     } else if (has_unwatched_suspects()) {
       obstacle_ = kSuspectedFinding;
     }
+    initial_state_hash_ = hash_guest_state();
     first_step_ = scheduler_.get_progress().step_count;
     machine_.take_snapshot(scheduler_.get_detector());
     undo_log_.start_logging();
@@ -103,6 +105,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     const uint64_t reuse_count = machine_.get_reuse_count();
     return_to_step(step);
     finish_schedule(scheduler_, prefix, request, *this, result);
+    result.initial_state_hash = initial_state_hash_;
     result.summary.is_reused = machine_.get_reuse_count() != reuse_count;
   }
 
@@ -131,6 +134,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   std::string discarded_output_;
   const char* obstacle_ = nullptr;  // Why no schedule of the program can be memoized.
   uint32_t first_step_ = 0;
+  uint64_t initial_state_hash_ = 0;
   std::vector<Checkpoint> checkpoints_;  // One per step from first_step_ on.
   Prefix previous_prefix_;
 };

@@ -14,6 +14,7 @@
 #include "runtime/host/machine/native/timestamp_counter.h"
 #include "runtime/host/machine/native/watchdog.h"
 #include "runtime/host/scheduler/schedule_driver.h"
+#include "runtime/host/server/guest_state.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/support/debugger_hooks.h"
 #include "runtime/host/x86/monitoring_machine.h"
@@ -33,7 +34,9 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
     intercept_system_calls();
     const TimestampCounterTrap trap;
     scheduler_.start_main(start_);
-    run_sequential_steps(scheduler_, request.trace_detail, result);
+    if (run_sequential_steps(scheduler_, request.trace_detail, result) && prefix.empty()) {
+      result.initial_state_hash = hash_guest_state();
+    }
     finish_schedule(scheduler_, prefix, request, *this, result);
     capture_unflushed_output();
     result.summary.modified_files = machine_.has_modified_files();

@@ -8,12 +8,15 @@
 #include "runtime/guest/kernel/modelled_calls.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/native/signals.h"
+#include "runtime/host/machine/native/virtual_cpu.h"
 #include "runtime/host/machine/native/watchdog.h"
+#include "runtime/host/server/guest_state.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/shadow/marks.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/support/modules.h"
 #include "runtime/host/support/unwinder.h"
+#include "runtime/host/x86/libc_imports.h"
 #include "runtime_api/wire.h"
 
 namespace heddle::runtime {
@@ -100,6 +103,9 @@ void receive_monitored_code(runtime_api::Mode mode) {
   }
   configure_guest(configuration.settings, true);
   initialize_kernel_model();
+  remove_process_randomness();
+  replace_machine_dependent_instructions();
+  redirect_libc_imports();
   const std::unique_ptr<ScheduleRunner> runner = create_runner(configuration.mode, start);
   runtime_api::BatchResponse response{.modules = list_modules()};
   for (runtime_api::BatchRequest request;

@@ -7,7 +7,6 @@
 #include <string_view>
 
 namespace heddle::runtime {
-namespace {
 
 std::vector<dl_phdr_info> list_loaded_objects() {
   std::vector<dl_phdr_info> objects;
@@ -21,6 +20,8 @@ std::vector<dl_phdr_info> list_loaded_objects() {
       &objects);
   return objects;
 }
+
+namespace {
 
 AddressRange get_loaded_range(const dl_phdr_info& object, const Elf64_Phdr& header) {
   const uint64_t begin = object.dlpi_addr + header.p_vaddr;

@@ -1,6 +1,8 @@
 // The ELF objects that are loaded into the process.
 #pragma once
 
+#include <link.h>
+
 #include <string_view>
 #include <vector>
 
@@ -9,6 +11,8 @@
 
 namespace heddle::runtime {
 
+// These two omit the vDSO.
+std::vector<dl_phdr_info> list_loaded_objects();
 std::vector<runtime_api::Module> list_modules();
 // Returns the file name, which is empty for the executable.
 std::string_view get_module_name(const runtime_api::Module& module);

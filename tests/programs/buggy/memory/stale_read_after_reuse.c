@@ -1,5 +1,5 @@
 // A read through a stale pointer races with the free, although the block is in use again.
-// outcomes: pass data_race
+// outcomes: pass data_race use_after_free
 #include "test_threads.h"
 
 static int* volatile old_block;

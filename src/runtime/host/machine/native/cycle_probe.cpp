@@ -7,6 +7,7 @@
 #include <csignal>
 #include <span>
 
+#include "runtime/host/machine/native/signals.h"
 #include "runtime/host/support/hash.h"
 #include "runtime/host/support/system.h"
 
@@ -47,12 +48,10 @@ uint64_t hash_registers(const mcontext_t& registers) {
 }
 
 uint64_t read_address_register(const mcontext_t& registers, ZydisRegister name) {
-  static constexpr std::array kIndexes{REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP,
-                                       REG_RSI, REG_RDI, REG_R8,  REG_R9,  REG_R10, REG_R11,
-                                       REG_R12, REG_R13, REG_R14, REG_R15};
   if (name == ZYDIS_REGISTER_NONE) return 0;
   return registers
-      .gregs[name == ZYDIS_REGISTER_RIP ? REG_RIP : kIndexes[name - ZYDIS_REGISTER_RAX]];
+      .gregs[name == ZYDIS_REGISTER_RIP ? REG_RIP
+                                        : kSignalRegisterIndexes[name - ZYDIS_REGISTER_RAX]];
 }
 
 // The marks, the helper stack and the detectors' state do not influence the guest.

@@ -28,13 +28,20 @@ uint64_t get_class_bit(BlockDescriptor descriptor) {
   return uint64_t{1} << std::min<uint64_t>(descriptor.size_class, 63);
 }
 
+void count_allocation(BlockDescriptor descriptor) {
+  HeapActivity& activity = get_control_block().heap_activity;
+  ++activity.allocation_count;
+  activity.allocated_classes |= get_class_bit(descriptor);
+  if (descriptor.was_shared) activity.reused_classes |= get_class_bit(descriptor);
+}
+
 }  // namespace
 
 // The results have 64 defined bits because the guest sees the whole register.
 extern "C" {
 
 uint64_t heddle_on_mark_new_block(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
-  get_control_block().heap_activity.allocated_classes |= get_class_bit(descriptor);
+  count_allocation(descriptor);
   const uint64_t block_end = block + descriptor.get_block_size();
   const AddressRange inner = get_inner_red_zone(pointer, descriptor, block);
   mark_red_zone(get_left_red_zone(pointer));
@@ -45,9 +52,7 @@ uint64_t heddle_on_mark_new_block(uint64_t pointer, BlockDescriptor descriptor, 
 }
 
 uint64_t heddle_on_mark_reused_block(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
-  HeapActivity& activity = get_control_block().heap_activity;
-  activity.allocated_classes |= get_class_bit(descriptor);
-  if (descriptor.was_shared) activity.reused_classes |= get_class_bit(descriptor);
+  count_allocation(descriptor);
   if (!descriptor.is_large()) mark_allocated({block, block + descriptor.get_block_size()});
   if (descriptor.is_padded) mark_red_zone(get_left_red_zone(pointer));
   mark_red_zone(get_inner_red_zone(pointer, descriptor, block));
@@ -58,7 +63,9 @@ uint64_t heddle_on_mark_reused_block(uint64_t pointer, BlockDescriptor descripto
 uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
   const bool is_new =
       (*get_shadow(pointer) & kAllocated) != 0 || (*get_shadow(pointer - 1) & kFreed) != 0;
-  if (!is_new) get_control_block().heap_activity.freed_classes |= get_class_bit(descriptor);
+  HeapActivity& activity = get_control_block().heap_activity;
+  const bool was_shared = !is_new && ++activity.free_count <= HeapActivity::kMaxSingleBlockCount;
+  if (was_shared) activity.freed_classes |= get_class_bit(descriptor);
   if (descriptor.is_large()) {
     // Service::kFreePages follows, and is a write to the whole block.
     if (descriptor.is_padded) mark_allocated(get_left_red_zone(pointer));
@@ -67,7 +74,7 @@ uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor
     mark_freed({pointer, pointer + descriptor.size});
     count_accesses(descriptor.size);
   }
-  return is_new ? 0 : 1;
+  return was_shared ? 1 : 0;
 }
 
 uint64_t heddle_on_mark_resized_block(uint64_t pointer, BlockDescriptor descriptor,

@@ -19,8 +19,9 @@ constexpr uint8_t kCopyWriteMarks = kTouched | kWritten | kCheckedWrite;
 Scheduler* attached_scheduler = nullptr;
 std::string* attached_output = nullptr;
 
-void track_access(const void* pointer, uint64_t size, uint8_t marks, AccessKind kind) {
-  track_range({to_address(pointer), to_address(pointer) + size}, marks, kind);
+void track_access(const void* pointer, uint64_t size, uint8_t marks, AccessKind kind,
+                  uint64_t function = 0) {
+  track_range({to_address(pointer), to_address(pointer) + size}, marks, kind, function);
   count_accesses(size);
 }
 
@@ -54,10 +55,13 @@ bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks) {
   return mark_range({address, address + size}, marks);
 }
 
-void track_range(AddressRange range, uint8_t marks, AccessKind kind) {
+void track_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_t function) {
   if (monitor_marking == MonitorMarking::kExclusive) marks &= ~(kTouched | kInput | kWritten);
   if (mark_guest_range(range.begin, range.size(), marks)) {
-    attached_scheduler->report_watched_access(kind, range, get_helper_caller());
+    Context context = get_control_block().helper_context;
+    context.rip = function + 1;
+    attached_scheduler->report_watched_access(kind, range,
+                                              function != 0 ? context : get_helper_caller());
   }
 }
 
@@ -79,19 +83,19 @@ void capture_unflushed_output() {
 extern "C" {
 
 void* heddle_on_memmove(void* destination, const void* source, uint64_t size) {
-  track_access(source, size, kCopyReadMarks, AccessKind::kRead);
-  track_access(destination, size, kCopyWriteMarks, AccessKind::kWrite);
+  track_access(source, size, kCopyReadMarks, AccessKind::kRead, to_address(memmove));
+  track_access(destination, size, kCopyWriteMarks, AccessKind::kWrite, to_address(memmove));
   return std::memmove(destination, source, size);
 }
 
 void* heddle_on_memset(void* destination, int byte, uint64_t size) {
-  track_access(destination, size, kCopyWriteMarks, AccessKind::kWrite);
+  track_access(destination, size, kCopyWriteMarks, AccessKind::kWrite, to_address(memset));
   return std::memset(destination, byte, size);
 }
 
 int64_t heddle_on_memcmp(const void* left, const void* right, uint64_t size) {
-  track_access(left, size, kCopyReadMarks, AccessKind::kRead);
-  track_access(right, size, kCopyReadMarks, AccessKind::kRead);
+  track_access(left, size, kCopyReadMarks, AccessKind::kRead, to_address(memcmp));
+  track_access(right, size, kCopyReadMarks, AccessKind::kRead, to_address(memcmp));
   return std::memcmp(left, right, size);
 }
 

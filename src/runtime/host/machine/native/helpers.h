@@ -15,8 +15,9 @@ Scheduler& get_attached_scheduler();
 // Returns whether the range may include a watched page.
 bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks);
 
-// As mark_guest_range, and reports the access if it is watched.
-void track_range(AddressRange range, uint8_t marks, AccessKind kind);
+// As mark_guest_range, and reports the access if it is watched. Unless it is 0, `function` is the
+// address of the exported function that has jumped to the helper, and becomes the innermost frame.
+void track_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_t function = 0);
 // Counts an access of `size` bytes toward max_step_accesses.
 void count_accesses(uint64_t size);
 

@@ -4,9 +4,12 @@
 #include <ucontext.h>
 
 #include <csignal>
+#include <utility>
 
+#include "runtime/abi/libc_calls.h"
 #include "runtime/host/machine/native/segment.h"
 #include "runtime/host/machine/native/timestamp_counter.h"
+#include "runtime/host/machine/native/virtual_cpu.h"
 #include "runtime/host/machine/native/watchdog.h"
 #include "runtime/host/support/unwinder.h"
 #include "runtime_api/instruction_access.h"
@@ -62,6 +65,8 @@ void handle_fault(int signal, siginfo_t* information, void* signal_context) {
       kGuestMemory.contains(registers[REG_RSP]) && emulate_timestamp_counter(registers)) {
     return;
   }
+  if (signal == SIGILL && emulate_replaced_instruction(registers)) return;
+  instruction += std::exchange(heddle_instruction_distance, 0);
   if (signal == SIGILL) exit_if_cpu_lacks_instruction(instruction);
   if (instruction == to_address(heddle_copy_instruction)) {
     instruction = to_address(heddle_copy_failure);

@@ -1,0 +1,244 @@
+#include "execution/executor/test_cases.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <sstream>
+
+#include "base/error.h"
+#include "base/parallel.h"
+#include "base/subprocess.h"
+#include "base/text.h"
+#include "execution/executor/test_process.h"
+
+namespace heddle {
+namespace {
+
+using Lines = std::vector<std::string>;
+
+constexpr uint32_t kMaxCapturedOutputBytes = 8 << 20;
+constexpr const char* kUnusedCaseName = "HeddleMatchesNoCase";
+
+bool contains_text(std::string_view text, std::string_view part) {
+  return text.find(part) != std::string_view::npos;
+}
+
+Lines split_lines(const std::string& text) {
+  Lines lines;
+  std::istringstream stream(text);
+  for (std::string line; std::getline(stream, line);) lines.push_back(line);
+  return lines;
+}
+
+Program add_arguments(Program program, const std::vector<std::string>& arguments) {
+  std::ranges::copy(arguments, std::back_inserter(program.manifest.arguments));
+  return program;
+}
+
+[[noreturn]] void reject_binary(const Program& program, std::string_view cause) {
+  throw Error(
+      ErrorCode::kInvalidInput,
+      fmt::format("{} {}; correct its arguments or its main function, or run it as one program",
+                  program.manifest.executable.name, cause));
+}
+
+[[noreturn]] void reject_selection(const TestCaseProgram& test_case) {
+  reject_binary(test_case.program,
+                fmt::format("does not select exactly the case {} with the argument {}",
+                            quote_text(test_case.name),
+                            quote_text(test_case.program.manifest.arguments.back())));
+}
+
+runtime_api::ScheduleResult run_root_schedule(Program program) {
+  program.manifest.settings.max_output_bytes = kMaxCapturedOutputBytes;
+  program.manifest.settings.race_check = false;
+  const ProgramImage image(std::move(program), std::filesystem::temp_directory_path());
+  return TestProcess(image, runtime_api::Mode::kReplay)
+      .run_schedule({}, runtime_api::TraceDetail::kNone);
+}
+
+std::string read_listing(const Program& program, const std::vector<std::string>& arguments) {
+  runtime_api::ScheduleResult result = run_root_schedule(add_arguments(program, arguments));
+  std::string failure = result.detail;
+  // The exit code of Catch2's listing is the number of cases.
+  if (!result.findings.empty() && result.findings.front().kind != Outcome::kExitCode) {
+    failure = result.findings.front().message;
+  }
+  if (result.output.size() == kMaxCapturedOutputBytes) failure = "the list exceeds 8 MiB";
+  if (!failure.empty()) reject_binary(program, fmt::format("{} failed: {}", arguments[0], failure));
+  return std::move(result.output);
+}
+
+// Removes what the program itself prints before and after the framework's `listing`.
+// `empty_listing` is its output if no case matches.
+Lines remove_own_output(const std::string& listing, const std::string& empty_listing) {
+  if (listing == empty_listing || listing.size() < empty_listing.size())
+    return split_lines(listing);
+  const size_t size = listing.size() - empty_listing.size();
+  for (size_t start = std::ranges::mismatch(listing, empty_listing).in1 - listing.begin() + 1;
+       size != 0 && start-- > 0;) {
+    if (listing[start + size - 1] == '\n' &&
+        listing.ends_with(std::string_view(empty_listing).substr(start))) {
+      return split_lines(listing.substr(start, size));
+    }
+  }
+  return split_lines(listing);
+}
+
+// The listing has a line "Suite." for each suite, then a line "  Case" for each of its cases. Both
+// may end in a comment.
+Lines parse_google_test_listing(const Lines& listing) {
+  Lines names;
+  std::string suite;
+  for (const std::string& full_line : listing) {
+    const std::string line = full_line.substr(0, full_line.find("  # "));
+    if (!line.starts_with("  ")) {
+      suite = line;
+    } else if (suite.ends_with('.')) {
+      names.push_back(suite + line.substr(2));
+    }
+  }
+  return names;
+}
+
+bool is_disabled_google_test(const std::string& name) {
+  return name.starts_with("DISABLED_") || contains_text(name, ".DISABLED_") ||
+         contains_text(name, "/DISABLED_");
+}
+
+std::vector<TestCaseProgram> list_google_test_cases(const Program& program) {
+  const std::string filter_option = "--gtest_filter=";
+  Lines names = parse_google_test_listing(remove_own_output(
+      read_listing(program, {"--gtest_list_tests"}),
+      read_listing(program, {"--gtest_list_tests", filter_option + kUnusedCaseName})));
+  if (std::ranges::count(program.manifest.arguments, "--gtest_also_run_disabled_tests") == 0) {
+    std::erase_if(names, is_disabled_google_test);
+  }
+  std::vector<TestCaseProgram> cases;
+  for (auto name = names.begin(); name != names.end(); ++name) {
+    // A filter cannot escape its operators. If the wildcards match other cases, a shard selects
+    // one.
+    std::string filter = *name;
+    std::ranges::replace_if(
+        filter,
+        [](char character) {
+          return contains_text(":-*", {&character, 1});
+        },
+        '?');
+    const auto matches_filter = [&](const std::string& other) {
+      return std::ranges::equal(filter, other,
+                                [](char left, char right) { return left == '?' || left == right; });
+    };
+    cases.push_back({*name, add_arguments(program, {filter_option + filter})});
+    if (const auto match_count = std::ranges::count_if(names, matches_filter); match_count > 1) {
+      auto& environment = cases.back().program.manifest.environment;
+      environment["GTEST_TOTAL_SHARDS"] = std::to_string(match_count);
+      environment["GTEST_SHARD_INDEX"] =
+          std::to_string(std::count_if(names.begin(), name, matches_filter));
+    }
+  }
+  return cases;
+}
+
+void verify_google_test_case(TestCaseProgram& test_case) {
+  bool has_started = false;
+  for (const std::string& line : split_lines(run_root_schedule(test_case.program).output)) {
+    const bool is_start = contains_text(line, "[ RUN      ] ");
+    if ((is_start && !line.ends_with(test_case.name)) ||
+        contains_text(line, " 0 tests from 0 test ")) {
+      reject_selection(test_case);
+    }
+    has_started |= is_start;
+    test_case.is_skipped |= contains_text(line, "[  SKIPPED ] ");
+  }
+  if (has_started) return;
+  // The program has replaced the default printer, or has failed earlier.
+  const Lines names = parse_google_test_listing(
+      split_lines(read_listing(test_case.program, {"--gtest_list_tests"})));
+  if (std::ranges::none_of(
+          names, [&](const std::string& name) { return name.ends_with(test_case.name); })) {
+    reject_selection(test_case);
+  }
+}
+
+std::string escape_catch2_name(std::string_view name) {
+  std::string escaped;
+  for (const char character : name) {
+    if (contains_text("\\,[]\"~-", {&character, 1})) escaped += '\\';
+    escaped += character;
+  }
+  return escaped;
+}
+
+std::vector<TestCaseProgram> split_catch2_cases(const Program& program) {
+  std::vector<std::string> list_arguments{"--list-test-names-only"};
+  std::string listing = read_listing(program, list_arguments);
+  const bool is_version_3 = contains_text(listing, "Unrecognised token: --list-test-names-only");
+  if (is_version_3) {
+    list_arguments = {"--list-tests", "--verbosity", "quiet"};
+    listing = read_listing(program, list_arguments);
+  }
+  const std::string empty_listing =
+      read_listing(add_arguments(program, {kUnusedCaseName}), list_arguments);
+  if (listing == empty_listing) return {};
+  // Version 3 exits with code 4 if the only case skips itself.
+  const Program base =
+      is_version_3 ? add_arguments(program, {"--allow-running-no-tests"}) : program;
+  std::vector<TestCaseProgram> cases;
+  for (std::string name : remove_own_output(listing, empty_listing)) {
+    if (name.starts_with("\"#") && name.ends_with('"')) name = name.substr(1, name.size() - 2);
+    cases.push_back({name, add_arguments(base, {escape_catch2_name(name)})});
+  }
+  run_in_parallel(cases.size(), get_available_core_count(), [&](size_t index) {
+    TestCaseProgram& test_case = cases[index];
+    const Lines names =
+        remove_own_output(read_listing(test_case.program, list_arguments), empty_listing);
+    if (names.size() != 1 || !contains_text(names[0], test_case.name)) reject_selection(test_case);
+    test_case.is_skipped =
+        is_version_3 && contains_text(run_root_schedule(test_case.program).output, ": SKIPPED:");
+  });
+  return cases;
+}
+
+// The names are between two rules of "=". The options --first and --last count the same cases.
+std::vector<TestCaseProgram> split_doctest_cases(const Program& program) {
+  const Lines lines =
+      split_lines(read_listing(program, {"--dt-list-test-cases", "--dt-no-colors"}));
+  auto line = std::ranges::find_if(lines, [](const std::string& text) {
+    return text.ends_with("[doctest] listing all test case names");
+  });
+  if (lines.end() - line < 2) return {};
+  const std::string& rule = *++line;
+  std::vector<TestCaseProgram> cases;
+  std::map<std::string, int> counts_by_name;
+  while (++line != lines.end() && *line != rule) {
+    const int count = ++counts_by_name[*line];
+    const size_t number = cases.size() + 1;
+    cases.push_back({count == 1 ? *line : fmt::format("{} ({})", *line, count),
+                     add_arguments(program, {fmt::format("--dt-first={}", number),
+                                             fmt::format("--dt-last={}", number)})});
+  }
+  return cases;
+}
+
+std::vector<TestCaseProgram> split_google_test_cases(const Program& program) {
+  std::vector<TestCaseProgram> cases = list_google_test_cases(program);
+  run_in_parallel(cases.size(), get_available_core_count(),
+                  [&](size_t index) { verify_google_test_case(cases[index]); });
+  return cases;
+}
+
+}  // namespace
+
+std::vector<TestCaseProgram> split_test_cases(const Program& program, TestFramework framework) {
+  std::vector<TestCaseProgram> cases =
+      framework == TestFramework::kGoogleTest ? split_google_test_cases(program)
+      : framework == TestFramework::kCatch2   ? split_catch2_cases(program)
+                                              : split_doctest_cases(program);
+  if (cases.empty()) reject_binary(program, "lists no enabled test case");
+  for (TestCaseProgram& test_case : cases) test_case.name = escape_terminal_text(test_case.name);
+  return cases;
+}
+
+}  // namespace heddle

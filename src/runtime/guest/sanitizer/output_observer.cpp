@@ -1,0 +1,77 @@
+// The guest functions avoid memchr, memcmp and memcpy, whose wrappers would check stdio's buffer
+// for data races.
+
+#include "runtime/guest/sanitizer/output_observer.h"
+
+#include <algorithm>
+
+#include "runtime/guest/host_calls.h"
+#include "runtime/host/support/program_objects.h"
+
+namespace heddle::runtime {
+namespace {
+
+bool has_separator_at(std::string_view output, size_t index) {
+  for (size_t number = 0; number < kFailureFormats.size(); ++number) {
+    const std::string_view separator = kFailureFormats[number].separator;
+    if ((guest_configuration.failure_formats >> number & 1) != 0 &&
+        std::ranges::mismatch(separator, output.substr(index)).in1 == separator.end()) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void record_failed_check(std::string_view output, FailedCheck& check) {
+  size_t line_start = 0;
+  for (size_t index = 0; index < output.size(); ++index) {
+    if (output[index] == '\n') line_start = index + 1;
+    if (output[index] != ':' || !has_separator_at(output, index)) continue;
+    const std::string_view text = output.substr(line_start, check.size() - 1);
+    return copy_unchecked(check.data(), text.data(), text.size());
+  }
+}
+
+void record_last_line(std::string_view output, OutputLine& line) {
+  const bool is_finished = output.ends_with('\n');
+  while (output.ends_with('\n')) output.remove_suffix(1);
+  const size_t capacity = line.text.size() - 1;
+  size_t size = 0;
+  while (size < std::min(output.size(), capacity) && output[output.size() - size - 1] != '\n')
+    ++size;
+  const bool is_continued = size == output.size() && line.unfinished_length + size <= capacity;
+  const size_t offset = is_continued ? line.unfinished_length : 0;
+  if (size != 0) {
+    copy_unchecked(&line.text[offset], output.end() - size, size);
+    line.text[offset + size] = 0;
+  }
+  line.unfinished_length = is_finished ? 0 : offset + size;
+}
+
+}  // namespace
+
+uint8_t detect_failure_formats() {
+  uint8_t formats = 0;
+  for (const ProgramObject& object : list_program_objects()) {
+    // gold puts constants into the code segment.
+    std::vector<AddressRange> segments = object.list_segments(0);
+    if (segments.empty()) segments = object.list_segments(PF_X);
+    for (const AddressRange& constants : segments) {
+      for (size_t number = 0; number < kFailureFormats.size(); ++number) {
+        if (to_text(constants).find(kFailureFormats[number].signature) != std::string_view::npos) {
+          formats |= 1U << number;
+        }
+      }
+    }
+  }
+  return formats;
+}
+
+void observe_output(int descriptor, std::string_view output) {
+  record_last_line(output, get_guest_thread().last_output_lines[descriptor - 1]);
+  if (guest_configuration.failure_formats != 0 && guest_process.failed_check[0] == 0) {
+    record_failed_check(output, guest_process.failed_check);
+  }
+}
+
+}  // namespace heddle::runtime

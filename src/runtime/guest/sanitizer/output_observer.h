@@ -1,0 +1,40 @@
+// What the program's output says about the cause of a nonzero exit code. It is kept in guest
+// memory, because a memoized schedule has no output.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace heddle::runtime {
+
+// A test framework prints a failed check as "FILE:LINE", `separator` and a message, and continues.
+struct FailureFormat {
+  std::string_view framework_name;
+  std::string_view signature;  // A constant that occurs in each binary with the framework.
+  std::string_view separator;
+};
+
+inline constexpr auto kFailureFormats = std::to_array<FailureFormat>({
+    {"GoogleTest", "[ RUN      ]", ": Failure\n"},
+    {"Catch2", "Catch", ": FAILED:\n"},
+    {"doctest", "[doctest]", ": ERROR: "},
+    {"doctest", "[doctest]", ": FATAL ERROR: "},
+});
+
+// The first failed check of a test framework, from the start of its line; or empty.
+using FailedCheck = std::array<char, 1024>;
+
+// The end of the last line that one thread has written to one stream.
+struct OutputLine {
+  uint8_t unfinished_length;  // 0 if the line has ended.
+  std::array<char, 127> text;
+};
+
+// Host: returns a mask with bit N set if the program contains the signature of kFailureFormats[N].
+uint8_t detect_failure_formats();
+
+// Inspects the bytes of one write to the standard output (1) or the standard error (2).
+void observe_output(int descriptor, std::string_view output);
+
+}  // namespace heddle::runtime

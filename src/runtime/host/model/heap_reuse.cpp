@@ -1,0 +1,98 @@
+#include "runtime/host/model/heap_reuse.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/guest/state.h"
+
+namespace heddle::runtime {
+
+void HeapReuse::apply_predicted_deviation(ThreadId thread, OperationKind operation) {
+  ThreadSet sampled_indexes;
+  // The offer of pthread_create would replace this one.
+  for (ThreadId donor = 0; donor < sync_.thread_count && operation != OperationKind::kThreadCreate;
+       ++donor) {
+    if (threads_[donor].freed_classes != 0) sampled_indexes.insert(donor + 1);
+  }
+  const uint32_t index =
+      sync_.deviations.predict_index(ChoiceKind::kOtherReuse, sampled_indexes).value_or(0);
+  if (index != 0 && index <= sync_.thread_count) apply_index(thread, index);
+}
+
+void HeapReuse::apply_index(ThreadId thread, uint32_t index) {
+  is_step_relevant_ = true;
+  applied_index_ = index;
+  write_donor_number(thread, index);
+  const ThreadId donor = index - 1;
+  if (donor == thread) return;
+  // A free happens before the next allocation of the block. The clock of the free is not kept, so
+  // this uses the donor's present one, as an allocator that passes on blocks in batches would.
+  VectorClock& clock = *sync_.undo_log.allocate<VectorClock>() = {};
+  sync_.happens_before.release_clock(donor, clock);
+  sync_.happens_before.acquire_clock(thread, clock);
+}
+
+void HeapReuse::collect_offers(ThreadId thread, const HeapActivity& activity) {
+  const ThreadState& state = threads_[thread];
+  new_block_classes_ |= activity.reused_classes & ~state.new_block_limit.classes_by_count.back();
+  for_each_bit(activity.allocated_classes & all_freed_classes_ &
+                   ~state.foreign_block_limit.classes_by_count.back(),
+               [&](uint64_t size_class) {
+                 const std::optional<ThreadId> donor = find_donor(thread, size_class);
+                 if (!donor) return;
+                 offered_indexes_.insert(*donor + 1);
+                 foreign_block_classes_ |= uint64_t{1} << size_class;
+               });
+  is_step_relevant_ |= (new_block_classes_ | foreign_block_classes_) != 0;
+}
+
+void HeapReuse::add_activity(ThreadId thread, const HeapActivity& activity) {
+  has_allocated_ |= applied_index_ != 0 && activity.allocation_count != 0;
+  const bool is_bulk =
+      std::max(activity.allocation_count, activity.free_count) > HeapActivity::kMaxSingleBlockCount;
+  if (!is_bulk) collect_offers(thread, activity);
+  ThreadState& state = threads_[thread];
+  const uint64_t added_classes = is_bulk ? 0 : activity.freed_classes;
+  const uint64_t freed_classes = (state.freed_classes & ~activity.reused_classes) | added_classes;
+  if (freed_classes != state.freed_classes) {
+    sync_.undo_log.modify(state.freed_classes) = freed_classes;
+    sync_.undo_log.modify(all_freed_classes_) |= freed_classes;
+  }
+  for_each_bit(added_classes, [&](uint64_t size_class) {
+    RecentDonors& donors = donors_by_class_[size_class];
+    if (donors[0] != thread) sync_.undo_log.modify(donors) = {thread, donors[0]};
+  });
+}
+
+void HeapReuse::finish_relevant_step(ThreadId thread) {
+  is_step_relevant_ = false;
+  if (new_block_classes_ != 0) offered_indexes_.insert(thread + 1);
+  count_offers(threads_[thread].new_block_limit, std::exchange(new_block_classes_, 0));
+  count_offers(threads_[thread].foreign_block_limit, std::exchange(foreign_block_classes_, 0));
+  if (std::exchange(has_allocated_, false)) offered_indexes_.insert(applied_index_);
+  if (std::exchange(applied_index_, 0) != 0) write_donor_number(thread, 0);
+  sync_.deviations.choose_randomly(0);  // It is too late for a deviation that was not predicted.
+  sync_.deviations.offer(ChoiceKind::kOtherReuse, std::exchange(offered_indexes_, {}));
+}
+
+std::optional<ThreadId> HeapReuse::find_donor(ThreadId thread, uint64_t size_class) const {
+  for (const ThreadId donor : donors_by_class_[size_class]) {
+    if (donor != thread && (threads_[donor].freed_classes >> size_class & 1) != 0) return donor;
+  }
+  return std::nullopt;
+}
+
+void HeapReuse::count_offers(OfferLimit& limit, uint64_t classes) {
+  if (classes == 0) return;
+  for (uint64_t& counted : sync_.undo_log.modify(limit).classes_by_count) {
+    classes &= std::exchange(counted, counted | classes);
+  }
+}
+
+void HeapReuse::write_donor_number(ThreadId thread, uint64_t value) const {
+  sync_.machine.write_word({.value = value,
+                            .address = to_address(&get_guest_thread(thread).heap.donor_number),
+                            .size = sizeof value});
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,85 @@
+// Decides at which steps the heap may depart from its default, in which a thread reuses its own
+// freed blocks. Only a block that outlived the segment of its allocation counts, since no other
+// thread can have a stale pointer to any other. Segments that allocate or free many blocks do not
+// count either: a deviation changes all later addresses, so little of its schedule is memoized.
+//
+// The index of a deviation is 1 + a thread, the donor; index 0 is the reuse of a pthread_t, which
+// pthread_create offers. If the donor is another thread, the step's
+// allocations take the blocks that the donor freed last. If it is the running thread, they take new
+// blocks instead of its own.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "runtime/abi/heap_block.h"
+#include "runtime/host/model/sync_state.h"
+
+namespace heddle::runtime {
+
+class HeapReuse {
+ public:
+  explicit HeapReuse(SyncState& sync) : sync_(sync) {}
+
+  // Call these two around the segments of a step. Whether a step allocates is known only after it
+  // has run, so a deviation takes effect before the step and is offered after it.
+  void begin_step(ThreadId thread, OperationKind operation) {
+    if (sync_.deviations.may_deviate()) apply_predicted_deviation(thread, operation);
+    // All schedules share this step. No thread has read an address yet, so reuse could only hide a
+    // bug.
+    if (operation == OperationKind::kThreadCreate && sync_.thread_count == 2)
+      apply_index(thread, thread + 1);
+  }
+  void end_step(ThreadId thread) {
+    if (is_step_relevant_) finish_relevant_step(thread);
+  }
+
+  void add_segment(ThreadId thread, const HeapActivity& activity) {
+    if ((activity.allocated_classes | activity.freed_classes) != 0 && sync_.thread_count > 1) {
+      add_activity(thread, activity);
+    }
+  }
+
+ private:
+  // Limits the offers of each form to kMaxOfferCount steps per thread and size class, so that they
+  // do not grow with the length of a test.
+  struct OfferLimit {
+    static constexpr size_t kMaxOfferCount = 3;
+    // Element N has the classes with more than N offers.
+    std::array<uint64_t, kMaxOfferCount> classes_by_count;
+  };
+
+  struct ThreadState {
+    uint64_t freed_classes;  // Those of which the thread has freed a block since it reused one.
+    OfferLimit new_block_limit;
+    OfferLimit foreign_block_limit;
+  };
+
+  // The last two threads that freed a block of one size class, the last one first.
+  using RecentDonors = std::array<uint32_t, 2>;
+
+  void apply_predicted_deviation(ThreadId thread, OperationKind operation);
+  void apply_index(ThreadId thread, uint32_t index);
+  void add_activity(ThreadId thread, const HeapActivity& activity);
+  void collect_offers(ThreadId thread, const HeapActivity& activity);
+  void finish_relevant_step(ThreadId thread);
+  std::optional<ThreadId> find_donor(ThreadId thread, uint64_t size_class) const;
+  void count_offers(OfferLimit& limit, uint64_t classes);
+  // `value` is as in ThreadHeap::donor_number.
+  void write_donor_number(ThreadId thread, uint64_t value) const;
+
+  SyncState& sync_;
+  std::array<ThreadState, kMaxThreadCount> threads_{};
+  std::array<RecentDonors, 64> donors_by_class_{};
+  uint64_t all_freed_classes_ = 0;
+
+  // These describe the current step, and are in their default state between steps.
+  bool is_step_relevant_ = false;
+  uint32_t applied_index_ = 0;
+  bool has_allocated_ = false;  // Only if applied_index_ is not 0.
+  ThreadSet offered_indexes_;
+  uint64_t new_block_classes_ = 0;
+  uint64_t foreign_block_classes_ = 0;
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,49 @@
+#include "runtime/host/server/guest_state.h"
+
+#include <sys/auxv.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+
+#include "runtime/guest/state.h"
+#include "runtime/host/support/hash.h"
+#include "runtime/host/support/program_objects.h"
+
+namespace heddle::runtime {
+
+// The runtime's static objects are never destroyed. In libc's list of exit handlers, which grows by
+// calloc, their entries would shift the program's heap addresses.
+extern "C" [[gnu::visibility("hidden")]] int heddle_ignore_exit_handler() asm("__cxa_atexit");
+int heddle_ignore_exit_handler() { return 0; }
+
+void remove_process_randomness() {
+  // Stale copies of the stack guard reach atomics through the padding of structs.
+  constexpr std::array<uint64_t, 2> kGuards{0x6865'6464'6c65'2100, 0x9e37'79b9'7f4a'7c15};
+  constexpr uint64_t kGuardsOffset = 0x28;  // In the thread descriptor, by the x86-64 ABI.
+  *to_pointer<std::array<uint64_t, 2>>(getauxval(AT_RANDOM)) = kGuards;
+  *to_pointer<std::array<uint64_t, 2>>(guest_configuration.main_thread + kGuardsOffset) = kGuards;
+}
+
+uint64_t hash_guest_state() {
+  // Reading the rest of a large sparse table would cost more than the schedule.
+  constexpr uint64_t kMaxRangeBytes = 16 * kMebibyte;
+  uint64_t hash = errno;
+  const auto add_range = [&](uint64_t begin, uint64_t size) {
+    hash = hash_bytes(to_pointer(begin), std::min(size, kMaxRangeBytes), hash);
+  };
+  for (const auto& objects : {list_program_objects(), list_standard_library_objects()}) {
+    for (const ProgramObject& object : objects) {
+      for (const AddressRange& data : object.list_segments(PF_W))
+        add_range(data.begin, data.size());
+    }
+  }
+  const GuestThread& main_thread = get_guest_thread(0);
+  add_range(to_address(&main_thread), sizeof main_thread);
+  add_range(to_address(&guest_process), sizeof guest_process);
+  add_range(kHeaps.begin, main_thread.heap.program_arena.used_bytes);
+  add_range(kLibcHeaps.begin, main_thread.heap.libc_arena.used_bytes);
+  return hash;
+}
+
+}  // namespace heddle::runtime
