@@ -64,6 +64,11 @@ struct Configuration {
 
 enum class TraceDetail : uint8_t { kNone, kSteps, kStepsAndStacks };
 
+// A result has the first steps of a longer schedule: this many with kSteps, and that many with
+// kStepsAndStacks. The fingerprint covers all.
+inline constexpr uint32_t kMaxComparedStepCount = 1 << 17;
+inline constexpr uint32_t kMaxTracedStepCount = 3 << 19;
+
 struct SampleParameters {
   uint64_t seed = 0;
   uint32_t depth = 0;       // If not 0, PCT chooses the threads and the prefix must be empty.
@@ -106,8 +111,9 @@ struct RawFinding {
   std::string message;
   std::string location;  // "path:line" for an assertion; else empty, and `sites` gives it.
   std::vector<FindingSite> sites;
+  bool is_timing_assumption = false;  // It follows a long stall, after which a check has failed.
 
-  void visit_fields(auto& visit) { visit(kind, message, location, sites); }
+  void visit_fields(auto& visit) { visit(kind, message, location, sites, is_timing_assumption); }
 };
 
 struct Step {
@@ -153,6 +159,19 @@ enum class ScheduleStatus : uint8_t {
   kNeedsRerun,
 };
 
+// The limits that a schedule may pass because it never ends, or because the test is long.
+enum Limit : uint8_t {
+  kNoLimit = 0,
+  kStepLimit = 1,
+  kSequentialStepLimit = 2,
+  kAccessLimit = 4,
+  kCpuTimeLimit = 8,
+  kTimeSliceLimit = 16,  // A long wait has ended while other threads were still working.
+};
+
+// A schedule approaches a limit if it uses this fraction of it.
+inline constexpr uint32_t kApproachDivisor = 4;
+
 struct ScheduleSummary {
   uint64_t fingerprint = 0;
   uint32_t step_count = 0;
@@ -163,6 +182,9 @@ struct ScheduleSummary {
   bool is_reused = false;
   // The schedule may have changed the scratch directory. It is the last result of its batch.
   bool modified_files = false;
+  // The limit that has caused the first finding, unless the schedule's state was repeating.
+  Limit exceeded_limit = kNoLimit;
+  uint8_t approached_limits = 0;  // A mask of Limit values.
 };
 
 struct ScheduleResult {
@@ -173,16 +195,17 @@ struct ScheduleResult {
   std::vector<RawFinding> findings;  // Ordered as in Record.
   std::string output;                // The end of stdout and stderr; Mode::kReplay only.
   std::vector<Step> steps;
-  std::vector<Stack> step_stacks;     // Where each step's visible operation was called.
-  std::vector<HighWords> high_words;  // With TraceDetail::kStepsAndStacks, by ascending step.
-  std::vector<Deviation> deviations;  // With TraceDetail::kStepsAndStacks, by ascending step.
-  uint32_t extended_step_count = 0;   // The steps in extended polling loops, which PCT skips.
+  std::vector<Stack> step_stacks;       // Where each step's visible operation was called.
+  std::vector<HighWords> high_words;    // With TraceDetail::kStepsAndStacks, by ascending step.
+  std::vector<Deviation> deviations;    // With TraceDetail::kStepsAndStacks, by ascending step.
+  uint32_t extended_step_count = 0;     // The steps in extended polling loops, which PCT skips.
+  std::vector<Stack> restricted_loops;  // Where a heuristic removed choices.
   // For the root: a hash of guest memory after the step that creates the first thread.
   uint64_t initial_state_hash = 0;
 
   void visit_fields(auto& visit) {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
-          high_words, deviations, extended_step_count, initial_state_hash);
+          high_words, deviations, extended_step_count, restricted_loops, initial_state_hash);
   }
 };
 

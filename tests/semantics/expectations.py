@@ -60,6 +60,8 @@ class ProgramCase:
         binary = compile_program(self.source, compiler=self.compiler, flags=flags)
         entry = {"name": self.name, "command": [binary], "bound": self.bound}
         entry["env"] = {"PASSING_RESULT": str(self.get_passing_result())}
+        if "results" in self.values:  # The exit code is an observation, and no failed check.
+            entry["max_stall"] = "unlimited"
         return entry | tomllib.loads(self.values.get("settings", ""))
 
 

@@ -17,14 +17,17 @@ def check_coverage(case, program):
 
 @parametrize_programs("correct")
 def test_correct_program(comparison, case):
-    exit_codes = collect_exit_codes(comparison.check_program(case.name))
+    records = comparison.check_program(case.name)
     program = comparison.run.get_program(case.name)
     check_coverage(case, program)
     if "results" in case.values:
+        exit_codes = collect_exit_codes(records)
         results = {exit_code ^ case.get_passing_result() for exit_code in exit_codes}
         assert results == set(case.get_integers("results"))
     else:
-        assert (exit_codes, program["bugs"]) == ({0}, [])
+        assert program["bugs"] == []
+        outcomes = {record["outcome"] for record in records}
+        assert outcomes == set(case.values.get("outcomes", "pass").split())
 
 
 @parametrize_programs("buggy")

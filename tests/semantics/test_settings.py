@@ -6,6 +6,7 @@ import pytest
 
 from support.compiler import compile_program, compile_text
 from support.executors import explore_with_both_executors
+from support.paths import PROGRAMS_DIRECTORY
 
 
 @pytest.mark.parametrize(
@@ -57,11 +58,26 @@ def test_max_spurious_events_adds_later_wakeups(client, tmp_path):
     assert "wakeups: up to 1 per schedule" in client.run_command("report", run.run_id).stdout
 
 
-def test_report_says_whether_fairness_excluded_a_choice(client, counter_program):
-    run = client.explore_program(compile_program("correct/spinning/exponential_backoff.c"))
-    assert run.get_program()["fairness_excluded_choice"] is True
-    run = client.explore_program(counter_program, 2, 2)
-    assert run.get_program()["fairness_excluded_choice"] is False
+@pytest.mark.parametrize(
+    ("source", "loop_texts"),
+    [
+        ("correct/spinning/exponential_backoff.c", ["sched_yield();"]),
+        ("correct/spinning/counting_spinner.c", ["++iteration_count"]),
+        ("correct/time/worker_beside_periodic_timer.c", ["++iteration_count"]),
+        ("correct/spinning/two_spinners.c", []),
+    ],
+)
+def test_report_names_loops_at_which_heuristics_removed_choices(client, source, loop_texts):
+    path = PROGRAMS_DIRECTORY / source
+    lines = enumerate(path.read_text().splitlines(), start=1)
+    expected = [
+        f"{path.name}:{number}" for number, line in lines for text in loop_texts if text in line
+    ]
+    run = client.explore_program(compile_program(source), options=["--max-switches", 0])
+    assert run.get_program()["restricted_loops"] == expected
+    assert run.get_program()["fairness_excluded_choice"] == bool(expected)
+    report = client.run_command("report", run.run_id).stdout
+    assert all(location in report for location in expected)
 
 
 def test_each_schedule_sees_unmodified_input_file(client, tmp_path):

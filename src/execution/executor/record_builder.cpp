@@ -10,6 +10,7 @@
 #include "execution/executor/failure_location.h"
 #include "execution/program/suppressions.h"
 #include "runtime_api/wire.h"
+#include "search/schedule/outcome.h"
 
 namespace heddle {
 namespace {
@@ -120,8 +121,44 @@ const ResolvedFinding& RecordBuilder::resolve_finding(const runtime_api::RawFind
   const auto entry = findings_by_encoding_.find(encoder.bytes);
   if (entry != findings_by_encoding_.end()) return entry->second;
   if (findings_by_encoding_.size() == kMaxCachedFindingCount) findings_by_encoding_.clear();
-  return findings_by_encoding_.emplace(std::move(encoder.bytes), symbolize_finding(raw))
-      .first->second;
+  ResolvedFinding resolved = symbolize_finding(raw);
+  if (Finding& finding = resolved.finding; raw.is_timing_assumption) {
+    finding.message = fmt::format("{} after a stall longer than max_stall: {}",
+                                  get_outcome_name(finding.kind), finding.message);
+    finding.kind = Outcome::kTimingAssumption;
+  }
+  return findings_by_encoding_.emplace(std::move(encoder.bytes), std::move(resolved)).first->second;
+}
+
+std::string RecordBuilder::describe_long_schedule(bool is_root,
+                                                  const runtime_api::ScheduleResult& result) {
+  const runtime_api::Limit limit = result.summary.exceeded_limit;
+  const Finding& finding = resolve_finding(result.findings.front()).finding;
+  const char* setting = "max_steps";
+  if (limit == runtime_api::kAccessLimit) setting = "max_step_accesses";
+  if (limit == runtime_api::kCpuTimeLimit) setting = "step_cpu_limit_ms";
+  const char* evidence =
+      is_root ? "the root schedule's state keeps changing" : "the root schedule is near that limit";
+  if (limit == runtime_api::kTimeSliceLimit) {
+    evidence = "a wait of the root schedule ended while other threads were still working";
+  }
+  return fmt::format("the test may only be long, since {}; if it ends by itself, raise {}: {}{}{}",
+                     evidence, setting, finding.location, finding.location.empty() ? "" : ": ",
+                     finding.message);
+}
+
+std::vector<std::string> RecordBuilder::locate_loops(
+    const std::vector<runtime_api::Stack>& stacks) {
+  if (loop_locations_.size() >= kMaxCachedFindingCount) loop_locations_.clear();
+  std::set<std::string_view> locations;
+  for (const runtime_api::Stack& stack : stacks) {
+    const auto [entry, is_new] = loop_locations_.try_emplace(stack);
+    if (is_new) entry->second = make_record_text(format_location(symbolizer_.resolve_stack(stack)));
+    if (!entry->second.empty() && locations.size() < kMaxRecordFindingCount) {
+      locations.insert(entry->second);
+    }
+  }
+  return {locations.begin(), locations.end()};
 }
 
 Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& result) {
@@ -148,12 +185,25 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
                             make_record_text(result.detail)));
   }
 
+  // Only a replayed root reports the limits of a segment.
+  if (prefix.empty()) {
+    root_approached_limits_ = root_approached_limits_.value_or(0) | summary.approached_limits;
+  }
+  const uint8_t blocking_limits = prefix.empty() ? UINT8_MAX : root_approached_limits_.value_or(0);
+  if ((summary.exceeded_limit & blocking_limits) != 0 && !result.findings.empty()) {
+    std::string cause = make_record_text(describe_long_schedule(prefix.empty(), result));
+    return {.prefix = std::move(prefix), .blocked_cause = std::move(cause)};
+  }
+
   Record record{.prefix = std::move(prefix),
                 .preemption_count = summary.preemption_count,
                 .fingerprint = summary.fingerprint,
                 .switch_points = std::move(result.switch_points),
                 .reached_step_limit = summary.reached_step_limit,
                 .fairness_excluded_choice = summary.fairness_excluded_choice};
+  if (!result.restricted_loops.empty()) {
+    record.restricted_loops = locate_loops(result.restricted_loops);
+  }
   std::set<std::string> matched_rules;
   std::set<std::string> premature_free_keys;
   std::set<std::pair<Outcome, std::string>> bug_keys;

@@ -1,6 +1,8 @@
 // Turns the runtime's results into records: symbolizes findings and applies suppressions.
 #pragma once
 
+#include <map>
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -27,7 +29,8 @@ class RecordBuilder {
       : symbolizer_(symbolizer), suppressions_(suppressions) {}
 
   // Moves the switch points out of `result`. Throws kUnavailable unless its status is kExecuted,
-  // kDiverged or kRefused.
+  // kDiverged or kRefused. A schedule that exceeds a limit is blocked, and no hang, if it is the
+  // root or if the root, in an earlier call, has approached that limit.
   Record build_record(Prefix prefix, runtime_api::ScheduleResult& result);
 
   // The reference is valid until the next call.
@@ -36,10 +39,14 @@ class RecordBuilder {
  private:
   ResolvedFinding symbolize_finding(const runtime_api::RawFinding& raw);
   std::string find_suppression(const runtime_api::RawFinding& raw);
+  std::string describe_long_schedule(bool is_root, const runtime_api::ScheduleResult& result);
+  std::vector<std::string> locate_loops(const std::vector<runtime_api::Stack>& stacks);
 
   Symbolizer& symbolizer_;
   const std::vector<std::string>& suppressions_;
   std::unordered_map<std::string, ResolvedFinding> findings_by_encoding_;
+  std::map<runtime_api::Stack, std::string> loop_locations_;
+  std::optional<uint8_t> root_approached_limits_;
 };
 
 Record make_diverged_record(Prefix prefix, Divergence divergence);

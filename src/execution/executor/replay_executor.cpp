@@ -136,6 +136,9 @@ Execution ReplayExecutor::finish_schedule(const Prefix& prefix,
   if (diverged_records_.contains(prefix)) return {diverged_records_.at(prefix)};
   if (prefix.empty()) initial_state_hash_ = result.initial_state_hash;
   if (prefix.empty()) root_step_count_ = result.summary.step_count - result.extended_step_count;
+  if (result.summary.exceeded_limit != runtime_api::kNoLimit && !prefix.empty()) {
+    get_root_execution();  // The record depends on whether the root approaches that limit.
+  }
   Record record = record_builder_.build_record(prefix, result);
   if (record.blocked_cause) return {std::move(record)};
 

@@ -24,7 +24,7 @@ bool are_equal_steps(const runtime_api::Step& left, const runtime_api::Step& rig
 std::optional<StepMismatch> compare_steps(const std::vector<runtime_api::Step>& expected,
                                           const std::vector<runtime_api::Step>& actual,
                                           uint32_t fork_index) {
-  for (uint32_t index = 0;; ++index) {
+  for (uint32_t index = 0; index < runtime_api::kMaxComparedStepCount; ++index) {
     const bool has_expected = index < expected.size();
     const bool has_actual = index < actual.size();
     if (index == fork_index) {

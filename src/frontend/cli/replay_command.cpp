@@ -12,7 +12,7 @@ namespace {
 
 struct ReplayTarget {
   Program program;
-  std::vector<BugGroup> reported_bugs;
+  std::vector<BugGroup> reported_bugs;  // With the timing assumptions.
 };
 
 ReplayTarget fetch_replay_target(const Arguments& arguments,
@@ -24,9 +24,11 @@ ReplayTarget fetch_replay_target(const Arguments& arguments,
   Connection connection = open_connection(arguments);
   const auto report = connection.call_client<RunReport>(&Client::get_status, arguments.run_id);
   const uint32_t index = find_program_index(report.run, arguments.program_name);
+  const ProgramResult& result = report.result.programs[index];
+  std::vector<BugGroup> groups = result.bugs;
   return {connection.call_client<Program>(&Client::fetch_program, arguments.run_id,
                                           arguments.program_name, artifact_directory),
-          report.result.programs[index].bugs};
+          std::move(groups)};
 }
 
 // A reported bug that its own prefix does not reproduce is a divergence, not a pass.
@@ -59,7 +61,11 @@ ExitCode execute_replay(const Arguments& arguments) {
                                           : format_trace_text(trace, !arguments.shows_all_steps));
   if (arguments.uses_gdb) debug_schedule(target.program, prefix, arguments.gdb_arguments);
   if (trace.record.divergence) return ExitCode::kIncomplete;
-  return trace.record.findings.empty() ? ExitCode::kSuccess : ExitCode::kBugFound;
+  const auto is_bug = [](const Finding& finding) {
+    return finding.kind != Outcome::kTimingAssumption;
+  };
+  return std::ranges::any_of(trace.record.findings, is_bug) ? ExitCode::kBugFound
+                                                            : ExitCode::kSuccess;
 }
 
 }  // namespace heddle

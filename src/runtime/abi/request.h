@@ -21,6 +21,7 @@ enum class Service : uint8_t {
   kReportChange,    // The guest has changed the atomic at `object`.
   kProcessFence,    // Acts as a seq_cst fence in every thread, as membarrier does.
   kReadClock,       // Returns the virtual time in nanoseconds.
+  kReadCpuClock,    // The same for thread `value`, or for the process if that is no thread.
   kAllocatePages,   // The `value` bytes at `object` are in use again.
   kFreePages,       // The `value` bytes at `object` are freed.
   kDiscardPages,    // The kernel will unmap, move or clear the `value` bytes at `object`.
@@ -35,7 +36,7 @@ enum class Service : uint8_t {
   // These end the schedule.
   kAssertion,    // `object` is the expression, `value` the file and `operand` the line.
   kCrash,        // `object` is the message or null, `value` the signal and `operand` the address.
-  kHang,         // `object` is the message and `value` an instruction address.
+  kHang,         // `object` is the message, `value` an instruction address and `operand` a Limit.
   kRefuse,       // `object` names what is not modelled.
   kNeedsReplay,  // `object` names what the memoizing executor cannot do.
 };

@@ -1,5 +1,6 @@
 #include "runtime/guest/kernel/clocks.h"
 
+#include <pthread.h>
 #include <sched.h>
 #include <sys/time.h>
 
@@ -13,15 +14,34 @@ namespace {
 
 constexpr int64_t kSecondNs = 1'000'000'000;
 
+// A negative ID, from pthread_getcpuclockid or clock_getcpuclockid, has the complement of a thread
+// or process ID above kCpuClockTypeBits bits; see the kernel's posix-timers.h.
+constexpr int kCpuClockTypeBits = 3;
+constexpr int kThreadCpuClockFlag = 4;
+
+bool is_cpu_clock(clockid_t clock) {
+  return clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
+}
+
+// Returns kMaxThreadCount for a clock of the process.
+ThreadId get_cpu_clock_thread(clockid_t clock) {
+  if (clock == CLOCK_THREAD_CPUTIME_ID) return current_thread_id;
+  if (clock >= 0 || (clock & kThreadCpuClockFlag) == 0) return kMaxThreadCount;
+  const int kernel_id = ~(clock >> kCpuClockTypeBits);
+  if (kernel_id == 0) return current_thread_id;
+  // The descriptor of main has its real ID.
+  clockid_t main_clock = 0;
+  pthread_getcpuclockid(guest_configuration.main_thread, &main_clock);
+  return clock == main_clock ? 0 : kernel_id - kVirtualProcessId;
+}
+
 int64_t get_start_time_ns(clockid_t clock) {
+  if (is_cpu_clock(clock)) return 0;
   switch (clock) {
     case CLOCK_REALTIME:
     case CLOCK_REALTIME_COARSE:
     case CLOCK_TAI:
       return 1'700'000'000 * kSecondNs;
-    case CLOCK_PROCESS_CPUTIME_ID:
-    case CLOCK_THREAD_CPUTIME_ID:
-      return 0;
     default:
       return 100'000 * kSecondNs;
   }
@@ -33,8 +53,10 @@ uint64_t get_nanoseconds_since(int64_t start_ns, timespec time) {
 }
 
 timespec read_clock(clockid_t clock, uint64_t offset_ns = 0) {
-  const auto time_ns = static_cast<int64_t>(call_service(Service::kReadClock) + offset_ns) +
-                       get_start_time_ns(clock);
+  const Word elapsed_ns = is_cpu_clock(clock) ? call_service(Service::kReadCpuClock, nullptr,
+                                                             get_cpu_clock_thread(clock))
+                                              : call_service(Service::kReadClock);
+  const auto time_ns = static_cast<int64_t>(elapsed_ns + offset_ns) + get_start_time_ns(clock);
   return {time_ns / kSecondNs, time_ns % kSecondNs};
 }
 
@@ -76,9 +98,12 @@ HEDDLE_EXPORT int clock_nanosleep(clockid_t clock, int flags, const timespec* ti
   if (time->tv_sec < 0 || time->tv_nsec < 0 || time->tv_nsec >= kSecondNs) return EINVAL;
   // The operation sleeps for `value` nanoseconds, and at least until the deadline.
   const bool is_absolute = (flags & TIMER_ABSTIME) != 0;
-  return exit_if_cancelled(call_cancellable_operation(
-      OperationKind::kSleep, nullptr, 0, is_absolute ? 0 : get_nanoseconds_since(0, *time),
-      {.deadline_ns = is_absolute ? to_virtual_time(clock, *time) : 0}));
+  const uint64_t duration_ns = is_absolute ? 0 : get_nanoseconds_since(0, *time);
+  const uint64_t deadline_ns = is_absolute ? to_virtual_time(clock, *time) : 0;
+  const Wait wait =
+      duration_ns + deadline_ns >= kNeverNs ? Wait{} : Wait{WaitMode::kTimed, deadline_ns};
+  return exit_if_cancelled(
+      call_cancellable_operation(OperationKind::kSleep, nullptr, 0, duration_ns, wait));
 }
 
 HEDDLE_EXPORT int sched_yield() noexcept {

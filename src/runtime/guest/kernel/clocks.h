@@ -1,4 +1,5 @@
-// Virtual time as the guest sees it. All clocks advance together, from fixed starting values.
+// Virtual time as the guest sees it. All clocks advance together, from fixed starting values,
+// except that CPU clocks do not advance in a sleep or wait.
 #pragma once
 
 #include <cstdint>

@@ -61,9 +61,6 @@ class Machine {
     return hash_memory({context.rsp, std::min(stack.end, context.rsp + kStackTopBytes)});
   }
 
-  // Called when the course of the schedule depends on results of hash_stack_top.
-  virtual void note_stack_comparison(ThreadId /*thread*/) {}
-
   // Never returns 0.
   uint64_t hash_memory(AddressRange range) {
     load_memory(range);

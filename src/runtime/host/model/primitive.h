@@ -37,6 +37,16 @@ struct Primitive {
 
 const Primitive& get_primitive(OperationKind kind);
 
+inline bool is_lock_operation(OperationKind kind) {
+  using enum OperationKind;
+  return kind == kMutexLock || kind == kReadLock || kind == kWriteLock || kind == kSemaphoreWait;
+}
+
+// Of a mutex or a read-write lock.
+inline bool is_locking_or_unlocking(OperationKind kind) {
+  return kind >= OperationKind::kMutexLock && kind <= OperationKind::kReadWriteUnlock;
+}
+
 extern const Primitive kCreatePrimitive, kStartPrimitive, kJoinPrimitive, kCancelPrimitive,
     kSleepPrimitive, kAtomicPrimitive, kMutexLockPrimitive, kMutexUnlockPrimitive,
     kReadLockPrimitive, kWriteLockPrimitive, kReadWriteUnlockPrimitive, kConditionWaitPrimitive,

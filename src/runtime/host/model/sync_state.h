@@ -22,6 +22,8 @@ struct UseCount {
   uint32_t count;
 };
 
+using UseCounts = std::array<UseCount, 2>;
+
 // The bytes from an object's address that its clock stands for; see atomic_cells.h.
 struct alignas(8) AtomicCell {
   uint8_t size;             // 0 if no cell starts at the address.
@@ -37,8 +39,10 @@ struct SyncObject {
   uint64_t fenced_write;     // The last FencedWriteId that a read of the object observes, or 0.
   VectorClock shared_clock;  // What the readers of a read-write lock have released.
   ThreadSet waiters;
-  ThreadSet observers;                 // The threads that used it since its last change.
-  std::array<UseCount, 2> use_counts;  // For PollingLoops.
+  ThreadSet observers;         // The threads that used it since its last change.
+  ThreadSet dependents;        // For BlockedThreads: those whose readiness depends on its state.
+  UseCounts use_counts;        // For PollingLoops.
+  uint64_t change_step_count;  // The steps up to its last change in a period of TimeSlices.
 };
 
 struct SyncState {

@@ -36,10 +36,8 @@ Word cancel_thread(Operation& operation) {
   return 0;
 }
 
-Word advance_time(Operation& operation) {
-  operation.sync.clock.sleep(operation.request.value, operation.request.operand);
-  return 0;
-}
+// A sleep ends only as a timeout or by a cancellation, so it is never executed.
+bool is_sleep_ready(const Operation& /*operation*/) { return false; }
 
 }  // namespace
 
@@ -47,6 +45,6 @@ const Primitive kCreatePrimitive{create_thread};
 const Primitive kStartPrimitive{start_thread};
 const Primitive kJoinPrimitive{finish_join, has_thread_finished};
 const Primitive kCancelPrimitive{cancel_thread};
-const Primitive kSleepPrimitive{advance_time};
+const Primitive kSleepPrimitive{nullptr, is_sleep_ready};
 
 }  // namespace heddle::runtime

@@ -32,6 +32,7 @@ std::vector<FindingSite> list_waiting_threads(const Scheduler& scheduler) {
   std::vector<FindingSite> sites;
   std::vector<FindingSite> joins;
   const SyncState& sync = scheduler.get_sync_state();
+  const ThreadSet& spinning_threads = scheduler.get_spin_detector().get_spinning_threads();
   for (ThreadId thread : sync.unfinished_threads) {
     const Request& request = scheduler.get_thread(thread).request;
     OperationKind kind = request.header.operation;
@@ -51,7 +52,7 @@ std::vector<FindingSite> list_waiting_threads(const Scheduler& scheduler) {
       kind = OperationKind::kMutexLock;
       site.object = static_cast<uint64_t>(request.value);
     }
-    site.description = scheduler.get_spinning_threads().contains(thread) ? "spin on " : "";
+    site.description = spinning_threads.contains(thread) ? "spin on " : "";
     site.description += get_operation_name(kind);
     const bool is_lock = kind == OperationKind::kMutexLock || kind == OperationKind::kReadLock ||
                          kind == OperationKind::kWriteLock;
@@ -139,12 +140,44 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
       }
       return add_finding(Outcome::kCrash, describe_signal(signal, operand));
     case Service::kHang:
+      result.summary.exceeded_limit = static_cast<runtime_api::Limit>(operand);
       return result.findings.push_back({Outcome::kHang, text, "", {{thread, "", 0, {value}}}});
     case Service::kRefuse:
       return refuse_operation(text);
     default:
       return set_status(ScheduleStatus::kNeedsReplay, text);
   }
+}
+
+std::string describe_step_limit(const Scheduler& scheduler, runtime_api::ScheduleSummary& summary) {
+  const Scheduler::Progress& progress = scheduler.get_progress();
+  const auto limit = static_cast<runtime_api::Limit>(
+      scheduler.get_step_limits().find_reached_limits(progress.get_step_counts()));
+  summary.reached_step_limit = true;
+  if (!scheduler.get_spin_detector().is_livelock(progress.step_count)) {
+    summary.exceeded_limit = limit;
+  }
+  const std::string setting = "max_steps = " + std::to_string(scheduler.get_settings().max_steps);
+  if (limit == runtime_api::kStepLimit) return "the schedule exceeds " + setting;
+  return "the steps with one enabled thread exceed " +
+         std::to_string(StepLimits::kSequentialStepFactor) + " times " + setting;
+}
+
+// Whether the schedule has ended with an assertion, an abort or an exit code other than 0.
+bool has_ended_at_check(const Scheduler& scheduler) {
+  if (scheduler.get_ending() != Scheduler::Ending::kRequest) return false;
+  const Request& request = scheduler.get_thread(scheduler.get_progress().previous_thread).request;
+  // Some assertion macros abort with a trap instruction.
+  const bool is_abort =
+      request.value == SIGABRT || request.value == SIGILL || request.value == SIGTRAP;
+  return request.header.service == Service::kAssertion ||
+         (request.header.service == Service::kNone && request.value != 0) ||
+         (request.header.service == Service::kCrash && is_abort);
+}
+
+// A test framework's failed check does not end the schedule.
+bool has_failed_framework_check(Machine& machine) {
+  return !read_guest_string(machine, to_address(guest_process.failed_check.data())).empty();
 }
 
 }  // namespace
@@ -162,17 +195,30 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
   if (scheduler.get_ending() == Scheduler::Ending::kRequest) {
     describe_final_request(scheduler, result);
   } else if (scheduler.get_ending() == Scheduler::Ending::kStepLimit) {
-    result.summary.reached_step_limit = true;
-    add_finding(Outcome::kHang, "the schedule exceeds max_steps = " +
-                                    std::to_string(scheduler.get_settings().max_steps));
-  } else if (scheduler.get_spinning_threads().empty()) {
+    add_finding(Outcome::kHang, describe_step_limit(scheduler, result.summary));
+  } else if (scheduler.get_ending() == Scheduler::Ending::kTooLongForUndoLog) {
+    result.summary.status = ScheduleStatus::kNeedsReplay;
+    result.detail = "a very long series of steps with one enabled thread";
+  } else if (scheduler.get_spin_detector().get_spinning_threads().empty()) {
     add_finding(Outcome::kDeadlock, "all threads are blocked");
   } else {
     add_finding(Outcome::kHang, "livelock: all threads spin or are blocked");
   }
 
   const std::vector<RawFinding>& findings = scheduler.get_detector().get_findings();
+  const bool has_ending_finding = !result.findings.empty();
   result.findings.insert(result.findings.end(), findings.begin(), findings.end());
+  result.summary.approached_limits = scheduler.list_approached_limits();
+  const std::optional<uint64_t> earlier_count = scheduler.get_finding_count_at_long_stall();
+  if (earlier_count && has_ending_finding &&
+      (has_ended_at_check(scheduler) ||
+       has_failed_framework_check(scheduler.get_sync_state().machine))) {
+    for (size_t index = 0; index < result.findings.size(); ++index) {
+      result.findings[index].is_timing_assumption = index == 0 || index > *earlier_count;
+    }
+  } else if (scheduler.may_have_cut_work_short() && has_ended_at_check(scheduler)) {
+    result.summary.exceeded_limit = runtime_api::kTimeSliceLimit;
+  }
   if (findings.size() == RaceReporter::kMaxFindingCount) {
     result.summary.status = ScheduleStatus::kRefused;
     result.detail = "not supported: " + std::to_string(findings.size()) + " distinct data races";

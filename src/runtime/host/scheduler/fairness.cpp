@@ -2,55 +2,78 @@
 
 namespace heddle::runtime {
 
-ThreadSet Fairness::select_schedulable(ThreadId previous_thread, const ThreadSet& enabled) {
-  if (yielded_threads_.empty() && pending_yield_ == kNone) return enabled;
-  for (ThreadId thread : yielded_threads_) {
-    Window& window = windows_[thread];
-    const bool is_unchanged = enabled == previously_enabled_ &&
-                              window.scheduled.contains(previous_thread) &&
-                              !window.higher_priority.contains(previous_thread);
-    if (is_unchanged) continue;
-    undo_log_.modify(window);
-    window.higher_priority.erase(previous_thread);
-    window.scheduled.insert(previous_thread);
-    window.always_enabled = window.always_enabled & enabled;
-    if (thread == previous_thread) {
-      window.disabled_by_thread = window.disabled_by_thread | (previously_enabled_ - enabled);
+ThreadSet Fairness::update_priorities(ThreadId previous_thread, const ThreadSet& enabled) {
+  Window& window = windows_[previous_thread];
+  if (enabled != previously_enabled_) {
+    const ThreadSet disabled = previously_enabled_ - enabled;
+    undo_log_.modify(previously_enabled_) = enabled;
+    if (!disabled.empty()) {
+      remove_from_windows(sets_.with_unscheduled, &Window::unscheduled, disabled);
+    }
+    if (window.yield_number != 0 && !(disabled - window.disabled_by_thread).empty()) {
+      undo_log_.modify(window.disabled_by_thread) = window.disabled_by_thread | disabled;
     }
   }
-  if (enabled != previously_enabled_) undo_log_.modify(previously_enabled_) = enabled;
 
-  if (pending_yield_ != kNone) {
-    Window& window = undo_log_.modify(windows_[previous_thread]);
-    ThreadSet starved = (window.always_enabled | window.disabled_by_thread) - window.scheduled;
-    if (pending_yield_ == kToAll) starved = starved | enabled;
-    starved.erase(previous_thread);
-    window = {.always_enabled = enabled, .higher_priority = window.higher_priority | starved};
-    undo_log_.modify(yielded_threads_).insert(previous_thread);
-    undo_log_.modify(pending_yield_) = kNone;
+  if (has_pending_yield()) {
+    const ThreadSet higher_priority = list_higher_priority_threads(previous_thread, enabled);
+    undo_log_.modify(window) = {enabled, {}, higher_priority, ++undo_log_.modify(yield_count_)};
+    window.unscheduled.erase(previous_thread);
+    undo_log_.modify(sets_);
+    if (!window.unscheduled.empty()) sets_.with_unscheduled.insert(previous_thread);
+    if (!higher_priority.empty()) sets_.with_lower_priority.insert(previous_thread);
+    undo_log_.modify(pending_yield_) = Yield::kNone;
   }
 
   ThreadSet schedulable = enabled;
-  const ThreadSet candidates = yielded_threads_ & enabled;
+  const ThreadSet candidates = sets_.with_lower_priority & enabled;
   for (ThreadId thread : candidates) {
     if (!(windows_[thread].higher_priority & enabled).empty()) schedulable.erase(thread);
   }
   return schedulable;
 }
 
-ThreadSet Fairness::find_starved_threads(ThreadId previous_thread, const ThreadSet& enabled) {
-  const ThreadSet starved = unscheduled_threads_ & enabled;
-  undo_log_.modify(unscheduled_threads_) = unscheduled_threads_ | enabled;
-  unscheduled_threads_.erase(previous_thread);
-  return starved;
+bool Fairness::will_be_excluded(ThreadId thread, const ThreadSet& enabled) const {
+  return enabled.contains(thread) &&
+         !(list_higher_priority_threads(thread, enabled) & enabled).empty();
 }
 
-void Fairness::note_thread_switch(ThreadId thread) {
-  if (unscheduled_threads_.contains(thread)) undo_log_.modify(unscheduled_threads_).erase(thread);
+void Fairness::restore_priority(ThreadId thread) {
+  undo_log_.modify(pending_yield_) = Yield::kNone;
+  undo_log_.modify(windows_[thread].higher_priority) = {};
+  undo_log_.modify(sets_).with_lower_priority.erase(thread);
 }
 
-void Fairness::request_yield(YieldKind kind) {
-  if (kind > pending_yield_) undo_log_.modify(pending_yield_) = kind;
+void Fairness::note_scheduled_thread(ThreadId thread) {
+  // Only a yield adds a thread to a window.
+  if (yield_counts_at_switch_[thread] == yield_count_) return;
+  undo_log_.modify(yield_counts_at_switch_[thread]) = yield_count_;
+  ThreadSet scheduled;
+  scheduled.insert(thread);
+  remove_from_windows(sets_.with_unscheduled, &Window::unscheduled, scheduled);
+  remove_from_windows(sets_.with_lower_priority, &Window::higher_priority, scheduled);
+}
+
+void Fairness::remove_from_windows(ThreadSet& owners, ThreadSet Window::*member,
+                                   const ThreadSet& threads) {
+  for (ThreadId owner : owners) {
+    ThreadSet& members = windows_[owner].*member;
+    if ((members & threads).empty()) continue;
+    undo_log_.modify(members) = members - threads;
+    if (members.empty()) undo_log_.modify(owners).erase(owner);
+  }
+}
+
+ThreadSet Fairness::list_higher_priority_threads(ThreadId thread, const ThreadSet& enabled) const {
+  const Window& window = windows_[thread];
+  if (!has_pending_yield()) return window.higher_priority;
+  ThreadSet threads = window.higher_priority |
+                      (pending_yield_ == Yield::kToAll ? enabled : window.unscheduled & enabled);
+  for (ThreadId other : window.disabled_by_thread) {
+    if (yield_counts_at_switch_[other] < window.yield_number) threads.insert(other);
+  }
+  threads.erase(thread);
+  return threads;
 }
 
 }  // namespace heddle::runtime

@@ -1,55 +1,73 @@
 // Fair scheduling (Musuvathi and Qadeer, PLDI 2008): a thread that yields loses priority to the
-// threads that it starved since its last yield, until each of them has run.
-//
-// Threads that change shared data without end, and never yield, are caught by a periodic check for
-// threads that have starved throughout the last period.
+// threads that it starved since its last yield, until each of them has run. It has starved those
+// that did not run although they were enabled throughout, or although it disabled them.
 #pragma once
 
 #include <array>
 
-#include "runtime/host/model/sync_state.h"
+#include "runtime/host/support/undo_log.h"
 
 namespace heddle::runtime {
 
 class Fairness {
  public:
+  enum class Yield : uint64_t { kNone, kToStarved, kToAll };
+
   explicit Fairness(UndoLog& undo_log) : undo_log_(undo_log) {}
 
   // Called once before each step. Returns the members of `enabled` that may run.
-  ThreadSet select_schedulable(ThreadId previous_thread, const ThreadSet& enabled);
-
-  // Returns the members of `enabled` that were enabled at an earlier call and have not run since.
-  ThreadSet find_starved_threads(ThreadId previous_thread, const ThreadSet& enabled);
-
-  // Whether the previous step has yielded. Only before select_schedulable.
-  bool has_pending_yield() const { return pending_yield_ != kNone; }
-  const ThreadSet& get_higher_priority_threads(ThreadId thread) const {
-    return windows_[thread].higher_priority;
+  ThreadSet select_schedulable(ThreadId previous_thread, const ThreadSet& enabled) {
+    if (pending_yield_ == Yield::kNone && yield_count_ == 0) return enabled;
+    return update_priorities(previous_thread, enabled);
   }
 
-  // These apply to the thread of the current step.
-  void note_yield() { request_yield(kToStarved); }
-  void note_polling() { request_yield(kToAll); }
-  void note_thread_switch(ThreadId thread);
+  // `thread` runs the next step and did not run the previous one.
+  void note_thread_switch(ThreadId thread) {
+    if (yield_count_ != 0) note_scheduled_thread(thread);
+  }
+
+  // The remaining functions apply to the thread of the current step.
+  void note_yield(Yield kind) {
+    if (kind > pending_yield_) undo_log_.modify(pending_yield_) = kind;
+  }
+  bool has_pending_yield() const { return pending_yield_ != Yield::kNone; }
+  bool may_be_excluded(ThreadId thread) const {
+    return has_pending_yield() || sets_.with_lower_priority.contains(thread);
+  }
+  // Whether the next call of select_schedulable with `enabled` leaves out `thread`.
+  bool will_be_excluded(ThreadId thread, const ThreadSet& enabled) const;
+  // Cancels the effect of the thread's yields.
+  void restore_priority(ThreadId thread);
 
  private:
-  enum YieldKind : uint64_t { kNone, kToStarved, kToAll };
-
   // What has happened since a thread's last yield.
   struct Window {
-    ThreadSet always_enabled;
+    ThreadSet unscheduled;  // Enabled throughout, and has not run.
     ThreadSet disabled_by_thread;
-    ThreadSet scheduled;
     ThreadSet higher_priority;
+    uint64_t yield_number;  // From 1, or 0 before the thread's first yield.
   };
 
-  void request_yield(YieldKind kind);
+  // The threads whose Window may have a nonempty `unscheduled` or `higher_priority` set.
+  struct WindowSets {
+    ThreadSet with_unscheduled;
+    ThreadSet with_lower_priority;
+  };
+
+  ThreadSet update_priorities(ThreadId previous_thread, const ThreadSet& enabled);
+  void note_scheduled_thread(ThreadId thread);
+  // Removes `threads` from the set `member` of the windows of `owners`.
+  void remove_from_windows(ThreadSet& owners, ThreadSet Window::*member, const ThreadSet& threads);
+  // Includes the effect of the pending yield.
+  ThreadSet list_higher_priority_threads(ThreadId thread, const ThreadSet& enabled) const;
 
   UndoLog& undo_log_;
-  YieldKind pending_yield_ = kNone;
-  ThreadSet yielded_threads_;
+  Yield pending_yield_ = Yield::kNone;
+  uint64_t yield_count_ = 0;
+  WindowSets sets_;
   ThreadSet previously_enabled_;
-  ThreadSet unscheduled_threads_;
+  // The value of yield_count_ at the last switch to each thread.
+  std::array<uint64_t, kMaxThreadCount> yield_counts_at_switch_{};
   std::array<Window, kMaxThreadCount> windows_{};
 };
 

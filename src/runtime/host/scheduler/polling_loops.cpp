@@ -1,7 +1,5 @@
 #include "runtime/host/scheduler/polling_loops.h"
 
-#include <algorithm>
-
 namespace heddle::runtime {
 namespace {
 
@@ -36,19 +34,12 @@ StepRange get_excluded_part(StepRange idle_steps, uint32_t max_kept_count) {
 
 }  // namespace
 
-template <typename Value>
-void PollingLoops::push_front(const ListNode<Value>*& list, const Value& value) {
-  auto* node = undo_log_.allocate<ListNode<Value>>();
-  *node = {value, list};
-  undo_log_.modify(list) = node;
-}
-
-void PollingLoops::note_poll(SyncObject& object) {
+void PollingLoops::note_poll(UseCounts& use_counts) {
   undo_log_.modify(series_);
-  undo_log_.modify(object.use_counts);
+  undo_log_.modify(use_counts);
   for (size_t index = 0; index < series_.size(); ++index) {
     PollSeries& series = series_[index];
-    UseCount& use = object.use_counts[index];
+    UseCount& use = use_counts[index];
     ++series.poll_count;
     use = {series.number, use.series == series.number ? use.count + 1 : 1};
     if (use.count == kPollLimits[index].repetition_count + 1) {
@@ -63,40 +54,45 @@ void PollingLoops::note_wait() {
   }
 }
 
-bool PollingLoops::note_step(const Step& step) {
+PollingLoops::Verdict PollingLoops::note_step(const Step& step) {
   if (is_extended()) ++undo_log_.modify(extended_step_count_);
-  const uint64_t site = combine_hashes(step.context.rip, step.context.rsp);
-  SeriesNumbers& site_series = series_by_site_[site];
+  std::unique_ptr<SeriesNumbers>& entry = series_by_site_[step.site];
+  if (entry == nullptr) entry = std::make_unique<SeriesNumbers>();
+  SeriesNumbers& site_series = *entry;
   for (size_t index = 0; index < loops_.size(); ++index) {
     const Loop& loop = loops_[index];
     if (!loop.is_repeating) continue;
     const bool is_new_site = site_series[index] != series_[index].number + 1;
     if (is_new_site) undo_log_.modify(site_series)[index] = series_[index].number + 1;
-    if (!advance_loop(index, step, site, is_new_site)) continue;
-    if (loop.is_extended) push_front(waiting_loop_identities_, loop.identity);
-    exclude_steps({loop.first_repeated_step, step.number + 1});
+    if (!advance_loop(index, step, is_new_site)) continue;
+    if (loop.is_extended) waiting_loop_identities_.push_front(undo_log_, loop.identity);
+    excluded_steps_.push_front(undo_log_,
+                               {{loop.first_repeated_step, step.number + 1}, locate_loop_()});
     restart_all_series();
-    return true;
+    return index == 0 ? Verdict::kWaiting : Verdict::kWaitingWithChanges;
   }
   if (step.is_poll && !step.is_changed && step.number >= loops_[0].first_repeated_step &&
-      step.operation.object.use_counts[0].count > kPollLimits[0].same_object_count) {
+      step.use_counts[0].count > kPollLimits[0].same_object_count) {
     if (idle_steps_.end != step.number) {
       close_idle_steps(kMaxExactIdleStepCount);
       idle_steps_.begin = step.number;
     }
     undo_log_.modify(idle_steps_).end = step.number + 1;
+    if (idle_steps_.end - idle_steps_.begin == kPollLimits[0].total_count) {
+      idle_steps_.loop = locate_loop_();
+    }
   }
-  return false;
+  return Verdict::kRunning;
 }
 
 // Returns whether loop `index` is a waiting loop.
-bool PollingLoops::advance_loop(size_t index, const Step& step, uint64_t site, bool is_new_site) {
+bool PollingLoops::advance_loop(size_t index, const Step& step, bool is_new_site) {
   Loop& loop = loops_[index];
   if (is_new_site) {
     if (undo_log_.modify(loop).first_repeated_step == 0) loop.first_step = step.number;
     loop.first_repeated_step = step.number + 1;
   }
-  const uint32_t use_count = step.is_poll ? step.operation.object.use_counts[index].count : 0;
+  const uint32_t use_count = step.is_poll ? step.use_counts[index].count : 0;
   const bool is_long = series_[index].poll_count > kPollLimits[index].total_count;
   // A scan of several objects repeats only from its third round.
   if (step.is_poll && use_count <= 2 && loop.new_object_poll_count < kMaxNewObjectPollCount) {
@@ -114,7 +110,7 @@ bool PollingLoops::advance_loop(size_t index, const Step& step, uint64_t site, b
     return use_count > max_steps_ / kPollDivisor ||
            step.number - loop.first_step > max_steps_ / kStepDivisor;
   }
-  const uint64_t identity = combine_hashes(site, step.operation.request.object);
+  const uint64_t identity = combine_hashes(step.site, step.object_address);
   if (identity > loop.identity) undo_log_.modify(loop.identity) = identity;
   if (!is_long) return false;
   undo_log_.modify(loop).is_extended = can_extend(loop, step);
@@ -122,29 +118,22 @@ bool PollingLoops::advance_loop(size_t index, const Step& step, uint64_t site, b
 }
 
 bool PollingLoops::can_extend(const Loop& loop, const Step& step) const {
-  for (const auto* node = waiting_loop_identities_; node != nullptr; node = node->next) {
-    if (node->value == loop.identity) return false;
-  }
-  return has_spare_steps(step.remaining_step_count);
+  return !waiting_loop_identities_.contains(loop.identity) &&
+         has_spare_steps(step.remaining_step_count);
 }
 
 void PollingLoops::close_idle_steps(uint32_t max_kept_count) {
   const StepRange excluded = get_excluded_part(idle_steps_, max_kept_count);
-  if (excluded.end != 0) exclude_steps(excluded);
+  if (excluded.end != 0) excluded_steps_.push_front(undo_log_, {excluded, idle_steps_.loop});
   undo_log_.modify(idle_steps_) = {};
 }
 
-void PollingLoops::exclude_steps(StepRange steps) { push_front(excluded_steps_, steps); }
-
-std::vector<StepRange> PollingLoops::list_excluded_steps() const {
-  std::vector<StepRange> ranges;
+std::vector<ExcludedSteps> PollingLoops::list_excluded_steps() const {
+  std::vector<ExcludedSteps> parts;
   const StepRange excluded = get_excluded_part(idle_steps_, kMaxExactIdleStepCount);
-  if (excluded.end != 0) ranges.push_back(excluded);
-  for (const auto* node = excluded_steps_; node != nullptr; node = node->next) {
-    if (node->value.begin != node->value.end) ranges.push_back(node->value);
-  }
-  std::ranges::sort(ranges, {}, &StepRange::begin);
-  return ranges;
+  if (excluded.end != 0) parts.push_back({excluded, idle_steps_.loop});
+  for (const ExcludedSteps& part : excluded_steps_) parts.push_back(part);
+  return parts;
 }
 
 }  // namespace heddle::runtime

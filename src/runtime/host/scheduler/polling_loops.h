@@ -6,37 +6,40 @@
 // from the schedule's switch points afterwards, which keeps the tree small.
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <array>
-#include <unordered_map>
+#include <memory>
 #include <vector>
 
-#include "runtime/host/model/primitive.h"
+#include "runtime/host/model/sync_state.h"
+#include "runtime/host/scheduler/repeated_steps.h"
+#include "runtime/host/support/undo_list.h"
 
 namespace heddle::runtime {
-
-// The steps from `begin` up to but excluding `end`.
-struct StepRange {
-  uint32_t begin;
-  uint32_t end;
-};
 
 // The note_ functions apply to the thread of the current step.
 class PollingLoops {
  public:
   struct Step {
-    const Operation& operation;
-    const Context& context;
     uint32_t number;
+    uint64_t site;
+    uint64_t object_address;
+    const UseCounts& use_counts;    // Of the object.
     uint64_t remaining_step_count;  // Until the schedule's step limit.
     bool is_poll;
     bool is_changed;  // Whether the operation changed its object.
   };
 
-  PollingLoops(UndoLog& undo_log, uint32_t max_steps)
-      : undo_log_(undo_log), max_steps_(max_steps) {}
+  enum class Verdict { kRunning, kWaiting, kWaitingWithChanges };
 
-  // A read that changed nothing, or a lock operation.
-  void note_poll(SyncObject& object);
+  PollingLoops(UndoLog& undo_log, uint32_t max_steps, LoopLocator locate_loop)
+      : undo_log_(undo_log), max_steps_(max_steps), locate_loop_(std::move(locate_loop)) {}
+
+  // A read that changed nothing, or a lock operation, on the object that has `use_counts`.
+  void note_poll(UseCounts& use_counts);
+  // Whether the thread has polled since it began to run.
+  bool has_polled() const { return series_[1].poll_count != 0; }
   // The thread changed data that other threads can see.
   void note_progress() { restart_series(0); }
   // The thread yields, sleeps or spins, so the polls before that were part of a waiting loop.
@@ -47,19 +50,17 @@ class PollingLoops {
 
   // While this holds, each step must be passed to note_step, after the calls above.
   bool is_repeating() const { return loops_[0].is_repeating || loops_[1].is_repeating; }
-  // Returns whether the thread is in a waiting loop and must yield.
-  bool note_step(const Step& step);
+  // The thread must yield unless the result is kRunning.
+  Verdict note_step(const Step& step);
 
   bool is_extended() const { return loops_[0].is_extended || loops_[1].is_extended; }
   uint32_t get_extended_step_count() const { return extended_step_count_; }
-  // Extensions and deferred timeouts start only in the first quarter of max_steps, so that they
+  // Extensions and ineffective yields start only in the first quarter of max_steps, so that they
   // cause no hang.
   bool has_spare_steps(uint64_t remaining_step_count) const {
     return remaining_step_count > max_steps_ - max_steps_ / 4;
   }
-  void exclude_steps(StepRange steps);
-  // Returns the steps that are no switch points, ordered by `begin`. The ranges may overlap.
-  std::vector<StepRange> list_excluded_steps() const;
+  std::vector<ExcludedSteps> list_excluded_steps() const;
 
  private:
   struct PollSeries {
@@ -67,8 +68,7 @@ class PollingLoops {
     uint32_t poll_count;
   };
 
-  // A series from the step at which it repeats an object. A site is an instruction address with a
-  // stack pointer.
+  // A series from the step at which it repeats an object.
   struct Loop {
     uint64_t identity;        // The highest hash of a site with a repeated object.
     uint64_t last_poll_step;  // Of a repeated object.
@@ -82,10 +82,8 @@ class PollingLoops {
 
   using SeriesNumbers = std::array<uint32_t, 2>;
 
-  template <typename Value>
-  struct ListNode {
-    Value value;
-    const ListNode* next;
+  struct alignas(8) IdleSteps : StepRange {
+    LoopId loop;  // Once they are too many to keep.
   };
 
   void restart_series(size_t index) {
@@ -94,24 +92,23 @@ class PollingLoops {
     undo_log_.modify(series) = {series.number + 1, 0};
     if (loops_[index].is_repeating) undo_log_.modify(loops_[index]) = {};
   }
-  bool advance_loop(size_t index, const Step& step, uint64_t site, bool is_new_site);
+  bool advance_loop(size_t index, const Step& step, bool is_new_site);
   bool can_extend(const Loop& loop, const Step& step) const;
   void close_idle_steps(uint32_t max_kept_count);
-  template <typename Value>
-  void push_front(const ListNode<Value>*& list, const Value& value);
 
   UndoLog& undo_log_;
   const uint32_t max_steps_;
+  const LoopLocator locate_loop_;
   // The polls of one thread: [0] since it last made progress, [1] since it began to run.
   std::array<PollSeries, 2> series_{};
   std::array<Loop, 2> loops_{};
   // By the hash of a site, 1 + the number of the last series whose loop had a step there.
-  std::unordered_map<uint64_t, SeriesNumbers> series_by_site_;
+  tsl::robin_map<uint64_t, std::unique_ptr<SeriesNumbers>> series_by_site_;
   // The latest consecutive steps that repeat a site and an object and change no object.
-  StepRange idle_steps_{};
+  IdleSteps idle_steps_{};
   uint64_t extended_step_count_ = 0;
-  const ListNode<StepRange>* excluded_steps_ = nullptr;
-  const ListNode<uint64_t>* waiting_loop_identities_ = nullptr;
+  UndoList<ExcludedSteps> excluded_steps_;
+  UndoList<uint64_t> waiting_loop_identities_;
 };
 
 }  // namespace heddle::runtime

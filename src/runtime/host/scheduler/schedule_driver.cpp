@@ -11,6 +11,13 @@ using runtime_api::TraceDetail;
 
 void execute_traced_step(Scheduler& scheduler, ThreadId thread, TraceDetail trace_detail,
                          ScheduleResult& result) {
+  const uint32_t max_step_count = trace_detail == TraceDetail::kSteps
+                                      ? runtime_api::kMaxComparedStepCount
+                                      : runtime_api::kMaxTracedStepCount;
+  if (trace_detail == TraceDetail::kNone || scheduler.get_progress().step_count >= max_step_count) {
+    scheduler.execute_step(thread);
+    return;
+  }
   bool needs_high_words = false;
   if (trace_detail == TraceDetail::kStepsAndStacks) {
     result.step_stacks.push_back(get_thread_stack(scheduler, thread));
@@ -20,7 +27,7 @@ void execute_traced_step(Scheduler& scheduler, ThreadId thread, TraceDetail trac
   if (needs_high_words && is_atomic_operation(step.operation)) {
     result.high_words.emplace_back(scheduler.get_high_words()).step_index = result.steps.size();
   }
-  if (trace_detail != TraceDetail::kNone) result.steps.push_back(step);
+  result.steps.push_back(step);
   if (trace_detail == TraceDetail::kStepsAndStacks) {
     const auto taken = scheduler.get_deviations().get_taken_deviations();
     result.deviations.insert(result.deviations.end(), taken.begin(), taken.end());
@@ -41,28 +48,6 @@ void add_switch_point(std::vector<SwitchPointSpan>& spans, uint32_t step,
     }
   }
   spans.push_back({step, 1, alternatives, options.is_preemptive});
-}
-
-// Removes the steps of `ranges` from `spans`, and returns whether any of them was a switch point.
-bool remove_switch_points(std::vector<SwitchPointSpan>& spans, std::span<const StepRange> ranges) {
-  if (ranges.empty()) return false;
-  bool is_removed = false;
-  auto range = ranges.begin();
-  for (const SwitchPointSpan& span : std::exchange(spans, {})) {
-    const uint32_t span_end = span.first_step + span.step_count;
-    for (uint32_t step = span.first_step; step < span_end;) {
-      while (range != ranges.end() && range->end <= step) ++range;
-      if (range != ranges.end() && range->begin <= step) {
-        is_removed = true;
-        step = range->end;
-      } else {
-        const uint32_t end = range != ranges.end() ? std::min(span_end, range->begin) : span_end;
-        spans.push_back({step, end - step, span.alternatives, span.is_preemption, span.kind});
-        step = end;
-      }
-    }
-  }
-  return is_removed;
 }
 
 // Returns why `thread` cannot be forced, or an empty string.
@@ -179,12 +164,10 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   }
 
   runtime_api::ScheduleSummary& summary = result.summary;
-  summary.fingerprint = progress.fingerprint;
+  summary.fingerprint = progress.fingerprint.get_value();
   summary.step_count = progress.step_count;
   summary.preemption_count = progress.preemption_count;
-  summary.fairness_excluded_choice =
-      remove_switch_points(result.switch_points, polling_loops.list_excluded_steps()) ||
-      progress.fairness_excluded_choice;
+  scheduler.restrict_switch_points(result);
   result.extended_step_count = polling_loops.get_extended_step_count();
   if (scheduler.has_ended()) describe_ending(scheduler, result);
   if (next_entry != prefix.end() && summary.status == runtime_api::ScheduleStatus::kExecuted) {

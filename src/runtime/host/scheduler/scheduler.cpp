@@ -2,32 +2,19 @@
 
 #include "runtime/host/scheduler/scheduler.h"
 
-#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <utility>
 
 #include "runtime/host/model/atomic.h"
+#include "runtime/host/support/word_hash.h"
 
 namespace heddle::runtime {
 namespace {
 
-// Steps before the second thread have no children, so many more of them are allowed.
-constexpr uint64_t kSequentialStepFactor = 16;
-constexpr uint64_t kMaxStepCount = UINT32_MAX - 1;
-
-bool is_lock_operation(OperationKind kind) {
-  return kind == OperationKind::kMutexLock || kind == OperationKind::kReadLock ||
-         kind == OperationKind::kWriteLock || kind == OperationKind::kSemaphoreWait;
-}
-
-// Whether the operation's whole effect is in its object's state.
-bool can_be_part_of_spin(OperationKind kind, Word reply) {
-  using enum OperationKind;
-  if (kind == kConditionSignal || kind == kFutexWake) return reply == 0;
-  return is_atomic_operation(kind) || is_lock_operation(kind) || kind == kMutexUnlock ||
-         kind == kReadWriteUnlock || kind == kSemaphorePost || kind == kYield || kind == kSleep;
-}
+// After this fraction of the services that a step may have, a repeated state is a hang.
+constexpr uint64_t kServiceLoopDivisor = 8;
+constexpr uint64_t kMaxServiceLoopLength = 256;
 
 Request make_fault_request(uint64_t address) {
   return {{.service = Service::kCrash}, 0, SIGSEGV, address};
@@ -39,7 +26,6 @@ Scheduler::Scheduler(Machine& machine, UndoLog& undo_log, HappensBefore& happens
                      const ScheduleSettings& settings)
     : settings_(settings), undo_log_(undo_log), sync_(machine, undo_log, happens_before) {
   sync_.has_weak_memory = settings.memory_model == MemoryModel::kCpp20;
-  progress_.step_limit = std::min(kSequentialStepFactor * settings.max_steps, kMaxStepCount);
 }
 
 void Scheduler::start_main(const Context& context) {
@@ -59,43 +45,59 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
   step.is_preemption = step.is_forced && options_.is_preemptive;
   progress_.prefix_entry_count += step.is_forced ? 1 : 0;
   progress_.preemption_count += step.is_preemption ? 1 : 0;
+  progress_.sequential_step_count += is_sequential_step_ ? 1 : 0;
   ++progress_.step_count;
 
   const bool is_wakeup_choice = sync_.pending_wakeup.count != 0;
+  if (slices_.has_period() || ineffective_yields_.is_active()) record_step_site(thread);
+  const bool does_run =
+      !is_wakeup_choice && (thread == progress_.previous_thread || switch_threads(thread));
   Word reply = 0;
-  if (is_wakeup_choice) {
+  if (does_run) {
+    if (threads_[thread].request.header.wait_mode == WaitMode::kTimed) end_wait(thread);
+    reply = execute_operation(thread, &step);
+    step.value = static_cast<uint64_t>(reply);
+    heap_reuse_.begin_step(thread, step.operation);
+    run_thread(thread, reply);
+    heap_reuse_.end_step(thread);
+  } else if (is_wakeup_choice) {
     step.operation = OperationKind::kWakeupChoice;
     step.object = thread;
     choose_waiter(thread);
   } else {
-    if (options_.may_defer_timeouts) defer_timeouts(thread);
-    if (thread != progress_.previous_thread) {
-      fairness_.note_thread_switch(thread);
-      polling_loops_.restart_all_series();
-    }
-    progress_.previous_thread = thread;
-    reply = execute_operation(thread, &step);
+    step.operation = OperationKind::kYield;
   }
-  step.value = static_cast<uint64_t>(reply);
   static_assert(std::has_unique_object_representations_v<runtime_api::Step>);
-  progress_.fingerprint =
-      hash_bytes(&step, sizeof step, progress_.fingerprint + static_cast<uint64_t>(reply >> 64));
-  if (!is_wakeup_choice) {
-    heap_reuse_.begin_step(thread, step.operation);
-    run_thread(thread, reply);
-    heap_reuse_.end_step(thread);
-  }
-  count_deviations();
+  progress_.fingerprint.append_step(hash_words(step) + static_cast<uint64_t>(reply >> 64) +
+                                    count_deviations());
   return step;
 }
 
-void Scheduler::count_deviations() {
+// Returns a hash of the step's deviations.
+uint64_t Scheduler::count_deviations() {
+  uint64_t hash = 0;
   for (const runtime_api::Deviation& deviation : sync_.deviations.get_taken_deviations()) {
     ++progress_.prefix_entry_count;
     ++progress_.preemption_count;
-    progress_.fingerprint =
-        hash_bytes(&deviation.choice, sizeof deviation.choice, progress_.fingerprint);
+    hash = combine_hashes(hash, deviation.choice.get_code());
   }
+  return hash;
+}
+
+// Returns false if the operation of `thread` proves to block, so that the step has no effect.
+bool Scheduler::switch_threads(ThreadId thread) {
+  fairness_.note_thread_switch(thread);
+  starvation_check_.note_thread_switch(thread);
+  deadlines_.note_thread_switch(thread);
+  polling_loops_.restart_all_series();
+  ineffective_yields_.end_deviation();
+  if (!deadlines_.get_due_threads().contains(thread)) progress_.has_interrupted_work = false;
+  return blocked_.switch_threads(std::exchange(progress_.previous_thread, thread), thread);
+}
+
+uint8_t Scheduler::list_approached_limits() const {
+  return approached_limits_ |
+         limits_.find_reached_limits(progress_.get_step_counts(), runtime_api::kApproachDivisor);
 }
 
 void Scheduler::choose_waiter(ThreadId waiter) {
@@ -103,6 +105,7 @@ void Scheduler::choose_waiter(ThreadId waiter) {
   chosen.insert(waiter);
   wake_threads(sync_, *sync_.pending_wakeup.object, chosen);
   --undo_log_.modify(sync_.pending_wakeup.count);
+  blocked_.finish_step(waiter);
 }
 
 // `step` is null for a silent operation.
@@ -151,7 +154,12 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
     end_schedule(thread, make_fault_request(request.object));
     return 0;
   }
+  blocked_.note_operation(kind, operation.object, operation.state, is_changed);
   if (is_changed) {
+    if (slices_.has_period() && is_atomic_operation(kind)) {
+      undo_log_.modify(operation.object.change_step_count) = progress_.step_count;
+      slices_.note_change(thread, operation.object.observers & sync_.unfinished_threads);
+    }
     spins_.note_change(thread, request.object, operation.object);
     if (operation.object.cell.is_overlapped) {
       spins_.note_overlapping_change(thread, {request.object, request.object + size});
@@ -188,55 +196,17 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
 Word Scheduler::interrupt_wait(Operation& operation) {
   const WaitMode mode = operation.request.header.wait_mode;
   if (mode == WaitMode::kTry) return EBUSY;
-  undo_log_.modify(operation.object.waiters).erase(operation.thread);
+  undo_log_.erase_thread(operation.object.waiters, operation.thread);
   if (operation.is_cancelled()) return ECANCELED;
   if (mode == WaitMode::kBlock) {
-    ++progress_.spurious_event_count;
+    ++undo_log_.modify(spurious_wakeup_count_);
     return 0;
   }
-  sync_.clock.sleep(0, operation.request.operand);
-  fairness_.note_yield();
-  return ETIMEDOUT;
-}
-
-void Scheduler::note_step(const Operation& operation, Word old_state, Word reply) {
-  const OperationKind kind = operation.request.header.operation;
-  spins_.note_step(operation, old_state);
-  if (!can_be_part_of_spin(kind, reply)) spins_.note_side_effect(operation.thread);
-  if (kind == OperationKind::kConditionWait || kind == OperationKind::kFutexWait) {
-    spins_.note_new_waiter(operation.request.object);
-  }
-  if (kind == OperationKind::kThreadCancel) spins_.interrupt_spin(operation.request.value);
-
-  const bool is_changed = operation.state != old_state;
-  bool is_poll = false;
-  if (is_atomic_operation(kind) && is_changed) {
-    polling_loops_.note_progress();
-    sync_.clock.note_change();
-  } else if (is_lock_operation(kind)) {
-    if (std::exchange(progress_.wrote_since_lock, false)) polling_loops_.note_progress();
-    is_poll = true;
-  } else if (is_atomic_operation(kind) || operation.request.header.wait_mode == WaitMode::kTry) {
-    is_poll = true;
-  } else if (kind == OperationKind::kYield || kind == OperationKind::kSleep) {
-    fairness_.note_yield();
-    polling_loops_.note_wait();
-  }
-  if (is_poll) polling_loops_.note_poll(operation.object);
-  if (polling_loops_.is_repeating() &&
-      polling_loops_.note_step(
-          {operation, threads_[operation.thread].context, progress_.step_count - 1,
-           progress_.step_limit - progress_.step_count, is_poll, is_changed})) {
-    fairness_.note_polling();
-  }
+  return operation.request.header.operation == OperationKind::kSleep ? 0 : ETIMEDOUT;
 }
 
 void Scheduler::add_thread(ThreadId parent, ThreadId child) {
   polling_loops_.restart_all_series();
-  if (child == 1) {
-    progress_.step_limit =
-        std::min(uint64_t{progress_.step_count} - 1 + settings_.max_steps, kMaxStepCount);
-  }
   const Context& parent_context = threads_[parent].context;
   undo_log_.modify(threads_[child]) = {.request = {{.operation = OperationKind::kThreadStart}},
                                        .context = {.rsp = get_stack_range(child).end,
@@ -248,8 +218,21 @@ void Scheduler::add_thread(ThreadId parent, ThreadId child) {
 
 // Runs `thread` until its next visible operation, its end or the end of the schedule.
 void Scheduler::run_thread(ThreadId thread, Word reply) {
+  progress_.polls_clock = false;
+  const bool is_suspended = run_segments(thread, reply);
+  blocked_.finish_step(thread);
+  if (!is_suspended) return;
+  note_arrival();
+  if (fairness_.may_be_excluded(thread)) offer_ineffective_yields();
+  if (threads_[thread].request.header.operation == OperationKind::kSleep) {
+    offer_ineffective_sleeps();
+  }
+}
+
+// Returns whether `thread` has reached a visible operation.
+bool Scheduler::run_segments(ThreadId thread, Word reply) {
   SuspendedThread& suspended = undo_log_.modify(threads_[thread]);
-  while (!ending_) {
+  for (uint64_t service_count = 0; !ending_;) {
     const SegmentResult& segment = sync_.machine.run_segment(thread, suspended.context, reply);
     suspended.context = segment.context;
     suspended.request = segment.request;
@@ -260,7 +243,8 @@ void Scheduler::run_thread(ThreadId thread, Word reply) {
         detector_.check_returned_frames(thread, segment.context);
       }
     }
-    if (segment.has_shared_write) {
+    const bool has_shared_write = segment.has_shared_write;
+    if (has_shared_write) {
       spins_.note_shared_write(thread);
       sync_.clock.note_change();
       progress_.wrote_since_lock = true;
@@ -270,35 +254,47 @@ void Scheduler::run_thread(ThreadId thread, Word reply) {
     restore_displaced_value(sync_);
     if (header.service != Service::kNone) {
       const std::optional<Word> result = execute_service(thread);
-      if (!result) return;
+      if (!result) return false;
       reply = *result;
+      if (++service_count >= limits_.get_max_service_count() / kServiceLoopDivisor) {
+        check_service_loop(thread, service_count, has_shared_write);
+      }
       continue;
     }
-    suspended.object = &sync_.get_object(segment.request.object);
-    if (!header.is_silent || !is_ready(thread)) return suspend_thread(thread);
+    suspended.object = &sync_.get_object(suspended.request.object);
+    if (!header.is_silent || !blocked_.is_ready(thread)) return true;
     reply = execute_operation(thread, nullptr);
   }
+  return false;
 }
 
-void Scheduler::suspend_thread(ThreadId thread) {
-  const SuspendedThread& suspended = threads_[thread];
-  const RequestHeader& header = suspended.request.header;
-  const bool may_block =
-      get_primitive(header.operation).is_ready != nullptr && header.wait_mode != WaitMode::kTry;
-  if (may_block) {
-    undo_log_.modify(blocking_threads_).insert(thread);
-  } else if (blocking_threads_.contains(thread)) {
-    undo_log_.modify(blocking_threads_).erase(thread);
+// Ends the schedule if a step with very many services repeats a state or reaches the limit.
+void Scheduler::check_service_loop(ThreadId thread, uint64_t service_count, bool has_shared_write) {
+  const auto& [request, context, object] = threads_[thread];
+  const uint64_t address = context.rip - 1;
+  const uint64_t max_count = limits_.get_max_service_count();
+  const uint64_t index = service_count - max_count / kServiceLoopDivisor;
+  const AddressRange stack = get_stack_range(thread);
+  if (index < kMaxServiceLoopLength) {
+    const bool is_comparable = !has_shared_write && request.header.service != Service::kReadClock &&
+                               stack.contains(context.rsp);
+    const uint64_t hash =
+        is_comparable ? hash_words(context) ^ sync_.machine.hash_memory({context.rsp, stack.end})
+                      : 0;
+    if (index == 0 || hash == 0) {
+      service_loop_state_hash_ = hash;
+    } else if (hash == service_loop_state_hash_) {
+      end_schedule(thread, {{.service = Service::kHang}, to_address("infinite loop"), address});
+    }
+  } else if (service_count == max_count / runtime_api::kApproachDivisor) {
+    undo_log_.modify(approached_limits_) |= runtime_api::kAccessLimit;
+  } else if (service_count == max_count) {
+    end_schedule(thread, {{.service = Service::kHang},
+                          to_address("the fences, clock readings and other calls of a step exceed "
+                                     "max_step_accesses / 2048"),
+                          address,
+                          runtime_api::kAccessLimit});
   }
-  // An iteration that has a deviation is not a spin.
-  if (!sync_.deviations.get_taken_deviations().empty()) spins_.note_side_effect(thread);
-  const auto verdict = spins_.note_arrival(thread, suspended.context, suspended.request);
-  if (verdict == SpinDetector::Verdict::kRunning) return;
-  polling_loops_.note_wait();
-  // Two such threads enable each other, and would starve a third. One that is being confirmed would
-  // starve the waiters of its lock.
-  if (verdict == SpinDetector::Verdict::kSpinningWithChanges) fairness_.note_yield();
-  if (verdict == SpinDetector::Verdict::kLeftLoop) progress_.fairness_excluded_choice = true;
 }
 
 void Scheduler::end_schedule(ThreadId thread, const Request& request) {

@@ -1,16 +1,27 @@
 // The rules of docs/semantics.md: which threads are enabled, and what a step does. All executors
-// share this class and differ only in their Machine.
+// share this class and differ only in their Machine. Each heuristic is a class of its own, which
+// this one informs of events and consults for the next step.
+//
+// All state that outlasts a step is in the undo log.
 #pragma once
 
 #include <array>
 #include <optional>
 
 #include "runtime/host/detect/detector.h"
+#include "runtime/host/detect/stack_table.h"
 #include "runtime/host/model/heap_reuse.h"
+#include "runtime/host/scheduler/blocked_threads.h"
+#include "runtime/host/scheduler/deadlines.h"
 #include "runtime/host/scheduler/fairness.h"
+#include "runtime/host/scheduler/fingerprint.h"
+#include "runtime/host/scheduler/ineffective_yields.h"
 #include "runtime/host/scheduler/polling_loops.h"
+#include "runtime/host/scheduler/restricted_loops.h"
 #include "runtime/host/scheduler/spin_detector.h"
-#include "runtime/host/scheduler/timeout_deferral.h"
+#include "runtime/host/scheduler/starvation_check.h"
+#include "runtime/host/scheduler/step_limits.h"
+#include "runtime/host/scheduler/time_slices.h"
 #include "runtime_api/messages.h"
 
 namespace heddle::runtime {
@@ -18,38 +29,35 @@ namespace heddle::runtime {
 // The possibilities for one step.
 struct StepOptions {
   ThreadSet enabled;
+  ThreadSet stalls;  // The threads that may run the step as a ChoiceKind::kStall.
   ThreadId default_thread = 0;
   bool is_preemptive = false;  // Whether any other thread would be a preemption.
-  bool may_defer_timeouts = false;
-  ThreadSet stalls;  // The threads that may run the step as a ChoiceKind::kStall.
 };
 
 class Scheduler {
  public:
-  // A thread between two steps.
-  struct SuspendedThread {
-    Request request;
-    Context context;
-    SyncObject* object;
-  };
-
   struct Progress {
-    uint64_t fingerprint;
-    uint64_t step_limit;
+    Fingerprint fingerprint;
     uint32_t step_count;
+    uint32_t sequential_step_count;  // As defined by StepLimits.
     uint32_t prefix_entry_count;
     uint32_t preemption_count;
     ThreadId previous_thread;
-    uint32_t spurious_event_count;
-    uint32_t starvation_check_end;  // The step after the last check for starved threads.
-    bool fairness_excluded_choice;
     bool wrote_since_lock;  // Whether a shared write followed the last lock operation.
+    bool polls_clock;       // Whether the current step yields because it does.
+    // Whether only one thread has run since its deadline ended while other threads were working.
+    bool has_interrupted_work;
+
+    StepLimits::Counts get_step_counts() const {
+      return {step_count - sequential_step_count, sequential_step_count};
+    }
   };
 
   enum class Ending {
     kRequest,  // The request of the previous thread: a process exit, or a service that ends it.
     kNoEnabledThread,
     kStepLimit,
+    kTooLongForUndoLog,
   };
 
   Scheduler(Machine& machine, UndoLog& undo_log, HappensBefore& happens_before,
@@ -67,22 +75,33 @@ class Scheduler {
   // After a rollback of the undo log to a position before a call of prepare_step.
   void resume_after_rollback();
 
-  // Steps that run while this is set reach no detector.
-  void suspend_detection(bool is_suspended) {
-    is_detecting_ = settings_.race_check && !is_suspended;
-  }
-
   // For a helper that the running segment has called.
   void report_watched_access(AccessKind kind, AddressRange range, const Context& context);
   // The running thread reads the virtual time.
   uint64_t read_clock_ns();
 
+  // Removes from `result` the switch points that the heuristics exclude, and lists the loops at
+  // which they have removed choices.
+  void restrict_switch_points(runtime_api::ScheduleResult& result) const;
+
+  // The number of the detector's findings at the first stall longer than max_stall, if any.
+  std::optional<uint64_t> get_finding_count_at_long_stall() const {
+    return finding_count_at_long_stall_;
+  }
+  // Whether a failed check may only mean that other threads needed more steps than their slices.
+  bool may_have_cut_work_short() const {
+    return progress_.has_interrupted_work && interrupted_work_ns_ > settings_.get_max_stall_ns();
+  }
+
   bool has_ended() const { return ending_.has_value(); }
   Ending get_ending() const { return *ending_; }
   const Progress& get_progress() const { return progress_; }
+  // A mask of the runtime_api::Limit values that the scheduler enforces.
+  uint8_t list_approached_limits() const;
+  const StepLimits& get_step_limits() const { return limits_; }
   const SyncState& get_sync_state() const { return sync_; }
   const SuspendedThread& get_thread(ThreadId thread) const { return threads_[thread]; }
-  const ThreadSet& get_spinning_threads() const { return spins_.get_spinning_threads(); }
+  const SpinDetector& get_spin_detector() const { return spins_; }
   const PollingLoops& get_polling_loops() const { return polling_loops_; }
   DeviationOffers& get_deviations() { return sync_.deviations; }
   Detector& get_detector() { return detector_; }
@@ -90,59 +109,88 @@ class Scheduler {
   const ScheduleSettings& get_settings() const { return settings_; }
 
  private:
-  // The unfinished threads that are not spinning, by what their next operation would do.
-  struct Candidates {
-    ThreadSet ready;
-    ThreadSet timing_out;
-    ThreadSet waking_spuriously;
-  };
-
   // In scheduler_choices.cpp.
-  Candidates list_candidates();
-  bool advance_spinning_threads(const Candidates& candidates, bool is_limited);
-  void add_deferring_choices(const Candidates& candidates, const ThreadSet& schedulable);
-  void defer_timeouts(ThreadId chosen_thread);
-  uint64_t get_deadline_ns(ThreadId waiter) const { return threads_[waiter].request.operand; }
-  bool is_ready(ThreadId thread);
-  ThreadId find_earliest_deadline(const ThreadSet& threads) const;
+  void update_candidates();
+  bool enable_some_thread();
+  bool advance_spinning_threads(bool is_limited);
+  ThreadSet select_fair_threads();
+  ThreadSet list_spurious_wakeups() const;
 
   // In scheduler.cpp.
-  void count_deviations();
+  uint64_t count_deviations();
   void choose_waiter(ThreadId waiter);
+  bool switch_threads(ThreadId thread);
   Word execute_operation(ThreadId thread, runtime_api::Step* step);
   Word interrupt_wait(Operation& operation);
-  void note_step(const Operation& operation, Word old_state, Word reply);
   void add_thread(ThreadId parent, ThreadId child);
   void run_thread(ThreadId thread, Word reply);
-  void suspend_thread(ThreadId thread);
+  bool run_segments(ThreadId thread, Word reply);
+  void check_service_loop(ThreadId thread, uint64_t service_count, bool has_shared_write);
   void end_schedule(ThreadId thread, const Request& request);
   Detector::Accessor get_accessor(ThreadId thread) const;
   // Returns null if `thread` has ended.
   const Context* find_context(ThreadId thread) const;
 
+  // In scheduler_loops.cpp. These apply to the running thread.
+  void note_step(const Operation& operation, Word old_state, Word reply);
+  void note_arrival();
+  void note_yield(Fairness::Yield kind);
+  void force_yield(Fairness::Yield kind);
+  void offer_ineffective_yields();
+  void offer_ineffective_sleeps();
+  void offer_ineffective_loop(LoopId loop, bool includes_sleeps);
+  void record_step_site(ThreadId thread);
+  LoopId locate_loop();
+
+  // In scheduler_time.cpp.
+  void start_wait(ThreadId thread);
+  void end_wait(ThreadId thread);
+  void stall_until_deadline(ThreadId thread);
+  void add_stall(uint64_t begin_ns, ThreadId running_thread);
+  ThreadSet update_period();
+  void note_sliced_step(const Operation& operation, bool is_repeated_use, bool is_changed);
+
   // In scheduler_services.cpp. Returns nothing if the thread does not continue.
   std::optional<Word> execute_service(ThreadId thread);
 
   const ScheduleSettings settings_;
-  bool is_detecting_ = settings_.race_check;
+  const bool is_detecting_ = settings_.race_check;
+  const StepLimits limits_{settings_};
   UndoLog& undo_log_;
   SyncState sync_;
   Detector detector_{undo_log_, sync_.happens_before,
                      [this](ThreadId thread) { return find_context(thread); },
                      std::bind_front(&Machine::load_stack, &sync_.machine)};
   HeapReuse heap_reuse_{sync_};
-  Fairness fairness_{undo_log_};
-  PollingLoops polling_loops_{undo_log_, settings_.max_steps};
-  SpinDetector spins_{sync_};
-  TimeoutDeferral deferral_{sync_, polling_loops_, settings_.max_steps};
 
   Progress progress_{};
-  ThreadSet blocking_threads_;  // Those whose next operation may block.
-  std::array<SuspendedThread, kMaxThreadCount> threads_{};
+  SuspendedThreads threads_{};
+  BlockedThreads blocked_{sync_, threads_};
+  Deadlines deadlines_{undo_log_, sync_.clock};
+
+  SpinDetector spins_{sync_};
+  Fairness fairness_{undo_log_};
+  StarvationCheck starvation_check_{undo_log_};
+  PollingLoops polling_loops_{undo_log_, settings_.max_steps, [this] { return locate_loop(); }};
+  TimeSlices slices_{undo_log_, settings_.max_steps, [this] { return locate_loop(); }};
+  IneffectiveYields ineffective_yields_{undo_log_, settings_.max_steps};
+  RestrictedLoops restricted_loops_{undo_log_};
+  StepSites step_sites_;
+  StackTable loop_stacks_;  // Its indexes are the LoopId values.
+
+  ThreadSet forced_yielders_;  // The threads whose last yield was forced by a heuristic.
+  uint64_t spurious_wakeup_count_ = 0;
+  uint64_t interrupted_work_ns_ = 0;  // The time that ends of periods have skipped during work.
+  uint64_t approached_limits_ = 0;
+  std::optional<uint64_t> finding_count_at_long_stall_;
+  uint32_t unlogged_sequential_step_count_ = 0;  // Constant once the undo log has started.
+
+  // These last for one step. The sets are those of the last call of update_candidates.
+  ThreadSet enabled_;
+  ThreadSet waiting_;  // Blocked, with a deadline in the future.
   StepOptions options_;
-  // If options_.may_defer_timeouts: the choices that do, and the waiters that could time out.
-  ThreadSet deferring_choices_;
-  ThreadSet deferrable_waiters_;
+  bool is_sequential_step_ = false;
+  uint64_t service_loop_state_hash_ = 0;
   runtime_api::HighWords high_words_;
   std::optional<Ending> ending_;
 };

@@ -5,15 +5,6 @@
 
 namespace heddle::runtime {
 
-uint64_t Scheduler::read_clock_ns() {
-  spins_.note_side_effect(progress_.previous_thread);
-  if (sync_.clock.is_polled()) {
-    fairness_.note_polling();
-    polling_loops_.note_wait();
-  }
-  return sync_.clock.read_time_ns(progress_.step_count);
-}
-
 std::optional<Word> Scheduler::execute_service(ThreadId thread) {
   const Request& request = threads_[thread].request;
   HappensBefore& happens_before = sync_.happens_before;
@@ -40,6 +31,7 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
       if (is_detecting_) detector_.check_ended_thread(thread);
       release_object(thread);
       undo_log_.modify(sync_.unfinished_threads).erase(thread);
+      blocked_.invalidate_threads(blocked_.get_threads());
       return std::nullopt;
     case Service::kFence:
       execute_fence(sync_, thread, request.header.order);
@@ -66,9 +58,15 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
       spins_.note_change(thread, request.object, sync_.get_object(request.object));
       spins_.note_side_effect(thread);
       polling_loops_.note_progress();
+      blocked_.invalidate_threads(sync_.get_object(request.object).dependents);
       return 0;
     case Service::kReadClock:
       return read_clock_ns();
+    case Service::kReadCpuClock:
+      read_clock_ns();
+      return request.value < kMaxThreadCount
+                 ? sync_.clock.get_thread_cpu_time_ns(static_cast<ThreadId>(request.value))
+                 : sync_.clock.get_process_cpu_time_ns();
     case Service::kAllocatePages:
       acquire_object(block_object);
       add_heap_event(AccessKind::kAllocate, request.value);

@@ -1,11 +1,30 @@
 #include "runtime/host/scheduler/spin_detector.h"
 
-#include <algorithm>
+#include <bit>
+
+#include "runtime/host/support/word_hash.h"
 
 namespace heddle::runtime {
+namespace {
 
-SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, const Context& context,
-                                                 const Request& request) {
+// Nearly every spin has such an operation. At any other, the stack is hashed only once the
+// registers have repeated, which saves most of that work and delays the detection by an iteration.
+bool is_typical_of_spin(const RequestHeader& header) {
+  using enum OperationKind;
+  const OperationKind kind = header.operation;
+  return kind == kAtomicLoad || kind == kAtomicExchange || kind == kAtomicCompareExchange ||
+         kind == kYield || kind == kSleep ||
+         (header.wait_mode == WaitMode::kTry && is_lock_operation(kind));
+}
+
+bool is_relative_sleep(const Request& request) {
+  return request.header.operation == OperationKind::kSleep && request.value != 0;
+}
+
+}  // namespace
+
+SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_count,
+                                                 const Context& context, const Request& request) {
   UndoLog& undo_log = sync_.undo_log;
   ThreadHistory& history = histories_[thread];
   const Verdict verdict = find_loop(thread, context, request);
@@ -23,63 +42,98 @@ SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, const Context&
     return verdict;
   }
 
-  undo_log.modify(sets_).spinning.insert(thread);
-  sets_.without_objects.insert(thread);
-  for (uint64_t number = history.loop_begin; number < history.end; ++number) {
-    if (history.visits[number % kMaxLoopLength].size != 0) sets_.without_objects.erase(thread);
+  if (verdict == Verdict::kSpinningWithChanges) {
+    const bool is_close = step_count - spin_series_.last_step_count <= kMaxLoopLength;
+    undo_log.modify(spin_series_) = {is_close ? spin_series_.verdict_count + 1 : 1, step_count};
   }
-  return verdict;
+  return disable_thread(thread, request) ? verdict : Verdict::kRunning;
+}
+
+bool SpinDetector::is_livelock(uint32_t step_count) const {
+  constexpr uint32_t kMinVerdictCount = 8;
+  return spin_series_.verdict_count >= kMinVerdictCount &&
+         step_count - spin_series_.last_step_count <= kMaxLoopLength;
+}
+
+bool SpinDetector::disable_thread(ThreadId thread, const Request& request) {
+  const ThreadHistory& history = histories_[thread];
+  bool has_object = false;
+  for (uint32_t number = history.loop_begin; number < history.end; ++number) {
+    const Visit& visit = get_visit(thread, number);
+    if (visit.is_sleep && !is_relative_sleep(request)) return false;
+    has_object |= visit.size != 0;
+  }
+  sync_.undo_log.insert_thread(sets_.spinning, thread);
+  sync_.undo_log.set_membership(sets_.without_objects, thread, !has_object);
+  return true;
 }
 
 SpinDetector::Verdict SpinDetector::find_loop(ThreadId thread, const Context& context,
                                               const Request& request) {
-  ThreadHistory& history = histories_[thread];
+  const ThreadHistory& history = histories_[thread];
+  auto& register_hashes = visits_[thread].hashes;
+  uint64_t& hash = register_hashes[history.end % kVisitCapacity];
+  Visit& visit = get_visit(thread, history.end);
+  if (history.end >= kVisitCapacity) {
+    sync_.undo_log.modify(hash);
+    sync_.undo_log.modify(visit);
+  }
+  hash = hash_words(context) ^ std::rotl(hash_words(request), 1);
+  StackHashes& hashes = visit.stack = {};
+
   // The extent of another stack, such as a coroutine's, is unknown.
   const AddressRange stack{context.rsp, get_stack_range(thread).end};
   if (!get_stack_range(thread).contains(context.rsp)) {
     note_side_effect(thread);
     return Verdict::kRunning;
   }
-  const uint64_t hash = hash_bytes(&context, sizeof context, hash_bytes(&request, sizeof request));
-  sync_.undo_log.modify(history.hashes[history.end % kMaxLoopLength]) = hash;
-  StackHashes& hashes = sync_.undo_log.modify(history.visits[history.end % kMaxLoopLength].stack);
-  hashes = {sync_.machine.hash_stack_top(thread, context), 0};
-
-  // In a counting loop the history is full, and only the pending visit has `hash`.
-  if (history.end - history.begin > kMaxLoopLength / 8 &&
-      std::count(history.hashes.begin(), history.hashes.end(), hash) == 1) {
-    return Verdict::kRunning;
-  }
-  for (uint64_t number = history.end; number-- > history.begin;) {
-    if (history.hashes[number % kMaxLoopLength] != hash) continue;
-    sync_.machine.note_stack_comparison(thread);
-    const StackHashes& earlier = history.visits[number % kMaxLoopLength].stack;
-    if (earlier.top != hashes.top) continue;
-    if (hashes.full == 0 && stack.size() > kStackTopBytes)
+  if (is_typical_of_spin(request.header))
+    hashes.top = sync_.machine.hash_stack_top(thread, context);
+  if (!may_have_earlier_visit(thread, hash)) return Verdict::kRunning;
+  for (uint32_t number = history.end; number-- > history.begin;) {
+    if (register_hashes[number % kVisitCapacity] != hash) continue;
+    const StackHashes& earlier = get_visit(thread, number).stack;
+    if (hashes.top == 0) hashes.top = sync_.machine.hash_stack_top(thread, context);
+    if (earlier.top != hashes.top && earlier.top != 0) continue;
+    if (hashes.full == 0 && stack.size() > kStackTopBytes) {
       hashes.full = sync_.machine.hash_memory(stack);
-    if (earlier.full == hashes.full) return check_loop(thread, number);
+    }
+    if (earlier.top != 0 && earlier.full == hashes.full) return check_loop(thread, number);
   }
   return Verdict::kRunning;
 }
 
-SpinDetector::Verdict SpinDetector::check_loop(ThreadId thread, uint64_t loop_begin) {
+// In a counting loop the history is full, and only the pending visit has `hash`. Counting the equal
+// hashes in whole blocks shows that with vector instructions.
+bool SpinDetector::may_have_earlier_visit(ThreadId thread, uint64_t hash) const {
+  constexpr uint32_t kBlockSize = 32;
+  const ThreadHistory& history = histories_[thread];
+  if (history.end - history.begin <= kBlockSize) return true;
+  uint64_t equal_count = 0;
+  for (uint32_t block = history.begin / kBlockSize; block <= history.end / kBlockSize; ++block) {
+    const uint64_t* hashes = &visits_[thread].hashes[block * kBlockSize % kVisitCapacity];
+    for (uint32_t index = 0; index < kBlockSize; ++index)
+      equal_count += hashes[index] == hash ? 1 : 0;
+  }
+  return equal_count > 1;
+}
+
+SpinDetector::Verdict SpinDetector::check_loop(ThreadId thread, uint32_t loop_begin) {
   ThreadHistory& history = histories_[thread];
-  const auto get_visit = [&](uint64_t number) -> const Visit& {
-    return history.visits[number % kMaxLoopLength];
-  };
   // No other thread changed these objects, or the visits would have been dropped.
   Verdict verdict = Verdict::kSpinning;
-  for (uint64_t number = loop_begin; number < history.end; ++number) {
-    const Visit& visit = get_visit(number);
-    if (visit.is_changed == 0) continue;
+  for (uint32_t number = loop_begin; number < history.end; ++number) {
+    const Visit& visit = get_visit(thread, number);
+    if (!visit.is_changed) continue;
     verdict = Verdict::kSpinningWithChanges;
-    uint64_t first = loop_begin;
-    while (get_visit(first).address != visit.address || get_visit(first).size != visit.size) {
+    uint32_t first = loop_begin;
+    while (get_visit(thread, first).address != visit.address ||
+           get_visit(thread, first).size != visit.size) {
       ++first;
     }
     Word state = 0;
     sync_.machine.read_word(visit.address, visit.size, state);
-    if (state != std::bit_cast<Word>(get_visit(first).old_state)) return Verdict::kRunning;
+    if (state != std::bit_cast<Word>(get_visit(thread, first).old_state)) return Verdict::kRunning;
   }
   sync_.undo_log.modify(history.loop_begin) = loop_begin;
   return verdict;
@@ -87,33 +141,27 @@ SpinDetector::Verdict SpinDetector::check_loop(ThreadId thread, uint64_t loop_be
 
 void SpinDetector::note_step(const Operation& operation, Word old_state) {
   UndoLog& undo_log = sync_.undo_log;
-  ThreadHistory& history = histories_[operation.thread];
+  VisitNumbers& numbers = undo_log.modify<VisitNumbers>(histories_[operation.thread]);
   const OperationKind kind = operation.request.header.operation;
-  Visit& visit = undo_log.modify(history.visits[history.end % kMaxLoopLength]);
-  visit = {visit.stack,
-           operation.request.object,
-           std::bit_cast<std::array<uint64_t, 2>>(old_state),
-           operation.request.header.size,
-           operation.state != old_state,
-           kind == OperationKind::kConditionSignal || kind == OperationKind::kFutexWake};
-  if (visit.is_wake && !sets_.wakers.contains(operation.thread)) {
-    undo_log.modify(sets_.wakers).insert(operation.thread);
-  }
-  if (++undo_log.modify(history.end) - history.begin == kMaxLoopLength) {
-    ++undo_log.modify(history.begin);
-  }
-  if (visit.size != 0 && !operation.object.observers.contains(operation.thread)) {
-    undo_log.modify(operation.object.observers).insert(operation.thread);
-  }
+  // The arrival has saved the visit that this one replaces.
+  Visit& visit = get_visit(operation.thread, numbers.end);
+  visit.address = operation.request.object;
+  visit.old_state = std::bit_cast<std::array<uint64_t, 2>>(old_state);
+  visit.size = operation.request.header.size;
+  visit.is_changed = operation.state != old_state;
+  visit.is_wake = kind == OperationKind::kConditionSignal || kind == OperationKind::kFutexWake;
+  visit.is_sleep = is_relative_sleep(operation.request);
+  if (visit.is_wake) undo_log.insert_thread(sets_.wakers, operation.thread);
+  if (++numbers.end - numbers.begin == kMaxLoopLength) ++numbers.begin;
+  if (visit.size != 0) undo_log.insert_thread(operation.object.observers, operation.thread);
 }
 
 void SpinDetector::drop_visits(ThreadId thread, auto is_outdated) {
   ThreadHistory& history = histories_[thread];
-  uint64_t begin = history.end;
-  while (begin > history.begin && !is_outdated(history.visits[(begin - 1) % kMaxLoopLength]))
-    --begin;
+  uint32_t begin = history.end;
+  while (begin > history.begin && !is_outdated(get_visit(thread, begin - 1))) --begin;
   if (begin == history.begin) return;
-  sync_.undo_log.modify(history.begin) = begin;
+  sync_.undo_log.modify<VisitNumbers>(history).begin = begin;
   if (sets_.spinning.contains(thread) && begin > history.loop_begin) enable_thread(thread);
 }
 
@@ -124,10 +172,9 @@ void SpinDetector::note_new_waiter(uint64_t address) {
   }
 }
 
-void SpinDetector::note_change(ThreadId thread, uint64_t address, SyncObject& object) {
+void SpinDetector::drop_other_observers(ThreadId thread, uint64_t address, SyncObject& object) {
   ThreadSet observers = object.observers;
   observers.erase(thread);
-  if (observers.empty()) return;
   sync_.undo_log.modify(object.observers) = object.observers - observers;
   for (ThreadId observer : observers) {
     drop_visits(observer, [&](const Visit& visit) { return visit.address == address; });
@@ -144,14 +191,10 @@ void SpinDetector::note_overlapping_change(ThreadId thread, AddressRange range) 
   }
 }
 
-void SpinDetector::note_side_effect(ThreadId thread) {
-  ThreadHistory& history = histories_[thread];
-  if (history.begin != history.end) sync_.undo_log.modify(history.begin) = history.end;
-}
-
 void SpinDetector::note_shared_write(ThreadId thread) {
   note_side_effect(thread);
-  if (sets_.spinning.empty()) return;
+  if (spin_series_.verdict_count != 0) sync_.undo_log.modify(spin_series_) = {};
+  if (sets_.without_objects.empty()) return;
   const ThreadSet pollers = sets_.without_objects;
   for (ThreadId poller : pollers) interrupt_spin(poller);
 }
@@ -169,8 +212,8 @@ bool SpinDetector::advance_obstructing_threads(const std::function<bool(uint64_t
     ThreadHistory& history = histories_[thread];
     const uint64_t max_step_count = kMaxIterationCount * (history.end - history.loop_begin);
     if (is_limited && history.advanced_step_count >= max_step_count) continue;
-    for (uint64_t number = history.loop_begin; number < history.end; ++number) {
-      const Visit& visit = history.visits[number % kMaxLoopLength];
+    for (uint32_t number = history.loop_begin; number < history.end; ++number) {
+      const Visit& visit = get_visit(thread, number);
       if (!visit.is_changed) continue;
       ThreadSet readers = sync_.get_object(visit.address).observers & sync_.unfinished_threads;
       readers.erase(thread);
@@ -192,10 +235,9 @@ bool SpinDetector::start_confirmation() {
 }
 
 void SpinDetector::enable_thread(ThreadId thread) {
-  ThreadSets& sets = sync_.undo_log.modify(sets_);
-  sets.spinning.erase(thread);
-  sets.confirmed.erase(thread);
-  sets.without_objects.erase(thread);
+  for (ThreadSet* set : {&sets_.spinning, &sets_.confirmed, &sets_.without_objects}) {
+    sync_.undo_log.erase_thread(*set, thread);
+  }
 }
 
 }  // namespace heddle::runtime

@@ -6,6 +6,8 @@
 // A loop that changes an object and restores it may be disabled while it holds a lock. If another
 // thread needs that object, the loop advances step by step until it has changed the object.
 //
+// A loop that sleeps is disabled at its sleep, so that it sees a change only when that sleep ends.
+//
 // State inside uninstrumented code may be unseen. So before the schedule is called a hang, each
 // spinning thread runs alone for a while, to confirm that it does not leave its loop.
 #pragma once
@@ -30,17 +32,25 @@ class SpinDetector {
 
   // `thread` has reached its next visible operation. A spinning thread is disabled unless it is
   // being confirmed.
-  Verdict note_arrival(ThreadId thread, const Context& context, const Request& request);
+  Verdict note_arrival(ThreadId thread, uint32_t step_count, const Context& context,
+                       const Request& request);
   // The operation of the last arrival has been executed, on an object that held `old_state`.
   void note_step(const Operation& operation, Word old_state);
   // `thread` has changed the object at `address`.
-  void note_change(ThreadId thread, uint64_t address, SyncObject& object);
+  void note_change(ThreadId thread, uint64_t address, SyncObject& object) {
+    if (object.observers.size() > (object.observers.contains(thread) ? 1 : 0)) {
+      drop_other_observers(thread, address, object);
+    }
+  }
   // `thread` has changed the bytes of `range`, which other atomic objects may include.
   void note_overlapping_change(ThreadId thread, AddressRange range);
   // A thread has started to wait at `address`, so a signal or futex wake there has an effect.
   void note_new_waiter(uint64_t address);
   // `thread` has done something that an iteration of a spin cannot do.
-  void note_side_effect(ThreadId thread);
+  void note_side_effect(ThreadId thread) {
+    VisitNumbers& numbers = histories_[thread];
+    if (numbers.begin != numbers.end) sync_.undo_log.modify(numbers).begin = numbers.end;
+  }
   // As above, and it may end loops that poll plain memory.
   void note_shared_write(ThreadId thread);
   // The next iteration of `thread` may differ although none of its objects has changed.
@@ -55,13 +65,18 @@ class SpinDetector {
   bool start_confirmation();
 
   const ThreadSet& get_spinning_threads() const { return sets_.spinning; }
+  // Whether the last steps before `step_count` were those of spinning threads that enable each
+  // other.
+  bool is_livelock(uint32_t step_count) const;
 
  private:
-  static constexpr uint64_t kMaxLoopLength = 256;
+  static constexpr uint32_t kMaxLoopLength = 256;
+  static constexpr uint32_t kVisitCapacity = 2048;
 
+  // Each is 0 if it was not computed.
   struct StackHashes {
     uint64_t top;
-    uint64_t full;  // 0 if it was not computed.
+    uint64_t full;
   };
 
   struct Visit {
@@ -71,18 +86,34 @@ class SpinDetector {
     uint32_t size;
     bool is_changed;
     bool is_wake;
+    bool is_sleep;
   };
 
   // The visits since the thread's last side effect are numbered from `begin` to `end`, which is the
-  // pending one. Visit N is at index N % kMaxLoopLength.
-  struct ThreadHistory {
-    uint64_t begin;
-    uint64_t end;
+  // pending one.
+  struct VisitNumbers {
+    uint32_t begin;
+    uint32_t end;
+  };
+
+  struct ThreadHistory : VisitNumbers {
     uint64_t loop_begin;  // While it spins.
     uint64_t confirmation_steps_left;
     uint64_t advanced_step_count;  // By limited calls of advance_obstructing_threads in this spin.
-    std::array<uint64_t, kMaxLoopLength> hashes;  // Of the registers and the request.
-    std::array<Visit, kMaxLoopLength> visits;
+  };
+
+  // Visit N is at index N % kVisitCapacity. Until the index wraps, a visit overwrites nothing that
+  // an earlier step can read, and needs no entry in the undo log.
+  struct Visits {
+    std::array<uint64_t, kVisitCapacity> hashes;  // Of the registers and the request.
+    std::array<Visit, kVisitCapacity> details;
+    std::array<uint8_t, 5 * kLineSize> padding;  // Spreads the threads over the cache sets.
+  };
+
+  // Verdicts of kSpinningWithChanges in close succession, without a shared write in between.
+  struct SpinSeries {
+    uint32_t verdict_count;
+    uint32_t last_step_count;
   };
 
   struct ThreadSets {
@@ -92,16 +123,25 @@ class SpinDetector {
     ThreadSet wakers;           // The threads that have ever made a signal or futex wake.
   };
 
+  Visit& get_visit(ThreadId thread, uint32_t number) const {
+    return visits_[thread].details[number % kVisitCapacity];
+  }
   Verdict find_loop(ThreadId thread, const Context& context, const Request& request);
-  Verdict check_loop(ThreadId thread, uint64_t loop_begin);
+  bool may_have_earlier_visit(ThreadId thread, uint64_t hash) const;
+  Verdict check_loop(ThreadId thread, uint32_t loop_begin);
+  // Returns false if the loop must continue to its sleep.
+  bool disable_thread(ThreadId thread, const Request& request);
+  void drop_other_observers(ThreadId thread, uint64_t address, SyncObject& object);
   // Drops the visits of `thread` up to the last one for which `is_outdated` holds.
   void drop_visits(ThreadId thread, auto is_outdated);
   void enable_thread(ThreadId thread);
 
   SyncState& sync_;
   ThreadSets sets_;
-  ThreadHistory* const histories_ = reinterpret_cast<ThreadHistory*>(
-      reserve_host_memory(kMaxThreadCount * sizeof(ThreadHistory)));
+  SpinSeries spin_series_{};
+  std::array<ThreadHistory, kMaxThreadCount> histories_{};
+  Visits* const visits_ =
+      reinterpret_cast<Visits*>(reserve_host_memory(kMaxThreadCount * sizeof(Visits)));
 };
 
 }  // namespace heddle::runtime

@@ -38,6 +38,7 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
       result.initial_state_hash = hash_guest_state();
     }
     finish_schedule(scheduler_, prefix, request, *this, result);
+    result.summary.approached_limits |= list_approached_segment_limits();
     capture_unflushed_output();
     result.summary.modified_files = machine_.has_modified_files();
   }

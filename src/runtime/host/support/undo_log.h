@@ -34,6 +34,15 @@ class UndoLog {
     return value;
   }
 
+  // These save only the word of `set` that changes, if any.
+  void set_membership(ThreadSet& set, ThreadId thread, bool is_member) {
+    if (set.contains(thread) != is_member) {
+      modify(set.words[thread / 64]) ^= uint64_t{1} << (thread % 64);
+    }
+  }
+  void insert_thread(ThreadSet& set, ThreadId thread) { set_membership(set, thread, true); }
+  void erase_thread(ThreadSet& set, ThreadId thread) { set_membership(set, thread, false); }
+
   // Returns uninitialized memory that is freed by a rollback to an earlier position.
   template <typename Type>
   Type* allocate(uint64_t count = 1) {

@@ -1,6 +1,6 @@
 // A schedule that is cut at the step limit leaves its children unexplored.
 // settings: max_steps = 200
-// outcomes: hang
+// outcomes: pass hang
 // status: incomplete
 #include "test_threads.h"
 
@@ -10,4 +10,4 @@ static void increment_forever(void) {
   for (;;) ++counter;
 }
 
-int main(void) { RUN_THREADS(increment_forever, increment_forever); }
+int main(void) { start_thread(increment_forever); }

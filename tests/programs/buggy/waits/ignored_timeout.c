@@ -1,4 +1,5 @@
 // The result of a timed wait is ignored.
+// settings: max_stall = "unlimited"
 // outcomes: pass assertion
 #include <semaphore.h>
 

@@ -1,4 +1,5 @@
-// The bug needs a wait that outlasts 100 sleeps, although fairness favours its timeout.
+// The bug needs a wait that outlasts 100 sleeps.
+// bound: 1
 // outcomes: pass assertion
 // minimum_preemptions: 0
 #include <semaphore.h>

@@ -1,6 +1,6 @@
 // A wait of an hour can outlast a thread that polls the clock for a millisecond.
 // results: 0 1
-// bound: 0
+// bound: 1
 #include <semaphore.h>
 
 #include "test_deadline.h"

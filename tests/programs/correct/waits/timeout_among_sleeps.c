@@ -1,4 +1,5 @@
-// A timeout is not deferred beyond its deadline, nor for ever while a thread only yields.
+// A timeout ends at its deadline among sleeps, and while another thread only yields.
+// bound: 0
 #include <sched.h>
 #include <semaphore.h>
 #include <unistd.h>

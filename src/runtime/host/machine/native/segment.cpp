@@ -18,6 +18,7 @@ SegmentResult execute_segment(ThreadId thread, const Context& context, Word repl
   block.heap_activity = {};
   reset_watchdog();
   heddle_enter_guest(code, reply);
+  note_segment_end();
   // libc's functions need a thread descriptor, and a rollback may erase any but main's.
   if (thread != 0) asm volatile("wrfsbase %0" : : "r"(guest_configuration.main_thread));
   collector.collect_marks(get_stack_range(thread));
@@ -36,7 +37,7 @@ Context get_helper_caller() {
 }
 
 extern "C" void heddle_on_access_limit(uint64_t return_address) {
-  abandon_segment(Service::kHang, "a step exceeds max_step_accesses", return_address - 1);
+  report_access_limit(return_address - 1);
 }
 
 }  // namespace heddle::runtime

@@ -10,6 +10,7 @@
 #include "runtime/host/machine/native/cycle_probe.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/support/system.h"
+#include "runtime_api/messages.h"
 
 namespace heddle::runtime {
 namespace {
@@ -27,7 +28,9 @@ HangLocations* confirmed_hang_locations = nullptr;
 volatile uint64_t idle_time_ms = 0;
 volatile uint64_t segment_time_ms = 0;
 volatile uint64_t next_probe_time_ms = 0;
+volatile bool has_found_cycle = false;
 int64_t previous_access_budget = 0;
+uint8_t approached_limits = 0;
 
 // The allocator applies the limit to each thread. This is the backstop for the whole process, which
 // also holds marks, a snapshot and caches.
@@ -45,7 +48,8 @@ bool is_memory_exhausted() {
     exit_with_error("a step exceeds step_cpu_limit_ms");
   }
   abandon_segment(Service::kHang, "the code after this operation exceeds step_cpu_limit_ms",
-                  get_control_block().context.rip - 1);
+                  get_control_block().context.rip - 1,
+                  has_found_cycle ? runtime_api::kNoLimit : runtime_api::kCpuTimeLimit);
 }
 
 }  // namespace
@@ -68,6 +72,23 @@ void reset_watchdog() {
   idle_time_ms = 0;
   segment_time_ms = 0;
   next_probe_time_ms = kFirstProbeTimeMs;
+  has_found_cycle = false;
+}
+
+void note_segment_end() {
+  const ScheduleSettings& settings = guest_configuration.settings;
+  const uint64_t max_access_count = std::min<uint64_t>(settings.max_step_accesses, INT64_MAX);
+  const uint64_t access_count = max_access_count - get_control_block().access_budget;
+  if (access_count >= max_access_count / runtime_api::kApproachDivisor) {
+    approached_limits |= runtime_api::kAccessLimit;
+  }
+}
+
+uint8_t list_approached_segment_limits() { return approached_limits; }
+
+void report_access_limit(uint64_t instruction) {
+  abandon_segment(Service::kHang, "a step exceeds max_step_accesses", instruction,
+                  has_found_cycle ? runtime_api::kNoLimit : runtime_api::kAccessLimit);
 }
 
 void check_watchdog(ucontext_t& context) {
@@ -93,7 +114,11 @@ void check_watchdog(ucontext_t& context) {
   const uint64_t location = block.context.rip - 1;
   uint64_t& confirmed = (*confirmed_hang_locations)[location % confirmed_hang_locations->size()];
   const uint64_t factor = confirmed == location ? 1 : kConfirmationFactor;
-  if (idle_time_ms < factor * guest_configuration.settings.step_cpu_limit_ms) return;
+  const uint64_t limit_ms = guest_configuration.settings.step_cpu_limit_ms;
+  if (idle_time_ms * runtime_api::kApproachDivisor >= limit_ms) {
+    approached_limits |= runtime_api::kCpuTimeLimit;
+  }
+  if (idle_time_ms < factor * limit_ms) return;
   confirmed = location;
   report_cpu_limit(is_translated);
 }
@@ -101,6 +126,7 @@ void check_watchdog(ucontext_t& context) {
 void check_single_step(ucontext_t& context) {
   const std::optional<int64_t> period = advance_cycle_probe(context);
   if (!period) return;
+  has_found_cycle = true;
   if (*period == 0) report_cpu_limit(kCodeCache.contains(context.uc_mcontext.gregs[REG_RIP]));
   get_control_block().access_budget %= *period;
 }

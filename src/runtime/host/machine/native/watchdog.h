@@ -13,6 +13,10 @@ void create_watchdog();
 void start_watchdog();
 // Called when a segment starts.
 void reset_watchdog();
+void note_segment_end();
+// A mask of the runtime_api::Limit values that a segment of this process has approached.
+uint8_t list_approached_segment_limits();
+[[noreturn]] void report_access_limit(uint64_t instruction);
 // Called for SIGPROF while guest code runs. May abandon the segment.
 void check_watchdog(ucontext_t& context);
 // Called for the SIGTRAP of a cycle probe, which check_watchdog starts now and then in a long

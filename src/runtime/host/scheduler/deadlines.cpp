@@ -1,0 +1,88 @@
+#include "runtime/host/scheduler/deadlines.h"
+
+namespace heddle::runtime {
+namespace {
+
+// A reading takes at most this fraction of the time until the end of a long wait.
+constexpr uint64_t kPolledReadingDivisor = 8;
+constexpr uint64_t kReadingDivisor = 4096;
+
+}  // namespace
+
+const Deadlines::Wait& Deadlines::find_earliest_wait(const ThreadSet& waiting) const {
+  const Wait* earliest = &waits_[waiting.find_first()];
+  for (ThreadId thread : waiting) {
+    if (waits_[thread].deadline_ns < earliest->deadline_ns) earliest = &waits_[thread];
+  }
+  return *earliest;
+}
+
+bool Deadlines::has_sleeper(const ThreadSet& waiting) const {
+  bool is_found = false;
+  for (ThreadId thread : waiting) is_found |= waits_[thread].is_sleep;
+  return is_found;
+}
+
+void Deadlines::start_wait(ThreadId thread, uint64_t deadline_ns, bool is_sleep) {
+  const uint64_t time_ns = clock_.get_time_ns();
+  deadline_ns = std::max(std::min(deadline_ns, VirtualClock::kMaxTimeNs), time_ns);
+  undo_log_.modify(waits_[thread]) = {deadline_ns, deadline_ns - time_ns, is_sleep};
+  undo_log_.insert_thread(timed_, thread);
+  undo_log_.set_membership(due_, thread, deadline_ns == time_ns);
+}
+
+void Deadlines::end_repetitions(const ThreadSet& spinning) {
+  const ThreadSet resumed = repeating_ - spinning;
+  if (resumed.empty()) return;
+  const uint64_t time_ns = clock_.get_time_ns();
+  for (ThreadId thread : resumed) {
+    undo_log_.erase_thread(repeating_, thread);
+    Wait& wait = waits_[thread];
+    if (wait.deadline_ns >= time_ns || wait.duration_ns == 0) continue;
+    const uint64_t repetition_count = (time_ns - wait.deadline_ns - 1) / wait.duration_ns + 1;
+    undo_log_.modify(wait).deadline_ns += repetition_count * wait.duration_ns;
+    undo_log_.set_membership(due_, thread, wait.deadline_ns == time_ns);
+  }
+}
+
+void Deadlines::advance_time(uint64_t time_ns) {
+  clock_.advance_to(time_ns);
+  update_due_threads();
+}
+
+void Deadlines::add_reading(ThreadId thread, uint32_t step, const ThreadSet& waiting) {
+  const uint64_t divisor = clock_.is_polled() ? kPolledReadingDivisor : kReadingDivisor;
+  uint64_t max_duration_ns = UINT64_MAX;
+  for (ThreadId waiter : waiting) {
+    const Wait& wait = waits_[waiter];
+    const uint64_t remaining_ns = wait.deadline_ns - clock_.get_time_ns();
+    max_duration_ns = std::min(max_duration_ns,
+                               remaining_ns / (wait.duration_ns > kMaxShortWaitNs ? divisor : 1));
+  }
+  clock_.add_reading(thread, step, max_duration_ns);
+  update_due_threads();
+  // A thread that wakes may end the polling, so the readings become short again.
+  if (!(waiting & due_).empty()) clock_.note_change();
+}
+
+uint64_t Deadlines::add_stall(uint64_t begin_ns, ThreadId running_thread, const ThreadSet& enabled,
+                              const ThreadSet& waiting) {
+  ThreadSet stalled = enabled | (waiting & due_);
+  stalled.erase(running_thread);
+  uint64_t longest_stall_ns = 0;
+  for (ThreadId thread : stalled) {
+    const uint64_t runnable_ns = enabled.contains(thread) ? begin_ns : waits_[thread].deadline_ns;
+    undo_log_.modify(stalls_ns_[thread]) += clock_.get_time_ns() - runnable_ns;
+    longest_stall_ns = std::max(longest_stall_ns, stalls_ns_[thread]);
+  }
+  return longest_stall_ns;
+}
+
+void Deadlines::update_due_threads() {
+  const ThreadSet pending = timed_ - due_;
+  for (ThreadId thread : pending) {
+    if (waits_[thread].deadline_ns <= clock_.get_time_ns()) undo_log_.insert_thread(due_, thread);
+  }
+}
+
+}  // namespace heddle::runtime

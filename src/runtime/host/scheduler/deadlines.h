@@ -1,0 +1,72 @@
+// The deadlines of sleeps and timed waits. A thread is due once the virtual time has reached its
+// deadline: it can then run, and times out unless its operation has become ready.
+//
+// In the functions, `waiting` is the set of blocked threads whose deadlines are in the future.
+#pragma once
+
+#include <array>
+
+#include "runtime/host/model/virtual_clock.h"
+
+namespace heddle::runtime {
+
+class Deadlines {
+ public:
+  // A longer wait may be a watchdog, which the heuristics avoid ending while other threads work.
+  static constexpr uint64_t kMaxShortWaitNs = 1'000'000'000;
+
+  struct Wait {
+    uint64_t deadline_ns;
+    uint64_t duration_ns;
+    bool is_sleep;
+  };
+
+  Deadlines(UndoLog& undo_log, VirtualClock& clock) : undo_log_(undo_log), clock_(clock) {}
+
+  const ThreadSet& get_timed_threads() const { return timed_; }
+  const ThreadSet& get_due_threads() const { return due_; }
+  const Wait& get_wait(ThreadId thread) const { return waits_[thread]; }
+  // Requires a member of `waiting`.
+  const Wait& find_earliest_wait(const ThreadSet& waiting) const;
+  bool has_sleeper(const ThreadSet& waiting) const;
+
+  // `thread` has arrived at a timed operation.
+  void start_wait(ThreadId thread, uint64_t deadline_ns, bool is_sleep);
+  // `thread` executes that operation.
+  void end_wait(ThreadId thread) {
+    undo_log_.erase_thread(timed_, thread);
+    undo_log_.erase_thread(due_, thread);
+  }
+
+  // A thread that is disabled as spinning at a sleep stands for one that repeats the sleep. When it
+  // is no longer among the `spinning` threads, its deadline is that of the current repetition.
+  void repeat_sleep(ThreadId thread) { undo_log_.insert_thread(repeating_, thread); }
+  void end_repetitions(const ThreadSet& spinning);
+
+  // Advances the virtual time to `time_ns`.
+  void advance_time(uint64_t time_ns);
+  // The time of a reading of the clock passes.
+  void add_reading(ThreadId thread, uint32_t step, const ThreadSet& waiting);
+
+  // The time has advanced from `begin_ns` while `running_thread` ran, although the `enabled`
+  // threads, and those of `waiting` from their deadlines on, could have run. Returns the longest
+  // time for which one of them has been stalled since it last ran.
+  uint64_t add_stall(uint64_t begin_ns, ThreadId running_thread, const ThreadSet& enabled,
+                     const ThreadSet& waiting);
+  void note_thread_switch(ThreadId thread) {
+    if (stalls_ns_[thread] != 0) undo_log_.modify(stalls_ns_[thread]) = 0;
+  }
+
+ private:
+  void update_due_threads();
+
+  UndoLog& undo_log_;
+  VirtualClock& clock_;
+  ThreadSet timed_;
+  ThreadSet due_;
+  ThreadSet repeating_;
+  std::array<Wait, kMaxThreadCount> waits_{};
+  std::array<uint64_t, kMaxThreadCount> stalls_ns_{};
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,60 @@
+#include "runtime/host/scheduler/repeated_steps.h"
+
+#include <tsl/robin_map.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace heddle::runtime {
+
+void StepSites::list_repeated_steps(std::span<LoopSteps> loops,
+                                    std::vector<ExcludedSteps>& excluded) const {
+  if (loops.empty()) return;
+  std::ranges::stable_sort(loops, {}, [](const LoopSteps& loop) { return loop.steps.begin; });
+  tsl::robin_map<uint64_t, uint32_t, AddressHash> site_visit_counts;
+  tsl::robin_map<uint64_t, uint32_t, AddressHash> object_visit_counts;
+  for (const LoopSteps& loop : loops) {
+    const uint64_t key = (uint64_t{loop.phase} * ThreadSet::kEnd + loop.thread) << 32;
+    for (uint32_t step = loop.steps.begin; step < loop.steps.end; ++step) {
+      const Entry& entry = entries_[step];
+      if (entry.thread != loop.thread) continue;
+      uint32_t& site_visit_count = site_visit_counts[key | entry.site_hash];
+      if (site_visit_count < kKeptSiteVisitCount &&
+          ++object_visit_counts[key | entry.site_and_object_hash] <= kKeptObjectVisitCount) {
+        ++site_visit_count;
+      } else if (!excluded.empty() && excluded.back().steps.end == step &&
+                 excluded.back().loop == loop.loop) {
+        ++excluded.back().steps.end;
+      } else {
+        excluded.push_back({{step, step + 1}, loop.loop});
+      }
+    }
+  }
+}
+
+void remove_switch_points(std::vector<SwitchPointSpan>& spans, std::span<ExcludedSteps> excluded,
+                          std::vector<LoopId>& loops) {
+  if (excluded.empty()) return;
+  std::ranges::stable_sort(excluded, {},
+                           [](const ExcludedSteps& part) { return part.steps.begin; });
+  auto part = excluded.begin();
+  for (const SwitchPointSpan& span : std::exchange(spans, {})) {
+    const uint32_t span_end = span.first_step + span.step_count;
+    for (uint32_t step = span.first_step; step < span_end;) {
+      while (part != excluded.end() && part->steps.end <= std::max(step, part->steps.begin)) ++part;
+      if (part != excluded.end() && part->steps.begin <= step) {
+        if (std::ranges::count(loops, part->loop) == 0) loops.push_back(part->loop);
+        step = part->steps.end;
+        continue;
+      }
+      const uint32_t end =
+          part == excluded.end() ? span_end : std::min(span_end, part->steps.begin);
+      SwitchPointSpan& kept = spans.emplace_back(span);
+      kept.first_step = step;
+      kept.step_count = end - step;
+      step = end;
+    }
+  }
+}
+
+}  // namespace heddle::runtime

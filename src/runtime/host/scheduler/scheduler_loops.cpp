@@ -1,0 +1,174 @@
+// Passes the events of a step to the heuristics for loops, and offers ineffective yields.
+
+#include <utility>
+
+#include "runtime/host/scheduler/scheduler.h"
+
+namespace heddle::runtime {
+namespace {
+
+// Whether the operation's whole effect is in its object's state.
+bool can_be_part_of_spin(OperationKind kind, Word reply) {
+  using enum OperationKind;
+  if (kind == kConditionSignal || kind == kFutexWake) return reply == 0;
+  return is_atomic_operation(kind) || is_locking_or_unlocking(kind) || kind == kSemaphoreWait ||
+         kind == kSemaphorePost || kind == kYield || kind == kSleep;
+}
+
+}  // namespace
+
+void Scheduler::note_step(const Operation& operation, Word old_state, Word reply) {
+  const ThreadId thread = operation.thread;
+  const OperationKind kind = operation.request.header.operation;
+  const bool is_changed = operation.state != old_state;
+  if (slices_.is_tracked(thread)) {
+    note_sliced_step(operation, operation.object.observers.contains(thread), is_changed);
+  }
+
+  spins_.note_step(operation, old_state);
+  if (!can_be_part_of_spin(kind, reply)) {
+    spins_.note_side_effect(thread);
+    if (kind == OperationKind::kConditionWait || kind == OperationKind::kFutexWait) {
+      spins_.note_new_waiter(operation.request.object);
+    } else if (kind == OperationKind::kThreadCancel) {
+      spins_.interrupt_spin(operation.request.value);
+      blocked_.invalidate_threads(blocked_.get_threads());
+    }
+  }
+
+  bool is_poll = false;
+  if (is_atomic_operation(kind) && is_changed) {
+    polling_loops_.note_progress();
+    sync_.clock.note_change();
+  } else if (is_lock_operation(kind)) {
+    if (std::exchange(progress_.wrote_since_lock, false)) polling_loops_.note_progress();
+    is_poll = true;
+  } else if (is_atomic_operation(kind) || operation.request.header.wait_mode == WaitMode::kTry) {
+    is_poll = true;
+  } else if (kind == OperationKind::kYield || kind == OperationKind::kSleep) {
+    if (kind == OperationKind::kYield) note_yield(Fairness::Yield::kToStarved);
+    polling_loops_.note_wait();
+  }
+  if (is_poll) polling_loops_.note_poll(operation.object.use_counts);
+  if (!polling_loops_.is_repeating()) return;
+
+  const Context& context = threads_[thread].context;
+  const PollingLoops::Verdict verdict = polling_loops_.note_step(
+      {progress_.step_count - 1, combine_hashes(context.rip, context.rsp), operation.request.object,
+       operation.object.use_counts, limits_.get_remaining_step_count(progress_.get_step_counts()),
+       is_poll, is_changed});
+  if (verdict == PollingLoops::Verdict::kRunning) return;
+  force_yield(Fairness::Yield::kToAll);
+  if (verdict == PollingLoops::Verdict::kWaiting) slices_.note_waiting_loop(thread);
+  if (ineffective_yields_.is_active()) ineffective_yields_.end_unbounded_loop(progress_.step_count);
+}
+
+// The thread has reached its next visible operation.
+void Scheduler::note_arrival() {
+  const ThreadId thread = progress_.previous_thread;
+  const SuspendedThread& suspended = threads_[thread];
+  if (progress_.polls_clock) {
+    note_yield(Fairness::Yield::kToAll);
+    polling_loops_.note_wait();
+  }
+  // An iteration that has a deviation is not a spin.
+  if (!sync_.deviations.get_taken_deviations().empty()) spins_.note_side_effect(thread);
+  const auto verdict =
+      spins_.note_arrival(thread, progress_.step_count, suspended.context, suspended.request);
+  if (suspended.request.header.wait_mode == WaitMode::kTimed) start_wait(thread);
+  if (verdict == SpinDetector::Verdict::kRunning) return;
+  polling_loops_.note_wait();
+  // Two such threads enable each other, and would starve a third. One that is being confirmed would
+  // starve the waiters of its lock.
+  if (verdict == SpinDetector::Verdict::kSpinningWithChanges) {
+    force_yield(Fairness::Yield::kToStarved);
+  }
+  if (verdict == SpinDetector::Verdict::kLeftLoop) restricted_loops_.add_loop(locate_loop());
+}
+
+// The program yields, sleeps, times out or polls the clock.
+void Scheduler::note_yield(Fairness::Yield kind) {
+  if (sync_.thread_count == 1) return;
+  if (ineffective_yields_.is_active() && ineffective_yields_.ignore_yield(progress_.step_count)) {
+    return;
+  }
+  locate_loop();
+  if (!fairness_.has_pending_yield()) {
+    undo_log_.erase_thread(forced_yielders_, progress_.previous_thread);
+  }
+  fairness_.note_yield(kind);
+}
+
+// The thread is in a loop that does not end by itself.
+void Scheduler::force_yield(Fairness::Yield kind) {
+  locate_loop();
+  undo_log_.insert_thread(forced_yielders_, progress_.previous_thread);
+  fairness_.note_yield(kind);
+}
+
+// At the end of a step after which the thread may have lost priority.
+void Scheduler::offer_ineffective_yields() {
+  const ThreadId thread = progress_.previous_thread;
+  if (forced_yielders_.contains(thread)) return;
+  update_candidates();
+  if (fairness_.will_be_excluded(thread, enabled_)) {
+    offer_ineffective_loop(restricted_loops_.get_current_loop(thread), false);
+  }
+}
+
+// At the end of a step in which the thread has arrived at a sleep.
+void Scheduler::offer_ineffective_sleeps() {
+  const ThreadId thread = progress_.previous_thread;
+  update_candidates();
+  if (!waiting_.contains(thread)) return;
+  if (!ineffective_yields_.includes_sleeps() && polling_loops_.has_polled() && !enabled_.empty()) {
+    offer_ineffective_loop(locate_loop(), true);
+  }
+  if (ineffective_yields_.includes_sleeps()) stall_until_deadline(thread);
+}
+
+void Scheduler::offer_ineffective_loop(LoopId loop, bool includes_sleeps) {
+  const uint32_t remaining_step_count =
+      limits_.get_remaining_step_count(progress_.get_step_counts());
+  if (ineffective_yields_.is_unbounded(loop) ||
+      !polling_loops_.has_spare_steps(remaining_step_count) ||
+      !sync_.deviations.offer(ChoiceKind::kIneffectiveYields)) {
+    return;
+  }
+  const ThreadId thread = progress_.previous_thread;
+  ineffective_yields_.start_deviation(thread, progress_.step_count, loop, includes_sleeps);
+  fairness_.restore_priority(thread);
+}
+
+void Scheduler::record_step_site(ThreadId thread) {
+  const SuspendedThread& suspended = threads_[thread];
+  step_sites_.record_step(progress_.step_count - 1, thread,
+                          combine_hashes(suspended.context.rip, suspended.context.rsp),
+                          suspended.request.object);
+}
+
+LoopId Scheduler::locate_loop() {
+  const ThreadId thread = progress_.previous_thread;
+  const Context& context = threads_[thread].context;
+  sync_.machine.load_stack(thread, context);
+  const LoopId loop = loop_stacks_.intern_stack(context).index;
+  restricted_loops_.set_current_loop(thread, loop);
+  return loop;
+}
+
+void Scheduler::restrict_switch_points(runtime_api::ScheduleResult& result) const {
+  if (!restricted_loops_.has_located_loop()) return;
+  std::vector<LoopSteps> loop_steps;
+  slices_.list_loop_steps(progress_.step_count, loop_steps);
+  ineffective_yields_.list_loop_steps(loop_steps);
+  std::vector<ExcludedSteps> excluded = polling_loops_.list_excluded_steps();
+  step_sites_.list_repeated_steps(loop_steps, excluded);
+
+  std::vector<LoopId> loops;
+  for (LoopId loop : restricted_loops_.get_loops()) loops.push_back(loop);
+  remove_switch_points(result.switch_points, excluded, loops);
+  for (LoopId loop : loops) result.restricted_loops.push_back(loop_stacks_.get_stack(loop));
+  result.summary.fairness_excluded_choice = !loops.empty();
+}
+
+}  // namespace heddle::runtime

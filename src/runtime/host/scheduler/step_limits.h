@@ -1,0 +1,53 @@
+// The limits on the length of a schedule, and on the number of services in one step.
+#pragma once
+
+#include <algorithm>
+
+#include "runtime_api/messages.h"
+
+namespace heddle::runtime {
+
+class StepLimits {
+ public:
+  // A step is sequential if it has one enabled thread and no deadline is pending. It has no other
+  // thread as an alternative, so many more of them are allowed.
+  static constexpr uint64_t kSequentialStepFactor = 16;
+
+  struct Counts {
+    uint32_t concurrent;
+    uint32_t sequential;
+  };
+
+  explicit StepLimits(const ScheduleSettings& settings)
+      : max_counts_{std::min(settings.max_steps, kMaxCount),
+                    static_cast<uint32_t>(
+                        std::min<uint64_t>(kSequentialStepFactor * settings.max_steps, kMaxCount))},
+        max_service_count_(
+            std::max(settings.max_step_accesses / kAccessesPerService, kMinServiceLimit)) {}
+
+  // Returns a mask of the limits of which `counts` has reached the fraction 1 / `divisor`.
+  uint8_t find_reached_limits(Counts counts, uint32_t divisor = 1) const {
+    const bool is_concurrent_reached = counts.concurrent >= max_counts_.concurrent / divisor;
+    const bool is_sequential_reached = counts.sequential >= max_counts_.sequential / divisor;
+    return (is_concurrent_reached ? runtime_api::kStepLimit : runtime_api::kNoLimit) |
+           (is_sequential_reached ? runtime_api::kSequentialStepLimit : runtime_api::kNoLimit);
+  }
+
+  uint32_t get_remaining_step_count(Counts counts) const {
+    return max_counts_.concurrent - counts.concurrent;
+  }
+
+  // Each service starts a segment with a new budget of accesses and retains some memory, so a step
+  // that loops over services needs a limit of its own.
+  uint64_t get_max_service_count() const { return max_service_count_; }
+
+ private:
+  static constexpr uint32_t kMaxCount = INT32_MAX;  // The sum of both counts has 32 bits.
+  static constexpr uint64_t kAccessesPerService = 2048;
+  static constexpr uint64_t kMinServiceLimit = 16'384;
+
+  const Counts max_counts_;
+  const uint64_t max_service_count_;
+};
+
+}  // namespace heddle::runtime

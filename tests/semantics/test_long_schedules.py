@@ -1,0 +1,46 @@
+"""A schedule that passes a limit is a hang only if the root stays far below that limit."""
+
+import pytest
+
+from support.compiler import compile_program
+from support.executors import explore_with_both_executors
+
+# By the kind of work: the setting, its value, and the units of work that it allows.
+LIMITS = {
+    "concurrent": ("max_steps", 100, 100),
+    "sequential": ("max_steps", 100, 1600),
+    "accesses": ("max_step_accesses", 1_000_000, 1_000_000),
+}
+
+
+@pytest.fixture(params=LIMITS)
+def explore_work(request, client, tmp_path):
+    """Returns a function of the percentages of the limit that the root and the others use."""
+    setting, value, unit_count = LIMITS[request.param]
+
+    def explore(*percentages):
+        counts = [unit_count * percentage // 100 for percentage in percentages]
+        command = [compile_program("fixtures/long_work.c"), request.param, *counts]
+        entry = {"command": command, "bound": 1, "max_switches": 1, setting: value}
+        run = explore_with_both_executors(client, tmp_path, entry)
+        assert all(f"raise {setting}:" in group["cause"] for group in run.get_program()["blocked"])
+        return run
+
+    return explore
+
+
+def test_long_root_is_blocked(explore_work):
+    run = explore_work(150, 150)
+    assert (run.exit_code, run.get_program()["bugs"]) == (3, [])
+    assert [group["first_prefix"] for group in run.get_program()["blocked"]] == ["root"]
+
+
+def test_long_schedule_is_blocked_if_root_is_near_the_limit(explore_work):
+    run = explore_work(50, 150)
+    assert (run.exit_code, run.get_program()["bugs"]) == (3, [])
+    assert run.list_unexplored() == [("1:1", "blocked")]
+
+
+def test_long_schedule_is_a_hang_if_root_is_short(explore_work):
+    bugs = explore_work(5, 150).get_program()["bugs"]
+    assert [(bug["kind"], bug["prefix"]) for bug in bugs] == [("hang", "1:1")]
