@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/core/user_memory.h"
 #include "runtime/host/support/hash.h"
 
 namespace heddle::runtime {
@@ -14,18 +15,34 @@ namespace {
 
 template <typename Value>
 int64_t store_result(uint64_t address, const Value& value) {
-  if (!kGuestMemory.contains(address)) return -EFAULT;
-  heddle_check_write(to_pointer(address), sizeof value);
-  *to_pointer<Value>(address) = value;
-  return 0;
+  return store_to_user(to_pointer<Value>(address), value);
 }
 
-int64_t get_resource_limit(uint32_t resource, uint64_t address) {
+// Only the limit on descriptors has an effect.
+struct alignas(kPageSize) ResourceLimits {
+  constexpr ResourceLimits() {
+    limits.fill({RLIM_INFINITY, RLIM_INFINITY});
+    limits[RLIMIT_STACK].rlim_cur = 8 * kMebibyte;
+    limits[RLIMIT_NOFILE] = {kMaxDescriptorCount, kMaxDescriptorCount};
+  }
+
+  std::array<rlimit, RLIM_NLIMITS> limits{};
+};
+
+constinit ResourceLimits resource_limits;
+
+int64_t exchange_resource_limit(uint32_t resource, uint64_t new_address, uint64_t old_address) {
   if (resource >= RLIM_NLIMITS) return -EINVAL;
-  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
-  if (resource == RLIMIT_STACK) limit.rlim_cur = 8 * kMebibyte;
-  if (resource == RLIMIT_NOFILE) limit = {kMaxDescriptorCount, kMaxDescriptorCount};
-  return store_result(address, limit);
+  const rlimit previous = resource_limits.limits[resource];
+  if (new_address != 0) {
+    rlimit limit{};
+    if (const int error = load_from_user(limit, to_pointer<rlimit>(new_address))) return error;
+    if (limit.rlim_cur > limit.rlim_max) return -EINVAL;
+    if (resource == RLIMIT_FSIZE && limit.rlim_cur != RLIM_INFINITY)
+      refuse_feature("setrlimit with RLIMIT_FSIZE");
+    resource_limits.limits[resource] = limit;
+  }
+  return old_address != 0 ? store_result(old_address, previous) : 0;
 }
 
 int64_t get_priority_limit(int policy, int real_time_limit) {
@@ -34,6 +51,8 @@ int64_t get_priority_limit(int policy, int real_time_limit) {
 }
 
 }  // namespace
+
+uint64_t get_descriptor_limit() { return resource_limits.limits[RLIMIT_NOFILE].rlim_cur; }
 
 std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
   const auto& arguments = call.arguments;
@@ -59,10 +78,11 @@ std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
     case SYS_getsid:
       return kVirtualProcessId;
     case SYS_getrlimit:
-      return get_resource_limit(arguments[0], arguments[1]);
+      return exchange_resource_limit(arguments[0], 0, arguments[1]);
+    case SYS_setrlimit:
+      return exchange_resource_limit(arguments[0], arguments[1], 0);
     case SYS_prlimit64:
-      if (arguments[2] != 0) return std::nullopt;
-      return get_resource_limit(arguments[1], arguments[3]);
+      return exchange_resource_limit(arguments[1], arguments[2], arguments[3]);
     case SYS_clock_getres:
       return arguments[1] == 0 ? 0 : store_result(arguments[1], timespec{0, 1});
     case SYS_sched_get_priority_min:

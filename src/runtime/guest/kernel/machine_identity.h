@@ -13,6 +13,8 @@ struct SystemCall;
 inline constexpr uint32_t kVirtualUserId = 1000;  // Also the group ID.
 inline constexpr int kMaxDescriptorCount = 16384;
 
+uint64_t get_descriptor_limit();
+
 // Returns nothing unless `call` asks for a property of the machine or the process.
 std::optional<int64_t> emulate_machine_query(const SystemCall& call);
 

@@ -58,7 +58,7 @@ bool is_ignored(int signal) {
   Message& message = begin_message("terminated by signal ").append_number(signal);
   if (const char* name = sigabbrev_np(signal))
     message.append_text(" (SIG").append_text(name).append_text(")");
-  end_schedule(Service::kCrash, message.characters.data());
+  report_crash(message);
 }
 
 void add_pending_signal(uint64_t& pending, uint32_t signal) {

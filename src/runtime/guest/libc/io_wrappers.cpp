@@ -1,27 +1,9 @@
-// The caller's buffers in unformatted input and output. files.cpp has read and write.
-
-#include <sys/stat.h>
-#include <sys/uio.h>
-
-#include <span>
+// The caller's buffers in unformatted input and output. The kernel model checks those of its calls.
 
 #include "runtime/guest/libc/libc_wrapper.h"
 
 namespace heddle::runtime {
 namespace {
-
-// Checks the first `size` bytes of `parts`, and returns `size`.
-ssize_t check_vector(auto check_access, std::span<const iovec> parts, ssize_t size) {
-  if (size <= 0) return size;
-  check_array_read(parts.data(), parts.size());
-  size_t remaining_size = size;
-  for (const iovec& part : parts) {
-    const size_t part_size = std::min(part.iov_len, remaining_size);
-    check_access(part.iov_base, part_size);
-    remaining_size -= part_size;
-  }
-  return size;
-}
 
 // Returns `size`, which is -1 after an error.
 ssize_t check_filled_buffer(char* buffer, ssize_t size) {
@@ -107,43 +89,6 @@ HEDDLE_REPLACEMENT(ssize_t, getdelim, char** line, size_t* capacity, int delimit
 
 HEDDLE_REPLACEMENT(ssize_t, getline, char** line, size_t* capacity, void* stream) {
   return wrap___getdelim(line, capacity, '\n', stream);
-}
-
-// Defines readv or writev, and the forms with an offset.
-#define HEDDLE_POSITIONED_VECTOR_FUNCTION(name, check_access)                       \
-  HEDDLE_WRAPPER(ssize_t, name, int descriptor, const iovec* parts, unsigned count, \
-                 off_t offset) {                                                    \
-    return check_vector(check_access, {parts, count},                               \
-                        HEDDLE_LIBC(name)(descriptor, parts, count, offset));       \
-  }
-#define HEDDLE_VECTOR_FUNCTIONS(name, check_access)                                   \
-  HEDDLE_WRAPPER(ssize_t, name, int descriptor, const iovec* parts, unsigned count) { \
-    return check_vector(check_access, {parts, count},                                 \
-                        HEDDLE_LIBC(name)(descriptor, parts, count));                 \
-  }                                                                                   \
-  HEDDLE_POSITIONED_VECTOR_FUNCTION(p##name, check_access)                            \
-  HEDDLE_POSITIONED_VECTOR_FUNCTION(p##name##64, check_access)
-
-HEDDLE_VECTOR_FUNCTIONS(readv, heddle_check_write)
-HEDDLE_VECTOR_FUNCTIONS(writev, heddle_check_read)
-
-// The system call's handler checks the paths of the remaining functions.
-#define HEDDLE_STATUS_FUNCTION(name, File)                    \
-  HEDDLE_WRAPPER(int, name, File file, struct stat* status) { \
-    const int result = HEDDLE_LIBC(name)(file, status);       \
-    if (result == 0) check_array_write(status);               \
-    return result;                                            \
-  }
-
-HEDDLE_STATUS_FUNCTION(stat, const char*)
-HEDDLE_STATUS_FUNCTION(stat64, const char*)
-HEDDLE_STATUS_FUNCTION(lstat, const char*)
-HEDDLE_STATUS_FUNCTION(lstat64, const char*)
-HEDDLE_STATUS_FUNCTION(fstat, int)
-HEDDLE_STATUS_FUNCTION(fstat64, int)
-
-HEDDLE_WRAPPER(ssize_t, readlink, const char* path, char* buffer, size_t capacity) {
-  return check_filled_buffer(buffer, HEDDLE_LIBC(readlink)(path, buffer, capacity));
 }
 
 HEDDLE_WRAPPER(ssize_t, getrandom, char* buffer, size_t size, unsigned flags) {

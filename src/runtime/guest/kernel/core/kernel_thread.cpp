@@ -38,6 +38,8 @@ Message& begin_message(std::string_view text) {
   return message.append_text(text);
 }
 
+void report_crash(const Message& cause) { end_schedule(Service::kCrash, cause.characters.data()); }
+
 void refuse_feature(const char* feature) { end_schedule(Service::kRefuse, feature); }
 
 void* allocate_memory(uint64_t size) {

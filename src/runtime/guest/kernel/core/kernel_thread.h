@@ -79,6 +79,8 @@ void free_buffer(uint8_t* buffer, uint64_t size);
 // Returns the thread's message, reset to `text`.
 Message& begin_message(std::string_view text);
 
+[[noreturn]] void report_crash(const Message& cause);
+
 // Ends the schedule as blocked. `feature` names what the model lacks.
 [[noreturn]] void refuse_feature(const char* feature);
 [[noreturn]] inline void refuse_feature(const Message& feature) {

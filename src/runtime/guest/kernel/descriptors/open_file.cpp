@@ -60,7 +60,9 @@ int add_entry(int minimum, OpenFile* file, int flags, bool is_scheduled) {
   const FileReference reference(*file);
   int descriptor = has_modelled_files() ? minimum : reserve_real_descriptor(minimum);
   while (is_in_table(descriptor) && table.flags[descriptor].is_open) ++descriptor;
-  return is_in_table(descriptor) ? set_entry(descriptor, file, flags, is_scheduled) : -EMFILE;
+  if (static_cast<uint64_t>(descriptor) >= get_descriptor_limit()) return -EMFILE;
+  if (!is_in_table(descriptor)) refuse_feature("more than 16,384 open descriptors");
+  return set_entry(descriptor, file, flags, is_scheduled);
 }
 
 int duplicate_descriptor(int descriptor, int minimum, int flags) {

@@ -59,6 +59,23 @@ void add_mapping(const FileMapping& value) {
   mapping->next_of_thread = std::exchange(get_mapping_list(mapping->address), mapping);
 }
 
+// Returns the first mapped pages after the end of the file.
+AddressRange get_offsets_after_end(const FileMapping& mapping) {
+  const uint64_t begin =
+      std::max(align_up(mapping.file->inode->content.get_size(), kPageSize), mapping.offsets.begin);
+  return intersect_ranges(mapping.offsets, {begin, begin + 16 * kPageSize});
+}
+
+// A real store to a page after the end of the file would have raised SIGBUS.
+void check_unused_pages(const FileMapping& mapping, AddressRange offsets) {
+  for (uint64_t offset = offsets.begin; offset < offsets.end; offset += sizeof(uint64_t)) {
+    if (*reinterpret_cast<uint64_t*>(mapping.get_bytes(offset)) != 0) {
+      report_crash(
+          begin_message("an earlier store to a mapped page beyond the end of the file (SIGBUS)"));
+    }
+  }
+}
+
 // Turns the mapped pages at `addresses` into plain memory.
 void detach_mappings(AddressRange addresses) {
   while (FileMapping* mapping = find_mapping(addresses)) {
@@ -67,6 +84,7 @@ void detach_mappings(AddressRange addresses) {
     const uint64_t begin = mapping->offsets.begin + (part.begin - mapping->address);
     if (mapping->is_writable)
       inode.content.copy_from_memory({begin, begin + part.size()}, to_pointer(part.begin));
+    if (mapping->is_writable) check_unused_pages(*mapping, get_offsets_after_end(*mapping));
     remove_node(inode.mappings, mapping, &FileMapping::next_of_file);
     remove_node(get_mapping_list(mapping->address), mapping, &FileMapping::next_of_thread);
     FileMapping upper = *mapping;
@@ -270,13 +288,19 @@ void copy_to_mappings(const Inode& inode, AddressRange range) {
   }
 }
 
-void truncate_mappings(const Inode& inode, uint64_t size) {
+void resize_file(Inode& inode, uint64_t size) {
+  const uint64_t old_size = inode.content.get_size();
   for (const FileMapping* mapping = inode.mappings; mapping != nullptr;
        mapping = mapping->next_of_file) {
-    const AddressRange part = intersect_ranges(mapping->offsets, {size, inode.content.get_size()});
-    heddle_check_write(mapping->get_bytes(part.begin), part.size());
+    AddressRange part = intersect_ranges(mapping->offsets, {size, old_size});
     clear_bytes(mapping->get_bytes(part.begin), part.size());
+    if (size > old_size) {
+      part = intersect_ranges(get_offsets_after_end(*mapping), {0, align_up(size, kPageSize)});
+      check_unused_pages(*mapping, part);
+    }
+    heddle_check_write(mapping->get_bytes(part.begin), part.size());
   }
+  inode.content.set_size(size);
 }
 
 }  // namespace heddle::runtime

@@ -10,7 +10,7 @@ namespace heddle::runtime {
 void copy_from_mappings(Inode& inode, AddressRange range);
 // Makes all mappings of the offsets in `range` show the file's content.
 void copy_to_mappings(const Inode& inode, AddressRange range);
-// The file is about to shrink to `size`. That races with accesses to the pages that it removes.
-void truncate_mappings(const Inode& inode, uint64_t size);
+// Sets the size. That races with accesses to the mapped pages that it adds or removes.
+void resize_file(Inode& inode, uint64_t size);
 
 }  // namespace heddle::runtime

@@ -17,11 +17,6 @@ namespace {
 
 constexpr int kLargeFileFlag = 0100000;  // The kernel's O_LARGEFILE; glibc defines it as 0.
 
-void resize_file(Inode& inode, uint64_t size) {
-  if (size < inode.content.get_size()) truncate_mappings(inode, size);
-  inode.content.set_size(size);
-}
-
 struct RegularFile final : OpenFile {
   RegularFile(FileKind kind, Inode* inode, int flags) : OpenFile(kind, inode, flags) {
     ++inode->open_count;
@@ -50,7 +45,7 @@ struct RegularFile final : OpenFile {
     if (transfer.is_append || (flags & O_APPEND) != 0) begin = content.get_size();
     const uint64_t end = begin + transfer.get_remaining_size();
     if (end > FileContent::kMaxSize) return -EFBIG;
-    if (end > content.get_size()) content.set_size(end);
+    if (end > content.get_size()) resize_file(*inode, end);
     for (uint64_t position = begin; position < end;) {
       const FileContent::Extent extent = content.create_extent(position, end - position);
       transfer.load_bytes(extent.bytes, extent.size);
@@ -217,7 +212,7 @@ int allocate_range(int descriptor, int mode, int64_t offset, int64_t size) {
   if (!inode.is_regular()) return S_ISFIFO(inode.mode) ? -ESPIPE : -ENODEV;
   const AddressRange range{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset) + size};
   if (range.end > FileContent::kMaxSize) return -EFBIG;
-  if (mode == operation && range.end > inode.content.get_size()) inode.content.set_size(range.end);
+  if (mode == operation && range.end > inode.content.get_size()) resize_file(inode, range.end);
   if (operation != 0) {
     inode.content.clear_range(range);
     copy_to_mappings(inode, range);

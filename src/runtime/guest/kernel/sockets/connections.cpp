@@ -119,6 +119,15 @@ int connect_unix_stream(int descriptor, Socket& socket, SocketAddress& address) 
   }
 }
 
+// Sends a TCP FIN.
+void send_end(Socket& socket) {
+  if (std::exchange(socket.is_send_shut_down, true) || socket.state != State::kConnected) return;
+  Socket& peer = *socket.peer;
+  peer.has_received_end = peer.is_receive_shut_down = true;
+  if (socket.has_received_end) socket.state = peer.state = State::kClosed;
+  peer.publish_state();
+}
+
 // The backlog is unlimited, since a real client repeats its request until there is room.
 int connect_tcp(Socket& socket, SocketAddress& address) {
   if (socket.progress == Progress::kConnected || socket.state == State::kListening) return -EISCONN;
@@ -128,11 +137,12 @@ int connect_tcp(Socket& socket, SocketAddress& address) {
     find_destination(socket, address, listener);
     socket.remote_address = address;
     socket.error = 0;
-    socket.is_receive_shut_down = socket.is_send_shut_down = listener == nullptr;
     if (listener != nullptr) {
       socket.local_address = get_source_address(socket, address);
       add_connection(socket, *listener);
+      if (std::exchange(socket.is_send_shut_down, false)) send_end(socket);
     } else {
+      socket.is_receive_shut_down = socket.is_send_shut_down = true;
       socket.error = ECONNREFUSED;
       socket.publish_state();
     }
@@ -146,6 +156,7 @@ int connect_tcp(Socket& socket, SocketAddress& address) {
   socket.progress = Progress::kUnconnected;
   socket.is_receive_shut_down = socket.is_send_shut_down = socket.has_received_end = false;
   socket.queue.discard_packets();
+  socket.notify_waiters(EPOLLERR);
   return socket.error != 0 ? socket.take_error() : -ECONNABORTED;
 }
 
@@ -219,22 +230,6 @@ int accept_connection(int descriptor, sockaddr* address, socklen_t* size, int fl
   return install_file(&connection, flags);
 }
 
-void close_connection(Socket& socket, bool is_reset);
-
-void stop_listening(Socket& listener) {
-  listener.state = State::kClosed;
-  while (listener.pending_count != 0) close_connection(take_connection(listener), true);
-}
-
-// Sends a TCP FIN.
-void send_end(Socket& socket) {
-  if (std::exchange(socket.is_send_shut_down, true) || socket.state != State::kConnected) return;
-  Socket& peer = *socket.peer;
-  peer.has_received_end = peer.is_receive_shut_down = true;
-  if (socket.has_received_end) socket.state = peer.state = State::kClosed;
-  peer.publish_state();
-}
-
 void close_connection(Socket& socket, bool is_reset) {
   Socket& peer = *socket.peer;
   socket.is_closed = socket.is_receive_shut_down = true;
@@ -242,6 +237,11 @@ void close_connection(Socket& socket, bool is_reset) {
   peer.is_receive_shut_down = peer.is_send_shut_down = true;
   if (is_reset) peer.error = ECONNRESET;
   peer.publish_state();
+}
+
+void stop_listening(Socket& listener) {
+  listener.state = State::kClosed;
+  while (listener.pending_count != 0) close_connection(take_connection(listener), true);
 }
 
 int shut_down_socket(int descriptor, uint32_t direction) {

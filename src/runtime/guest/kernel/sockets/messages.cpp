@@ -27,8 +27,10 @@ int64_t fail_broken_connection(Socket& socket, const Transfer& transfer) {
 
 int64_t send_stream(Socket& socket, Transfer& transfer) {
   if (socket.is_unix() && socket.state != State::kConnected) return -ENOTCONN;
-  if (socket.state != State::kConnected || socket.is_send_shut_down)
+  if (socket.state != State::kConnected || socket.is_send_shut_down ||
+      (socket.is_unix() && socket.peer->is_receive_shut_down)) {
     return fail_broken_connection(socket, transfer);
+  }
   if (transfer.get_remaining_size() == 0) return 0;
   Socket& peer = *socket.peer;
   const uint64_t capacity = socket.get_send_capacity();
@@ -64,6 +66,7 @@ int64_t send_udp(Socket& socket, Transfer& transfer) {
   if (address.port == 0) return -EINVAL;
   if (socket.error != 0) return socket.take_error();
   if (socket.is_send_shut_down) return -EPIPE;
+  socket.notify_waiters(kOutputEvents);
   Socket* destination = nullptr;
   find_destination(socket, address, destination);
   const SocketAddress source = get_source_address(socket, address);

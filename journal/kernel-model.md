@@ -1,0 +1,53 @@
+# A kernel model in the guest
+
+## Problem
+
+A file write sent every schedule to `replay`, at half the native speed, and the worker had to restore
+the scratch directory after each one. Pipes, sockets and epoll were refused, because a thread is a fiber
+and a blocking call would stop them all. `chmod` succeeded without effect, and the sandbox's denial of a
+system file appeared as the test's failed assertion.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Real descriptors, made non-blocking and polled by the scheduler | The state is outside the snapshot, so nothing is memoized. Ports and buffer sizes differ between workers. |
+| A model in the host, under the undo log | Every copy to or from a buffer needs its own path through versioned memory and the race detector. |
+| A model in the guest | Chosen. Snapshots, memoization and the checks of buffers apply unchanged. |
+
+Only the third was built. The host's part is one primitive of about 40 lines.
+
+## Decisions
+
+- **A segment boundary after each call.** An append reads the file's size, which depends on the order of all
+  earlier appends. Without the boundary, the computation after the call would have that size as an input.
+  The model also clears the stack that it used.
+- **No shared counters.** An inode number is the inode's address in its creator's arena, a thread has its own range of
+  ephemeral ports, and a directory lists in the order of name hashes. Descriptor numbers are the exception: they stay
+  lowest-first, because the reuse of a closed number is the bug that users look for.
+- **File times.** The first plan was to assign a modification time when `stat` first asks for it, which costs
+  nothing per write. It fails a test that writes, sleeps and then removes old files. Reading the clock
+  would advance it and leak the order of calls. The model reads the time without advancing it, in ticks of 4 ms.
+- **A clock per write on pipes and sockets.** With one clock per pipe, a read of the first byte would be ordered
+  after later writes too. Files have one clock each, which can hide a race in one schedule, but not in the
+  schedule where the reader goes first.
+- **Mappings are copies.** Returning a pointer into the file's storage is simpler, but then `munmap` has no
+  effect and a use after it is invisible. Copies cannot alias, so overlapping writable mappings use a real
+  memory file and are replayed.
+
+## What the comparison with Linux found
+
+The first five seeds passed, and about one seed in ten failed after that. Errors in the model:
+
+- `readv` of 0 bytes on an epoll instance is `EINVAL`, not 0.
+- `connect` and `listen` on a Unix socket cause no edge-triggered event. A failed TCP `connect`, a UDP send and
+  the close of a datagram peer with unread data do.
+- A `shutdown` before `connect` stays in effect, and one after a refused non-blocking `connect` makes the
+  next `connect` fail with `EINVAL`.
+
+Five kinds of sequence differed where POSIX leaves the result open, and the generator now avoids them, with a comment at each:
+the error number of `FIONREAD` on epoll, output edges after a failed datagram, an unread empty `SOCK_SEQPACKET`
+packet, `listen` after a failed `connect` or `shutdown`, and the choice between two applicable errors of `rename`.
+
+The test of the disk quota ran for 196 s after the change: `fallocate` no longer uses memory, so the
+program reached the endless loop in which it used to wait for the periodic measurement.
