@@ -60,6 +60,7 @@ def summarize_report(report, unexplored_lines):
         {
             "status": program["status"],
             "completed_bound": program["completed_bound"],
+            "completed_switches": program["completed_switches"],
             "schedule_count": program["schedule_count"],
             "schedule_counts_by_preemptions": program["schedule_counts_by_preemptions"],
             "unexplored_prefix_count": program["unexplored_prefix_count"],
@@ -113,10 +114,12 @@ def _derive_program_summary(records, frontier, bound):
         for group in record.bug_groups:
             preemption_counts_by_bug[group].append(record.preemption_count)
     open_bound = min((record.preemption_count for record in frontier), default=bound + 1)
+    open_length = min((record.prefix.count(":") for record in frontier), default=0)
     unexplored = sorted(record.prefix for record in frontier)
     return {
         "status": "incomplete" if frontier else "complete",
         "completed_bound": open_bound - 1 if open_bound > 0 else None,
+        "completed_switches": open_length - 1 if open_length > 0 else None,
         "schedule_count": len(records),
         "schedule_counts_by_preemptions": [counts[index] for index in range(bound + 1)],
         "unexplored_prefix_count": len(frontier),

@@ -23,6 +23,7 @@ BUG = FINDING | {"schedule_count": 1, "preemption_count": 1}
 PROGRAM_REPORT = {
     "status": "incomplete",
     "completed_bound": 0,
+    "completed_switches": 0,
     "schedule_count": 2,
     "schedule_counts_by_preemptions": [1, 1, 0],
     "unexplored_prefix_count": 2,
@@ -61,6 +62,7 @@ def test_correct_report_follows_from_its_schedules():
     [
         {"status": "complete"},
         {"completed_bound": 1},
+        {"completed_switches": 1},
         {"schedule_count": 3},
         {"schedule_counts_by_preemptions": [1, 0, 1]},
         {"unexplored_prefix_count": 1},

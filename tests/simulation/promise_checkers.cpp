@@ -38,13 +38,16 @@ bool has_divergence(const std::vector<DurableRecord>& copies, uint64_t max_ackno
 
 }  // namespace
 
-PromiseChecker::PromiseChecker(const std::vector<Record>& expected_records, uint32_t bound,
-                               const DurableRecords& durable_records,
+PromiseChecker::PromiseChecker(const std::vector<Record>& expected_records,
+                               const TreeLimits& limits, const DurableRecords& durable_records,
                                uint64_t required_acknowledgement_count)
-    : bound_(bound) {
+    : bound_(limits.bound) {
   std::vector<const ScheduleState*> path;
   for (const Record& expected : expected_records) {
-    if (expected.preemption_count > bound) continue;
+    if (expected.preemption_count > bound_ ||
+        expected.prefix.size() > limits.max_switches.value_or(UINT32_MAX)) {
+      continue;
+    }
     path.resize(expected.prefix.size());
     ScheduleState& state = schedules_.try_emplace(schedules_.end(), expected.prefix)->second;
     state.expected = &expected;
@@ -115,6 +118,10 @@ void PromiseChecker::check_completeness(const ProgramResult& result) const {
     check_promise("P3", result.schedule_counts_by_preemptions.at(pass) == expected_counts[pass],
                   "bound {} is reported as covered with {} of its {} schedules", pass,
                   result.schedule_counts_by_preemptions[pass], expected_counts[pass]);
+  }
+  for (const auto& [prefix, state] : schedules_) {
+    check_prefix("P3", state.is_durable || prefix.size() > result.completed_switches, prefix,
+                 "is within completed_switches, but is not on a majority");
   }
 }
 
@@ -199,12 +206,14 @@ void PromiseChecker::check_unexplored_listing(const ProgramResult& result,
   const std::map<Prefix, std::string> unexplored = parse_listing(listing);
   size_t expected_count = 0;
   size_t diverged_count = 0;
+  size_t lowest_length = SIZE_MAX;
   for (const auto& [prefix, state] : schedules_) {
     if (explored.contains(prefix) ||
         (state.parent != nullptr && !explored.contains(state.parent->expected->prefix))) {
       continue;
     }
     ++expected_count;
+    lowest_length = std::min(lowest_length, prefix.size());
     check_prefix("P3", unexplored.contains(prefix), prefix, "is in neither listing");
     const bool is_flagged = unexplored.at(prefix) == "diverged";
     check_prefix("P4", is_flagged ? state.is_divergent : !state.must_be_excluded, prefix,
@@ -215,6 +224,11 @@ void PromiseChecker::check_unexplored_listing(const ProgramResult& result,
       "P3", unexplored.size() == expected_count && result.unexplored_prefix_count == expected_count,
       "{} unexplored prefixes are reported and {} are listed; expected {}",
       result.unexplored_prefix_count, unexplored.size(), expected_count);
+  check_promise("P3",
+                expected_count == 0 || lowest_length == 0
+                    ? !result.completed_switches
+                    : result.completed_switches == lowest_length - 1,
+                "completed_switches contradicts an unexplored prefix of length {}", lowest_length);
   check_promise("P4", result.divergence_count == diverged_count,
                 "{} divergences are reported, but {} are listed", result.divergence_count,
                 diverged_count);

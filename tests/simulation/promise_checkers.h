@@ -17,7 +17,7 @@ struct SealedListings {
 class PromiseChecker {
  public:
   // The answer must reflect the first `required_acknowledgement_count` acknowledgements.
-  PromiseChecker(const std::vector<Record>& expected_records, uint32_t bound,
+  PromiseChecker(const std::vector<Record>& expected_records, const TreeLimits& limits,
                  const DurableRecords& durable_records, uint64_t required_acknowledgement_count);
 
   void check_result(const ProgramResult& result) const;

@@ -29,7 +29,7 @@ RunHistory::RunHistory(std::string run_id, std::vector<SimulatedProgram> program
 }
 
 PromiseChecker RunHistory::make_checker(const RunReport& report, uint32_t program_index) {
-  return {expected_records_[program_index], report.run.programs[program_index].limits.bound,
+  return {expected_records_[program_index], report.run.programs[program_index].limits,
           ledger_.get_records(run_id_, program_index), required_acknowledgement_count_};
 }
 

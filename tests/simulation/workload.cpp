@@ -62,7 +62,8 @@ RunOptions Workload::draw_run_options() {
                      .priority = static_cast<uint32_t>(simulation_.draw_integer(1, 3)),
                      .max_slots = simulation_.draw_boolean(0.1) ? 3U : 0U,
                      .fail_fast = simulation_.draw_boolean(0.1)};
-  if (simulation_.draw_boolean(0.15)) options.deadline_ms = simulation_.draw_integer(1, 30'000);
+  // A deadline that a program cannot meet makes the run explore it by prefix length.
+  if (simulation_.draw_boolean(0.4)) options.deadline_ms = simulation_.draw_integer(1, 30'000);
   if (simulation_.draw_boolean(0.1)) {
     options.sample = {.sample_count = 300, .depth = 3, .first_seed = 2};
   }

@@ -6,7 +6,7 @@
 namespace heddle {
 namespace {
 
-// An oversized program weighs at most this many times the median program of its run.
+// A large program weighs at most this many times the median program of its run.
 constexpr double kMaxWeightRatio = 4;
 // A busy slot moves within a run only if the load per slot differs by this factor, and the
 // receiving program has this much work left per slot.
@@ -131,6 +131,14 @@ class SlotPlacer {
                                             program_shares_[index].slot_count;
   }
 
+  // Lower means needier, within a run. Rank 0 always comes first, because it has a deadline to
+  // meet.
+  auto get_program_need_key(size_t index) const {
+    const uint32_t rank = programs_[index].rank;
+    return std::tuple(rank > 0, is_nearly_finished(index), rank,
+                      program_shares_[index].get_need_key());
+  }
+
   void count_slot(const PlacementSlot& slot, int change) {
     if (!is_counted(slot)) return;
     program_shares_[*slot.program_index].slot_count += change;
@@ -157,7 +165,7 @@ class SlotPlacer {
         [&](size_t index) {
           const size_t run_index = programs_[index].run_index;
           return std::tuple(run_shares_[run_index].get_need_key(), run_index,
-                            is_nearly_finished(index), program_shares_[index].get_need_key());
+                            get_program_need_key(index));
         });
   }
 
@@ -167,7 +175,9 @@ class SlotPlacer {
         [&](size_t index) {
           return programs_[index].run_index == run_index && program_shares_[index].slot_count > 0;
         },
-        [&](size_t index) { return program_shares_[index].get_donor_key(); });
+        [&](size_t index) {
+          return std::pair(-int64_t{programs_[index].rank}, program_shares_[index].get_donor_key());
+        });
   }
 
   // Moves the slot that loses least. Returns false if none can move.
@@ -214,9 +224,13 @@ class SlotPlacer {
     const auto target = find_best_index(
         programs_.size(),
         [&](size_t index) { return programs_[index].run_index == run_index && has_deficit(index); },
-        [&](size_t index) { return program_shares_[index].get_need_key(); });
+        [&](size_t index) { return get_program_need_key(index); });
     const auto donor = find_donor_program(run_index);
     if (!target || !donor) return false;
+    if (programs_[*target].rank != programs_[*donor].rank) {
+      return programs_[*target].rank < programs_[*donor].rank && !is_nearly_finished(*target) &&
+             transfer_slot(*donor, *target);
+    }
     const Share& share = program_shares_[*target];
     const Share& donor_share = program_shares_[*donor];
     const bool is_long =

@@ -1,9 +1,9 @@
 // Decides which program each slot works on. It is a pure function.
 //
-// Runs share the slots in proportion to their priorities. Within a run, every program gets one
-// slot, and the rest follow the remaining work, so that programs finish together and few executors
-// start. A busy slot moves only to correct a large imbalance, because that discards a warm
-// executor.
+// Runs share the slots in proportion to their priorities. Within a run, lower ranks come first.
+// Within a rank, every program gets one slot, and the rest follow the remaining work, so that
+// programs finish together and few executors start. A busy slot moves only to a lower rank or to
+// correct a large imbalance, because that discards a warm executor.
 #pragma once
 
 #include <cstdint>
@@ -29,6 +29,7 @@ struct PlacementProgram {
   int64_t service_core_ms = 0;
   int64_t startup_ms = 0;  // Of a cold executor; 0 if unknown.
   std::set<std::string> excluded_workers;
+  uint32_t rank = 0;  // As in ProgramPlan.
 };
 
 struct PlacementSlot {

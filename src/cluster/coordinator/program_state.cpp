@@ -3,10 +3,14 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/log.h"
+
 namespace heddle {
 namespace {
 
-constexpr double kProbeErrorFactor = 1.2;
+// A sweep that ends this soon is not interrupted for deepening passes.
+constexpr double kMinInterruptedSweepMs = 500;
+constexpr uint32_t kMaxDeepeningLimit = 64;
 constexpr int64_t kWorkerExclusionMs = 60'000;
 constexpr int64_t kFirstRetryDelayMs = 1'000;
 // Each failed lease stores a chunk, so a costly round of attempts is repeated less often.
@@ -43,15 +47,15 @@ std::vector<Prefix> make_sample_partition_keys(size_t partition_count, uint64_t 
 ProgramState::ProgramState(const RunInfo& run, uint32_t program_index, const RunVerifier& verifier,
                            size_t coordinator_count)
     : verifier_(verifier),
-      limits_(run.programs[program_index].limits),
+      work_{.limits = run.programs[program_index].limits},
       sample_(run.options.sample) {
   v1::ProgramReference& reference = *assignment_.mutable_program();
   reference.set_run_id(run.run_id);
   reference.set_generation(run.generation);
   reference.set_program_index(program_index);
   assignment_.set_manifest_id(run.programs[program_index].manifest_id);
-  assignment_.set_bound(limits_.bound);
-  if (limits_.max_switches) assignment_.set_max_switches(*limits_.max_switches);
+  assignment_.set_bound(work_.limits.bound);
+  if (work_.limits.max_switches) assignment_.set_max_switches(*work_.limits.max_switches);
   assignment_.set_use_replay_executor(run.options.use_replay_executor);
 
   const size_t partition_count = coordinator_count <= 1 ? 1 : 2 * coordinator_count;
@@ -62,17 +66,65 @@ ProgramState::ProgramState(const RunInfo& run, uint32_t program_index, const Run
   } else {
     partition_keys_ = make_partition_keys(partition_count);
   }
-  passes.resize(sample_ ? 1 : limits_.bound + 1);
+  set_deepening_limit(0);
 }
 
-const PassCoverage& ProgramState::get_coverage(uint32_t pass) const {
+const PassCoverage& ProgramState::get_coverage(PassId pass) const {
   return verifier_.get_coverage(assignment_.program().program_index(), pass);
 }
 
 uint64_t ProgramState::get_stored_count() const {
+  if (sample_) return get_coverage(planned_passes_.front()).schedule_count;
+  return verifier_.get_length_progress(assignment_.program().program_index()).schedule_count;
+}
+
+uint64_t ProgramState::count_covered_schedules(uint32_t max_length) const {
   uint64_t count = 0;
-  for (uint32_t pass = 0; pass < passes.size(); ++pass) count += get_coverage(pass).schedule_count;
+  for (const PassId pass :
+       std::ranges::equal_range(planned_passes_, max_length, {}, &PassId::max_length)) {
+    count += get_coverage(pass).schedule_count;
+  }
   return count;
+}
+
+void ProgramState::set_deepening_limit(uint32_t limit) {
+  if (limit == get_deepening_limit() && !planned_passes_.empty()) return;
+  assignment_.set_deepening_limit(limit);
+  work_.unswept_count.reset();
+  planned_passes_.clear();
+  const auto add_passes = [this](uint32_t max_length) {
+    const uint32_t bound = sample_ ? 0 : std::min(work_.limits.bound, max_length);
+    for (uint32_t count = 0; count <= bound; ++count)
+      planned_passes_.push_back({max_length, count});
+  };
+  const uint32_t sweep_length = work_.limits.max_switches.value_or(kUnlimitedLength);
+  for (uint32_t length = 1; length <= std::min(limit, kMaxDeepeningLimit) && length < sweep_length;
+       ++length) {
+    add_passes(length);
+  }
+  add_passes(sweep_length);
+}
+
+void ProgramState::update_deepening_limit(double slot_count) {
+  const std::optional<WorkEstimate> work = estimate_remaining_work();
+  if (!work) return;
+  // A sweep that is half finished goes on: if the deadline cuts it, `resume` completes it soonest.
+  const bool is_oversized = plan.is_oversized && 2 * work_.swept_count < work->total_schedule_count;
+  const uint32_t limit = work_.choose_deepening_limit(get_deepening_limit(), is_oversized);
+  if (limit < get_deepening_limit() ||
+      (limit > get_deepening_limit() && work->core_ms > kMinInterruptedSweepMs * slot_count)) {
+    log_info("deepening limit changed", {{"run", assignment_.program().run_id()},
+                                         {"program_index", assignment_.program().program_index()},
+                                         {"limit", limit},
+                                         {"is_oversized", is_oversized}});
+    set_deepening_limit(limit);
+  }
+}
+
+uint32_t ProgramState::get_min_length(PassId pass) const {
+  const auto first = std::ranges::lower_bound(planned_passes_, PassId{pass.max_length, 0});
+  return std::max(work_.counted_length,
+                  first == planned_passes_.begin() ? 0 : std::prev(first)->max_length + 1);
 }
 
 uint64_t ProgramState::get_partition_number(const Prefix& key) const {
@@ -82,8 +134,7 @@ uint64_t ProgramState::get_partition_number(const Prefix& key) const {
 
 void ProgramState::record_acknowledged_lease(const std::string& worker_name,
                                              const v1::LeaseReport& lease, int64_t now_ms) {
-  if (lease.pass() >= passes.size()) return;
-  PassState& pass = passes[lease.pass()];
+  PassState& pass = passes[get_pass_id(lease)];
   const KeyRange range = decode_range(lease.range());
   pass.claimed.insert(range);
   has_executed_schedule_ |= lease.executed_count() > 0;
@@ -98,25 +149,27 @@ void ProgramState::record_acknowledged_lease(const std::string& worker_name,
 }
 
 void ProgramState::record_released_pieces(const v1::ReleasedPieces& pieces) {
-  if (pieces.pass() >= passes.size()) return;
   for (int index = 0; index < std::min(pieces.begin_keys_size(), pieces.durations_ms_size());
        ++index) {
-    passes[pieces.pass()].piece_durations_ms[decode_key(pieces.begin_keys(index))] =
+    passes[get_pass_id(pieces)].piece_durations_ms[decode_key(pieces.begin_keys(index))] =
         std::clamp<int64_t>(pieces.durations_ms(index), 0, kMaxRangeDurationMs);
   }
 }
 
 void ProgramState::record_estimate(const v1::EstimateReport& report) {
-  if (report.levels().empty()) return;
-  tree_estimate_ = {.core_seconds_per_schedule = report.core_seconds_per_schedule(),
-                    .is_lower_bound = report.is_lower_bound()};
+  // A prediction that another coordinator has requested does not replace probes.
+  if (report.levels().empty() || (work_.tree && report.executed_count() == 0)) return;
+  work_.tree = {.core_seconds_per_schedule = report.core_seconds_per_schedule(),
+                .executed_count = report.executed_count(),
+                .is_lower_bound = report.is_lower_bound()};
   for (const auto& level : report.levels()) {
-    tree_estimate_->counts.emplace_back(level.counts().begin(), level.counts().end());
+    work_.tree->counts.emplace_back(level.counts().begin(), level.counts().end());
   }
+  is_plan_stale = true;
 }
 
 void ProgramState::begin_refresh() {
-  for (PassState& pass : passes) {
+  for (auto& [id, pass] : passes) {
     if (pass.claimed.empty()) continue;
     for (const KeyRange& range : pass.claimed.get_ranges())
       pass.claimed_before_refresh.insert(range);
@@ -125,12 +178,21 @@ void ProgramState::begin_refresh() {
 }
 
 void ProgramState::finish_refresh() {
-  for (uint32_t index = 0; index < passes.size(); ++index) {
-    passes[index].claimed_before_refresh = {};
-    std::erase_if(passes[index].piece_durations_ms, [&](const auto& entry) {
-      return get_coverage(index).covered.contains(entry.first);
-    });
+  for (auto& [id, pass] : passes) {
+    pass.claimed_before_refresh = {};
+    const RangeSet& covered = get_coverage(id).covered;
+    std::erase_if(pass.piece_durations_ms,
+                  [&](const auto& entry) { return covered.contains(entry.first); });
   }
+  work_.swept_count =
+      static_cast<double>(count_covered_schedules(planned_passes_.back().max_length));
+  const LengthProgress& progress =
+      verifier_.get_length_progress(assignment_.program().program_index());
+  if (!progress.completed_switches || progress.next_length_count == 0) return;
+  work_.counted_length = *progress.completed_switches + 1;
+  work_.counted_length_schedule_count = static_cast<double>(progress.next_length_count);
+  work_.counted_schedule_count =
+      static_cast<double>(progress.completed_count + progress.next_length_count);
 }
 
 std::set<std::string> ProgramState::list_failing_workers(const RetryCandidates& candidates,
@@ -152,7 +214,7 @@ std::set<std::string> ProgramState::list_failing_workers(const RetryCandidates& 
 
 bool ProgramState::retry_abandoned_ranges() {
   int64_t failure_count = 0;
-  for (const PassState& pass : passes) {
+  for (const auto& [id, pass] : passes) {
     if (!pass.abandoned.empty()) failure_count += pass.transient_failure_count;
   }
   if (failure_count == 0) return false;
@@ -168,7 +230,7 @@ bool ProgramState::retry_abandoned_ranges() {
   if (elapsed_ms < std::min(last_retry_ms + delay_ms, kRetryPeriodMs)) return true;
 
   last_retry_ms = elapsed_ms;
-  for (PassState& pass : passes) {
+  for (auto& [id, pass] : passes) {
     if (pass.transient_failure_count == 0) continue;
     pass.attempts_by_worker.clear();
     pass.abandoned = {};
@@ -177,28 +239,25 @@ bool ProgramState::retry_abandoned_ranges() {
   return true;
 }
 
-// The leases' estimates are coarse but shrink with the remainder; the probes' error is a fixed
-// fraction of the whole tree. So the first is limited to the error interval of the second.
+void ProgramState::record_open_passes(PassId first_open_pass, double leased_ms, bool is_all_work) {
+  work_.open_length = first_open_pass.max_length;
+  work_.open_length_covered_count = static_cast<double>(count_covered_schedules(work_.open_length));
+  if (schedule_time_ms == 0) return;
+  work_.leased_count = leased_ms / schedule_time_ms;
+  if (is_all_work) work_.unswept_count = work_.leased_count;
+}
+
 std::optional<WorkEstimate> ProgramState::estimate_remaining_work() const {
-  if (is_finished) return WorkEstimate{};
-  if (schedule_time_ms == 0) return std::nullopt;
-  const auto stored_count = static_cast<double>(get_stored_count());
-  const double total_count = tree_estimate_ ? tree_estimate_->get_schedule_count(limits_) : 0;
-  double count = 0;
-  if (sample_) {
-    count = std::max(0.0, sample_->sample_count - stored_count);
-  } else if (leased_remaining_ms) {
-    count = std::max(*leased_remaining_ms / schedule_time_ms,
-                     total_count / kProbeErrorFactor - stored_count);
-    if (total_count > stored_count && !tree_estimate_->is_lower_bound) {
-      count = std::min(count, total_count * kProbeErrorFactor - stored_count);
-    }
-  } else if (total_count > stored_count) {
-    count = total_count - stored_count;
-  } else {
-    return std::nullopt;
-  }
-  return WorkEstimate{count, count * schedule_time_ms};
+  if (is_finished) return WorkEstimate{static_cast<double>(get_stored_count())};
+  const std::optional<double> count = sample_
+                                          ? std::max(0.0, sample_->sample_count - work_.swept_count)
+                                          : work_.estimate_remaining_count();
+  if (!count || schedule_time_ms == 0) return std::nullopt;
+  return WorkEstimate{work_.swept_count + *count, *count * schedule_time_ms};
+}
+
+double ProgramState::estimate_next_length_core_ms() const {
+  return work_.estimate_open_length_count() * schedule_time_ms;
 }
 
 }  // namespace heddle

@@ -2,12 +2,14 @@
 // leases. Losing it costs only time.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 
+#include "cluster/coordinator/run_planner.h"
+#include "cluster/coordinator/work_estimator.h"
 #include "cluster/run/control_protocol.h"
 #include "cluster/run/run.h"
-#include "search/explorer/estimator.h"
 #include "storage/verifier/run_verifier.h"
 
 namespace heddle {
@@ -32,8 +34,8 @@ struct RetryCandidates {
 };
 
 struct WorkEstimate {
-  double schedule_count = 0;
-  double core_ms = 0;
+  double total_schedule_count = 0;
+  double core_ms = 0;  // What remains.
 };
 
 class ProgramState {
@@ -43,8 +45,23 @@ class ProgramState {
 
   // Its slot_index is not set.
   const v1::AssignCommand& get_assignment() const { return assignment_; }
-  const PassCoverage& get_coverage(uint32_t pass) const;
+  bool is_sampling() const { return sample_.has_value(); }
+  const PassCoverage& get_coverage(PassId pass) const;
   uint64_t get_stored_count() const;
+
+  // The deepening passes up to the deepening limit, then the sweep.
+  const std::vector<PassId>& get_planned_passes() const { return planned_passes_; }
+  uint32_t get_deepening_limit() const { return assignment_.deepening_limit(); }
+  void set_deepening_limit(uint32_t limit);
+  // Sets the limit that suits `plan` and the estimates, for a run with `slot_count` slots.
+  void update_deepening_limit(double slot_count);
+  // The lowest prefix length of `pass` that no earlier pass covers.
+  uint32_t get_min_length(PassId pass) const;
+  // Whether deepening passes were planned ahead of `lease` after its grant.
+  bool is_postponed(const v1::LeaseReport& lease) const {
+    return std::max(lease.min_length(), 1U) <= get_deepening_limit() &&
+           get_deepening_limit() < lease.max_length();
+  }
 
   // The first key of each partition, then the end of the key space.
   const std::vector<Prefix>& get_partition_keys() const { return partition_keys_; }
@@ -70,19 +87,26 @@ class ProgramState {
   // failure with exponential backoff, until kRetryPeriodMs have passed without a new record.
   bool retry_abandoned_ranges();
 
-  const std::optional<TreeEstimate>& get_tree_estimate() const { return tree_estimate_; }
+  // `leased_ms` is the known work in the open passes, of which `first_open_pass` is the first.
+  // `is_all_work`: the size of every remaining range is known.
+  void record_open_passes(PassId first_open_pass, double leased_ms, bool is_all_work);
+  const std::optional<TreeEstimate>& get_tree_estimate() const { return work_.tree; }
   std::optional<WorkEstimate> estimate_remaining_work() const;
+  double estimate_next_length_core_ms() const;
 
-  std::vector<PassState> passes;
+  std::map<PassId, PassState> passes;
+  ProgramPlan plan;
+  bool is_plan_stale = false;  // An estimate has arrived since the plan was made.
 
   // The scheduler updates these in each round.
   bool is_finished = false;  // Every key is verified as covered, or abandoned.
   uint32_t busy_slot_count = 0;
-  double schedule_time_ms = 0;                // By the latest lease reports; 0 if unknown.
-  std::optional<double> leased_remaining_ms;  // Set if the last pass is under way.
+  double schedule_time_ms = 0;  // By the latest lease reports; 0 if unknown.
+  int64_t startup_ms = 0;       // Of a cold executor on one of the slower workers.
   int64_t service_core_ms = 0;
   int64_t active_time_ms = 0;  // The wall time with a busy slot.
   int64_t last_estimate_active_time_ms = 0;
+  int64_t next_prediction_age_ms = 0;
   int64_t age_ms = 0;  // Counted in rounds, so a pause or a clock jump does not add to it.
 
  private:
@@ -92,15 +116,17 @@ class ProgramState {
     int64_t last_retry_ms = 0;  // Since start_age_ms.
   };
 
+  uint64_t count_covered_schedules(uint32_t max_length) const;
+
   const RunVerifier& verifier_;
-  TreeLimits limits_;
+  WorkEstimator work_;
+  std::vector<PassId> planned_passes_;
   std::optional<SampleSpec> sample_;
   v1::AssignCommand assignment_;
   std::vector<Prefix> partition_keys_;
   std::map<std::string, int64_t> failure_times_ms_;
   bool has_executed_schedule_ = false;
   std::optional<RetryPeriod> retry_period_;
-  std::optional<TreeEstimate> tree_estimate_;
 };
 
 }  // namespace heddle

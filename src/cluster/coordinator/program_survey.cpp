@@ -27,7 +27,7 @@ std::vector<KeyRange> subtract_ranges(const KeyRange& key_space,
 
 class PassSurveyor {
  public:
-  PassSurveyor(ProgramSurvey& survey, uint32_t pass, const RoundContext& context)
+  PassSurveyor(ProgramSurvey& survey, PassId pass, const RoundContext& context)
       : survey_(survey),
         context_(context),
         state_(survey.program->passes[pass]),
@@ -77,7 +77,7 @@ class PassSurveyor {
     int64_t max_remaining_ms = 0;
     for (const LeaseHandle& handle : survey_.leases) {
       const Lease& lease = *handle.lease;
-      if (lease.report.pass() != result_.pass) continue;
+      if (handle.get_pass() != result_.pass) continue;
       if (handle.is_expired) {
         deferred_.insert(lease.range);
         continue;
@@ -176,12 +176,11 @@ void summarize_leases(ProgramSurvey& survey) {
     program.schedule_time_ms = static_cast<double>(startup_times_ms.size()) / schedules_per_ms;
     const auto upper_quartile = startup_times_ms.begin() + std::ssize(startup_times_ms) * 3 / 4;
     std::ranges::nth_element(startup_times_ms, upper_quartile);
-    survey.startup_ms = *upper_quartile;
+    program.startup_ms = *upper_quartile;
   }
-  if (is_size_known && !program.is_finished &&
-      survey.open_passes.back().pass + 1 == program.passes.size()) {
-    program.leased_remaining_ms = total_ms;
-  }
+  if (program.is_finished) return;
+  program.record_open_passes(survey.open_passes.front().pass, total_ms,
+                             is_size_known && survey.is_last_pass_open());
 }
 
 }  // namespace
@@ -203,16 +202,17 @@ void survey_program(ProgramSurvey& survey, const RoundContext& context) {
   ProgramState& program = *survey.program;
   if (program.is_finished) return;
   survey.failing_workers = program.list_failing_workers(context.retry_candidates, context.now_ms);
-  uint32_t highest_leased_pass = 0;
+  const std::vector<PassId>& passes = program.get_planned_passes();
+  PassId highest_leased_pass = passes.front();
   for (const LeaseHandle& handle : survey.leases) {
-    if (!handle.is_expired)
-      highest_leased_pass = std::max(highest_leased_pass, handle.lease->report.pass());
+    if (handle.is_expired || program.is_postponed(handle.lease->report)) continue;
+    highest_leased_pass = std::max(highest_leased_pass, handle.get_pass());
   }
   // Only the leader closes a pass with blocked ranges, so such a pass must not delay the next.
   const auto is_unblocked = [&](const PassSurvey& open) {
     return program.get_coverage(open.pass).blocked.empty();
   };
-  for (uint32_t pass = 0; pass < program.passes.size(); ++pass) {
+  for (const PassId pass : passes) {
     PassSurveyor(survey, pass, context).survey_pass();
     if (pass < highest_leased_pass) continue;
     if (survey.awaits_estimate ||
@@ -222,7 +222,7 @@ void survey_program(ProgramSurvey& survey, const RoundContext& context) {
   }
   if (survey.open_passes.empty() && program.retry_abandoned_ranges()) {
     // An open last pass without a free range delays the seal and holds no slot.
-    survey.open_passes.push_back({static_cast<uint32_t>(program.passes.size() - 1)});
+    survey.open_passes.push_back({passes.back()});
   }
   program.is_finished = survey.open_passes.empty();
   summarize_leases(survey);

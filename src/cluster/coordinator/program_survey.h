@@ -35,6 +35,7 @@ struct LeaseHandle {
   const Lease* lease;
   bool is_expired = false;
 
+  PassId get_pass() const { return get_pass_id(lease->report); }
   int64_t get_remaining_ms() const { return lease->report.remaining_ms(); }
 };
 
@@ -45,7 +46,7 @@ struct FreeRange {
 };
 
 struct PassSurvey {
-  uint32_t pass = 0;
+  PassId pass;
   std::vector<FreeRange> free_ranges;  // Longest first; an unknown duration counts as longest.
   std::vector<LeaseHandle> running_leases;
 
@@ -63,8 +64,11 @@ struct ProgramSurvey {
   // Whether a higher pass waits until the size of a range in an open pass is known.
   bool awaits_estimate = false;
   bool awaits_refresh = false;  // Whether an open pass lacks only verification.
-  int64_t startup_ms = 0;       // Of a cold executor on one of the slower workers.
   std::set<std::string> failing_workers;
+
+  bool is_last_pass_open() const {
+    return !open_passes.empty() && open_passes.back().pass == program->get_planned_passes().back();
+  }
 };
 
 // Also abandons the blocked ranges that enough workers have tried, and updates the program's state.

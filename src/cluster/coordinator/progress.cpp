@@ -5,6 +5,8 @@
 namespace heddle {
 namespace {
 
+constexpr double kMinExtrapolatedServiceMs = 5'000;
+
 int64_t saturate_estimate(double value) {
   return value < 1e18 ? static_cast<int64_t>(value) : 1e18;
 }
@@ -37,41 +39,48 @@ std::optional<TreeLimits> suggest_limits(const ProgramState& program, const Tree
 RunProgress estimate_progress(const ActiveRun& run, double slot_count) {
   const std::vector<ProgramState>& programs = run.get_programs();
   RunProgress progress{.schedules_per_second = compute_recent_rate(run.get_info().throughput)};
-  std::multimap<double, size_t> indexes_by_core_ms;
-  double remaining_core_ms = 0;
+  std::vector<double> remaining_core_ms(programs.size());
+  double total_remaining_core_ms = 0;
   double service_core_ms = 0;
+  double known_count = 0;
+  bool awaits_estimate = false;
   for (size_t index = 0; index < programs.size(); ++index) {
     ProgramProgress& entry = progress.programs.emplace_back();
     entry.slot_count = programs[index].busy_slot_count;
     const std::optional<WorkEstimate> work = programs[index].estimate_remaining_work();
-    if (!work) continue;
-    entry.estimated_schedule_count = saturate_estimate(
-        static_cast<double>(programs[index].get_stored_count()) + work->schedule_count);
+    if (!work) {
+      awaits_estimate = true;
+      continue;
+    }
+    entry.estimated_schedule_count = saturate_estimate(work->total_schedule_count);
     entry.remaining_core_ms = saturate_estimate(work->core_ms);
-    indexes_by_core_ms.emplace(work->core_ms, index);
-    remaining_core_ms += work->core_ms;
+    remaining_core_ms[index] = work->core_ms;
+    total_remaining_core_ms += work->core_ms;
     service_core_ms += static_cast<double>(programs[index].service_core_ms);
+    ++known_count;
   }
-  if (indexes_by_core_ms.empty() || slot_count == 0) return progress;
+  if (known_count == 0 || slot_count == 0) return progress;
 
-  // A program without an estimate is assumed to cost as much as the mean of the others.
-  auto known_count = static_cast<double>(indexes_by_core_ms.size());
-  const double unknown_core_ms = (remaining_core_ms + service_core_ms) / known_count *
-                                 (static_cast<double>(programs.size()) - known_count);
-  progress.remaining_ms = saturate_estimate((remaining_core_ms + unknown_core_ms) / slot_count);
+  // A program without an estimate is assumed to cost as much as the mean of the others. The
+  // smallest programs report first, so that mean is of use only after they have run for a while.
+  if (!awaits_estimate || service_core_ms >= kMinExtrapolatedServiceMs * slot_count) {
+    const double unknown_core_ms = (total_remaining_core_ms + service_core_ms) / known_count *
+                                   (static_cast<double>(programs.size()) - known_count);
+    progress.remaining_ms =
+        saturate_estimate((total_remaining_core_ms + unknown_core_ms) / slot_count);
+  }
 
-  // Max-min fair shares of the time left, from the smallest program to the largest.
-  double available_core_ms =
-      slot_count * static_cast<double>(run.get_time_left_ms().value_or(kDefaultFinishHorizonMs));
-  for (const auto& [core_ms, index] : indexes_by_core_ms) {
-    const double share_core_ms = available_core_ms / known_count--;
-    available_core_ms -= std::min(core_ms, share_core_ms);
-    // The leases' first estimates are too coarse for a warning.
-    const bool is_reliable = programs[index].get_tree_estimate() || run.get_info().options.sample;
-    if (core_ms <= share_core_ms || !is_reliable) continue;
+  const std::vector<double> shares_core_ms = allocate_core_time(
+      remaining_core_ms,
+      slot_count * static_cast<double>(run.get_time_left_ms().value_or(kDefaultFinishHorizonMs)));
+  for (size_t index = 0; index < programs.size(); ++index) {
+    // A prediction from the root alone is too coarse for a warning.
+    const std::optional<TreeEstimate>& tree = programs[index].get_tree_estimate();
+    const bool is_reliable = (tree && tree->executed_count > 0) || run.get_info().options.sample;
+    if (remaining_core_ms[index] <= shares_core_ms[index] || !is_reliable) continue;
     progress.programs[index].is_oversized = true;
-    progress.programs[index].fitting_limits =
-        suggest_limits(programs[index], run.get_info().programs[index].limits, share_core_ms);
+    progress.programs[index].fitting_limits = suggest_limits(
+        programs[index], run.get_info().programs[index].limits, shares_core_ms[index]);
   }
   return progress;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <span>
 
 namespace heddle {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr int64_t kSplitTimeoutMs = kHeartbeatIntervalMs + 250;
 // A lower pass preempts a higher one only for this much work per slot.
 constexpr int64_t kPreemptionPieceMs = 2'000;
+// A pass preempts one of a higher prefix length for less, since each length is a result by itself.
+constexpr int64_t kLengthPreemptionPieceMs = 250;
 constexpr int64_t kMinStartupsPerColdPiece = 4;
 
 bool owns_key(const ProgramSurvey& survey, const RoundContext& context, const Prefix& key) {
@@ -34,20 +37,22 @@ class GrantPlanner {
     const auto is_long = [&](const LeaseHandle& handle) {
       const Lease& lease = *handle.lease;
       return lease.is_running() &&
-             (!lease.report.has_estimate() || handle.get_remaining_ms() >= survey.startup_ms ||
-              context.now_ms - lease.start_time_ms >= 4 * survey.startup_ms);
+             (!lease.report.has_estimate() ||
+              handle.get_remaining_ms() >= survey.program->startup_ms ||
+              context.now_ms - lease.start_time_ms >= 4 * survey.program->startup_ms);
     };
     finishing_slot_count_ = std::ranges::count_if(survey.slots, is_busy) -
                             std::ranges::count_if(survey.leases, is_long);
   }
 
   size_t plan_commands() {
-    for (const PassSurvey& pass : survey_.open_passes) {
-      grant_free_ranges(pass);
-      reserve_slots_for_pending_splits(pass);
-      plan_splits(pass, std::max(kCoarsePieceMs, context_.min_piece_ms));
+    for (auto first = survey_.open_passes.begin(); first != survey_.open_passes.end();) {
+      const auto end = std::find_if(first, survey_.open_passes.end(), [&](const PassSurvey& open) {
+        return open.pass.max_length != first->pass.max_length;
+      });
+      plan_length({first, end});
+      first = end;
     }
-    for (const PassSurvey& pass : survey_.open_passes) plan_splits(pass, context_.min_piece_ms);
     for (const auto& [lease_id, split] : splits_) {
       if (!owns_key(survey_, context_, split.handle.lease->range.begin)) continue;
       v1::HeartbeatResponse commands;
@@ -72,7 +77,17 @@ class GrantPlanner {
   // A range cannot be split while its executor starts, so a short one would delay the finish. A
   // cold slot that gets no range warms up by itself.
   int64_t get_min_duration_ms(const SlotHandle& slot) const {
-    return slot.get_report().is_warm() ? 0 : kMinStartupsPerColdPiece * survey_.startup_ms;
+    return slot.get_report().is_warm() ? 0 : kMinStartupsPerColdPiece * survey_.program->startup_ms;
+  }
+
+  // `passes` have one max_length.
+  void plan_length(std::span<const PassSurvey> passes) {
+    for (const PassSurvey& pass : passes) {
+      grant_free_ranges(pass);
+      reserve_slots_for_pending_splits(pass);
+      plan_splits(pass, std::max(kCoarsePieceMs, context_.min_piece_ms));
+    }
+    for (const PassSurvey& pass : passes) plan_splits(pass, context_.min_piece_ms);
   }
 
   void grant_free_ranges(const PassSurvey& pass) {
@@ -97,14 +112,15 @@ class GrantPlanner {
     }
   }
 
-  void grant_range(const SlotHandle& slot, uint32_t pass, const FreeRange& free) {
+  void grant_range(const SlotHandle& slot, PassId pass, const FreeRange& free) {
     v1::HeartbeatResponse commands;
     v1::GrantCommand& grant = *commands.add_grants();
     grant.set_slot_index(slot.slot_index);
     v1::LeaseReport& lease = *grant.mutable_lease();
     lease.set_lease_id(context_.loop.generate_random_number());
     *lease.mutable_program() = survey_.program->get_assignment().program();
-    lease.set_pass(pass);
+    set_pass_id(lease, pass);
+    lease.set_min_length(survey_.program->get_min_length(pass));
     *lease.mutable_range() = encode_range(free.range);
     lease.set_cursor(lease.range().begin());
     lease.set_has_estimate(free.duration_ms.has_value());
@@ -180,34 +196,55 @@ void truncate_overlaps(const ProgramSurvey& survey, const RoundContext& context)
     return handle.is_expired || !handle.lease->is_running();
   });
   std::ranges::stable_sort(leases, {}, [](const LeaseHandle& handle) {
-    return std::pair<uint32_t, const Prefix&>(handle.lease->report.pass(), handle.lease->cursor);
+    return std::pair<PassId, const Prefix&>(handle.get_pass(), handle.lease->cursor);
   });
   for (size_t index = 0; index < leases.size(); ++index) {
     const Lease& lease = *leases[index].lease;
-    const RangeSet& covered = survey.program->get_coverage(lease.report.pass()).covered;
+    const RangeSet& covered = survey.program->get_coverage(leases[index].get_pass()).covered;
     for (const KeyRange& range : covered.get_ranges({lease.cursor, lease.range.end})) {
       truncate_lease(survey, context, leases[index], range);
     }
     if (index + 1 == leases.size()) break;
     const Lease& next = *leases[index + 1].lease;
-    if (next.report.pass() == lease.report.pass() && next.range.begin < lease.range.end) {
+    if (leases[index + 1].get_pass() == leases[index].get_pass() &&
+        next.range.begin < lease.range.end) {
       truncate_lease(survey, context, leases[index], next.range);
+    }
+  }
+}
+
+// Ends the leases of passes that a change of the deepening limit has dropped or postponed.
+void truncate_unplanned_leases(const ProgramSurvey& survey, const RoundContext& context) {
+  for (const LeaseHandle& handle : survey.leases) {
+    if (!handle.is_expired && handle.lease->is_running() &&
+        std::ranges::count(survey.open_passes, handle.get_pass(), &PassSurvey::pass) == 0) {
+      truncate_lease(survey, context, handle, {});
     }
   }
 }
 
 void preempt_higher_passes(const ProgramSurvey& survey, const RoundContext& context) {
   if (survey.program->busy_slot_count < survey.slots.size()) return;
-  uint64_t spare_piece_count = 0;
+  const int64_t length_piece_ms = std::max(kLengthPreemptionPieceMs, 2 * context.min_piece_ms);
+  int64_t preempted_count = 0;
+  int64_t spare_piece_count = 0;         // In the lower passes.
+  int64_t spare_length_piece_count = 0;  // The same, for a pass of a higher length than theirs.
+  uint32_t max_length = 0;
   for (const PassSurvey& pass : survey.open_passes) {
+    if (std::exchange(max_length, pass.pass.max_length) != pass.pass.max_length) {
+      spare_piece_count = spare_length_piece_count;
+    }
     for (const LeaseHandle& handle : pass.running_leases) {
-      if (spare_piece_count == 0) break;
+      if (preempted_count >= spare_piece_count) break;
       if (handle.get_remaining_ms() < kPreemptionPieceMs) continue;
       truncate_lease(survey, context, handle, {});
-      --spare_piece_count;
+      ++preempted_count;
     }
-    spare_piece_count += pass.count_spare_pieces(kPreemptionPieceMs) -
-                         std::ranges::count_if(pass.free_ranges, &FreeRange::is_retry);
+    const int64_t retry_count = std::ranges::count_if(pass.free_ranges, &FreeRange::is_retry);
+    spare_piece_count +=
+        static_cast<int64_t>(pass.count_spare_pieces(kPreemptionPieceMs)) - retry_count;
+    spare_length_piece_count +=
+        static_cast<int64_t>(pass.count_spare_pieces(length_piece_ms)) - retry_count;
   }
 }
 
@@ -219,6 +256,7 @@ size_t plan_grants_and_splits(const ProgramSurvey& survey, const RoundContext& c
 
 void plan_truncations(const ProgramSurvey& survey, const RoundContext& context) {
   truncate_overlaps(survey, context);
+  truncate_unplanned_leases(survey, context);
   preempt_higher_passes(survey, context);
 }
 

@@ -4,6 +4,7 @@
 
 #include "cluster/coordinator/placement.h"
 #include "cluster/coordinator/range_planner.h"
+#include "cluster/run/run_report.h"
 
 namespace heddle {
 namespace {
@@ -18,6 +19,7 @@ constexpr int64_t kRoundItemsPerMs = 40;
 // that of urgent heartbeats and of chunks, whatever the size of the cluster.
 constexpr int64_t kMinPieceMs = 5;
 constexpr int64_t kMaxGrantsPerMs = 1;
+constexpr int64_t kPredictionRetryDelayMs = 1'000;
 constexpr int64_t kFirstEstimateDelayMs = 3'000;
 constexpr int64_t kMinEstimatedTimeMs = 30'000;
 constexpr int64_t kMinEstimateBudgetMs = 300;
@@ -46,25 +48,27 @@ PlacementProgram describe_program(const ProgramSurvey& survey, size_t run_index,
   PlacementProgram description{.run_index = run_index,
                                .demand = program.busy_slot_count,
                                .service_core_ms = program.service_core_ms,
-                               .startup_ms = survey.startup_ms,
-                               .excluded_workers = survey.failing_workers};
-  if (const auto work = program.estimate_remaining_work())
+                               .startup_ms = program.startup_ms,
+                               .excluded_workers = survey.failing_workers,
+                               .rank = program.plan.rank};
+  if (program.plan.is_oversized) {
+    description.remaining_core_ms = program.estimate_next_length_core_ms();
+  } else if (const auto work = program.estimate_remaining_work()) {
     description.remaining_core_ms = work->core_ms;
+  }
 
   uint64_t retry_count = 0;
   for (const PassSurvey& pass : survey.open_passes) {
     description.demand +=
-        pass.count_spare_pieces(std::max(context.min_piece_ms, survey.startup_ms));
+        pass.count_spare_pieces(std::max(context.min_piece_ms, program.startup_ms));
     retry_count += std::ranges::count_if(pass.free_ranges, &FreeRange::is_retry);
   }
   const bool has_only_retries =
       retry_count > 0 && retry_count + program.busy_slot_count == description.demand;
-  const bool has_later_pass =
-      survey.open_passes.empty() || survey.open_passes.back().pass + 1 < program.passes.size();
   if (!has_only_retries) {
     // Idle slots stay while the demand is about to grow.
     if (survey.awaits_estimate ||
-        (has_later_pass && !program.is_finished && description.demand == 0)) {
+        (!survey.is_last_pass_open() && !program.is_finished && description.demand == 0)) {
       description.demand = std::max<uint64_t>(description.demand, survey.slots.size());
     }
     return description;
@@ -72,7 +76,7 @@ PlacementProgram describe_program(const ProgramSurvey& survey, size_t run_index,
   // Only a slot of a worker that has not tried the first blocked range is of use.
   const PassSurvey& pass = *std::ranges::find_if(
       survey.open_passes, [](const PassSurvey& open) { return !open.free_ranges.empty(); });
-  for (const auto& [name, attempts] : program.passes[pass.pass].attempts_by_worker) {
+  for (const auto& [name, attempts] : program.passes.at(pass.pass).attempts_by_worker) {
     if (attempts.contains(pass.free_ranges.front().range))
       description.excluded_workers.insert(name);
   }
@@ -81,7 +85,8 @@ PlacementProgram describe_program(const ProgramSurvey& survey, size_t run_index,
 
 void assign_slot(const SlotHandle& slot, const v1::AssignCommand& assignment, int64_t now_ms) {
   if (!slot.worker->accepts_commands() ||
-      is_same_program(slot.get_report().program(), assignment.program())) {
+      (is_same_program(slot.get_report().program(), assignment.program()) &&
+       slot.get_report().deepening_limit() == assignment.deepening_limit())) {
     return;
   }
   v1::HeartbeatResponse commands;
@@ -89,30 +94,59 @@ void assign_slot(const SlotHandle& slot, const v1::AssignCommand& assignment, in
   slot.worker->add_commands(commands, now_ms);
 }
 
-// Probes the tree on one slot at geometrically growing intervals, for about 1% of the core time.
-void request_estimate(const ActiveRun& run, const ProgramSurvey& survey, int64_t now_ms) {
+// Returns false if no slot can run the estimate.
+bool send_estimate_command(const ProgramSurvey& survey, int64_t time_budget_ms, int64_t now_ms) {
+  const auto slot = std::ranges::find_if(survey.slots, [](const SlotHandle& candidate) {
+    return candidate.get_report().is_warm() && candidate.worker->accepts_commands();
+  });
+  if (slot == survey.slots.end()) return false;
+  v1::HeartbeatResponse commands;
+  v1::EstimateCommand& command = *commands.add_estimates();
+  command.set_slot_index(slot->slot_index);
+  command.set_time_budget_ms(time_budget_ms);
+  slot->worker->add_commands(commands, now_ms);
+  return true;
+}
+
+// The first estimate is predicted from the root's record, which a started executor has.
+void request_prediction(const ProgramSurvey& survey, int64_t now_ms) {
   ProgramState& program = *survey.program;
-  const auto horizon_ms = static_cast<double>(
-      std::min(kMinEstimatedTimeMs, run.get_time_left_ms().value_or(INT64_MAX)));
-  const bool is_nearly_finished =
-      program.leased_remaining_ms &&
-      *program.leased_remaining_ms < horizon_ms * program.busy_slot_count;
-  if (run.get_info().options.sample || is_nearly_finished ||
+  if (!program.is_sampling() && !program.get_tree_estimate() && program.schedule_time_ms > 0 &&
+      program.age_ms >= program.next_prediction_age_ms &&
+      send_estimate_command(survey, 0, now_ms)) {
+    program.next_prediction_age_ms = program.age_ms + kPredictionRetryDelayMs;
+  }
+}
+
+// Probes the tree on one slot at geometrically growing intervals, for about 1% of the core time.
+void request_probes(const ActiveRun& run, const ProgramSurvey& survey, int64_t now_ms) {
+  ProgramState& program = *survey.program;
+  if (program.is_sampling() ||
       program.active_time_ms <
           std::max(kFirstEstimateDelayMs, 4 * program.last_estimate_active_time_ms)) {
     return;
   }
-  const auto slot = std::ranges::find_if(survey.slots, [](const SlotHandle& candidate) {
-    return candidate.get_report().is_warm() && candidate.worker->accepts_commands();
-  });
-  if (slot == survey.slots.end()) return;
-  v1::HeartbeatResponse commands;
-  v1::EstimateCommand& command = *commands.add_estimates();
-  command.set_slot_index(slot->slot_index);
-  command.set_time_budget_ms(
-      std::clamp(program.service_core_ms / 100, kMinEstimateBudgetMs, kMaxEstimateBudgetMs));
-  slot->worker->add_commands(commands, now_ms);
-  program.last_estimate_active_time_ms = program.active_time_ms;
+  const auto horizon_ms = static_cast<double>(
+      std::min(kMinEstimatedTimeMs, run.get_time_left_ms().value_or(INT64_MAX)));
+  const std::optional<WorkEstimate> work = program.estimate_remaining_work();
+  if (work && survey.is_last_pass_open() && work->core_ms < horizon_ms * program.busy_slot_count) {
+    return;
+  }
+  const int64_t time_budget_ms =
+      std::clamp(program.service_core_ms / 100, kMinEstimateBudgetMs, kMaxEstimateBudgetMs);
+  if (send_estimate_command(survey, time_budget_ms, now_ms)) {
+    program.last_estimate_active_time_ms = program.active_time_ms;
+  }
+}
+
+// The leader sends its deepening limit to the program's slots, and the other coordinators read it
+// from their reports, so all partitions get the same passes.
+void adopt_deepening_limit(const ProgramSurvey& survey) {
+  std::map<uint32_t, size_t> slot_counts;
+  for (const SlotHandle& slot : survey.slots) ++slot_counts[slot.get_report().deepening_limit()];
+  if (slot_counts.empty()) return;
+  const auto get_count = [](const auto& entry) { return entry.second; };
+  survey.program->set_deepening_limit(std::ranges::max_element(slot_counts, {}, get_count)->first);
 }
 
 }  // namespace
@@ -143,6 +177,17 @@ void Scheduler::request_round() {
   });
 }
 
+double Scheduler::get_fair_slot_count(const ActiveRun& run) const {
+  double total_priority = 0;
+  for (const auto& [run_id, other] : runs_) total_priority += other->get_info().options.priority;
+  double busy_slot_count = 0;
+  for (const ProgramState& program : run.get_programs()) busy_slot_count += program.busy_slot_count;
+  const RunOptions& options = run.get_info().options;
+  const double share = slot_count_ * (options.priority / total_priority);
+  return std::max(busy_slot_count,
+                  options.max_slots > 0 ? std::min<double>(share, options.max_slots) : share);
+}
+
 void Scheduler::run_periodic_round() {
   for (auto& [name, round_count] : absent_round_counts_) ++round_count;
   std::erase_if(absent_round_counts_,
@@ -165,7 +210,7 @@ void Scheduler::run_periodic_round() {
 
 void Scheduler::run_round(bool is_periodic) {
   const RoundContext context = update_workers();
-  const RunSurveyMap surveys = survey_runs(context);
+  const RunSurveyMap surveys = survey_runs(context, is_periodic);
   const bool is_leader = membership_.is_leader() && catalog_.is_loaded();
   int64_t item_count = slot_count_;
   for (const auto& [run_id, run_survey] : surveys) {
@@ -176,8 +221,9 @@ void Scheduler::run_round(bool is_periodic) {
       const size_t grant_count = plan_grants_and_splits(survey, context);
       grant_count_ += grant_count;
       grant_counter_.add_value(static_cast<double>(grant_count));
-      if (is_periodic) plan_truncations(survey, context);
-      if (is_periodic && is_leader) request_estimate(run, survey, context.now_ms);
+      if (run_survey.has_new_plan) plan_truncations(survey, context);
+      if (is_periodic || is_leader) request_prediction(survey, context.now_ms);
+      if (is_periodic && is_leader) request_probes(run, survey, context.now_ms);
       if (survey.awaits_refresh) run.request_refresh();
     }
     if (is_leader) run.advance_lifecycle(run_survey.has_live_lease);
@@ -224,7 +270,7 @@ RoundContext Scheduler::update_workers() {
   return context;
 }
 
-Scheduler::RunSurveyMap Scheduler::survey_runs(const RoundContext& context) {
+Scheduler::RunSurveyMap Scheduler::survey_runs(const RoundContext& context, bool is_periodic) {
   RunSurveyMap surveys;
   for (const auto& [run_id, run] : runs_) {
     RunSurvey& survey = surveys[run_id] = {run.get()};
@@ -249,7 +295,6 @@ Scheduler::RunSurveyMap Scheduler::survey_runs(const RoundContext& context) {
       RunSurvey* survey = find_run_survey(reference);
       if (survey == nullptr) continue;
       ProgramSurvey& program_survey = survey->programs[reference.program_index()];
-      if (lease.report.pass() >= program_survey.program->passes.size()) continue;
       // If storage is down for everyone, another worker would do no better.
       const bool is_expired =
           !worker.is_live || (heartbeat.is_upload_stalled() &&
@@ -260,9 +305,39 @@ Scheduler::RunSurveyMap Scheduler::survey_runs(const RoundContext& context) {
   }
   for (auto& [run_id, survey] : surveys) {
     if (!is_exploring(*survey.run) || !survey.run->is_schedulable()) continue;
-    for (ProgramSurvey& program : survey.programs) survey_program(program, context);
+    survey.has_new_plan = is_periodic || std::ranges::any_of(survey.run->get_programs(),
+                                                             &ProgramState::is_plan_stale);
+    if (survey.has_new_plan) plan_run(survey);
+    for (ProgramSurvey& program : survey.programs) {
+      if (!membership_.is_leader() || !program.program->get_tree_estimate()) {
+        adopt_deepening_limit(program);
+      }
+      survey_program(program, context);
+    }
   }
   return surveys;
+}
+
+void Scheduler::plan_run(RunSurvey& survey) const {
+  const double slot_count = get_fair_slot_count(*survey.run);
+  if (survey.run->get_info().options.sample || slot_count == 0) return;
+  std::vector<ProgramState>& programs = survey.run->get_programs();
+  std::vector<PlannedProgram> planned;
+  planned.reserve(programs.size());
+  for (const ProgramState& program : programs) {
+    const std::optional<WorkEstimate> work = program.estimate_remaining_work();
+    planned.push_back({work ? std::optional(work->core_ms) : std::nullopt,
+                       program.estimate_next_length_core_ms(),
+                       static_cast<double>(program.service_core_ms), program.plan});
+  }
+  const int64_t time_left_ms = survey.run->get_time_left_ms().value_or(kDefaultFinishHorizonMs);
+  plan_programs(planned, slot_count * static_cast<double>(time_left_ms));
+  for (size_t index = 0; index < programs.size(); ++index) {
+    ProgramState& program = programs[index];
+    program.plan = planned[index].plan;
+    program.is_plan_stale = false;
+    if (membership_.is_leader() && !program.is_finished) program.update_deepening_limit(slot_count);
+  }
 }
 
 void Scheduler::assign_programs(const RunSurveyMap& surveys, const RoundContext& context,

@@ -29,6 +29,8 @@ class Scheduler {
   bool has_spare_slot() const { return has_spare_slot_ && !runs_.empty(); }
   // The slots of the workers that accept work.
   uint32_t get_slot_count() const { return slot_count_; }
+  // The slots that `run` can expect to have.
+  double get_fair_slot_count(const ActiveRun& run) const;
   uint64_t get_grant_count() const { return grant_count_; }
 
  private:
@@ -36,6 +38,7 @@ class Scheduler {
     ActiveRun* run;
     std::vector<ProgramSurvey> programs;
     bool has_live_lease = false;
+    bool has_new_plan = false;
   };
   using RunSurveyMap = std::map<std::string_view, RunSurvey>;
 
@@ -43,7 +46,8 @@ class Scheduler {
   // Only a periodic round takes work away from busy slots.
   void run_round(bool is_periodic);
   RoundContext update_workers();
-  RunSurveyMap survey_runs(const RoundContext& context);
+  RunSurveyMap survey_runs(const RoundContext& context, bool is_periodic);
+  void plan_run(RunSurvey& survey) const;
   void assign_programs(const RunSurveyMap& surveys, const RoundContext& context,
                        bool allow_preemption);
 

@@ -69,7 +69,8 @@ void WorkerState::store_heartbeat(v1::HeartbeatRequest request, int64_t now_ms) 
 void WorkerState::predict_effects(const v1::HeartbeatResponse& commands, int64_t now_ms) {
   for (const v1::AssignCommand& assignment : commands.assignments()) {
     v1::SlotReport& slot = *heartbeat_.mutable_slots(static_cast<int>(assignment.slot_index()));
-    slot.Clear();
+    if (!is_same_program(slot.program(), assignment.program())) slot.Clear();
+    slot.set_deepening_limit(assignment.deepening_limit());
     if (assignment.has_program()) *slot.mutable_program() = assignment.program();
   }
   for (const v1::GrantCommand& grant : commands.grants()) {

@@ -4,6 +4,7 @@
 #include "proto/control.pb.h"
 #include "rpc/transport.h"
 #include "search/schedule/key_range.h"
+#include "search/schedule/pass.h"
 
 namespace heddle {
 
@@ -48,6 +49,14 @@ inline v1::EncodedRange encode_range(const KeyRange& range) {
 // Throws kCorruptData.
 inline KeyRange decode_range(const v1::EncodedRange& message) {
   return {decode_key(message.begin()), decode_key(message.end())};
+}
+
+// `message` is a LeaseReport or ReleasedPieces.
+PassId get_pass_id(const auto& message) { return {message.max_length(), message.pass()}; }
+
+void set_pass_id(auto& message, PassId pass) {
+  message.set_max_length(pass.max_length);
+  message.set_pass(pass.preemption_count);
 }
 
 inline bool is_same_program(const v1::ProgramReference& left, const v1::ProgramReference& right) {

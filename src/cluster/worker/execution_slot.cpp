@@ -22,11 +22,12 @@ void ExecutionSlot::cancel_executor() {
 }
 
 void ExecutionSlot::assign_program(const v1::AssignCommand& assignment) {
+  assignment_.set_deepening_limit(assignment.deepening_limit());
   if (is_same_program(assignment.program(), assignment_.program())) return;
   assignment_ = assignment;
   is_session_stale_ = true;
   is_warm_ = is_warm_up_due_ = false;
-  estimate_budget_ms_ = 0;
+  estimate_budget_ms_.reset();
   cancel_executor();
   start_next_step();
 }
@@ -44,7 +45,7 @@ std::shared_ptr<RangeExecution> ExecutionSlot::start_range(const v1::LeaseReport
 
 void ExecutionSlot::request_estimate(int64_t time_budget_ms) {
   if (!is_prepared() || !session_->executor) return;
-  estimate_budget_ms_ = time_budget_ms;
+  estimate_budget_ms_ = std::max(time_budget_ms, estimate_budget_ms_.value_or(0));
   start_next_step();
 }
 
@@ -54,14 +55,15 @@ v1::SlotReport ExecutionSlot::build_report() const {
   report.set_is_idle(is_prepared() && !range_);
   report.set_is_warm(is_warm_);
   report.set_is_seeking(range_ && range_->is_seeking());
+  report.set_deepening_limit(assignment_.deepening_limit());
   return report;
 }
 
 void ExecutionSlot::start_next_step() {
   if (is_step_running_) return;
-  if (session_ && is_session_stale_ && !range_ && estimate_budget_ms_ == 0) release_session();
+  if (session_ && is_session_stale_ && !range_ && !estimate_budget_ms_) release_session();
   is_step_running_ = true;
-  if (estimate_budget_ms_ > 0) {
+  if (estimate_budget_ms_) {
     run_estimate();
   } else if (range_ && (!context_.spool.is_full() || range_->is_finished())) {
     run_slice();
@@ -140,8 +142,9 @@ void ExecutionSlot::run_estimate() {
   TreeLimits limits{assignment_.bound()};
   if (assignment_.has_max_switches()) limits.max_switches = assignment_.max_switches();
   const EstimateOptions options{
-      std::exchange(estimate_budget_ms_, 0), context_.loop.generate_random_number(),
-      [environment = context_.environment] { return environment->get_monotonic_time_us(); }};
+      *std::exchange(estimate_budget_ms_, std::nullopt), context_.loop.generate_random_number(),
+      [environment = context_.environment] { return environment->get_monotonic_time_us(); },
+      /*extrapolates=*/true};
   scope_.run_blocking_task<TreeEstimate>(
       [session = session_, limits, options] {
         return estimate_tree(*session->executor, limits, options);
@@ -155,6 +158,7 @@ void ExecutionSlot::run_estimate() {
             report.add_levels()->mutable_counts()->Add(counts.begin(), counts.end());
           }
           report.set_core_seconds_per_schedule(estimate.core_seconds_per_schedule);
+          report.set_executed_count(estimate.executed_count);
           report.set_is_lower_bound(estimate.is_lower_bound);
           context_.observer.handle_estimate(std::move(report));
         }

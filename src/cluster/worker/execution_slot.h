@@ -64,7 +64,7 @@ class ExecutionSlot {
   bool is_step_running_ = false;
   std::shared_ptr<RangeExecution> range_;
   uint64_t lease_id_ = 0;
-  int64_t estimate_budget_ms_ = 0;
+  std::optional<int64_t> estimate_budget_ms_;  // Set if an estimate is due.
   TaskScope scope_;
 };
 

@@ -29,9 +29,9 @@ std::unique_ptr<RangeWalk> make_walk(const v1::AssignCommand& assignment, const 
   return std::make_unique<TreeWalk>(scope.pass, scope.max_switches, range);
 }
 
-ChunkScope make_chunk_scope(const v1::AssignCommand& assignment, uint32_t pass) {
-  ChunkScope scope{assignment.program().run_id(), assignment.program().program_index(), pass};
-  if (assignment.has_max_switches()) scope.max_switches = assignment.max_switches();
+ChunkScope make_chunk_scope(const v1::AssignCommand& assignment, PassId pass) {
+  ChunkScope scope{assignment.program().run_id(), assignment.program().program_index(),
+                   pass.preemption_count, pass.get_max_switches()};
   if (assignment.has_sample_depth()) scope.kind = ChunkKind::kSample;
   return scope;
 }
@@ -77,9 +77,9 @@ RangeExecution::RangeExecution(const v1::AssignCommand& assignment, const v1::Le
     : lease_(lease),
       is_sampling_(assignment.has_sample_depth()),
       begin_key_(decode_key(lease.range().begin())),
-      walk_(make_walk(assignment, make_chunk_scope(assignment, lease.pass()),
+      walk_(make_walk(assignment, make_chunk_scope(assignment, get_pass_id(lease)),
                       decode_range(lease.range()))),
-      builder_(make_chunk_scope(assignment, lease.pass()), begin_key_),
+      builder_(make_chunk_scope(assignment, get_pass_id(lease)), begin_key_),
       chunk_begin_key_(begin_key_),
       chunk_interval_ms_(options.min_chunk_interval_ms),
       max_chunk_interval_ms_(options.max_chunk_interval_ms) {}
@@ -171,10 +171,16 @@ void RangeExecution::accept_executions(ExecutorSession& session,
   });
   lease_.set_blocked_count(lease_.blocked_count() + blocked_count);
   lease_.set_executed_count(lease_.executed_count() + executions.size() - blocked_count);
+  for (const Execution& execution : executions) {
+    if (!execution.fallback_reason) continue;
+    add_fallback_count(chunk_statistics_.fallback_counts, *execution.fallback_reason, 1);
+  }
   walk_->accept_executions(std::move(executions), [&](const Execution& execution) {
     const Record& record = execution.record;
     builder_.add_record(record, execution.output, execution.is_reused);
-    if (!is_sampling_ && (record.preemption_count < lease_.pass() || record.prefix < begin_key_)) {
+    if (!is_sampling_ &&
+        (record.preemption_count < lease_.pass() || record.prefix.size() < lease_.min_length() ||
+         record.prefix < begin_key_)) {
       ++chunk_statistics_.ancestor_replay_count;
       return;
     }
@@ -244,7 +250,7 @@ v1::ReleasedPieces RangeExecution::split_range(const v1::SplitCommand& command) 
   const std::vector<RangePiece> pieces = walk_->propose_pieces(piece_count);
   walk_->shrink_range(pieces.front().range.end);
   *released.mutable_program() = lease_.program();
-  released.set_pass(lease_.pass());
+  set_pass_id(released, get_pass_id(lease_));
   for (const RangePiece& piece : std::span(pieces).subspan(1)) {
     released.add_begin_keys(encode_key(piece.range.begin));
     released.add_durations_ms(estimate_duration_ms(piece.estimated_count));

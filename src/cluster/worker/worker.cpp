@@ -153,6 +153,7 @@ class Worker::Service final : public SlotObserver {
     log_info("range finished", {{"run", report.program().run_id()},
                                 {"program_index", report.program().program_index()},
                                 {"pass", report.pass()},
+                                {"max_length", report.max_length()},
                                 {"executed_count", report.executed_count()},
                                 {"duration_ms", get_time_ms() - lease.start_time_ms},
                                 {"startup_ms", report.startup_ms()}});

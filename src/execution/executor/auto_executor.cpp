@@ -8,7 +8,7 @@
 namespace heddle {
 namespace {
 
-constexpr size_t kMaxLoggedCauseBytes = 200;
+constexpr size_t kMaxFallbackCauseBytes = 200;
 
 // Replay decides all other cases, so that both executors give the same records.
 bool has_memoized_record(const runtime_api::ScheduleResult& result) {
@@ -26,7 +26,11 @@ AutoExecutor::AutoExecutor(const ProgramImage& image,
 
 std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> prefixes,
                                                        uint32_t time_budget_ms) {
-  if (!select_memoization()) return replay_.execute_schedules(prefixes, time_budget_ms);
+  if (!select_memoization()) {
+    std::vector<Execution> executions = replay_.execute_schedules(prefixes, time_budget_ms);
+    for (Execution& execution : executions) execution = mark_fallback(std::move(execution));
+    return executions;
+  }
   if (prefixes.front().empty()) return {replay_.get_root_execution()};
 
   prefixes =
@@ -45,9 +49,9 @@ std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> p
       return true;
     }
     if (!is_within_budget()) return false;
-    executions.push_back(std::move(replay_.execute_schedules({&prefixes[index], 1}, 0)[0]));
-    last_fallback_cause_ = results[index].detail.substr(0, kMaxLoggedCauseBytes);
-    ++costs_.fallback_count;
+    record_fallback(results[index]);
+    executions.push_back(
+        mark_fallback(std::move(replay_.execute_schedules({&prefixes[index], 1}, 0)[0])));
     return true;
   };
   // The replays have a time budget of their own, since stopping discards memoized results.
@@ -62,9 +66,9 @@ Execution AutoExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
     if (result.summary.status == runtime_api::ScheduleStatus::kExecuted) {
       return finish_memoized_schedule(result.sampled_prefix, result, costs_.is_check_due());
     }
-    ++costs_.fallback_count;
+    record_fallback(result);
   }
-  return replay_.sample_schedule(seed, depth);
+  return mark_fallback(replay_.sample_schedule(seed, depth));
 }
 
 // Returns whether to use the memoizer for the next request.
@@ -93,11 +97,28 @@ void AutoExecutor::check_root() {
   state_ = State::kMemoizing;
 }
 
+// The first site of the first finding locates the cause.
+void AutoExecutor::record_fallback(const runtime_api::ScheduleResult& result) {
+  ++costs_.fallback_count;
+  fallback_reason_ = {make_record_text(result.detail, kMaxFallbackCauseBytes)};
+  if (result.findings.empty() || result.findings.front().sites.empty()) return;
+  const runtime_api::RawFinding site{.sites = {result.findings.front().sites.front()}};
+  fallback_reason_.location = replay_.get_record_builder().resolve_finding(site).finding.location;
+}
+
+// The root is replayed in any case.
+Execution AutoExecutor::mark_fallback(Execution execution) const {
+  if (!execution.record.prefix.empty()) execution.fallback_reason = fallback_reason_;
+  return execution;
+}
+
 void AutoExecutor::switch_to_replay(std::string_view reason) {
   log_info("switching to the replay executor", {{"reason", reason},
                                                 {"memoized_count", costs_.memoized_count},
                                                 {"fallback_count", costs_.fallback_count},
-                                                {"fallback_cause", last_fallback_cause_}});
+                                                {"fallback_cause", fallback_reason_.cause}});
+  // If most schedules fell back, their cause is the one that the user can remove.
+  if (costs_.fallback_count <= costs_.memoized_count) fallback_reason_ = {std::string(reason)};
   state_ = State::kReplaying;
   memoizer_.stop_process();
 }

@@ -31,6 +31,8 @@ class AutoExecutor final : public Executor {
 
   bool select_memoization();
   void check_root();
+  void record_fallback(const runtime_api::ScheduleResult& result);
+  Execution mark_fallback(Execution execution) const;
   void switch_to_replay(std::string_view reason);
   std::vector<runtime_api::ScheduleResult> run_memoized_batch(
       const runtime_api::BatchRequest& request);
@@ -42,7 +44,7 @@ class AutoExecutor final : public Executor {
   TestProcess memoizer_;
   State state_ = State::kUnchecked;
   MemoizationCosts costs_;
-  std::string last_fallback_cause_;
+  FallbackReason fallback_reason_;  // Of the last replayed schedule.
   std::minstd_rand random_{std::random_device{}()};
   BatchLimiter batch_limiter_;
 

@@ -8,6 +8,7 @@
 #include "base/duration.h"
 #include "base/text.h"
 #include "cluster/run/sample_seed.h"
+#include "frontend/report/coverage_notes.h"
 #include "search/schedule/outcome.h"
 
 namespace heddle {
@@ -55,7 +56,7 @@ void append_unexplored_notes(const ProgramResult& result, std::vector<std::strin
 }  // namespace
 
 std::string format_quantity(uint64_t count, std::string_view noun) {
-  const char* plural_suffix = noun.ends_with('x') ? "es" : "s";
+  const char* plural_suffix = noun.ends_with('x') || noun.ends_with("ch") ? "es" : "s";
   return fmt::format("{} {}{}", format_count(count), noun, count == 1 ? "" : plural_suffix);
 }
 
@@ -112,6 +113,10 @@ std::string summarize_program(const RunReport& report, size_t program_index) {
   }
   if (status != RunStatus::kComplete && result.completed_bound) {
     summary += "; covered up to " + describe_limits({*result.completed_bound, limits.max_switches});
+  }
+  if (result.completed_switches) {
+    summary += (result.completed_bound ? " and up to " : "; covered up to ") +
+               describe_limits({limits.bound, result.completed_switches});
   }
   if (status == RunStatus::kRunning) {
     if (const auto& total = report.progress.programs.at(program_index).estimated_schedule_count) {
@@ -170,6 +175,7 @@ std::vector<std::string> list_program_notes(const RunReport& report, size_t prog
     const ProgramProgress& progress = report.progress.programs.at(program_index);
     if (progress.is_oversized) notes.push_back(describe_oversized_tree(progress.fitting_limits));
   }
+  append_coverage_notes(report, program_index, notes);
   if (result.schedule_count > 0 && !result.has_switch_points) {
     notes.emplace_back("Nothing ran concurrently: no step had more than one enabled thread.");
   }

@@ -17,7 +17,10 @@ constexpr double kSecondsPerHour = 3600;
 
 std::string format_estimated_count(const TreeEstimate& tree, const TreeLimits& limits) {
   const double count = tree.get_schedule_count(limits);
-  const std::string qualifier = tree.is_lower_bound ? "over " : (tree.is_exact ? "" : "about ");
+  const std::string qualifier =
+      tree.is_lower_bound && limits.max_switches.value_or(UINT32_MAX) >= tree.counts.size()
+          ? "over "
+          : (tree.is_exact ? "" : "about ");
   return qualifier +
          (count < 1e15 ? format_count(std::llround(count)) : fmt::format("{:.1e}", count));
 }
@@ -44,30 +47,53 @@ Json convert_estimate(const TreeEstimate& tree, const TreeLimits& limits) {
   return object;
 }
 
+// By program: the largest limits that fit in its part of the available time.
+std::vector<std::optional<TreeLimits>> list_fitting_limits(const SuiteEstimate& suite) {
+  std::vector<double> required_seconds;
+  for (const auto& [name, limits, tree] : suite.programs) {
+    required_seconds.push_back(tree.is_lower_bound ? HUGE_VAL : tree.get_core_seconds(limits));
+  }
+  const std::vector<double> shares = allocate_core_time(
+      required_seconds, static_cast<double>(suite.available_time_ms) / 1000 * suite.core_count);
+  std::vector<std::optional<TreeLimits>> fitting_limits;
+  for (const auto& [name, limits, tree] : suite.programs) {
+    fitting_limits.push_back(find_fitting_limits(tree, limits, shares[fitting_limits.size()]));
+  }
+  return fitting_limits;
+}
+
+std::vector<std::string> make_row(const SuiteEstimate& suite, const ProgramEstimate& program,
+                                  const TreeLimits& limits) {
+  const double core_seconds = program.tree.get_core_seconds(limits);
+  return {program.name, describe_limits(limits), format_estimated_count(program.tree, limits),
+          format_core_hours(core_seconds), format_wall_time(core_seconds / suite.core_count)};
+}
+
 }  // namespace
 
 std::string format_estimate_text(const SuiteEstimate& suite) {
   TextTable rows = {{"PROGRAM", "LIMITS", "SCHEDULES", "CORE-HOURS", "WALL TIME"}};
-  const double available_core_seconds = suite.available_time_ms / 1000.0 * suite.core_count;
+  TextTable fitting_rows = rows;
+  const std::vector<std::optional<TreeLimits>> fitting_limits = list_fitting_limits(suite);
   std::string warnings;
-  for (const auto& [name, limits, tree] : suite.programs) {
-    for (TreeLimits row{0, limits.max_switches}; row.bound <= limits.bound; ++row.bound) {
-      const double core_seconds = tree.get_core_seconds(row);
-      rows.push_back({name, describe_limits(row), format_estimated_count(tree, row),
-                      format_core_hours(core_seconds),
-                      format_wall_time(core_seconds / suite.core_count)});
+  for (size_t index = 0; index < suite.programs.size(); ++index) {
+    const ProgramEstimate& program = suite.programs[index];
+    for (uint32_t bound = 0; bound <= program.limits.bound; ++bound) {
+      rows.push_back(make_row(suite, program, {bound, program.limits.max_switches}));
     }
-    if (tree.get_core_seconds(limits) > available_core_seconds) {
-      warnings += fmt::format(
-          "{}: {}\n", escape_terminal_text(name),
-          describe_oversized_tree(find_fitting_limits(tree, limits, available_core_seconds)));
-    }
+    const std::optional<TreeLimits>& fitting = fitting_limits[index];
+    if (fitting) fitting_rows.push_back(make_row(suite, program, *fitting));
+    if (fitting == program.limits) continue;
+    warnings += fmt::format("{}: {}\n", escape_terminal_text(program.name),
+                            describe_oversized_tree(fitting));
   }
-  return fmt::format("{}\nTotal: {} core-hours, {} on {}; the time limit is {}.\n{}",
-                     format_text_table(rows), format_core_hours(suite.get_core_seconds()),
-                     format_wall_time(suite.get_core_seconds() / suite.core_count),
-                     format_quantity(suite.core_count, "core"),
-                     format_duration(suite.available_time_ms), warnings);
+  return fmt::format(
+      "{}\nTotal: {} core-hours, {} on {}; the time limit is {}.\n{}"
+      "\nThe largest limits that fit together:\n{}",
+      format_text_table(rows), format_core_hours(suite.get_core_seconds()),
+      format_wall_time(suite.get_core_seconds() / suite.core_count),
+      format_quantity(suite.core_count, "core"), format_duration(suite.available_time_ms), warnings,
+      format_text_table(fitting_rows));
 }
 
 std::string format_estimate_json(const SuiteEstimate& suite) {
@@ -75,7 +101,8 @@ std::string format_estimate_json(const SuiteEstimate& suite) {
                    {"core_count", suite.core_count},
                    {"core_hours", suite.get_core_seconds() / kSecondsPerHour},
                    {"wall_seconds", suite.get_core_seconds() / suite.core_count}};
-  for (const auto& [name, limits, tree] : suite.programs) {
+  const std::vector<std::optional<TreeLimits>> fitting_limits = list_fitting_limits(suite);
+  for (size_t index = 0; const auto& [name, limits, tree] : suite.programs) {
     Json program = {{"name", name},
                     {"max_switches", convert_optional(limits.max_switches)},
                     {"is_exact", tree.is_exact},
@@ -83,6 +110,11 @@ std::string format_estimate_json(const SuiteEstimate& suite) {
     program.update(convert_estimate(tree, limits));
     for (uint32_t bound = 0; bound <= limits.bound; ++bound) {
       program["bounds"].push_back(convert_estimate(tree, {bound, limits.max_switches}));
+    }
+    Json& fitting_json = program["fitting_limits"];
+    if (const std::optional<TreeLimits>& fitting = fitting_limits[index++]) {
+      fitting_json = convert_estimate(tree, *fitting);
+      fitting_json["max_switches"] = convert_optional(fitting->max_switches);
     }
     document["programs"].push_back(program);
   }

@@ -2,6 +2,7 @@
 
 #include "base/json.h"
 #include "cluster/run/sample_seed.h"
+#include "frontend/report/coverage_notes.h"
 #include "frontend/report/description.h"
 #include "search/schedule/example_output.h"
 #include "search/schedule/outcome.h"
@@ -42,6 +43,12 @@ Json build_suppression_json(const SuppressionCount& suppression) {
   return {{"rule", suppression.rule}, {"schedule_count", suppression.schedule_count}};
 }
 
+Json build_fallback_json(const std::pair<FallbackReason, uint64_t>& entry) {
+  return {{"cause", entry.first.cause},
+          {"location", entry.first.location},
+          {"schedule_count", entry.second}};
+}
+
 Json build_throughput_json(const ThroughputSample& sample) {
   return {{"unix_time_ms", sample.unix_time_ms}, {"schedule_count", sample.schedule_count}};
 }
@@ -59,14 +66,23 @@ Json build_estimate_json(const ProgramProgress& progress) {
 }
 
 Json build_program_statistics(const RunReport& report, size_t index) {
-  const ResultStatistics& statistics = report.result.programs[index].statistics;
-  Json json = {{"repeated_count", statistics.repeated_count},
-               {"reused_count", statistics.reused_count},
-               {"cpu_seconds", static_cast<double>(statistics.cpu_time_us) / 1e6},
-               {"busy_seconds", static_cast<double>(statistics.busy_time_us) / 1e6},
-               {"ancestor_replay_count", statistics.ancestor_replay_count},
-               {"chunk_count", statistics.chunk_count},
-               {"stored_bytes", statistics.stored_bytes}};
+  const ProgramResult& result = report.result.programs[index];
+  const ResultStatistics& statistics = result.statistics;
+  Json json = {
+      {"repeated_count", statistics.repeated_count},
+      {"reused_count", statistics.reused_count},
+      {"cpu_seconds", static_cast<double>(statistics.cpu_time_us) / 1e6},
+      {"busy_seconds", static_cast<double>(statistics.busy_time_us) / 1e6},
+      {"ancestor_replay_count", statistics.ancestor_replay_count},
+      {"chunk_count", statistics.chunk_count},
+      {"stored_bytes", statistics.stored_bytes},
+      {"fallback_reasons",
+       build_json_array(sort_fallback_counts(statistics.fallback_counts), build_fallback_json)}};
+  if (const std::optional<int64_t> core_ms = estimate_next_length_core_ms(result)) {
+    json["next_length"] = {{"max_switches", *result.completed_switches + 1},
+                           {"unexplored_count", result.next_length_unexplored_count},
+                           {"core_seconds", convert_to_seconds(core_ms)}};
+  }
   if (report.get_program_status(index) == RunStatus::kRunning) {
     const ProgramProgress& progress = report.progress.programs.at(index);
     json["core_count"] = progress.slot_count;
@@ -83,6 +99,7 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"bound", program.limits.bound},
           {"max_switches", convert_optional(program.limits.max_switches)},
           {"completed_bound", convert_optional(result.completed_bound)},
+          {"completed_switches", convert_optional(result.completed_switches)},
           {"memory_model", get_memory_model_name(program.settings.memory_model)},
           {"race_check", program.settings.race_check},
           {"max_spurious_events", program.settings.max_spurious_events},
@@ -165,6 +182,9 @@ std::string format_run_view_json(const RunReport& report, const ReportOptions& o
     const ProgramSpec& program = report.run.programs[index];
     const std::vector<BugGroup>& bugs = report.result.programs[index].bugs;
     view["programs"][index]["model"] = describe_model(program.settings);
+    for (const std::string& note : list_fallback_notes(report.result.programs[index])) {
+      view["programs"][index]["notes"].push_back(note);
+    }
     for (size_t bug_index = 0; bug_index < bugs.size(); ++bug_index) {
       const Prefix& prefix = bugs[bug_index].prefix;
       Json& bug = view["programs"][index]["bugs"][bug_index];

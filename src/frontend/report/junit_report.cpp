@@ -22,6 +22,12 @@ void append_time_attribute(pugi::xml_node element, double seconds) {
   append_text_attribute(element, "time", fmt::format("{:.3f}", seconds));
 }
 
+void append_property(pugi::xml_node element, std::string_view name, std::string_view value) {
+  pugi::xml_node property = element.append_child("properties").append_child("property");
+  append_text_attribute(property, "name", name);
+  append_text_attribute(property, "value", value);
+}
+
 void append_test_case(pugi::xml_node suite, const RunReport& report, size_t index,
                       const ReportOptions& options) {
   const ProgramResult& result = report.result.programs[index];
@@ -29,6 +35,9 @@ void append_test_case(pugi::xml_node suite, const RunReport& report, size_t inde
   append_text_attribute(test_case, "classname", "heddle");
   append_text_attribute(test_case, "name", report.run.programs[index].name);
   append_time_attribute(test_case, static_cast<double>(result.statistics.cpu_time_us) / 1e6);
+  if (result.completed_switches) {
+    append_property(test_case, "completed_switches", std::to_string(*result.completed_switches));
+  }
 
   const std::string text = escape_terminal_lines(format_program_text(report, index, options));
   if (!result.bugs.empty()) {
@@ -54,9 +63,7 @@ std::string format_junit_report(const RunReport& report, const ReportOptions& op
   pugi::xml_node suites = document.append_child("testsuites");
   pugi::xml_node suite = suites.append_child("testsuite");
   append_text_attribute(suite, "name", run.options.label.empty() ? "heddle" : run.options.label);
-  pugi::xml_node property = suite.append_child("properties").append_child("property");
-  append_text_attribute(property, "name", "run_id");
-  append_text_attribute(property, "value", run.run_id);
+  append_property(suite, "run_id", run.run_id);
   for (size_t index = 0; index < run.programs.size(); ++index) {
     append_test_case(suite, report, index, options);
   }

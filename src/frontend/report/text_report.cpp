@@ -6,6 +6,7 @@
 
 #include "base/duration.h"
 #include "base/text.h"
+#include "frontend/report/coverage_notes.h"
 #include "frontend/report/description.h"
 #include "frontend/report/text_table.h"
 #include "search/schedule/example_output.h"
@@ -78,6 +79,7 @@ std::string format_program_text(const RunReport& report, size_t program_index,
   for (const std::string& note : list_program_notes(report, program_index)) {
     text += format_line("  ", note);
   }
+  for (const std::string& note : list_fallback_notes(result)) text += format_line("  ", note);
   for (const BugGroup& bug : result.bugs) {
     text += format_bug_text(bug, format_replay_command(report, program_index, bug.prefix, options));
   }
@@ -99,6 +101,9 @@ std::string format_status_text(const RunReport& report, const ReportOptions& opt
     const std::string& name = report.run.programs[index].name;
     rows.push_back({name, summarize_program(report, index)});
     for (const std::string& note : list_program_notes(report, index)) {
+      details += format_line("", name + ": " + note);
+    }
+    for (const std::string& note : list_fallback_notes(report.result.programs[index])) {
       details += format_line("", name + ": " + note);
     }
     for (const BugGroup& bug : report.result.programs[index].bugs) {

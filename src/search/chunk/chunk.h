@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "search/schedule/fallback_reason.h"
 #include "search/schedule/key_range.h"
 
 namespace heddle {
@@ -25,7 +26,7 @@ struct ChunkScope {
   std::string run_id;
   uint32_t program_index = 0;
   uint32_t pass = 0;
-  std::optional<uint32_t> max_switches;
+  std::optional<uint32_t> max_switches;  // Of the pass; at most the program's.
   ChunkKind kind = ChunkKind::kCoverage;
 
   bool operator==(const ChunkScope&) const = default;
@@ -35,8 +36,9 @@ struct ChunkScope {
 // What producing one chunk cost. It is not part of any record.
 struct ChunkStatistics {
   uint64_t ancestor_replay_count = 0;
-  uint64_t cpu_time_us = 0;   // Of the test processes and the worker.
-  uint64_t busy_time_us = 0;  // Wall time of the worker core.
+  uint64_t cpu_time_us = 0;        // Of the test processes and the worker.
+  uint64_t busy_time_us = 0;       // Wall time of the worker core.
+  FallbackCounts fallback_counts;  // It follows the header, from chunk version 2 on.
 
   void visit_fields(auto& visit) { visit(ancestor_replay_count, cpu_time_us, busy_time_us); }
 };

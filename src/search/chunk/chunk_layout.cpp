@@ -15,7 +15,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "stored words are little-endian");
 
 constexpr std::string_view kChunkMagic = "HDLC";
-// Version 1 is the subset without deviations.
+// Version 1 is the subset without deviations and fallback counts.
 constexpr char kChunkVersion = 2;
 constexpr int kCompressionLevel = 3;
 
@@ -56,7 +56,8 @@ BinaryReader open_chunk(std::string_view chunk_bytes, ChunkHeader& header) {
   require_valid(chunk_bytes.size() <= kMaxChunkBytes, "a chunk exceeds the size limit");
   BinaryReader reader(chunk_bytes);
   require_valid(reader.read_bytes(kChunkMagic.size()) == kChunkMagic, "the input is not a chunk");
-  if (const int version = reader.read_byte(); version < 1 || version > kChunkVersion) {
+  const int version = reader.read_byte();
+  if (version < 1 || version > kChunkVersion) {
     throw Error(ErrorCode::kCorruptData,
                 fmt::format("a chunk has format version {}, but this build reads versions 1 to {}; "
                             "use the same Heddle version on all nodes",
@@ -66,6 +67,7 @@ BinaryReader open_chunk(std::string_view chunk_bytes, ChunkHeader& header) {
   require_valid(checksum == compute_checksum(reader.get_remainder()),
                 "a chunk's checksum does not match");
   reader(header);
+  if (version >= 2) reader(header.statistics.fallback_counts);
   require_valid(header.scope.kind <= ChunkKind::kSample, "a chunk's kind is unknown");
   require_valid(header.record_count <= kMaxChunkRecordCount, "a chunk has too many records");
   require_valid(header.range.begin <= header.range.end && header.range.end <= get_end_key(),
@@ -83,9 +85,9 @@ ChunkHeader read_chunk_header(std::string_view chunk_bytes) {
 
 std::string pack_chunk(const ChunkHeader& header, const ChunkColumns& columns) {
   const std::string body =
-      encode_fields(header, columns.fingerprints, compress_column(columns.flags),
-                    compress_column(columns.prefixes), compress_column(columns.spans),
-                    compress_column(columns.texts));
+      encode_fields(header, header.statistics.fallback_counts, columns.fingerprints,
+                    compress_column(columns.flags), compress_column(columns.prefixes),
+                    compress_column(columns.spans), compress_column(columns.texts));
   return std::string(kChunkMagic) + kChunkVersion + compute_checksum(body) + body;
 }
 

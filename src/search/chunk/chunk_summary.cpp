@@ -27,7 +27,7 @@ class RangeSummarizer {
     const bool is_primary = is_in_range && record.preemption_count == scope_.pass;
     if (is_in_range) {
       (is_primary ? summary_.primary_digest : summary_.ancestor_digest) += hash;
-      if (is_visited_by_next_pass(record)) summary_.next_pass_digest += hash;
+      if (is_primary) summary_.get_length_summary(record.prefix.size()).digest += hash;
     } else {
       summary_.begin_path.push_back(hash);
     }
@@ -55,12 +55,6 @@ class RangeSummarizer {
     }
   }
 
-  bool is_visited_by_next_pass(const EncodedRecord& record) const {
-    const uint64_t free_switch_count = record.prefix.size() - record.preemption_count;
-    return record.prefix.empty() || !scope_.max_switches ||
-           free_switch_count + scope_.pass < *scope_.max_switches;
-  }
-
   void add_unexplored_record(const Record& record) {
     if (record.divergence) summary_.has_divergence = true;
     if (record.blocked_cause) summary_.blocked_prefixes.push_back(record.prefix);
@@ -68,8 +62,10 @@ class RangeSummarizer {
 
   void add_primary_record(const EncodedRecord& record) {
     tally_builder_.count_record(record);
-    if (scope_.max_switches && record.prefix.size() >= *scope_.max_switches) return;
     const ChildCounts children = count_encoded_children(record.spans, record.prefix);
+    summary_.get_length_summary(record.prefix.size()) +=
+        {.schedule_count = 1, .children = children};
+    if (scope_.max_switches && record.prefix.size() >= *scope_.max_switches) return;
     summary_.children += children;
     if (record.has_flag(kStepLimitFlag)) summary_.blocked_children += children;
   }
@@ -82,6 +78,18 @@ class RangeSummarizer {
 };
 
 }  // namespace
+
+LengthSummary& RangeSummary::get_length_summary(size_t length) {
+  if (length >= lengths.size()) lengths.resize(length + 1);
+  return lengths[length];
+}
+
+LengthSummary RangeSummary::sum_lengths(uint32_t max_length) const {
+  LengthSummary sum;
+  for (size_t length = 0; length < lengths.size() && length <= max_length; ++length)
+    sum += lengths[length];
+  return sum;
+}
 
 ChunkSummary summarize_chunk(std::string_view chunk_bytes) {
   ChunkReader reader(chunk_bytes);

@@ -11,6 +11,19 @@
 
 namespace heddle {
 
+// Describes the primary records with one prefix length.
+struct LengthSummary {
+  uint64_t schedule_count = 0;
+  uint64_t digest = 0;
+  ChildCounts children;  // Whatever the limits.
+
+  void operator+=(const LengthSummary& other) {
+    schedule_count += other.schedule_count;
+    digest += other.digest;
+    children += other.children;
+  }
+};
+
 // Describes the records of one chunk in one key range. A primary record has as many preemptions as
 // the pass. A digest is a sum of record hashes.
 struct RangeSummary {
@@ -20,8 +33,8 @@ struct RangeSummary {
   ChildCounts children;
   ChildCounts blocked_children;
   uint64_t primary_digest = 0;
-  uint64_t ancestor_digest = 0;   // Of the records in the range that are not primary.
-  uint64_t next_pass_digest = 0;  // Of the records in the range that the next pass visits.
+  uint64_t ancestor_digest = 0;        // Of the records in the range that are not primary.
+  std::vector<LengthSummary> lengths;  // By prefix length.
   // The record hashes of the proper ancestors of the range's begin and end keys, by depth.
   std::vector<uint64_t> begin_path;
   std::vector<uint64_t> end_path;
@@ -30,6 +43,13 @@ struct RangeSummary {
   // For sample chunks only, which are never streamed.
   std::string blocked_sample_cause;
   std::vector<std::pair<Prefix, Divergence>> diverged_samples;
+
+  // False for a summary of format version 1.
+  bool has_lengths() const {
+    return sum_lengths(UINT32_MAX).schedule_count == tally.schedule_count;
+  }
+  LengthSummary& get_length_summary(size_t length);
+  LengthSummary sum_lengths(uint32_t max_length) const;
 };
 
 struct ChunkSummary {

@@ -20,6 +20,10 @@ struct ChildCounts {
     free_switch_count += other.free_switch_count;
     preemption_count += other.preemption_count;
   }
+  ChildCounts select_children(ChildFilter filter) const {
+    return {filter.free_switches ? free_switch_count : 0,
+            filter.preemptions ? preemption_count : 0};
+  }
   void visit_fields(auto& visit) { visit(free_switch_count, preemption_count); }
 };
 

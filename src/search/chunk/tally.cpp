@@ -29,6 +29,20 @@ void improve_example(BugGroup& group, uint32_t preemption_count, const Prefix& p
   group.output = output;
 }
 
+void merge_counts(Tally& tally, const Tally& other, auto merge_count) {
+  merge_count(tally.schedule_count, other.schedule_count);
+  merge_count(tally.reused_count, other.reused_count);
+  tally.fairness_excluded_choice |= other.fairness_excluded_choice;
+  tally.has_switch_points |= other.has_switch_points;
+  tally.merge_examples(other);
+  for (const auto& [key, group] : other.bugs) {
+    merge_count(tally.bugs.at(key).schedule_count, group.schedule_count);
+  }
+  for (const auto& [rule, count] : other.suppression_counts) {
+    merge_count(tally.suppression_counts[rule], count);
+  }
+}
+
 }  // namespace
 
 void Tally::merge_examples(const Tally& other) {
@@ -39,13 +53,12 @@ void Tally::merge_examples(const Tally& other) {
 }
 
 void Tally::merge_tally(const Tally& other) {
-  schedule_count += other.schedule_count;
-  reused_count += other.reused_count;
-  fairness_excluded_choice |= other.fairness_excluded_choice;
-  has_switch_points |= other.has_switch_points;
-  merge_examples(other);
-  for (const auto& [key, group] : other.bugs) bugs.at(key).schedule_count += group.schedule_count;
-  for (const auto& [rule, count] : other.suppression_counts) suppression_counts[rule] += count;
+  merge_counts(*this, other, [](uint64_t& total, uint64_t count) { total += count; });
+}
+
+void Tally::merge_overlapping_tally(const Tally& other) {
+  merge_counts(*this, other,
+               [](uint64_t& total, uint64_t count) { total = std::max(total, count); });
 }
 
 void TallyBuilder::decode_details(std::string_view details) {

@@ -22,6 +22,9 @@ struct Tally {
 
   // `other` must count a disjoint set of schedules.
   void merge_tally(const Tally& other);
+  // `other` may count the same schedules. Takes the higher counts, which are exact if one of the
+  // sets includes the other.
+  void merge_overlapping_tally(const Tally& other);
   // Takes the better bug examples of `other` and counts nothing.
   void merge_examples(const Tally& other);
 };

@@ -31,8 +31,9 @@ void WalkChecker::check_record(const EncodedRecord& record) {
       record.has_runnable_children()
           ? limits_.get_pass_filter(depth, record.preemption_count, header_.scope.pass)
           : ChildFilter{};
-  // A reader may expand any switch points within max_switches, so they must be well-formed.
-  if (filter.empty() && depth < limits_.max_switches.value_or(UINT32_MAX)) {
+  // A reader may expand any switch points, so they must be well-formed. A record at max_switches is
+  // primary unless the seek passes it, and the summary decodes those.
+  if (filter.empty() && (is_seeking_ || depth < limits_.max_switches.value_or(UINT32_MAX))) {
     count_encoded_children(record.spans, record.prefix);
   }
   decode_spans(record.spans, record.prefix, filter, frame.spans);

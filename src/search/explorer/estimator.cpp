@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <random>
 
 #include "base/error.h"
@@ -98,6 +99,22 @@ std::set<PassKey> select_representatives(const std::map<PassKey, double>& weight
   return representatives;
 }
 
+// Appends the predicted levels, scaled to agree with the last level of `estimate`.
+void extrapolate_counts(const Record& root, const TreeLimits& limits, TreeEstimate& estimate) {
+  const std::vector<std::vector<double>> predicted = predict_level_counts(root, limits);
+  if (predicted.size() <= estimate.counts.size()) return;
+  const auto sum_level = [](const std::vector<double>& level) {
+    return std::reduce(level.begin(), level.end());
+  };
+  const double scale =
+      sum_level(estimate.counts.back()) / sum_level(predicted[estimate.counts.size() - 1]);
+  while (estimate.counts.size() < predicted.size()) {
+    for (double& count : estimate.counts.emplace_back(predicted[estimate.counts.size()])) {
+      count = std::min(count * scale, kMaxEstimatedCount);
+    }
+  }
+}
+
 class TreeProber {
  public:
   TreeProber(Executor& executor, const TreeLimits& limits, const EstimateOptions& options)
@@ -124,8 +141,10 @@ class TreeProber {
       TreeEstimate descent = descend_tree(root, width);
       const double time_us = std::max<int64_t>(1, get_elapsed_us() - descent_start_us);
       if (descent.executed_count == 0) descent.core_seconds_per_schedule = 1e-6 * root_time_us;
-      if (descent.is_exact || (descent.is_lower_bound && descents.empty())) return descent;
-      if (descent.is_lower_bound) break;
+      if (descent.is_lower_bound && !descents.empty()) break;
+      if (descent.is_lower_bound && options_.extrapolates)
+        extrapolate_counts(root, limits_, descent);
+      if (descent.is_exact || descent.is_lower_bound) return descent;
       descents.push_back(std::move(descent));
       if (width == kMaxSampleWidth) break;
 
@@ -182,7 +201,7 @@ class TreeProber {
   std::vector<WeightedRecord> run_sample(const LevelSample& sample) {
     std::vector<WeightedRecord> level;
     while (level.size() < sample.prefixes.size() &&
-           get_elapsed_us() <= options_.time_budget_ms * 1500) {
+           get_elapsed_us() < options_.time_budget_ms * 1500) {
       const auto pending = std::span(sample.prefixes).subspan(level.size());
       for (Execution& execution : executor_.execute_schedules(pending, kProbeBatchBudgetMs)) {
         level.push_back({std::move(execution.record), sample.weights[level.size()]});
@@ -291,6 +310,22 @@ std::optional<TreeLimits> find_fitting_limits(const TreeEstimate& estimate,
     }
   }
   return std::nullopt;
+}
+
+std::vector<double> allocate_core_time(std::span<const double> required_times,
+                                       double available_time) {
+  std::vector<size_t> indexes(required_times.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(indexes, {}, [&](size_t index) { return required_times[index]; });
+  std::vector<double> shares(required_times.size());
+  auto waiting_count = static_cast<double>(shares.size());
+  for (const size_t index : indexes) {
+    shares[index] = required_times[index] <= available_time ? required_times[index]
+                                                            : available_time / waiting_count;
+    available_time -= shares[index];
+    --waiting_count;
+  }
+  return shares;
 }
 
 }  // namespace heddle

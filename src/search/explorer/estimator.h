@@ -42,6 +42,9 @@ struct EstimateOptions {
   int64_t time_budget_ms = 6'000;  // It ends earlier once the estimate is exact or stable.
   uint64_t seed = 0;
   std::function<int64_t()> get_time_us = get_steady_time_us;
+  // If set, a result with is_lower_bound also has predicted counts for the lengths that no probe
+  // reached. With a budget of 0, only the root runs.
+  bool extrapolates = false;
 };
 
 // Blocks for at most 1.5 times the budget plus one schedule. Throws what `executor` throws,
@@ -56,5 +59,10 @@ TreeEstimate merge_estimates(std::span<const TreeEstimate> estimates);
 // whose tree takes at most `core_seconds`. max_switches is never below the bound or 1.
 std::optional<TreeLimits> find_fitting_limits(const TreeEstimate& estimate,
                                               const TreeLimits& limits, double core_seconds);
+
+// Returns the part of `available_time` that a run gives to each program: the shortest ones get all
+// of `required_times`, and those that do not fit share the rest equally.
+std::vector<double> allocate_core_time(std::span<const double> required_times,
+                                       double available_time);
 
 }  // namespace heddle

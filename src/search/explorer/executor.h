@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "search/schedule/fallback_reason.h"
 #include "search/schedule/record.h"
 
 namespace heddle {
@@ -17,6 +19,7 @@ struct Execution {
   // fewest preemptions, then the lowest key) of a bug that this executor has seen.
   std::string output;
   bool is_reused = false;  // Whether memoized segments replaced part of the execution.
+  std::optional<FallbackReason> fallback_reason;
 };
 
 // Not thread-safe. Calls block. An infrastructure failure throws kUnavailable, and the executor

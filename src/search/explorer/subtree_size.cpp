@@ -8,6 +8,8 @@ namespace heddle {
 namespace {
 
 constexpr uint32_t kMaxGroupsPerSpan = 8;
+// A tree with longer prefixes is too large for their number to matter.
+constexpr uint32_t kMaxPredictedLength = 64;
 constexpr double kMaxSubtreeSize = 1e100;
 // A free switch lets a thread finish, which removes later choices; see journal/estimation.md.
 constexpr double kFreeSwitchWeight = 0.4;
@@ -75,6 +77,41 @@ std::vector<ChildGroup> list_child_groups(const Record& parent, const TreeLimits
     }
   }
   return groups;
+}
+
+std::vector<std::vector<double>> predict_level_counts(const Record& root,
+                                                      const TreeLimits& limits) {
+  const uint32_t max_length =
+      std::min(limits.max_switches.value_or(UINT32_MAX), kMaxPredictedLength);
+  // By whether the switches are preemptions, then by the size of the subset.
+  std::array<std::array<double, kMaxPredictedLength + 1>, 2> subset_counts{{{1}, {1}}};
+  for (const ChildGroup& group : list_child_groups(root, limits)) {
+    auto& counts = subset_counts[group.span->is_preemption];
+    const double choice_count =
+        (group.span->is_preemption ? 1 : kFreeSwitchWeight) * group.span->alternatives.size();
+    for (uint32_t size = group.span->is_preemption ? std::min(max_length, limits.bound)
+                                                   : max_length;
+         size > 0; --size) {
+      double way_count = 1;  // Of forcing `used` switches within the group.
+      for (uint32_t used = 1; used <= std::min(size, group.step_count); ++used) {
+        way_count *= choice_count * (group.step_count - used + 1) / used;
+        counts[size] =
+            std::min(counts[size] + counts[size - used] * std::min(way_count, kMaxSubtreeSize),
+                     kMaxSubtreeSize);
+      }
+    }
+  }
+  std::vector<std::vector<double>> levels;
+  for (uint32_t length = 0; length <= max_length; ++length) {
+    std::vector<double> level;
+    for (uint32_t count = 0; count <= std::min(length, limits.bound); ++count) {
+      level.push_back(
+          std::min(subset_counts[1][count] * subset_counts[0][length - count], kMaxSubtreeSize));
+    }
+    if (std::ranges::max(level) == 0) break;
+    levels.push_back(std::move(level));
+  }
+  return levels;
 }
 
 }  // namespace heddle

@@ -24,4 +24,7 @@ struct ChildGroup {
 // Returns the children of `parent` within `limits`, in key order.
 std::vector<ChildGroup> list_child_groups(const Record& parent, const TreeLimits& limits);
 
+// Returns the predicted number of schedules by prefix length, then by preemption count.
+std::vector<std::vector<double>> predict_level_counts(const Record& root, const TreeLimits& limits);
+
 }  // namespace heddle

@@ -17,13 +17,15 @@ struct MessageMapping<std::pair<Outcome, std::string>> {
 
 HEDDLE_MAP_STRUCT(ChunkScope, run_id, program_index, pass, max_switches, kind);
 HEDDLE_MAP_STRUCT(KeyRange, begin, end);
-HEDDLE_MAP_STRUCT(ChunkStatistics, ancestor_replay_count, cpu_time_us, busy_time_us);
+HEDDLE_MAP_STRUCT(ChunkStatistics, ancestor_replay_count, cpu_time_us, busy_time_us,
+                  fallback_counts);
 HEDDLE_MAP_STRUCT(ChunkHeader, scope, range, record_count, statistics);
 HEDDLE_MAP_STRUCT(Tally, schedule_count, reused_count, fairness_excluded_choice, has_switch_points,
                   bugs, suppression_counts);
 HEDDLE_MAP_STRUCT(ChildCounts, free_switch_count, preemption_count);
+HEDDLE_MAP_STRUCT(LengthSummary, schedule_count, digest, children);
 HEDDLE_MAP_STRUCT(RangeSummary, tally, children, blocked_children, primary_digest, ancestor_digest,
-                  next_pass_digest, begin_path, end_path, has_divergence, blocked_prefixes,
+                  lengths, begin_path, end_path, has_divergence, blocked_prefixes,
                   blocked_sample_cause, diverged_samples);
 HEDDLE_MAP_STRUCT(ChunkSummary, header, size_bytes, records);
 
@@ -42,8 +44,9 @@ ChunkSummary decode_version_1_summary(std::string_view bytes) {
        header.statistics.busy_time_us, summary.size_bytes);
   read(tally.schedule_count, tally.reused_count, tally.fairness_excluded_choice,
        tally.has_switch_points, tally.bugs, tally.suppression_counts);
+  uint64_t unused_digest = 0;
   read(records.children, records.blocked_children, records.primary_digest, records.ancestor_digest,
-       records.next_pass_digest, records.begin_path, records.end_path, records.has_divergence,
+       unused_digest, records.begin_path, records.end_path, records.has_divergence,
        records.blocked_prefixes, records.blocked_sample_cause, records.diverged_samples);
   require_valid(read.empty(), "a chunk summary has trailing bytes");
   return summary;

@@ -4,6 +4,6 @@ heddle_add_component(audit
   LIBRARIES heddle_chunk)
 
 heddle_add_component(verifier
-  SOURCES chunk_stream.cpp count_correction.cpp overlap.cpp piece_index.cpp program_coverage.cpp
-          result_builder.cpp program_result.cpp run_verifier.cpp
+  SOURCES chunk_stream.cpp count_correction.cpp coverage_index.cpp overlap.cpp piece_index.cpp
+          program_coverage.cpp result_builder.cpp program_result.cpp run_verifier.cpp
   LIBRARIES heddle_audit heddle_ledger)

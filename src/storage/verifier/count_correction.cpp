@@ -16,22 +16,23 @@ CorrectionRecords read_correction_records(std::string_view chunk_bytes,
   CorrectionRecords records;
   for (ChunkReader reader(chunk_bytes); reader.read_record();) {
     const EncodedRecord& record = reader.get_record();
-    const auto contains_record = [&](const KeyRange& range) {
-      return range.contains(record.prefix);
-    };
+    const auto contains_record = [&](const auto& region) { return region.contains(record.prefix); };
     if (!record.is_explored()) continue;
-    if (record.preemption_count < candidate.pass || !contains_record(reader.get_header().range)) {
+    if (record.preemption_count < candidate.pass.preemption_count ||
+        !contains_record(reader.get_header().range)) {
       records.ancestors.emplace_back(record.preemption_count, record.prefix);
-    } else if (std::ranges::any_of(candidate.excluded_ranges, contains_record)) {
+    } else if (std::ranges::any_of(candidate.excluded_regions, contains_record)) {
       ++records.excluded_count;
     }
   }
   return records;
 }
 
-bool CountCorrection::is_covered_below(uint32_t pass, const auto& key_or_range) const {
-  while (pass > 0 && get_covered_ranges_(pass - 1).contains(key_or_range)) --pass;
-  return pass == 0;
+bool CountCorrection::is_covered_below(PassId pass, const auto& key_or_range) const {
+  for (uint32_t count = pass.preemption_count; count-- > 0;) {
+    if (!coverage_.is_covered(get_ancestor_pass(pass, count), key_or_range)) return false;
+  }
+  return true;
 }
 
 void CountCorrection::add_chunk(size_t extent_offset, const CorrectionCandidate& candidate,
@@ -42,32 +43,49 @@ void CountCorrection::add_chunk(size_t extent_offset, const CorrectionCandidate&
   }
 }
 
-void CountCorrection::add_piece(size_t extent_offset, uint32_t pass, const KeyRange& range) {
+void CountCorrection::add_piece(size_t extent_offset, PassId pass, const KeyRange& range,
+                                const RangeSummary* summary) {
+  int64_t& count_difference = count_differences_[pass.preemption_count];
   for (auto next = uncovered_ancestors_.lower_bound(range.begin);
        next != uncovered_ancestors_.end() && next->first < range.end;) {
     const auto ancestor = next++;
-    if (ancestor->second != pass) continue;
+    if (ancestor->second != pass.preemption_count || ancestor->first.size() > pass.max_length)
+      continue;
     uncovered_ancestors_.erase(ancestor);
-    --count_differences_[pass];
+    --count_difference;
   }
-  for (KeyRange& excluded : diverged_subtrees_.get_ranges(range)) {
-    CorrectionCandidate& candidate = candidates_[extent_offset];
-    candidate.pass = pass;
-    candidate.excluded_ranges.push_back(std::move(excluded));
+  std::vector<CoverageIndex::Region> excluded = coverage_.find_shared_regions(pass, range);
+  for (KeyRange& diverged : diverged_subtrees_.get_ranges(range))
+    excluded.push_back({std::move(diverged)});
+  if (excluded.empty()) return;
+  if (summary != nullptr && summary->has_lengths() && excluded.size() == 1 &&
+      excluded[0].range == range) {
+    count_difference -=
+        static_cast<int64_t>(summary->sum_lengths(excluded[0].max_length).schedule_count);
+    return;
   }
+  CorrectionCandidate& candidate = candidates_[extent_offset];
+  candidate.pass = pass;
+  std::ranges::move(excluded, std::back_inserter(candidate.excluded_regions));
 }
 
 // An extent does not tell the preemption count of `ancestor`, so every possible one is checked.
-bool CountCorrection::is_accounted_for(const Prefix& ancestor, uint32_t pass) const {
+bool CountCorrection::is_accounted_for(const Prefix& ancestor, PassId pass) const {
   // In the first case, it is in the range of another chunk.
-  return get_covered_ranges_(pass).contains(ancestor) || uncovered_ancestors_.contains(ancestor) ||
-         diverged_subtrees_.contains(ancestor) ||
-         (ancestor.size() < pass && is_covered_below(ancestor.size() + 1, ancestor));
+  if (coverage_.is_covered(pass, ancestor) || uncovered_ancestors_.contains(ancestor) ||
+      diverged_subtrees_.contains(ancestor)) {
+    return true;
+  }
+  const auto length = static_cast<uint32_t>(ancestor.size());
+  for (uint32_t count = 0; count <= std::min(length, pass.preemption_count); ++count) {
+    if (!coverage_.is_covered({length, count}, ancestor)) return false;
+  }
+  return true;
 }
 
 bool CountCorrection::needs_read(const CorrectionCandidate& candidate,
                                  const ChunkExtent& extent) const {
-  if (!candidate.excluded_ranges.empty() ||
+  if (!candidate.excluded_regions.empty() ||
       (candidate.has_ancestors_in_range && !is_covered_below(candidate.pass, extent.range))) {
     return true;
   }
@@ -97,35 +115,37 @@ std::vector<CorrectionRead> CountCorrection::plan_reads() {
 
 void CountCorrection::apply_read(const CorrectionRead& read, const CorrectionRecords& records) {
   for (const auto& [preemption_count, prefix] : records.ancestors) {
-    if (!get_covered_ranges_(preemption_count).contains(prefix) &&
+    if (!coverage_.is_covered({static_cast<uint32_t>(prefix.size()), preemption_count}, prefix) &&
         !diverged_subtrees_.contains(prefix) &&
         uncovered_ancestors_.emplace(prefix, preemption_count).second) {
       ++count_differences_[preemption_count];
     }
   }
-  count_differences_[read.candidate.pass] -= static_cast<int64_t>(records.excluded_count);
+  count_differences_[read.candidate.pass.preemption_count] -=
+      static_cast<int64_t>(records.excluded_count);
   candidates_.erase(read.extent_offset);
 }
 
 void CountCorrection::correct_counts(ProgramResult& result) const {
-  for (const auto& [pass, difference] : count_differences_) {
-    uint64_t& count = result.schedule_counts_by_preemptions.at(pass);
+  result.schedule_count = 0;
+  for (const auto& [preemption_count, difference] : count_differences_) {
     // The sum is negative only if the passes describe different trees.
-    const int64_t change = std::max(difference, -static_cast<int64_t>(count));
-    count += change;
-    result.schedule_count += change;
+    const int64_t count = std::max<int64_t>(
+        0, static_cast<int64_t>(coverage_.count_primary_records(preemption_count)) + difference);
+    result.schedule_counts_by_preemptions.at(preemption_count) = count;
+    result.schedule_count += count;
   }
 }
 
-void CountCorrection::adopt_audit(const ProgramResult& audited, const ProgramResult& result) {
+void CountCorrection::adopt_audit(const ProgramResult& audited) {
   for (const DivergedPrefix& diverged : audited.divergences) {
     diverged_subtrees_.insert(get_subtree_range(diverged.prefix));
   }
   std::erase_if(uncovered_ancestors_,
                 [this](const auto& entry) { return diverged_subtrees_.contains(entry.first); });
-  for (uint32_t pass = 0; pass < result.schedule_counts_by_preemptions.size(); ++pass) {
-    count_differences_[pass] = static_cast<int64_t>(audited.schedule_counts_by_preemptions[pass] -
-                                                    result.schedule_counts_by_preemptions[pass]);
+  for (uint32_t count = 0; count < audited.schedule_counts_by_preemptions.size(); ++count) {
+    count_differences_[count] = static_cast<int64_t>(audited.schedule_counts_by_preemptions[count] -
+                                                     coverage_.count_primary_records(count));
   }
 }
 

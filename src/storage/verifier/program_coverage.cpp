@@ -4,22 +4,34 @@
 
 namespace heddle {
 
+namespace {
+
+PassId get_pass_id(const ChunkScope& scope) { return make_pass_id(scope.max_switches, scope.pass); }
+
+}  // namespace
+
 ProgramCoverage::ProgramCoverage(const TreeLimits& limits)
     : limits_(limits),
-      correction_(
-          chunk_set_,
-          [this](uint32_t pass) -> const RangeSet& { return get_stored_coverage(pass).covered; }),
-      last_pass_(std::min(limits.bound, limits.max_switches.value_or(limits.bound))) {}
+      last_pass_(std::min(limits.bound, limits.max_switches.value_or(limits.bound))),
+      sweep_length_(limits.max_switches.value_or(kUnlimitedLength)) {}
 
 ProgramCoverage::PassState& ProgramCoverage::get_pass(const ChunkScope& scope) {
-  if (scope.kind == ChunkKind::kCoverage) return passes_[scope.pass];
-  if (!samples_) samples_ = PassState();
-  return *samples_;
+  if (scope.kind == ChunkKind::kSample) {
+    if (!samples_) samples_ = PassState();
+    return *samples_;
+  }
+  const auto [entry, is_new] = passes_.try_emplace(get_pass_id(scope));
+  if (is_new) coverage_index_.add_pass(entry->first, entry->second.coverage);
+  return entry->second;
 }
 
-const ProgramCoverage::PassState* ProgramCoverage::find_covered_pass(uint32_t pass) const {
-  const auto entry = passes_.find(pass);
-  return entry != passes_.end() && entry->second.is_covered() ? &entry->second : nullptr;
+const ProgramCoverage::PassMap::value_type* ProgramCoverage::find_covering_pass(PassId pass) const {
+  for (auto entry = passes_.rbegin(); entry != passes_.rend() && entry->first >= pass; ++entry) {
+    if (entry->first.preemption_count == pass.preemption_count && entry->second.is_covered()) {
+      return &*entry;
+    }
+  }
+  return nullptr;
 }
 
 std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const ChunkSummary& summary) {
@@ -30,10 +42,14 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
   statistics_.busy_time_us += cost.busy_time_us;
   statistics_.stored_bytes += summary.size_bytes;
   ++statistics_.chunk_count;
+  for (const auto& [reason, count] : cost.fallback_counts) {
+    add_fallback_count(statistics_.fallback_counts, reason, count);
+  }
 
   const bool is_coverage = scope.kind == ChunkKind::kCoverage;
-  const bool is_within_limits =
-      scope.pass <= limits_.bound && scope.max_switches == limits_.max_switches;
+  const PassId pass_id = get_pass_id(scope);
+  const bool is_within_limits = scope.pass <= std::min(limits_.bound, pass_id.max_length) &&
+                                pass_id.max_length <= sweep_length_;
   if (range.empty() || (is_coverage && !is_within_limits)) return std::nullopt;
   const size_t extent_offset = is_coverage
                                    ? chunk_set_.add_extent({id, summary.size_bytes, range,
@@ -44,7 +60,7 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
   if (!records.blocked_sample_cause.empty()) blocked_sample_cause_ = records.blocked_sample_cause;
   has_blocked_record_ |= !records.blocked_prefixes.empty();
 
-  CorrectionCandidate candidate{scope.pass};
+  CorrectionCandidate candidate{pass_id};
   candidate.has_ancestors_in_range =
       record_count > records.begin_path.size() + records.tally.schedule_count;
   PassState& pass = get_pass(scope);
@@ -58,7 +74,7 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
   if (is_coverage) {
     const bool has_predecessor = pass.pieces.add_whole_extent(range, extent_offset);
     correction_.add_chunk(extent_offset, candidate, range, has_predecessor);
-    correction_.add_piece(extent_offset, scope.pass, range);
+    correction_.add_piece(extent_offset, pass_id, range, &records);
   }
   return std::nullopt;
 }
@@ -84,7 +100,7 @@ Overlap ProgramCoverage::add_partial_chunk(const ObjectId& id, const ChunkSummar
     for (KeyRange& piece : coverage.covered.get_gaps(executed)) {
       if (scope.kind == ChunkKind::kCoverage) {
         pass.pieces.add_piece(piece, extent_offset);
-        correction_.add_piece(extent_offset, scope.pass, piece);
+        correction_.add_piece(extent_offset, get_pass_id(scope), piece, nullptr);
       }
       overlap.new_ranges.push_back(std::move(piece));
     }
@@ -122,7 +138,10 @@ void ProgramCoverage::count_piece(PassState& pass, const KeyRange& range,
   totals.children += summary.children;
   totals.blocked_children += summary.blocked_children;
   totals.ancestor_digest += summary.ancestor_digest;
-  totals.next_pass_digest += summary.next_pass_digest;
+  totals.primary_digest += summary.primary_digest;
+  for (size_t length = 0; length < summary.lengths.size(); ++length) {
+    totals.get_length_summary(length) += summary.lengths[length];
+  }
   for (const auto& [prefix, divergence] : summary.diverged_samples) {
     if (++diverged_sample_count_ <= kMaxListedDivergences)
       diverged_samples_.push_back({prefix, divergence});
@@ -140,57 +159,138 @@ void ProgramCoverage::compare_boundary(PassState& pass, const Prefix& key,
   pass.open_boundaries.erase(boundary);
 }
 
-void ProgramCoverage::check_passes() {
-  for (const auto& [number, pass] : passes_) {
-    if (!pass.is_covered()) continue;
-    if (pass.totals.children.preemption_count == 0) last_pass_ = std::min(last_pass_, number);
-    if (const PassState* next = find_covered_pass(number + 1)) {
-      has_divergence_ |= next->totals.ancestor_digest != pass.totals.next_pass_digest;
-    }
-  }
+std::optional<uint64_t> ProgramCoverage::find_digest(PassId pass) const {
+  const auto* covering = find_covering_pass(pass);
+  if (covering == nullptr) return std::nullopt;
+  const RangeSummary& totals = covering->second.totals;
+  if (covering->first == pass) return totals.primary_digest;
+  if (!totals.has_lengths()) return std::nullopt;
+  return totals.sum_lengths(pass.max_length).digest;
 }
 
-const PassCoverage& ProgramCoverage::get_coverage(uint32_t pass) const {
+bool ProgramCoverage::compare_digests(PassId id, const RangeSummary& totals) {
+  uint64_t ancestor_digest = 0;
+  for (uint32_t count = 0; count < id.preemption_count; ++count) {
+    const std::optional<uint64_t> digest = find_digest(get_ancestor_pass(id, count));
+    if (!digest) return false;
+    ancestor_digest += *digest;
+  }
+  const std::optional<uint64_t> primary_digest = find_digest(id);
+  if (!primary_digest) return false;
+  has_divergence_ |=
+      totals.ancestor_digest != ancestor_digest || totals.primary_digest != *primary_digest;
+  return true;
+}
+
+void ProgramCoverage::check_passes() {
+  has_uncompared_pass_ = false;
+  for (const auto& [id, pass] : passes_) {
+    has_uncompared_pass_ |= !pass.is_covered() || !compare_digests(id, pass.totals);
+    if (id.max_length == sweep_length_ && pass.is_covered() &&
+        pass.totals.children.preemption_count == 0) {
+      last_pass_ = std::min(last_pass_, id.preemption_count);
+    }
+  }
+  update_length_progress();
+}
+
+std::optional<uint32_t> ProgramCoverage::find_completed_length() const {
+  if (has_divergence_) return std::nullopt;
+  // By preemption count: 1 more than the highest length that has all its schedules stored.
+  std::map<uint32_t, uint64_t> end_lengths;
+  for (const auto& [id, pass] : passes_) {
+    const ChildCounts& blocked = pass.totals.blocked_children;
+    if (pass.is_covered() && blocked.free_switch_count == 0 &&
+        (blocked.preemption_count == 0 || id.preemption_count == limits_.bound)) {
+      end_lengths[id.preemption_count] = uint64_t{id.max_length} + 1;
+    }
+    if (pass.totals.sum_lengths(0).schedule_count > 0) end_lengths.try_emplace(0, 1);
+  }
+  uint64_t end_length = UINT32_MAX;
+  for (uint32_t count = 0; count <= last_pass_ && count < end_length; ++count) {
+    end_length = std::min(end_length, std::max<uint64_t>(count, end_lengths[count]));
+  }
+  return end_length == 0 ? std::nullopt : std::optional<uint32_t>(end_length - 1);
+}
+
+// Of the passes that share a length and a preemption count, the most advanced one counts.
+void ProgramCoverage::update_length_progress() {
+  std::map<PassId, const LengthSummary*> most_advanced;
+  for (const auto& [id, pass] : passes_) {
+    for (uint32_t length = id.preemption_count; length < pass.totals.lengths.size(); ++length) {
+      const LengthSummary& summary = pass.totals.lengths[length];
+      const LengthSummary*& best = most_advanced[{length, id.preemption_count}];
+      if (best == nullptr || best->schedule_count < summary.schedule_count) best = &summary;
+    }
+  }
+  LengthProgress& progress = length_progress_ = {find_completed_length()};
+  uint64_t known_prefix_count = 1;
+  for (const auto& [id, summary] : most_advanced) {
+    const auto [length, preemption_count] = id;
+    const ChildCounts children =
+        summary->children.select_children(limits_.get_child_filter(length, preemption_count));
+    const uint64_t child_count = children.free_switch_count + children.preemption_count;
+    known_prefix_count += child_count;
+    progress.schedule_count += summary->schedule_count;
+    if (length <= progress.completed_switches) progress.completed_count += summary->schedule_count;
+    if (length == progress.completed_switches) progress.next_length_count += child_count;
+    if (length - 1 == progress.completed_switches)
+      progress.next_length_covered_count += summary->schedule_count;
+  }
+  min_unexplored_count_ =
+      std::max(known_prefix_count, progress.schedule_count + 1) - progress.schedule_count;
+}
+
+const PassCoverage& ProgramCoverage::get_coverage(PassId pass) const {
+  static const PassCoverage kNoCoverage;
   static const PassCoverage kFullCoverage = [] {
     PassCoverage coverage;
     coverage.covered.insert({});
     return coverage;
   }();
-  if (pass == 0 && samples_) return samples_->coverage;
-  return pass > last_pass_ ? kFullCoverage : get_stored_coverage(pass);
-}
-
-const PassCoverage& ProgramCoverage::get_stored_coverage(uint32_t pass) const {
-  static const PassCoverage kNoCoverage;
+  if (samples_) return samples_->coverage;
   const auto entry = passes_.find(pass);
+  if (entry != passes_.end() && entry->second.is_covered()) return entry->second.coverage;
+  if (pass.preemption_count > last_pass_ || find_covering_pass(pass) != nullptr)
+    return kFullCoverage;
   return entry == passes_.end() ? kNoCoverage : entry->second.coverage;
 }
 
 bool ProgramCoverage::has_uncompared_records() const {
-  return has_blocked_record_ || passes_.upper_bound(last_pass_) != passes_.end();
+  return has_blocked_record_ || has_uncompared_pass_ ||
+         std::ranges::any_of(passes_, [this](const auto& entry) {
+           return entry.first.preemption_count > last_pass_;
+         });
 }
 
 ProgramResult ProgramCoverage::count_schedules() const {
   ProgramResult result;
   result.schedule_counts_by_preemptions.resize(size_t{limits_.bound} + 1);
   uint64_t known_prefix_count = 1;
-  for (const auto& [number, pass] : passes_) {
+  for (const auto& [id, pass] : passes_) {
+    if (id.max_length != sweep_length_) continue;
+    const uint32_t number = id.preemption_count;
     result.schedule_counts_by_preemptions[number] = pass.coverage.schedule_count;
     result.schedule_count += pass.coverage.schedule_count;
     known_prefix_count += pass.totals.children.free_switch_count;
     if (number < limits_.bound) known_prefix_count += pass.totals.children.preemption_count;
   }
   for (uint32_t number = 0; number <= last_pass_ && !has_divergence_; ++number) {
-    const PassState* pass = find_covered_pass(number);
-    if (pass == nullptr || pass->totals.blocked_children.free_switch_count > 0) break;
+    const auto* pass = find_covering_pass({sweep_length_, number});
+    if (pass == nullptr || pass->second.totals.blocked_children.free_switch_count > 0) break;
     result.completed_bound = number;
-    if (pass->totals.blocked_children.preemption_count > 0) break;
+    if (pass->second.totals.blocked_children.preemption_count > 0) break;
     if (number == last_pass_) result.completed_bound = limits_.bound;
   }
   result.is_complete = result.completed_bound == limits_.bound;
   if (!result.is_complete) {
     result.unexplored_prefix_count =
-        std::max(known_prefix_count, result.schedule_count + 1) - result.schedule_count;
+        std::max(known_prefix_count, result.schedule_count + min_unexplored_count_) -
+        result.schedule_count;
+    result.completed_switches = length_progress_.completed_switches;
+    result.next_length_unexplored_count =
+        length_progress_.next_length_count -
+        std::min(length_progress_.next_length_count, length_progress_.next_length_covered_count);
   } else if (known_prefix_count != result.schedule_count && !has_uncompared_records()) {
     // Every schedule but the root is a child of another one. This check uses no ranges or digests.
     throw Error(ErrorCode::kInternal, "the covered passes have " +
@@ -202,8 +302,11 @@ ProgramResult ProgramCoverage::count_schedules() const {
 }
 
 Tally ProgramCoverage::merge_tallies() const {
+  std::map<uint32_t, Tally> tallies_by_length;
+  for (const auto& [id, pass] : passes_)
+    tallies_by_length[id.max_length].merge_tally(pass.totals.tally);
   Tally tally;
-  for (const auto& [number, pass] : passes_) tally.merge_tally(pass.totals.tally);
+  for (const auto& [max_length, other] : tallies_by_length) tally.merge_overlapping_tally(other);
   return tally;
 }
 

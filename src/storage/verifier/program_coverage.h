@@ -7,6 +7,7 @@
 
 #include "storage/verifier/chunk_set.h"
 #include "storage/verifier/count_correction.h"
+#include "storage/verifier/coverage_index.h"
 #include "storage/verifier/overlap.h"
 #include "storage/verifier/piece_index.h"
 #include "storage/verifier/run_verifier.h"
@@ -23,21 +24,23 @@ class ProgramCoverage {
   std::optional<Overlap> add_chunk(const ObjectId& id, const ChunkSummary& summary);
   void apply_overlap(const Overlap& overlap, const OverlapResolution& resolution);
 
-  // Compares fully covered passes with each other, and finds the passes that must be empty.
+  // Compares fully covered passes with each other, and finds the passes that must be empty and the
+  // completed prefix lengths.
   void check_passes();
 
   const TreeLimits& get_limits() const { return limits_; }
   const ChunkSet& get_chunk_set() const { return chunk_set_; }
   CountCorrection& get_correction() { return correction_; }
-  const PassCoverage& get_coverage(uint32_t pass) const;
+  const PassCoverage& get_coverage(PassId pass) const;
+  const LengthProgress& get_length_progress() const { return length_progress_; }
   bool has_bug() const { return has_bug_; }
   bool has_divergence() const { return has_divergence_; }
 
   // Whether a chunk has copies of records that no digest has compared with the others.
   bool has_uncompared_records() const;
 
-  // The counts that the summaries give, without findings. They are exact if the result is complete
-  // and there are no uncompared records. Requires check_passes.
+  // The counts that the summaries give, without findings. The schedule counts are the sweep's. All
+  // are exact if the result is complete and there are no uncompared records. Requires check_passes.
   ProgramResult count_schedules() const;
   Tally merge_tallies() const;
 
@@ -56,9 +59,17 @@ class ProgramCoverage {
     bool is_covered() const { return coverage.covered.contains(KeyRange{}); }
   };
 
+  using PassMap = std::map<PassId, PassState>;
+
   PassState& get_pass(const ChunkScope& scope);
-  const PassCoverage& get_stored_coverage(uint32_t pass) const;
-  const PassState* find_covered_pass(uint32_t pass) const;
+  // Returns the longest fully covered pass that includes `pass`, or null.
+  const PassMap::value_type* find_covering_pass(PassId pass) const;
+  // The digest of the primary records of `pass`, according to that pass.
+  std::optional<uint64_t> find_digest(PassId pass) const;
+  // Returns false if the passes for the comparison are not covered.
+  bool compare_digests(PassId id, const RangeSummary& totals);
+  std::optional<uint32_t> find_completed_length() const;
+  void update_length_progress();
   // Adds a chunk that overlaps covered keys or has blocked subtrees.
   Overlap add_partial_chunk(const ObjectId& id, const ChunkSummary& summary, size_t extent_offset);
   void count_piece(PassState& pass, const KeyRange& range, const RangeSummary& summary);
@@ -68,17 +79,22 @@ class ProgramCoverage {
 
   TreeLimits limits_;
   ChunkSet chunk_set_;
-  std::map<uint32_t, PassState> passes_;
-  CountCorrection correction_;
+  PassMap passes_;
+  CoverageIndex coverage_index_;
+  CountCorrection correction_{chunk_set_, coverage_index_};
   std::optional<PassState> samples_;
   std::string blocked_sample_cause_;  // The latest one.
   std::vector<DivergedPrefix> diverged_samples_;
   uint64_t diverged_sample_count_ = 0;
   uint32_t last_pass_;  // No schedule within the limits has more preemptions.
+  const uint32_t sweep_length_;
+  LengthProgress length_progress_;
+  uint64_t min_unexplored_count_ = 1;
   ResultStatistics statistics_;
   bool has_bug_ = false;
   bool has_divergence_ = false;
   bool has_blocked_record_ = false;
+  bool has_uncompared_pass_ = false;
 };
 
 }  // namespace heddle

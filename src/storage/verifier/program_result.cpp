@@ -11,11 +11,12 @@ HEDDLE_MAP_STRUCT(DivergedPrefix, prefix, divergence);
 HEDDLE_MAP_STRUCT(BlockedGroup, cause, prefix_count, first_prefix);
 HEDDLE_MAP_STRUCT(SuppressionCount, rule, schedule_count);
 HEDDLE_MAP_STRUCT(ResultStatistics, repeated_count, reused_count, ancestor_replay_count,
-                  cpu_time_us, busy_time_us, chunk_count, stored_bytes);
-HEDDLE_MAP_STRUCT(ProgramResult, is_complete, completed_bound, schedule_count,
-                  schedule_counts_by_preemptions, unexplored_prefix_count, divergence_count,
-                  divergences, blocked_groups, bugs, suppressions, fairness_excluded_choice,
-                  has_switch_points, sample_count, statistics);
+                  cpu_time_us, busy_time_us, chunk_count, stored_bytes, fallback_counts);
+HEDDLE_MAP_STRUCT(ProgramResult, is_complete, completed_bound, completed_switches,
+                  next_length_unexplored_count, schedule_count, schedule_counts_by_preemptions,
+                  unexplored_prefix_count, divergence_count, divergences, blocked_groups, bugs,
+                  suppressions, fairness_excluded_choice, has_switch_points, sample_count,
+                  statistics);
 HEDDLE_MAP_STRUCT(RunResult, programs, chunk_set_ids);
 
 // The positional layout of format version 1. It never changes.

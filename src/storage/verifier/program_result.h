@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "search/chunk/bug_group.h"
+#include "search/schedule/fallback_reason.h"
 #include "search/schedule/record.h"
 
 namespace heddle {
@@ -44,6 +45,7 @@ struct ResultStatistics {
   uint64_t busy_time_us = 0;
   uint64_t chunk_count = 0;
   uint64_t stored_bytes = 0;  // Of the chunks, per replica.
+  FallbackCounts fallback_counts;
 
   bool operator==(const ResultStatistics&) const = default;
 };
@@ -53,6 +55,10 @@ inline constexpr size_t kMaxListedDivergences = 100;
 struct ProgramResult {
   bool is_complete = false;  // Never set for a sampling run.
   std::optional<uint32_t> completed_bound;
+  // Every schedule within the bound with at most this many prefix entries is explored. Empty if the
+  // root is unexplored or the program is complete.
+  std::optional<uint32_t> completed_switches;
+  uint64_t next_length_unexplored_count = 0;  // The unexplored prefixes with one entry more.
   uint64_t schedule_count = 0;
   std::vector<uint64_t> schedule_counts_by_preemptions;  // bound + 1 elements.
   uint64_t unexplored_prefix_count = 0;                  // Pending, diverged and blocked.

@@ -31,7 +31,7 @@ void ResultBuilder::build_live_result(const Callback<ProgramResult>& on_result) 
       }));
 }
 
-void ResultBuilder::finish_live_result(ProgramResult summarized,
+void ResultBuilder::finish_live_result(const ProgramResult& summarized,
                                        const Callback<ProgramResult>& on_result) {
   ProgramResult corrected = summarized;
   coverage_.get_correction().correct_counts(corrected);
@@ -44,11 +44,11 @@ void ResultBuilder::finish_live_result(ProgramResult summarized,
     result.schedule_counts_by_preemptions = corrected.schedule_counts_by_preemptions;
     return on_result(std::move(result));
   }
-  const auto adopt_audit = [this, on_result, summarized = std::move(summarized),
+  const auto adopt_audit = [this, on_result,
                             start_time_ms = scope_.get_time_ms()](ProgramResult audited) {
     const int64_t end_time_ms = scope_.get_time_ms();
     audit_expiry_time_ms_ = end_time_ms + kAuditReuseFactor * (end_time_ms - start_time_ms);
-    coverage_.get_correction().adopt_audit(audited, summarized);
+    coverage_.get_correction().adopt_audit(audited);
     on_result(std::move(audited));
   };
   run_audit(chain_callback<ProgramResult>(on_result, adopt_audit));

@@ -21,7 +21,8 @@ class ResultBuilder {
  private:
   bool needs_audit(const ProgramResult& summarized, bool is_exact) const;
   // Continues build_live_result with a current correction.
-  void finish_live_result(ProgramResult summarized, const Callback<ProgramResult>& on_result);
+  void finish_live_result(const ProgramResult& summarized,
+                          const Callback<ProgramResult>& on_result);
   void update_correction(const Callback<>& on_done);
   void run_audit(const Callback<ProgramResult>& on_result);
 

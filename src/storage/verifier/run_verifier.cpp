@@ -212,8 +212,12 @@ void RunVerifier::refresh_chunks(Callback<bool> on_done) {
   state_->enqueue_call<bool>(&State::refresh_chunks, std::move(on_done));
 }
 
-const PassCoverage& RunVerifier::get_coverage(uint32_t program_index, uint32_t pass) const {
+const PassCoverage& RunVerifier::get_coverage(uint32_t program_index, PassId pass) const {
   return state_->get_program(program_index).get_coverage(pass);
+}
+
+const LengthProgress& RunVerifier::get_length_progress(uint32_t program_index) const {
+  return state_->get_program(program_index).get_length_progress();
 }
 
 bool RunVerifier::has_bug(uint32_t program_index) const {

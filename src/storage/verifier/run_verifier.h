@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "search/schedule/key_range.h"
+#include "search/schedule/pass.h"
 #include "search/schedule/tree.h"
 #include "storage/ledger/ledger_client.h"
 #include "storage/verifier/program_result.h"
@@ -19,6 +20,15 @@ struct PassCoverage {
   RangeSet covered;  // Needs no more work. It includes the subtrees of diverged records.
   RangeSet blocked;  // In the subtree of a blocked record, and not in `covered`.
   uint64_t schedule_count = 0;
+};
+
+// How far the passes of one program have got by prefix length.
+struct LengthProgress {
+  std::optional<uint32_t> completed_switches;
+  uint64_t completed_count = 0;            // The schedules with at most that many prefix entries.
+  uint64_t next_length_count = 0;          // All schedules with one entry more.
+  uint64_t next_length_covered_count = 0;  // A lower bound on those of them that are covered.
+  uint64_t schedule_count = 0;             // A lower bound on all covered schedules.
 };
 
 struct SealedResult {
@@ -46,7 +56,8 @@ struct ListingRequest {
 // returns or after destruction. A callback may destroy the verifier. `ledger` must outlive it.
 class RunVerifier {
  public:
-  // `limits` has one element per program. A changed bound needs a new verifier.
+  // `limits` has one element per program. Raised limits need a new verifier, which counts the
+  // chunks of the lower ones too.
   RunVerifier(LedgerClient& ledger, std::string run_id, std::vector<TreeLimits> limits);
   ~RunVerifier();
 
@@ -56,7 +67,8 @@ class RunVerifier {
   void refresh_chunks(Callback<bool> on_done);
 
   // The coverage summary. The samples of a sampling run are in pass 0.
-  const PassCoverage& get_coverage(uint32_t program_index, uint32_t pass) const;
+  const PassCoverage& get_coverage(uint32_t program_index, PassId pass) const;
+  const LengthProgress& get_length_progress(uint32_t program_index) const;
   bool has_bug(uint32_t program_index) const;
   uint64_t get_chunk_count() const;
 

@@ -99,9 +99,9 @@ void TreeAuditor::add_explored_record(const EncodedRecord& record,
   const size_t depth = frame_count_++;
   Frame& frame = frames_[depth];
   if (depth > 0) path_.push_back(record.prefix.back());
-  const ChildFilter filter = limits_.get_child_filter(depth, record.preemption_count);
-  decode_spans(record.spans, record.prefix, filter, frame.spans);
-  frame.cursor = ChildCursor(frame.spans, filter);
+  frame.encoded_spans =
+      limits_.get_child_filter(depth, record.preemption_count).empty() ? "" : record.spans;
+  frame.cursor = {};
   frame.preemption_count = record.preemption_count;
   if (record.has_flag(kStepLimitFlag)) {
     frame.blocked_cause = kStepLimitCause;
@@ -129,6 +129,12 @@ void TreeAuditor::add_unexplored_record(const EncodedRecord& record,
 void TreeAuditor::skip_children(PrefixEntry end) {
   Frame& frame = frames_[frame_count_ - 1];
   ChildCursor& cursor = frame.cursor;
+  if (!frame.encoded_spans.empty()) {
+    const ChildFilter filter = limits_.get_child_filter(path_.size(), frame.preemption_count);
+    decode_spans(frame.encoded_spans, path_, filter, frame.spans);
+    frame.encoded_spans.clear();
+    cursor = ChildCursor(frame.spans, filter);
+  }
   while (cursor.is_valid() && cursor.get_switch() < end) {
     path_.push_back(cursor.get_switch());
     const uint32_t preemption_count = frame.preemption_count + (cursor.is_preemption() ? 1 : 0);
@@ -147,16 +153,37 @@ void TreeAuditor::skip_children(PrefixEntry end) {
 }
 
 void TreeAuditor::pop_frame() {
-  skip_children(kAfterAllSwitches);
+  const Frame& frame = frames_[frame_count_ - 1];
+  if (frame.encoded_spans.empty() || frame.blocked_cause ||
+      (listing_ != nullptr && listing_->lists_unexplored())) {
+    skip_children(kAfterAllSwitches);
+  } else {
+    const ChildCounts children =
+        count_encoded_children(frame.encoded_spans, path_)
+            .select_children(limits_.get_child_filter(path_.size(), frame.preemption_count));
+    count_unexplored(path_.size() + 1, frame.preemption_count, children.free_switch_count);
+    count_unexplored(path_.size() + 1, frame.preemption_count + 1, children.preemption_count);
+  }
   if (--frame_count_ > 0) path_.pop_back();
+}
+
+void TreeAuditor::count_unexplored(size_t length, uint32_t preemption_count,
+                                   uint64_t prefix_count) {
+  if (prefix_count == 0) return;
+  result_.counts.unexplored_prefix_count += prefix_count;
+  lowest_unexplored_preemption_count_ =
+      std::min(lowest_unexplored_preemption_count_, preemption_count);
+  if (length < lowest_unexplored_length_) {
+    lowest_unexplored_length_ = length;
+    shortest_unexplored_count_ = 0;
+  }
+  if (length == lowest_unexplored_length_) shortest_unexplored_count_ += prefix_count;
 }
 
 void TreeAuditor::count_unexplored(const Prefix& first_prefix, uint32_t preemption_count,
                                    uint64_t prefix_count,
                                    const std::optional<std::string>& blocked_cause) {
-  result_.counts.unexplored_prefix_count += prefix_count;
-  lowest_unexplored_preemption_count_ =
-      std::min(lowest_unexplored_preemption_count_, preemption_count);
+  count_unexplored(first_prefix.size(), preemption_count, prefix_count);
   if (!blocked_cause) return;
   BlockedGroup& group = blocked_groups_[*blocked_cause];
   if (group.prefix_count == 0) group = {*blocked_cause, 0, first_prefix};
@@ -175,6 +202,10 @@ AuditResult TreeAuditor::finish_audit() {
   counts.is_complete = counts.unexplored_prefix_count == 0;
   if (lowest_unexplored_preemption_count_ > 0) {
     counts.completed_bound = std::min(lowest_unexplored_preemption_count_ - 1, limits_.bound);
+  }
+  if (!counts.is_complete && lowest_unexplored_length_ > 0) {
+    counts.completed_switches = lowest_unexplored_length_ - 1;
+    counts.next_length_unexplored_count = shortest_unexplored_count_;
   }
   for (auto& [cause, group] : blocked_groups_) counts.blocked_groups.push_back(std::move(group));
   return std::move(result_);

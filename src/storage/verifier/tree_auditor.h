@@ -36,6 +36,8 @@ class TreeAuditor {
  private:
   // An explored record on the current path, and its children that have not been reached yet.
   struct Frame {
+    // Most records have no stored child, so their spans are only counted.
+    std::string encoded_spans;
     std::vector<SwitchPointSpan> spans;
     ChildCursor cursor;
     uint32_t preemption_count = 0;
@@ -48,6 +50,7 @@ class TreeAuditor {
   // Reports the top frame's children before `end` as unexplored.
   void skip_children(PrefixEntry end);
   void pop_frame();
+  void count_unexplored(size_t length, uint32_t preemption_count, uint64_t prefix_count);
   void count_unexplored(const Prefix& first_prefix, uint32_t preemption_count,
                         uint64_t prefix_count, const std::optional<std::string>& blocked_cause);
 
@@ -59,6 +62,8 @@ class TreeAuditor {
   Prefix excluded_subtree_end_;  // Keys below this are in the subtree of an unexplored record.
   bool has_root_ = false;
   uint32_t lowest_unexplored_preemption_count_ = UINT32_MAX;
+  size_t lowest_unexplored_length_ = SIZE_MAX;
+  uint64_t shortest_unexplored_count_ = 0;
   std::map<std::string, BlockedGroup> blocked_groups_;
   AuditResult result_;
   TallyBuilder tally_builder_{result_.tally};

@@ -3,3 +3,5 @@ heddle_add_unit_test(coordinator
           stale_state_test.cpp
   LIBRARIES heddle_simulated_cluster)
 set_target_properties(coordinator_test PROPERTIES UNITY_BUILD ON)
+
+heddle_add_unit_test(deepening SOURCES deepening_test.cpp LIBRARIES heddle_simulated_cluster)

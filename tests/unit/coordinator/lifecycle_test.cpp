@@ -74,12 +74,12 @@ TEST(LifecycleTest, ResumeRaisesTheBound) {
   EXPECT_EQ(report.run.generation, 2);
 }
 
-TEST(LifecycleTest, ADeadlineLeavesTheLowerBoundsComplete) {
+TEST(LifecycleTest, ADeadlineLeavesTheShorterPrefixesComplete) {
   SimulatedCluster cluster;
   const RunReport report =
       cluster.wait_for_run(cluster.submit_run({kLargeProgram}, {.deadline_ms = 7'000}));
   EXPECT_EQ(report.run.stop_reason, StopReason::kDeadline);
-  EXPECT_EQ(report.result.programs[0].completed_bound, 1);
+  EXPECT_EQ(report.result.programs[0].completed_switches, 2);
   EXPECT_LT(get_wall_time_ms(report), 7'500);
 }
 

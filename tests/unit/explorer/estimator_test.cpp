@@ -63,6 +63,29 @@ TEST(EstimatorTest, ReportsALowerBoundIfNoProbeReachesALeaf) {
   EXPECT_GT(estimate.get_schedule_count({6}), 1e20);
 }
 
+TEST(EstimatorTest, PredictsTheOrderOfMagnitudeFromTheRootAlone) {
+  const std::vector<std::pair<SyntheticProgram, TreeLimits>> trees = {
+      {{.thread_count = 3, .operation_count = 4}, {2}},
+      {{.thread_count = 4, .operation_count = 3}, {2}},
+      {{.thread_count = 7, .operation_count = 1}, {0}},
+      {{.thread_count = 8, .operation_count = 5}, {2, 2}}};
+  for (const auto& [program, limits] : trees) {
+    SyntheticExecutor executor(program);
+    const double ratio =
+        estimate_tree(executor, limits, {.time_budget_ms = 0, .extrapolates = true})
+            .get_schedule_count(limits) /
+        static_cast<double>(enumerate_synthetic_records(program, limits).size());
+    EXPECT_EQ(executor.executed_count, 1);
+    EXPECT_GT(ratio, 0.3);
+    EXPECT_LT(ratio, 4);
+  }
+}
+
+TEST(EstimatorTest, ProgramsThatDoNotFitShareTheRemainingTime) {
+  EXPECT_EQ(allocate_core_time(std::vector<double>{1e9, 70, 10, 30}, 100),
+            (std::vector<double>{10, 70, 10, 10}));
+}
+
 TEST(EstimatorTest, RefusesAProgramWhoseRootIsBlocked) {
   EXPECT_THROW(estimate_program({.blocked_period = 1}, {2}), Error);
 }

@@ -16,15 +16,19 @@ struct VerifiedRun {
       : limits(limits), verifier(cluster.ledger, "run", {limits}) {}
 
   void put_range(const std::vector<Record>& tree, uint32_t pass, const KeyRange& range = {}) {
-    const ChunkScope scope{"run", 0, pass, limits.max_switches};
+    put_range(tree, make_pass_id(limits.max_switches, pass), range);
+  }
+
+  void put_range(const std::vector<Record>& tree, PassId pass, const KeyRange& range = {}) {
+    const ChunkScope scope{"run", 0, pass.preemption_count, pass.get_max_switches()};
     const std::vector<Record> records = select_chunk_records(tree, scope, range);
     cluster.put_chunk(build_chunk(records, scope, range, ++chunk_count)).get_value();
     if (range.empty()) return;
     for (const Record& record : records) {
       copies[record.prefix].push_back(record);
-      if (range.contains(record.prefix) && record.preemption_count == pass && !record.divergence &&
-          !record.blocked_cause) {
-        repeated_count += ++primary_counts[record.prefix] == 2 ? 1 : 0;
+      if (range.contains(record.prefix) && record.preemption_count == scope.pass &&
+          !record.divergence && !record.blocked_cause) {
+        repeated_count += ++primary_counts[pass.max_length][record.prefix] == 2 ? 1 : 0;
       }
     }
   }
@@ -58,7 +62,7 @@ struct VerifiedRun {
   StorageCluster cluster{1};
   RunVerifier verifier;
   std::map<Prefix, std::vector<Record>> copies;
-  std::map<Prefix, int> primary_counts;
+  std::map<uint32_t, std::map<Prefix, int>> primary_counts;  // By the max_length of the pass.
   uint64_t repeated_count = 0;
   uint64_t chunk_count = 0;
 };
@@ -83,6 +87,7 @@ struct ExpectedResult {
       unexplored += format_prefix(prefix) + "\t" + state + "\n";
       divergence_count += has_diverged ? 1 : 0;
       completed_bound = std::min<int64_t>(completed_bound, int64_t{preemption_count} - 1);
+      ++unexplored_counts_by_length[prefix.size()];
       return;
     }
     add_schedule(*record);
@@ -122,10 +127,16 @@ struct ExpectedResult {
     }
   }
 
+  std::optional<uint32_t> get_completed_switches() const {
+    if (unexplored.empty() || unexplored_counts_by_length.contains(0)) return std::nullopt;
+    return unexplored_counts_by_length.begin()->first - 1;
+  }
+
   // A live result may not yet know of a conflict between ancestor records.
   void check_live_counts(const ProgramResult& actual) const {
     if (actual.divergence_count == divergence_count) {
       EXPECT_EQ(actual.schedule_counts_by_preemptions, counts);
+      EXPECT_TRUE(unexplored.empty() || actual.completed_switches <= get_completed_switches());
     }
     EXPECT_GE(actual.schedule_count, uint64_t(std::ranges::count(schedules, '\n')));
   }
@@ -136,6 +147,9 @@ struct ExpectedResult {
     EXPECT_EQ(actual.schedule_count, uint64_t(std::ranges::count(schedules, '\n')));
     EXPECT_EQ(actual.unexplored_prefix_count, uint64_t(std::ranges::count(unexplored, '\n')));
     EXPECT_EQ(actual.completed_bound ? int64_t{*actual.completed_bound} : -1, completed_bound);
+    EXPECT_EQ(actual.completed_switches, get_completed_switches());
+    EXPECT_EQ(actual.next_length_unexplored_count,
+              get_completed_switches() ? unexplored_counts_by_length.begin()->second : 0);
     EXPECT_EQ(actual.divergence_count, divergence_count);
     // In a diverged subtree, the statistic also counts first executions.
     if (divergence_count == 0) {
@@ -150,6 +164,7 @@ struct ExpectedResult {
   std::vector<uint64_t> counts;
   std::string schedules;
   std::string unexplored;
+  std::map<uint32_t, uint64_t> unexplored_counts_by_length;
   uint64_t divergence_count = 0;
   int64_t completed_bound = run.limits.bound;
   std::map<std::pair<Outcome, std::string>, BugGroup> bugs;
@@ -157,10 +172,24 @@ struct ExpectedResult {
 
 enum class ChunkFault { kNone, kOmitted, kConflicting, kDiverged, kBlocked, kStepLimit, kCount };
 
-using PassRange = std::pair<uint32_t, KeyRange>;
+using PassRange = std::pair<PassId, KeyRange>;
+
+// Returns the sweep, and in most runs a random subset of the deepening passes.
+std::vector<PassId> draw_passes(const TreeLimits& limits, std::mt19937& random) {
+  const uint32_t sweep_length = limits.max_switches.value_or(kUnlimitedLength);
+  const uint32_t end_length = std::min<uint32_t>(random() % 5, sweep_length);
+  std::vector<PassId> passes;
+  for (uint32_t count = 0; count <= std::min(limits.bound, sweep_length); ++count) {
+    passes.push_back({sweep_length, count});
+    for (uint32_t length = count; length < end_length; ++length) {
+      if (random() % 4 != 0) passes.push_back({length, count});
+    }
+  }
+  return passes;
+}
 
 // Cuts each pass at random keys, not all of which name schedules, and adds overlapping ranges.
-std::vector<PassRange> draw_ranges(const std::vector<Record>& tree, uint32_t bound,
+std::vector<PassRange> draw_ranges(const std::vector<Record>& tree, const TreeLimits& limits,
                                    std::mt19937& random) {
   const auto draw_key = [&] {
     const Prefix& prefix = tree[random() % tree.size()].prefix;
@@ -168,7 +197,7 @@ std::vector<PassRange> draw_ranges(const std::vector<Record>& tree, uint32_t bou
                        get_subtree_end_key(prefix)}[random() % 3];
   };
   std::vector<PassRange> ranges;
-  for (uint32_t pass = 0; pass <= bound; ++pass) {
+  for (const PassId pass : draw_passes(limits, random)) {
     std::vector<Prefix> cuts = {{}, get_end_key()};
     for (auto count = random() % 6; count > 0; --count) cuts.push_back(draw_key());
     std::sort(cuts.begin(), cuts.end());
@@ -187,8 +216,8 @@ std::vector<PassRange> draw_ranges(const std::vector<Record>& tree, uint32_t bou
 // Stores `range` with one faulty record. Half of the time that is one of the first, the ancestors.
 void put_faulty_range(VerifiedRun& run, const std::vector<Record>& tree, const PassRange& range,
                       ChunkFault fault, std::mt19937& random) {
-  std::vector<Record> records =
-      select_chunk_records(tree, {"run", 0, range.first, run.limits.max_switches}, range.second);
+  std::vector<Record> records = select_chunk_records(
+      tree, {"run", 0, range.first.preemption_count, range.first.get_max_switches()}, range.second);
   if (fault == ChunkFault::kOmitted || records.empty()) return;
   const size_t candidate_count = std::min<size_t>(records.size(), random() % 2 == 0 ? 3 : SIZE_MAX);
   Record& record = records[random() % candidate_count];
@@ -215,7 +244,7 @@ bool check_random_run(uint32_t seed) {
   if (fault == ChunkFault::kStepLimit) tree[draw_number(tree.size())].reached_step_limit = true;
 
   VerifiedRun run(limits);
-  const std::vector<PassRange> ranges = draw_ranges(tree, limits.bound, random);
+  const std::vector<PassRange> ranges = draw_ranges(tree, limits, random);
   const size_t faulty_index = draw_number(ranges.size());
   for (size_t index = 0; index < ranges.size(); ++index) {
     put_faulty_range(run, tree, ranges[index], index == faulty_index ? fault : ChunkFault::kNone,
@@ -263,9 +292,29 @@ TEST(VerifierTest, SealsCompleteRunWithoutReadingChunksOrEmptyPasses) {
   EXPECT_TRUE(run.verifier.get_coverage(0, 4).covered.get_gaps().empty());
 }
 
-TEST(VerifierTest, IgnoresChunksOfOtherLimits) {
-  VerifiedRun run({.bound = 0});
-  run.cluster.put_chunk(build_chunk({get_small_tree()[0]}, {"run", 0, 0, 0})).get_value();
+TEST(VerifierTest, CountsDeepeningPassesFromTheirSummaries) {
+  VerifiedRun run({.bound = 2});
+  run.cluster.simulation.observe_call = [](const ObservedCall& call) {
+    EXPECT_FALSE(call.path.ends_with("GetChunks"));
+  };
+  for (uint32_t length = 1; length <= 2; ++length) {
+    for (uint32_t count = 0; count <= length; ++count)
+      run.put_range(get_small_tree(), {length, count});
+    const ProgramResult live = run.build_live_result();
+    const ExpectedResult expected(run);
+    EXPECT_EQ(live.completed_switches, length);
+    EXPECT_EQ(live.schedule_counts_by_preemptions, expected.counts);
+    EXPECT_EQ(live.next_length_unexplored_count,
+              expected.unexplored_counts_by_length.at(length + 1));
+    EXPECT_EQ(live.unexplored_prefix_count, live.next_length_unexplored_count);
+  }
+  for (uint32_t count = 0; count <= 2; ++count) run.put_range(get_small_tree(), count);
+  ExpectedResult(run).check_result(run.seal_result().programs[0]);
+}
+
+TEST(VerifierTest, IgnoresChunksBeyondTheLimits) {
+  VerifiedRun run({.bound = 0, .max_switches = 1});
+  run.put_range(get_small_tree(), {2, 0});
   run.put_range(get_small_tree(), 1);
   EXPECT_EQ(run.seal_result().programs[0].schedule_count, 0U);
   EXPECT_EQ(run.read_listing({ListingKind::kUnexplored}), "root\tpending\n");

@@ -62,11 +62,14 @@ function createProgramTable({ programs, sample }) {
     [count, count === columnCount - 1 ? maxBound : count]);
   const passHeadings = passes.map(([first, last]) =>
     first === last ? formatQuantity(first, "preemption") : `${first} to ${last} preemptions`);
-  return createTable(["Program", "Status", "Limits", ...passHeadings, "Schedules", "Unexplored", "Bugs"],
+  const hasSwitchColumn = programs.some((program) => program.completed_switches !== null);
+  return createTable(["Program", "Status", "Limits", ...(hasSwitchColumn ? ["Completed switches"] : []),
+    ...passHeadings, "Schedules", "Unexplored", "Bugs"],
     programs.map((program) => [
       createName(program.name),
       createStatusBadge(program.status, sample),
       !sample && `bound ${program.bound}${program.max_switches === null ? "" : `, max_switches ${program.max_switches}`}`,
+      ...(hasSwitchColumn ? [program.completed_switches !== null && formatCount(program.completed_switches)] : []),
       ...passes.map(([first, last]) => createPassProgress(program, first, last)),
       formatCount(countSchedules(program)),
       !sample && program.status !== "running" && formatCount(program.unexplored_prefix_count),

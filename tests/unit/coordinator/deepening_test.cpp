@@ -1,0 +1,153 @@
+// The order of exploration within a program and within a run. All times are simulated.
+#include <sstream>
+
+#include "cluster/coordinator/run_planner.h"
+#include "unit/coordinator/report_checks.h"
+
+namespace heddle {
+namespace {
+
+// 200,000 schedules, of which 2,400 have at most two prefix entries.
+const SimulatedProgram kWideProgram{{.thread_count = 5, .operation_count = 2}, {2}, 10'000};
+
+uint64_t count_schedules(const SimulatedProgram& program, std::optional<uint32_t> max_switches) {
+  return enumerate_synthetic_records(program.model, {program.limits.bound, max_switches}).size();
+}
+
+TEST(DeepeningTest, AnOversizedTreeCompletesALengthInTheTimeOfThatLimit) {
+  for (const size_t worker_count : {1, 8}) {
+    SimulatedProgram program{{.thread_count = 8, .operation_count = 1}, {2, 2}, 2'000};
+    SimulatedCluster cluster({.worker_count = worker_count});
+    const int64_t limited_time_ms =
+        get_wall_time_ms(cluster.wait_for_run(cluster.submit_run({program})));
+    program.limits.max_switches.reset();
+    const std::string run_id = cluster.submit_run({program});
+    cluster.simulation.run_for(limited_time_ms * 5 / 4 + 500);
+    EXPECT_EQ(cluster.get_status(run_id).result.programs[0].completed_switches, 2);
+  }
+}
+
+TEST(DeepeningTest, AStoppedRunStatesItsCompletedLengthAndTheRestOfTheNext) {
+  for (const int64_t deadline_ms : {100, 2'000, 12'000}) {
+    SimulatedCluster cluster;
+    const std::string run_id = cluster.submit_run({kWideProgram}, {.deadline_ms = deadline_ms});
+    const ProgramResult result = cluster.wait_for_run(run_id).result.programs[0];
+    const uint32_t length = (deadline_ms > 100) + (deadline_ms > 2'000);
+    ASSERT_EQ(result.completed_switches, length);
+
+    uint64_t completed_count = 0;
+    uint64_t next_count = 0;
+    std::istringstream lines(cluster.read_listing(run_id, ListingKind::kSchedules));
+    for (std::string line; std::getline(lines, line);) {
+      completed_count += std::ranges::count(line, ':') <= length;
+      next_count += std::ranges::count(line, ':') <= length + 1;
+    }
+    EXPECT_EQ(completed_count, count_schedules(kWideProgram, length));
+    EXPECT_EQ(next_count + result.next_length_unexplored_count,
+              count_schedules(kWideProgram, length + 1));
+  }
+}
+
+TEST(DeepeningTest, AFeasibleTreeIsDeepenedAtLittleCost) {
+  const SimulatedProgram program{{.thread_count = 7, .operation_count = 0}, {0}, 2'000};
+  SimulatedCluster cluster;
+  const std::string run_id = cluster.submit_run({program});
+  cluster.simulation.run_for(5'000);
+  EXPECT_GE(cluster.get_status(run_id).result.programs[0].completed_switches, 1);
+  const RunReport report = cluster.wait_for_run(run_id);
+  expect_complete(report, 37'633);
+  EXPECT_LT(count_executions(cluster), 37'633 * 1.05);
+  EXPECT_EQ(report.result.programs[0].statistics.repeated_count, 0);
+}
+
+TEST(DeepeningTest, ACompleteResultDoesNotDependOnTheOrder) {
+  SimulatedProgram program = kSmallProgram;
+  program.model.bug_period = 40;
+  SimulatedCluster cluster;
+  const std::string swept_id = cluster.submit_run({program});
+  ProgramResult swept = cluster.wait_for_run(swept_id).result.programs[0];
+
+  const std::string deepened_id = cluster.submit_run({program}, {.deadline_ms = 1'500});
+  ASSERT_EQ(cluster.wait_for_run(deepened_id).result.programs[0].completed_switches, 2);
+  cluster.resume_run(deepened_id);
+  ProgramResult deepened = cluster.wait_for_run(deepened_id).result.programs[0];
+  swept.statistics = deepened.statistics = {};
+  EXPECT_EQ(swept, deepened);
+  EXPECT_EQ(cluster.read_listing(swept_id, ListingKind::kSchedules),
+            cluster.read_listing(deepened_id, ListingKind::kSchedules));
+}
+
+TEST(DeepeningTest, ContinuesAfterBothCoordinatorsRestart) {
+  SimulatedCluster cluster;
+  const std::string run_id = cluster.submit_run({kWideProgram}, {.deadline_ms = 20'000});
+  cluster.simulation.run_for(2'000);
+  for (const std::string& name : cluster.coordinator_names) cluster.start_node(name);
+  EXPECT_EQ(cluster.wait_for_run(run_id).result.programs[0].completed_switches, 2);
+}
+
+TEST(DeepeningTest, TheFirstEstimatedFinishOfAnOversizedTreeIsFarAway) {
+  SimulatedCluster cluster;
+  const std::string run_id = cluster.submit_run({kSmallProgram, kOversizedProgram});
+  std::optional<int64_t> remaining_ms;
+  while (!remaining_ms && cluster.simulation.get_time_ms() < 3'000) {
+    cluster.simulation.run_for(5);
+    remaining_ms = cluster.get_status(run_id).progress.remaining_ms;
+  }
+  EXPECT_GT(remaining_ms, 365 * kDefaultFinishHorizonMs);
+}
+
+class MixedSuiteTest : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(SlotsPerWorker, MixedSuiteTest, testing::Values(1, 32));
+
+TEST_P(MixedSuiteTest, FeasibleProgramsCompleteBesideOversizedOnes) {
+  const SimulatedClusterOptions options{.storage_count = 1,
+                                        .coordinator_count = 1,
+                                        .worker_count = 2,
+                                        .worker = {.slot_count = GetParam()}};
+  std::vector<SimulatedProgram> programs;
+  for (uint32_t index = 0; index < 45; ++index) {
+    programs.push_back({{.operation_count = 1 + index % 2, .slow_path_operation_count = index % 3},
+                        {2},
+                        int64_t{1'000} * (1 + index % 5) * GetParam()});
+  }
+  SimulatedCluster baseline(options);
+  const int64_t alone_ms = get_wall_time_ms(baseline.wait_for_run(baseline.submit_run(programs)));
+
+  for (uint32_t index = 0; index < 5; ++index) {
+    programs.insert(
+        programs.begin(),
+        {{.thread_count = 10 + index, .operation_count = 0}, {2}, int64_t{1'000} * GetParam()});
+  }
+  SimulatedCluster cluster(options);
+  const RunReport report =
+      cluster.wait_for_run(cluster.submit_run(programs, {.deadline_ms = alone_ms * 13 / 10}));
+  for (size_t index = 0; index < programs.size(); ++index) {
+    const ProgramResult& result = report.result.programs[index];
+    EXPECT_TRUE(index < 5 ? result.completed_switches >= 1U : result.is_complete) << index;
+  }
+}
+
+TEST(DeepeningTest, AShortDeadlineCompletesAsManyProgramsAsFit) {
+  // Each program takes 25 core-seconds, so 3 of the 6 fit.
+  SimulatedCluster cluster({.worker_count = 6});
+  const RunReport report = cluster.wait_for_run(
+      cluster.submit_run(std::vector(6, kSmallProgram), {.deadline_ms = 16'000}));
+  EXPECT_EQ(std::ranges::count_if(report.result.programs, &ProgramResult::is_complete), 3);
+}
+
+TEST(RunPlannerTest, AdmitsTheShortestProgramsAndThenTheCheapestLengths) {
+  std::vector<PlannedProgram> programs = {{1e9, 5'000, 100}, {600},           {300},
+                                          {std::nullopt},    {1e12, 50, 100}, {1e15, 1e6, 1}};
+  plan_programs(programs, 920);
+  std::vector<uint32_t> ranks;
+  for (const PlannedProgram& program : programs) {
+    ranks.push_back(program.plan.rank);
+    EXPECT_EQ(program.plan.is_oversized, program.remaining_core_ms > 1e6);
+  }
+  EXPECT_EQ(ranks, (std::vector<uint32_t>{UINT32_MAX, 1, 0, 0, UINT32_MAX, 0}));
+  plan_programs(programs, 1'000);
+  EXPECT_EQ(programs[4].plan.rank, 2);
+}
+
+}  // namespace
+}  // namespace heddle
