@@ -15,8 +15,8 @@ namespace heddle {
 namespace {
 
 // The count takes at most 1.5 times its budget, and the cost gets the rest.
-constexpr int64_t kCountBudgetMs = 4'000;
-constexpr int64_t kProgramBudgetMs = 8'500;
+constexpr int64_t kCountBudgetMs = 3'000;
+constexpr int64_t kProgramBudgetMs = 9'000;
 
 struct Measurement {
   TreeEstimate tree;
@@ -32,7 +32,8 @@ Measurement measure_program(Executor& executor, const TreeLimits& limits, uint64
   TreeEstimate tree = estimate_tree(executor, limits, {kCountBudgetMs, seed});
   const int64_t remaining_ms = kProgramBudgetMs - (get_steady_time_us() - start_time_us) / 1000;
   const ScheduleCost cost = measure_schedule_cost(
-      executor, limits, tree, {.time_budget_ms = remaining_ms, .get_cpu_seconds = get_cpu_seconds});
+      executor, limits, tree,
+      {.time_budget_ms = remaining_ms, .get_cpu_seconds = get_cpu_seconds, .seed = seed});
   return {std::move(tree), cost};
 }
 

@@ -22,7 +22,7 @@ constexpr double kMaxSampleWidth = 1024;
 // The size model overstates differences between subtrees, so its influence is damped.
 constexpr double kImportanceExponent = 0.6;
 constexpr uint32_t kProbeBatchBudgetMs = 20;
-constexpr int kRepresentativeCount = 16;
+constexpr int kRepresentativeCount = 256;
 constexpr double kMaxEstimatedCount = 1e200;
 
 struct WeightedRecord {

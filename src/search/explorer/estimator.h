@@ -29,7 +29,7 @@ struct TreeEstimate {
   uint64_t executed_count = 0;           // The schedules that the probes ran.
   bool is_exact = false;                 // Every schedule that has children was run.
   bool is_lower_bound = false;           // The time ran out before a probe reached a leaf.
-  std::set<PassKey> representatives;     // A few probes, about uniform over all schedules.
+  std::set<PassKey> representatives;     // Some probes, about uniform over all schedules.
 
   // `limits` must not exceed the limits of the estimation.
   double get_schedule_count(const TreeLimits& limits) const;

@@ -5,18 +5,27 @@
 #include <list>
 #include <utility>
 
+#include "search/explorer/marginal_cost.h"
 #include "search/explorer/tree_walk.h"
 
 namespace heddle {
 namespace {
 
+constexpr size_t kWalkCount = 16;
+constexpr double kWalkTimeShare = 0.4;
 constexpr uint32_t kCostBatchBudgetMs = 20;
 // The measurement ends early after two changes below this fraction, and a round this long.
 constexpr double kStableCostChange = 0.15;
 constexpr double kMinRoundSeconds = 0.25;
 
 // Each walk ends where the next one of its pass starts, so that no schedule runs twice.
-std::list<TreeWalk> start_walks(const std::set<PassKey>& starts, const TreeLimits& limits) {
+std::list<TreeWalk> start_walks(const std::set<PassKey>& representatives,
+                                const TreeLimits& limits) {
+  std::vector<PassKey> starts;
+  const size_t stride = (representatives.size() + kWalkCount - 1) / kWalkCount;
+  for (size_t index = 0; const PassKey& key : representatives) {
+    if (index++ % stride == stride / 2) starts.push_back(key);
+  }
   std::list<TreeWalk> walks;
   for (auto start = starts.begin(); start != starts.end(); ++start) {
     KeyRange range{start->prefix};
@@ -43,7 +52,9 @@ uint64_t run_walk_batch(TreeWalk& walk, Executor& executor, uint64_t max_count) 
 ScheduleCost measure_schedule_cost(Executor& executor, const TreeLimits& limits,
                                    const TreeEstimate& estimate, const CostOptions& options) {
   const int64_t end_time_us = options.get_time_us() + options.time_budget_ms * 1000;
-  const auto has_time = [&] { return options.get_time_us() < end_time_us; };
+  const int64_t walk_end_time_us =
+      options.get_time_us() + std::llround(kWalkTimeShare * 1000 * options.time_budget_ms);
+  const auto has_time = [&] { return options.get_time_us() < walk_end_time_us; };
   uint64_t executed_count = estimate.executed_count;
   double seconds_per_schedule = options.get_cpu_seconds() / static_cast<double>(executed_count + 1);
 
@@ -79,7 +90,16 @@ ScheduleCost measure_schedule_cost(Executor& executor, const TreeLimits& limits,
     if (2 * (executed_count - start_count) < walk_length * walks.size()) break;
   }
   const double steady_seconds = seconds_per_schedule * static_cast<double>(executed_count);
-  return {seconds_per_schedule, std::max(0.0, options.get_cpu_seconds() - steady_seconds)};
+  const double warm_up_seconds = std::max(0.0, options.get_cpu_seconds() - steady_seconds);
+  // Most schedules of a small tree have run by now, so they would all be in the cache.
+  if (estimate.get_schedule_count(limits) < 4 * static_cast<double>(executed_count)) {
+    return {seconds_per_schedule, warm_up_seconds};
+  }
+  CostOptions remaining = options;
+  remaining.time_budget_ms = (end_time_us - options.get_time_us()) / 1000;
+  return {measure_marginal_cost(executor, estimate.representatives, seconds_per_schedule, remaining)
+              .value_or(seconds_per_schedule),
+          warm_up_seconds};
 }
 
 }  // namespace heddle

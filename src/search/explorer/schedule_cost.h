@@ -13,6 +13,7 @@ struct CostOptions {
   std::function<int64_t()> get_time_us = get_steady_time_us;
   // Of the executor and the calling thread, since the executor's creation.
   std::function<double()> get_cpu_seconds;
+  uint64_t seed = 0;
 };
 
 // One core takes warm_up_seconds + N * seconds_per_schedule for N schedules.
@@ -21,8 +22,9 @@ struct ScheduleCost {
   double warm_up_seconds = 0;
 };
 
-// Walks in key order, as a worker does, from each of `estimate.representatives`. `executor` has
-// produced `estimate`. Blocks for the budget plus one executor call, and throws what that throws.
+// Walks in key order, as a worker does, from some of `estimate.representatives`, and then measures
+// the marginal cost. `executor` has produced `estimate`. Blocks for about the budget, and throws
+// what the executor throws.
 ScheduleCost measure_schedule_cost(Executor& executor, const TreeLimits& limits,
                                    const TreeEstimate& estimate, const CostOptions& options);
 

@@ -111,6 +111,37 @@ TEST(EstimatorTest, CostIsThatOfAWalkAndSeparatesTheWarmUp) {
   EXPECT_GT(cost.warm_up_seconds, 1);
 }
 
+// A schedule takes 40 ms, or 1 ms after one whose entries are in the same groups of four steps.
+TEST(EstimatorTest, CostIncludesReuseBetweenDistantKeys) {
+  const SyntheticProgram program{.thread_count = 6, .operation_count = 15};
+  const TreeLimits limits{2, 2};
+  std::set<Prefix> cache;
+  int64_t time_us = 0;
+  const auto run_schedule = [&](Prefix prefix) {
+    for (PrefixEntry& entry : prefix) entry.step /= 4;
+    time_us += cache.insert(prefix).second ? 40'000 : 1'000;
+  };
+  const std::vector<Record> records = enumerate_synthetic_records(program, limits);
+  for (const Record& record : records) run_schedule(record.prefix);
+  const double true_seconds =
+      1e-6 * static_cast<double>(time_us) / static_cast<double>(records.size());
+
+  int accurate_count = 0;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    cache.clear();
+    time_us = 0;
+    SyntheticExecutor executor(program, run_schedule);
+    const auto get_time_us = [&] { return time_us; };
+    const TreeEstimate estimate = estimate_tree(executor, limits, {3'000, seed, get_time_us});
+    const ScheduleCost cost = measure_schedule_cost(
+        executor, limits, estimate,
+        {12'000, get_time_us, [&] { return 1e-6 * static_cast<double>(time_us); }, seed});
+    accurate_count += cost.seconds_per_schedule > true_seconds / 2 &&
+                      cost.seconds_per_schedule < true_seconds * 2;
+  }
+  EXPECT_GE(accurate_count, 18);
+}
+
 TEST(EstimatorTest, SuggestsLimitsThatFitTheAvailableTime) {
   const TreeLimits limits{2};
   const TreeEstimate estimate = estimate_program({.thread_count = 8, .operation_count = 5}, limits);
