@@ -80,9 +80,8 @@ uint64_t ProgramState::get_stored_count() const {
 
 uint64_t ProgramState::count_covered_schedules(uint32_t max_length) const {
   uint64_t count = 0;
-  for (const PassId pass :
-       std::ranges::equal_range(planned_passes_, max_length, {}, &PassId::max_length)) {
-    count += get_coverage(pass).schedule_count;
+  for (const PassId pass : planned_passes_) {
+    if (pass.max_length == max_length) count += get_coverage(pass).schedule_count;
   }
   return count;
 }

@@ -1,6 +1,6 @@
 #include "frontend/report/description.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
@@ -179,7 +179,10 @@ std::vector<std::string> list_program_notes(const RunReport& report, size_t prog
   if (result.schedule_count > 0 && !result.has_switch_points) {
     notes.emplace_back("Nothing ran concurrently: no step had more than one enabled thread.");
   }
-  if (result.fairness_excluded_choice) {
+  if (!result.restricted_loops.empty()) {
+    notes.push_back(fmt::format("Heuristics removed choices in the loops at {}.",
+                                fmt::join(result.restricted_loops, ", ")));
+  } else if (result.fairness_excluded_choice) {
     notes.emplace_back("Fairness excluded choices in which a yielding thread starves another.");
   }
   for (const auto& [rule, schedule_count] : result.suppressions) {

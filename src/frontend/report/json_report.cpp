@@ -108,6 +108,7 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"sample_count", result.sample_count},
           {"has_switch_points", result.has_switch_points},
           {"fairness_excluded_choice", result.fairness_excluded_choice},
+          {"restricted_loops", result.restricted_loops},
           {"suppressions", build_json_array(result.suppressions, build_suppression_json)},
           {"uninstrumented_functions", program.uninstrumented_functions},
           {"unexplored_prefix_count", result.unexplored_prefix_count},
@@ -115,6 +116,7 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"divergence_count", result.divergence_count},
           {"divergences", build_json_array(result.divergences, build_divergence_json)},
           {"bugs", build_json_array(result.bugs, build_bug_json)},
+          {"timing_assumptions", build_json_array(result.timing_assumptions, build_bug_json)},
           {"notes", list_program_notes(report, index)},
           {"statistics", build_program_statistics(report, index)}};
 }
@@ -177,23 +179,25 @@ std::string format_run_view_json(const RunReport& report, const ReportOptions& o
   view["summary"] = summarize_run(report);
   view["notes"] = list_run_notes(report, options);
   view["throughput"] = build_json_array(report.run.throughput, build_throughput_json);
-  size_t trace_count = 0;
   for (size_t index = 0; index < report.run.programs.size(); ++index) {
-    const ProgramSpec& program = report.run.programs[index];
-    const std::vector<BugGroup>& bugs = report.result.programs[index].bugs;
-    view["programs"][index]["model"] = describe_model(program.settings);
+    view["programs"][index]["model"] = describe_model(report.run.programs[index].settings);
     for (const std::string& note : list_fallback_notes(report.result.programs[index])) {
       view["programs"][index]["notes"].push_back(note);
     }
-    for (size_t bug_index = 0; bug_index < bugs.size(); ++bug_index) {
-      const Prefix& prefix = bugs[bug_index].prefix;
-      Json& bug = view["programs"][index]["bugs"][bug_index];
-      bug["replay_command"] = format_replay_command(report, index, prefix, options);
-      if (!options.provide_trace) continue;
-      bug["trace"] = ++trace_count <= kMaxTraceCount
-                         ? build_trace_json(options.provide_trace, program.name, prefix)
-                         : Json{{"error", "a report has at most " +
-                                              format_quantity(kMaxTraceCount, "timeline")}};
+  }
+  size_t trace_count = 0;
+  for (const char* group_key : {"bugs", "timing_assumptions"}) {
+    for (size_t index = 0; index < report.run.programs.size(); ++index) {
+      for (Json& group : view["programs"][index][group_key]) {
+        const Prefix prefix = parse_prefix(group["prefix"].get<std::string>());
+        group["replay_command"] = format_replay_command(report, index, prefix, options);
+        if (!options.provide_trace) continue;
+        group["trace"] =
+            ++trace_count <= kMaxTraceCount
+                ? build_trace_json(options.provide_trace, report.run.programs[index].name, prefix)
+                : Json{{"error",
+                        "a report has at most " + format_quantity(kMaxTraceCount, "timeline")}};
+      }
     }
   }
   return serialize_json(view, -1);

@@ -40,7 +40,9 @@ std::string format_output_text(const std::string& output) {
 }
 
 std::string format_bug_text(const BugGroup& bug, const std::string& replay_command) {
-  std::string text = format_line("\n  BUG: ", describe_bug(bug));
+  std::string text = format_line(
+      bug.kind == Outcome::kTimingAssumption ? "\n  TIMING ASSUMPTION (no bug): " : "\n  BUG: ",
+      describe_bug(bug));
   for (const std::string& line : split_lines(bug.message)) text += format_line("    ", line);
   text += fmt::format("    prefix {} ({}); found in {}\n", format_prefix(bug.prefix),
                       format_quantity(bug.preemption_count, "preemption"),
@@ -80,8 +82,11 @@ std::string format_program_text(const RunReport& report, size_t program_index,
     text += format_line("  ", note);
   }
   for (const std::string& note : list_fallback_notes(result)) text += format_line("  ", note);
-  for (const BugGroup& bug : result.bugs) {
-    text += format_bug_text(bug, format_replay_command(report, program_index, bug.prefix, options));
+  for (const auto* groups : {&result.bugs, &result.timing_assumptions}) {
+    for (const BugGroup& bug : *groups) {
+      text +=
+          format_bug_text(bug, format_replay_command(report, program_index, bug.prefix, options));
+    }
   }
   return text;
 }

@@ -41,6 +41,9 @@ void merge_counts(Tally& tally, const Tally& other, auto merge_count) {
   for (const auto& [rule, count] : other.suppression_counts) {
     merge_count(tally.suppression_counts[rule], count);
   }
+  for (const auto& [location, count] : other.restricted_loop_counts) {
+    merge_count(tally.restricted_loop_counts[location], count);
+  }
 }
 
 }  // namespace

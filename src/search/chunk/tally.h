@@ -19,6 +19,7 @@ struct Tally {
   // By kind and location. A group whose schedule_count is 0 has only an example.
   std::map<std::pair<Outcome, std::string>, BugGroup> bugs;
   std::map<std::string, uint64_t> suppression_counts;
+  std::map<std::string, uint64_t> restricted_loop_counts;  // By source line.
 
   // `other` must count a disjoint set of schedules.
   void merge_tally(const Tally& other);

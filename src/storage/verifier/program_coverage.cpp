@@ -55,7 +55,9 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
                                    ? chunk_set_.add_extent({id, summary.size_bytes, range,
                                                             records.begin_path, records.end_path})
                                    : 0;
-  has_bug_ |= !records.tally.bugs.empty();
+  for (const auto& [key, group] : records.tally.bugs) {
+    has_bug_ |= group.kind != Outcome::kTimingAssumption;
+  }
   has_divergence_ |= records.has_divergence;
   if (!records.blocked_sample_cause.empty()) blocked_sample_cause_ = records.blocked_sample_cause;
   has_blocked_record_ |= !records.blocked_prefixes.empty();
@@ -328,7 +330,12 @@ ProgramResult ProgramCoverage::make_result(ProgramResult counts, Tally tally) co
     add_sample_counts(result);
   }
   for (auto& [key, group] : tally.bugs) {
-    if (group.schedule_count > 0) result.bugs.push_back(std::move(group));
+    if (group.schedule_count == 0) continue;
+    (group.kind == Outcome::kTimingAssumption ? result.timing_assumptions : result.bugs)
+        .push_back(std::move(group));
+  }
+  for (const auto& [location, count] : tally.restricted_loop_counts) {
+    result.restricted_loops.push_back(location);
   }
   for (const auto& [rule, count] : tally.suppression_counts) {
     result.suppressions.push_back({rule, count});

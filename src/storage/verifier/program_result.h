@@ -71,6 +71,8 @@ struct ProgramResult {
   bool has_switch_points = false;  // If not, nothing ran concurrently.
   uint64_t sample_count = 0;       // PCT schedules. They are not in schedule_count.
   ResultStatistics statistics;
+  std::vector<BugGroup> timing_assumptions;   // Sorted by location. They are no bugs.
+  std::vector<std::string> restricted_loops;  // As in Record.
 
   bool operator==(const ProgramResult&) const = default;
 };

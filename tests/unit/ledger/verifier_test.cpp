@@ -289,7 +289,7 @@ TEST(VerifierTest, SealsCompleteRunWithoutReadingChunksOrEmptyPasses) {
   const ProgramResult result = run.seal_result().programs[0];
   EXPECT_TRUE(result.is_complete);
   EXPECT_EQ(result.schedule_count, 19U);
-  EXPECT_TRUE(run.verifier.get_coverage(0, 4).covered.get_gaps().empty());
+  EXPECT_TRUE(run.verifier.get_coverage(0, {.preemption_count = 4}).covered.get_gaps().empty());
 }
 
 TEST(VerifierTest, CountsDeepeningPassesFromTheirSummaries) {
@@ -352,12 +352,13 @@ TEST(VerifierTest, RealRecordSupersedesBlockedOne) {
   run.put_range({{.blocked_cause = "out of memory"}}, 0, range);
   EXPECT_EQ(run.seal_result().programs[0].blocked_groups,
             (std::vector<BlockedGroup>{{"out of memory", 1, {}}}));
-  EXPECT_EQ(run.verifier.get_coverage(0, 0).blocked.get_ranges(), std::vector{range});
-  EXPECT_TRUE(run.verifier.get_coverage(0, 0).covered.empty());
+  EXPECT_EQ(run.verifier.get_coverage(0, {.preemption_count = 0}).blocked.get_ranges(),
+            std::vector{range});
+  EXPECT_TRUE(run.verifier.get_coverage(0, {.preemption_count = 0}).covered.empty());
 
   run.put_range(get_small_tree(), 0);
   EXPECT_TRUE(run.seal_result().programs[0].is_complete);
-  EXPECT_TRUE(run.verifier.get_coverage(0, 0).blocked.empty());
+  EXPECT_TRUE(run.verifier.get_coverage(0, {.preemption_count = 0}).blocked.empty());
 }
 
 TEST(VerifierTest, LateConflictChangesNextSealButNotSealedListing) {

@@ -124,7 +124,7 @@ class RunView {
     const previousCards = this.#bugCardsByKey;
     this.#bugCardsByKey = new Map();
     for (const program of report.programs) {
-      for (const bug of program.bugs) {
+      for (const bug of [...program.bugs, ...program.timing_assumptions]) {
         const key = JSON.stringify([program.name, bug.kind, bug.location, bug.prefix]);
         const card = previousCards.get(key) ?? this.#bugs.appendChild(this.#createBugCard(program, bug));
         card.querySelector(".bug-count").textContent =
@@ -139,7 +139,8 @@ class RunView {
   #createBugCard(program, bug) {
     return createElement("section", { class: "card bug" },
       createElement("div", { class: "row" },
-        createBadge(bug.kind, "failure"), createElement("h3", {}, createName(program.name)),
+        createBadge(bug.kind, bug.kind === "timing_assumption" ? "warning" : "failure"),
+        createElement("h3", {}, createName(program.name)),
         createCode(bug.location), createElement("span", { class: "muted bug-count" })),
       createElement("p", { class: "message" }, bug.message),
       createElement("pre", { class: "command" }, bug.replay_command),
