@@ -6,7 +6,7 @@ from xml.etree import ElementTree
 import pytest
 
 from support.background_run import start_run, wait_until
-from support.client import write_suite
+from support.client import remove_run_details, write_suite
 from support.compiler import compile_program
 from support.enumerator import enumerate_schedules, generate_schedules, make_counter_program
 
@@ -68,3 +68,14 @@ def test_estimate_gives_the_largest_fitting_limits(client, counter_program, tmp_
     assert large["bound"] == 2
     assert 2 <= large["max_switches"] <= 6
     assert small["core_hours"] + large["core_hours"] <= 8
+
+
+def test_resume_raises_max_switches(client, counter_program):
+    first = client.explore_program(counter_program, 3, 2, options=["--max-switches=1"])
+    resumed = client.read_report("resume", first.run_id, "--max-switches=3")
+    assert resumed.list_schedules() == enumerate_schedules(make_counter_program(3, 2), 2, 3)
+    fresh = client.explore_program(counter_program, 3, 2, options=["--max-switches=3"])
+    assert remove_run_details(resumed.report) == remove_run_details(fresh.report)
+
+    stopped = client.read_report("resume", first.run_id, "--max-switches=9", "--deadline=1ms")
+    assert set(stopped.list_schedules()) >= set(resumed.list_schedules())

@@ -21,6 +21,7 @@ constexpr Threshold kConcurrentThreshold{0.8, 0.95};
 // Estimates from cold executors are too high, so a program that nearly fits is still swept.
 constexpr Threshold kFeasibleThreshold{1.25, 2};
 constexpr Threshold kAllowanceThreshold{0.5, 1};
+constexpr double kMaxPredictionError = 20;
 // The allowance of all oversized programs together, as a share of the other programs' work.
 constexpr double kAllowanceShare = 0.05;
 
@@ -42,6 +43,7 @@ void plan_programs(std::span<PlannedProgram> programs, double available_core_ms)
     const double total_ms = planned_core_ms + program->remaining_core_ms.value_or(0);
     plan.is_oversized =
         !kFeasibleThreshold.accepts_value(total_ms, available_core_ms, !plan.is_oversized);
+    plan.is_borderline = plan.is_oversized && total_ms < kMaxPredictionError * available_core_ms;
     if (plan.is_oversized) {
       oversized.push_back(program);
       continue;

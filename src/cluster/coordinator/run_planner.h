@@ -13,8 +13,9 @@
 namespace heddle {
 
 struct ProgramPlan {
-  bool is_oversized = false;  // If set, it is explored by prefix length.
-  uint32_t rank = 0;          // It gets only the slots that programs of a lower rank cannot use.
+  bool is_oversized = false;   // If set, it is explored by prefix length.
+  uint32_t rank = 0;           // It gets only the slots that programs of a lower rank cannot use.
+  bool is_borderline = false;  // It is oversized, but a better estimate might admit it.
 };
 
 struct PlannedProgram {

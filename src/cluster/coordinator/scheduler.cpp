@@ -121,13 +121,15 @@ void request_prediction(const ProgramSurvey& survey, int64_t now_ms) {
 // Probes the tree on one slot at geometrically growing intervals, for about 1% of the core time.
 void request_probes(const ActiveRun& run, const ProgramSurvey& survey, int64_t now_ms) {
   ProgramState& program = *survey.program;
-  if (program.is_sampling() ||
-      program.active_time_ms <
-          std::max(kFirstEstimateDelayMs, 4 * program.last_estimate_active_time_ms)) {
-    return;
-  }
+  const int64_t first_delay_ms =
+      program.plan.is_borderline ? kPeriodicRoundIntervalMs : kFirstEstimateDelayMs;
+  const int64_t next_time_ms =
+      program.last_estimate_active_time_ms == 0
+          ? first_delay_ms
+          : std::max(kFirstEstimateDelayMs, 4 * program.last_estimate_active_time_ms);
+  if (program.is_sampling() || program.active_time_ms < next_time_ms) return;
   const auto horizon_ms = static_cast<double>(
-      std::min(kMinEstimatedTimeMs, run.get_time_left_ms().value_or(INT64_MAX)));
+      std::min(kMinEstimatedTimeMs, run.get_time_left_ms().value_or(INT64_MAX) / 4));
   const std::optional<WorkEstimate> work = program.estimate_remaining_work();
   if (work && survey.is_last_pass_open() && work->core_ms < horizon_ms * program.busy_slot_count) {
     return;

@@ -118,8 +118,10 @@ void ChunkBuilder::add_record(const Record& record, std::string_view output, boo
     if (state_->header.scope.kind == ChunkKind::kCoverage) {
       encoded.spans = encode_spans(record.switch_points, record.prefix, state_->span_buffer);
     }
-    if (!record.findings.empty() || !record.matched_suppressions.empty()) {
+    if (!record.findings.empty() || !record.matched_suppressions.empty() ||
+        !record.restricted_loops.empty()) {
       details_writer(record.findings, record.matched_suppressions);
+      if (!record.restricted_loops.empty()) details_writer(record.restricted_loops);
     }
     if (record.reached_step_limit) encoded.flags |= kStepLimitFlag;
     if (record.fairness_excluded_choice) encoded.flags |= kFairnessFlag;

@@ -46,6 +46,7 @@ Record EncodedRecord::decode_record() const {
       auto decoded = decode_fields<RecordFindings>(details);
       record.findings = std::move(decoded.findings);
       record.matched_suppressions = std::move(decoded.matched_suppressions);
+      record.restricted_loops = std::move(decoded.restricted_loops);
     }
     record.reached_step_limit = has_flag(kStepLimitFlag);
     record.fairness_excluded_choice = has_flag(kFairnessFlag);

@@ -26,8 +26,12 @@ enum RecordFlag : uint8_t {
 struct RecordFindings {
   std::vector<Finding> findings;
   std::vector<std::string> matched_suppressions;
+  std::vector<std::string> restricted_loops;  // Stored only if there are any.
 
-  void visit_fields(auto& visit) { visit(findings, matched_suppressions); }
+  void visit_fields(auto& reader) {
+    reader(findings, matched_suppressions);
+    if (!reader.empty()) reader(restricted_loops);
+  }
 };
 
 // Methods that decode throw kCorruptData.

@@ -94,6 +94,7 @@ void TallyBuilder::count_record(const EncodedRecord& record) {
   offer_example(record);
   for (const auto& [group, finding] : groups_) ++group->schedule_count;
   for (const std::string& rule : findings_.matched_suppressions) ++tally_.suppression_counts[rule];
+  for (const std::string& line : findings_.restricted_loops) ++tally_.restricted_loop_counts[line];
 }
 
 }  // namespace heddle

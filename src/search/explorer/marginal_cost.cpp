@@ -98,6 +98,7 @@ std::optional<double> measure_marginal_cost(Executor& executor,
     // A repetition finds everything in the cache. If it is not cheaper, no neighbour helps either.
     if (++sample_count <= kMinSampleCount) repeated_seconds += measure_schedule(*prefix);
     if (repeated_seconds > kMinSampleCount * kMaxCostRatio * walk_seconds) return std::nullopt;
+    if (total_seconds > (sample_count + kMinSampleCount) * kMaxCostRatio * walk_seconds) break;
   }
   // The walk counts as one sample, since a few samples may all avoid a rare miss.
   const double mean_seconds = (total_seconds + walk_seconds) / (sample_count + 1);

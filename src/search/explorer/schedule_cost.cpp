@@ -12,7 +12,8 @@ namespace heddle {
 namespace {
 
 constexpr size_t kWalkCount = 16;
-constexpr double kWalkTimeShare = 0.4;
+// The marginal cost is measured once the walks have had this share of the budget.
+constexpr double kWalkTimeShare = 0.2;
 constexpr uint32_t kCostBatchBudgetMs = 20;
 // The measurement ends early after two changes below this fraction, and a round this long.
 constexpr double kStableCostChange = 0.15;
@@ -52,9 +53,8 @@ uint64_t run_walk_batch(TreeWalk& walk, Executor& executor, uint64_t max_count) 
 ScheduleCost measure_schedule_cost(Executor& executor, const TreeLimits& limits,
                                    const TreeEstimate& estimate, const CostOptions& options) {
   const int64_t end_time_us = options.get_time_us() + options.time_budget_ms * 1000;
-  const int64_t walk_end_time_us =
-      options.get_time_us() + std::llround(kWalkTimeShare * 1000 * options.time_budget_ms);
-  const auto has_time = [&] { return options.get_time_us() < walk_end_time_us; };
+  const auto get_time_left_ms = [&] { return (end_time_us - options.get_time_us()) / 1000; };
+  const auto has_time = [&] { return get_time_left_ms() > 0; };
   uint64_t executed_count = estimate.executed_count;
   double seconds_per_schedule = options.get_cpu_seconds() / static_cast<double>(executed_count + 1);
 
@@ -66,8 +66,17 @@ ScheduleCost measure_schedule_cost(Executor& executor, const TreeLimits& limits,
       executed_count += run_walk_batch(walk, executor, 1);
     }
   }
+  const auto get_warm_up_seconds = [&] {
+    const double steady_seconds = seconds_per_schedule * static_cast<double>(executed_count);
+    return std::max(0.0, options.get_cpu_seconds() - steady_seconds);
+  };
+  // Most schedules of a small tree have run by now, so they would all be in the cache.
+  bool is_marginal_cost_due =
+      estimate.get_schedule_count(limits) > 4 * static_cast<double>(executed_count);
+  double unused_seconds = 0;
   int stable_round_count = 0;
-  for (uint64_t walk_length = 1; has_time() && !walks.empty(); walk_length *= 2) {
+  bool is_finished = walks.empty();
+  for (uint64_t walk_length = 1; has_time() && !is_finished; walk_length *= 2) {
     const double start_seconds = options.get_cpu_seconds();
     const uint64_t start_count = executed_count;
     const uint64_t batch_size = choose_batch_size(1e6 * seconds_per_schedule);
@@ -85,21 +94,24 @@ ScheduleCost measure_schedule_cost(Executor& executor, const TreeLimits& limits,
     const bool is_stable =
         std::abs(seconds_per_schedule - previous_seconds) < kStableCostChange * previous_seconds;
     stable_round_count = is_stable ? stable_round_count + 1 : 0;
-    if (stable_round_count >= 2 && round_seconds >= kMinRoundSeconds) break;
-    // The few walks that remain do not represent the tree.
-    if (2 * (executed_count - start_count) < walk_length * walks.size()) break;
+    // If most walks have ended, the others do not represent the tree.
+    is_finished = (stable_round_count >= 2 && round_seconds >= kMinRoundSeconds) ||
+                  2 * (executed_count - start_count) < walk_length * walks.size();
+
+    CostOptions remaining = options;
+    remaining.time_budget_ms = get_time_left_ms();
+    if ((is_finished || remaining.time_budget_ms < (1 - kWalkTimeShare) * options.time_budget_ms) &&
+        std::exchange(is_marginal_cost_due, false)) {
+      const double warm_up_seconds = get_warm_up_seconds();
+      unused_seconds -= options.get_cpu_seconds();
+      if (const std::optional<double> seconds = measure_marginal_cost(
+              executor, estimate.representatives, seconds_per_schedule, remaining)) {
+        return {*seconds, warm_up_seconds};
+      }
+      unused_seconds += options.get_cpu_seconds();
+    }
   }
-  const double steady_seconds = seconds_per_schedule * static_cast<double>(executed_count);
-  const double warm_up_seconds = std::max(0.0, options.get_cpu_seconds() - steady_seconds);
-  // Most schedules of a small tree have run by now, so they would all be in the cache.
-  if (estimate.get_schedule_count(limits) < 4 * static_cast<double>(executed_count)) {
-    return {seconds_per_schedule, warm_up_seconds};
-  }
-  CostOptions remaining = options;
-  remaining.time_budget_ms = (end_time_us - options.get_time_us()) / 1000;
-  return {measure_marginal_cost(executor, estimate.representatives, seconds_per_schedule, remaining)
-              .value_or(seconds_per_schedule),
-          warm_up_seconds};
+  return {seconds_per_schedule, std::max(0.0, get_warm_up_seconds() - unused_seconds)};
 }
 
 }  // namespace heddle

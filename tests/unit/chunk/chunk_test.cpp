@@ -40,6 +40,7 @@ Record make_random_root(std::mt19937_64& random) {
   }
   if (random() % 2 == 0) record.findings = {{Outcome::kHang, "a.c:1", std::string("\0\xff", 2)}};
   if (random() % 2 == 0) record.matched_suppressions = {"race:push"};
+  if (random() % 2 == 0) record.restricted_loops = {"queue.h:7", "ring.h:21"};
   return record;
 }
 

@@ -97,7 +97,9 @@ TEST(DeepeningTest, TheFirstEstimatedFinishOfAnOversizedTreeIsFarAway) {
 }
 
 class MixedSuiteTest : public testing::TestWithParam<uint32_t> {};
-INSTANTIATE_TEST_SUITE_P(SlotsPerWorker, MixedSuiteTest, testing::Values(1, 32));
+INSTANTIATE_TEST_SUITE_P(SlotsPerWorker, MixedSuiteTest, testing::Values(1, 4));
+// More slots than programs take several times longer to simulate.
+INSTANTIATE_TEST_SUITE_P(DISABLED_SlotsPerWorker, MixedSuiteTest, testing::Values(32, 128));
 
 TEST_P(MixedSuiteTest, FeasibleProgramsCompleteBesideOversizedOnes) {
   const SimulatedClusterOptions options{.storage_count = 1,

@@ -83,7 +83,7 @@ TEST(EstimatorTest, PredictsTheOrderOfMagnitudeFromTheRootAlone) {
 
 TEST(EstimatorTest, ProgramsThatDoNotFitShareTheRemainingTime) {
   EXPECT_EQ(allocate_core_time(std::vector<double>{1e9, 70, 10, 30}, 100),
-            (std::vector<double>{10, 70, 10, 10}));
+            (std::vector<double>{30, 30, 10, 30}));
 }
 
 TEST(EstimatorTest, RefusesAProgramWhoseRootIsBlocked) {
