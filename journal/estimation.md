@@ -65,3 +65,14 @@ sees that, and we do not extrapolate, because the cost of a program whose work n
 We expected the worker's batch size to help, since larger batches run costly shallow schedules early.
 It removed a severalfold error on a synthetic tree. On `log_append` the ratio went from 8.0 to 11.7 on 2 cores
 and from 2.2 to 5.0 on 8, in single runs between which the executor also changed.
+
+## Reuse between distant keys
+
+The cost of `log_append` falls slowly for a structural reason. An append takes several steps, so a
+switch one step later usually gives the same order of entries. For the last switch such schedules are a
+few keys apart, but for the first they are a whole subtree apart, about 700 schedules, and the walks
+were 4 long. Extrapolating the walks' trend was rejected, since there is no trend within them.
+
+The estimator now runs a random schedule's neighbours, in which one entry is a step later, and then
+times the schedule itself. It misses the cache about as often as it would in a run. In the unit test's
+model, where groups of four steps are equivalent, at least 18 of 20 seeds are within a factor of two.

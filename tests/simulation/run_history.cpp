@@ -23,8 +23,9 @@ RunHistory::RunHistory(std::string run_id, std::vector<SimulatedProgram> program
       ledger_(ledger),
       reported_counts_(programs_.size()) {
   for (const SimulatedProgram& program : programs_) {
-    expected_records_.push_back(enumerate_synthetic_records(
-        program.model, {kMaxSimulatedBound, program.limits.max_switches}));
+    TreeLimits limits{kMaxSimulatedBound};
+    if (program.limits.max_switches) limits.max_switches = kMaxSimulatedSwitches;
+    expected_records_.push_back(enumerate_synthetic_records(program.model, limits));
   }
 }
 

@@ -1,6 +1,8 @@
 // What a client has requested and been told about one run. It checks each answer on arrival.
 #pragma once
 
+#include <algorithm>
+
 #include "cluster/run/run_report.h"
 #include "simulation/promise_checkers.h"
 #include "support/simulated_environment.h"
@@ -8,6 +10,7 @@
 namespace heddle {
 
 inline constexpr uint32_t kMaxSimulatedBound = 2;
+inline constexpr uint32_t kMaxSimulatedSwitches = 3;
 
 class RunHistory {
  public:
@@ -16,6 +19,11 @@ class RunHistory {
 
   const std::string& get_run_id() const { return run_id_; }
   size_t get_program_count() const { return programs_.size(); }
+  bool has_limited_switches() const {
+    return std::ranges::all_of(programs_, [](const SimulatedProgram& program) {
+      return program.limits.max_switches.has_value();
+    });
+  }
   bool is_sampling() const { return options_.sample.has_value(); }
 
   // `acknowledgement_count` is that of the ledger history when the request was sent.

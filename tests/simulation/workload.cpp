@@ -52,7 +52,7 @@ SimulatedProgram Workload::draw_program() {
                                      .salt_period = has_conflicts_ ? draw(10, 300) : 0},
                            .limits = {std::min(draw(0, 5), kMaxSimulatedBound)},
                            .startup_time_us = draw(1'000, 500'000)};
-  if (simulation_.draw_boolean(0.3)) program.limits.max_switches = draw(1, 3);
+  if (simulation_.draw_boolean(0.3)) program.limits.max_switches = draw(1, kMaxSimulatedSwitches);
   program.schedule_time_us = draw(1'000, 50'000) * std::ssize(cluster_.worker_names);
   return program;
 }
@@ -180,6 +180,7 @@ void Workload::resume_run(RunHistory& run) {
   log_info("resuming", {{"run", run.get_run_id()}});
   ResumeOptions options;
   if (simulation_.draw_boolean(0.5)) options.bound = kMaxSimulatedBound;
+  if (run.has_limited_switches()) options.max_switches = kMaxSimulatedSwitches;
   run.is_cancel_confirmed = false;
   if (call_client(&Client::resume_run, run, options)) {
     run.is_cancel_requested = run.has_unconfirmed_resume = false;

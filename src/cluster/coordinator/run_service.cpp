@@ -219,7 +219,7 @@ void RunService::answer_running_query(uint64_t query_id) {
   }
   run.build_live_result([this, query_id, &run](Result<RunResult> result) {
     if (!result.is_ok()) return finish_query(query_id, result.get_error());
-    RunProgress progress = estimate_progress(run, get_fair_slot_count(run));
+    RunProgress progress = estimate_progress(run, context_.scheduler.get_fair_slot_count(run));
     progress.cluster_slot_count = context_.scheduler.get_slot_count();
     v1::GetRunResponse response = make_run_response(run.get_info());
     limit_bug_outputs(result.get_value());
@@ -231,18 +231,6 @@ void RunService::answer_running_query(uint64_t query_id) {
 
 void RunService::finish_query(uint64_t query_id, Result<v1::GetRunResponse> response) {
   if (const auto query = queries_.extract(query_id)) query.mapped().respond(std::move(response));
-}
-
-double RunService::get_fair_slot_count(const ActiveRun& run) const {
-  double total_priority = 0;
-  for (const auto& [run_id, other] : context_.runs)
-    total_priority += other->get_info().options.priority;
-  double busy_slot_count = 0;
-  for (const ProgramState& program : run.get_programs()) busy_slot_count += program.busy_slot_count;
-  const RunOptions& options = run.get_info().options;
-  const double share = context_.scheduler.get_slot_count() * (options.priority / total_priority);
-  return std::max(busy_slot_count,
-                  options.max_slots > 0 ? std::min<double>(share, options.max_slots) : share);
 }
 
 }  // namespace heddle

@@ -58,7 +58,6 @@ class RunService {
   void answer_running_query(uint64_t query_id);
   void finish_query(uint64_t query_id, Result<v1::GetRunResponse> response);
   // The slots that `run` can expect.
-  double get_fair_slot_count(const ActiveRun& run) const;
 
   RunServiceContext context_;
   std::map<uint64_t, RunQuery> queries_;

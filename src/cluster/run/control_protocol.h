@@ -8,7 +8,7 @@
 
 namespace heddle {
 
-inline constexpr uint32_t kControlProtocolVersion = 1;
+inline constexpr uint32_t kControlProtocolVersion = 2;
 
 // The longest time for which a coordinator holds a heartbeat.
 inline constexpr int64_t kHeartbeatIntervalMs = 1'000;

@@ -56,13 +56,15 @@ void append_coverage_notes(const RunReport& report, size_t program_index,
   }
   if (!result.completed_switches) return;
   const uint32_t length = *result.completed_switches;
-  notes.push_back(fmt::format(
-      "Every schedule with at most {} and {} {}; with max_switches {} the program would be "
-      "complete.",
-      format_quantity(std::min(limits.bound, length), "preemption"),
-      format_quantity(length, "switch"),
-      result.bugs.empty() && result.timing_assumptions.empty() ? "passed" : "was explored",
-      length));
+  if (length > 0) {
+    notes.push_back(fmt::format(
+        "Every schedule with at most {} and {} {}; with max_switches {} the program would be "
+        "complete.",
+        format_quantity(std::min(limits.bound, length), "preemption"),
+        format_quantity(length, "switch"),
+        result.bugs.empty() && result.timing_assumptions.empty() ? "passed" : "was explored",
+        length));
+  }
   if (const std::optional<int64_t> core_ms = estimate_next_length_core_ms(result)) {
     notes.push_back(fmt::format(
         "Reaching {} takes {}, about {} of core time.", format_quantity(length + 1, "switch"),

@@ -114,7 +114,7 @@ std::string summarize_program(const RunReport& report, size_t program_index) {
   if (status != RunStatus::kComplete && result.completed_bound) {
     summary += "; covered up to " + describe_limits({*result.completed_bound, limits.max_switches});
   }
-  if (result.completed_switches) {
+  if (result.completed_switches > 0U) {
     summary += (result.completed_bound ? " and up to " : "; covered up to ") +
                describe_limits({limits.bound, result.completed_switches});
   }

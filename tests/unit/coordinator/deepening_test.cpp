@@ -7,7 +7,7 @@
 namespace heddle {
 namespace {
 
-// 200,000 schedules, of which 2,400 have at most two prefix entries.
+// It misses the deadlines of these tests, but its prefixes of up to two entries take seconds.
 const SimulatedProgram kWideProgram{{.thread_count = 5, .operation_count = 2}, {2}, 10'000};
 
 uint64_t count_schedules(const SimulatedProgram& program, std::optional<uint32_t> max_switches) {
