@@ -30,7 +30,7 @@ foreach(source IN LISTS runtime_sources)
     set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${CMAKE_MATCH_1})
   endif()
 endforeach()
-set_source_files_properties(host/shadow/touch_page.cpp host/machine/memo/prepare_page.cpp PROPERTIES
-  COMPILE_OPTIONS "-mgeneral-regs-only;-Wno-psabi")
+set_source_files_properties(host/shadow/touch_page.cpp host/machine/memo/page_update.cpp PROPERTIES
+  COMPILE_OPTIONS "-mgeneral-regs-only;-fno-tree-loop-distribute-patterns;-Wno-psabi")
 set_source_files_properties(guest/libc/strings.cpp guest/libc/string_wrappers.cpp PROPERTIES
   COMPILE_OPTIONS -fno-builtin)

@@ -222,8 +222,9 @@ struct BatchResponse {
   std::vector<Module> modules;          // In the first response only.
   std::vector<ScheduleResult> results;  // For a leading part of the prefixes; never empty.
   uint64_t cpu_time_us = 0;             // Of this process and its children, since its start.
+  std::vector<uint64_t> counters;       // Those of counters.h, if the process memoizes.
 
-  void visit_fields(auto& visit) { visit(modules, results, cpu_time_us); }
+  void visit_fields(auto& visit) { visit(modules, results, cpu_time_us, counters); }
 };
 
 }  // namespace heddle::runtime_api

@@ -12,8 +12,9 @@ BATCH_INDEXES = list_batch_indexes(4)
 
 def compare_batch(client, directory, batch_index, defect, bound):
     """Returns the ExecutorComparison of the seeds of batch `batch_index`."""
+    flags = ("-mavx2", "-mcx16", f"-DSCALE={8 if batch_index % 4 in (0, 3) else 1}")
     binary = compile_program(
-        "fixtures/random_memory.c", **make_compile_options(batch_index, "-mavx2", "-mcx16")
+        "fixtures/random_memory.c", **make_compile_options(batch_index, *flags)
     )
     programs = [
         {"name": f"seed_{seed}", "command": [binary, seed, defect], "bound": bound}

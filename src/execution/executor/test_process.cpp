@@ -183,6 +183,7 @@ std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
   runtime_api::BatchResponse response;
   receive_or_fail(response);
   if (!is_valid_response(request, response)) fail_process("sent an invalid response");
+  counters_ = std::move(response.counters);
 
   if (!response.modules.empty()) modules_ = std::move(response.modules);
   current_cpu_seconds_ =

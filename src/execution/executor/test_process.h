@@ -32,6 +32,8 @@ class TestProcess {
 
   // Empty before the first result.
   const std::vector<runtime_api::Module>& get_modules() const { return modules_; }
+  // As in BatchResponse, and not validated.
+  const std::vector<uint64_t>& get_counters() const { return counters_; }
   double get_cpu_seconds() const { return previous_cpu_seconds_ + current_cpu_seconds_; }
 
   // Kills the process and makes all later starts fail. Callable from any thread.
@@ -58,6 +60,7 @@ class TestProcess {
   bool is_configured_ = false;
   bool is_scratch_modified_ = false;
   std::vector<runtime_api::Module> modules_;
+  std::vector<uint64_t> counters_;
   double previous_cpu_seconds_ = 0;
   double current_cpu_seconds_ = 0;
 };

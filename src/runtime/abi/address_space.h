@@ -36,11 +36,11 @@ inline constexpr AddressRange kCodeCache{kTranslatorData.end, 0x7f00'0000};
 
 // The flag of a guest address's page is at address / kPageSize, the flag of its line at
 // address / kLineSize, and its marks at address - kShadowDistance, %gs:address when translated.
-inline constexpr uint64_t kShadowDistance = 0x4000'0000'0000;
+inline constexpr uint64_t kShadowDistance = 0x4000'0000'0000 + HEDDLE_SHADOW_SKEW;
 inline constexpr AddressRange kPageFlags{kGuestBegin / kPageSize, kGuestMemory.end / kPageSize};
 inline constexpr AddressRange kLineFlags{kGuestBegin / kLineSize, kGuestMemory.end / kLineSize};
-inline constexpr AddressRange kShadow{kGuestBegin - kShadowDistance,
-                                      kGuestMemory.end - kShadowDistance};
+inline constexpr AddressRange kShadow{(kGuestBegin - kShadowDistance) & -kPageSize,
+                                      (kGuestMemory.end - kShadowDistance) & -kPageSize};
 inline constexpr AddressRange kHostMemory{0x0400'0000'0000, 0x0c00'0000'0000};
 
 // Each thread has one slot in each of these regions.

@@ -3,6 +3,8 @@
 
 .section .rodata
 .balign 8
+.Lnegated_shadow_base:
+  .quad -(1 << 46)
 .irp width, 1, 2, 4, 8
 .Lmarks_read\width:
   .fill \width, 1, HEDDLE_MARK_CHECKED_READ
@@ -53,8 +55,8 @@ internal heddle_access_callbacks
   .endif
   decq HEDDLE_ACCESS_BUDGET
   js .Laccess_limit
-  mov %rdi, %r10
-  btc $46, %r10  // Subtracts kShadowDistance. For a low address the result is not mapped.
+  lea -HEDDLE_SHADOW_SKEW(%rdi), %r10
+  add .Lnegated_shadow_base(%rip), %r10  // For a low address the result is not mapped.
   \load (%r10), %\loaded
   for_each_further_word intersect_marks, \size, \width, \register
   andn .Lmarks_\kind\width(%rip), %r11, %r11

@@ -19,7 +19,11 @@
 #define HEDDLE_CONTEXT_MXCSR 64
 #define HEDDLE_CONTEXT_X87_CONTROL 68
 
-// The marks of access/marks.h that the instrumentation callbacks set.
+// An address and its shadow must differ in bits 6 to 27 as well. Otherwise they share a set of the
+// L1 cache and, on AMD processors, the tag of its way predictor, so each access evicts the other.
+#define HEDDLE_SHADOW_SKEW 0x2a00800
+
+// The marks of host/shadow/marks.h that the instrumentation callbacks set.
 #define HEDDLE_MARK_CHECKED_READ 0x04
 #define HEDDLE_MARK_CHECKED_WRITE 0x20
 

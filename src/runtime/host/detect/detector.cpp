@@ -30,17 +30,21 @@ void Detector::resume_after_rollback() {
 }
 
 void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess> accesses,
+                           const BulkAccesses* bulk_accesses,
                            std::span<const WatchedAccess> watched_accesses) {
   for (const WatchedAccess& access : watched_accesses) report_access(accessor, access);
   // An annotation that ignores races does not make the accesses of monitored code switch points.
   if (ignore_depths_[accessor.thread] <= 0 || monitor_marking != MonitorMarking::kOff) {
     if (monitor_ != nullptr) monitor_->add_monitored_accesses(accessor);
+    if (bulk_accesses != nullptr) filter_.add_bulk_accesses(accessor, *bulk_accesses);
     return filter_accesses(accessor, accesses);
   }
   // The writes of a segment include its frees, which are never ignored.
-  for (const PageAccess& access : accesses) {
+  const auto filter_unless_read = [&](const PageAccess& access) {
     if (access.kind != AccessKind::kRead) filter_accesses(accessor, {&access, 1});
-  }
+  };
+  std::ranges::for_each(accesses, filter_unless_read);
+  if (bulk_accesses != nullptr) bulk_accesses->for_each_access(filter_unless_read);
 }
 
 void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, AddressRange range,

@@ -45,8 +45,9 @@ class Detector {
 
   void resume_after_rollback();
 
-  // The accesses of a finished segment.
+  // The accesses of a finished segment. `bulk_accesses` may be null, and must be with a monitor.
   void add_segment(const Accessor& accessor, std::span<const PageAccess> accesses,
+                   const BulkAccesses* bulk_accesses,
                    std::span<const WatchedAccess> watched_accesses);
   // An access of the running segment that may touch a watched page.
   void add_watched_access(const Accessor& accessor, AccessKind kind, AddressRange range,

@@ -29,7 +29,8 @@ void RaceFilter::add_accesses(const Accessor& accessor, std::span<const PageAcce
 }
 
 void RaceFilter::set_pages_freed(PageRange pages, bool is_freed) {
-  freed_pages_.for_each_word(pages, [&](uint64_t& word, uint64_t mask, uint64_t /*first_page*/) {
+  for_each_region(pages, [&](uint64_t region, uint64_t mask) {
+    uint64_t& word = freed_pages_.get_members(region);
     undo_log_.modify(word) = is_freed ? word | mask : word & ~mask;
   });
 }
@@ -39,6 +40,7 @@ void RaceFilter::add_run(const Accessor& accessor, const PageAccess& access) {
   freed_pages_.for_each_member(pages, [&](uint64_t page) {
     suspects_.push_back({{page, page + 1}});
   });
+  if (bulk_count_ != 0) check_run_against_bulk(accessor.thread, access);
   pages_with_records_.for_each_member(
       pages, [&](uint64_t page) { check_page(accessor.thread, page, access); });
   if (!accessor.is_alone) runs_.add_run(accessor.thread, accessor.time, access.kind, pages);
@@ -46,84 +48,86 @@ void RaceFilter::add_run(const Accessor& accessor, const PageAccess& access) {
 
 void RaceFilter::add_page_access(const Accessor& accessor, uint64_t page,
                                  const PageAccess& access) {
+  RegionRecord& region = regions_[get_region(page)];
+  if ((region.bulk.pages & get_page_bit(page)) != 0 &&
+      records_[page].log_size != region.bulk.log_size) {
+    update_histories(page);
+    update_freed_bytes(page);
+  }
   if (access.kind == AccessKind::kUseAfterFree) {
     suspects_.push_back({{page, page + 1}});
   } else if (freed_pages_.contains(page)) {
     suspects_.push_back({{page, page + 1}, get_granules(access.bytes)});
   } else if (access.kind == AccessKind::kAllocate || access.kind == AccessKind::kFree) {
     pages_with_records_.insert(page);
-    set_freed(records_[page], access.bytes, access.kind == AccessKind::kFree);
+    set_freed(page, access.bytes, access.kind == AccessKind::kFree);
   } else {
     if (pages_with_records_.contains(page)) check_page(accessor.thread, page, access);
     if (accessor.is_alone) return;
     pages_with_records_.insert(page);
     append_entry(records_[page], accessor, access);
+    add_page(region.individual.accessed, page);
+    if (are_conflicting(access.kind, AccessKind::kRead)) add_page(region.individual.written, page);
   }
 }
 
 void RaceFilter::check_page(ThreadId thread, uint64_t page, const PageAccess& access) {
   const PageRecord& record = records_[page];
   Granules suspects = find_conflicts(record, thread, access);
-  if (record.freed != nullptr) suspects |= record.freed->find_common_granules(access.bytes);
+  if (record.heap.freed != nullptr)
+    suspects |= record.heap.freed->find_common_granules(access.bytes);
   if (suspects.any()) suspects_.push_back({{page, page + 1}, suspects});
 }
 
 Granules RaceFilter::find_granules_with_history(uint64_t page) const {
   if (freed_pages_.contains(page) || runs_.contains(page)) return kAllGranules;
   const PageRecord& record = records_[page];
-  Granules granules =
-      record.freed != nullptr ? record.freed->find_common_granules({kAllBits}) : Granules{};
-  for (const History* history = record.histories; history != nullptr; history = history->next) {
-    for (const auto* entry = history->entries.newest; entry != nullptr; entry = entry->older) {
-      granules |= get_granules(entry->bytes);
+  Granules granules = record.heap.freed != nullptr
+                          ? record.heap.freed->find_common_granules({kAllBits})
+                          : Granules{};
+  for (const HistoryList& list : record.histories) {
+    for (const History& history : list.get_histories()) {
+      for (const auto* entry = history.newest; entry != nullptr; entry = entry->older) {
+        granules |= get_granules(entry->bytes);
+      }
     }
   }
   return granules;
 }
 
-Granules RaceFilter::FreedBytes::find_common_granules(const ByteSet& bytes) const {
-  Granules granules;
-  for_each_bit(lines & bytes.lines, [&](uint64_t line) {
-    const uint64_t common = masks[line] & bytes.get_mask(line);
-    if (common != 0) granules |= get_granules({uint64_t{1} << line, &common});
-  });
-  return granules;
-}
-
-void RaceFilter::set_freed(PageRecord& record, const ByteSet& bytes, bool is_freed) {
-  if (record.freed == nullptr) record.freed = new FreedBytes{};
-  FreedBytes& freed = *record.freed;
-  undo_log_.modify(freed.lines);
-  for_each_bit(bytes.lines, [&](uint64_t line) {
-    const uint64_t mask = bytes.get_mask(line);
-    const uint64_t updated = is_freed ? freed.masks[line] | mask : freed.masks[line] & ~mask;
-    if (updated == freed.masks[line]) return;
-    undo_log_.modify(freed.masks[line]) = updated;
-    freed.lines = (freed.lines & ~(uint64_t{1} << line)) | uint64_t{updated != 0} << line;
+void RaceFilter::set_freed(uint64_t page, const ByteSet& bytes, bool is_freed) {
+  RegionRecord& region = regions_[get_region(page)];
+  region.pages_with_frees |= get_page_bit(page);
+  if (undo_log_.is_logging()) add_page(region.individual.with_heap_events, page);
+  FreedBytes*& freed = records_[page].heap.freed;
+  if (freed == nullptr) *(undo_log_.modify(freed) = undo_log_.allocate<FreedBytes>()) = {};
+  bytes.for_each_line([&](uint64_t line, uint64_t mask) {
+    const uint64_t updated = is_freed ? freed->masks[line] | mask : freed->masks[line] & ~mask;
+    if (updated != freed->masks[line]) undo_log_.modify(freed->masks[line]) = updated;
   });
 }
 
 Granules RaceFilter::find_conflicts(const PageRecord& record, ThreadId thread,
                                     const PageAccess& access) const {
-  uint64_t conflicting_lines = 0;
-  for (size_t kind = 0; kind < kRecordedKindCount; ++kind) {
-    if (are_conflicting(static_cast<AccessKind>(kind), access.kind)) {
-      conflicting_lines |= record.lines[kind];
-    }
-  }
-  if ((conflicting_lines & access.bytes.lines) == 0) return {};
   Granules conflicts;
-  for (const History* history = record.histories; history != nullptr; history = history->next) {
-    if ((history->entries.lines & access.bytes.lines) == 0 ||
-        !are_conflicting(history->kind, access.kind)) {
+  for (size_t kind = 0; kind < kRecordedKindCount; ++kind) {
+    const HistoryList& list = record.histories[kind];
+    if ((list.lines & access.bytes.lines) == 0 ||
+        !are_conflicting(static_cast<AccessKind>(kind), access.kind)) {
       continue;
     }
-    for (const HistoryEntry* entry = history->entries.newest;
-         entry != nullptr && !happens_before_.is_ordered(history->thread, entry->time, thread);
-         entry = entry->older) {
-      if (entry->bytes.intersects(access.bytes) &&
-          !happens_before_.has_observed(thread, entry->fenced_write)) {
-        conflicts |= get_granules(entry->bytes) & get_granules(access.bytes);
+    for (const History& history : list.get_histories()) {
+      if ((history.lines & access.bytes.lines) == 0 ||
+          happens_before_.is_ordered(history.thread, history.newest_time, thread)) {
+        continue;
+      }
+      for (const HistoryEntry* entry = history.newest;
+           entry != nullptr && !happens_before_.is_ordered(history.thread, entry->time, thread);
+           entry = entry->older) {
+        if (entry->bytes.intersects(access.bytes) &&
+            !happens_before_.has_observed(thread, entry->fenced_write)) {
+          conflicts |= get_granules(entry->bytes) & get_granules(access.bytes);
+        }
       }
     }
   }
@@ -132,31 +136,30 @@ Granules RaceFilter::find_conflicts(const PageRecord& record, ThreadId thread,
 
 void RaceFilter::append_entry(PageRecord& record, const Accessor& accessor,
                               const PageAccess& access) {
-  uint64_t& page_lines = record.lines[static_cast<size_t>(access.kind)];
-  if ((access.bytes.lines & ~page_lines) != 0) undo_log_.modify(page_lines) |= access.bytes.lines;
+  HistoryList& list = record.histories[static_cast<size_t>(access.kind)];
+  if ((access.bytes.lines & ~list.lines) != 0) undo_log_.modify(list.lines) |= access.bytes.lines;
 
-  // Each node of the list is a cache miss, so a thread's first access does not search it.
-  const uint64_t own_bit = uint64_t{1} << accessor.thread % 64;
-  const uint64_t thread_bits = record.histories != nullptr ? record.histories->thread_bits : 0;
-  History* history = (thread_bits & own_bit) != 0 ? record.histories : nullptr;
-  while (history != nullptr &&
-         (history->thread != accessor.thread || history->kind != access.kind)) {
-    history = history->next;
-  }
-  if (history == nullptr) {
-    history = undo_log_.allocate<History>();
-    *history = {{}, accessor.thread, access.kind, thread_bits | own_bit, record.histories};
-    undo_log_.modify(record.histories) = history;
+  History* history = list.elements;
+  while (history != list.elements + list.size && history->thread != accessor.thread) ++history;
+  if (history == list.elements + list.size) {
+    undo_log_.modify(list);
+    if (std::popcount(list.size) <= 1) {
+      History* elements = undo_log_.allocate<History>(std::bit_ceil(list.size + 1));
+      for (uint64_t index = 0; index < list.size; ++index) elements[index] = list.elements[index];
+      list.elements = elements;
+    }
+    history = &list.elements[list.size++];
+    *history = {.thread = accessor.thread};
   } else {
-    undo_log_.modify(history->entries);
+    undo_log_.modify(*history);
   }
 
   // An access that races with an older entry also races with a newer one for the same bytes.
-  const HistoryEntry* older = history->entries.newest;
+  const HistoryEntry* older = history->newest;
   if (older != nullptr && access.bytes.contains(older->bytes)) older = older->older;
   HistoryEntry* entry = undo_log_.allocate<HistoryEntry>();
   *entry = {access.bytes, accessor.time, accessor.fenced_write, older};
-  history->entries = {history->entries.lines | access.bytes.lines, entry};
+  *history = {history->lines | access.bytes.lines, entry, accessor.thread, accessor.time};
 }
 
 }  // namespace heddle::runtime

@@ -7,7 +7,10 @@
 #include <span>
 #include <vector>
 
+#include "runtime/host/detect/freed_bytes.h"
 #include "runtime/host/detect/run_history.h"
+#include "runtime/host/shadow/bulk_accesses.h"
+#include "runtime/host/support/result_table.h"
 
 namespace heddle::runtime {
 
@@ -25,10 +28,14 @@ class RaceFilter {
 
   // The masks must outlive the schedule.
   void add_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
+  // Has the effect of add_accesses. `accesses` must outlive the schedule, and the undo log must be
+  // logging.
+  void add_bulk_accesses(const Accessor& accessor, const BulkAccesses& accesses);
   // For a heap block of whole pages.
   void set_pages_freed(PageRange pages, bool is_freed);
 
   // Returns the granules that are freed, or whose accesses so far may race with a later one.
+  // Requires a state without BulkAccesses.
   Granules find_granules_with_history(uint64_t page) const;
 
   // Where accesses are suspect. The caller may clear the list.
@@ -46,37 +53,86 @@ class RaceFilter {
 
   // The accesses of one kind by one thread to one page.
   struct History {
-    struct Entries {
-      uint64_t lines;
-      const HistoryEntry* newest;
-    } entries;
+    uint64_t lines;
+    const HistoryEntry* newest;
     ThreadId thread;
-    AccessKind kind;
-    uint64_t thread_bits;  // Bit N % 64 is set if this history or a later one is of thread N.
-    History* next;
+    uint32_t newest_time;
   };
 
-  // The bytes of a page that are freed or in a red zone.
-  struct FreedBytes {
-    uint64_t lines;  // Those whose mask is not 0.
-    std::array<uint64_t, kLinesPerPage> masks;
+  // Those of one kind and page.
+  struct HistoryList {
+    uint64_t lines;
+    History* elements;  // Its capacity is `size` rounded up to a power of 2.
+    uint64_t size;
 
-    Granules find_common_granules(const ByteSet& bytes) const;
+    std::span<History> get_histories() const { return {elements, size}; }
   };
 
   struct PageRecord {
-    std::array<uint64_t, kRecordedKindCount> lines;  // Per kind, over all threads.
-    History* histories;
-    FreedBytes* freed;  // Null if no schedule so far has freed any. A rollback keeps the pointer.
+    std::array<HistoryList, kRecordedKindCount> histories;
+    uint64_t log_size;  // The part of the region's log that `histories` include.
+    struct Heap {
+      FreedBytes* freed;  // Null if nothing is freed.
+      uint64_t log_size;  // The part of the region's log that `freed` includes.
+    } heap;
   };
+
+  struct BulkEntry {
+    const BulkAccesses* accesses;
+    ContentHash hash;
+    const BulkEntry* older;  // Of the same thread.
+    uint64_t time;
+  };
+
+  struct LoggedAccesses {
+    const RegionAccesses* accesses;
+    uint64_t pages;
+    uint64_t heap_event_pages;
+    ThreadId thread;
+    uint32_t time;
+  };
+
+  struct RegionRecord {
+    // The pages whose records have something that did not come from the log.
+    struct IndividualPages {
+      uint64_t accessed;
+      uint64_t written;
+      uint64_t with_heap_events;  // Since logging started.
+    } individual;
+    struct Bulk {
+      ContentHash heap_version;  // Of the allocations and frees in the log.
+      uint64_t pages;
+      uint64_t log_size;
+    } bulk;
+    uint64_t pages_with_frees;         // Of all schedules so far.
+    std::vector<LoggedAccesses>* log;  // Valid up to bulk.log_size, and null until it is needed.
+
+    std::span<const LoggedAccesses> get_log(uint64_t first_index) const {
+      return {log->data() + first_index, log->data() + bulk.log_size};
+    }
+  };
+
+  void add_page(uint64_t& pages, uint64_t page) {
+    if ((pages & get_page_bit(page)) == 0) undo_log_.modify(pages) |= get_page_bit(page);
+  }
 
   void add_run(const Accessor& accessor, const PageAccess& access);
   void add_page_access(const Accessor& accessor, uint64_t page, const PageAccess& access);
   void check_page(ThreadId thread, uint64_t page, const PageAccess& access);
-  void set_freed(PageRecord& record, const ByteSet& bytes, bool is_freed);
+  void set_freed(uint64_t page, const ByteSet& bytes, bool is_freed);
   Granules find_conflicts(const PageRecord& record, ThreadId thread,
                           const PageAccess& access) const;
   void append_entry(PageRecord& record, const Accessor& accessor, const PageAccess& access);
+
+  // In race_filter_bulk.cpp.
+  void check_bulk_history(ThreadId thread, const BulkAccesses& accesses, ThreadId other);
+  uint64_t check_pair(const BulkAccesses& left, const BulkAccesses& right, uint64_t region_bits);
+  void check_individual_accesses(ThreadId thread, const RegionAccesses& accesses);
+  void check_freed_bytes(const RegionAccesses& accesses);
+  void log_region_accesses(const Accessor& accessor, const RegionAccesses& accesses);
+  void check_run_against_bulk(ThreadId thread, const PageAccess& run);
+  void update_histories(uint64_t page);
+  void update_freed_bytes(uint64_t page);
 
   UndoLog& undo_log_;
   const HappensBefore& happens_before_;
@@ -85,6 +141,13 @@ class RaceFilter {
   PageBitmap freed_pages_;
   RunHistory runs_;
   std::vector<PageGranules> suspects_;
+
+  RegionTable<RegionRecord> regions_;
+  std::array<const BulkEntry*, kMaxThreadCount> newest_bulk_entries_{};
+  uint64_t bulk_count_ = 0;
+  ThreadId bulk_thread_limit_ = 0;  // Of all schedules so far.
+  ResultTable bulk_results_;        // By two BulkAccesses, or by one and a set of others.
+  ResultTable heap_checks_;         // The passed pages, by a heap version and a RegionAccesses.
 };
 
 }  // namespace heddle::runtime

@@ -20,8 +20,9 @@ class RunHistory {
     const Run*& newest = undo_log_.modify(newest_runs_[thread][kind == AccessKind::kWrite]);
     newest = prepend_run(pages, time, remove_superseded_run(newest, pages, kMaxSearchDepth));
     thread_limit_ = std::max(thread_limit_, thread + 1);
-    pages_in_runs_.for_each_word(pages,
-                                 [](uint64_t& word, uint64_t mask, uint64_t) { word |= mask; });
+    for_each_region(pages, [&](uint64_t region, uint64_t region_pages) {
+      pages_in_runs_.get_members(region) |= region_pages;
+    });
   }
 
   bool may_contain(uint64_t page) const { return pages_in_runs_.contains(page); }
@@ -69,6 +70,23 @@ class RunHistory {
       check_runs(other, writes);
     }
     return conflicts.size() == conflict_count ? gap : PageRange{};
+  }
+
+  // Returns the members of `pages`, a set of pages of `region`, on which the access races with a
+  // run.
+  uint64_t find_conflicting_pages(ThreadId thread, AccessKind kind, uint64_t region,
+                                  uint64_t pages) const {
+    if ((pages &= pages_in_runs_.get_members(region)) == 0) return 0;
+    const uint64_t first_page = region * kPagesPerRegion;
+    std::vector<PageGranules> conflicts;
+    find_conflicts(thread, kind,
+                   {first_page + std::countr_zero(pages), first_page + std::bit_width(pages)},
+                   conflicts);
+    uint64_t conflicting_pages = 0;
+    for (const PageGranules& conflict : conflicts) {
+      conflicting_pages |= get_pages_in_region(conflict.pages, region);
+    }
+    return pages & conflicting_pages;
   }
 
  private:

@@ -10,6 +10,8 @@
 
 namespace heddle::runtime {
 
+struct BulkAccesses;
+
 // A segment is the run of one thread from the reply to one request to its next request. A step has
 // one or more.
 struct SegmentResult {
@@ -17,8 +19,7 @@ struct SegmentResult {
   Request request;
   std::span<const PageAccess> accesses;
   bool has_shared_write = false;  // An instrumented write outside the thread's own stack.
-  std::span<const PageAccess>
-      machine_accesses;  // All reads and writes, if the code was translated.
+  const BulkAccesses* bulk_accesses = nullptr;      // More accesses, if the segment is memoized.
   std::span<const WatchedAccess> watched_accesses;  // If the segment is memoized.
   HeapActivity heap_activity;
 };

@@ -238,7 +238,8 @@ bool Scheduler::run_segments(ThreadId thread, Word reply) {
     suspended.request = segment.request;
     heap_reuse_.add_segment(thread, segment.heap_activity);
     if (is_detecting_) {
-      detector_.add_segment(get_accessor(thread), segment.accesses, segment.watched_accesses);
+      detector_.add_segment(get_accessor(thread), segment.accesses, segment.bulk_accesses,
+                            segment.watched_accesses);
       if (segment.request.header.service < Service::kAssertion) {
         detector_.check_returned_frames(thread, segment.context);
       }

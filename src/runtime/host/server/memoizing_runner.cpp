@@ -43,12 +43,14 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   void run_schedule(const Prefix& prefix, const runtime_api::BatchRequest& request,
                     runtime_api::ScheduleResult& result) override {
     if (obstacle_ != nullptr) return request_replay(obstacle_, result);
+    const runtime_api::PhaseTimer timer(counters_[runtime_api::kTotalTicks]);
     if (machine_.is_cache_full()) {
       return_to_step(0);
       machine_.shrink_cache();
     }
     const bool needs_all_steps = request.trace_detail != runtime_api::TraceDetail::kNone;
     execute_schedule(needs_all_steps ? 0 : find_first_new_step(prefix), prefix, request, result);
+    ++counters_[runtime_api::kScheduleCount];
     previous_prefix_ = request.sample.depth != 0 ? result.sampled_prefix : prefix;
     if (!has_unwatched_suspects() ||
         result.summary.status == runtime_api::ScheduleStatus::kNeedsReplay)
@@ -57,6 +59,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     execute_schedule(0, prefix, request, result = {});
     if (has_unwatched_suspects()) request_replay(kSuspectedFinding, result);
   }
+
+  std::span<const uint64_t> get_counters() const override { return counters_; }
 
   void begin_step() override {
     // A schedule that shares a suspect access must execute it again, to be suspected too.
@@ -102,11 +106,13 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   void execute_schedule(uint32_t step, const Prefix& prefix,
                         const runtime_api::BatchRequest& request,
                         runtime_api::ScheduleResult& result) {
-    const uint64_t reuse_count = machine_.get_reuse_count();
+    const uint64_t reuse_count = counters_[runtime_api::kHitCount];
     return_to_step(step);
+    const uint32_t first_step = scheduler_.get_progress().step_count;
     finish_schedule(scheduler_, prefix, request, *this, result);
+    counters_[runtime_api::kStepCount] += scheduler_.get_progress().step_count - first_step;
     result.initial_state_hash = initial_state_hash_;
-    result.summary.is_reused = machine_.get_reuse_count() != reuse_count;
+    result.summary.is_reused = counters_[runtime_api::kHitCount] != reuse_count;
   }
 
   // The result is at most the step of the last forced switch, from which the record starts.
@@ -130,6 +136,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   UndoLog undo_log_;
   HappensBefore happens_before_{undo_log_};
   MemoizingMachine machine_;
+  runtime_api::Counters& counters_ = machine_.get_counters();
   Scheduler scheduler_{machine_, undo_log_, happens_before_, guest_configuration.settings};
   std::string discarded_output_;
   const char* obstacle_ = nullptr;  // Why no schedule of the program can be memoized.

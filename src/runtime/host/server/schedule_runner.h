@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "runtime/abi/transitions.h"
 #include "runtime_api/messages.h"
@@ -14,6 +15,9 @@ class ScheduleRunner {
   // `result` is in its default state.
   virtual void run_schedule(const Prefix& prefix, const runtime_api::BatchRequest& request,
                             runtime_api::ScheduleResult& result) = 0;
+
+  // For BatchResponse::counters.
+  virtual std::span<const uint64_t> get_counters() const { return {}; }
 };
 
 // `start` is the context in which the program starts.

@@ -116,6 +116,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
       runner->run_schedule(prefix, request, result);
       if (result.summary.modified_files || get_monotonic_time_us() >= deadline_us) break;
     }
+    response.counters.assign(runner->get_counters().begin(), runner->get_counters().end());
     response.cpu_time_us = get_cpu_time_us();
     if (!runtime_api::send_message(kControlDescriptor, response)) break;
     response.modules.clear();

@@ -27,6 +27,18 @@ struct ByteSet {
   uint64_t count_masks() const { return masks == nullptr ? 0 : std::popcount(lines); }
   bool is_whole_page() const { return lines == kAllBits && masks == nullptr; }
 
+  // Calls visit(line, mask), lowest line first.
+  void for_each_line(auto visit) const {
+    if (masks == nullptr) return for_each_bit(lines, [&](uint64_t line) { visit(line, kAllBits); });
+    if (lines == kAllBits) {
+#pragma GCC ivdep
+      for (uint64_t line = 0; line < kLinesPerPage; ++line) visit(line, masks[line]);
+      return;
+    }
+    const uint64_t* mask = masks;
+    for_each_bit(lines, [&](uint64_t line) { visit(line, *mask++); });
+  }
+
   bool intersects(const ByteSet& other) const {
     uint64_t common = 0;
     if ((lines & other.lines) == kAllBits && masks != nullptr && other.masks != nullptr) {

@@ -26,6 +26,7 @@ bool has_uniform_marks(const uint8_t* shadow) {
 }
 
 void prefetch_marks(uint64_t page) {
+  __builtin_prefetch(&page_tracker->statuses[page], 1);
   const uint64_t lines = get_flagged_lines(page);
   if (std::popcount(lines) > kMaxPrefetchedLineCount) return;
   for_each_bit(lines, [&](uint64_t line) {
@@ -35,14 +36,18 @@ void prefetch_marks(uint64_t page) {
 
 }  // namespace
 
-inline void AccessCollector::MarkedBytes::add_line(uint64_t line, uint64_t mask) {
-  if (mask == 0) return;
-  lines |= uint64_t{1} << line;
-  common_bits &= mask;
-  masks[mask_count++] = mask;
+// It has no branch, since empty masks are not predictable.
+[[gnu::always_inline]] inline void AccessCollector::MarkedBytes::add_line(uint64_t line,
+                                                                          uint64_t mask) {
+  const uint64_t is_marked = mask != 0 ? 1 : 0;
+  lines |= is_marked << line;
+  common_bits &= mask | (is_marked - 1);
+  masks[mask_count] = mask;
+  mask_count += is_marked;
 }
 
-inline void AccessCollector::PageMarks::add_line(uint64_t line, const Line& marks) {
+[[gnu::always_inline]] inline void AccessCollector::PageMarks::add_line(uint64_t line,
+                                                                        const Line& marks) {
   const uint64_t read_mask = get_marked_bytes<kCheckedRead>(marks);
   const uint64_t write_mask = get_marked_bytes<kCheckedWrite>(marks);
   const uint64_t allocated_mask = get_marked_bytes<kAllocated>(marks);

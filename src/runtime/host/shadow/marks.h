@@ -1,5 +1,5 @@
 // During a segment, each accessed guest byte collects marks in its shadow byte, each accessed line
-// gets a flag, and each accessed page enters a list. When the segment ends, access/collector.h
+// gets a flag, and each accessed page enters a list. When the segment ends, collector.h
 // turns them into sets and clears them. No clock is read per access: clocks change only between
 // segments.
 #pragma once
@@ -29,7 +29,7 @@ struct PageContent;
 struct TouchedPage {
   uint64_t page;
   // For the use of `prepare_page`.
-  PageContent* original_content;
+  PageContent* saved_bytes;
   uint64_t prepared_size;
 };
 
@@ -44,18 +44,23 @@ struct PageTracker {
   PageTable<PageStatus> statuses;
   TouchedPage* touched_pages = reinterpret_cast<TouchedPage*>(reserve_host_memory(4 * kGibibyte));
   uint64_t touched_page_count = 0;
-  // Runs before the segment's first access to the first `size` bytes of a page. Must not use vector
-  // registers.
-  void (*prepare_page)(TouchedPage&, uint64_t size) = nullptr;
+  // Runs before the segment's first read of the first `size` bytes of a page, and before its first
+  // write. Must not use vector registers.
+  void (*prepare_page)(TouchedPage&, uint64_t size, bool is_write) = nullptr;
 };
 
 extern PageTracker* page_tracker;
+
+// What a segment may do to a page without a call of heddle_touch_page.
+enum PageFlag : uint8_t { kUntouchedPage, kReadablePage, kWritablePage };
 
 inline uint8_t& get_page_flag(uint64_t page) { return *to_pointer(page); }
 inline uint8_t* get_line_flags(uint64_t address) { return to_pointer(address / kLineSize); }
 inline uint8_t* get_shadow(uint64_t address) { return to_pointer(address - kShadowDistance); }
 
-// Lists `page` and its successor, into which an unaligned access may extend.
+// Lists `page` and its successor, into which an unaligned access may extend. Before a write
+// with the mark kWritten, add kPageWriteFlag to `page`.
 extern "C" void heddle_touch_page(uint64_t page);
+inline constexpr uint64_t kPageWriteFlag = uint64_t{1} << 56;
 
 }  // namespace heddle::runtime

@@ -1,7 +1,7 @@
 // Marks for accesses of any size.
 #pragma once
 
-#include "runtime/host/shadow/marks.h"
+#include "runtime/host/shadow/byte_marks.h"
 #include "runtime/host/support/line.h"
 
 namespace heddle::runtime {
@@ -17,5 +17,36 @@ inline constexpr uint8_t kRedZoneMarks = kFreed | kAllocated;
 // that were not touched before. kFreed replaces the checked accesses, and kAllocated replaces
 // kFreed. Returns whether the range may include a watched page.
 bool mark_range(AddressRange range, uint8_t marks);
+
+constexpr bool is_heap_event(uint8_t marks) { return (marks & (kAllocated | kFreed)) != 0; }
+constexpr PageFlag get_required_flag(uint8_t marks) {
+  return (marks & kWritten) != 0 ? kWritablePage : kReadablePage;
+}
+
+// `status` is that of the page of `range`, and has no whole-page marks of checked accesses.
+[[gnu::always_inline]] inline void mark_heap_bytes(AddressRange range, uint8_t marks,
+                                                   PageTracker::PageStatus& status) {
+  const bool had_access = mark_bytes(range, marks == kRedZoneMarks ? uint8_t{kFreed} : marks);
+  if (had_access && marks != kFreed) status.has_use_after_free = true;
+}
+
+// The common case of mark_range, for constant `marks` and any `range`: a part of one page that the
+// segment has touched. Returns false, and does nothing, in any other case.
+[[gnu::always_inline]] inline bool try_mark_short_range(AddressRange range, uint8_t marks) {
+  const uint64_t page = range.begin / kPageSize;
+  if (range.size() == 0) return true;
+  if (range.size() >= kPageSize - range.begin % kPageSize || !kGuestMemory.contains(range.begin) ||
+      get_page_flag(page) < get_required_flag(marks)) {
+    return false;
+  }
+  if (!is_heap_event(marks)) {
+    mark_bytes(range, marks);
+    return true;
+  }
+  PageTracker::PageStatus& status = page_tracker->statuses[page];
+  if (status.whole_page_marks != 0) return false;
+  mark_heap_bytes(range, marks, status);
+  return true;
+}
 
 }  // namespace heddle::runtime

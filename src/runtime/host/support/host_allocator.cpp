@@ -1,5 +1,7 @@
 #include "runtime/host/support/host_allocator.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <new>
 
@@ -35,7 +37,7 @@ void* allocate_host_block(uint64_t size) {
   }
   if (unused_host_heap.size() < block_size) {
     const uint64_t region_size = std::max(block_size, kGibibyte);
-    const uint64_t begin = to_address(reserve_host_memory(region_size));
+    const uint64_t begin = to_address(reserve_growing_memory(region_size));
     unused_host_heap = {begin, begin + region_size};
   }
   block = to_pointer<HostBlock>(unused_host_heap.begin);
@@ -59,6 +61,13 @@ void free_host_block(void* pointer) {
 }
 
 }  // namespace
+
+uint8_t* reserve_growing_memory(uint64_t size) {
+  constexpr uint64_t kSmallPageBytes = 2 * kMebibyte;
+  uint8_t* memory = reserve_host_memory(size);
+  call_kernel(SYS_madvise, memory + kSmallPageBytes, size - kSmallPageBytes, MADV_HUGEPAGE);
+  return memory;
+}
 
 uint64_t get_host_allocated_bytes() { return host_allocated_bytes; }
 uint64_t get_host_free_bytes() { return host_free_bytes; }

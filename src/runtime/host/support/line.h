@@ -71,4 +71,14 @@ struct Line {
   }
 };
 
+inline void prefetch_bytes(const void* bytes, uint64_t size) {
+  for (uint64_t offset = 0; offset < size; offset += sizeof(Line)) {
+    __builtin_prefetch(static_cast<const char*>(bytes) + offset);
+  }
+}
+
+inline bool has_equal_bytes(const uint8_t* left_line, const uint8_t* right_line, uint64_t mask) {
+  return (mask & ~Line::load(left_line).get_equal_bytes(Line::load(right_line))) == 0;
+}
+
 }  // namespace heddle::runtime

@@ -52,7 +52,7 @@ void map_address_space() {
     map_region(range);
   }
   map_region(kThreadAreas.get_range(), PROT_NONE);
-  for (uint64_t begin : {huge_heaps.begin, huge_heaps.begin - kShadowDistance}) {
+  for (uint64_t begin : {huge_heaps.begin, (huge_heaps.begin - kShadowDistance) & -kPageSize}) {
     call_kernel(SYS_madvise, begin, huge_heaps.size(), MADV_HUGEPAGE);
   }
   call_kernel(SYS_madvise, 0, huge_heaps.end, MADV_DONTDUMP);

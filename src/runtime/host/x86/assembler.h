@@ -28,7 +28,7 @@ enum Register : int8_t {
   kR15,
 };
 
-enum Condition : uint8_t { kZero = 4, kNotZero = 5, kSign = 8 };
+enum Condition : uint8_t { kBelow = 2, kNotBelow = 3, kZero = 4, kNotZero = 5, kSign = 8 };
 
 // The operation of an instruction with an immediate operand, as encoded in the ModRM byte.
 enum ImmediateOperation : uint8_t { kOr = 1, kSubtract = 5, kCompare = 7 };

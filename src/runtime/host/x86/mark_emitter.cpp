@@ -86,7 +86,7 @@ class MarkEmitter {
     Assembler& update = is_repeated ? cold : hot;
     if (!is_static) load_address(update);
     emit_update(update, 0, operand_.size, marks);
-    emit_flags(update);
+    emit_flags(update, marks);
     if (!is_static) release_register(update, address_);
     if (is_repeated) {
       cold.emit_jump(hot.get_address());
@@ -107,7 +107,7 @@ class MarkEmitter {
       emit_update(hot, offset, size, marks);
       offset += static_cast<int32_t>(size);
     }
-    emit_flags(hot);
+    emit_flags(hot, marks);
     release_register(hot, address_);
     release_register(hot, temporary_);
   }
@@ -139,16 +139,19 @@ class MarkEmitter {
   }
 
   // Flags the line, and touches the page unless it has its flag. Changes the address register.
-  void emit_flags(Assembler& assembler) const {
+  void emit_flags(Assembler& assembler, uint8_t marks) const {
+    const bool is_write = (marks & kWritten) != 0;
     assembler.emit_shift_right(address_, 6);
     assembler.emit_store_immediate({address_}, 1, 1);
     assembler.emit_shift_right(address_, 6);
-    assembler.emit_operation(kCompare, {address_}, 0, 1);
+    assembler.emit_operation(kCompare, {address_}, is_write ? kWritablePage : kReadablePage, 1);
 
     Assembler& cold = cache_.cold;
     const bool is_cold = &assembler == &cold;
-    const uint64_t branch = assembler.emit_branch(is_cold ? kNotZero : kZero, cold.get_address());
-    cold.emit_store(to_memory(get_control_block().helper_argument), address_);
+    const uint64_t branch = assembler.emit_branch(is_cold ? kNotBelow : kBelow, cold.get_address());
+    const uint64_t argument = to_address(&get_control_block().helper_argument);
+    cold.emit_store(Memory::at(argument), address_);
+    if (is_write) cold.emit_store_immediate(Memory::at(argument + 7), kPageWriteFlag >> 56, 1);
     CodeCache::emit_helper_call(cold, cache_.touch_page_function);
     if (is_cold) {
       Assembler::patch_jump(branch, cold.get_address());

@@ -12,6 +12,9 @@
 namespace heddle::runtime {
 namespace {
 
+using enum runtime_api::Counter;
+using runtime_api::PhaseTimer;
+
 // With the marks and the initial content of the pages seen, the process stays within 1 GiB beyond
 // the program's own memory.
 constexpr uint64_t kMaxCacheBytes = 640 * kMebibyte;
@@ -34,34 +37,40 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   if (!has_snapshot_) {
     // The step that creates the first thread precedes the snapshot, and can race with that thread.
     const bool is_monitored = monitor_marking != MonitorMarking::kOff && has_created_thread();
-    return run_code(thread, context, reply,
-                    is_monitored ? translator_.get_translation(context.rip) : context.rip);
+    const SegmentResult& result =
+        run_code(thread, context, reply,
+                 is_monitored ? translator_.get_translation(context.rip) : context.rip);
+    counters_[kRootAccessCount] += count_segment_accesses();
+    return result;
   }
   const SegmentKey key{reply, context, thread};
   const uint64_t position = memory_.get_position();
-  SegmentCache::Item* item = find_item(key);
-  const bool is_reused = item != nullptr;
+  SegmentEntry* entry = find_entry(key);
+  const bool is_reused = entry != nullptr;
   if (is_reused) {
-    ++reuse_count_;
+    ++counters_[kHitCount];
   } else if (is_cache_overflowing()) {
     // A free block serves only its own size class. The worker starts a new process.
     if (get_free_bytes() > kMaxOverflowBytes / 2) exit_with_error("the cache is fragmented");
     return request_replay("a schedule that does not fit into the cache");
   } else {
-    item = &record_segment(key);
+    entry = &record_segment(key);
   }
-  const SegmentResult* result = &item->entry.get_result();
-  if (watched_accesses_->has_watched_access(item->entry)) {
+  if (counters_[kScheduleCount] == 0) counters_[kRootAccessCount] += entry->access_count;
+  const SegmentResult* result = &entry->result;
+  if (watched_accesses_->has_watched_access(*entry)) {
     memory_.roll_back(position);
-    result = &apply_watched_entry(item->entry);
+    result = &apply_watched_entry(*entry);
   } else if (is_reused) {
-    item->entry.apply_outputs(memory_);
+    entry->outputs.write_to_memory(memory_);
   }
-  if (item->unexported_tick_count != 0 && shared_cache_.has_peers()) {
-    shared_cache_.export_entry(item->entry, std::exchange(item->unexported_tick_count, 0));
+  if (entry->usage.unexported_tick_count != 0 && shared_cache_.has_peers()) {
+    const PhaseTimer timer(counters_[kShareTicks]);
+    shared_cache_.export_entry(*entry, std::exchange(entry->usage.unexported_tick_count, 0));
   }
-  if (std::ranges::any_of(memory_.get_unmapped_ranges(),
-                          [&](PageRange pages) { return item->entry.touches_pages(pages); })) {
+  if (std::ranges::any_of(memory_.get_unmapped_ranges(), [&](PageRange pages) {
+        return entry->inputs.has_page_in(pages) || entry->outputs.has_page_in(pages);
+      })) {
     return request_replay("an access to unmapped memory");
   }
   return result->request.header.service == Service::kSystemCall ? simulate_system_call(*result)
@@ -69,37 +78,46 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
 }
 
 const SegmentResult& MemoizingMachine::apply_watched_entry(const SegmentEntry& entry) {
-  edited_result_ = entry.get_result();
+  edited_result_ = entry.result;
   if (edited_result_.request.header.service >= Service::kHang) {
     return request_replay("a suspect access in a segment that does not finish");
   }
   edited_result_.watched_accesses = watched_accesses_->list_accesses(entry);
-  entry.apply_outputs(memory_);
+  entry.outputs.write_to_memory(memory_);
   return edited_result_;
 }
 
-SegmentCache::Item* MemoizingMachine::find_item(const SegmentKey& key) {
-  SegmentCache::Item* item = cache_.find_item(key, memory_);
-  if (item != nullptr || !shared_cache_.has_peers() || is_cache_overflowing()) return item;
-  std::optional<SegmentEntry> entry = shared_cache_.import_entry(key);
-  return entry ? &cache_.add_entry(std::move(*entry)) : nullptr;
+SegmentEntry* MemoizingMachine::find_entry(const SegmentKey& key) {
+  SegmentEntry* entry = cache_.find_entry(key, memory_);
+  if (entry != nullptr || !shared_cache_.has_peers() || is_cache_overflowing()) return entry;
+  const PhaseTimer timer(counters_[kShareTicks]);
+  std::unique_ptr<SegmentEntry> imported = shared_cache_.import_entry(key);
+  if (imported == nullptr) return nullptr;
+  ++counters_[kImportCount];
+  return &cache_.add_entry(std::move(imported));
 }
 
-SegmentCache::Item& MemoizingMachine::record_segment(const SegmentKey& key) {
-  const uint64_t start_ticks = __builtin_ia32_rdtsc();
+SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
+  std::optional<PhaseTimer> timer(counters_[kRunTicks]);
   SegmentResult result =
       execute_segment(key.thread, key.context, key.reply,
                       translator_.get_translation(key.context.rip), translated_collector_);
+  const uint64_t run_tick_count = timer->get_elapsed_ticks();
+  timer.emplace(counters_[kRecordTicks]);
   Request& request = result.request;
   if (request.header.service == Service::kCrash && request.value != 0 && request.value != SIGABRT) {
     request = request_replay("a fault in translated code").request;
   }
-  SegmentCache::Item& item = cache_.add_entry({key, result, translated_collector_, memory_});
+  SegmentEntry& entry =
+      cache_.add_entry(recorder_.record_segment(key, result, translated_collector_.get_effects()));
+  entry.access_count = count_segment_accesses();
+  counters_[kMissAccessCount] += entry.access_count;
+  ++counters_[kMissCount];
   // A refusal may depend on this process's use of memory.
   if (request.header.service < Service::kRefuse) {
-    item.unexported_tick_count = __builtin_ia32_rdtsc() - start_ticks;
+    entry.usage.unexported_tick_count = run_tick_count + timer->get_elapsed_ticks();
   }
-  return item;
+  return entry;
 }
 
 // Only munmap can be simulated: the pages stay, and a later access to them needs a replay.
@@ -161,11 +179,18 @@ void MemoizingMachine::load_memory(AddressRange range) {
 }
 
 void MemoizingMachine::shrink_cache() {
+  const PhaseTimer timer(counters_[kEvictionTicks]);
+  ++counters_[kEvictionCount];
   PageStore& store = memory_.get_store();
   watched_accesses_->clear_lists();
+  memory_.forget_images();
   do {
     cache_.evict_entries();
-    cache_.mark_contents(store);
+    parts_.access_sets.erase_unused_objects();
+    parts_.images.erase_unused_objects();
+    parts_.images.for_each_object([&](const RegionImage& image) {
+      for (const PageContent* content : image.get_contents()) store.mark_content(content);
+    });
     memory_.mark_contents();
     store.sweep_contents();
   } while (!cache_.is_empty() && get_cache_bytes() > get_cache_limit_bytes() * 3 / 4);

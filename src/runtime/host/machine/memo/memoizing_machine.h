@@ -3,10 +3,12 @@
 #pragma once
 
 #include "runtime/host/machine/memo/segment_cache.h"
+#include "runtime/host/machine/memo/segment_recorder.h"
 #include "runtime/host/machine/memo/shared_segment_cache.h"
 #include "runtime/host/machine/memo/watched_access_cache.h"
 #include "runtime/host/machine/native/native_machine.h"
 #include "runtime/host/x86/translator.h"
+#include "runtime_api/counters.h"
 
 namespace heddle::runtime {
 
@@ -21,7 +23,7 @@ class MemoizingMachine : public NativeMachine {
   void load_memory(AddressRange range) override;
 
   VersionedMemory& get_memory() { return memory_; }
-  uint64_t get_reuse_count() const { return reuse_count_; }
+  runtime_api::Counters& get_counters() { return counters_; }
 
   bool is_cache_full() { return get_cache_bytes() > get_cache_limit_bytes(); }
   // Requires position 0.
@@ -32,8 +34,8 @@ class MemoizingMachine : public NativeMachine {
   const SegmentResult& request_replay(const char* reason);
 
  private:
-  SegmentCache::Item* find_item(const SegmentKey& key);
-  SegmentCache::Item& record_segment(const SegmentKey& key);
+  SegmentEntry* find_entry(const SegmentKey& key);
+  SegmentEntry& record_segment(const SegmentKey& key);
   const SegmentResult& apply_watched_entry(const SegmentEntry& entry);
   const SegmentResult& simulate_system_call(const SegmentResult& result);
   uint64_t get_cache_bytes();
@@ -44,14 +46,16 @@ class MemoizingMachine : public NativeMachine {
 
   bool has_snapshot_ = false;
   VersionedMemory memory_;
+  SegmentParts parts_;
+  SegmentRecorder recorder_{memory_, parts_};
   SegmentCache cache_;
-  SharedSegmentCache shared_cache_{memory_};
+  SharedSegmentCache shared_cache_{memory_, parts_};
   std::optional<WatchedAccessCache> watched_accesses_;
   Translator translator_;
   AccessCollector translated_collector_;
   SegmentResult edited_result_;
   uint64_t fixed_host_bytes_ = 0;
-  uint64_t reuse_count_ = 0;
+  runtime_api::Counters counters_{};
 };
 
 }  // namespace heddle::runtime

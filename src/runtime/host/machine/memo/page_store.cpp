@@ -1,11 +1,8 @@
 #include "runtime/host/machine/memo/page_store.h"
 
-#include <sys/mman.h>
-
 #include <cstring>
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
+#include "runtime/host/support/host_allocator.h"
 
 namespace heddle::runtime {
 namespace {
@@ -14,20 +11,11 @@ constexpr uint64_t kPageStoreCapacity = 256 * kGibibyte;
 
 }  // namespace
 
-ContentHash hash_content(const void* data, size_t size) {
-  const XXH128_hash_t hash = XXH3_128bits(data, size);
-  return {hash.low64, hash.high64};
-}
-
 PageStore::PageStore()
-    : buffers_begin_(reinterpret_cast<PageContent*>(reserve_host_memory(kPageStoreCapacity))),
+    : buffers_begin_(reinterpret_cast<PageContent*>(reserve_growing_memory(kPageStoreCapacity))),
       buffers_end_(buffers_begin_),
       hashes_(reinterpret_cast<ContentHash*>(
-          reserve_host_memory(kPageStoreCapacity / kPageSize * sizeof(ContentHash)))) {
-  // Small programs do not reach the first huge page.
-  call_kernel(SYS_madvise, to_address(buffers_begin_) + kMebibyte, kPageStoreCapacity - kMebibyte,
-              MADV_HUGEPAGE);
-}
+          reserve_host_memory(kPageStoreCapacity / kPageSize * sizeof(ContentHash)))) {}
 
 void PageStore::release_buffer(PageContent* buffer) {
   --buffer_count_;

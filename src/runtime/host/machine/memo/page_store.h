@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "runtime/host/support/content_hash.h"
 #include "runtime/host/support/system.h"
 
 namespace heddle::runtime {
@@ -15,16 +16,6 @@ struct alignas(kPageSize) PageContent {
     PageContent* next_free;
   };
 };
-
-// The 128-bit XXH3, which identifies bytes between processes.
-struct ContentHash {
-  uint64_t low;
-  uint64_t high;
-
-  bool operator==(const ContentHash&) const = default;
-};
-
-ContentHash hash_content(const void* data, size_t size);
 
 class PageStore {
  public:

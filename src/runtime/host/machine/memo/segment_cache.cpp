@@ -1,68 +1,83 @@
 #include "runtime/host/machine/memo/segment_cache.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/host/support/hash.h"
 
 namespace heddle::runtime {
 
-SegmentCache::Item* SegmentCache::find_item(const SegmentKey& key, VersionedMemory& memory) {
+SegmentEntry* SegmentCache::find_entry(const SegmentKey& key, VersionedMemory& memory) {
+  const bool is_predicted = last_entry_ != nullptr && last_entry_->usage.has_stable_successor;
+  SegmentEntry* entry = is_predicted ? last_entry_->usage.successor : nullptr;
+  if (entry == nullptr || !entry->is_applicable(key, memory)) {
+    const SegmentEntry* rejected = std::exchange(entry, find_leaf(key, memory));
+    if (entry == nullptr || entry == rejected || !entry->is_applicable(key, memory)) return nullptr;
+  }
+  ++entry->usage.hit_count;
+  note_use(*entry);
+  return entry;
+}
+
+void SegmentCache::note_use(SegmentEntry& entry) {
+  entry.usage.last_use = ++use_count_;
+  if (entry.usage.has_stable_successor) prefetch_bytes(entry.usage.successor, sizeof entry);
+  if (SegmentEntry* previous = std::exchange(last_entry_, &entry)) {
+    previous->usage.has_stable_successor =
+        std::exchange(previous->usage.successor, &entry) == &entry;
+  }
+}
+
+SegmentEntry* SegmentCache::find_leaf(const SegmentKey& key, VersionedMemory& memory) {
   last_path_hash_ = key.get_hash();
   while (true) {
     const auto found = nodes_.find(last_path_hash_);
     if (found == nodes_.end()) return nullptr;
     const Node& node = found->second;
-    if (node.item != nullptr) {
-      if (!node.item->entry.matches_inputs(key, memory)) return nullptr;
-      node.item->last_use = ++use_count_;
-      ++node.item->hit_count;
-      return node.item;
-    }
+    if (node.entry != nullptr) return node.entry;
     last_path_hash_ = combine_hashes(last_path_hash_, node.selector.read_value(memory));
   }
 }
 
-SegmentCache::Item& SegmentCache::add_entry(SegmentEntry entry) {
-  Item* item =
-      items_.emplace_back(new Item{.entry = std::move(entry), .last_use = ++use_count_}).get();
+SegmentEntry& SegmentCache::add_entry(std::unique_ptr<SegmentEntry> new_entry) {
+  SegmentEntry* entry = entries_.emplace_back(std::move(new_entry)).get();
+  note_use(*entry);
   uint64_t path_hash = last_path_hash_;
   Node& node = nodes_[path_hash];
-  if (Item* sibling = node.item) {
-    if (const auto difference = item->entry.find_difference(sibling->entry)) {
+  if (SegmentEntry* sibling = node.entry) {
+    if (const auto difference = entry->inputs.find_difference(sibling->inputs)) {
       node = {nullptr, difference->selector};
-      insert_item(combine_hashes(path_hash, difference->other_value), sibling);
+      insert_entry(combine_hashes(path_hash, difference->other_value), sibling);
       path_hash = combine_hashes(path_hash, difference->own_value);
     }
   }
-  insert_item(path_hash, item);
-  return *item;
+  insert_entry(path_hash, entry);
+  return *entry;
 }
 
-void SegmentCache::insert_item(uint64_t path_hash, Item* item) {
-  item->path_hash = path_hash;
-  nodes_[path_hash] = {item};
+void SegmentCache::insert_entry(uint64_t path_hash, SegmentEntry* entry) {
+  entry->usage.path_hash = path_hash;
+  nodes_[path_hash] = {entry};
 }
 
 void SegmentCache::evict_entries() {
   // An entry that was used again ages more slowly.
-  const auto get_age = [&](const std::unique_ptr<Item>& item) {
-    return (use_count_ - item->last_use) / (1 + std::bit_width(item->hit_count));
+  const auto get_age = [&](const std::unique_ptr<SegmentEntry>& entry) {
+    return (use_count_ - entry->usage.last_use) / (1 + std::bit_width(entry->usage.hit_count));
   };
-  const auto middle = items_.begin() + std::ssize(items_) / 2;
-  std::ranges::nth_element(items_, middle, {}, get_age);
-  for (const std::unique_ptr<Item>& item : std::span(middle, items_.end())) {
-    const auto node = nodes_.find(item->path_hash);
-    if (node != nodes_.end() && node->second.item == item.get()) nodes_.erase(item->path_hash);
+  const auto middle = entries_.begin() + std::ssize(entries_) / 2;
+  std::ranges::nth_element(entries_, middle, {}, get_age);
+  for (const std::unique_ptr<SegmentEntry>& entry : std::span(middle, entries_.end())) {
+    const auto node = nodes_.find(entry->usage.path_hash);
+    if (node != nodes_.end() && node->second.entry == entry.get())
+      nodes_.erase(entry->usage.path_hash);
   }
-  items_.erase(middle, items_.end());
+  entries_.erase(middle, entries_.end());
+  last_entry_ = nullptr;
+  for (const std::unique_ptr<SegmentEntry>& entry : entries_)
+    entry->usage.has_stable_successor = false;
   // Inner nodes outlive their leaves. Start over when they are most of the table.
-  if (nodes_.size() > 16 * items_.size() + 250'000) *this = {};
-}
-
-void SegmentCache::mark_contents(PageStore& store) const {
-  for (const std::unique_ptr<Item>& item : items_) {
-    for (const PageContent* content : item->entry.list_contents()) store.mark_content(content);
-  }
+  if (nodes_.size() > 16 * entries_.size() + 250'000) *this = {};
 }
 
 }  // namespace heddle::runtime

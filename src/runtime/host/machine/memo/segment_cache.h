@@ -11,34 +11,28 @@ namespace heddle::runtime {
 
 class SegmentCache {
  public:
-  struct Item {
-    SegmentEntry entry;
-    uint64_t unexported_tick_count = 0;  // How long the segment ran, until peers are offered it.
-    uint64_t path_hash = 0;
-    uint64_t last_use = 0;
-    uint64_t hit_count = 0;
-  };
-
-  // Returns null if no entry matches.
-  Item* find_item(const SegmentKey& key, VersionedMemory& memory);
-  // Adds the entry for which the last call of find_item has failed.
-  Item& add_entry(SegmentEntry entry);
+  // Returns null if no entry applies.
+  SegmentEntry* find_entry(const SegmentKey& key, VersionedMemory& memory);
+  // Adds the entry for which the last call of find_entry has failed.
+  SegmentEntry& add_entry(std::unique_ptr<SegmentEntry> entry);
 
   // Drops the less useful half of the entries. No schedule may be using an entry.
   void evict_entries();
-  bool is_empty() const { return items_.empty(); }
-  void mark_contents(PageStore& store) const;
+  bool is_empty() const { return entries_.empty(); }
 
  private:
   struct Node {
-    Item* item;  // Null for an inner node.
+    SegmentEntry* entry;  // Null for an inner node.
     WordSelector selector;
   };
 
-  void insert_item(uint64_t path_hash, Item* item);
+  SegmentEntry* find_leaf(const SegmentKey& key, VersionedMemory& memory);
+  void note_use(SegmentEntry& entry);
+  void insert_entry(uint64_t path_hash, SegmentEntry* entry);
 
   tsl::robin_map<uint64_t, Node> nodes_;
-  std::vector<std::unique_ptr<Item>> items_;
+  std::vector<std::unique_ptr<SegmentEntry>> entries_;
+  SegmentEntry* last_entry_ = nullptr;
   uint64_t last_path_hash_ = 0;
   uint64_t use_count_ = 0;
 };

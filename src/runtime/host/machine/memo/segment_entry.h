@@ -2,14 +2,12 @@
 #pragma once
 
 #include <cstring>
-#include <functional>
-#include <memory>
 #include <optional>
 #include <vector>
 
 #include "runtime/host/machine/memo/versioned_memory.h"
 #include "runtime/host/model/machine.h"
-#include "runtime/host/shadow/collector.h"
+#include "runtime/host/shadow/bulk_accesses.h"
 
 namespace heddle::runtime {
 
@@ -44,108 +42,87 @@ struct WordSelector {
   }
 };
 
-class SegmentEntry {
- public:
+struct LineImage {
+  uint64_t address;
+  uint64_t mask;
+  uint8_t bytes[kLineSize];
+};
+
+// The values of a set of guest bytes. A region with few lines has them in `lines`, and any other
+// has an image. Both lists are by ascending address.
+struct MemoryImage {
   struct Difference {
     WordSelector selector;
     uint64_t own_value;
     uint64_t other_value;
   };
 
-  // Records the segment that has just run, and commits its writes to `memory`. If the result is
-  // Service::kNeedsReplay, the writes are reverted instead.
-  SegmentEntry(const SegmentKey& key, const SegmentResult& result, const AccessCollector& collector,
-               VersionedMemory& memory);
+  std::vector<LineImage> lines;
+  std::vector<RegionImagePointer> regions;
 
-  SegmentEntry(SegmentEntry&&) = default;
+  bool is_in_memory(VersionedMemory& memory) const;
+  void write_to_memory(VersionedMemory& memory) const;
 
-  // Returns null for a page that is not available.
-  using PageFinder = std::function<const PageContent*(const ContentHash&)>;
+  // Finds a word that both images have, with different values.
+  std::optional<Difference> find_difference(const MemoryImage& other) const;
+  // Returns `value`, the selected bytes, with those that the image has replaced.
+  uint64_t overwrite_word(const WordSelector& selector, uint64_t value) const;
+  bool has_page_in(PageRange pages) const;
 
-  std::string encode_entry(const PageStore& store) const;
-  // The result lacks its pages, since the first few usually show that it does not apply.
-  // matches_inputs and find_difference ignore the input pages that are missing.
-  static SegmentEntry decode_entry(std::string_view encoding);
-  bool has_all_inputs() const {
-    return input_pages_.empty() || input_pages_.back().content != nullptr;
+  // Calls visit(page, lines). A page may occur more than once.
+  void for_each_page(auto visit) const {
+    for (const LineImage& line : lines) {
+      visit(line.address / kPageSize, uint64_t{1} << line.address / kLineSize % kLinesPerPage);
+    }
+    for (const RegionImagePointer& image : regions) {
+      runtime::for_each_page(image->get_region(), image->get_pages(),
+                             [&](uint64_t page) { visit(page, image->get_bytes(page).lines); });
+    }
   }
-  // These return false if a page is not available.
-  bool load_more_inputs(const PageFinder& find_page);
-  bool load_outputs(const PageFinder& find_page);
-  // A decoded entry must pass these before matches_inputs and apply_outputs respectively.
-  bool has_writable_inputs(VersionedMemory& memory) const;
-  bool has_writable_outputs(VersionedMemory& memory) const;
+};
 
-  const SegmentKey& get_key() const { return key_; }
-  bool matches_inputs(const SegmentKey& key, VersionedMemory& memory) const;
-  void apply_outputs(VersionedMemory& memory) const;
+// Two entries with one key have a difference in their inputs, since their segments do the same
+// until the first read of different values.
+struct SegmentEntry {
+  SegmentEntry() = default;
+  SegmentEntry(const SegmentEntry&) = delete;  // `result` points into the entry.
+
+  // For the caches.
+  struct Usage {
+    uint64_t unexported_tick_count = 0;  // How long the segment ran, until peers are offered it.
+    uint64_t path_hash = 0;
+    uint64_t last_use = 0;
+    uint64_t hit_count = 0;
+    // The entry that followed this one last, and whether it did so the time before too.
+    SegmentEntry* successor = nullptr;
+    bool has_stable_successor = false;
+  } usage;
+  SegmentKey key;
+  MemoryImage inputs;
+  MemoryImage outputs;
+  SegmentResult result;
+  uint64_t access_count = 0;  // Instrumented accesses.
+  std::vector<PageAccess> accesses;
+  std::vector<uint64_t> masks;  // Of `accesses`.
+  BulkAccesses bulk_accesses;
+
+  bool is_applicable(const SegmentKey& current_key, VersionedMemory& memory) const {
+    if (key != current_key) return false;
+    prefetch_lists();
+    return inputs.is_in_memory(memory);
+  }
+  void prefetch_lists() const;
+  // Makes `result` refer to the access sets, and those of `accesses` with masks refer to `masks`.
+  void link_accesses();
   // Loads the inputs and logs the outputs, so that the segment can run untracked and be rolled
   // back.
   void prepare_native_run(VersionedMemory& memory) const;
-  bool touches_pages(PageRange pages) const;
-  const SegmentResult& get_result() const { return result_; }
+};
 
-  // Finds a word that both segments read with different values. Two segments with one key have one,
-  // since they do the same until the first such read.
-  std::optional<Difference> find_difference(const SegmentEntry& other) const;
-
-  // Returns `value`, the selected bytes after the segment, with those that it read as they were.
-  uint64_t restore_input(const WordSelector& selector, uint64_t value) const;
-
-  // Those of the input pages, then the new and the original one of each output page.
-  std::vector<const PageContent*> list_contents() const;
-  size_t count_images() const {
-    return input_lines_.size() + input_pages_.size() + output_lines_.size() + output_pages_.size();
-  }
-
- private:
-  struct LineImage {
-    uint64_t address;
-    uint64_t mask;
-    uint8_t bytes[kLineSize];
-  };
-
-  // Only `bytes` of `content` belong to the image.
-  struct PageImage {
-    uint64_t page;
-    const PageContent* content;
-    ByteSet bytes;
-  };
-
-  struct PageOutput : PageImage {
-    const PageContent* original_content;  // If the page has this content, all of `content` applies.
-  };
-
-  // Some bytes of one line.
-  struct LineView {
-    uint64_t mask = 0;
-    const uint8_t* bytes = nullptr;
-  };
-
-  SegmentEntry() = default;
-
-  static LineView view_line(const PageImage& image, uint64_t line);
-  static std::optional<Difference> compare_lines(uint64_t address, LineView own, LineView other);
-  const PageImage* find_input_page(uint64_t page) const;
-  // `page` is the result of find_input_page for `address`.
-  LineView view_input_line(const PageImage* page, uint64_t address) const;
-  void visit_fields(auto& visit);
-  void record_page(const PageEffect& effect, const AccessCollector& collector,
-                   VersionedMemory& memory);
-  // `masks` is the array that `bytes` points into, of which masks_ is a copy.
-  ByteSet adopt_bytes(const ByteSet& bytes, const uint64_t* masks) const;
-
-  SegmentKey key_;
-  // Each by ascending address.
-  std::vector<LineImage> input_lines_;
-  std::vector<PageImage> input_pages_;
-  std::vector<LineImage> output_lines_;
-  std::vector<PageOutput> output_pages_;
-  SegmentResult result_;
-  std::vector<PageAccess> accesses_;
-  std::vector<PageAccess> machine_accesses_;
-  std::vector<uint64_t> masks_;
-  std::vector<ContentHash> content_hashes_;  // Of a decoded entry, until load_outputs.
+// The parts that entries share.
+struct SegmentParts {
+  InternTable<RegionImage> images;
+  InternTable<RegionAccesses> access_sets;
 };
 
 }  // namespace heddle::runtime

@@ -15,10 +15,10 @@ namespace {
 using runtime_api::kSharedCacheDescriptor;
 using runtime_api::kSharedLaneBytes;
 
-// The position and the size count units of kBlobAlignment.
+// The position counts units of kBlobAlignment.
 struct BlobLocation {
-  uint64_t position : 37;
-  uint64_t size : 18;
+  uint64_t position : 34;
+  uint64_t size : 21;
   uint64_t lane : 8;
   uint64_t zero : 1;
 };
@@ -68,14 +68,13 @@ uint64_t SharedStore::append_blob(std::string_view bytes) {
   uint64_t position = lane_position;
   const uint64_t remaining_bytes = kSharedLaneBytes - position % kSharedLaneBytes;
   if (remaining_bytes < bytes.size()) position += remaining_bytes;
-  lane_position.store(position + bytes.size(), std::memory_order_release);
+  lane_position.store(align_up(position + bytes.size(), kBlobAlignment), std::memory_order_release);
   std::memcpy(lane_bytes_ + position % kSharedLaneBytes, bytes.data(), bytes.size());
-  return std::bit_cast<uint64_t>(
-      BlobLocation{position / kBlobAlignment, bytes.size() / kBlobAlignment, lane_, 0});
+  return std::bit_cast<uint64_t>(BlobLocation{position / kBlobAlignment, bytes.size(), lane_, 0});
 }
 
 uint64_t SharedStore::get_blob_size(uint64_t location) {
-  return std::bit_cast<BlobLocation>(location).size * kBlobAlignment;
+  return std::bit_cast<BlobLocation>(location).size;
 }
 
 // Unlike a mapping, a read needs no page fault and does not add other lanes to the resident size.

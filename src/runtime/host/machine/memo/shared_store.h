@@ -1,4 +1,5 @@
-// A lossy map in the file of control/shared_cache_layout.h, from 64-bit keys to numbers and blobs.
+// A lossy map in the file of runtime_api/shared_cache_layout.h, from 64-bit keys to numbers and
+// blobs.
 //
 // It has no lock, so a killed or paused process holds up no other. Any value may be lost, stale or
 // torn: each lane is a ring, and a reader may race with a writer. Callers verify what they read.
@@ -14,11 +15,12 @@ namespace heddle::runtime {
 
 class SharedStore {
  public:
-  // Pages are many and short-lived, and must not displace the roots of the decision trees.
-  enum class Table { kNodes, kPages };
+  // The parts of entries are many and short-lived, and must not displace the roots of the decision
+  // trees.
+  enum class Table { kNodes, kParts };
 
   static constexpr uint64_t kBlobAlignment = 64;
-  static constexpr uint64_t kMaxBlobBytes = uint64_t{8} << 20;
+  static constexpr uint64_t kMaxBlobBytes = (uint64_t{2} << 20) - 1;
 
   // Maps the file, if the process has its descriptor.
   SharedStore();
@@ -30,8 +32,7 @@ class SharedStore {
   uint64_t get_value(Table table, uint64_t key) const;
   void set_value(Table table, uint64_t key, uint64_t value);
 
-  // Returns the blob's location, which is below 2^63, or 0 if the size exceeds kMaxBlobBytes. The
-  // size must be aligned.
+  // Returns the blob's location, which is below 2^63, or 0 if the size exceeds kMaxBlobBytes.
   uint64_t append_blob(std::string_view bytes);
   static uint64_t get_blob_size(uint64_t location);
   // Returns false if the blob is known to be lost.

@@ -1,5 +1,8 @@
 #include "runtime/host/machine/memo/versioned_memory.h"
 
+#include <utility>
+
+#include "runtime/host/support/host_allocator.h"
 #include "runtime/host/support/modules.h"
 
 namespace heddle::runtime {
@@ -9,6 +12,7 @@ VersionedMemory* VersionedMemory::instance_ = nullptr;
 void VersionedMemory::start_tracking() {
   instance_ = this;
   page_tracker->prepare_page = prepare_page;
+  copy_records_.begin = copy_records_.end = to_address(reserve_growing_memory(64 * kGibibyte));
   for (const AddressRange& range : list_constant_ranges()) {
     for (uint64_t page = range.begin / kPageSize; page < range.end / kPageSize; ++page) {
       pages_[page].state = State::kConstant;
@@ -16,75 +20,129 @@ void VersionedMemory::start_tracking() {
   }
 }
 
-void VersionedMemory::read_initial_content(uint64_t page) {
-  TouchedPage touched{page, nullptr};
-  prepare_page(touched, kPageSize);
-  begin_page_commit(touched, true);
-  // The page may belong to a thread that no schedule has created yet.
-  if (pages_[page].state == State::kUnmapped) pages_[page].state = State::kUnseen;
+// A well-used part of a heap gets a huge page, and so does its shadow. The advice may fail.
+void VersionedMemory::add_seen_page(uint64_t page) {
+  constexpr uint64_t kHugePageSize = 2 * kMebibyte;
+  constexpr uint64_t kMinSeenPageCount = 96;
+  constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE, from Linux 6.1.
+  seen_pages_.push_back(page);
+  const uint64_t address = page * kPageSize & -kHugePageSize;
+  if (!kHeaps.get_range().contains(address) ||
+      ++seen_counts_by_huge_page_[address] != kMinSeenPageCount) {
+    return;
+  }
+  const uint64_t shadow = (address + kHugePageSize / 2 - kShadowDistance) & -kHugePageSize;
+  for (uint64_t begin : {address, shadow})
+    call_kernel(SYS_madvise, begin, kHugePageSize, kCollapseAdvice);
 }
 
-void VersionedMemory::replace_page(uint64_t page, const PageContent* content) {
-  const PageContent* old_content = pages_[page].content;
-  if (old_content == content) return;
-  if (old_content == nullptr) old_content = store_.intern_copy(to_pointer(page * kPageSize));
-  changes_[change_count_++] = {page * kPageSize, Change::kReplacement, old_content};
-  pages_[page] = {content, State::kDeferred};
+bool VersionedMemory::is_mapped(uint64_t page) {
+  if (pages_[page].state > State::kUnmapped) return true;
+  TouchedPage touched{page, nullptr};
+  prepare_page(touched, kPageSize, false);
+  release_saved_bytes(begin_commit(touched, false, true));
+  if (pages_[page].state != State::kUnmapped) return true;
+  // The page may belong to a thread that no schedule has created yet.
+  pages_[page].state = State::kUnseen;
+  return false;
+}
+
+void VersionedMemory::write_image(const RegionImage& image) {
+  Region& region = regions_[image.get_region()];
+  if (region.log == nullptr) region.log = new std::vector<LoggedImage>;
+  region.version = chain_hashes(region.version, image.get_hash());
+  region.log->push_back({&image, image.get_pages(), region.version});
+  add_change(Change::kImage, image.get_region() * kPagesPerRegion * kPageSize);
 }
 
 void VersionedMemory::unmap_pages(PageRange pages) {
   unmapped_ranges_.push_back(pages);
-  changes_[change_count_++] = {0, Change::kUnmapping};
+  add_change(Change::kUnmapping, 0);
 }
 
-const uint8_t* VersionedMemory::begin_page_commit(const TouchedPage& touched, bool needs_content) {
+VersionedMemory::Commit VersionedMemory::begin_commit(TouchedPage touched, bool is_written,
+                                                      bool needs_original_content) {
+  // A write that extends into the page has prepared only its first line.
+  if (is_written) prepare_page(touched, kPageSize, true);
   Page& page = pages_[touched.page];
+  const uint8_t* current_bytes = to_pointer(touched.page * kPageSize);
   if (page.state == State::kUnseen) {
-    seen_pages_.push_back(touched.page);
-    page = {store_.intern_buffer(touched.original_content), State::kLoaded};
-    if (page.content == touched.original_content) initial_content_bytes_ += kPageSize;
+    add_seen_page(touched.page);
+    page.set_resident_content(store_.intern_buffer(touched.saved_bytes));
+    if (page.content == std::exchange(touched.saved_bytes, nullptr)) {
+      initial_content_bytes_ += kPageSize;
+    }
   } else if (page.state == State::kModified) {
-    if (!needs_content) return touched.original_content->bytes;
-    page = {store_.intern_buffer(touched.original_content), State::kLoaded};
-  } else if (touched.original_content != nullptr) {
-    store_.release_buffer(touched.original_content);
+    if (!needs_original_content) {
+      return {touched, is_written ? touched.saved_bytes->bytes : current_bytes};
+    }
+    page.set_resident_content(
+        is_written ? store_.intern_buffer(std::exchange(touched.saved_bytes, nullptr))
+                   : store_.intern_copy(current_bytes));
   }
-  return page.content != nullptr ? page.content->bytes : nullptr;
+  return {touched, page.content != nullptr ? page.content->bytes : nullptr, page.content};
 }
 
-void VersionedMemory::end_page_commit(const TouchedPage& touched, uint64_t written_lines,
-                                      const PageContent* content) {
-  Page& page = pages_[touched.page];
-  const uint64_t address = touched.page * kPageSize;
-  if (content != nullptr) {
-    if (content != page.content)
-      changes_[change_count_++] = {address, Change::kReplacement, page.content};
-    page.content = content;
-    return;
-  }
-  const bool has_buffer = page.state == State::kModified;
-  const uint8_t* original = has_buffer ? touched.original_content->bytes : page.content->bytes;
-  for_each_bit(written_lines, [&](uint64_t line) {
-    save_line(address + line * kLineSize, Line::load(original + line * kLineSize));
+void VersionedMemory::commit_lines(const Commit& commit, uint64_t lines) {
+  for_each_bit(lines, [&](uint64_t line) {
+    const uint64_t offset = line * kLineSize;
+    save_line(commit.touched.page * kPageSize + offset, Line::load(commit.original_bytes + offset));
   });
-  if (has_buffer) store_.release_buffer(touched.original_content);
+  release_saved_bytes(commit);
+}
+
+void VersionedMemory::commit_image(const Commit& commit, uint64_t lines) {
+  const std::vector<LoggedImage>& log = *regions_[get_region(commit.touched.page)].log;
+  Page& page = pages_[commit.touched.page];
+  if (lines != 0) {
+    push_copy_record(page, log.back(), lines, commit.original_bytes);
+    page.set_resident_content(commit.content);
+  }
+  page.version = log.back().version;
+  page.log_size = log.size();
+  release_saved_bytes(commit);
+}
+
+void VersionedMemory::revert_lines(const Commit& commit, uint64_t lines) {
+  for_each_bit(lines, [&](uint64_t line) {
+    uint8_t* current = to_pointer(commit.touched.page * kPageSize + line * kLineSize);
+    const uint8_t* original = commit.original_bytes + line * kLineSize;
+    // A line that a faulting write has marked may be read-only.
+    if (!has_equal_bytes(current, original, kAllBits)) Line::load(original).store(current);
+  });
+  release_saved_bytes(commit);
+}
+
+void VersionedMemory::release_saved_bytes(const Commit& commit) {
+  if (commit.touched.saved_bytes != nullptr) store_.release_buffer(commit.touched.saved_bytes);
 }
 
 void VersionedMemory::roll_back(uint64_t position) {
   while (change_count_ > position) {
     const Change& change = changes_[--change_count_];
-    const uint64_t page = change.address / kPageSize;
+    const uint64_t page_number = change.address / kPageSize;
     if (change.kind == Change::kLine) {
-      load_page(page);
-      saved_lines_[--saved_line_count_].store(to_pointer(change.address));
-      pages_[page] = {nullptr, State::kModified};
-    } else if (change.kind == Change::kUnmapping) {
-      unmapped_ranges_.pop_back();
+      Page& page = pages_[page_number];
+      if (page.copy_count != change.copy_count) undo_copies(page_number, change.copy_count);
+      if (page.state == State::kDeferred) copy_content(page_number);
+      change.bytes.store(to_pointer(change.address));
+      page.set_resident_content(change.content);
+      page.directly_written_lines = change.directly_written_lines;
+    } else if (change.kind == Change::kImage) {
+      Region& region = regions_[get_region(page_number)];
+      region.log->pop_back();
+      region.version = region.log->empty() ? ContentHash{} : region.log->back().version;
     } else {
-      pages_[page] = {change.content,
-                      change.kind == Change::kFirstWrite ? State::kLoaded : State::kDeferred};
+      unmapped_ranges_.pop_back();
     }
   }
+}
+
+void VersionedMemory::forget_images() {
+  for (uint64_t page : seen_pages_) get_current_page(page);
+  discard_memory(copy_records_);
+  copy_records_.end = copy_records_.begin;
+  free_copy_records_ = {};
 }
 
 void VersionedMemory::mark_contents() {

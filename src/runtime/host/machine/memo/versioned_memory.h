@@ -1,14 +1,21 @@
-// Guest memory that can return to an earlier state.
+// Guest memory that can return to an earlier state, and on which large writes cost O(1).
 //
-// Replacing a whole page only changes a pointer. The bytes are copied to the guest's address when
-// code that really runs touches the page. Smaller writes go there at once and save the old line.
-// Both writing and rolling back thus cost what was changed, whatever the size of the heap.
+// There are two kinds of write. A line is written at once, and its old bytes are logged. A
+// RegionImage is only appended to its region's log, whose hash is the region's version. A page is
+// brought up to date when something needs its bytes: it has a stack of the images that were copied
+// to it, undoes those that have left the log, and copies the new ones.
+//
+// Invariant: a line that has no direct write since the snapshot has the snapshot's bytes,
+// overwritten by the images in its region's log. So the version determines those bytes.
 #pragma once
 
-#include "runtime/host/machine/memo/page_store.h"
-#include "runtime/host/shadow/access_set.h"
+#include <array>
+
+#include "runtime/host/machine/memo/region_image.h"
 #include "runtime/host/shadow/marks.h"
+#include "runtime/host/support/hash.h"
 #include "runtime/host/support/line.h"
+#include "runtime/host/support/result_table.h"
 
 namespace heddle::runtime {
 
@@ -18,60 +25,81 @@ class VersionedMemory {
   // From this call on, guest memory changes only through this class and by translated code.
   void start_tracking();
 
-  // Returns the content of the page if it is interned.
-  const PageContent* get_content(uint64_t page) const { return pages_[page].content; }
-
   // Returns the current bytes at `address`, up to the end of the page, or null if it is not mapped.
   const uint8_t* read_bytes(uint64_t address) {
-    const Page& page = get_seen_page(address / kPageSize);
+    const Page& page = get_current_page(address / kPageSize);
     if (page.state == State::kDeferred) return page.content->bytes + address % kPageSize;
-    return page.state <= State::kUnmapped ? nullptr : to_pointer(address);
+    return page.state > State::kUnmapped || is_mapped(address / kPageSize) ? to_pointer(address)
+                                                                           : nullptr;
   }
 
-  bool is_writable(uint64_t page) { return get_seen_page(page).state >= State::kModified; }
+  bool is_writable(uint64_t page) {
+    return is_mapped(page) && pages_[page].state >= State::kModified;
+  }
 
-  // The page must be writable.
+  // Returns whether memory has the values of `image`, whose pages must be writable.
+  bool matches_image(const RegionImage& image) {
+    const Region& region = regions_[image.get_region()];
+    const RegionImage::Match& match = image.get_last_match();
+    return (match.version == region.version &&
+            (match.pages & ~region.directly_written_pages) == image.get_pages()) ||
+           compare_image(image);
+  }
+
+  // Saves the first comparison of an image that was just read from memory.
+  void note_matching_image(const RegionImage& image);
+
+  // For these two, the pages must be writable.
   void write_line(uint64_t address, const Line& bytes, uint64_t mask) {
-    if (pages_[address / kPageSize].state == State::kDeferred) load_page(address / kPageSize);
+    load_page(address / kPageSize);
     const Line old_bytes = Line::load(to_pointer(address));
     save_line(address, old_bytes);
     old_bytes.blend(bytes, mask).store(to_pointer(address));
   }
-
-  void replace_page(uint64_t page, const PageContent* content);
+  // `image` must live until forget_images.
+  void write_image(const RegionImage& image);
 
   // Notes pages that the guest has unmapped. They remain accessible.
   void unmap_pages(PageRange pages);
   const std::vector<PageRange>& get_unmapped_ranges() const { return unmapped_ranges_; }
 
-  // Copies a deferred page to the guest's address. Uses no vector register.
-  void load_page(uint64_t page);
+  // Puts the current bytes of `page` at the guest's address.
+  void load_page(uint64_t page) {
+    if (get_current_page(page).state == State::kDeferred) copy_content(page);
+  }
 
-  // PageTracker::prepare_page: loads the bytes, and saves them if they are not interned.
-  static void prepare_page(TouchedPage& touched, uint64_t size);
+  // PageTracker::prepare_page: loads the bytes, and before a write saves those that are not
+  // interned.
+  static void prepare_page(TouchedPage& touched, uint64_t size, bool is_write);
 
-  // After a segment has run, call these for each page that it touched, in this order.
-  // Returns the bytes before the segment, or null if the page cannot change. They are interned
-  // afterwards if `needs_content`.
-  const uint8_t* begin_page_commit(const TouchedPage& touched, bool needs_content);
-  // `content` is the page's new content, or null if it is not interned.
-  void end_page_commit(const TouchedPage& touched, uint64_t written_lines,
-                       const PageContent* content);
+  // A page that translated code has just touched.
+  struct Commit {
+    TouchedPage touched;
+    const uint8_t* original_bytes;        // Null if the page cannot change.
+    const PageContent* original_content;  // Null unless those bytes are interned.
+    const PageContent* content;           // Null unless the new bytes are interned.
+  };
+  Commit begin_commit(TouchedPage touched, bool is_written, bool needs_original_content);
+  // Call one of these three for each Commit. They record the writes to `lines` as direct ones or as
+  // part of the region's last image, or they undo them.
+  void commit_lines(const Commit& commit, uint64_t lines);
+  void commit_image(const Commit& commit, uint64_t lines);
+  void revert_lines(const Commit& commit, uint64_t lines);
 
   uint64_t get_position() const { return change_count_; }
   void roll_back(uint64_t position);
 
   PageStore& get_store() { return store_; }
-  // Requires position 0.
+  // These two require position 0.
+  void forget_images();
   void mark_contents();
+
   uint64_t get_seen_bytes() const { return seen_pages_.size() * kPageSize; }
   uint64_t get_initial_content_bytes() const { return initial_content_bytes_; }
-  uint64_t get_log_bytes() const {
-    return change_count_ * sizeof(Change) + saved_line_count_ * kLineSize;
-  }
+  uint64_t get_log_bytes() const { return change_count_ * sizeof(Change) + copy_records_.size(); }
 
  private:
-  enum class State : uint64_t {
+  enum class State : uint32_t {
     kUnseen,
     kUnmapped,
     kConstant,
@@ -80,52 +108,117 @@ class VersionedMemory {
     kDeferred,  // The bytes are `content`.
   };
 
-  struct Page {
+  struct LoggedImage {
+    const RegionImage* image;
+    uint64_t pages;
+    ContentHash version;  // Of the log up to this image.
+  };
+
+  struct Region {
+    ContentHash version;
+    uint64_t directly_written_pages;  // A superset.
+    std::vector<LoggedImage>* log;    // Null until the first image.
+  };
+
+  // Undoes the copy of an image to a page. The old bytes of `saved_lines` follow it.
+  struct CopyRecord {
+    CopyRecord* previous;
+    const RegionImage* image;
+    ContentHash version;
+    const PageContent* old_content;  // Not null if `saved_lines` is empty.
+    uint64_t saved_lines;
+  };
+
+  // `content` and `state` describe the page as of `version`.
+  struct alignas(kLineSize) Page {
+    ContentHash version;
     const PageContent* content;
     State state;
+    uint32_t copy_count;
+    uint64_t directly_written_lines;
+    uint64_t log_size;  // At `version`.
+    CopyRecord* last_copy;
+
+    void set_resident_content(const PageContent* new_content) {
+      content = new_content;
+      state = new_content != nullptr ? State::kLoaded : State::kModified;
+    }
+    void defer_content(const PageContent* new_content) {
+      if (content != new_content) state = State::kDeferred;
+      content = new_content;
+    }
   };
 
   struct Change {
-    enum Kind : uint64_t {
-      kLine,         // The line's old bytes are the last of saved_lines_.
-      kFirstWrite,   // The page was kLoaded with `content` before the line changes that follow.
-      kUnmapping,    // The last of unmapped_ranges_ was added.
-      kReplacement,  // The page had `content`.
+    enum Kind : uint32_t {
+      kLine,       // The other fields are the old state of the line and its page.
+      kImage,      // The last image of the region of `address` was added.
+      kUnmapping,  // The last of unmapped_ranges_ was added.
     };
 
-    uint64_t address : 62;
-    Kind kind : 2;
+    uint64_t address;
+    Kind kind;
+    uint32_t copy_count;
     const PageContent* content;
+    uint64_t directly_written_lines;
+    Line bytes;
   };
 
-  const Page& get_seen_page(uint64_t page) {
-    if (pages_[page].state == State::kUnseen) read_initial_content(page);
+  void add_seen_page(uint64_t page);
+  bool is_mapped(uint64_t page);
+  void add_change(Change::Kind kind, uint64_t address) {
+    changes_[change_count_].kind = kind;
+    changes_[change_count_++].address = address;
+  }
+  void release_saved_bytes(const Commit& commit);
+
+  Page& get_current_page(uint64_t page) {
+    if (pages_[page].version != regions_[get_region(page)].version) update_page(page);
     return pages_[page];
   }
 
   void save_line(uint64_t address, const Line& old_bytes) {
     Page& page = pages_[address / kPageSize];
-    if (page.state != State::kModified) {
-      changes_[change_count_++] = {address, Change::kFirstWrite, page.content};
-      page = {nullptr, State::kModified};
-    }
-    changes_[change_count_++] = {address, Change::kLine};
-    saved_lines_[saved_line_count_++] = old_bytes;
+    changes_[change_count_++] = {
+        address,  Change::kLine, page.copy_count, page.content, page.directly_written_lines,
+        old_bytes};
+    regions_[get_region(address / kPageSize)].directly_written_pages |=
+        get_page_bit(address / kPageSize);
+    page.directly_written_lines |= uint64_t{1} << address / kLineSize % kLinesPerPage;
+    page.set_resident_content(nullptr);
   }
 
-  void read_initial_content(uint64_t page);
+  // In image_matching.cpp.
+  bool compare_image(const RegionImage& image);
+  uint64_t find_directly_written_pages(const RegionImage& image);
+  ContentHash hash_overlapping_images(const RegionImage& image);
+  bool compare_page(const RegionImage& image, uint64_t page);
+
+  // In page_update.cpp. These use no vector register.
+  void update_page(uint64_t page);
+  size_t undo_outdated_copies(uint64_t page, std::span<const LoggedImage> log);
+  void undo_copies(uint64_t page, uint32_t kept_count);
+  void copy_image(uint64_t page, const LoggedImage& logged);
+  void push_copy_record(Page& page, const LoggedImage& logged, uint64_t changed_lines,
+                        const uint8_t* old_bytes);
+  void copy_content(uint64_t page);
 
   static VersionedMemory* instance_;
 
   PageStore store_;
   PageTable<Page> pages_;
+  RegionTable<Region> regions_;
+  Change* const changes_ = reinterpret_cast<Change*>(reserve_host_memory(256 * kGibibyte));
+  uint64_t change_count_ = 0;
+  ResultTable matching_pages_;  // By a hash of written images, and an image.
+  ResultTable overlaps_;        // By two images.
+  // The memory of CopyRecords, and the free ones by the logarithm of their capacity in lines.
+  AddressRange copy_records_;
+  std::array<CopyRecord*, 7> free_copy_records_{};
   std::vector<uint64_t> seen_pages_;
+  tsl::robin_map<uint64_t, uint64_t, AddressHash> seen_counts_by_huge_page_;
   std::vector<PageRange> unmapped_ranges_;
   uint64_t initial_content_bytes_ = 0;
-  Change* const changes_ = reinterpret_cast<Change*>(reserve_host_memory(64 * kGibibyte));
-  Line* const saved_lines_ = reinterpret_cast<Line*>(reserve_host_memory(256 * kGibibyte));
-  uint64_t change_count_ = 0;
-  uint64_t saved_line_count_ = 0;
 };
 
 }  // namespace heddle::runtime

@@ -27,7 +27,10 @@ WatchedAccessCache::EntryLists& WatchedAccessCache::get_lists(const SegmentEntry
   const GranuleSet& watched = detector_.get_watched_granules();
   EntryLists& lists = lists_by_entry_[&entry];
   if (std::exchange(lists.watched_count, watched.size()) != watched.size()) {
-    const uint64_t count = watched.count_accessed_members(entry.get_result().accesses);
+    uint64_t count = watched.count_accessed_members(entry.accesses);
+    entry.bulk_accesses.for_each_access([&](const PageAccess& access) {
+      count += watched.count_accessed_members({&access, 1});
+    });
     if (std::exchange(lists.accessed_count, count) != count) lists.lists.clear();
   }
   return lists;
@@ -46,7 +49,7 @@ WatchedAccessCache::AccessList WatchedAccessCache::run_native_code(const Segment
       page_tracker->statuses[page].is_watched = is_watched;
     }
   };
-  const SegmentKey& key = entry.get_key();
+  const SegmentKey& key = entry.key;
   const uint64_t position = memory_.get_position();
   entry.prepare_native_run(memory_);
 
@@ -59,8 +62,8 @@ WatchedAccessCache::AccessList WatchedAccessCache::run_native_code(const Segment
   set_pages_watched(false);
   page_tracker->prepare_page = prepare_page;
   detector_.divert_watched_accesses(nullptr);
-  if (result.context != entry.get_result().context ||
-      result.request.header.service != entry.get_result().request.header.service) {
+  if (result.context != entry.result.context ||
+      result.request.header.service != entry.result.request.header.service) {
     exit_with_error("native and translated code end a segment differently");
   }
 

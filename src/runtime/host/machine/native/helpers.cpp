@@ -19,8 +19,8 @@ constexpr uint8_t kCopyWriteMarks = kTouched | kWritten | kCheckedWrite;
 Scheduler* attached_scheduler = nullptr;
 std::string* attached_output = nullptr;
 
-void track_access(const void* pointer, uint64_t size, uint8_t marks, AccessKind kind,
-                  uint64_t function = 0) {
+[[gnu::always_inline]] inline void track_access(const void* pointer, uint64_t size, uint8_t marks,
+                                                AccessKind kind, uint64_t function = 0) {
   track_range({to_address(pointer), to_address(pointer) + size}, marks, kind, function);
   count_accesses(size);
 }
@@ -55,19 +55,13 @@ bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks) {
   return mark_range({address, address + size}, marks);
 }
 
-void track_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_t function) {
+void track_any_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_t function) {
   if (monitor_marking == MonitorMarking::kExclusive) marks &= ~(kTouched | kInput | kWritten);
   if (mark_guest_range(range.begin, range.size(), marks)) {
     Context context = get_control_block().helper_context;
     context.rip = function + 1;
     attached_scheduler->report_watched_access(kind, range,
                                               function != 0 ? context : get_helper_caller());
-  }
-}
-
-void count_accesses(uint64_t size) {
-  if ((get_control_block().access_budget -= static_cast<int64_t>(8 + size / 16)) < 0) {
-    heddle_on_access_limit(get_helper_caller().rip);
   }
 }
 

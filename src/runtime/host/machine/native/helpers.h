@@ -3,7 +3,10 @@
 
 #include <string>
 
+#include "runtime/host/machine/native/segment.h"
 #include "runtime/host/scheduler/scheduler.h"
+#include "runtime/host/shadow/monitored_code.h"
+#include "runtime/host/shadow/range_marks.h"
 
 namespace heddle::runtime {
 
@@ -17,9 +20,20 @@ bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks);
 
 // As mark_guest_range, and reports the access if it is watched. Unless it is 0, `function` is the
 // address of the exported function that has jumped to the helper, and becomes the innermost frame.
-void track_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_t function = 0);
+void track_any_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_t function);
+[[gnu::always_inline]] inline void track_range(AddressRange range, uint8_t marks, AccessKind kind,
+                                               uint64_t function = 0) {
+  if (monitor_marking == MonitorMarking::kExclusive || !try_mark_short_range(range, marks)) {
+    track_any_range(range, marks, kind, function);
+  }
+}
+
 // Counts an access of `size` bytes toward max_step_accesses.
-void count_accesses(uint64_t size);
+inline void count_accesses(uint64_t size) {
+  if ((get_control_block().access_budget -= static_cast<int64_t>(8 + size / 16)) < 0) {
+    heddle_on_access_limit(get_helper_caller().rip);
+  }
+}
 
 // Appends what the guest has printed to stdout but not flushed.
 void capture_unflushed_output();

@@ -6,13 +6,20 @@
 #include "runtime/host/machine/native/watchdog.h"
 
 namespace heddle::runtime {
+namespace {
+
+int64_t get_access_limit() {
+  return static_cast<int64_t>(
+      std::min<uint64_t>(guest_configuration.settings.max_step_accesses, INT64_MAX));
+}
+
+}  // namespace
 
 SegmentResult execute_segment(ThreadId thread, const Context& context, Word reply, uint64_t code,
                               AccessCollector& collector) {
   ControlBlock& block = get_control_block();
   block.context = context;
-  block.access_budget = static_cast<int64_t>(
-      std::min<uint64_t>(guest_configuration.settings.max_step_accesses, INT64_MAX));
+  block.access_budget = get_access_limit();
   block.thread_pointer = thread == 0 ? guest_configuration.main_thread : get_thread_pointer(thread);
   asm volatile("wrfsbase %0" : : "r"(block.thread_pointer));
   block.heap_activity = {};
@@ -28,6 +35,8 @@ SegmentResult execute_segment(ThreadId thread, const Context& context, Word repl
           .has_shared_write = collector.has_shared_write(),
           .heap_activity = block.heap_activity};
 }
+
+uint64_t count_segment_accesses() { return get_access_limit() - get_control_block().access_budget; }
 
 Context get_helper_caller() {
   Context context = get_control_block().helper_context;

@@ -10,6 +10,9 @@ namespace heddle::runtime {
 SegmentResult execute_segment(ThreadId thread, const Context& context, Word reply, uint64_t code,
                               AccessCollector& collector);
 
+// Returns the number of instrumented accesses of the last segment.
+uint64_t count_segment_accesses();
+
 // The guest's context while it is in a helper that it entered by a call.
 Context get_helper_caller();
 

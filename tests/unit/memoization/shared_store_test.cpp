@@ -6,17 +6,7 @@
 
 #include <string>
 
-#include "runtime/abi/transitions.h"
-
 namespace heddle::runtime {
-
-// Replaces the assembly function, whose file needs the rest of the runtime.
-extern "C" int64_t heddle_run_system_call(const SystemCall* call) {
-  const auto& arguments = call->arguments;
-  return syscall(static_cast<long>(call->number), arguments[0], arguments[1], arguments[2],
-                 arguments[3], arguments[4], arguments[5]);
-}
-
 namespace {
 
 using runtime_api::kSharedCacheDescriptor;

@@ -1,0 +1,42 @@
+// Maps the runtime's address space, and replaces the functions whose files need a guest.
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "runtime/host/shadow/marks.h"
+#include "runtime/host/support/host_allocator.h"
+#include "runtime/host/support/modules.h"
+
+namespace heddle::runtime {
+
+extern "C" int64_t heddle_run_system_call(const SystemCall* call) {
+  const auto& arguments = call->arguments;
+  return syscall(static_cast<long>(call->number), arguments[0], arguments[1], arguments[2],
+                 arguments[3], arguments[4], arguments[5]);
+}
+
+extern "C" bool heddle_copy_or_fail(void* destination, const void* source, size_t size) {
+  std::memmove(destination, source, size);
+  return true;
+}
+
+uint8_t* reserve_growing_memory(uint64_t size) { return reserve_host_memory(size); }
+
+std::vector<AddressRange> list_constant_ranges() { return {}; }
+
+namespace {
+
+class RuntimeEnvironment final : public testing::Environment {
+  void SetUp() override {
+    map_address_space();
+    page_tracker = new PageTracker;
+  }
+};
+
+[[maybe_unused]] const auto* const kEnvironment =
+    testing::AddGlobalTestEnvironment(new RuntimeEnvironment);
+
+}  // namespace
+}  // namespace heddle::runtime
