@@ -53,4 +53,8 @@ Debian 12 has etcd 3.4.23. Its changelog up to 3.4.45 has these fixes that touch
 Replacing the member at every start, before `exec`, would need no second process. It fails without a quorum: a surviving
 member remembers the old cluster, and etcd refuses to bootstrap next to it. Something must reset that survivor, so the node
 supervises etcd. It cannot tell an old disk from a good one, and need not: etcd exits or stays silent, and is then replaced.
+That was not enough. In the fault above, B returned to the new quorum without any error, although it had applied entries that
+the others had lost. So each node also compares its keys with its peers'.
+The first timeouts were fixed: ten reads of 1 s. With three clusters on two saturated cores, two of them replaced their members every
+13 s for four minutes and never became healthy. A read now has 5 s, and the time before a replacement doubles from 15 s to 4 minutes.
 Data of an earlier release is kept until a coordinator has marked it as migrated, since members may be upgraded minutes apart.

@@ -152,6 +152,10 @@ def wipe_etcd_member_while_peer_lags(harness):
         cluster.start_processes("etcd-2")
         wait_until(lambda: cluster.get_health()["etcd-2"] == "healthy")
     wait_until(lambda: harness.client.record_final_report(run_id))
+    # The remaining coordinator must learn of the leader's death from etcd-1.
+    cluster.wait_until_healthy()
+    with kill_nodes(cluster, ["etcd-0", "coordinator-0"]):
+        finish_run(harness, suite_path)
 
 
 def lose_all_etcd_data(harness):
@@ -188,8 +192,9 @@ def replace_etcd_disks(harness):
 def wipe_storage_node_while_peer_lags(harness):
     """The run finishes on a majority that lacks acknowledged chunks, and must not be sealed."""
     cluster = harness.cluster
-    cluster.kill_processes("storage-0")
     suite_path = write_small_suite(harness)
+    finish_run(harness, suite_path)  # This gives storage-0 the programs.
+    cluster.kill_processes("storage-0")
     harness.record_reference(suite_path, "bound 1")
     run_id = wait_until(lambda: harness.client.submit_run(suite_path, variant="bound 1"))
     harness.client.poll_status(run_id, lambda status: status["status"] == "complete")

@@ -24,10 +24,13 @@ namespace heddle {
 namespace {
 
 constexpr std::chrono::milliseconds kProbeInterval(1'000);
-constexpr int kMaxFailedProbeCount = 10;
-constexpr int64_t kMembershipChangeTimeoutMs = 5'000;
+constexpr int64_t kMemberCallTimeoutMs = 5'000;
+// The timeout doubles until the member is healthy, so that an overloaded machine does not replace
+// its member again and again before that has started.
+constexpr int64_t kMinUnhealthyTimeoutMs = 15'000;
+constexpr int64_t kMaxUnhealthyTimeoutMs = 240'000;
 // etcd refuses to start a new cluster until the other members have discarded the old one.
-constexpr int kMaxFailedStartCountWithPeers = 3 * kMaxFailedProbeCount;
+constexpr int kMaxFailedStartCountWithPeers = kMaxUnhealthyTimeoutMs / kProbeInterval.count();
 constexpr int kMaxFailedStartCountAlone = 2;
 constexpr int kExecFailureExitCode = 127;
 constexpr int kSignalExitCodeBase = 128;
@@ -79,36 +82,56 @@ class EtcdSupervisor {
             fmt::format("etcd exits with code {} on every start; its messages above give the cause",
                         *exit_code));
       }
-      discard_data(exit_code ? fmt::format("exit code {}", *exit_code) : "no answer");
+      discard_data(exit_code ? fmt::format("exit code {}", *exit_code)
+                             : "no answer, or another state than its peers");
     }
   }
 
  private:
-  std::string call_member(const std::string& name, const char* path, const std::string& request,
-                          int64_t timeout_ms = kMembershipChangeTimeoutMs) {
+  std::string call_member(const std::string& name, const char* path, const std::string& request) {
     return await_result<std::string>(loop_, [&](const Callback<std::string>& on_response) {
-      client_.send_request(name, path, request, timeout_ms, on_response);
+      client_.send_request(name, path, request, kMemberCallTimeoutMs, on_response);
     });
   }
 
-  // Returns whether the member is part of a quorum.
-  bool probe_member(const std::string& name) {
+  // Returns the keys in use, with their revisions, or nothing unless the member is part of a
+  // quorum.
+  std::optional<std::string> read_member_state(const std::string& name) {
     etcd::RangeRequest request;
-    request.set_key(kDisposableMetadataKey);
-    return capture_result([&] {
-             const std::string response =
-                 call_member(name, "/etcdserverpb.KV/Range", request.SerializeAsString(),
-                             kProbeInterval.count());
-             if (!parse_message<etcd::RangeResponse>(response).get_value().kvs().empty()) {
-               mark_disposable();
-             }
-           })
-        .is_ok();
+    request.set_key("/");
+    request.set_range_end(std::string(kDisposableMetadataKey) + '\0');
+    auto response = capture_result<etcd::RangeResponse>([&] {
+      return parse_message<etcd::RangeResponse>(
+                 call_member(name, "/etcdserverpb.KV/Range", request.SerializeAsString()))
+          .get_value();
+    });
+    if (!response.is_ok()) return std::nullopt;
+    std::string state;
+    for (const etcd::KeyValue& entry : response.get_value().kvs()) {
+      if (entry.key() == kDisposableMetadataKey) capture_result([this] { mark_disposable(); });
+      state += entry.SerializeAsString();
+    }
+    return state;
+  }
+
+  // If a quorum has lost entries that this member has applied, Raft need not notice: the member
+  // then answers from another state for good.
+  bool is_member_healthy() {
+    const std::optional<std::string> state = read_member_state(node_.name);
+    if (!state) return false;
+    bool is_contradicted = false;
+    for (const std::string& name : member_names_) {
+      if (name == node_.name) continue;
+      const std::optional<std::string> peer_state = read_member_state(name);
+      if (peer_state == state) return true;
+      is_contradicted |= peer_state.has_value();
+    }
+    return !is_contradicted;
   }
 
   std::optional<std::string> find_peer_with_quorum() {
     for (const std::string& name : member_names_) {
-      if (name != node_.name && probe_member(name)) return name;
+      if (name != node_.name && read_member_state(name)) return name;
     }
     return std::nullopt;
   }
@@ -206,23 +229,27 @@ class EtcdSupervisor {
         });
   }
 
-  // Returns the exit code, or nothing if the process stopped answering and has been killed.
+  // Returns the exit code, or nothing if the member was unhealthy and has been killed.
   std::optional<int> monitor_process(pid_t process_id) {
     process_ = {};
     wait_for_state_change(process_id);
-    for (int failed_probe_count = 0; !process_.has_ended;) {
-      if (failed_probe_count >= kMaxFailedProbeCount && !std::exchange(process_.is_killed, true)) {
-        kill(process_id, SIGKILL);
-      }
+    for (int64_t unhealthy_ms = 0; !process_.has_ended && unhealthy_ms < unhealthy_timeout_ms_;) {
+      const int64_t start_time_ms = loop_.get_monotonic_time_ms();
       await_result(loop_, [&](const Callback<>& on_interval) {
         loop_.post_task(kProbeInterval.count(), [on_interval] { on_interval(std::monostate()); });
-        if (probe_member(node_.name)) {
-          failed_probe_count = failed_start_count_ = 0;
-        } else if (!process_.is_paused && is_replaceable()) {
-          ++failed_probe_count;
-        }
       });
+      if (is_member_healthy()) {
+        unhealthy_ms = failed_start_count_ = 0;
+        unhealthy_timeout_ms_ = kMinUnhealthyTimeoutMs;
+      } else if (!process_.is_paused && is_replaceable()) {
+        // A pause of this process counts as one failed call.
+        unhealthy_ms +=
+            std::min(loop_.get_monotonic_time_ms() - start_time_ms, kMemberCallTimeoutMs);
+      }
     }
+    process_.is_killed = !process_.has_ended;
+    if (process_.is_killed) kill(process_id, SIGKILL);
+    loop_.run_until([this] { return process_.has_ended; });
     return process_.exit_code;
   }
 
@@ -235,6 +262,7 @@ class EtcdSupervisor {
   SystemEventLoop loop_;
   GrpcClient client_;
   ChildState process_;
+  int64_t unhealthy_timeout_ms_ = kMinUnhealthyTimeoutMs;
   int failed_start_count_ = 0;
 };
 
