@@ -36,6 +36,7 @@ struct SubmittedProgram {
 struct Submission {
   RunOptions options;
   std::vector<SubmittedProgram> programs;
+  std::shared_ptr<const RunReport> baseline;  // Of a sealed run, or null.
 };
 
 // A resumed run has no deadline unless one is given here, and does not stop at its first bug.

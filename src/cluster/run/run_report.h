@@ -41,6 +41,8 @@ struct RunReport {
   RunInfo run;
   RunResult result;
   RunProgress progress;  // Has default values once the run is sealed.
+  // If the run has a baseline, the bugs that each program had in it. Progress reports lack this.
+  std::optional<RunResult> baseline;
 
   RunStatus get_program_status(size_t program_index) const {
     if (result.programs[program_index].is_complete) return RunStatus::kComplete;

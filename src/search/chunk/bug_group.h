@@ -18,6 +18,7 @@ struct BugGroup {
   uint64_t fingerprint = 0;
   std::string message;
   std::string output;
+  std::string signature;
 
   bool operator==(const BugGroup&) const = default;
 };

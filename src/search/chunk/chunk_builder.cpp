@@ -121,7 +121,14 @@ void ChunkBuilder::add_record(const Record& record, std::string_view output, boo
     if (!record.findings.empty() || !record.matched_suppressions.empty() ||
         !record.restricted_loops.empty()) {
       details_writer(record.findings, record.matched_suppressions);
-      if (!record.restricted_loops.empty()) details_writer(record.restricted_loops);
+      const bool has_signatures =
+          !record.findings.empty() && !record.findings.front().signature.empty();
+      if (has_signatures || !record.restricted_loops.empty()) {
+        details_writer(record.restricted_loops);
+      }
+      if (has_signatures) {
+        for (const Finding& finding : record.findings) details_writer(finding.signature);
+      }
     }
     if (record.reached_step_limit) encoded.flags |= kStepLimitFlag;
     if (record.fairness_excluded_choice) encoded.flags |= kFairnessFlag;

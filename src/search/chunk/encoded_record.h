@@ -26,11 +26,14 @@ enum RecordFlag : uint8_t {
 struct RecordFindings {
   std::vector<Finding> findings;
   std::vector<std::string> matched_suppressions;
-  std::vector<std::string> restricted_loops;  // Stored only if there are any.
+  std::vector<std::string>
+      restricted_loops;  // It and the signatures are omitted if they are empty.
 
   void visit_fields(auto& reader) {
     reader(findings, matched_suppressions);
     if (!reader.empty()) reader(restricted_loops);
+    if (reader.empty()) return;
+    for (Finding& finding : findings) reader(finding.signature);
   }
 };
 

@@ -14,9 +14,10 @@ BugGroup& get_bug_group(Tally& tally, Outcome kind, const std::string& location)
   return tally.bugs.try_emplace({kind, location}, initial).first->second;
 }
 
-// Among executions of one schedule, the one with output is better.
+// Among executions of one schedule, the one with output is better. `finding` is a Finding or a
+// BugGroup.
 void improve_example(BugGroup& group, uint32_t preemption_count, const Prefix& prefix,
-                     uint64_t fingerprint, const std::string& message, std::string_view output) {
+                     uint64_t fingerprint, const auto& finding, std::string_view output) {
   if (std::forward_as_tuple(preemption_count, prefix, output.empty(), output) >=
       std::forward_as_tuple(group.preemption_count, group.prefix, group.output.empty(),
                             std::string_view(group.output))) {
@@ -25,7 +26,8 @@ void improve_example(BugGroup& group, uint32_t preemption_count, const Prefix& p
   group.preemption_count = preemption_count;
   group.prefix = prefix;
   group.fingerprint = fingerprint;
-  group.message = message;
+  group.message = finding.message;
+  group.signature = finding.signature;
   group.output = output;
 }
 
@@ -51,7 +53,7 @@ void merge_counts(Tally& tally, const Tally& other, auto merge_count) {
 void Tally::merge_examples(const Tally& other) {
   for (const auto& [key, group] : other.bugs) {
     improve_example(get_bug_group(*this, key.first, key.second), group.preemption_count,
-                    group.prefix, group.fingerprint, group.message, group.output);
+                    group.prefix, group.fingerprint, group, group.output);
   }
 }
 
@@ -80,8 +82,8 @@ void TallyBuilder::offer_example(const EncodedRecord& record) {
   if (record.details.empty()) return;
   if (record.details != details_) decode_details(record.details);
   for (const auto& [group, finding] : groups_) {
-    improve_example(*group, record.preemption_count, record.prefix, record.fingerprint,
-                    finding->message, record.output);
+    improve_example(*group, record.preemption_count, record.prefix, record.fingerprint, *finding,
+                    record.output);
   }
 }
 

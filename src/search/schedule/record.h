@@ -47,6 +47,7 @@ struct Finding {
   Outcome kind = Outcome::kPass;
   std::string location;  // Such as "log.h:88". Bugs are grouped by kind and location.
   std::string message;
+  std::string signature;  // Identifies the bug across rebuilds. Rules before version 3 have none.
 
   bool operator==(const Finding&) const = default;
 };

@@ -6,8 +6,8 @@
 
 namespace heddle {
 
-// The version of the scheduling rules in docs/semantics.md. A stored program contains its runtime,
-// which implements its own version, so all earlier versions remain executable.
+// The version of the scheduling rules in docs/semantics.md. A release executes only its own. Raise
+// it with every release that changes the bytes of a record, in the runtime or in the executor.
 inline constexpr uint32_t kSemanticsVersion = 3;
 
 // The values are stored.

@@ -124,7 +124,7 @@ struct MessageMapping<std::pair<Key, Value>> {
 HEDDLE_MAP_STRUCT(Divergence, step, expected, actual);
 HEDDLE_MAP_STRUCT(FallbackReason, cause, location);
 HEDDLE_MAP_STRUCT(BugGroup, kind, location, schedule_count, prefix, preemption_count, fingerprint,
-                  message, output);
+                  message, output, signature);
 
 // The positional layout in summaries and results of format version 1. It never changes.
 void visit_fields(BugGroup& bug, auto& visit) {

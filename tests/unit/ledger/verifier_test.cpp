@@ -113,7 +113,7 @@ struct ExpectedResult {
     schedules += text + "\t" + std::to_string(record.preemption_count) + "\t" +
                  std::string(get_outcome_name(record.get_outcome())) + "\n";
     ++counts[record.preemption_count];
-    for (const auto& [kind, location, message] : record.findings) {
+    for (const auto& [kind, location, message, signature] : record.findings) {
       BugGroup& group = bugs[{kind, location}];
       if (++group.schedule_count > 1 && group.preemption_count <= record.preemption_count) continue;
       group = {kind,
