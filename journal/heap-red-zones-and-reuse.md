@@ -1,0 +1,29 @@
+# Red zones and the reuse deviation
+
+## Red zones
+
+A write one byte past `malloc(10)` passed. A shadow of addressable bytes in guest memory would have become an input of
+every segment. Instead a red zone is freed memory to the race filter, which now keeps freed bytes exactly and not by
+16-byte granule. Only the reporter tells the two apart. An allocation makes one helper call and no request.
+
+A free erases the segment's earlier marks on its bytes. So `free` marks only the requested bytes, or it would erase an
+overflow that precedes it in the same segment.
+
+## Other reuse
+
+Two bugs were missed: a version check by address that needs another thread's block, and a stale pointer that the
+thread's own reuse made valid again.
+
+| Option | Why not |
+|---|---|
+| A request in each `malloc` | It ends the segment, and storage tests allocate thousands of blocks per step. |
+| A request in each thread's first few allocations | Temporary strings use them up. |
+| A shared free list in guest memory | Every allocation would depend on the order of the threads. |
+| Scanning stacks for the freed address | It loads memory on cache hits, and misses pointers in globals. |
+
+Each segment now reports three masks of size classes. The host offers the deviation after the step, and applies a forced
+one before it, through one word in the thread's heap state. The race detector's knowledge of sharing is not used, because
+the tree must be the same without it.
+
+A wrong guess: the first test freed and reallocated directly after the first `pthread_create`, and found nothing. All schedules
+share that step, so it cannot deviate. It now takes new blocks by default.
