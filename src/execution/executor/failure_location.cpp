@@ -32,6 +32,8 @@ std::string append_callers(std::string location, std::span<const Frame> frames) 
   const Frame* user_frame = find_user_frame(frames);
   for (const Frame& frame : frames) {
     if (&frame <= user_frame || frame.is_system || frame.line <= 0) continue;
+    // GCC's partial inlining, like recursion, gives a function a second frame.
+    if (frame.function == std::prev(&frame)->function) continue;
     const std::string caller = format_location({&frame, 1});
     if (std::ranges::count(locations, caller) == 0) locations.push_back(caller);
     if (locations.size() == kMaxLocationFrameCount) break;

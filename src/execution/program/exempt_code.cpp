@@ -9,6 +9,8 @@ namespace {
 // Returns a C++ name from its outermost namespace on, or an empty view for another name.
 std::string_view get_qualified_name(std::string_view name) {
   if (!name.starts_with("_Z")) return {};
+  if (name.starts_with("_ZTh"))
+    name.remove_prefix(std::min(name.find('_', 1), name.size()));  // A thunk.
   return name.substr(std::min(name.find_first_not_of("_ZNKVROL"), name.size()));
 }
 

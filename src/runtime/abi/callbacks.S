@@ -211,6 +211,9 @@ exported memset
 exported memcmp
 exported bcmp
   helper_call heddle_on_memcmp, jmp *heddle_libc_memcmp(%rip)
+.irp name, memcpy, memmove, memset, memcmp, bcmp
+  .size \name, 1  // The stack of a finding names the first byte.
+.endr
   range_callback read, 0
 internal heddle_check_read
   helper_call heddle_on_check_read, ret

@@ -218,8 +218,8 @@ runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,
                                                        uint64_t address) const {
   static constexpr std::array kNames = {"read", "write", "atomic read", "atomic write"};
   const auto kind = static_cast<size_t>(access.kind);
-  std::string description =
-      access.kind == AccessKind::kRedZone ? "allocation" : runtime_api::kFreeDescription;
+  std::string description = access.kind == AccessKind::kRedZone ? "allocation of an adjacent block"
+                                                                : runtime_api::kFreeDescription;
   if (kind < kNames.size()) {
     description = std::string(kNames[kind]) + " of " + std::to_string(access.access_size) +
                   (access.access_size == 1 ? " byte" : " bytes");

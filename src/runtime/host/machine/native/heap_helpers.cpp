@@ -9,10 +9,7 @@ namespace {
 
 constexpr uint64_t kMaxInnerRedZoneSize = 256;
 
-// This is the header's descriptor. Its other half belongs to the previous block's red zone.
-AddressRange get_left_red_zone(uint64_t pointer) {
-  return {pointer - sizeof(BlockDescriptor), pointer};
-}
+AddressRange get_left_red_zone(uint64_t pointer) { return {pointer - kBlockHeaderSize, pointer}; }
 
 // Returns the part of the right red zone that is inside the block.
 AddressRange get_inner_red_zone(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
@@ -44,7 +41,11 @@ uint64_t heddle_on_mark_new_block(uint64_t pointer, BlockDescriptor descriptor, 
   count_allocation(descriptor);
   const uint64_t block_end = block + descriptor.get_block_size();
   const AddressRange inner = get_inner_red_zone(pointer, descriptor, block);
-  mark_red_zone(get_left_red_zone(pointer));
+  // The previous block's red zone usually covers the header. Marking it again would be suspect.
+  if (descriptor.is_padded || descriptor.is_large() || block % kGibibyte == kBlockHeaderSize) {
+    mark_allocated(get_left_red_zone(pointer));
+    mark_red_zone(get_left_red_zone(pointer));
+  }
   if (inner.end != block_end) mark_red_zone(inner);
   mark_red_zone({inner.end == block_end ? inner.begin : block_end,
                  block_end + descriptor.get_gap_size() + kBlockHeaderSize});
@@ -61,8 +62,8 @@ uint64_t heddle_on_mark_reused_block(uint64_t pointer, BlockDescriptor descripto
 }
 
 uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
-  const bool is_new =
-      (*get_shadow(pointer) & kAllocated) != 0 || (*get_shadow(pointer - 1) & kFreed) != 0;
+  const bool is_new = (*get_shadow(pointer) & kAllocated) != 0 ||
+                      (*get_shadow(pointer + descriptor.size) & kFreed) != 0;
   HeapActivity& activity = get_control_block().heap_activity;
   const bool was_shared = !is_new && ++activity.free_count <= HeapActivity::kMaxSingleBlockCount;
   if (was_shared) activity.freed_classes |= get_class_bit(descriptor);
