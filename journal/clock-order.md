@@ -45,6 +45,11 @@ These were found by working through examples.
 | Clock readings take up to 1 ms, so 10,000 log lines fire a 10 s watchdog. | Readings slow down as they approach the end of a long wait. |
 | Counting those readings as stalls turns all later failures into timing assumptions. | They count only under ineffective yields. |
 
+A test found one more. A thread polled the clock as a watchdog of 8 s while another slept for 5 s. The readings
+stopped at the sleeper's deadline, but their size kept doubling in the background, so one preemption of the
+woken thread let 67 s pass, and the watchdog was a false bug. A wakeup now resets the size, and a reading is at
+most a 32nd of the elapsed time.
+
 ## Long tests
 
 Whether a schedule that passes a limit is a hang depends on the root. Giving the other schedules four times the

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.compiler import compile_program
+from support.compiler import compile_program, compile_text
 from support.executors import explore_with_both_executors
 
 # By the kind of work: the setting, its value, and the units of work that it allows.
@@ -44,3 +44,17 @@ def test_long_schedule_is_blocked_if_root_is_near_the_limit(explore_work):
 def test_long_schedule_is_a_hang_if_root_is_short(explore_work):
     bugs = explore_work(5, 150).get_program()["bugs"]
     assert [(bug["kind"], bug["prefix"]) for bug in bugs] == [("hang", "1:1")]
+
+
+@pytest.mark.parametrize("operation", ["++counter", "atomic_load(&counter)"])
+def test_work_that_outlasts_a_watchdog_is_blocked_until_max_steps_is_raised(client, operation):
+    binary = compile_text(f"""
+        #include <unistd.h>
+        #include "test_threads.h"
+        atomic_int counter;
+        static void abort_later(void) {{ sleep(3600); abort(); }}
+        static void do_work(void) {{ for (int index = 0; index < 3000; ++index) {operation}; }}
+        int main(void) {{ start_thread(abort_later); RUN_THREADS(do_work); }}""")
+    for max_steps, exit_code in ((5_000, 3), (1_000_000, 0)):
+        run = client.explore_program(binary, options=["--bound", 0, "--max-steps", max_steps])
+        assert run.exit_code == exit_code

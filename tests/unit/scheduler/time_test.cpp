@@ -68,6 +68,13 @@ TEST_F(DeadlinesTest, PolledClockStopsAtADeadline) {
   EXPECT_LT(clock_.get_time_ns(), 5 * kSecondNs + 1000);
 }
 
+TEST_F(DeadlinesTest, PolledClockReachesAnHourWithLittleOvershoot) {
+  uint32_t step = 0;
+  while (clock_.get_time_ns() < 3600 * kSecondNs) deadlines_.add_reading(0, ++step, {});
+  EXPECT_LT(step, 400U);
+  EXPECT_LT(clock_.get_time_ns(), 3700 * kSecondNs);
+}
+
 TEST_F(DeadlinesTest, CpuTimeCountsOnlyReadings) {
   deadlines_.add_reading(1, 0, {});
   deadlines_.advance_time(kSecondNs);

@@ -7,6 +7,11 @@ namespace {
 constexpr uint64_t kPolledReadingDivisor = 8;
 constexpr uint64_t kReadingDivisor = 4096;
 
+// The deadline of a loop that polls the clock is unknown. So that such loops end in the order of
+// their deadlines, a reading above kShortReadingNs takes at most this fraction of the elapsed time.
+constexpr uint64_t kElapsedTimeDivisor = 32;
+constexpr uint64_t kShortReadingNs = 125'000'000;
+
 }  // namespace
 
 const Deadlines::Wait& Deadlines::find_earliest_wait(const ThreadSet& waiting) const {
@@ -52,7 +57,7 @@ void Deadlines::advance_time(uint64_t time_ns) {
 
 void Deadlines::add_reading(ThreadId thread, uint32_t step, const ThreadSet& waiting) {
   const uint64_t divisor = clock_.is_polled() ? kPolledReadingDivisor : kReadingDivisor;
-  uint64_t max_duration_ns = UINT64_MAX;
+  uint64_t max_duration_ns = std::max(kShortReadingNs, clock_.get_time_ns() / kElapsedTimeDivisor);
   for (ThreadId waiter : waiting) {
     const Wait& wait = waits_[waiter];
     const uint64_t remaining_ns = wait.deadline_ns - clock_.get_time_ns();

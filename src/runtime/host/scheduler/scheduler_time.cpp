@@ -71,13 +71,12 @@ ThreadSet Scheduler::update_period() {
   if (needs_period != slices_.has_period()) slices_.restart_period(step, needs_period);
   if (!slices_.has_exhausted_thread() || !slices_.is_period_over(enabled_)) return {};
 
-  const bool is_work = !slices_.are_only_polling(enabled_);
   slices_.restart_period(step, true);
   if (waiting_.empty()) return {};
   restricted_loops_.note_excluded_threads(enabled_);
   const uint64_t deadline_ns = deadlines_.find_earliest_wait(waiting_).deadline_ns;
-  if (is_work) undo_log_.modify(interrupted_work_ns_) += deadline_ns - sync_.clock.get_time_ns();
-  progress_.has_interrupted_work = is_work;
+  undo_log_.modify(interrupted_work_ns_) += deadline_ns - sync_.clock.get_time_ns();
+  progress_.has_interrupted_work = true;
   const ThreadSet running = enabled_;
   deadlines_.advance_time(deadline_ns);
   update_candidates();

@@ -66,7 +66,6 @@ class TimeSlices {
   ThreadSet select_preferred(const ThreadSet& schedulable) const;
   // Whether all `enabled` threads have run their final steps.
   bool is_period_over(const ThreadSet& enabled) const { return (enabled - finished_).empty(); }
-  bool are_only_polling(const ThreadSet& enabled) const { return (enabled - polling_).empty(); }
 
   // Appends the open-ended loops of a schedule that has ended after `step_count` steps.
   void list_loop_steps(uint32_t step_count, std::vector<LoopSteps>& loops) const;
