@@ -3,6 +3,7 @@
 import re
 
 from semantics.expectations import parametrize_programs
+from semantics.schedule_counts import check_schedule_count
 from support.client import write_suite
 from support.executors import collect_exit_codes
 
@@ -13,6 +14,7 @@ def check_coverage(case, program):
         assert program["completed_bound"] == case.bound
     if "schedule_counts" in case.values:
         assert program["schedule_counts_by_preemptions"] == case.get_integers("schedule_counts")
+    check_schedule_count(case, program["schedule_count"])
 
 
 @parametrize_programs("correct")

@@ -55,7 +55,9 @@ class SpinDetectorTest : public testing::Test {
     spins_.note_step(operation, std::exchange(machine_.words[request.object], state));
   }
 
-  void change_object(uint64_t address) { spins_.note_change(1, address, sync_.get_object(address)); }
+  void change_object(uint64_t address) {
+    spins_.note_change(1, address, sync_.get_object(address));
+  }
   bool is_disabled() const { return spins_.get_spinning_threads().contains(0); }
 
   MemoryOnlyMachine machine_;
