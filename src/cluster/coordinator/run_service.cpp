@@ -21,9 +21,11 @@ constexpr size_t kMaxLiveOutputBytes = size_t{4} << 20;
 void limit_bug_outputs(RunResult& result) {
   size_t output_bytes = 0;
   for (ProgramResult& program : result.programs) {
-    for (BugGroup& bug : program.bugs) {
-      output_bytes += bug.output.size();
-      if (output_bytes > kMaxLiveOutputBytes) bug.output.clear();
+    for (auto* groups : {&program.bugs, &program.timing_assumptions}) {
+      for (BugGroup& bug : *groups) {
+        output_bytes += bug.output.size();
+        if (output_bytes > kMaxLiveOutputBytes) bug.output.clear();
+      }
     }
   }
 }

@@ -26,6 +26,7 @@ ReplayTarget fetch_replay_target(const Arguments& arguments,
   const uint32_t index = find_program_index(report.run, arguments.program_name);
   const ProgramResult& result = report.result.programs[index];
   std::vector<BugGroup> groups = result.bugs;
+  groups.insert(groups.end(), result.timing_assumptions.begin(), result.timing_assumptions.end());
   return {connection.call_client<Program>(&Client::fetch_program, arguments.run_id,
                                           arguments.program_name, artifact_directory),
           std::move(groups)};

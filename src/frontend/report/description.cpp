@@ -127,12 +127,15 @@ std::string summarize_program(const RunReport& report, size_t program_index) {
 }
 
 std::string describe_model(const ScheduleSettings& settings) {
-  return fmt::format("memory model: {}; race check: {}; later spurious wakeups: {}",
+  return fmt::format("memory model: {}; race check: {}; later spurious wakeups: {}; max_stall: {}",
                      get_memory_model_name(settings.memory_model),
                      settings.race_check ? "on" : "off",
                      settings.max_spurious_events == 0
                          ? "none"
-                         : fmt::format("up to {} per schedule", settings.max_spurious_events));
+                         : fmt::format("up to {} per schedule", settings.max_spurious_events),
+                     settings.max_stall_ms == kUnlimitedStall
+                         ? "unlimited"
+                         : fmt::format("{}s", static_cast<double>(settings.max_stall_ms) / 1e3));
 }
 
 std::string describe_bug(const BugGroup& bug) {

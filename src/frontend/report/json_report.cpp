@@ -103,6 +103,9 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"memory_model", get_memory_model_name(program.settings.memory_model)},
           {"race_check", program.settings.race_check},
           {"max_spurious_events", program.settings.max_spurious_events},
+          {"max_stall_ms", program.settings.max_stall_ms == kUnlimitedStall
+                               ? Json()
+                               : Json(program.settings.max_stall_ms)},
           {"schedule_count", result.schedule_count},
           {"schedule_counts_by_preemptions", result.schedule_counts_by_preemptions},
           {"sample_count", result.sample_count},
