@@ -154,9 +154,7 @@ std::vector<std::string> RecordBuilder::locate_loops(
   for (const runtime_api::Stack& stack : stacks) {
     const auto [entry, is_new] = loop_locations_.try_emplace(stack);
     if (is_new) entry->second = make_record_text(format_location(symbolizer_.resolve_stack(stack)));
-    if (!entry->second.empty() && locations.size() < kMaxRecordFindingCount) {
-      locations.insert(entry->second);
-    }
+    if (!entry->second.empty()) locations.insert(entry->second);
   }
   return {locations.begin(), locations.end()};
 }
