@@ -127,13 +127,11 @@ def test_exceeding_memory_limit_is_not_an_outcome(client, tmp_path):
     assert run.list_unexplored() == [("root", "blocked")]
 
 
-def test_undeclared_file_is_a_refusal_and_not_a_bug(client, tmp_path):
-    (tmp_path / "input.txt").write_text("a")
+def test_undeclared_file_is_a_refusal_and_not_a_bug(client):
     binary = compile_text("""
         #include <stdio.h>
         int main(int argc, char** argv) { return fopen(argv[1], "r") == NULL; }""")
-    # The "/." keeps a path below /tmp from being mapped to the scratch directory.
-    result = client.run_command("run", "--", binary, f"/.{tmp_path}/input.txt", exit_codes=(3,))
+    result = client.run_command("run", "--", binary, "/srv/project/input.txt", exit_codes=(3,))
     assert "input.txt" in result.stdout
 
 

@@ -28,6 +28,9 @@ enum class Service : uint8_t {
   kDoubleFree,      // Of `object`.
   kIgnoreAccesses,  // Adds `value` to the thread's count of open regions without race checks.
   kIgnoreRange,     // Races on the `value` bytes at `object` are intended.
+  // Moves the pending Request of the thread `value` to `object`. At its next step, that thread runs
+  // the code at `operand`, whose result becomes the reply. Returns 0 if it has changed nothing.
+  kInterruptThread,
   // Offers `operand` deviations of the ChoiceKind `value`. Returns 0, or 1 + the index taken.
   kOfferDeviation,
   kHasFailedSpuriously,  // Returns whether the step's weak compare-exchange has.

@@ -89,6 +89,12 @@ internal heddle_switch_stack
   ud2
   .cfi_endproc
 
+  .cfi_startproc
+  nop
+internal heddle_signal_entry
+  jmp heddle_handle_interruption
+  .cfi_endproc
+
 // Defines DWARF register `number` as saved at `offset` from rbx.
 .macro cfi_saved_in_context number, offset
   .cfi_escape 0x10, \number, 2, 0x73, \offset

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "runtime/guest/kernel/core/kernel_thread.h"
+#include "runtime/guest/kernel/core/scheduling.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/sync/cancellation.h"
 
@@ -94,7 +96,7 @@ HEDDLE_EXPORT time_t time(time_t* result) noexcept {
 }
 
 HEDDLE_EXPORT int clock_nanosleep(clockid_t clock, int flags, const timespec* time,
-                                  timespec* /*remaining*/) {
+                                  timespec* remaining) {
   if (time->tv_sec < 0 || time->tv_nsec < 0 || time->tv_nsec >= kSecondNs) return EINVAL;
   // The operation sleeps for `value` nanoseconds, and at least until the deadline.
   const bool is_absolute = (flags & TIMER_ABSTIME) != 0;
@@ -102,8 +104,12 @@ HEDDLE_EXPORT int clock_nanosleep(clockid_t clock, int flags, const timespec* ti
   const uint64_t deadline_ns = is_absolute ? to_virtual_time(clock, *time) : 0;
   const Wait wait =
       duration_ns + deadline_ns >= kNeverNs ? Wait{} : Wait{WaitMode::kTimed, deadline_ns};
-  return exit_if_cancelled(
-      call_cancellable_operation(OperationKind::kSleep, nullptr, 0, duration_ns, wait));
+  const int error =
+      call_cancellable_operation(OperationKind::kSleep, nullptr, 0, duration_ns, wait);
+  if (error == EINTR && remaining != nullptr && !is_absolute) {
+    *check_array_write(remaining) = to_timespec(get_kernel_thread().remaining_sleep_ns);
+  }
+  return exit_if_cancelled(error);
 }
 
 HEDDLE_EXPORT int sched_yield() noexcept {

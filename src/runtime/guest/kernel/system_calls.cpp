@@ -94,10 +94,11 @@ CallResult emulate_scheduling_call(const SystemCall& call) {
     case SYS_exit_group:
       return call_operation(OperationKind::kProcessExit, nullptr, 0, first & 0xff);
     case SYS_nanosleep:
-      return -clock_nanosleep(CLOCK_MONOTONIC, 0, get_pointer<timespec>(call, 0), nullptr);
+      return -clock_nanosleep(CLOCK_MONOTONIC, 0, get_pointer<timespec>(call, 0),
+                              get_pointer<timespec>(call, 1));
     case SYS_clock_nanosleep:
       return -clock_nanosleep(first, static_cast<int>(call.arguments[1]),
-                              get_pointer<timespec>(call, 2), nullptr);
+                              get_pointer<timespec>(call, 2), get_pointer<timespec>(call, 3));
     case SYS_clock_gettime:
       return clock_gettime(first, get_pointer<timespec>(call, 1));
     case SYS_gettimeofday:

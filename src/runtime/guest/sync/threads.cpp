@@ -12,6 +12,7 @@
 #include <cstring>
 #include <utility>
 
+#include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/sync/cancellation.h"
 #include "runtime/guest/sync/thread_keys.h"
@@ -156,6 +157,7 @@ GuestThread* find_thread(pthread_t handle) {
 extern "C" [[noreturn]] void heddle_run_thread(ThreadId thread) {
   current_thread_id = thread;
   uselocale(LC_GLOBAL_LOCALE);  // Initializes the thread's <ctype.h> tables.
+  deliver_signals(0);
   const AddressRange stack = get_guest_thread().supplied_stack;
   if (stack.size() != 0) heddle_switch_stack(run_child_thread, stack.end / 16 * 16);
   run_child_thread();

@@ -30,6 +30,13 @@ bool BlockedThreads::switch_threads(ThreadId previous_thread, ThreadId next_thre
   return false;
 }
 
+void BlockedThreads::cancel_operation(ThreadId thread) {
+  if (SyncObject* object = find_awaited_object(thread)) {
+    sync_.undo_log.erase_thread(object->dependents, thread);
+  }
+  invalid_.insert(thread);
+}
+
 void BlockedThreads::finish_step(ThreadId thread) {
   evaluate_thread(thread);
   if (sync_.woken_threads != known_woken_) {

@@ -41,6 +41,9 @@ class BlockedThreads {
   // The operations of `threads` must be evaluated again.
   void invalidate_threads(const ThreadSet& threads) { invalid_ = invalid_ | threads; }
 
+  // The operation of `thread`, which is not running, is about to be replaced.
+  void cancel_operation(ThreadId thread);
+
   // `thread` has run a step, and is suspended or has ended.
   void finish_step(ThreadId thread);
   // Evaluates all blocked operations again. Returns whether one has become ready.

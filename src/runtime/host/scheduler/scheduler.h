@@ -150,6 +150,9 @@ class Scheduler {
   ThreadSet update_period();
   void note_sliced_step(const Operation& operation, bool is_repeated_use, bool is_changed);
 
+  // In scheduler_signals.cpp.
+  bool interrupt_thread(ThreadId thread, uint64_t request_address, uint64_t entry_address);
+
   // In scheduler_services.cpp. Returns nothing if the thread does not continue.
   std::optional<Word> execute_service(ThreadId thread);
 

@@ -39,6 +39,8 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     case Service::kProcessFence:
       execute_process_fence(sync_, thread);
       return 0;
+    case Service::kInterruptThread:
+      return interrupt_thread(request.value, request.object, request.operand);
     case Service::kOfferDeviation: {
       const std::optional<uint32_t> index = sync_.deviations.offer(
           static_cast<ChoiceKind>(request.value), static_cast<uint32_t>(request.operand));

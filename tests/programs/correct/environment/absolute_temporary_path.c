@@ -1,4 +1,4 @@
-// /tmp is the scratch directory, and temporary names are the same in all runs.
+// /tmp is the working directory, and temporary names are the same in all runs.
 // bound: 1
 #include "test_threads.h"
 

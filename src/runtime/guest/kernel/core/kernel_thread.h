@@ -49,7 +49,10 @@ struct KernelThread {
   uint64_t pending_signals;
   uint64_t awaited_signals;                   // By sigwait.
   std::optional<uint64_t> saved_signal_mask;  // While a call such as ppoll replaces the mask.
+  alignas(16) std::array<char, 48> interrupted_request;
+  uint64_t remaining_sleep_ns;  // Of the last sleep that a signal has interrupted.
   uint32_t used_port_count;
+  bool is_interrupted;      // Its next step runs its signal handlers.
   bool has_program_buffer;  // The current read or write is not one of libc's streams.
   bool has_made_step;       // In the current call.
   bool is_waiting;

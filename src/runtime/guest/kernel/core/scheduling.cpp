@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/abi/kernel_command.h"
+#include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/sync/cancellation.h"
@@ -67,9 +68,39 @@ void wake_threads(const ThreadSet& threads) {
   for (ThreadId thread : threads) wake_thread(thread);
 }
 
-void interrupt_thread(ThreadId /*thread*/) {
-  refuse_feature(
-      "a signal (kill or pthread_kill) for a thread that is not blocked in a system call");
+extern "C" const char heddle_signal_entry[];
+
+void interrupt_thread(ThreadId thread) {
+  KernelThread& target = get_kernel_thread(thread);
+  if (!target.is_interrupted) {
+    target.is_interrupted = call_service(Service::kInterruptThread, &target.interrupted_request,
+                                         thread, to_address(heddle_signal_entry)) != 0;
+  }
+}
+
+// Runs the handlers, then completes the interrupted request and returns its reply.
+extern "C" Word heddle_handle_interruption() {
+  KernelThread& thread = get_kernel_thread();
+  auto request = std::bit_cast<Request>(thread.interrupted_request);
+  thread.is_interrupted = false;
+  RequestHeader& header = request.header;
+  const bool is_sleep = header.operation == OperationKind::kSleep;
+  const bool is_timed = header.wait_mode == WaitMode::kTimed;
+  const bool is_restarted = deliver_signals(is_sleep || is_timed ? -EINTR : -kRestartError);
+  if (is_sleep) {
+    const uint64_t deadline_ns = is_timed ? request.operand : kNeverNs;
+    thread.remaining_sleep_ns = deadline_ns - std::min(deadline_ns, read_virtual_time_ns());
+    if (!is_restarted) return thread.remaining_sleep_ns != 0 ? EINTR : 0;
+    request.value = 0;
+  }
+  const bool fails_if_blocked = !is_restarted && header.wait_mode != WaitMode::kTry &&
+                                (header.operation == OperationKind::kSemaphoreWait ||
+                                 header.operation == OperationKind::kFutexResume);
+  if (!fails_if_blocked)
+    return heddle_call_host(header, request.object, request.value, request.operand);
+  header.wait_mode = WaitMode::kTimed;
+  const Word reply = heddle_call_host(header, request.object, request.value, 0);
+  return reply == ETIMEDOUT ? EINTR : reply;
 }
 
 ThreadId find_unfinished_thread(ThreadId minimum) {

@@ -120,7 +120,7 @@ int64_t report_end_of_data(Socket& socket, const Transfer& transfer) {
     return socket.is_tcp() && socket.state == State::kClosed ? -ENOTCONN : -EAGAIN;
   }
   socket.state_clock.acquire();
-  if (socket.has_received_end || transfer.get_completed_size() != 0) return 0;
+  if (socket.has_received_end || (socket.is_tcp() && transfer.get_completed_size() != 0)) return 0;
   const bool is_nonblocking =
       (socket.flags & O_NONBLOCK) != 0 || (transfer.flags & MSG_DONTWAIT) != 0;
   return socket.error == 0 && socket.type == SOCK_DGRAM && is_nonblocking ? -EAGAIN

@@ -1,5 +1,4 @@
-// A signal interrupts another thread at an arbitrary instruction.
-// cause: pthread_kill
+// A signal handler ends the spin of the thread that runs it.
 #include <signal.h>
 
 #include "test_threads.h"

@@ -1,0 +1,2 @@
+#define FIXED
+#include "../../buggy/signals/asymmetric_fence.c"
