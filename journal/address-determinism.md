@@ -52,3 +52,26 @@ loader for the loader and never detached. `SECBIT_NOROOT` fixes it.
 `strcasecmp` resolves to `__strcasecmp_avx2`. Masking POPCNT is meant to keep Intel CPUs from adding the
 `haswell` search directories, which would change the loader's allocations. Records from an Intel and an
 AMD machine have not been compared.
+
+## Without `personality`
+
+Docker's default profile permits `personality` for five values, and `ADDR_NO_RANDOMIZE` is not one of them. It
+permits `ptrace` of a child, which the worker used already.
+
+| Option | Verdict |
+|---|---|
+| Ask users for another seccomp profile | Many cannot set one, in CI or in a managed cluster. |
+| Link tests at a fixed address | Fixes the executable only, and the shadow memory does not cover low addresses. |
+| A stub that maps the program and the loader | A second ELF loader, and gdb takes the stub for the program. |
+| Move the mappings at the `execve` stop | Chosen. The tracer makes the process call `mremap`, and writes a new stack. |
+
+There is one path, so a container and a bare host cannot differ. The targets lie below the lowest address that the
+kernel gives an executable, so no collision needs a retry. Three things were easy to overlook:
+
+- `brk` and gdb use the kernel's own record of the layout. `PR_SET_MM_MAP` replaces it, without privilege.
+- A program's own `mmap` of a file or of `PROT_NONE` memory got the kernel's address. The runtime now chooses it.
+- The tracer detached at the runtime's first `mmap`, while the loader was still relocating and could allocate.
+
+The kernel permits one seccomp listener per process, and WSL2 has one. The sandbox used its own to permit signals
+within the process group and to check `fallocate`. The runtime emulates every signal that a test sends, so the
+listener was deleted instead of being made optional.

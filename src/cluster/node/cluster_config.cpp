@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/address.h"
+#include "base/control_group.h"
 #include "base/duration.h"
 #include "base/file.h"
 #include "base/subprocess.h"
@@ -105,7 +106,10 @@ std::string format_node(const NodeConfig& node) {
 
 }  // namespace
 
-uint32_t get_default_job_count() { return std::min(get_available_core_count(), kMaxJobCount); }
+uint32_t get_default_job_count() {
+  return limit_job_count(std::min(get_available_core_count(), kMaxJobCount),
+                         read_control_group_limits());
+}
 
 std::string_view get_node_role_name(NodeRole role) {
   return kNodeRoleNames.at(static_cast<size_t>(role));

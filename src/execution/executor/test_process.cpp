@@ -68,10 +68,9 @@ SandboxOptions TestProcess::make_sandbox_options() const {
   const Manifest& manifest = image_.get_manifest();
   SandboxOptions options{.command = manifest.arguments,
                          .readable_paths = image_.get_readable_paths(),
-                         .writable_directory = scratch_.get_root(),
-                         .max_disk_bytes = uint64_t{manifest.settings.memory_limit_mib} << 20,
                          .working_directory = scratch_.get_working_directory(),
                          .permits_debugger = mode_ == runtime_api::Mode::kDebug};
+  options.readable_paths.push_back(scratch_.get_root());
   options.command.insert(options.command.begin(),
                          fmt::format("{}{}", kImagePath, image_.get_executable_name()));
 
@@ -217,15 +216,6 @@ void TestProcess::stop_process() {
 
 void TestProcess::fail_process(std::string_view cause) {
   const ProcessExit exit = reap_process();
-  if (exit.exceeded_disk_quota) {
-    const uint64_t limit_mib = image_.get_manifest().settings.memory_limit_mib;
-    const uint64_t available_mib = std::filesystem::space(scratch_.get_root()).available >> 20;
-    scratch_.reset_content();
-    throw Error(available_mib < limit_mib ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
-                fmt::format("the program's files exceed memory_limit_mib ({}) or half of the free "
-                            "disk space; write less, raise the limit or add space",
-                            limit_mib));
-  }
   throw Error(ErrorCode::kUnavailable,
               fmt::format("the test process {} (exit code {})", cause, exit.exit_code));
 }

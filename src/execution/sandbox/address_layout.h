@@ -1,23 +1,27 @@
-// Makes a new process's addresses independent of the kernel version and the file system.
+// Gives a new process the same addresses on every machine.
 //
-// Disabling randomization is not enough. The initial stack pointer depends on the length of the
-// kernel's auxiliary vector. Library addresses depend on the size of the vDSO, and on whether the
-// file system aligns large mappings for huge pages. See journal/address-determinism.md.
+// The kernel's choices are random, and a container may deny personality(ADDR_NO_RANDOMIZE). Even
+// with that, they depend on the kernel's version and the file system. So the process's own system
+// calls move everything to a range in which the kernel places nothing. See
+// journal/address-determinism.md.
 #pragma once
 
-#include <sys/types.h>
-
 #include <cstdint>
+
+#include "execution/sandbox/sandboxed_process.h"
+#include "execution/sandbox/tracee.h"
 
 namespace heddle {
 
 // The dynamic loader's mappings are consecutive from this address.
-inline constexpr uint64_t kLibraryBaseAddress = 0x7fff'0000'0000;
+inline constexpr uint64_t kLibraryBaseAddress = 0x5553'1000'0000;
 
-// `process_id` must be a child of the calling thread that has called PTRACE_TRACEME and execve.
-// Gives it a fixed auxiliary vector, without a vDSO and with constant AT_RANDOM bytes, places the
-// mappings of its dynamic loader, and detaches at the first system call from other code. Returns
-// early if the process ends, and never reaps it.
-void pin_address_layout(pid_t process_id);
+// Waits for the execve of `tracee`. Moves its executable, loader and program break, and replaces
+// its stack by one with a fixed auxiliary vector: without a vDSO and with constant AT_RANDOM bytes.
+// Throws Error.
+void move_initial_mappings(const Tracee& tracee, const SandboxOptions& options);
+
+// Then places the mappings of the dynamic loader, and detaches when the program starts.
+void place_libraries(const Tracee& tracee);
 
 }  // namespace heddle

@@ -15,8 +15,6 @@ constexpr long kLandlockVersion = 2;
 constexpr uint64_t kAllRights = (LANDLOCK_ACCESS_FS_REFER << 1) - 1;
 constexpr uint64_t kReadFileRights = LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_EXECUTE;
 constexpr uint64_t kReadDirectoryRights = kReadFileRights | LANDLOCK_ACCESS_FS_READ_DIR;
-constexpr uint64_t kScratchRights =
-    kAllRights & ~(LANDLOCK_ACCESS_FS_MAKE_CHAR | LANDLOCK_ACCESS_FS_MAKE_BLOCK);
 
 void permit_path(int ruleset, const std::filesystem::path& path, uint64_t rights) {
   const FileDescriptor target = open_file(path, O_PATH);
@@ -31,14 +29,15 @@ void permit_path(int ruleset, const std::filesystem::path& path, uint64_t rights
 void check_landlock_support() {
   if (syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) <
       kLandlockVersion) {
-    throw Error(ErrorCode::kUnavailable,
-                "the sandbox needs Linux 5.19 or later with Landlock enabled; upgrade the kernel, "
-                "or set HEDDLE_SANDBOX=off to run trusted programs without a sandbox");
+    throw Error(
+        ErrorCode::kUnavailable,
+        "the sandbox needs Linux 5.19 or later with Landlock enabled and permitted; upgrade the "
+        "kernel or the container runtime, "
+        "or set HEDDLE_SANDBOX=off to run trusted programs without a sandbox");
   }
 }
 
-FileDescriptor create_file_access_rules(const std::vector<std::filesystem::path>& readable_paths,
-                                        const std::filesystem::path& writable_directory) {
+FileDescriptor create_file_access_rules(const std::vector<std::filesystem::path>& readable_paths) {
   check_landlock_support();
   const landlock_ruleset_attr attributes{.handled_access_fs = kAllRights};
   FileDescriptor ruleset(
@@ -49,7 +48,6 @@ FileDescriptor create_file_access_rules(const std::vector<std::filesystem::path>
     permit_path(ruleset.get(), path,
                 std::filesystem::is_directory(path) ? kReadDirectoryRights : kReadFileRights);
   }
-  permit_path(ruleset.get(), writable_directory, kScratchRights);
   // Landlock itself denies the memory, environment and descriptors of processes outside the
   // sandbox.
   permit_path(ruleset.get(), "/proc", kReadDirectoryRights);

@@ -7,11 +7,10 @@
 
 namespace heddle {
 
-// Returns a Landlock ruleset that permits reading and executing `readable_paths`, full access to
-// the files and directories in `writable_directory`, and reading /proc and the pseudo-devices.
+// Returns a Landlock ruleset that permits reading and executing `readable_paths`,
+// and reading /proc and the pseudo-devices.
 // Throws kUnavailable if the kernel lacks Landlock.
-FileDescriptor create_file_access_rules(const std::vector<std::filesystem::path>& readable_paths,
-                                        const std::filesystem::path& writable_directory);
+FileDescriptor create_file_access_rules(const std::vector<std::filesystem::path>& readable_paths);
 
 // Throws kUnavailable unless the kernel supports create_file_access_rules.
 void check_landlock_support();

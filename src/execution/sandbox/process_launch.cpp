@@ -12,6 +12,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -21,6 +22,7 @@
 
 #include "base/error.h"
 #include "base/subprocess.h"
+#include "execution/sandbox/address_layout.h"
 #include "execution/sandbox/file_access_rules.h"
 #include "execution/sandbox/system_call_filter.h"
 
@@ -33,6 +35,9 @@ namespace {
 constexpr rlim_t kStackLimitBytes = 8 << 20;
 constexpr rlim_t kDescriptorLimit = 1024;
 constexpr size_t kLaunchStackBytes = 64 << 10;
+constexpr const char* kSandboxRemedy =
+    "permit that in the container's seccomp profile, or set HEDDLE_SANDBOX=off to run trusted "
+    "programs without a sandbox";
 
 // The child shares this object and all other memory with its suspended parent until execve, so a
 // start costs the same in a worker of any size. It must not allocate or take locks.
@@ -46,14 +51,15 @@ struct Launch {
   sock_fprog filter{};
 
   // Set by the child.
-  int listener = -1;
   bool is_traced = false;
   const char* failed_action = nullptr;
+  const char* remedy = nullptr;
   int error_number = 0;
 
-  int check_result(long result, const char* action) {
+  int check_result(long result, const char* action, const char* action_remedy = nullptr) {
     if (result >= 0) return static_cast<int>(result);
     failed_action = action;
+    remedy = action_remedy;
     error_number = errno;
     return static_cast<int>(syscall(SYS_exit, 1));
   }
@@ -62,9 +68,9 @@ struct Launch {
     check_result(setsid(), "create a session");
     check_result(prctl(PR_SET_PDEATHSIG, SIGKILL), "set the parent death signal");
     check_result(getppid() == parent_id ? 0 : -1, "find the parent process");
-    check_result(personality(ADDR_NO_RANDOMIZE), "disable address randomization");
     const rlimit stack_limit{kStackLimitBytes, kStackLimitBytes};
-    check_result(setrlimit(RLIMIT_STACK, &stack_limit), "set the stack limit to 8 MiB");
+    check_result(setrlimit(RLIMIT_STACK, &stack_limit), "set the stack limit to 8 MiB",
+                 "raise the hard limit of `ulimit -s`");
     // A limit of 1 also disables core dumps to a pipe. The call fails if the limit is already 0.
     const rlimit core_limit{1, 1};
     setrlimit(RLIMIT_CORE, &core_limit);
@@ -72,21 +78,24 @@ struct Launch {
     check_result(chdir(options.working_directory.c_str()), "enter the scratch directory");
     if (options.permits_debugger) prctl(PR_SET_PTRACER, parent_id);  // Fails without Yama.
     is_traced = ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) == 0;
+    // The default personality also removes an inherited legacy layout.
+    check_result(personality(is_traced ? 0 : ADDR_NO_RANDOMIZE), "get fixed addresses",
+                 "permit ptrace of child processes (in the seccomp profile, and with the sysctl "
+                 "kernel.yama.ptrace_scope at most 1), and run Heddle without a tracer");
   }
 
   void enter_sandbox() {
     check_result(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "set no_new_privs");
     __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
     std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
-    // Without SECBIT_NOROOT, execve counts as a privilege gain for root and restores randomization.
+    // Without SECBIT_NOROOT, execve gives root its capabilities back.
     if (geteuid() != 0 || prctl(PR_SET_SECUREBITS, SECBIT_NOROOT) == 0) {
       check_result(syscall(SYS_capset, &header, capabilities.data()), "drop capabilities");
     }
-    check_result(syscall(SYS_landlock_restrict_self, ruleset.get(), 0), "apply Landlock rules");
-    // The descriptor table is still shared, so the listener appears in the parent.
-    listener = check_result(
-        syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &filter),
-        "install the seccomp filter");
+    check_result(syscall(SYS_landlock_restrict_self, ruleset.get(), 0), "apply Landlock rules",
+                 kSandboxRemedy);
+    check_result(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &filter),
+                 "install the seccomp filter", kSandboxRemedy);
   }
 
   void install_descriptors() {
@@ -101,7 +110,8 @@ struct Launch {
       check_result(syscall(SYS_dup2, source, target), "duplicate a descriptor");
     }
     const rlimit descriptor_limit{kDescriptorLimit, kDescriptorLimit};
-    check_result(setrlimit(RLIMIT_NOFILE, &descriptor_limit), "set the descriptor limit to 1024");
+    check_result(setrlimit(RLIMIT_NOFILE, &descriptor_limit), "set the descriptor limit to 1024",
+                 "raise the hard limit of `ulimit -n`");
   }
 
   static void reset_signals() {
@@ -120,9 +130,22 @@ struct Launch {
     reset_signals();
     return launch.check_result(
         execve(launch.arguments[0], launch.arguments.data(), launch.environment.data()),
-        "execute the program");
+        "execute the program",
+        "keep the data directory and TMPDIR on a file system without noexec");
   }
 };
+
+void move_mappings_or_kill(pid_t process_id, const SandboxOptions& options) {
+  try {
+    move_initial_mappings(Tracee(process_id), options);
+  } catch (const Error& error) {
+    kill(process_id, SIGKILL);
+    // The first result may be an earlier stop of the process.
+    for (int status = 0; waitpid(process_id, &status, 0) > 0 && WIFSTOPPED(status);) {
+    }
+    throw Error(ErrorCode::kUnavailable, error.what());
+  }
+}
 
 }  // namespace
 
@@ -138,7 +161,7 @@ LaunchedProcess launch_process(const SandboxOptions& options) {
   for (int attempt = 1;; ++attempt) {
     Launch launch{options};
     if (is_sandbox_enabled()) {
-      launch.ruleset = create_file_access_rules(options.readable_paths, options.writable_directory);
+      launch.ruleset = create_file_access_rules(options.readable_paths);
       const std::string& filter = get_system_call_filter();
       launch.filter = {static_cast<uint16_t>(filter.size() / sizeof(sock_filter)),
                        reinterpret_cast<sock_filter*>(const_cast<char*>(filter.data()))};
@@ -150,14 +173,17 @@ LaunchedProcess launch_process(const SandboxOptions& options) {
         CLONE_VM | CLONE_VFORK | CLONE_FILES | CLONE_PIDFD | SIGCHLD, &launch, &process_descriptor);
     if (process_id < 0) throw_system_error("create the test process");
 
-    LaunchedProcess process{process_id, FileDescriptor(process_descriptor),
-                            FileDescriptor(launch.listener), launch.is_traced};
-    if (launch.failed_action == nullptr) return process;
+    LaunchedProcess process{process_id, FileDescriptor(process_descriptor), launch.is_traced};
+    if (launch.failed_action == nullptr) {
+      if (launch.is_traced) move_mappings_or_kill(process_id, options);
+      return process;
+    }
     wait_for_process(process_id);
     if (launch.error_number != ETXTBSY || attempt == kMaxAttemptCount) {
       throw Error(ErrorCode::kUnavailable,
-                  fmt::format("the test process cannot {}: {}", launch.failed_action,
-                              std::generic_category().message(launch.error_number)));
+                  fmt::format("the test process cannot {}: {}{}", launch.failed_action,
+                              std::generic_category().message(launch.error_number),
+                              launch.remedy != nullptr ? fmt::format("; {}", launch.remedy) : ""));
     }
     std::this_thread::sleep_for(std::chrono::microseconds(200 << attempt));
   }

@@ -7,8 +7,7 @@ namespace heddle {
 struct LaunchedProcess {
   pid_t process_id = 0;
   FileDescriptor process_descriptor;  // A pidfd.
-  FileDescriptor listener;            // For answer_supervised_call; none if the sandbox is off.
-  // Whether the process awaits pin_address_layout. It cannot if it already has a tracer.
+  // Whether the process awaits place_libraries. It cannot if it already has a tracer.
   bool is_traced = false;
 };
 

@@ -1,5 +1,5 @@
-// A child process without network access, capabilities or address randomization, confined to given
-// files. docs/sandbox.md states the guarantees.
+// A child process without network access, capabilities or random addresses, which can only read
+// given files. docs/sandbox.md states the guarantees.
 #pragma once
 
 #include <sys/types.h>
@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "base/file.h"
-#include "execution/sandbox/disk_quota.h"
 
 namespace heddle {
 
@@ -20,8 +19,6 @@ struct SandboxOptions {
   std::vector<std::string> environment;  // "NAME=value"; nothing is inherited.
   std::map<int, int> descriptors;        // The child's descriptor numbers, mapped to the parent's.
   std::vector<std::filesystem::path> readable_paths;
-  std::filesystem::path writable_directory;
-  uint64_t max_disk_bytes = UINT64_MAX;  // What it may add to `writable_directory`; see DiskQuota.
   std::filesystem::path working_directory;
   bool permits_debugger = false;  // Lets the caller's other children attach under Yama.
 };
@@ -29,7 +26,6 @@ struct SandboxOptions {
 struct ProcessExit {
   int exit_code = 0;  // 128 plus the signal number if a signal ended the process.
   double cpu_seconds = 0;
-  bool exceeded_disk_quota = false;  // If set, it was killed for that.
 };
 
 // The process and its descendants form a process group, which ends with the process. The process
@@ -48,7 +44,7 @@ class SandboxedProcess {
   ProcessExit wait_for_exit();
 
  private:
-  void supervise_process(FileDescriptor listener, DiskQuota& quota);
+  void reap_process();
 
   pid_t process_id_ = 0;
   FileDescriptor process_descriptor_;
@@ -56,7 +52,8 @@ class SandboxedProcess {
   std::thread supervisor_;  // The process's parent, since PR_SET_PDEATHSIG watches a thread.
 };
 
-// Throws kUnavailable unless this machine can start a SandboxedProcess.
+// Tests what the sandbox and the runtime need from the kernel and the container, by using it.
+// Throws kUnavailable with the cause and the remedy. After a success, further calls do nothing.
 void check_sandbox_support();
 
 }  // namespace heddle

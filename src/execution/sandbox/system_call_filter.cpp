@@ -53,10 +53,6 @@ constexpr const char* kSignalAndTimeCalls =
 constexpr const char* kIgnoredCalls =
     "chmod fchmod fchmodat chown fchown lchown fchownat utime utimes utimensat sched_setaffinity";
 
-// fallocate could fill the disk between two periodic checks of the quota.
-constexpr const char* kSupervisedCalls =
-    "kill tkill tgkill rt_sigqueueinfo rt_tgsigqueueinfo fallocate";
-
 // glibc falls back to clone and openat, whose flags a filter can read.
 constexpr const char* kUnimplementedCalls = "clone3 openat2";
 
@@ -116,7 +112,6 @@ std::string compile_filter() {
   }
   add_filter_rules(filter.get(), SCMP_ACT_ERRNO(0), kIgnoredCalls);
   add_filter_rules(filter.get(), SCMP_ACT_ERRNO(ENOSYS), kUnimplementedCalls);
-  add_filter_rules(filter.get(), SCMP_ACT_NOTIFY, kSupervisedCalls);
   add_conditional_rules(filter.get());
 
   const FileDescriptor buffer(memfd_create("seccomp", MFD_CLOEXEC));
@@ -127,35 +122,12 @@ std::string compile_filter() {
   return read_descriptor(buffer.get(), "the system call filter");
 }
 
-bool is_permitted_call(const seccomp_data& call, pid_t process_group,
-                       const std::function<bool(uint64_t)>& permit_allocation) {
-  if (call.nr == SCMP_SYS(fallocate)) {
-    return (call.args[1] & FALLOC_FL_PUNCH_HOLE) != 0 || permit_allocation(call.args[3]);
-  }
-  const auto target = static_cast<pid_t>(call.args[0]);
-  return target > 0 && getpgid(target) == process_group;
-}
-
 }  // namespace
 
 const std::string& get_system_call_filter() {
   // Never destroyed, because another thread may start a process while the main thread exits.
   static const std::string* const kFilter = new std::string(compile_filter());
   return *kFilter;
-}
-
-void answer_supervised_call(int listener, pid_t process_group,
-                            const std::function<bool(uint64_t)>& permit_allocation) {
-  seccomp_notif request{};
-  // Both calls fail only if the requesting thread was interrupted or killed.
-  if (ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &request) != 0) return;
-  seccomp_notif_resp response{.id = request.id};
-  if (is_permitted_call(request.data, process_group, permit_allocation)) {
-    response.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
-  } else {
-    response.error = -EPERM;
-  }
-  ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
 }
 
 }  // namespace heddle

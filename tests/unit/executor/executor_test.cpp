@@ -95,7 +95,7 @@ TEST_P(ExecutorTest, RefusalBecomesABlockedRecord) {
   EXPECT_EQ(executions_[kFaultIndex].record.blocked_cause, "fork is not supported");
 }
 
-TEST_P(ExecutorTest, EachScheduleGetsACleanDirectory) {
+TEST_P(ExecutorTest, NoScheduleChangesTheDirectory) {
   execute_all("creates_file");
   for (const Execution& execution : executions_) {
     EXPECT_EQ(execution.record, Record{execution.record.prefix});

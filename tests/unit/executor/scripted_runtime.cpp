@@ -30,10 +30,7 @@ ScheduleResult make_result(const Prefix& prefix, bool is_memoized, const std::st
   if (fault == "always_needs_replay" && is_memoized && run_count < 40) {
     result.summary.status = ScheduleStatus::kNeedsReplay;
   }
-  if (fault == "creates_file") {
-    result.summary.modified_files = true;
-    if (open("output", O_CREAT | O_EXCL | O_WRONLY, 0644) < 0) change_step(0, 1);
-  }
+  if (fault == "creates_file" && open("output", O_CREAT | O_WRONLY, 0644) >= 0) change_step(0, 1);
   if (prefix != Prefix{{5, 1}}) return result;
 
   if (fault == "differs_from_parent") change_step(4, 1);

@@ -10,7 +10,6 @@
 #include <sys/auxv.h>
 #include <sys/ptrace.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 static int connect_to_loopback(int port) {
@@ -19,20 +18,11 @@ static int connect_to_loopback(int port) {
   return descriptor < 0 ? -1 : connect(descriptor, &address, sizeof address);
 }
 
-static int signal_own_child(void) {
-  const pid_t child = fork();
-  if (child == 0) return pause();
-  int status = 0;
-  if (kill(child, SIGTERM) != 0 || waitpid(child, &status, 0) < 0) return -1;
-  errno = EINVAL;
-  return WTERMSIG(status) == SIGTERM ? 0 : -1;
-}
-
 static int print_layout(void) {
   static __thread int thread_variable;
   int stack_variable = 0;
-  return printf("%p %p %p %p %lx %lx", (void*)stdout, (void*)&thread_variable,
-                (void*)&stack_variable, (void*)print_layout,
+  return printf("%p %p %p %p %p %lx %lx %lx", (void*)stdout, (void*)&thread_variable,
+                (void*)&stack_variable, (void*)print_layout, sbrk(0), getauxval(AT_BASE),
                 *(const unsigned long*)getauxval(AT_RANDOM), getauxval(AT_SYSINFO_EHDR));
 }
 
@@ -47,7 +37,6 @@ static long perform_action(const char* action, const char* argument) {
   if (strcmp(action, "chmod") == 0) return chmod(argument, 0);
   if (strcmp(action, "connect") == 0) return connect_to_loopback(number);
   if (strcmp(action, "signal") == 0) return kill(number, 0);
-  if (strcmp(action, "signal_child") == 0) return signal_own_child();
   if (strcmp(action, "trace") == 0) return ptrace(PTRACE_SEIZE, number, NULL, NULL);
   if (strcmp(action, "use_descriptor") == 0) return fcntl(number, F_GETFD);
   if (strcmp(action, "print_layout") == 0) return print_layout();

@@ -10,6 +10,7 @@
 #include <initializer_list>
 
 #include "runtime/guest/state.h"
+#include "runtime/host/machine/native/mapping_addresses.h"
 #include "runtime/host/support/modules.h"
 #include "runtime/host/support/system.h"
 
@@ -107,7 +108,7 @@ SystemCallResult execute_system_call(SystemCall call) {
     result.modifies_files = (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != O_RDONLY;
   }
   const bool is_lock_wait = make_lock_nonblocking(call);
-  result.value = heddle_run_system_call(&call);
+  result.value = run_with_fixed_addresses(call);
   if (is_lock_wait && (result.value == -EAGAIN || result.value == -EACCES)) {
     result.refusal = "blocking on a file lock (flock or fcntl)";
   }
