@@ -1,34 +1,40 @@
 # The options that instrument a program for Heddle. heddle-cc and the CMake package both use them.
-# {lib} stands for the directory of libheddle_runtime.so. They follow the user's own options.
+# {lib} stands for the directory of libheddle_runtime.so, and {plugin} for the compiler's plugin.
+# They follow the user's own options.
 
 # A tail call of free or memcpy would remove the faulty line from the stack of a finding.
 # -Wp,-U also overrides the -Wp,-D of distributions' build flags, which -U does not.
 set(HEDDLE_COMMON_COMPILE_OPTIONS -fno-optimize-sibling-calls -g -fno-lto -Wp,-U_FORTIFY_SOURCE
-  -isystem{lib}/heddle/libstdcxx)
+  -isystem{lib}/heddle/include)
 
 # The specs file passes -fsanitize=thread to the compiler proper only, so libtsan is not linked.
 # GCC expands string functions after instrumenting, so several options keep them as calls.
-# Loop-invariant motion would execute conditional loads unconditionally, which gives false races.
+# Two optimizations would execute conditional loads unconditionally, which gives false races.
 # With -fipa-ra, a caller would keep AVX-512 values in registers that a callee's hook does not save.
 # The cold part of a partitioned function would lack the marker of instrumented code.
+# Failures are grouped by their call sites, so equal calls and functions must not be merged.
 set(HEDDLE_GNU_COMPILE_OPTIONS
   -specs={lib}/heddle/gcc/instrument.specs -isystem{lib}/heddle/gcc -includeheddle_builtins.h
-  -fplugin={lib}/heddle/gcc/heddle_gcc_plugin.so
+  -fplugin={plugin}
   -fno-builtin-memcmp -fno-builtin-mempcpy -fno-builtin-bzero -fno-builtin-strcpy
   -fno-builtin-stpcpy -fno-builtin-strncpy -fno-builtin-strcat -fno-builtin-strncat
   -fno-builtin-bcmp -fno-builtin-bcopy -fno-builtin-sprintf -fno-builtin-snprintf
   -fno-optimize-strlen --param=builtin-string-cmp-inline-length=0 -mstringop-strategy=libcall
-  -fno-tree-loop-im -fno-ipa-ra -fno-reorder-blocks-and-partition)
+  -fno-tree-loop-im -fno-hoist-adjacent-loads -fno-ipa-ra -fno-reorder-blocks-and-partition
+  -fno-crossjumping -fno-tree-tail-merge -fno-ipa-icf)
 
 # Vectorization would give several accesses one source location. With -mcx16, Clang 14 leaves a
 # locked instruction behind each 16-byte load; without it, the operations call the runtime.
+# AddressSanitizer's option for scopes only makes Clang emit lifetime markers at -O0 too.
+# The macro of libc++ 14 has the effect that include/__string has on later versions.
 set(HEDDLE_Clang_COMPILE_OPTIONS
   -fsanitize=thread -fno-sanitize-link-runtime -fno-sanitize-thread-func-entry-exit
   -fsanitize-thread-atomics -fsanitize-thread-memory-access
   -fno-vectorize -fno-slp-vectorize -Qunused-arguments
   -mno-cx16 -D__GCC_HAVE_SYNC_COMPARE_AND_SWAP_16 -Wno-atomic-alignment
+  -D_LIBCPP_DISABLE_EXTERN_TEMPLATE
   -isystem{lib}/heddle/clang -includeheddle_builtins.h
-  -fpass-plugin={lib}/heddle/clang/heddle_clang_plugin.so)
+  -fpass-plugin={plugin} -Xclang -fsanitize-address-use-after-scope)
 
 # The runtime must precede every other library, so that its functions replace theirs.
 set(HEDDLE_LINK_OPTIONS

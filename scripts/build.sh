@@ -4,12 +4,18 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
+case $(</etc/debian_version) in
+  12*) gcc_version=12 ;;
+  13*) gcc_version=14 ;;
+  *) gcc_version=$(gcc -dumpversion) ;;
+esac
+
 missing_packages=()
 while read -r package; do
   if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
     missing_packages+=("$package")
   fi
-done <scripts/packages.txt
+done < <(sed "s/VERSION/$gcc_version/" scripts/packages.txt)
 
 if ((${#missing_packages[@]} > 0)); then
   apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -q)

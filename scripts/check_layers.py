@@ -9,7 +9,7 @@ from pathlib import Path
 # listed belongs to its nearest listed parent.
 SERVICE_LAYERS = [
     ["base", "proto"],
-    ["base/http", "base/toml", "rpc", "execution/sandbox", "search/schedule"],
+    ["base/http", "base/toml", "compiler/wrapper", "rpc", "execution/sandbox", "search/schedule"],
     ["runtime_api", "search/chunk", "search/explorer", "storage/metadata"],
     ["execution/program", "storage/ledger"],
     ["execution/executor", "storage/verifier"],

@@ -1,18 +1,39 @@
 # Builds targets with Heddle's instrumentation, in place or as copies.
 
+# Sets `output` to the plugin for the compiler of `language`. The first use of a compiler builds it.
+function(_heddle_find_plugin language output)
+  get_property(plugin GLOBAL PROPERTY HEDDLE_${language}_PLUGIN)
+  if(NOT plugin)
+    get_target_property(library_directory Heddle::heddle HEDDLE_LIBRARY_DIRECTORY)
+    execute_process(
+      COMMAND "${CMAKE_COMMAND}" -E env "HEDDLE_CC=${CMAKE_${language}_COMPILER}"
+              "${library_directory}/../bin/heddle-cc" --print-heddle-plugin
+      OUTPUT_VARIABLE plugin OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+    set_property(GLOBAL PROPERTY HEDDLE_${language}_PLUGIN "${plugin}")
+    set_property(DIRECTORY APPEND PROPERTY
+      CMAKE_CONFIGURE_DEPENDS "${plugin}" "${CMAKE_${language}_COMPILER}")
+  endif()
+  set(${output} "${plugin}" PARENT_SCOPE)
+endfunction()
+
 # heddle_instrument_target(TARGET) compiles and links TARGET as heddle-cc and heddle-c++ would.
 function(heddle_instrument_target target)
   include("${CMAKE_CURRENT_FUNCTION_LIST_DIR}/HeddleFlags.cmake")
   get_target_property(library_directory Heddle::heddle HEDDLE_LIBRARY_DIRECTORY)
-  foreach(compiler IN ITEMS GNU Clang)
-    set(options ${HEDDLE_COMMON_COMPILE_OPTIONS} ${HEDDLE_${compiler}_COMPILE_OPTIONS})
-    string(REPLACE "{lib}" "${library_directory}" options "${options}")
-    target_compile_options(${target} PRIVATE
-      "$<$<COMPILE_LANG_AND_ID:C,${compiler}>:${options}>"
-      "$<$<COMPILE_LANG_AND_ID:CXX,${compiler}>:${options}>")
+  foreach(language IN ITEMS C CXX)
+    if(CMAKE_${language}_COMPILER_LOADED)
+      _heddle_find_plugin(${language} plugin)
+      set(options ${HEDDLE_COMMON_COMPILE_OPTIONS}
+                  ${HEDDLE_${CMAKE_${language}_COMPILER_ID}_COMPILE_OPTIONS})
+      string(REPLACE "{lib}" "${library_directory}" options "${options}")
+      string(REPLACE "{plugin}" "${plugin}" options "${options}")
+      string(REPLACE "-Xclang;" "SHELL:-Xclang " options "${options}")
+      target_compile_options(${target} PRIVATE "$<$<COMPILE_LANGUAGE:${language}>:${options}>")
+    endif()
   endforeach()
   string(REPLACE "{lib}" "${library_directory}" options "${HEDDLE_LINK_OPTIONS}")
-  target_link_options(${target} PRIVATE ${options})
+  target_link_options(${target} PRIVATE ${options}
+    "$<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:-pie>")
   set_property(TARGET ${target} APPEND PROPERTY BUILD_RPATH "${library_directory}")
   set_property(TARGET ${target} PROPERTY INTERPROCEDURAL_OPTIMIZATION OFF)
 endfunction()

@@ -1,7 +1,19 @@
 # The library that heddle-cc links into programs under test.
 
+# The host has its own copy of libgcc's unwinder, under other names. The program's unwinder may be
+# another implementation, and may keep a cache in guest memory.
+set(unwinder_functions
+  _Unwind_Backtrace _Unwind_FindEnclosingFunction _Unwind_GetCFA _Unwind_GetIPInfo)
+list(TRANSFORM unwinder_functions REPLACE ".+"
+  "--redefine-sym=\\0=heddle\\0;--keep-global-symbol=heddle\\0" OUTPUT_VARIABLE unwinder_options)
+add_custom_command(OUTPUT host_unwinder.o
+  COMMAND ${CMAKE_C_COMPILER} -r -nostdlib -u_Unwind_Backtrace -lgcc_eh -o libgcc_unwinder.o
+  COMMAND ${CMAKE_OBJCOPY} ${unwinder_options} --redefine-sym=_dl_find_object=heddle_find_object
+          libgcc_unwinder.o host_unwinder.o
+  VERBATIM)
+
 file(GLOB_RECURSE runtime_sources CONFIGURE_DEPENDS *.cpp *.S)
-add_library(heddle_runtime SHARED ${runtime_sources})
+add_library(heddle_runtime SHARED ${runtime_sources} host_unwinder.o)
 set_target_properties(heddle_runtime PROPERTIES
   UNITY_BUILD ON
   UNITY_BUILD_MODE GROUP
@@ -34,3 +46,14 @@ set_source_files_properties(host/shadow/touch_page.cpp host/machine/memo/page_up
   COMPILE_OPTIONS "-mgeneral-regs-only;-fno-tree-loop-distribute-patterns;-Wno-psabi")
 set_source_files_properties(guest/libc/strings.cpp guest/libc/string_wrappers.cpp PROPERTIES
   COMPILE_OPTIONS -fno-builtin)
+
+# A toolchain with its own system root does not search this machine's libraries. Packages bundle them.
+set(dependency_directory ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/runtime_dependencies)
+file(MAKE_DIRECTORY ${dependency_directory})
+file(GLOB dependencies /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/libZy*.so.*)
+foreach(dependency IN LISTS dependencies)
+  cmake_path(GET dependency FILENAME name)
+  file(CREATE_LINK ${dependency} ${dependency_directory}/${name} SYMBOLIC)
+endforeach()
+set_target_properties(heddle_runtime PROPERTIES BUILD_RPATH $ORIGIN/runtime_dependencies)
+target_link_options(heddle_runtime PRIVATE LINKER:--disable-new-dtags)

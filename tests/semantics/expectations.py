@@ -11,6 +11,7 @@ import pytest
 
 from support.compiler import COMPILERS, compile_program
 from support.paths import PROGRAMS_DIRECTORY
+from support.toolchains import SELECTED_TOOLCHAINS, has_system_headers, is_installed
 
 KEYS = {
     "bound",
@@ -22,6 +23,13 @@ KEYS = {
     "schedule_counts",
     "settings",
     "status",
+}
+# The programs that each test run also builds with other toolchains.
+COMMON_SAMPLES = {"variable_after_block", "reentered_scopes", "structure_copy", "string_operands"}
+TOOLCHAIN_SAMPLES = {
+    "gcc-16+glibc-2.34": COMMON_SAMPLES | {"latch"},
+    "clang-19+libc++": COMMON_SAMPLES | {"string_append", "weak_pointer", "promise_exception"},
+    "gcc+debian-13": {"formatted_operands", "string_operands"},
 }
 
 
@@ -70,6 +78,16 @@ def has_one_compiler(source):
     return source.parent.name in ("cpp", "libraries") or source.match("public_reports/*.cpp")
 
 
+def needs_system_headers(source):
+    return source.parent.name == "libraries" or source.stem == "userspace_rcu"
+
+
+def require_toolchain(name):
+    """Returns a mark that skips a test unless the toolchain is installed. CI must have it."""
+    is_skipped = not is_installed(name) and "CI" not in os.environ
+    return pytest.mark.skipif(is_skipped, reason=f"{name} is not installed")
+
+
 def parametrize_programs(directory_name):
     """Passes `case` for each program below tests/programs/`directory_name` and each compiler.
 
@@ -81,12 +99,19 @@ def parametrize_programs(directory_name):
     for source in sorted(directory.rglob("*.c*")):
         name = source.relative_to(directory).with_suffix("")
         for index, compiler in enumerate(COMPILERS):
+            if needs_system_headers(source) and not has_system_headers(compiler):
+                continue
             levels = [(zlib.crc32(source.name.encode()) + 2 * index) % 4]
-            if has_one_compiler(source) and levels[0] % 2 != index:
+            if has_one_compiler(source) and levels[0] % 2 != index and not SELECTED_TOOLCHAINS:
                 levels = []
             if source.match("correct/public_reports/*.cpp"):
                 levels = []
             for level in range(4) if "HEDDLE_ALL_OPTIMIZATION_LEVELS" in os.environ else levels:
                 case = ProgramCase(source, compiler, level)
                 parameters.append(pytest.param(case, id=f"{name}-{compiler}-O{level}"))
+        for toolchain, stems in TOOLCHAIN_SAMPLES.items():
+            if source.stem in stems and not SELECTED_TOOLCHAINS:
+                case = ProgramCase(source, toolchain, 2)
+                mark = require_toolchain(toolchain)
+                parameters.append(pytest.param(case, id=f"{name}-{toolchain}-O2", marks=mark))
     return pytest.mark.parametrize("case", parameters)

@@ -9,11 +9,11 @@ from support.compiler import COMPILERS
 from support.paths import BINARY_DIRECTORY
 
 
-def run_wrapper(compiler, source, *options):
+def run_wrapper(compiler, source, *options, **variables):
     return subprocess.run(
         [BINARY_DIRECTORY / "heddle-cc", *options, "-xc", "-", "-o", "-"],
         input=source,
-        env=os.environ | {"HEDDLE_CC": str(compiler)},
+        env=os.environ | {"HEDDLE_CC": str(compiler)} | variables,
         capture_output=True,
         text=True,
     )
@@ -34,7 +34,20 @@ def test_preprocessing_adds_no_text(compiler):
     assert result.stdout.strip() == "ENTRY(start)"
 
 
-def test_other_clang_version_is_refused():
-    result = run_wrapper("clang", "int value;", "-S", "-U__clang_major__", "-D__clang_major__=15")
-    assert result.returncode != 0
-    assert "needs Clang 14" in result.stderr
+@pytest.mark.parametrize(
+    ("version", "remedy"),
+    [
+        ("clang version 13.0.1", "GCC 11 to 16 or Clang 14 to 22"),
+        ("gcc (GCC) 17.1.0", "GCC 11 to 16 or Clang 14 to 22"),
+        ("tcc version 0.9.27", "set HEDDLE_CC"),
+        ("Ubuntu clang version 18.1.3 (1ubuntu1)", "install llvm-18-dev"),
+        ("cc (Ubuntu 13.3.0-6ubuntu2) 13.3.0", "install gcc-13-plugin-dev"),
+    ],
+)
+def test_compiler_without_a_plugin_is_refused(tmp_path, version, remedy):
+    script = tmp_path / "cc"
+    script.write_text(f"#!/bin/sh\necho '{version}'\n")
+    script.chmod(0o755)
+    result = run_wrapper(script, "int value;", "-S", HEDDLE_PLUGIN_CACHE=str(tmp_path))
+    assert result.returncode == 2
+    assert remedy in result.stderr

@@ -7,12 +7,9 @@ import re
 import subprocess
 
 from support.paths import BINARY_DIRECTORY, BUILD_DIRECTORY, PROGRAMS_DIRECTORY
+from support.toolchains import SELECTED_TOOLCHAINS, get_compiler_variables, list_library_flags
 
-COMPILER_VARIABLES = {
-    "gcc": {"HEDDLE_CC": "gcc", "HEDDLE_CXX": "g++"},
-    "clang": {"HEDDLE_CC": "clang", "HEDDLE_CXX": "clang++"},
-}
-COMPILERS = tuple(COMPILER_VARIABLES)
+COMPILERS = SELECTED_TOOLCHAINS or ("gcc", "clang")
 CACHE_DIRECTORY = BUILD_DIRECTORY / "test-programs"
 INCLUDE_DIRECTORY = PROGRAMS_DIRECTORY / "include"
 
@@ -36,16 +33,17 @@ def compile_program(*inputs, compiler="gcc", flags=("-O1",), output_name=None, i
     """
     paths = [PROGRAMS_DIRECTORY / path for path in inputs]
     is_cpp = any(path.suffix == ".cpp" for path in paths)
-    variables = COMPILER_VARIABLES[compiler]
+    variables = get_compiler_variables(compiler)
     wrapper = BINARY_DIRECTORY / ("heddle-c++" if is_cpp else "heddle-cc")
     driver = wrapper if instrument else variables["HEDDLE_CXX" if is_cpp else "HEDDLE_CC"]
     language_flags = ["-std=c++20"] if is_cpp else ["-std=gnu11", "-D_GNU_SOURCE"]
+    language_flags += list_library_flags(compiler, is_cpp)
     command = [driver, *language_flags, "-g", "-pthread", f"-I{INCLUDE_DIRECTORY}", *paths, *flags]
 
     digest = hashlib.sha256(repr((command, compiler)).encode())
     header_directories = {INCLUDE_DIRECTORY, *(path.parent for path in paths)}
     headers = sorted(header for directory in header_directories for header in directory.glob("*.h"))
-    plugins = sorted((BUILD_DIRECTORY / "lib/heddle" / compiler).glob("*.so"))
+    plugins = sorted((BUILD_DIRECTORY / "lib/heddle").glob("*/*_plugin.so"))
     for path in [wrapper, *plugins, *paths, *headers, *list_included_sources(paths)]:
         digest.update(path.read_bytes())
     output = CACHE_DIRECTORY / digest.hexdigest()[:16] / (output_name or paths[0].stem)

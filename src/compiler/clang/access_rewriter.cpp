@@ -1,8 +1,13 @@
 #include "compiler/clang/access_rewriter.h"
 
+#include <llvm/Config/llvm-config.h>
 #include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/InstIterator.h>
+#include <llvm/IR/Module.h>
 #include <llvm/Transforms/Utils/BasicBlockUtils.h>
+#if LLVM_VERSION_MAJOR >= 15
+#include <llvm/Transforms/Utils/LowerAtomic.h>
+#endif
 
 namespace heddle::compiler {
 namespace {
@@ -34,16 +39,19 @@ void add_spurious_failure(llvm::AtomicCmpXchgInst& exchange) {
   exchange.eraseFromParent();
 }
 
-// The sanitizer interface has no function for these operations.
+// The sanitizer interface has functions only for these operations.
 bool needs_exchange_loop(const Update& update) {
-  static constexpr Update::BinOp kOperations[] = {Update::Max,  Update::Min,  Update::UMax,
-                                                  Update::UMin, Update::FAdd, Update::FSub};
-  return llvm::is_contained(kOperations, update.getOperation());
+  static constexpr Update::BinOp kOperations[] = {
+      Update::Xchg, Update::Add, Update::Sub, Update::And, Update::Nand, Update::Or, Update::Xor};
+  return !llvm::is_contained(kOperations, update.getOperation());
 }
 
 llvm::Value* create_updated_value(llvm::IRBuilder<>& builder, Update& update, llvm::Value* value) {
   llvm::Value* operand = update.getValOperand();
   const Update::BinOp operation = update.getOperation();
+#if LLVM_VERSION_MAJOR >= 15
+  return llvm::buildAtomicRMWValue(operation, builder, value, operand);
+#else
   if (operation == Update::FAdd) return builder.CreateFAdd(value, operand);
   if (operation == Update::FSub) return builder.CreateFSub(value, operand);
   llvm::Value* is_greater = operation == Update::Max || operation == Update::Min
@@ -52,6 +60,7 @@ llvm::Value* create_updated_value(llvm::IRBuilder<>& builder, Update& update, ll
   return operation == Update::Max || operation == Update::UMax
              ? builder.CreateSelect(is_greater, value, operand)
              : builder.CreateSelect(is_greater, operand, value);
+#endif
 }
 
 void expand_to_exchange_loop(Update& update) {
@@ -128,7 +137,8 @@ void rewrite_accesses(llvm::Function& function) {
     }
     // The pass omits a read that a write of the same address follows with no call in between, even
     // if an atomic operation orders only the write. This call generates no code.
-    llvm::IRBuilder<>(instruction).CreateIntrinsic(llvm::Intrinsic::donothing, {}, {});
+    llvm::IRBuilder<>(instruction)
+        .CreateIntrinsic(llvm::Intrinsic::donothing, llvm::ArrayRef<llvm::Type*>(), {});
     auto* exchange = llvm::dyn_cast<llvm::AtomicCmpXchgInst>(instruction);
     if (exchange != nullptr && exchange->isWeak()) add_spurious_failure(*exchange);
     auto* update = llvm::dyn_cast<Update>(instruction);

@@ -5,10 +5,6 @@
 
 #include <heddle_sync_builtins.h>
 
-#if __clang_major__ != 14
-#error "Heddle's plugin needs Clang 14; set HEDDLE_CC and HEDDLE_CXX to that version or to GCC"
-#endif
-
 /* For C, the file adds no text to the output of -E. */
 #ifdef __cplusplus
 extern "C" void __heddle_begin_weak_exchange();

@@ -1,7 +1,9 @@
 #include "compiler/clang/instruction_checks.h"
 
+#include <llvm/Config/llvm-config.h>
 #include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/InlineAsm.h>
+#include <llvm/IR/Module.h>
 
 #include <bit>
 
@@ -23,7 +25,9 @@ class CheckBuilder : public llvm::IRBuilder<> {
   }
 
   VectorShape get_vector_shape(llvm::Type* type) const {
+#if LLVM_VERSION_MAJOR < 20
     if (type->isX86_MMXTy()) return {.lane_count = 8, .lane_size = 1};
+#endif
     auto* vector = llvm::dyn_cast<llvm::FixedVectorType>(type);
     if (vector == nullptr) return {};
     return {vector->getNumElements(), static_cast<unsigned>(get_size(vector->getElementType()))};
@@ -45,10 +49,10 @@ class CheckBuilder : public llvm::IRBuilder<> {
     }
     std::vector<llvm::Value*> arguments;
     for (llvm::Value* pointer : pointers) {
-      arguments.push_back(CreatePointerCast(pointer, getInt8PtrTy()));
+      arguments.push_back(CreatePointerCast(pointer, getInt8Ty()->getPointerTo()));
     }
     arguments.push_back(getInt64(number));
-    std::vector<llvm::Type*> types(pointers.size(), getInt8PtrTy());
+    std::vector<llvm::Type*> types(pointers.size(), getInt8Ty()->getPointerTo());
     types.push_back(getInt64Ty());
     auto* type = llvm::FunctionType::get(getVoidTy(), types, false);
     CreateCall(function_.getParent()->getOrInsertFunction(name, type), arguments)
@@ -86,13 +90,16 @@ void instrument_intrinsic(llvm::CallBase& call) {
     return builder.check_range(signature->is_write, pointer, data_type);
   }
 
-  llvm::Value* mask = call.getArgOperand(signature->mask);
+  // From LLVM 22, no alignment argument precedes the mask of these intrinsics.
+  const bool lacks_alignment = LLVM_VERSION_MAJOR >= 22 && name.starts_with("llvm.masked.") &&
+                               signature->mask == signature->pointer + 2;
+  llvm::Value* mask = call.getArgOperand(signature->mask - (lacks_alignment ? 1 : 0));
   if (mask->getType()->getScalarSizeInBits() == 1) {
     mask = builder.CreateSExt(mask, mask->getType()->getWithNewBitWidth(8));
   }
   MaskedAccess access{name, signature->is_write, builder.get_vector_shape(data_type),
                       builder.get_vector_shape(mask->getType())};
-  llvm::Value* null = llvm::ConstantPointerNull::get(builder.getInt8PtrTy());
+  llvm::Value* null = llvm::ConstantPointerNull::get(builder.getInt8Ty()->getPointerTo());
   llvm::Value* indexes = nullptr;
   if (pointer->getType()->isVectorTy()) {
     indexes = std::exchange(pointer, null);

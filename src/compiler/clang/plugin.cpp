@@ -1,12 +1,19 @@
 // A pass plugin for Clang that completes the instrumentation of LLVM's ThreadSanitizer pass.
 
+#include <llvm/Config/llvm-config.h>
 #include <llvm/IR/InstIterator.h>
+#include <llvm/IR/Module.h>
 #include <llvm/Passes/PassBuilder.h>
-#include <llvm/Passes/PassPlugin.h>
 #include <llvm/Support/CommandLine.h>
+#if LLVM_VERSION_MAJOR >= 22
+#include <llvm/Plugins/PassPlugin.h>
+#else
+#include <llvm/Passes/PassPlugin.h>
+#endif
 
 #include "compiler/clang/access_rewriter.h"
 #include "compiler/clang/instruction_checks.h"
+#include "compiler/clang/scope_marks.h"
 #include "runtime_api/markers.h"
 
 namespace {
@@ -22,6 +29,7 @@ struct InstrumentationPass : llvm::PassInfoMixin<InstrumentationPass> {
       function.setPrologueData(marker);
       // This attribute would also hide the function's atomic loads and stores from the scheduler.
       function.removeFnAttr(llvm::Attribute::DisableSanitizerInstrumentation);
+      heddle::compiler::mark_variable_scopes(function);
       heddle::compiler::rewrite_accesses(function);
       for (llvm::Instruction& instruction : make_early_inc_range(instructions(function))) {
         heddle::compiler::instrument_instruction(instruction);
@@ -31,8 +39,23 @@ struct InstrumentationPass : llvm::PassInfoMixin<InstrumentationPass> {
   }
 };
 
+// Failures are grouped by their call sites, so equal calls must not be merged.
+struct DistinctCallsPass : llvm::PassInfoMixin<DistinctCallsPass> {
+  static llvm::PreservedAnalyses run(llvm::Module& unit, llvm::ModuleAnalysisManager& /*manager*/) {
+    for (llvm::Function& function : unit) {
+      for (llvm::Instruction& instruction : instructions(function)) {
+        auto* call = llvm::dyn_cast<llvm::CallBase>(&instruction);
+        if (call == nullptr || call->getIntrinsicID() != llvm::Intrinsic::not_intrinsic) continue;
+        call->addFnAttr(llvm::Attribute::NoMerge);
+      }
+    }
+    return llvm::PreservedAnalyses::all();
+  }
+};
+
 void set_llvm_option(llvm::StringRef name, llvm::StringRef value) {
-  llvm::cl::Option* option = llvm::cl::getRegisteredOptions()[name];
+  llvm::cl::Option* option = llvm::cl::getRegisteredOptions().lookup(name);
+  if (option == nullptr) llvm::report_fatal_error("Heddle needs the LLVM option " + name, false);
   option->reset();
   option->addOccurrence(0, name, value);
 }
@@ -46,9 +69,13 @@ void register_pass(llvm::PassBuilder& builder) {
       [](llvm::StringRef name, const llvm::Any& /*code*/) {
         return name != "ArgumentPromotionPass";
       });
+  builder.registerPipelineStartEPCallback(
+      [](llvm::ModulePassManager& manager, llvm::OptimizationLevel /*level*/) {
+        manager.addPass(DistinctCallsPass());
+      });
   // Clang adds the sanitizer passes at the same extension point, after those of plugins.
   builder.registerOptimizerLastEPCallback(
-      [](llvm::ModulePassManager& manager, llvm::OptimizationLevel /*level*/) {
+      [](llvm::ModulePassManager& manager, auto... /*level_and_phase*/) {
         manager.addPass(InstrumentationPass());
       });
 }

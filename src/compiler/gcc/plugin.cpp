@@ -1,14 +1,11 @@
 // A GCC plugin that completes the instrumentation of GCC's ThreadSanitizer pass.
 
-#include <utility>
-
 #include "compiler/assembly_rewriter.h"
+#include "compiler/gcc/scope_marks.h"
 #include "compiler/gcc/statement_checks.h"
 #include "runtime_api/markers.h"
 // Must be last.
 #include "compiler/gcc/gcc_headers.h"
-// Needs gcc_headers.h.
-#include <plugin-version.h>
 
 namespace {
 
@@ -38,6 +35,8 @@ class InstrumentationPass final : public gimple_opt_pass {
       }
     }
     gsi_commit_edge_inserts();
+    heddle::compiler::mark_variable_scopes(body);
+    gsi_commit_edge_inserts();
     return 0;
   }
 
@@ -54,16 +53,29 @@ void write_marked_epilogue(FILE* output) {
   fputs(heddle::compiler::format_marker(heddle::instrumentation::kFunction).c_str(), output);
 }
 
+void (*select_target_function)(tree) = nullptr;
+
+// While optimizing, the front end folds `p->a == 1 && p->b == 2` into one load of both members,
+// which gives false races. No option prevents that, so function bodies are parsed as with -O0.
+void select_function(tree declaration) {
+  optimize = TREE_OPTIMIZATION(optimization_current_node)->x_optimize;
+  select_target_function(declaration);
+  if (declaration != NULL_TREE && symtab->state == PARSING) optimize = 0;
+}
+
+// From GCC 15, this pass merges those loads instead.
+void disable_load_merging(void* is_enabled, void* /*user_data*/) {
+  if (strcmp(current_pass->name, "ifcombine") == 0) *static_cast<bool*>(is_enabled) = false;
+}
+
 }  // namespace
 
 int plugin_is_GPL_compatible;  // NOLINT(readability-identifier-naming): GCC requires this symbol.
 
 int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
   if (strcmp(version->basever, gcc_version.basever) != 0) {
-    error(
-        "Heddle was built for GCC %s, but this is GCC %s; use that version or Clang "
-        "(%<HEDDLE_CC%>, %<HEDDLE_CXX%>), or rebuild Heddle",
-        gcc_version.basever, version->basever);
+    error("Heddle%'s plugin was built for GCC %s, but this is GCC %s; configure the build again",
+          gcc_version.basever, version->basever);
     return 1;
   }
   for (const bool is_optimized : {false, true}) {
@@ -71,6 +83,10 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
                                is_optimized ? "tsan" : "tsan0", 0, PASS_POS_INSERT_AFTER};
     register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
   }
+  if (GCCPLUGIN_VERSION_MAJOR >= 15) {
+    register_callback(plugin_info->base_name, PLUGIN_OVERRIDE_GATE, disable_load_merging, nullptr);
+  }
+  select_target_function = std::exchange(targetm.set_current_function, select_function);
   write_target_epilogue = std::exchange(targetm.asm_out.function_epilogue, write_marked_epilogue);
   return 0;
 }

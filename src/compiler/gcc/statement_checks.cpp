@@ -1,8 +1,5 @@
 #include "compiler/gcc/statement_checks.h"
 
-#include <algorithm>
-#include <array>
-
 #include "compiler/assembly_rewriter.h"
 #include "compiler/vector_intrinsics.h"
 #include "runtime_api/lane_layout.h"
@@ -81,58 +78,6 @@ void keep_library_call(gcall* call) {
   const char* name = IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee));
   gimple_call_set_fndecl(call, build_fn_decl(name, TREE_TYPE(callee)));
   update_stmt(call);
-}
-
-// Returns a superset of the bits of the SSA name `value` on which its uses depend.
-uint64_t find_used_bits(tree value) {
-  uint64_t bits = 0;
-  imm_use_iterator use_iterator;
-  use_operand_p use = nullptr;
-  FOR_EACH_IMM_USE_FAST(use, use_iterator, value) {
-    gimple* user = USE_STMT(use);
-    const tree_code code = is_gimple_assign(user) ? gimple_assign_rhs_code(user) : ERROR_MARK;
-    if (code == BIT_AND_EXPR && TREE_CODE(gimple_assign_rhs2(user)) == INTEGER_CST) {
-      bits |= TREE_INT_CST_LOW(gimple_assign_rhs2(user));
-    } else if (code == BIT_XOR_EXPR) {
-      bits |= find_used_bits(gimple_assign_lhs(user));
-    } else if (!is_gimple_debug(user)) {
-      return UINT64_MAX;
-    }
-  }
-  return bits;
-}
-
-// The front end merges comparisons of nearby members into one masked load, and no option prevents
-// that. The members between them may belong to another thread, so only the used bytes are checked.
-void narrow_merged_load_check(gimple_stmt_iterator& iterator, gassign* load) {
-  tree value = gimple_assign_lhs(load);
-  gimple_stmt_iterator check_iterator = iterator;
-  gsi_prev(&check_iterator);
-  const tree_code code = gimple_assign_rhs_code(load);
-  if ((code != BIT_FIELD_REF && code != VIEW_CONVERT_EXPR) || TREE_CODE(value) != SSA_NAME ||
-      gsi_end_p(check_iterator)) {
-    return;
-  }
-  gimple* check = gsi_stmt(check_iterator);
-  const int64_t size = int_size_in_bytes(TREE_TYPE(value));
-  if (size > 8 || !(gimple_call_builtin_p(check, BUILT_IN_TSAN_READ4) ||
-                    gimple_call_builtin_p(check, BUILT_IN_TSAN_READ8) ||
-                    gimple_call_builtin_p(check, BUILT_IN_TSAN_READ_RANGE))) {
-    return;
-  }
-  const uint64_t used_bits = find_used_bits(value);
-  std::vector<int> used_offsets;
-  for (int offset = 0; offset < size; ++offset) {
-    if ((used_bits >> 8 * offset & UINT8_MAX) != 0) used_offsets.push_back(offset);
-  }
-  if (std::ssize(used_offsets) == size) return;
-  for (const int offset : used_offsets) {
-    tree address = fold_build_pointer_plus_hwi(gimple_call_arg(check, 0), offset);
-    insert_before(iterator, build_range_check(false, address, char_type_node));
-  }
-  unlink_stmt_vdef(check);
-  gsi_remove(&check_iterator, true);
-  release_defs(check);
 }
 
 VectorShape get_vector_shape(tree type) {
@@ -228,7 +173,6 @@ void instrument_assembly(gimple_stmt_iterator& iterator, gasm* assembly) {
 
 void instrument_statement(gimple_stmt_iterator& iterator) {
   if (auto* assembly = dyn_cast<gasm*>(gsi_stmt(iterator))) instrument_assembly(iterator, assembly);
-  if (auto* load = dyn_cast<gassign*>(gsi_stmt(iterator))) narrow_merged_load_check(iterator, load);
   auto* call = dyn_cast<gcall*>(gsi_stmt(iterator));
   if (call == nullptr || gimple_call_internal_p(call)) return;
   instrument_structure_copies(iterator, call);

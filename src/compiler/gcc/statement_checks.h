@@ -6,7 +6,6 @@ namespace heddle::compiler {
 
 // Instruments what GCC's ThreadSanitizer pass omits in the statement at `iterator`: inline
 // assembly, built-in functions, and structures that a call copies as arguments or as its result.
-// Removes its check of bytes that the source does not read.
 // The caller must commit the insertions on edges.
 void instrument_statement(gimple_stmt_iterator& iterator);
 

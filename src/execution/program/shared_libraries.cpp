@@ -53,7 +53,7 @@ bool is_system_library(std::string_view name) {
   static constexpr auto kNames = std::to_array<std::string_view>(
       {kLoaderName, kRuntimeLibraryName, "libatomic.so.1", "libc.so.6", "libdl.so.2",
        "libgcc_s.so.1", "libm.so.6", "libmvec.so.1", "libpthread.so.0", "librt.so.1",
-       "libstdc++.so.6"});
+       "libstdc++.so.6", "libc++.so.1", "libc++abi.so.1", "libunwind.so.1"});
   const bool serves_runtime = name.starts_with("libZydis.so") || name.starts_with("libZycore.so");
   return serves_runtime || std::ranges::find(kNames, name) != kNames.end();
 }

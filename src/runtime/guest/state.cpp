@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <span>
 
+#include "runtime/guest/libc/glibc_internals.h"
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/libcxx/libcxx_wrapper.h"
 #include "runtime/host/support/modules.h"
 #include "runtime/host/support/system.h"
 
@@ -15,6 +17,11 @@ namespace {
 template <typename Pointer>
 void resolve_function(Pointer& pointer, const char* name) {
   pointer = reinterpret_cast<Pointer>(dlsym(RTLD_NEXT, name));
+}
+
+void resolve_standard_streams(const std::array<const char*, 4>& names) {
+  std::ranges::transform(names, guest_configuration.standard_streams.begin(),
+                         [](const char* name) { return to_address(dlsym(RTLD_DEFAULT, name)); });
 }
 
 }  // namespace
@@ -38,23 +45,29 @@ void resolve_libc_functions() {
   const std::span names(+__start_heddle_wrapped_names, +__stop_heddle_wrapped_names);
   if (names.size() > libc.wrapped_functions.size()) exit_with_error("too many libc wrappers");
   for (const WrappedName& name : names)
-    resolve_function(get_wrapped_function(name), name.text.data());
+    resolve_function(get_wrapped_function(name), get_glibc_function_name(name.text.data()));
 }
 
 void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
   LibcFunctions& libc = guest_configuration.libc;
   // A failed lookup would allocate guest memory.
-  if (is_library_loaded("libstdc++.so")) {
+  if (is_library_loaded("libstdc++.so") || is_library_loaded("libc++.so")) {
     resolve_function(libc.end_catch, "__cxa_end_catch");
     resolve_function(libc.get_current_exception, "_ZSt17current_exceptionv");
+  }
+  if (is_library_loaded("libstdc++.so")) {
     resolve_function(libc.release_exception, HEDDLE_RELEASE_EXCEPTION_SYMBOL);
     resolve_function(libc.register_ready_action, HEDDLE_READY_ACTION_SYMBOL);
     resolve_function(libc.construct_output_sentry, HEDDLE_OUTPUT_SENTRY_SYMBOL);
     resolve_function(libc.construct_input_sentry, HEDDLE_INPUT_SENTRY_SYMBOL);
-    std::ranges::transform(std::array{"_ZSt3cin", "_ZSt4cout", "_ZSt4cerr", "_ZSt4clog"},
-                           guest_configuration.standard_streams.begin(),
-                           [](const char* name) { return to_address(dlsym(RTLD_DEFAULT, name)); });
+    resolve_standard_streams({"_ZSt3cin", "_ZSt4cout", "_ZSt4cerr", "_ZSt4clog"});
   }
+  if (is_library_loaded("libc++.so")) {
+    resolve_libcxx_functions();
+    resolve_standard_streams(
+        {"_ZNSt3__13cinE", "_ZNSt3__14coutE", "_ZNSt3__14cerrE", "_ZNSt3__14clogE"});
+  }
+  verify_glibc(is_sandboxed);
   guest_configuration.settings = settings;
   guest_configuration.is_sandboxed = is_sandboxed;
   guest_configuration.failure_formats = is_sandboxed ? detect_failure_formats() : 0;

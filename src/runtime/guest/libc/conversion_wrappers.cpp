@@ -27,15 +27,19 @@ auto parse_number(auto parse, const Character* text, const Character** end_point
   HEDDLE_WRAPPER(Result, name, const Character* text, const Character** end) { \
     return parse_number(HEDDLE_LIBC(name), text, end);                         \
   }
-#define HEDDLE_NUMBER_PARSERS(prefix, Character)      \
-  HEDDLE_INTEGER_PARSER(prefix##tol, Character)       \
-  HEDDLE_INTEGER_PARSER(prefix##toul, Character)      \
-  HEDDLE_INTEGER_PARSER(prefix##toll, Character)      \
-  HEDDLE_INTEGER_PARSER(prefix##toull, Character)     \
-  HEDDLE_INTEGER_PARSER(prefix##toimax, Character)    \
-  HEDDLE_INTEGER_PARSER(prefix##toumax, Character)    \
-  HEDDLE_FLOAT_PARSER(float, prefix##tof, Character)  \
-  HEDDLE_FLOAT_PARSER(double, prefix##tod, Character) \
+#define HEDDLE_INTEGER_PARSERS(prefix, Character)  \
+  HEDDLE_INTEGER_PARSER(prefix##tol, Character)    \
+  HEDDLE_INTEGER_PARSER(prefix##toul, Character)   \
+  HEDDLE_INTEGER_PARSER(prefix##toll, Character)   \
+  HEDDLE_INTEGER_PARSER(prefix##toull, Character)  \
+  HEDDLE_INTEGER_PARSER(prefix##toimax, Character) \
+  HEDDLE_INTEGER_PARSER(prefix##toumax, Character)
+// From glibc 2.38, the headers redirect the integer parsers to the names with __isoc23_.
+#define HEDDLE_NUMBER_PARSERS(prefix, Character)       \
+  HEDDLE_INTEGER_PARSERS(prefix, Character)            \
+  HEDDLE_INTEGER_PARSERS(__isoc23_##prefix, Character) \
+  HEDDLE_FLOAT_PARSER(float, prefix##tof, Character)   \
+  HEDDLE_FLOAT_PARSER(double, prefix##tod, Character)  \
   HEDDLE_FLOAT_PARSER(long double, prefix##told, Character)
 
 #define HEDDLE_TIME_CONVERSION(Result, name, Source, check_result)            \

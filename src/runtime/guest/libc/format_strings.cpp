@@ -73,6 +73,11 @@ class FormatParser {
 
   bool finish_conversion(Conversion& conversion, bool has_argument, const char* other_specifiers) {
     while (skip_one_of("h")) conversion.integer_size /= 2;
+    if (skip_one_of("w")) {
+      const bool is_fast_type = skip_one_of("f");
+      conversion.integer_size = parse_number() / CHAR_BIT;
+      if (is_fast_type && conversion.integer_size > 1) conversion.integer_size = sizeof(long);
+    }
     while (skip_one_of("lLqjzZt")) {
       conversion.is_long_double =
           conversion.integer_size == sizeof(long) || is_one_of(next_[-1], "Lq");

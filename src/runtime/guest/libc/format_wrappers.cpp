@@ -58,18 +58,20 @@ int check_printed_text(auto* buffer, size_t capacity, int length) {
   HEDDLE_REPLACEMENT(int, name, Source* source, const Character* format, ...)                   \
   HEDDLE_FORWARD_ARGUMENTS(list_name, source, format)
 
-// Since C99 and C++11, the headers redirect the scanf family to these names.
-#define HEDDLE_SCAN_FUNCTIONS(name, Character)                                                 \
-  HEDDLE_STANDARD_STREAM_FUNCTIONS(__isoc99_##name, __isoc99_v##name, Character, scan_checked) \
-  HEDDLE_SOURCE_FUNCTIONS(__isoc99_f##name, __isoc99_vf##name, Character, scan_checked, void,  \
-                          check_input_stream)                                                  \
-  HEDDLE_SOURCE_FUNCTIONS(__isoc99_s##name, __isoc99_vs##name, Character, scan_checked,        \
+// The headers redirect the scanf family to names with a `prefix`.
+#define HEDDLE_SCAN_FUNCTIONS(prefix, name, Character)                                      \
+  HEDDLE_STANDARD_STREAM_FUNCTIONS(prefix##name, prefix##v##name, Character, scan_checked)  \
+  HEDDLE_SOURCE_FUNCTIONS(prefix##f##name, prefix##vf##name, Character, scan_checked, void, \
+                          check_input_stream)                                               \
+  HEDDLE_SOURCE_FUNCTIONS(prefix##s##name, prefix##vs##name, Character, scan_checked,       \
                           const Character, check_string_read)
 
 // NOLINTEND(bugprone-macro-parentheses)
 
-HEDDLE_SCAN_FUNCTIONS(scanf, char)
-HEDDLE_SCAN_FUNCTIONS(wscanf, wchar_t)
+HEDDLE_SCAN_FUNCTIONS(__isoc99_, scanf, char)
+HEDDLE_SCAN_FUNCTIONS(__isoc99_, wscanf, wchar_t)
+HEDDLE_SCAN_FUNCTIONS(__isoc23_, scanf, char)
+HEDDLE_SCAN_FUNCTIONS(__isoc23_, wscanf, wchar_t)
 HEDDLE_STANDARD_STREAM_FUNCTIONS(printf, vprintf, char, print_checked)
 HEDDLE_STANDARD_STREAM_FUNCTIONS(wprintf, vwprintf, wchar_t, print_checked)
 HEDDLE_SOURCE_FUNCTIONS(fprintf, vfprintf, char, print_checked, void, check_stream)

@@ -3,6 +3,7 @@
 // destructor.
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/libcxx/libcxx_wrapper.h"
 
 namespace heddle::runtime {
 namespace {
@@ -31,11 +32,14 @@ void release_exception(void** exception) {
   guest_configuration.libc.release_exception(exception);
 }
 
+extern "C" void __cxa_decrement_exception_refcount(void* exception);
+
 // A handler owns a reference too. Taking another one moves the last decrement to release_exception.
 HEDDLE_EXPORT void __cxa_end_catch() {
   void* exception = nullptr;
   guest_configuration.libc.get_current_exception(&exception);
   guest_configuration.libc.end_catch();
+  if (uses_libcxx_exceptions()) return __cxa_decrement_exception_refcount(exception);
   release_exception(&exception);
 }
 

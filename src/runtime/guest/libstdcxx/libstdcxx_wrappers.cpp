@@ -7,6 +7,7 @@
 #include <map>
 
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/libstdcxx/stream_checks.h"
 
 #define HEDDLE_LINKER_WRAPPER(symbol, Result, name, ...)        \
   HEDDLE_EXPORT Result name(__VA_ARGS__) asm("__wrap_" symbol); \
@@ -18,16 +19,15 @@ namespace {
 using TreeNode = std::_Rb_tree_node_base;
 using ListNode = std::__detail::_List_node_base;
 
-// Each operation on a stream constructs a sentry, and may change the stream's state.
+}  // namespace
+
 void check_stream_operation(void* stream) {
   if (std::ranges::count(guest_configuration.standard_streams, to_address(stream)) != 0) return;
   // In the Itanium ABI, the offset of the virtual base std::basic_ios precedes the virtual table.
   const ptrdiff_t base_offset = (*static_cast<ptrdiff_t**>(stream))[-3];
-  constexpr ptrdiff_t kWidthOffset = 16;  // Of std::ios_base::_M_width.
+  constexpr ptrdiff_t kWidthOffset = 16;  // In std::ios_base. libc++ has the precision there.
   heddle_check_write(static_cast<char*>(stream) + base_offset + kWidthOffset, sizeof(ptrdiff_t));
 }
-
-}  // namespace
 
 HEDDLE_LINKER_WRAPPER("_ZSt18_Rb_tree_incrementPSt18_Rb_tree_node_base", TreeNode*, increment_node,
                       TreeNode* node) {

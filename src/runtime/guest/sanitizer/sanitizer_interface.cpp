@@ -28,6 +28,19 @@ HEDDLE_UNALIGNED_ACCESSES(16, 2)
 HEDDLE_UNALIGNED_ACCESSES(32, 4)
 HEDDLE_UNALIGNED_ACCESSES(64, 8)
 
+// Clang 16 and later call these instead of the functions of libc.
+HEDDLE_EXPORT void* __tsan_memcpy(void* destination, const void* source, size_t size) {
+  return std::memcpy(destination, source, size);
+}
+
+HEDDLE_EXPORT void* __tsan_memmove(void* destination, const void* source, size_t size) {
+  return std::memmove(destination, source, size);
+}
+
+HEDDLE_EXPORT void* __tsan_memset(void* destination, int byte, size_t size) {
+  return std::memset(destination, byte, size);
+}
+
 // A library announces a logical access to one of its objects.
 HEDDLE_EXPORT void __tsan_external_read(void* object) { heddle_check_read(object, 1); }
 HEDDLE_EXPORT void __tsan_external_write(void* object) { heddle_check_write(object, 1); }

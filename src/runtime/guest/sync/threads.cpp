@@ -12,7 +12,9 @@
 #include <cstring>
 #include <utility>
 
+#include "runtime/abi/scope_table.h"
 #include "runtime/guest/kernel/signals.h"
+#include "runtime/guest/libc/glibc_internals.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/sync/cancellation.h"
 #include "runtime/guest/sync/thread_keys.h"
@@ -22,7 +24,6 @@ extern "C" {
 void* _dl_allocate_tls(void* descriptor);
 void _dl_get_tls_static_info(size_t* size, size_t* alignment);
 void __call_tls_dtors();
-void _IO_enable_locks();
 void __pthread_register_cancel(__pthread_unwind_buf_t* buffer);
 extern const uint32_t _thread_db_pthread_tid[3];  // Size in bits, count and offset of the field.
 }
@@ -52,7 +53,7 @@ void set_kernel_thread_id(uint64_t descriptor, ThreadId thread) {
 
 void create_descriptor(ThreadId thread) {
   const uint64_t address = get_thread_pointer(thread);
-  if (get_static_tls_range(thread).begin < get_stack_range(thread).end) {
+  if (get_static_tls_range(thread).begin < get_scope_table(thread).end) {
     end_schedule(Service::kRefuse, "more than 32 MiB of thread-local storage");
   }
   auto* descriptor = to_pointer<DescriptorHeader>(address);
@@ -194,9 +195,8 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   }
   const ThreadId id = call_operation(OperationKind::kThreadCreate, nullptr, 0);
   if (__libc_single_threaded != 0) {
-    __libc_single_threaded = 0;
+    leave_single_threaded_mode();
     get_own_descriptor().multiple_threads = 1;
-    _IO_enable_locks();
   }
   create_descriptor(id);
   GuestThread& thread = get_guest_thread(id);

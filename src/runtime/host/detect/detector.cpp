@@ -124,19 +124,26 @@ void Detector::filter_stack_access(ThreadId owner, const PageAccess& access) {
   const uint64_t first_line = std::countr_zero(access.bytes.lines);
   const uint64_t first_address = access.page * kPageSize + first_line * kLineSize +
                                  std::countr_zero(access.bytes.get_mask(first_line));
-  if (first_address < get_dead_range(owner, context).end) {
+  ThreadArea& area = areas_[owner];
+  if (context != nullptr && first_address < area.lowest_shared_address) {
+    undo_log_.modify(area.lowest_shared_address) = first_address;
+    if (area.frames == nullptr && has_shared_stack(owner)) store_frames(owner, *context);
+  }
+  if (first_address < get_dead_range(owner, context).end ||
+      intersects_variables(access, area.ended_variables)) {
     filter_.get_suspects().push_back({access.get_pages(), get_granules(access.bytes)});
   }
-  ThreadArea& area = areas_[owner];
-  if (context == nullptr || first_address >= area.lowest_shared_address) return;
-  undo_log_.modify(area).lowest_shared_address = first_address;
-  if (area.frames == nullptr && has_shared_stack(owner)) area.frames = find_frames(owner, *context);
 }
 
 bool Detector::is_dead_address(ThreadId owner, uint64_t address) {
   const Context* context = find_context_(owner);
-  return get_dead_range(owner, context).contains(address) &&
-         (context == nullptr || find_frames(owner, *context) != nullptr);
+  const bool is_outside_frames = get_dead_range(owner, context).contains(address);
+  if (context == nullptr) return is_outside_frames;
+  const StackTrace* frames = find_frames(owner, *context);
+  const auto contains_address = [&](AddressRange variable) { return variable.contains(address); };
+  return frames != nullptr &&
+         (is_outside_frames ||
+          std::ranges::any_of(ended_scopes_.list_variables(*frames), contains_address));
 }
 
 const StackTrace* Detector::find_frames(ThreadId thread, const Context& context) {
@@ -146,10 +153,20 @@ const StackTrace* Detector::find_frames(ThreadId thread, const Context& context)
   return known.is_retained && is_whole_trace(thread, known.trace) ? &known.trace : nullptr;
 }
 
+const StackTrace* Detector::store_frames(ThreadId thread, const Context& context) {
+  ThreadArea& area = undo_log_.modify(areas_[thread]);
+  area.frames = find_frames(thread, context);
+  area.ended_variables = {};
+  if (area.frames == nullptr) return nullptr;
+  const std::span<const AddressRange> variables = ended_scopes_.list_variables(*area.frames);
+  auto* copy = undo_log_.allocate<AddressRange>(variables.size());
+  area.ended_variables = {copy, std::ranges::copy(variables, copy).out};
+  return area.frames;
+}
+
 void Detector::update_frames(ThreadId thread, const Context& context) {
   const StackTrace* previous = areas_[thread].frames;
-  const StackTrace* current = undo_log_.modify(areas_[thread].frames) =
-      find_frames(thread, context);
+  const StackTrace* current = store_frames(thread, context);
   if (previous == nullptr || current == nullptr) return;
   check_lifetime_end(thread,
                      {previous->stack_pointers.front(),

@@ -5,6 +5,7 @@
 #include <functional>
 #include <span>
 
+#include "runtime/host/detect/ended_scopes.h"
 #include "runtime/host/detect/race_filter.h"
 #include "runtime/host/detect/race_reporter.h"
 #include "runtime/host/detect/stack_lifetime.h"
@@ -23,10 +24,11 @@ class Detector {
   using AccessHandler = std::function<void(const WatchedAccess&, const StackTrace&)>;
 
   Detector(UndoLog& undo_log, const HappensBefore& happens_before, ContextLookup find_context,
-           StackLoader load_stack)
+           StackLoader load_stack, EndedScopes::MemoryLoader load_memory)
       : undo_log_(undo_log),
         find_context_(std::move(find_context)),
         load_stack_(std::move(load_stack)),
+        ended_scopes_(std::move(load_memory)),
         filter_(undo_log, happens_before),
         reporter_(undo_log, happens_before, stacks_) {}
 
@@ -89,11 +91,13 @@ class Detector {
   struct ThreadArea {
     uint64_t lowest_shared_address = UINT64_MAX;  // Of the other threads' accesses.
     const StackTrace* frames = nullptr;           // From find_frames, while has_shared_stack holds.
+    std::span<const AddressRange> ended_variables;  // In `frames`.
   };
 
   bool has_shared_stack(ThreadId thread) const {
     return areas_[thread].lowest_shared_address < get_stack_range(thread).end;
   }
+  const StackTrace* store_frames(ThreadId thread, const Context& context);
   void update_frames(ThreadId thread, const Context& context);
   void check_lifetime_end(ThreadId owner, AddressRange range, const Context& context);
   void collect_suspects();
@@ -108,6 +112,7 @@ class Detector {
   AccessHandler access_handler_;
   ConflictMonitor* monitor_ = nullptr;
   StackTable stacks_;
+  EndedScopes ended_scopes_;
   RaceFilter filter_;
   RaceReporter reporter_;
   std::array<int64_t, kMaxThreadCount> ignore_depths_{};

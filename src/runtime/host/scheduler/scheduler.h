@@ -163,7 +163,8 @@ class Scheduler {
   SyncState sync_;
   Detector detector_{undo_log_, sync_.happens_before,
                      [this](ThreadId thread) { return find_context(thread); },
-                     std::bind_front(&Machine::load_stack, &sync_.machine)};
+                     std::bind_front(&Machine::load_stack, &sync_.machine),
+                     std::bind_front(&Machine::load_memory, &sync_.machine)};
   HeapReuse heap_reuse_{sync_};
 
   Progress progress_{};

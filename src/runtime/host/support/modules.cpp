@@ -1,5 +1,6 @@
 #include "runtime/host/support/modules.h"
 
+#include <dlfcn.h>
 #include <link.h>
 
 #include <algorithm>
@@ -32,7 +33,33 @@ bool has_name_stem(const runtime_api::Module& module, const char* stem) {
   return get_module_name(module).starts_with(stem);
 }
 
+std::vector<dl_find_object> list_unwind_tables() {
+  std::vector<dl_find_object> tables;
+  for (const dl_phdr_info& object : list_loaded_objects()) {
+    dl_find_object& table = tables.emplace_back();
+    for (const Elf64_Phdr& header : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+      const AddressRange range = get_loaded_range(object, header);
+      if (header.p_type == PT_GNU_EH_FRAME) table.dlfo_eh_frame = to_pointer(range.begin);
+      if (header.p_type != PT_LOAD) continue;
+      if (table.dlfo_map_start == nullptr) table.dlfo_map_start = to_pointer(range.begin);
+      table.dlfo_map_end = to_pointer(range.end);
+    }
+  }
+  return tables;
+}
+
 }  // namespace
+
+// Replaces _dl_find_object, which glibc 2.34 lacks, for the host's unwinder.
+extern "C" int heddle_find_object(void* address, dl_find_object* result) {
+  static const auto* const kTables = new std::vector(list_unwind_tables());
+  for (const dl_find_object& table : *kTables) {
+    if (address < table.dlfo_map_start || address >= table.dlfo_map_end) continue;
+    *result = table;
+    return 0;
+  }
+  return -1;
+}
 
 std::vector<runtime_api::Module> list_modules() {
   std::vector<runtime_api::Module> modules;
@@ -61,7 +88,8 @@ bool is_library_loaded(const char* stem) {
 std::vector<AddressRange> list_system_library_ranges() {
   std::vector<AddressRange> ranges;
   for (const runtime_api::Module& module : list_modules()) {
-    for (const char* stem : {"libc.so", "libstdc++.so", "libgcc_s.so", "ld-linux"}) {
+    for (const char* stem : {"libc.so", "libstdc++.so", "libgcc_s.so", "ld-linux", "libc++.so",
+                             "libc++abi.so", "libunwind.so.1"}) {
       if (has_name_stem(module, stem)) ranges.push_back({module.begin_address, module.end_address});
     }
   }

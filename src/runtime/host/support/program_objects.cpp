@@ -14,9 +14,9 @@ namespace {
 
 constexpr auto kStandardLibraryStems = std::to_array<std::string_view>(
     {"/libc.so", "/libm.so", "/libstdc++.so", "/libc++.so", "/libc++abi.so"});
-constexpr auto kInfrastructureStems =
-    std::to_array<std::string_view>({"/libheddle_runtime.so", "/libZydis.so", "/libZycore.so",
-                                     "/libgcc_s.so", "/libatomic.so", "/ld-linux", "/ld.so"});
+constexpr auto kInfrastructureStems = std::to_array<std::string_view>(
+    {"/libheddle_runtime.so", "/libZydis.so", "/libZycore.so", "/libgcc_s.so", "/libatomic.so",
+     "/libunwind.so.1", "/ld-linux", "/ld.so"});
 
 std::vector<ProgramObject> list_objects(bool is_standard_library) {
   std::vector<ProgramObject> objects;

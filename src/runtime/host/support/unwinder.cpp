@@ -1,5 +1,10 @@
 #include "runtime/host/support/unwinder.h"
 
+// These are the host's own copy of libgcc's unwinder; see runtime/CMakeLists.txt.
+#pragma redefine_extname _Unwind_Backtrace heddle_Unwind_Backtrace
+#pragma redefine_extname _Unwind_FindEnclosingFunction heddle_Unwind_FindEnclosingFunction
+#pragma redefine_extname _Unwind_GetCFA heddle_Unwind_GetCFA
+#pragma redefine_extname _Unwind_GetIPInfo heddle_Unwind_GetIPInfo
 #include <unwind.h>
 
 #include <csetjmp>
@@ -36,6 +41,11 @@ StackTrace unwind_stack(const Context& context) {
   StackTrace trace;
   heddle_call_below_context(&trace, append_frames, &context);
   return trace;
+}
+
+uint64_t find_function_address(uint64_t code_address) {
+  // The parameter of the unwinder is a return address.
+  return to_address(_Unwind_FindEnclosingFunction(to_pointer(code_address + 1)));
 }
 
 void abort_unwinding() {

@@ -16,6 +16,9 @@ struct StackTrace {
 // A corrupt stack gives a shorter trace.
 StackTrace unwind_stack(const Context& context);
 
+// Returns the start of the function that contains `code_address`, or 0.
+uint64_t find_function_address(uint64_t code_address);
+
 // For the fault handler: ends the unwind_stack call in progress, or returns if there is none.
 void abort_unwinding();
 

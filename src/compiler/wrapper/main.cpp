@@ -1,30 +1,34 @@
 // heddle-cc and heddle-c++: run GCC or Clang with instrumentation, and link the runtime.
 
-#include <unistd.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <cstdio>
 #include <cstdlib>
-#include <cstring>
-#include <filesystem>
+#include <map>
 #include <sstream>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "base/error.h"
+#include "base/file.h"
+#include "base/subprocess.h"
+#include "compiler/wrapper/plugin_cache.h"
 #include "options.h"
 
+namespace heddle::compiler {
 namespace {
 
 using Arguments = std::vector<std::string>;
 
-void append_options(Arguments& command, const char* options, const std::string& library_directory) {
-  const std::string placeholder = "{lib}";
+void append_options(Arguments& command, const char* options,
+                    const std::map<std::string, std::string>& placeholder_values) {
   std::istringstream list(options);
   for (std::string option; std::getline(list, option, ';');) {
-    if (const size_t index = option.find(placeholder); index != std::string::npos) {
-      option.replace(index, placeholder.size(), library_directory);
+    for (const auto& [placeholder, value] : placeholder_values) {
+      if (const size_t index = option.find(placeholder); index != std::string::npos) {
+        option.replace(index, placeholder.size(), value);
+        break;
+      }
     }
     command.push_back(option);
   }
@@ -59,50 +63,64 @@ bool stops_before_linking(const Arguments& arguments) {
   });
 }
 
-// The name decides if it can, which saves a process. A name such as `cc` can be either compiler.
-bool is_clang_compiler(const std::filesystem::path& compiler) {
-  const std::string name = compiler.filename();
-  if (name.find("clang") != std::string::npos) return true;
-  if (compiler == DEFAULT_COMPILER) return false;
-  return std::system("case $(\"$" COMPILER_VARIABLE
-                     "\" --version 2>&1) in *'clang version'*) ;; *) exit 1; esac") == 0;
-}
-
-}  // namespace
-
-int main(int argument_count, char** argument_values) {
+Arguments remove_incompatible_options(const Arguments& all_arguments) {
   Arguments arguments;
-  for (int index = 1; index < argument_count; ++index) {
-    if (!is_incompatible_option(argument_values[index])) {
-      arguments.emplace_back(argument_values[index]);
+  for (const std::string& argument : all_arguments) {
+    if (!is_incompatible_option(argument)) {
+      arguments.push_back(argument);
     } else if (!arguments.empty() && arguments.back() == "-Xlinker") {
       arguments.pop_back();
     }
   }
-  const char* configured = std::getenv(COMPILER_VARIABLE);
-  const std::filesystem::path compiler =
-      configured != nullptr && *configured != 0 ? configured : DEFAULT_COMPILER;
-  const std::string library_directory =
-      std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path() / "lib";
+  return arguments;
+}
 
-  Arguments command{compiler};
+Compiler select_compiler() {
+  const char* configured = std::getenv(COMPILER_VARIABLE);
+  try {
+    return identify_compiler(configured != nullptr && *configured != 0 ? configured
+                                                                       : DEFAULT_COMPILER);
+  } catch (const Error& error) {
+    throw Error(error.get_code(),
+                error.what() + std::string("; install it or set " COMPILER_VARIABLE));
+  }
+}
+
+void run_compiler(const Arguments& arguments) {
+  const Compiler compiler = select_compiler();
+  const std::string library_directory = get_executable_path().parent_path().parent_path() / "lib";
+  if (arguments == Arguments{"--print-heddle-plugin"}) {
+    std::puts(provide_plugin(compiler, library_directory).c_str());
+    return;
+  }
+
+  std::map<std::string, std::string> values = {{"{lib}", library_directory}};
+  Arguments command{compiler.command};
   const bool has_input = std::ranges::any_of(arguments, is_input_or_value);
   if (has_input && !stops_before_linking(arguments)) {
-    append_options(command, kLinkOptions, library_directory);
+    append_options(command, kLinkOptions, values);
     command.insert(command.end(), {"-Xlinker", "-rpath=" + library_directory});
   }
   command.insert(command.end(), arguments.begin(), arguments.end());
   if (has_input) {
-    append_options(command, kCommonCompileOptions, library_directory);
-    append_options(command, is_clang_compiler(compiler) ? kClangCompileOptions : kGccCompileOptions,
-                   library_directory);
+    values["{plugin}"] = provide_plugin(compiler, library_directory);
+    append_options(command, kCommonCompileOptions, values);
+    append_options(command, compiler.is_clang ? kClangCompileOptions : kGccCompileOptions, values);
   }
+  execute_program(command);
+}
 
-  std::vector<char*> pointers;
-  for (std::string& argument : command) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
-  execvp(pointers[0], pointers.data());
-  std::fprintf(stderr, "%s: cannot run %s: %s; install it or set " COMPILER_VARIABLE "\n",
-               argument_values[0], pointers[0], std::strerror(errno));
-  return 2;
+}  // namespace
+}  // namespace heddle::compiler
+
+int main(int argument_count, char** argument_values) {
+  using namespace heddle::compiler;
+  try {
+    run_compiler(
+        remove_incompatible_options({argument_values + 1, argument_values + argument_count}));
+    return 0;
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s: %s\n", argument_values[0], error.what());
+    return 2;
+  }
 }

@@ -1,0 +1,118 @@
+#include "compiler/clang/scope_marks.h"
+
+#include <llvm/ADT/DepthFirstIterator.h>
+#include <llvm/ADT/MapVector.h>
+#include <llvm/IR/CFG.h>
+#include <llvm/IR/IRBuilder.h>
+#include <llvm/IR/IntrinsicInst.h>
+#include <llvm/IR/Module.h>
+
+namespace heddle::compiler {
+namespace {
+
+struct VariableScope {
+  std::vector<llvm::IntrinsicInst*> markers;
+  bool ends_before_suspension = false;  // Otherwise the runtime sees the end of the frame.
+};
+
+bool may_suspend_thread(const llvm::Instruction& instruction) {
+  return instruction.isAtomic() ||
+         (llvm::isa<llvm::CallBase>(instruction) && !llvm::isa<llvm::IntrinsicInst>(instruction));
+}
+
+// plugin.cpp turns LLVM's own capture analysis off.
+bool may_escape(const llvm::Value* variable) {
+  for (std::vector pointers = {variable}; !pointers.empty();) {
+    const llvm::Value* pointer = pointers.back();
+    pointers.pop_back();
+    for (const llvm::Use& use : pointer->uses()) {
+      const llvm::User* user = use.getUser();
+      if (llvm::isa<llvm::BitCastInst, llvm::GetElementPtrInst>(user)) {
+        pointers.push_back(user);
+      } else if (const auto* store = llvm::dyn_cast<llvm::StoreInst>(user)) {
+        if (store->getValueOperand() == pointer) return true;
+      } else if (const auto* call = llvm::dyn_cast<llvm::CallBase>(user)) {
+        if (!call->isArgOperand(&use) || !call->doesNotCapture(use.getOperandNo())) return true;
+      } else if (!llvm::isa<llvm::LoadInst, llvm::ICmpInst>(user)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Returns nothing if a marker may refer to several variables.
+llvm::MapVector<llvm::AllocaInst*, VariableScope> find_scopes(llvm::Function& function) {
+  llvm::df_iterator_default_set<llvm::BasicBlock*> blocks_before_suspension;
+  for (llvm::BasicBlock& block : function) {
+    if (llvm::none_of(block, may_suspend_thread)) continue;
+    for (llvm::BasicBlock* predecessor : predecessors(&block)) {
+      llvm::for_each(inverse_depth_first_ext(predecessor, blocks_before_suspension), [](auto) {});
+    }
+  }
+  llvm::MapVector<llvm::AllocaInst*, VariableScope> scopes;
+  for (llvm::BasicBlock& block : function) {
+    bool precedes_suspension = blocks_before_suspension.contains(&block);
+    for (llvm::Instruction& instruction : reverse(block)) {
+      precedes_suspension |= may_suspend_thread(instruction);
+      if (!instruction.isLifetimeStartOrEnd()) continue;
+      auto* marker = llvm::cast<llvm::IntrinsicInst>(&instruction);
+      auto* variable = llvm::dyn_cast<llvm::AllocaInst>(
+          marker->getArgOperand(marker->arg_size() - 1)->stripPointerCasts());
+      if (variable == nullptr) return {};
+      scopes[variable].markers.push_back(marker);
+      scopes[variable].ends_before_suspension |=
+          precedes_suspension && marker->getIntrinsicID() == llvm::Intrinsic::lifetime_end;
+    }
+  }
+  scopes.remove_if([](const auto& entry) {
+    return !entry.second.ends_before_suspension || !entry.first->isStaticAlloca() ||
+           entry.first->isArrayAllocation() || !may_escape(entry.first);
+  });
+  return scopes;
+}
+
+void replace_marker(llvm::IntrinsicInst& marker, llvm::AllocaInst& variable, unsigned number,
+                    unsigned variable_count) {
+  llvm::IRBuilder<> builder(&marker);
+  llvm::Module& unit = *marker.getModule();
+  llvm::Type* pointer_type = builder.getInt8Ty()->getPointerTo();
+  llvm::Value* return_slot = builder.CreateIntrinsic(
+      llvm::Intrinsic::addressofreturnaddress, {pointer_type}, llvm::ArrayRef<llvm::Value*>());
+  std::vector<llvm::Value*> arguments = {
+      builder.CreateConstGEP1_64(builder.getInt8Ty(), return_slot, sizeof(uint64_t)),
+      builder.getInt32(number)};
+  const bool is_end = marker.getIntrinsicID() == llvm::Intrinsic::lifetime_end;
+  if (is_end) {
+    const uint64_t size = unit.getDataLayout().getTypeAllocSize(variable.getAllocatedType());
+    arguments.insert(arguments.end(),
+                     {builder.getInt32(variable_count),
+                      builder.CreatePointerCast(&variable, pointer_type), builder.getInt32(size)});
+  }
+  std::vector<llvm::Type*> types(arguments.size());
+  llvm::transform(arguments, types.begin(), std::mem_fn(&llvm::Value::getType));
+  builder
+      .CreateCall(
+          unit.getOrInsertFunction(is_end ? "__heddle_end_scope" : "__heddle_begin_scope",
+                                   llvm::FunctionType::get(builder.getVoidTy(), types, false)),
+          arguments)
+      ->setDoesNotThrow();
+  marker.eraseFromParent();
+}
+
+}  // namespace
+
+void mark_variable_scopes(llvm::Function& function) {
+  // longjmp can return into a scope without passing its start.
+  if (function.callsFunctionThatReturnsTwice()) return;
+  const auto scopes = find_scopes(function);
+  unsigned number = 0;
+  for (const auto& [variable, scope] : scopes) {
+    ++number;
+    for (llvm::IntrinsicInst* marker : scope.markers) {
+      replace_marker(*marker, *variable, number, scopes.size());
+    }
+  }
+}
+
+}  // namespace heddle::compiler

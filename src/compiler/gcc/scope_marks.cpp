@@ -1,0 +1,236 @@
+// GCC ends a scope with a clobber, but has no statement for its start. A scope is taken to start at
+// each statement that mentions the variable, or a value that is computed from its address.
+
+#include "compiler/gcc/scope_marks.h"
+
+#include "compiler/gcc/gcc_headers.h"
+
+namespace heddle::compiler {
+namespace {
+
+bool may_suspend_thread(const gimple* statement) {
+  if (gimple_code(statement) == GIMPLE_ASM) return true;
+  if (!is_gimple_call(statement) || gimple_call_internal_p(statement)) return false;
+  tree callee = gimple_call_fndecl(statement);
+  if (callee == NULL_TREE || !fndecl_built_in_p(callee, BUILT_IN_NORMAL)) return true;
+  const std::string_view name = IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee));
+  return !name.starts_with("__tsan_") || name.starts_with("__tsan_atomic");
+}
+
+// Other clobbers start constructors and end destructors.
+bool is_scope_end(const gimple* statement) {
+#if GCCPLUGIN_VERSION_MAJOR >= 14
+  return gimple_clobber_p(statement, CLOBBER_STORAGE_END);
+#elif GCCPLUGIN_VERSION_MAJOR >= 12
+  return gimple_clobber_p(statement, CLOBBER_EOL);
+#else
+  return gimple_clobber_p(statement);
+#endif
+}
+
+// Includes the PHI nodes, and omits the debug statements.
+std::vector<gimple*> list_statements(basic_block block) {
+  std::vector<gimple*> statements;
+  for (gimple_stmt_iterator iterator :
+       {gimple_stmt_iterator(gsi_start_phis(block)), gsi_start_bb(block)}) {
+    for (; !gsi_end_p(iterator); gsi_next(&iterator)) {
+      if (!is_gimple_debug(gsi_stmt(iterator))) statements.push_back(gsi_stmt(iterator));
+    }
+  }
+  return statements;
+}
+
+class ScopeMarker {
+ public:
+  explicit ScopeMarker(function* body) : body_(body) {
+    basic_block block = nullptr;
+    FOR_EACH_BB_FN(block, body) blocks_.push_back(block);
+  }
+
+  void mark_scopes() {
+    find_variables();
+    if (variables_.empty()) return;
+    find_derived_values();
+    std::map<basic_block, Numbers> live_at_start = find_live_variables();
+    for (basic_block block : blocks_) insert_marks(block, live_at_start[block]);
+    for (tree variable : variables_) reserve_stack_slot(variable);
+  }
+
+ private:
+  using Numbers = std::set<unsigned>;
+
+  // Returns 0 unless `variable` is one of variables_.
+  unsigned get_number(tree variable) const {
+    const auto entry = numbers_.find(variable);
+    return entry != numbers_.end() ? entry->second : 0;
+  }
+
+  bool is_escaping_variable(tree variable) const {
+    return VAR_P(variable) && !is_global_var(variable) && TREE_ADDRESSABLE(variable) &&
+           int_size_in_bytes(TREE_TYPE(variable)) > 0 && !is_empty_type(TREE_TYPE(variable)) &&
+           pt_solution_includes(&body_->gimple_df->escaped, variable);
+  }
+
+  std::set<basic_block> find_blocks_before_suspension() const {
+    std::vector<basic_block> pending;
+    for (basic_block block : blocks_) {
+      if (std::ranges::any_of(list_statements(block), may_suspend_thread)) pending.push_back(block);
+    }
+    std::set<basic_block> blocks;
+    while (!pending.empty()) {
+      basic_block block = pending.back();
+      pending.pop_back();
+      for (edge entry : block->preds) {
+        if (blocks.insert(entry->src).second) pending.push_back(entry->src);
+      }
+    }
+    return blocks;
+  }
+
+  // If the function returns before the next switch point, the runtime sees the end of the frame.
+  void find_variables() {
+    const std::set<basic_block> blocks_before_suspension = find_blocks_before_suspension();
+    for (basic_block block : blocks_) {
+      bool precedes_suspension = blocks_before_suspension.contains(block);
+      for (auto iterator = gsi_last_bb(block); !gsi_end_p(iterator); gsi_prev(&iterator)) {
+        gimple* statement = gsi_stmt(iterator);
+        precedes_suspension |= may_suspend_thread(statement);
+        if (!precedes_suspension || !is_scope_end(statement)) continue;
+        tree variable = gimple_assign_lhs(statement);
+        if (get_number(variable) != 0 || !is_escaping_variable(variable)) continue;
+        variables_.push_back(variable);
+        numbers_[variable] = variables_.size();
+      }
+    }
+  }
+
+  Numbers list_mentioned_variables(gimple* statement) const {
+    std::vector<tree> operands;
+    const auto add_base = [](gimple* /*statement*/, tree base, tree /*operand*/, void* list) {
+      static_cast<std::vector<tree>*>(list)->push_back(get_base_address(base));
+      return false;
+    };
+    walk_stmt_load_store_addr_ops(statement, &operands, add_base, add_base, add_base);
+    ssa_op_iter iterator;
+    use_operand_p use = nullptr;
+    FOR_EACH_PHI_OR_STMT_USE(use, statement, iterator, SSA_OP_USE) {
+      operands.push_back(USE_FROM_PTR(use));
+    }
+    Numbers numbers;
+    for (tree operand : operands) {
+      if (const unsigned number = get_number(operand)) numbers.insert(number);
+      if (const auto entry = value_origins_.find(operand); entry != value_origins_.end()) {
+        numbers.insert(entry->second.begin(), entry->second.end());
+      }
+    }
+    return numbers;
+  }
+
+  // The optimizer may compute such a value once, before a loop that enters the scope many times.
+  void find_derived_values() {
+    for (bool is_changed = true; std::exchange(is_changed, false);) {
+      for (basic_block block : blocks_) {
+        for (gimple* statement : list_statements(block)) {
+          tree value = gimple_get_lhs(statement);
+          if (value == NULL_TREE || TREE_CODE(value) != SSA_NAME ||
+              gimple_vuse(statement) != NULL_TREE) {
+            continue;
+          }
+          for (const unsigned number : list_mentioned_variables(statement)) {
+            is_changed |= value_origins_[value].insert(number).second;
+          }
+        }
+      }
+    }
+  }
+
+  // Updates the variables that are certainly `live`, and returns those that it adds.
+  Numbers apply_statement(gimple* statement, Numbers& live) const {
+    if (is_scope_end(statement)) live.erase(get_number(gimple_assign_lhs(statement)));
+    if (gimple_clobber_p(statement) || gimple_code(statement) == GIMPLE_PHI) return {};
+    Numbers started = list_mentioned_variables(statement);
+    std::erase_if(started, [&](unsigned number) { return !live.insert(number).second; });
+    return started;
+  }
+
+  // Returns the variables that are live at the start of each block, on all paths.
+  std::map<basic_block, Numbers> find_live_variables() const {
+    basic_block first_block = single_succ(ENTRY_BLOCK_PTR_FOR_FN(body_));
+    std::map<basic_block, Numbers> live_at_start = {{first_block, {}}};
+    for (std::set<int> pending = {first_block->index}; !pending.empty();) {
+      basic_block block = BASIC_BLOCK_FOR_FN(body_, pending.extract(pending.begin()).value());
+      Numbers live = live_at_start[block];
+      for (gimple* statement : list_statements(block)) apply_statement(statement, live);
+      const auto is_dead = [&](unsigned number) { return !live.contains(number); };
+      for (edge exit : block->succs) {
+        const auto [entry, is_new] = live_at_start.try_emplace(exit->dest, live);
+        if (is_new || std::erase_if(entry->second, is_dead) != 0) pending.insert(exit->dest->index);
+      }
+    }
+    return live_at_start;
+  }
+
+  void insert_marks(basic_block block, Numbers& live) const {
+    for (gimple* statement : list_statements(block)) {
+      for (const unsigned number : apply_statement(statement, live)) {
+        insert_mark(statement, "__heddle_begin_scope", {size_int(number)});
+      }
+      tree variable = gimple_clobber_p(statement) ? gimple_assign_lhs(statement) : NULL_TREE;
+      if (get_number(variable) == 0) continue;
+      if (is_scope_end(statement)) {
+        insert_mark(statement, "__heddle_end_scope",
+                    {size_int(get_number(variable)), size_int(variables_.size()),
+                     build_fold_addr_expr(variable), DECL_SIZE_UNIT(variable)});
+      }
+      gimple_stmt_iterator iterator = gsi_for_stmt(statement);
+      unlink_stmt_vdef(statement);
+      gsi_remove(&iterator, true);
+      release_defs(statement);
+    }
+  }
+
+  // Calls `name` before `statement`, with the canonical frame address and `arguments`.
+  static void insert_mark(gimple* statement, const char* name, std::vector<tree> arguments) {
+    gcall* frame_query = gimple_build_call(builtin_decl_explicit(BUILT_IN_DWARF_CFA), 0);
+    arguments.insert(arguments.begin(), make_ssa_name(ptr_type_node));
+    gimple_call_set_lhs(frame_query, arguments.front());
+    auto_vec<tree> values;
+    auto_vec<tree> types;
+    for (tree argument : arguments) {
+      values.safe_push(argument);
+      types.safe_push(TREE_TYPE(argument));
+    }
+    tree type = build_function_type_array(void_type_node, static_cast<int>(types.length()),
+                                          types.address());
+    gimple_stmt_iterator iterator = gsi_for_stmt(statement);
+    for (gcall* call : {frame_query, gimple_build_call_vec(build_fn_decl(name, type), values)}) {
+      gimple_set_location(call, gimple_location(statement));
+      gsi_insert_before(&iterator, call, GSI_SAME_STMT);
+    }
+  }
+
+  // A variable that is mentioned on entry and has no clobber shares its slot with no other.
+  void reserve_stack_slot(tree variable) const {
+    vec<tree, va_gc>* outputs = nullptr;
+    vec_safe_push(outputs,
+                  build_tree_list(build_tree_list(NULL_TREE, build_string(3, "=m")), variable));
+    gasm* mention = gimple_build_asm_vec("", nullptr, outputs, nullptr, nullptr);
+    gimple_asm_set_volatile(mention, true);
+    gsi_insert_on_edge(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(body_)), mention);
+  }
+
+  function* body_;
+  std::vector<basic_block> blocks_;
+  std::vector<tree> variables_;  // They are numbered from 1.
+  std::map<tree, unsigned> numbers_;
+  std::map<tree, Numbers> value_origins_;
+};
+
+}  // namespace
+
+// After setjmp, any call would have to end its basic block.
+void mark_variable_scopes(function* body) {
+  if (!body->calls_setjmp && !body->has_nonlocal_label) ScopeMarker(body).mark_scopes();
+}
+
+}  // namespace heddle::compiler

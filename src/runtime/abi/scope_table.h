@@ -1,0 +1,36 @@
+// The local variables whose scope has ended while their function is still running.
+//
+// Instrumented code writes the table and never reads it, so it adds no input to a segment. Nothing
+// is cleared when a function returns. An entry counts only while a frame with the same canonical
+// frame address (CFA) belongs to the function that wrote it. The variable then has the same
+// address, and is outside its scope until the start of that scope clears the entry.
+#pragma once
+
+#include "runtime/abi/address_space.h"
+
+namespace heddle::runtime {
+
+// Addresses are truncated to 32 bits.
+struct ScopeEntry {
+  uint32_t frame_address;
+  uint32_t code_address;
+  uint32_t variable_address;
+  uint32_t size;
+};
+
+inline constexpr uint64_t kScopeEntryCount = 1 << 15;
+
+// The table is between a thread's stack and its static TLS.
+constexpr AddressRange get_scope_table(ThreadId thread) {
+  const uint64_t begin = get_stack_range(0).end + thread * kThreadAreas.slot_size + kPageSize;
+  return {begin, begin + kScopeEntryCount * sizeof(ScopeEntry)};
+}
+
+// A frame's variables are numbered from 1. The `size` of entry 0 is their count. If the entries of
+// two frames collide, the end of a scope is lost. `frame_address` must be in kThreadAreas.
+inline ScopeEntry& get_scope_entry(uint64_t frame_address, uint64_t variable_number) {
+  const uint64_t table = get_scope_table(kThreadAreas.get_slot_index(frame_address)).begin;
+  return to_pointer<ScopeEntry>(table)[(frame_address / 4 - variable_number) % kScopeEntryCount];
+}
+
+}  // namespace heddle::runtime
