@@ -55,3 +55,6 @@ most a 32nd of the elapsed time.
 Whether a schedule that passes a limit is a hang depends on the root. Giving the other schedules four times the
 root's limit needs no knowledge of the root, but makes every hang four times as expensive. Instead the runtime
 reports which limits a schedule approaches, and the executor, which always has the root, decides.
+
+With the larger limit for steps with one enabled thread, the commonest hang, a counting spin that nobody ends,
+cost 16 million steps per schedule. Such a loop is therefore still cut at `max_steps` outside the root.

@@ -58,3 +58,23 @@ def test_work_that_outlasts_a_watchdog_is_blocked_until_max_steps_is_raised(clie
     for max_steps, exit_code in ((5_000, 3), (1_000_000, 0)):
         run = client.explore_program(binary, options=["--bound", 0, "--max-steps", max_steps])
         assert run.exit_code == exit_code
+
+
+def test_lone_waiting_loop_is_cut_at_max_steps_unless_the_root_shares_it(client, tmp_path):
+    binary = compile_text("""
+        #include "test_threads.h"
+        atomic_int phase;
+        volatile long poll_count;
+        static void poll_often(void) { while (phase == 0 && poll_count < 8000) ++poll_count; }
+        static void wait_for_phase(void) { while (phase == 2) ++poll_count; }
+        int main(void) {
+          RUN_THREADS(poll_often);
+          const pthread_t thread = start_thread(wait_for_phase);
+          phase = 1;
+          if (pthread_tryjoin_np(thread, NULL) == 0) phase = 2;
+          RUN_THREADS(wait_for_phase);
+        }""")
+    entry = {"command": [binary], "bound": 1, "max_switches": 1, "max_steps": 2000}
+    (group,) = explore_with_both_executors(client, tmp_path, entry).get_program()["blocked"]
+    assert "the root schedule is near that limit" in group["cause"]
+    assert "the schedule exceeds max_steps = 2000" in group["cause"]

@@ -151,8 +151,9 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
 
 std::string describe_step_limit(const Scheduler& scheduler, runtime_api::ScheduleSummary& summary) {
   const Scheduler::Progress& progress = scheduler.get_progress();
-  const auto limit = static_cast<runtime_api::Limit>(
-      scheduler.get_step_limits().find_reached_limits(progress.get_step_counts()));
+  const bool is_sequential = scheduler.get_step_limits().find_reached_limits(
+                                 progress.get_step_counts()) == runtime_api::kSequentialStepLimit;
+  const auto limit = is_sequential ? runtime_api::kSequentialStepLimit : runtime_api::kStepLimit;
   summary.reached_step_limit = true;
   if (!scheduler.get_spin_detector().is_livelock(progress.step_count)) {
     summary.exceeded_limit = limit;

@@ -133,6 +133,7 @@ class Scheduler {
 
   // In scheduler_loops.cpp. These apply to the running thread.
   void note_step(const Operation& operation, Word old_state, Word reply);
+  void limit_waiting_loop();
   void note_arrival();
   void note_yield(Fairness::Yield kind);
   void force_yield(Fairness::Yield kind);
@@ -182,7 +183,9 @@ class Scheduler {
   StepSites step_sites_;
   StackTable loop_stacks_;  // Its indexes are the LoopId values.
 
-  ThreadSet forced_yielders_;  // The threads whose last yield was forced by a heuristic.
+  StepRange waiting_loop_steps_{};  // The latest steps in which threads only polled.
+  ThreadSet program_yielders_;      // The threads that have ever yielded by themselves.
+  ThreadSet forced_yielders_;       // The threads whose last yield was forced by a heuristic.
   uint64_t spurious_wakeup_count_ = 0;
   uint64_t interrupted_work_ns_ = 0;  // The time that ends of periods have skipped during work.
   uint64_t approached_limits_ = 0;

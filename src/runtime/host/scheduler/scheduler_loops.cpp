@@ -59,8 +59,33 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
        is_poll, is_changed});
   if (verdict == PollingLoops::Verdict::kRunning) return;
   force_yield(Fairness::Yield::kToAll);
-  if (verdict == PollingLoops::Verdict::kWaiting) slices_.note_waiting_loop(thread);
+  if (verdict == PollingLoops::Verdict::kWaiting) {
+    slices_.note_waiting_loop(thread);
+    limit_waiting_loop();
+  }
   if (ineffective_yields_.is_active()) ineffective_yields_.end_unbounded_loop(progress_.step_count);
+}
+
+// The steps of a thread that polls alone are sequential, but it is usually hung. So that such a
+// hang costs only max_steps, the loop is cut there unless the root shares it.
+void Scheduler::limit_waiting_loop() {
+  constexpr uint32_t kMaxVerdictDistance = 2048;
+  const uint32_t step_count = progress_.step_count;
+  StepRange& steps = undo_log_.modify(waiting_loop_steps_);
+  if (step_count - steps.end > kMaxVerdictDistance) steps.begin = step_count;
+  steps.end = step_count;
+  // A last thread that never yields may be checking the test's results.
+  if (sync_.unfinished_threads.size() == 1 &&
+      !program_yielders_.contains(progress_.previous_thread)) {
+    return;
+  }
+  const uint32_t length = steps.end - steps.begin;
+  if (length >= settings_.max_steps / runtime_api::kApproachDivisor) {
+    undo_log_.modify(approached_limits_) |= runtime_api::kStepLimit;
+  }
+  if (length >= settings_.max_steps && progress_.prefix_entry_count != 0) {
+    ending_ = Ending::kStepLimit;
+  }
 }
 
 // The thread has reached its next visible operation.
@@ -93,6 +118,7 @@ void Scheduler::note_yield(Fairness::Yield kind) {
     return;
   }
   locate_loop();
+  undo_log_.insert_thread(program_yielders_, progress_.previous_thread);
   if (!fairness_.has_pending_yield()) {
     undo_log_.erase_thread(forced_yielders_, progress_.previous_thread);
   }

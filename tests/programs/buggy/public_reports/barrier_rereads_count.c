@@ -1,7 +1,7 @@
 // A spinning barrier loads its count again after the increment, so two threads can both act as the
 // last arrival. The fix uses the result of the increment.
 // Report: https://github.com/ARM-software/synchronization-benchmarks/pull/62
-// settings: max_steps = 20000
+// settings: max_steps = 4000
 // outcomes: pass hang
 // minimum_preemptions: 2
 #include <assert.h>
