@@ -1,6 +1,6 @@
 // glibc's pthread_cond_destroy never returns here, as for a static std::condition_variable on which
-// a detached thread waits at exit.
-// outcomes: crash
+// a detached thread waits at exit. After a spurious wakeup, the thread may not be waiting.
+// outcomes: pass crash
 #include "test_threads.h"
 
 pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
