@@ -120,13 +120,21 @@ void remove_speculative_load(llvm::SelectInst& selection) {
   second->eraseFromParent();
 }
 
+bool is_mfence_intrinsic(const llvm::Instruction& instruction) {
+  const auto* call = llvm::dyn_cast<llvm::CallInst>(&instruction);
+  return call != nullptr && call->getCalledOperand()->getName() == "llvm.x86.sse2.mfence";
+}
+
 }  // namespace
 
 void rewrite_accesses(llvm::Function& function) {
   // The rewrites split basic blocks, which invalidates an instruction iterator.
   std::vector<llvm::Instruction*> candidates;
   for (llvm::Instruction& instruction : instructions(function)) {
-    if (instruction.isAtomic() || llvm::isa<llvm::SelectInst>(instruction)) {
+    if (is_mfence_intrinsic(instruction)) {
+      candidates.push_back(llvm::IRBuilder<>(&instruction)
+                               .CreateFence(llvm::AtomicOrdering::SequentiallyConsistent));
+    } else if (instruction.isAtomic() || llvm::isa<llvm::SelectInst>(instruction)) {
       candidates.push_back(&instruction);
     }
   }

@@ -5,6 +5,9 @@
 
 #include <heddle_sync_builtins.h>
 
+/* _mm_mfence calls this. */
+#define __builtin_ia32_mfence() __sync_synchronize()
+
 #define no_sanitize(...) __unused__
 #define __no_sanitize__(...) __unused__
 #define no_sanitize_thread __unused__

@@ -58,7 +58,7 @@ inline constexpr std::array<IntegerOption, 8> kIntegerOptions = {{
      "Memory per schedule, and the size of its files"},
     {"max_output_bytes", &ProgramOptions::max_output_bytes, 0, 1 << 20, "Output kept per bug"},
     {"max_spurious_events", &ProgramOptions::max_spurious_events, 0, 1'000,
-     "Spurious wakeups and weak compare-exchange failures per schedule"},
+     "Spurious wakeups after the first step of a wait, per schedule"},
 }};
 
 // A setting whose value is text.

@@ -39,7 +39,7 @@ class HookedInstruction {
 
   void model_access() const {
     if ((code_[-1] & instrumentation::kFence) != 0) {
-      return __tsan_atomic_thread_fence(__ATOMIC_SEQ_CST);
+      return __tsan_atomic_thread_fence(is_partial_fence() ? __ATOMIC_ACQ_REL : __ATOMIC_SEQ_CST);
     }
     switch (access_.form) {
       case AccessForm::kNone:
@@ -114,6 +114,13 @@ class HookedInstruction {
     if (access_.update != OperationKind::kAtomicCompareExchange) return 0;
     if (!access_.uses_register_pairs) return read_register(instrumentation::kRaxNumber);
     return read_register_pair(instrumentation::kRdxNumber, instrumentation::kRaxNumber);
+  }
+
+  // A load may still pass an earlier store across lfence and sfence.
+  bool is_partial_fence() const {
+    constexpr uint8_t kLfenceOperand = 0xe8;
+    constexpr uint8_t kSfenceOperand = 0xf8;
+    return code_[0] == 0x0f && (code_[2] == kLfenceOperand || code_[2] == kSfenceOperand);
   }
 
   bool is_atomic_move() const {

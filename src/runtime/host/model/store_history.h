@@ -44,7 +44,9 @@ struct Store {
   VectorClock clock;                     // What reading the store acquires.
   Store* older = nullptr;                // Null for the value with which the history starts.
   const Store* sequence_head = nullptr;  // The latest store up to this one that read nothing.
-  Store* previous_update = nullptr;      // For StoreVisibility.
+  // Its entry in a list of stores that a later operation of their thread will mark as sequenced.
+  Store* next_pending = nullptr;
+  bool is_pending = false;
   Reads reads;
   // The number of seq_cst fences before the first seq_cst operation that wrote or read the store.
   uint64_t sequenced_fence_count = kNotSequenced;

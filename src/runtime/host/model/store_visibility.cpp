@@ -44,9 +44,11 @@ bool StoreVisibility::is_visible(const Store& store, const View& view) const {
 }
 
 void StoreVisibility::note_read(ThreadId thread, Store& store, int order) {
-  // A thread may read its own store from its store buffer, even by a seq_cst load. Processors do
-  // that, and RC11 allows it; the wording of C++20 does not.
-  if (store.older == nullptr || store.thread == thread) return;
+  if (store.older == nullptr) return;
+  if (store.thread == thread) {
+    if (order == __ATOMIC_SEQ_CST) note_forwarded_read(store);
+    return;
+  }
   if (order == __ATOMIC_SEQ_CST) mark_sequenced(store);
   if (store.step >= threads_[thread].x86_step_count) note_x86_barrier(thread, store.step);
   if (is_known(store, thread)) return;
@@ -56,22 +58,36 @@ void StoreVisibility::note_read(ThreadId thread, Store& store, int order) {
   if (thread < 64) store.reads.thread_mask |= uint64_t{1} << thread;
 }
 
+// A seq_cst load may read its thread's own store from the store buffer. Processors do that, and
+// RC11 allows it, although the wording of C++20 does not.
+void StoreVisibility::note_forwarded_read(Store& store) {
+  if (store.is_pending || store.sequenced_fence_count != Store::kNotSequenced) return;
+  undo_log_.modify(store);
+  add_pending_store(threads_[store.thread].forwarded_stores, store);
+}
+
 void StoreVisibility::note_write(Store& store, int order) {
+  ThreadState& writer = threads_[store.thread];
+  if (order == __ATOMIC_SEQ_CST || store.is_read_modify_write()) {
+    mark_pending_stores(writer.forwarded_stores);
+  }
   if (order == __ATOMIC_SEQ_CST) {
     store.sequenced_fence_count = last_fence_->number;
   } else if (store.is_read_modify_write()) {
-    store.previous_update = threads_[store.thread].last_update;
-    undo_log_.modify(threads_[store.thread].last_update) = &store;
+    add_pending_store(writer.updates, store);
   }
 }
 
-void StoreVisibility::note_seq_cst_load(ThreadId thread) {
-  Store*& last_update = threads_[thread].last_update;
-  if (last_update == nullptr) return;
-  for (Store* store = last_update; store != nullptr; store = store->previous_update) {
-    mark_sequenced(*store);
-  }
-  undo_log_.modify(last_update) = nullptr;
+void StoreVisibility::add_pending_store(Store*& list, Store& store) {
+  store.is_pending = true;
+  store.next_pending = list;
+  undo_log_.modify(list) = &store;
+}
+
+void StoreVisibility::mark_pending_stores(Store*& list) {
+  if (list == nullptr) return;
+  for (Store* store = list; store != nullptr; store = store->next_pending) mark_sequenced(*store);
+  undo_log_.modify(list) = nullptr;
 }
 
 void StoreVisibility::mark_sequenced(Store& store) {

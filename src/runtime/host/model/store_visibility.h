@@ -41,7 +41,7 @@ class StoreVisibility {
   void note_read(ThreadId thread, Store& store, int order);
   void note_write(Store& store, int order);
   // The thread's earlier read-modify-writes count as seq_cst from now on.
-  void note_seq_cst_load(ThreadId thread);
+  void note_seq_cst_load(ThreadId thread) { mark_pending_stores(threads_[thread].updates); }
   // A seq_cst fence, without its acquire and release.
   void add_fence(ThreadId thread, uint32_t step);
   // On x86, the operation of `step` would empty the thread's store buffer.
@@ -62,13 +62,19 @@ class StoreVisibility {
 
   struct ThreadState {
     const Fence* last_fence = &kNoFence;
-    Store* last_update = nullptr;  // The read-modify-writes since its last seq_cst load.
+    Store* updates = nullptr;  // The read-modify-writes since its last seq_cst load.
+    // Its own stores that it has read by seq_cst loads since it last emptied its store buffer.
+    Store* forwarded_stores = nullptr;
     uint64_t x86_step_count = 0;
   };
 
   static const Fence kNoFence;
 
   const Fence* find_last_fence_before(ThreadId thread) const;
+  void note_forwarded_read(Store& store);
+  void add_pending_store(Store*& list, Store& store);
+  // Marks the stores of `list` as sequenced, and empties it.
+  void mark_pending_stores(Store*& list);
   void mark_sequenced(Store& store);
 
   UndoLog& undo_log_;
