@@ -47,7 +47,7 @@ void HeapReuse::collect_offers(ThreadId thread, const HeapActivity& activity) {
 }
 
 void HeapReuse::add_activity(ThreadId thread, const HeapActivity& activity) {
-  has_allocated_ |= applied_index_ != 0 && activity.allocation_count != 0;
+  has_allocated_ |= applied_index_ != 0 && !is_first_creation_ && activity.allocation_count != 0;
   const bool is_bulk =
       std::max(activity.allocation_count, activity.free_count) > HeapActivity::kMaxSingleBlockCount;
   if (!is_bulk) collect_offers(thread, activity);

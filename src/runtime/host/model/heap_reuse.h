@@ -27,8 +27,8 @@ class HeapReuse {
     if (sync_.deviations.may_deviate()) apply_predicted_deviation(thread, operation);
     // All schedules share this step. No thread has read an address yet, so reuse could only hide a
     // bug.
-    if (operation == OperationKind::kThreadCreate && sync_.thread_count == 2)
-      apply_index(thread, thread + 1);
+    is_first_creation_ = operation == OperationKind::kThreadCreate && sync_.thread_count == 2;
+    if (is_first_creation_) apply_index(thread, thread + 1);
   }
   void end_step(ThreadId thread) {
     if (is_step_relevant_) finish_relevant_step(thread);
@@ -76,7 +76,8 @@ class HeapReuse {
   // These describe the current step, and are in their default state between steps.
   bool is_step_relevant_ = false;
   uint32_t applied_index_ = 0;
-  bool has_allocated_ = false;  // Only if applied_index_ is not 0.
+  bool is_first_creation_ = false;  // If so, new blocks are the default and no deviation.
+  bool has_allocated_ = false;      // Only if applied_index_ is not 0.
   ThreadSet offered_indexes_;
   uint64_t new_block_classes_ = 0;
   uint64_t foreign_block_classes_ = 0;
