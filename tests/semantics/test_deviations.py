@@ -76,3 +76,17 @@ def test_estimate_counts_deviations(client, binary):
     result = client.run_command("estimate", "--bound", "1", "--format", "json", "--", binary)
     estimate = json.loads(result.stdout)["programs"][0]
     assert estimate["bounds"][1]["schedule_count"] == run.get_program()["schedule_count"]
+
+
+@pytest.mark.parametrize("compiler", ["gcc", "clang"])
+@pytest.mark.parametrize(("file_name", "qualifier"), [("swap.c", ""), ("swap.cpp", "::")])
+def test_sync_builtins_compile_without_warnings(compiler, file_name, qualifier):
+    source = f"""int swap_word(int* word) {{
+      {qualifier}__sync_lock_release(word);
+      {qualifier}__sync_add_and_fetch(word, 1);
+      return {qualifier}__sync_lock_test_and_set(word, __sync_fetch_and_or(word, 2));
+    }}
+    """
+    flags = ["-c", "-Wall", "-Wextra", "-Wpedantic", "-Wredundant-decls", "-Werror"]
+    object_file = compile_text(source, file_name, compiler=compiler, flags=flags)
+    assert b"__heddle_announce_sync_builtin" in object_file.read_bytes()

@@ -5,14 +5,25 @@
 
 #ifdef __cplusplus
 extern "C" __attribute__((__nothrow__)) void __heddle_announce_sync_builtin();
-#define __HEDDLE_SYNC(call) (__heddle_announce_sync_builtin(), call)
+
+/* The expansion starts with this name, so that :: may precede a builtin. */
+template <typename _Value>
+__attribute__((__always_inline__, __nothrow__)) inline _Value __heddle_return_value(
+    _Value __value) {
+  return __value;
+}
+#define __HEDDLE_SYNC(call) __heddle_return_value((__heddle_announce_sync_builtin(), call))
+#define __HEDDLE_VOID_RESULT , 0
 #else
-#define __HEDDLE_SYNC(call)                            \
-  (__extension__({                                     \
-     extern void __heddle_announce_sync_builtin(void); \
-     __heddle_announce_sync_builtin();                 \
-   }),                                                 \
-   call)
+/* Each declaration has its own name, because of -Wredundant-decls. */
+#define __HEDDLE_ANNOUNCE(number)                                                           \
+  __extension__({                                                                           \
+    extern void __heddle_announce_##number(void) __asm__("__heddle_announce_sync_builtin"); \
+    __heddle_announce_##number();                                                           \
+  })
+#define __HEDDLE_NUMBERED_SYNC(number, call) (__HEDDLE_ANNOUNCE(number), call)
+#define __HEDDLE_SYNC(call) __HEDDLE_NUMBERED_SYNC(__COUNTER__, call)
+#define __HEDDLE_VOID_RESULT
 #endif
 
 #define __sync_fetch_and_add(...) __HEDDLE_SYNC(__sync_fetch_and_add(__VA_ARGS__))
@@ -30,5 +41,6 @@ extern "C" __attribute__((__nothrow__)) void __heddle_announce_sync_builtin();
 #define __sync_bool_compare_and_swap(...) __HEDDLE_SYNC(__sync_bool_compare_and_swap(__VA_ARGS__))
 #define __sync_val_compare_and_swap(...) __HEDDLE_SYNC(__sync_val_compare_and_swap(__VA_ARGS__))
 #define __sync_lock_test_and_set(...) __HEDDLE_SYNC(__sync_lock_test_and_set(__VA_ARGS__))
-#define __sync_lock_release(...) __HEDDLE_SYNC(__sync_lock_release(__VA_ARGS__))
+#define __sync_lock_release(...) \
+  __HEDDLE_SYNC((__sync_lock_release(__VA_ARGS__) __HEDDLE_VOID_RESULT))
 #endif
