@@ -44,7 +44,7 @@ struct Profile {
 class Job {
  public:
   Job(const ProgramImage& image, TreeLimits limits, Deadline deadline)
-      : lane_(image.get_directory(), "profile"),
+      : lane_(image.get_directory().parent_path(), compute_program_identity(image.get_manifest())),
         process_(image, runtime_api::Mode::kMemoize, lane_.get_descriptor()),
         limits_(limits),
         deadline_(deadline) {}
@@ -128,15 +128,14 @@ void print_profile(const std::string& name, const Profile& profile, int job_coun
   };
   const uint64_t schedule_count = profile.counters[kScheduleCount];
   fmt::print(
-      "{}: schedules={} core_ms={:.3f} executed={:.2f}% predicted={:.0f}% steps={:.0f} hits={:.0f} "
+      "{}: schedules={} core_ms={:.3f} executed={:.2f}% steps={:.0f} hits={:.0f} "
       "imports={:.2f} misses={:.2f} evictions={} run={:.0f}% record={:.0f}% share={:.0f}% "
       "evict={:.0f}%\n",
       name, schedule_count, 1000 * profile.cpu_seconds / schedule_count,
       100 * get_mean(kMissAccessCount) * job_count / profile.counters[kRootAccessCount],
-      100 * get_mean(kPredictedScheduleCount), get_mean(kStepCount), get_mean(kHitCount),
-      get_mean(kImportCount), get_mean(kMissCount), profile.counters[kEvictionCount],
-      get_percent(kRunTicks), get_percent(kRecordTicks), get_percent(kShareTicks),
-      get_percent(kEvictionTicks));
+      get_mean(kStepCount), get_mean(kHitCount), get_mean(kImportCount), get_mean(kMissCount),
+      profile.counters[kEvictionCount], get_percent(kRunTicks), get_percent(kRecordTicks),
+      get_percent(kShareTicks), get_percent(kEvictionTicks));
   for (const auto& [problem, count] : profile.counts_by_problem)
     fmt::print("  {} x {}\n", count, problem);
   std::fflush(stdout);

@@ -15,7 +15,6 @@ enum Counter {
   kImportCount,
   kMissCount,
   kEvictionCount,
-  kPredictedScheduleCount,
   kRootAccessCount,  // Of the process's first schedule, from the start of the program.
   kMissAccessCount,
   kTotalTicks,
@@ -25,20 +24,12 @@ enum Counter {
   kEvictionTicks,
 };
 
-inline constexpr std::array kCounterNames{"schedule_count",
-                                          "step_count",
-                                          "hit_count",
-                                          "import_count",
-                                          "miss_count",
-                                          "eviction_count",
-                                          "predicted_schedule_count",
-                                          "root_access_count",
-                                          "miss_access_count",
-                                          "total_ticks",
-                                          "run_ticks",
-                                          "record_ticks",
-                                          "share_ticks",
-                                          "eviction_ticks"};
+inline constexpr std::array kCounterNames{
+    "schedule_count",    "step_count",        "hit_count",     "import_count",
+    "miss_count",        "eviction_count",
+
+    "root_access_count", "miss_access_count", "total_ticks",   "run_ticks",
+    "record_ticks",      "share_ticks",       "eviction_ticks"};
 static_assert(kCounterNames.size() == kEvictionTicks + 1);
 
 using Counters = std::array<uint64_t, kCounterNames.size()>;

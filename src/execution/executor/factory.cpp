@@ -67,7 +67,8 @@ class LazyExecutor final : public Executor {
       executor = std::make_unique<ReplayExecutor>(*image_);
     }
     if (!program_.manifest.monitored_code.empty()) {
-      executor = std::make_unique<MonitoringExecutor>(*image_, std::move(executor));
+      executor = std::make_unique<MonitoringExecutor>(*image_, shared_cache_directory_,
+                                                      std::move(executor));
     }
     executor_ = std::move(executor);
     return *executor_;

@@ -33,10 +33,13 @@ bool has_same_steps(const runtime_api::ScheduleResult& result, const Record& rec
 }  // namespace
 
 MonitoringExecutor::MonitoringExecutor(const ProgramImage& image,
+                                       const std::filesystem::path& shared_cache_directory,
                                        std::unique_ptr<Executor> executor)
     : executor_(std::move(executor)),
       code_description_(describe_monitored_code(image.get_manifest())),
-      memoizing_monitor_(image, runtime_api::Mode::kMonitorMemoize),
+      shared_cache_(shared_cache_directory,
+                    compute_program_identity(image.get_manifest()) + "-monitor"),
+      memoizing_monitor_(image, runtime_api::Mode::kMonitorMemoize, shared_cache_.get_descriptor()),
       forking_monitor_(image, runtime_api::Mode::kMonitorReplay) {}
 
 std::vector<Execution> MonitoringExecutor::execute_schedules(std::span<const Prefix> prefixes,

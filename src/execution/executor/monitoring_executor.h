@@ -10,6 +10,7 @@
 #include <string>
 
 #include "execution/executor/batch_limiter.h"
+#include "execution/executor/shared_cache_lane.h"
 #include "execution/executor/test_process.h"
 #include "search/explorer/executor.h"
 
@@ -18,7 +19,8 @@ namespace heddle {
 class MonitoringExecutor final : public Executor {
  public:
   // `image` must outlive this object.
-  MonitoringExecutor(const ProgramImage& image, std::unique_ptr<Executor> executor);
+  MonitoringExecutor(const ProgramImage& image, const std::filesystem::path& shared_cache_directory,
+                     std::unique_ptr<Executor> executor);
 
   std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
                                            uint32_t time_budget_ms) override;
@@ -36,6 +38,7 @@ class MonitoringExecutor final : public Executor {
 
   const std::unique_ptr<Executor> executor_;
   const std::string code_description_;
+  const SharedCacheLane shared_cache_;
   TestProcess memoizing_monitor_;
   TestProcess forking_monitor_;
   BatchLimiter batch_limiter_;

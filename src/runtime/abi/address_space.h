@@ -65,16 +65,20 @@ inline constexpr ThreadRegion kLibcHeaps{0x6900'0000'0000, 4 * kGibibyte};
 inline constexpr ThreadRegion kHugePageHeaps{0x6a00'0000'0000, 32 * kGibibyte};
 inline constexpr ThreadRegion kAnonymousMappings{0x5800'0000'0000, 16 * kGibibyte};
 
+// Spreads the threads' most used pages over the sets of the TLB and the caches.
+constexpr uint64_t get_thread_offset(ThreadId thread) { return thread % 64 * 3 * kPageSize; }
+
 // A thread area holds, from low to high: a guard, the stack, static TLS and the thread descriptor.
 constexpr AddressRange get_stack_range(ThreadId thread) {
-  const uint64_t begin = kThreadAreas.get_slot(thread).begin + 31 * kMebibyte;
+  const uint64_t begin =
+      kThreadAreas.get_slot(thread).begin + 31 * kMebibyte - get_thread_offset(thread);
   // The offset spreads the threads' top frames over the cache sets.
   return {begin, begin + 64 * kMebibyte - thread % 8 * 256};
 }
 
 // The %fs base of a thread other than main.
 constexpr uint64_t get_thread_pointer(ThreadId thread) {
-  return kThreadAreas.get_slot(thread).end - 16 * kPageSize;
+  return kThreadAreas.get_slot(thread).end - 16 * kPageSize - get_thread_offset(thread);
 }
 
 constexpr uint64_t align_up(uint64_t value, uint64_t alignment) {

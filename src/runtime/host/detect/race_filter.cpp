@@ -40,7 +40,7 @@ void RaceFilter::add_run(const Accessor& accessor, const PageAccess& access) {
   freed_pages_.for_each_member(pages, [&](uint64_t page) {
     suspects_.push_back({{page, page + 1}});
   });
-  if (bulk_count_ != 0) check_run_against_bulk(accessor.thread, access);
+  if (bulk_thread_limit_ != 0) check_run_against_bulk(accessor.thread, access);
   pages_with_records_.for_each_member(
       pages, [&](uint64_t page) { check_page(accessor.thread, page, access); });
   if (!accessor.is_alone) runs_.add_run(accessor.thread, accessor.time, access.kind, pages);
@@ -109,15 +109,16 @@ void RaceFilter::set_freed(uint64_t page, const ByteSet& bytes, bool is_freed) {
 
 Granules RaceFilter::find_conflicts(const PageRecord& record, ThreadId thread,
                                     const PageAccess& access) const {
+  const Outline outline = Outline::enclose_bytes(access.bytes);
   Granules conflicts;
   for (size_t kind = 0; kind < kRecordedKindCount; ++kind) {
     const HistoryList& list = record.histories[kind];
-    if ((list.lines & access.bytes.lines) == 0 ||
+    if (!list.outline.intersects(outline) ||
         !are_conflicting(static_cast<AccessKind>(kind), access.kind)) {
       continue;
     }
     for (const History& history : list.get_histories()) {
-      if ((history.lines & access.bytes.lines) == 0 ||
+      if (!history.outline.intersects(outline) ||
           happens_before_.is_ordered(history.thread, history.newest_time, thread)) {
         continue;
       }
@@ -137,7 +138,9 @@ Granules RaceFilter::find_conflicts(const PageRecord& record, ThreadId thread,
 void RaceFilter::append_entry(PageRecord& record, const Accessor& accessor,
                               const PageAccess& access) {
   HistoryList& list = record.histories[static_cast<size_t>(access.kind)];
-  if ((access.bytes.lines & ~list.lines) != 0) undo_log_.modify(list.lines) |= access.bytes.lines;
+  const Outline outline = Outline::enclose_bytes(access.bytes);
+  if (const Outline joined = list.outline | outline; joined != list.outline)
+    undo_log_.modify(list.outline) = joined;
 
   History* history = list.elements;
   while (history != list.elements + list.size && history->thread != accessor.thread) ++history;
@@ -159,7 +162,7 @@ void RaceFilter::append_entry(PageRecord& record, const Accessor& accessor,
   if (older != nullptr && access.bytes.contains(older->bytes)) older = older->older;
   HistoryEntry* entry = undo_log_.allocate<HistoryEntry>();
   *entry = {access.bytes, accessor.time, accessor.fenced_write, older};
-  *history = {history->lines | access.bytes.lines, entry, accessor.thread, accessor.time};
+  *history = {history->outline | outline, entry, accessor.thread, accessor.time};
 }
 
 }  // namespace heddle::runtime

@@ -44,6 +44,24 @@ class RaceFilter {
  private:
   static constexpr size_t kRecordedKindCount = 4;  // kRead to kAtomicWrite.
 
+  // A superset of some bytes of a page: their lines, and their offsets within a line.
+  struct Outline {
+    uint64_t lines;
+    uint64_t offsets;
+
+    static Outline enclose_bytes(const ByteSet& bytes) {
+      if (bytes.masks == nullptr || std::popcount(bytes.lines) > 2) return {bytes.lines, kAllBits};
+      return {bytes.lines, bytes.masks[0] | bytes.masks[std::popcount(bytes.lines) - 1]};
+    }
+    Outline operator|(const Outline& other) const {
+      return {lines | other.lines, offsets | other.offsets};
+    }
+    bool operator==(const Outline&) const = default;
+    bool intersects(const Outline& other) const {
+      return (lines & other.lines) != 0 && (offsets & other.offsets) != 0;
+    }
+  };
+
   struct HistoryEntry {
     ByteSet bytes;
     uint32_t time;
@@ -53,7 +71,7 @@ class RaceFilter {
 
   // The accesses of one kind by one thread to one page.
   struct History {
-    uint64_t lines;
+    Outline outline;
     const HistoryEntry* newest;
     ThreadId thread;
     uint32_t newest_time;
@@ -61,7 +79,7 @@ class RaceFilter {
 
   // Those of one kind and page.
   struct HistoryList {
-    uint64_t lines;
+    Outline outline;
     History* elements;  // Its capacity is `size` rounded up to a power of 2.
     uint64_t size;
 
@@ -125,7 +143,8 @@ class RaceFilter {
   void append_entry(PageRecord& record, const Accessor& accessor, const PageAccess& access);
 
   // In race_filter_bulk.cpp.
-  void check_bulk_history(ThreadId thread, const BulkAccesses& accesses, ThreadId other);
+  bool check_bulk_history(ThreadId thread, const BulkAccesses& accesses, ThreadId other,
+                          uint64_t& pair_budget);
   uint64_t check_pair(const BulkAccesses& left, const BulkAccesses& right, uint64_t region_bits);
   void check_individual_accesses(ThreadId thread, const RegionAccesses& accesses);
   void check_freed_bytes(const RegionAccesses& accesses);
@@ -136,7 +155,7 @@ class RaceFilter {
 
   UndoLog& undo_log_;
   const HappensBefore& happens_before_;
-  PageTable<PageRecord> records_;
+  DensePageTable<PageRecord> records_;
   PageBitmap pages_with_records_;  // Of all schedules so far.
   PageBitmap freed_pages_;
   RunHistory runs_;
@@ -144,7 +163,6 @@ class RaceFilter {
 
   RegionTable<RegionRecord> regions_;
   std::array<const BulkEntry*, kMaxThreadCount> newest_bulk_entries_{};
-  uint64_t bulk_count_ = 0;
   ThreadId bulk_thread_limit_ = 0;  // Of all schedules so far.
   ResultTable bulk_results_;        // By two BulkAccesses, or by one and a set of others.
   ResultTable heap_checks_;         // The passed pages, by a heap version and a RegionAccesses.

@@ -10,9 +10,6 @@
 namespace heddle::runtime {
 namespace {
 
-// A thread's unordered BulkAccesses cost a table lookup each, and an individual page about 16.
-constexpr uint64_t kMaxPairsPerPage = 16;
-
 // The result for a pair has this flag, and the bit of each region with a conflict.
 constexpr uint64_t kKnownPairFlag = uint64_t{1} << 63;
 uint64_t get_region_bit(uint64_t region) { return uint64_t{1} << region % 63; }
@@ -35,20 +32,18 @@ Granules find_freed_granules(const RegionAccesses& accesses, uint64_t page,
 }  // namespace
 
 void RaceFilter::add_bulk_accesses(const Accessor& accessor, const BulkAccesses& accesses) {
-  if (bulk_count_ > kMaxPairsPerPage * accesses.page_count) {
+  bulk_thread_limit_ = std::max(bulk_thread_limit_, accessor.thread + 1);
+  uint64_t pair_budget = 2 * accesses.weight;
+  for (ThreadId other = 0; other < bulk_thread_limit_; ++other) {
+    if (check_bulk_history(accessor.thread, accesses, other, pair_budget)) continue;
     return accesses.for_each_access([&](const PageAccess& access) {
       add_accesses(accessor, {&access, 1});
     });
-  }
-  bulk_thread_limit_ = std::max(bulk_thread_limit_, accessor.thread + 1);
-  for (ThreadId other = 0; other < bulk_thread_limit_; ++other) {
-    check_bulk_history(accessor.thread, accesses, other);
   }
   const BulkEntry* older = newest_bulk_entries_[accessor.thread];
   BulkEntry* entry = undo_log_.allocate<BulkEntry>();
   *entry = {&accesses, accesses.hash, older, accessor.time};
   undo_log_.modify(newest_bulk_entries_[accessor.thread]) = entry;
-  ++undo_log_.modify(bulk_count_);
 
   for (const auto& region : accesses.regions) {
     check_individual_accesses(accessor.thread, *region);
@@ -57,16 +52,19 @@ void RaceFilter::add_bulk_accesses(const Accessor& accessor, const BulkAccesses&
   }
 }
 
-void RaceFilter::check_bulk_history(ThreadId thread, const BulkAccesses& accesses, ThreadId other) {
+// Returns false if `other` has more unordered entries than `pair_budget`.
+bool RaceFilter::check_bulk_history(ThreadId thread, const BulkAccesses& accesses, ThreadId other,
+                                    uint64_t& pair_budget) {
   const BulkEntry* const newest = newest_bulk_entries_[other];
   const BulkEntry* ordered = newest;
   ContentHash unordered_sum{};
   for (; ordered != nullptr && !happens_before_.is_ordered(other, ordered->time, thread);
        ordered = ordered->older) {
+    if (pair_budget-- == 0) return false;
     unordered_sum = unordered_sum + ordered->hash;
   }
   const ContentHash history_key = chain_hashes(accesses.hash, unordered_sum);
-  if (ordered == newest || bulk_results_[history_key] != 0) return;
+  if (ordered == newest || bulk_results_[history_key] != 0) return true;
 
   const size_t suspect_count = suspects_.size();
   for (const BulkEntry* entry = newest; entry != ordered; entry = entry->older) {
@@ -76,6 +74,7 @@ void RaceFilter::check_bulk_history(ThreadId thread, const BulkAccesses& accesse
         kKnownPairFlag | check_pair(accesses, *entry->accesses, regions != 0 ? regions : kAllBits);
   }
   if (suspects_.size() == suspect_count) bulk_results_[history_key] = 1;
+  return true;
 }
 
 // Compares the regions whose bit is in `region_bits`, and returns the bits of those that conflict.

@@ -29,8 +29,6 @@ struct WordWrite {
   Word value;
   uint64_t address;
   uint32_t size;
-  ThreadId thread;
-  uint32_t time;  // For happens-before.
 };
 
 // The spin detector hashes the rest of a larger stack only once this part repeats.

@@ -145,7 +145,9 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
     case Service::kRefuse:
       return refuse_operation(text);
     default:
-      return set_status(ScheduleStatus::kNeedsReplay, text);
+      set_status(ScheduleStatus::kNeedsReplay, text);
+      add_finding(Outcome::kCrash, text);  // It only carries the stack.
+      if (value != 0) result.findings.back().sites.front().stack = {value};
   }
 }
 

@@ -150,7 +150,7 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
 
   const bool is_changed = operation.state != old_state;
   if ((is_changed || operation.access_kind == AccessKind::kAtomicWrite) &&
-      !sync_.machine.write_word({operation.state, request.object, size, thread, time})) {
+      !sync_.machine.write_word({operation.state, request.object, size})) {
     end_schedule(thread, make_fault_request(request.object));
     return 0;
   }

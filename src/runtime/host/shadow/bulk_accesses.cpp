@@ -24,6 +24,7 @@ RegionAccesses::RegionAccesses(const Encoding& encoding)
     for_each_bit(pages_[index], [&](uint64_t page) {
       const ByteSet bytes{*word, (masked_pages & get_page_bit(page)) != 0 ? word + 1 : nullptr};
       buffer.sets[set_count++] = bytes;
+      weight_ += get_filter_weight(bytes);
       word += 1 + bytes.count_masks();
     });
     if (kKinds[index] != AccessKind::kAllocate && kKinds[index] != AccessKind::kFree) continue;

@@ -10,6 +10,11 @@
 
 namespace heddle::runtime {
 
+// The cost of an individual access in the race filter, relative to that of a table lookup.
+inline uint64_t get_filter_weight(const ByteSet& bytes) {
+  return 8 + std::popcount(bytes.lines) / 2;
+}
+
 class RegionAccesses {
  public:
   // In the order in which a segment lists them.
@@ -33,6 +38,7 @@ class RegionAccesses {
   std::span<const uint64_t> get_words() const { return words_; }
   HeapCheck& get_last_heap_check() const { return last_heap_check_; }
 
+  uint64_t get_weight() const { return weight_; }
   uint64_t get_region() const { return region_; }
   uint64_t get_pages(AccessKind kind) const { return pages_[get_kind_index(kind)]; }
   uint64_t get_heap_event_pages() const {
@@ -63,6 +69,7 @@ class RegionAccesses {
   ContentHash heap_event_hash_{};
   ContentHash hash_;
   std::array<uint16_t, kKinds.size()> first_set_indexes_{};
+  uint64_t weight_ = 0;
   std::vector<ByteSet> sets_;
   std::vector<uint64_t> words_;
 };
@@ -70,11 +77,11 @@ class RegionAccesses {
 struct BulkAccesses {
   std::vector<InternTable<RegionAccesses>::Pointer> regions;  // By ascending address.
   ContentHash hash{};
-  uint64_t page_count = 0;
+  uint64_t weight = 0;
 
   void add_region(InternTable<RegionAccesses>::Pointer region) {
     hash = chain_hashes(hash, region->get_hash());
-    page_count += std::popcount(region->get_all_pages());
+    weight += region->get_weight();
     regions.push_back(std::move(region));
   }
 

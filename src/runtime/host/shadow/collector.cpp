@@ -9,8 +9,7 @@ namespace heddle::runtime {
 namespace {
 
 // Scattered accesses leave their marks in memory that is no longer cached.
-constexpr size_t kPrefetchDistance = 6;
-constexpr int kMaxPrefetchedLineCount = 24;
+constexpr size_t kPrefetchDistance = 3;
 
 template <Mark kMark>
 uint64_t get_marked_bytes(const Line& marks) {
@@ -25,11 +24,13 @@ bool has_uniform_marks(const uint8_t* shadow) {
   return true;
 }
 
-void prefetch_marks(uint64_t page) {
+void prefetch_flags(uint64_t page) {
   __builtin_prefetch(&page_tracker->statuses[page], 1);
-  const uint64_t lines = get_flagged_lines(page);
-  if (std::popcount(lines) > kMaxPrefetchedLineCount) return;
-  for_each_bit(lines, [&](uint64_t line) {
+  __builtin_prefetch(get_line_flags(page * kPageSize), 1);
+}
+
+void prefetch_marks(uint64_t page) {
+  for_each_bit(get_flagged_lines(page), [&](uint64_t line) {
     __builtin_prefetch(get_shadow(page * kPageSize + line * kLineSize), 1);
   });
 }
@@ -76,6 +77,8 @@ void AccessCollector::collect_marks(AddressRange own_stack) {
   std::ranges::sort(pages, {}, &TouchedPage::page);
   uint64_t continued_page = 0;
   for (size_t index = 0; index < pages.size(); ++index) {
+    if (index + 3 * kPrefetchDistance < pages.size())
+      prefetch_flags(pages[index + 3 * kPrefetchDistance].page);
     if (index + kPrefetchDistance < pages.size())
       prefetch_marks(pages[index + kPrefetchDistance].page);
     const uint64_t page = pages[index].page;
@@ -93,7 +96,8 @@ void AccessCollector::collect_marks(AddressRange own_stack) {
 
 // An access flags only the line of its first byte, so a line whose last byte is marked is continued
 // by the next. Returns whether that applies to the page's last line.
-bool AccessCollector::take_page_marks(uint64_t page, bool is_continued, PageMarks& marks) {
+[[gnu::flatten]] bool AccessCollector::take_page_marks(uint64_t page, bool is_continued,
+                                                       PageMarks& marks) {
   PageTracker::PageStatus& status = page_tracker->statuses[page];
   const uint8_t page_marks = status.whole_page_marks;
   marks.uses_after_free = status.has_use_after_free ? 1 : 0;

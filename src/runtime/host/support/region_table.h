@@ -2,8 +2,10 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
+#include "runtime/host/support/host_allocator.h"
 #include "runtime/host/support/system.h"
 
 namespace heddle::runtime {
@@ -37,17 +39,50 @@ inline void for_each_region(AddressRange pages, auto visit) {
   }
 }
 
-// An array with one zero-initialized element per region.
+// Has one zero-initialized element per region. The threads' regions are large powers of 2 apart,
+// so in a plain array their elements would compete for a few sets of the TLB and the caches. These
+// are stored densely, in the order of their first use.
 template <typename Element>
 class RegionTable {
  public:
-  Element& operator[](uint64_t region) const {
-    return elements_[region - get_region(kPageFlags.begin)];
+  [[gnu::always_inline]] Element& operator[](uint64_t region) const {
+    Slot& slot = slots_[region * 0x9e3779b97f4a7c15 >> (64 - kSlotCountLog)];
+    if (slot.region != region) [[unlikely]] {
+      Element*& element = elements_[region - get_region(kPageFlags.begin)];
+      if (element == nullptr) element = next_element_++;
+      slot.region = region;
+      slot.element = element;
+    }
+    return *slot.element;
   }
 
  private:
-  Element* elements_ = reinterpret_cast<Element*>(
-      reserve_host_memory((get_region(kPageFlags.size()) + 1) * sizeof(Element)));
+  static constexpr int kSlotCountLog = 11;
+  static constexpr uint64_t kRegionCount = get_region(kPageFlags.size()) + 1;
+  static constexpr uint64_t kMaxUsedRegionCount = uint64_t{1} << 24;  // 4 TiB.
+
+  struct Slot {
+    uint64_t region;
+    Element* element;
+  };
+
+  Slot* const slots_ = reinterpret_cast<Slot*>(reserve_host_memory(sizeof(Slot) << kSlotCountLog));
+  Element** const elements_ =
+      reinterpret_cast<Element**>(reserve_host_memory(kRegionCount * sizeof(Element*)));
+  mutable Element* next_element_ =
+      reinterpret_cast<Element*>(reserve_growing_memory(kMaxUsedRegionCount * sizeof(Element)));
+};
+
+// The same with one element per page.
+template <typename Element>
+class DensePageTable {
+ public:
+  [[gnu::always_inline]] Element& operator[](uint64_t page) const {
+    return regions_[get_region(page)][page % kPagesPerRegion];
+  }
+
+ private:
+  RegionTable<std::array<Element, kPagesPerRegion>> regions_;
 };
 
 }  // namespace heddle::runtime

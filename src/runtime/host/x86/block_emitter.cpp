@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "runtime/host/machine/native/virtual_cpu.h"
 #include "runtime/host/shadow/marks.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/x86/mark_emitter.h"
@@ -136,6 +137,7 @@ class BlockEmitter {
   // The code cache is out of reach of a rip-relative operand, so a register takes the address.
   void emit_copy(const Instruction& instruction) {
     const uint32_t length = instruction.next - instruction.address;
+    note_instruction_copy(instruction.address, hot_.get_address());
     if (instruction.relative_address == 0) return hot_.emit_copy(instruction.address, length);
     if (instruction.value_operation == ValueOperation::kLoadAddress) {
       return hot_.emit_move_immediate(instruction.destination, instruction.relative_address);

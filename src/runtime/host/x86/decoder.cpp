@@ -247,6 +247,12 @@ Instruction decode_instruction(uint64_t address) {
   }
   Instruction instruction{.address = address, .next = address + decoded.length};
   if (decoded.mnemonic == ZYDIS_MNEMONIC_NOP) return instruction;
+  // The signal handler may emulate these; see virtual_cpu.h.
+  if (decoded.is_one_of({ZYDIS_MNEMONIC_UD1, ZYDIS_MNEMONIC_UD2})) {
+    instruction.uses = kAllState;
+    instruction.changes = kAllState & ~to_state(kRsp);
+    return instruction;
+  }
   if (const char* feature = find_unsupported_feature(decoded))
     return make_unsupported(address, feature);
 

@@ -66,7 +66,7 @@ uint64_t Translator::handle_exit(uint64_t exit_index, const ScratchRegisters& re
   }
   const Instruction& instruction = code_.get_instruction(exit.guest_address);
   if (instruction.flow == Flow::kEmptyLoop) report_empty_loop(instruction.target);
-  abandon_segment(Service::kNeedsReplay, instruction.unsupported_feature);
+  abandon_segment(Service::kNeedsReplay, instruction.unsupported_feature, instruction.address);
 }
 
 // The comparison changes no flag: a jump table may be used between a test and its branch.

@@ -1,10 +1,10 @@
 #include "runtime/host/machine/memo/memoizing_machine.h"
 
 #include <algorithm>
-#include <csignal>
 #include <cstring>
 #include <utility>
 
+#include "runtime/host/machine/memo/native_rerun.h"
 #include "runtime/host/machine/native/segment.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/support/host_allocator.h"
@@ -26,6 +26,7 @@ constexpr uint64_t kMaxOverflowBytes = 256 * kMebibyte;
 
 void MemoizingMachine::take_snapshot(Detector& detector) {
   watched_accesses_.emplace(detector, *this, memory_);
+  watched_granules_ = &detector.get_watched_granules();
   has_snapshot_ = true;
   memory_.start_tracking();
   fixed_host_bytes_ = get_host_allocated_bytes();
@@ -52,13 +53,17 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   } else if (is_cache_overflowing()) {
     // A free block serves only its own size class. The worker starts a new process.
     if (get_free_bytes() > kMaxOverflowBytes / 2) exit_with_error("the cache is fragmented");
-    return request_replay("a schedule that does not fit into the cache");
+    return request_replay("a schedule that does not fit into the cache", context);
   } else {
     entry = &record_segment(key);
   }
   if (counters_[kScheduleCount] == 0) counters_[kRootAccessCount] += entry->access_count;
   const SegmentResult* result = &entry->result;
-  if (watched_accesses_->has_watched_access(*entry)) {
+  if (is_fault(result->request)) {
+    memory_.roll_back(position);
+    result = &(edited_result_ =
+                   rerun_native_code(*entry, *watched_granules_, memory_, segment_collector_));
+  } else if (watched_accesses_->has_watched_access(*entry)) {
     memory_.roll_back(position);
     result = &apply_watched_entry(*entry);
   } else if (is_reused) {
@@ -71,7 +76,7 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   if (std::ranges::any_of(memory_.get_unmapped_ranges(), [&](PageRange pages) {
         return entry->inputs.has_page_in(pages) || entry->outputs.has_page_in(pages);
       })) {
-    return request_replay("an access to unmapped memory");
+    return request_replay("an access to unmapped memory", result->context);
   }
   return result->request.header.service == Service::kSystemCall ? simulate_system_call(*result)
                                                                 : *result;
@@ -80,7 +85,7 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
 const SegmentResult& MemoizingMachine::apply_watched_entry(const SegmentEntry& entry) {
   edited_result_ = entry.result;
   if (edited_result_.request.header.service >= Service::kHang) {
-    return request_replay("a suspect access in a segment that does not finish");
+    return request_replay("a suspect access in a segment that does not finish", entry.key.context);
   }
   edited_result_.watched_accesses = watched_accesses_->list_accesses(entry);
   entry.outputs.write_to_memory(memory_);
@@ -101,15 +106,16 @@ SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   std::optional<PhaseTimer> timer(counters_[kRunTicks]);
   SegmentResult result =
       execute_segment(key.thread, key.context, key.reply,
-                      translator_.get_translation(key.context.rip), translated_collector_);
+                      translator_.get_translation(key.context.rip), segment_collector_);
   const uint64_t run_tick_count = timer->get_elapsed_ticks();
   timer.emplace(counters_[kRecordTicks]);
   Request& request = result.request;
-  if (request.header.service == Service::kCrash && request.value != 0 && request.value != SIGABRT) {
-    request = request_replay("a fault in translated code").request;
+  // Native code would reach the end of the stack earlier, in a callback.
+  if (is_fault(request) && !get_stack_range(key.thread).contains(result.context.rsp - kPageSize)) {
+    result = request_replay("a stack overflow, or a fault on another stack", key.context);
   }
   SegmentEntry& entry =
-      cache_.add_entry(recorder_.record_segment(key, result, translated_collector_.get_effects()));
+      cache_.add_entry(recorder_.record_segment(key, result, segment_collector_.get_effects()));
   entry.access_count = count_segment_accesses();
   counters_[kMissAccessCount] += entry.access_count;
   ++counters_[kMissCount];
@@ -127,7 +133,7 @@ const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult&
   const AddressRange range{call.arguments[0], call.arguments[0] + call.arguments[1]};
   if (call.number != SYS_munmap || range.begin % kPageSize != 0 || range.begin >= range.end ||
       !kGuestMemory.contains(range.begin) || !kGuestMemory.contains(range.end)) {
-    return request_replay("a system call on files or memory mappings");
+    return request_replay("a change of memory mappings", result.context);
   }
   memory_.unmap_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize});
   set_system_call_result(call, 0, edited_result_ = result);
@@ -165,8 +171,9 @@ bool MemoizingMachine::write_word(const WordWrite& write) {
   return true;
 }
 
-const SegmentResult& MemoizingMachine::request_replay(const char* reason) {
-  return edited_result_ = {.request = {{.service = Service::kNeedsReplay}, to_address(reason)}};
+const SegmentResult& MemoizingMachine::request_replay(const char* reason, const Context& context) {
+  return edited_result_ = {.context = context,
+                           .request = {{.service = Service::kNeedsReplay}, to_address(reason)}};
 }
 
 void MemoizingMachine::load_memory(AddressRange range) {

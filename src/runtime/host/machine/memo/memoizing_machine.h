@@ -29,11 +29,9 @@ class MemoizingMachine : public NativeMachine {
   // Requires position 0.
   void shrink_cache();
 
- protected:
-  // Returns a result that ends the schedule.
-  const SegmentResult& request_replay(const char* reason);
-
  private:
+  // Returns a result that ends the schedule at `context`.
+  const SegmentResult& request_replay(const char* reason, const Context& context);
   SegmentEntry* find_entry(const SegmentKey& key);
   SegmentEntry& record_segment(const SegmentKey& key);
   const SegmentResult& apply_watched_entry(const SegmentEntry& entry);
@@ -45,6 +43,7 @@ class MemoizingMachine : public NativeMachine {
   bool is_cache_overflowing();
 
   bool has_snapshot_ = false;
+  const GranuleSet* watched_granules_ = nullptr;
   VersionedMemory memory_;
   SegmentParts parts_;
   SegmentRecorder recorder_{memory_, parts_};
@@ -52,7 +51,7 @@ class MemoizingMachine : public NativeMachine {
   SharedSegmentCache shared_cache_{memory_, parts_};
   std::optional<WatchedAccessCache> watched_accesses_;
   Translator translator_;
-  AccessCollector translated_collector_;
+  AccessCollector segment_collector_;
   SegmentResult edited_result_;
   uint64_t fixed_host_bytes_ = 0;
   runtime_api::Counters counters_{};

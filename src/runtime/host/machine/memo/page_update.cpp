@@ -22,6 +22,7 @@ void copy_line(uint8_t* destination, const uint8_t* source) {
 }
 
 void copy_bytes(uint8_t* destination, const uint8_t* source, uint64_t mask) {
+  if (mask == kAllBits) return copy_line(destination, source);
 #pragma GCC unroll 8
   for (uint64_t index = 0; index < kWordsPerLine; ++index) {
     AliasedWord& word = reinterpret_cast<AliasedWord*>(destination)[index];
@@ -57,12 +58,12 @@ uint64_t get_capacity_log(uint64_t lines) {
 }
 
 void VersionedMemory::copy_content(uint64_t page) {
-  heddle_copy_or_fail(to_pointer(page * kPageSize), pages_[page].content, kPageSize);
-  pages_[page].state = State::kLoaded;
+  heddle_copy_or_fail(to_pointer(page * kPageSize), get_page(page).content, kPageSize);
+  get_page(page).state = State::kLoaded;
 }
 
 [[gnu::flatten]] void VersionedMemory::update_page(uint64_t page_number) {
-  Page& page = pages_[page_number];
+  Page& page = get_page(page_number);
   const Region& region = regions_[get_region(page_number)];
   const std::span<const LoggedImage> log = *region.log;
   size_t index = page.log_size;
@@ -79,7 +80,7 @@ void VersionedMemory::copy_content(uint64_t page) {
 // Keeps the copies that are the first images of the page in `log`. Returns the index of the next.
 size_t VersionedMemory::undo_outdated_copies(uint64_t page_number,
                                              std::span<const LoggedImage> log) {
-  const Page& page = pages_[page_number];
+  const Page& page = get_page(page_number);
   const auto has_page = [&](size_t index) {
     return (log[index].pages & get_page_bit(page_number)) != 0;
   };
@@ -103,7 +104,7 @@ size_t VersionedMemory::undo_outdated_copies(uint64_t page_number,
 }
 
 void VersionedMemory::undo_copies(uint64_t page_number, uint32_t kept_count) {
-  for (Page& page = pages_[page_number]; page.copy_count > kept_count; --page.copy_count) {
+  for (Page& page = get_page(page_number); page.copy_count > kept_count; --page.copy_count) {
     CopyRecord* record = page.last_copy;
     if (record->saved_lines == 0) {
       page.defer_content(record->old_content);
@@ -129,7 +130,7 @@ void VersionedMemory::undo_copies(uint64_t page_number, uint32_t kept_count) {
 }
 
 void VersionedMemory::copy_image(uint64_t page_number, const LoggedImage& logged) {
-  Page& page = pages_[page_number];
+  Page& page = get_page(page_number);
   uint8_t* bytes = to_pointer(page_number * kPageSize);
   const PageImage image = logged.image->get_page(page_number);
   if (image.content != nullptr &&
@@ -137,6 +138,7 @@ void VersionedMemory::copy_image(uint64_t page_number, const LoggedImage& logged
     push_copy_record(page, logged, kAllBits, bytes);
     return page.defer_content(image.content);
   }
+  for_each_bit(image.bytes.lines, [&](uint64_t line) { __builtin_prefetch(image.get_line(line)); });
   if (page.state == State::kDeferred) copy_content(page_number);
   push_copy_record(page, logged, image.bytes.lines, bytes);
   for_each_bit(image.bytes.lines, [&](uint64_t line) {

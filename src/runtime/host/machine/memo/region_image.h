@@ -30,6 +30,7 @@ class RegionImage {
   struct Match {
     ContentHash version;
     uint64_t pages;
+    uint64_t last_writer_count;  // How many images had written its pages last, in the last case.
   };
 
   // `contents` are the pages that list_content_hashes names.

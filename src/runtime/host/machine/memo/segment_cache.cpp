@@ -21,7 +21,12 @@ SegmentEntry* SegmentCache::find_entry(const SegmentKey& key, VersionedMemory& m
 
 void SegmentCache::note_use(SegmentEntry& entry) {
   entry.usage.last_use = ++use_count_;
-  if (entry.usage.has_stable_successor) prefetch_bytes(entry.usage.successor, sizeof entry);
+  // A hit mostly waits for memory, so the next two entries are fetched during this step.
+  if (const SegmentEntry* successor = entry.usage.successor) {
+    successor->prefetch_lists();
+    if (successor->usage.successor != nullptr)
+      prefetch_bytes(successor->usage.successor, sizeof entry);
+  }
   if (SegmentEntry* previous = std::exchange(last_entry_, &entry)) {
     previous->usage.has_stable_successor =
         std::exchange(previous->usage.successor, &entry) == &entry;
@@ -74,8 +79,10 @@ void SegmentCache::evict_entries() {
   }
   entries_.erase(middle, entries_.end());
   last_entry_ = nullptr;
-  for (const std::unique_ptr<SegmentEntry>& entry : entries_)
+  for (const std::unique_ptr<SegmentEntry>& entry : entries_) {
+    entry->usage.successor = nullptr;
     entry->usage.has_stable_successor = false;
+  }
   // Inner nodes outlive their leaves. Start over when they are most of the table.
   if (nodes_.size() > 16 * entries_.size() + 250'000) *this = {};
 }

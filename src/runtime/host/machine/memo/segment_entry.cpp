@@ -116,7 +116,7 @@ bool MemoryImage::has_page_in(PageRange pages) const {
 }
 
 void SegmentEntry::prefetch_lists() const {
-  constexpr size_t kMaxPrefetchedBytes = 512;
+  constexpr size_t kMaxPrefetchedBytes = 1024;
   const auto prefetch_list = [&](const auto& list) {
     prefetch_bytes(list.data(), std::min(std::span(list).size_bytes(), kMaxPrefetchedBytes));
   };
@@ -124,6 +124,18 @@ void SegmentEntry::prefetch_lists() const {
   prefetch_list(outputs.lines);
   prefetch_list(accesses);
   prefetch_list(masks);
+  prefetch_list(inputs.regions);
+  prefetch_list(outputs.regions);
+  prefetch_list(bulk_accesses.regions);
+}
+
+void SegmentEntry::prefetch_parts() const {
+  const auto prefetch_headers = [](const auto& parts) {
+    for (const auto& part : parts) prefetch_bytes(part.get(), 2 * kLineSize);
+  };
+  prefetch_headers(inputs.regions);
+  prefetch_headers(outputs.regions);
+  prefetch_headers(bulk_accesses.regions);
 }
 
 void SegmentEntry::link_accesses() {
@@ -134,15 +146,6 @@ void SegmentEntry::link_accesses() {
   }
   result.accesses = accesses;
   result.bulk_accesses = bulk_accesses.regions.empty() ? nullptr : &bulk_accesses;
-}
-
-void SegmentEntry::prepare_native_run(VersionedMemory& memory) const {
-  inputs.for_each_page([&](uint64_t page, uint64_t /*lines*/) { memory.load_page(page); });
-  outputs.for_each_page([&](uint64_t page, uint64_t lines) {
-    for_each_bit(lines, [&](uint64_t line) {
-      memory.write_line(page * kPageSize + line * kLineSize, Line::fill(0), 0);
-    });
-  });
 }
 
 }  // namespace heddle::runtime

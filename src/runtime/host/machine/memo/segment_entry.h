@@ -1,6 +1,7 @@
 // A memoized segment: everything that it read, and everything that it did.
 #pragma once
 
+#include <csignal>
 #include <cstring>
 #include <optional>
 #include <vector>
@@ -81,6 +82,12 @@ struct MemoryImage {
   }
 };
 
+// Of a segment that ends in a fault of the CPU, only the inputs and the written lines are exact.
+inline bool is_fault(const Request& request) {
+  return request.header.service == Service::kCrash && request.value != 0 &&
+         request.value != SIGABRT;
+}
+
 // Two entries with one key have a difference in their inputs, since their segments do the same
 // until the first read of different values.
 struct SegmentEntry {
@@ -108,15 +115,13 @@ struct SegmentEntry {
 
   bool is_applicable(const SegmentKey& current_key, VersionedMemory& memory) const {
     if (key != current_key) return false;
-    prefetch_lists();
+    prefetch_parts();
     return inputs.is_in_memory(memory);
   }
   void prefetch_lists() const;
+  void prefetch_parts() const;
   // Makes `result` refer to the access sets, and those of `accesses` with masks refer to `masks`.
   void link_accesses();
-  // Loads the inputs and logs the outputs, so that the segment can run untracked and be rolled
-  // back.
-  void prepare_native_run(VersionedMemory& memory) const;
 };
 
 // The parts that entries share.

@@ -14,8 +14,8 @@ constexpr int kDenseLineCount = 32;
 constexpr uint64_t kMaxLineCount = 6;
 constexpr uint64_t kMaxHotLineCount = 48;
 constexpr size_t kMaxSmallSegmentPageCount = 24;
-// With fewer pages, a segment has no BulkAccesses.
-constexpr uint64_t kMinBulkPageCount = 16;
+// A segment has BulkAccesses from this weight on.
+constexpr uint64_t kMinBulkWeight = 128;
 
 }  // namespace
 
@@ -50,6 +50,12 @@ void SegmentRecorder::record_region(std::span<const PageEffect> effects, uint64_
     const PageEffect& effect = effects[index];
     commits_[index] = memory_.begin_commit(effect.touched, effect.written.lines != 0,
                                            std::popcount(effect.input.lines) >= kDenseLineCount);
+    // A faulting write may have marked a read-only page.
+    if (uint8_t* byte = to_pointer(effect.touched.page * kPageSize);
+        is_fault(entry.result.request) && effect.written.lines != 0 &&
+        !heddle_copy_or_fail(byte, byte, 1)) {
+      commits_[index].original_bytes = nullptr;
+    }
   }
   if (auto image = record_bytes(effects, &PageEffect::input, max_line_count, input_lines_)) {
     memory_.note_matching_image(*entry.inputs.regions.emplace_back(std::move(image)));
@@ -118,14 +124,15 @@ void SegmentRecorder::record_accesses(std::span<const PageAccess> accesses, Segm
   const auto get_kind_index = [](const PageAccess& access) {
     return RegionAccesses::get_kind_index(access.kind);
   };
-  uint64_t page_count = 0;
-  for (const PageAccess& access : accesses) page_count += access.page_count;
+  uint64_t weight = 0;
+  for (const PageAccess& access : accesses)
+    weight += access.page_count * get_filter_weight(access.bytes);
   individual_accesses_.clear();
   bulk_accesses_.clear();
   words_.clear();
   for (const PageAccess& access : accesses) {
     // The detector compares an access to another thread's stack with that thread's frames.
-    if (page_count < kMinBulkPageCount || get_kind_index(access) == RegionAccesses::kKinds.size() ||
+    if (weight < kMinBulkWeight || get_kind_index(access) == RegionAccesses::kKinds.size() ||
         find_other_owner(entry.key.thread, access.page * kPageSize)) {
       individual_accesses_.push_back(access);
       words_.insert(words_.end(), access.bytes.masks,

@@ -15,7 +15,7 @@ void VersionedMemory::start_tracking() {
   copy_records_.begin = copy_records_.end = to_address(reserve_growing_memory(64 * kGibibyte));
   for (const AddressRange& range : list_constant_ranges()) {
     for (uint64_t page = range.begin / kPageSize; page < range.end / kPageSize; ++page) {
-      pages_[page].state = State::kConstant;
+      get_page(page).state = State::kConstant;
     }
   }
 }
@@ -37,13 +37,13 @@ void VersionedMemory::add_seen_page(uint64_t page) {
 }
 
 bool VersionedMemory::is_mapped(uint64_t page) {
-  if (pages_[page].state > State::kUnmapped) return true;
+  if (get_page(page).state > State::kUnmapped) return true;
   TouchedPage touched{page, nullptr};
   prepare_page(touched, kPageSize, false);
   release_saved_bytes(begin_commit(touched, false, true));
-  if (pages_[page].state != State::kUnmapped) return true;
+  if (get_page(page).state != State::kUnmapped) return true;
   // The page may belong to a thread that no schedule has created yet.
-  pages_[page].state = State::kUnseen;
+  get_page(page).state = State::kUnseen;
   return false;
 }
 
@@ -64,7 +64,7 @@ VersionedMemory::Commit VersionedMemory::begin_commit(TouchedPage touched, bool 
                                                       bool needs_original_content) {
   // A write that extends into the page has prepared only its first line.
   if (is_written) prepare_page(touched, kPageSize, true);
-  Page& page = pages_[touched.page];
+  Page& page = get_page(touched.page);
   const uint8_t* current_bytes = to_pointer(touched.page * kPageSize);
   if (page.state == State::kUnseen) {
     add_seen_page(touched.page);
@@ -93,7 +93,7 @@ void VersionedMemory::commit_lines(const Commit& commit, uint64_t lines) {
 
 void VersionedMemory::commit_image(const Commit& commit, uint64_t lines) {
   const std::vector<LoggedImage>& log = *regions_[get_region(commit.touched.page)].log;
-  Page& page = pages_[commit.touched.page];
+  Page& page = get_page(commit.touched.page);
   if (lines != 0) {
     push_copy_record(page, log.back(), lines, commit.original_bytes);
     page.set_resident_content(commit.content);
@@ -122,7 +122,7 @@ void VersionedMemory::roll_back(uint64_t position) {
     const Change& change = changes_[--change_count_];
     const uint64_t page_number = change.address / kPageSize;
     if (change.kind == Change::kLine) {
-      Page& page = pages_[page_number];
+      Page& page = get_page(page_number);
       if (page.copy_count != change.copy_count) undo_copies(page_number, change.copy_count);
       if (page.state == State::kDeferred) copy_content(page_number);
       change.bytes.store(to_pointer(change.address));
@@ -146,7 +146,7 @@ void VersionedMemory::forget_images() {
 }
 
 void VersionedMemory::mark_contents() {
-  for (uint64_t page : seen_pages_) store_.mark_content(pages_[page].content);
+  for (uint64_t page : seen_pages_) store_.mark_content(get_page(page).content);
 }
 
 }  // namespace heddle::runtime

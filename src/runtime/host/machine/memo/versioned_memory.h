@@ -34,7 +34,7 @@ class VersionedMemory {
   }
 
   bool is_writable(uint64_t page) {
-    return is_mapped(page) && pages_[page].state >= State::kModified;
+    return is_mapped(page) && get_page(page).state >= State::kModified;
   }
 
   // Returns whether memory has the values of `image`, whose pages must be writable.
@@ -49,12 +49,18 @@ class VersionedMemory {
   // Saves the first comparison of an image that was just read from memory.
   void note_matching_image(const RegionImage& image);
 
-  // For these two, the pages must be writable.
+  // For these three, the pages must be writable.
   void write_line(uint64_t address, const Line& bytes, uint64_t mask) {
     load_page(address / kPageSize);
     const Line old_bytes = Line::load(to_pointer(address));
+    if ((mask & ~old_bytes.get_equal_bytes(bytes)) == 0) return;
     save_line(address, old_bytes);
     old_bytes.blend(bytes, mask).store(to_pointer(address));
+  }
+  // Lets untracked code write the line, until the next rollback.
+  void log_line(uint64_t address) {
+    load_page(address / kPageSize);
+    save_line(address, Line::load(to_pointer(address)));
   }
   // `image` must live until forget_images.
   void write_image(const RegionImage& image);
@@ -114,12 +120,6 @@ class VersionedMemory {
     ContentHash version;  // Of the log up to this image.
   };
 
-  struct Region {
-    ContentHash version;
-    uint64_t directly_written_pages;  // A superset.
-    std::vector<LoggedImage>* log;    // Null until the first image.
-  };
-
   // Undoes the copy of an image to a page. The old bytes of `saved_lines` follow it.
   struct CopyRecord {
     CopyRecord* previous;
@@ -149,6 +149,13 @@ class VersionedMemory {
     }
   };
 
+  struct Region {
+    ContentHash version;
+    uint64_t directly_written_pages;  // A superset.
+    std::vector<LoggedImage>* log;    // Null until the first image.
+    std::array<Page, kPagesPerRegion> pages;
+  };
+
   struct Change {
     enum Kind : uint32_t {
       kLine,       // The other fields are the old state of the line and its page.
@@ -172,18 +179,24 @@ class VersionedMemory {
   }
   void release_saved_bytes(const Commit& commit);
 
-  Page& get_current_page(uint64_t page) {
-    if (pages_[page].version != regions_[get_region(page)].version) update_page(page);
-    return pages_[page];
+  Page& get_page(uint64_t page) const {
+    return regions_[get_region(page)].pages[page % kPagesPerRegion];
+  }
+
+  [[gnu::always_inline]] Page& get_current_page(uint64_t page_number) {
+    Region& region = regions_[get_region(page_number)];
+    Page& page = region.pages[page_number % kPagesPerRegion];
+    if (page.version != region.version) update_page(page_number);
+    return page;
   }
 
   void save_line(uint64_t address, const Line& old_bytes) {
-    Page& page = pages_[address / kPageSize];
+    Region& region = regions_[get_region(address / kPageSize)];
+    Page& page = region.pages[address / kPageSize % kPagesPerRegion];
     changes_[change_count_++] = {
         address,  Change::kLine, page.copy_count, page.content, page.directly_written_lines,
         old_bytes};
-    regions_[get_region(address / kPageSize)].directly_written_pages |=
-        get_page_bit(address / kPageSize);
+    region.directly_written_pages |= get_page_bit(address / kPageSize);
     page.directly_written_lines |= uint64_t{1} << address / kLineSize % kLinesPerPage;
     page.set_resident_content(nullptr);
   }
@@ -191,7 +204,11 @@ class VersionedMemory {
   // In image_matching.cpp.
   bool compare_image(const RegionImage& image);
   uint64_t find_directly_written_pages(const RegionImage& image);
-  ContentHash hash_overlapping_images(const RegionImage& image);
+  bool overlaps_image(const LoggedImage& logged, const RegionImage& image);
+  ContentHash hash_overlapping_images(const RegionImage& image, uint64_t pages);
+  std::span<const RegionImage*> list_last_writers(const RegionImage& image,
+                                                  std::span<const RegionImage*> buffer);
+  void note_last_writers(const RegionImage& image, uint64_t pages);
   bool compare_page(const RegionImage& image, uint64_t page);
 
   // In page_update.cpp. These use no vector register.
@@ -206,9 +223,8 @@ class VersionedMemory {
   static VersionedMemory* instance_;
 
   PageStore store_;
-  PageTable<Page> pages_;
   RegionTable<Region> regions_;
-  Change* const changes_ = reinterpret_cast<Change*>(reserve_host_memory(256 * kGibibyte));
+  Change* const changes_ = reinterpret_cast<Change*>(reserve_growing_memory(256 * kGibibyte));
   uint64_t change_count_ = 0;
   ResultTable matching_pages_;  // By a hash of written images, and an image.
   ResultTable overlaps_;        // By two images.

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "runtime/host/machine/native/segment.h"
+#include "runtime/host/machine/memo/native_rerun.h"
 
 namespace heddle::runtime {
 namespace {
@@ -44,29 +44,11 @@ bool WatchedAccessCache::is_in_memory(
 }
 
 WatchedAccessCache::AccessList WatchedAccessCache::run_native_code(const SegmentEntry& entry) {
-  const auto set_pages_watched = [&](bool is_watched) {
-    for (const auto& [page, granules] : detector_.get_watched_granules().get_granules_by_page()) {
-      page_tracker->statuses[page].is_watched = is_watched;
-    }
-  };
-  const SegmentKey& key = entry.key;
   const uint64_t position = memory_.get_position();
-  entry.prepare_native_run(memory_);
-
   AccessList list;
   detector_.divert_watched_accesses(std::bind_front(&AccessList::add_access, &list));
-  const auto prepare_page = std::exchange(page_tracker->prepare_page, nullptr);
-  set_pages_watched(true);
-  const SegmentResult result =
-      execute_segment(key.thread, key.context, key.reply, key.context.rip, collector_);
-  set_pages_watched(false);
-  page_tracker->prepare_page = prepare_page;
+  rerun_native_code(entry, detector_.get_watched_granules(), memory_, collector_);
   detector_.divert_watched_accesses(nullptr);
-  if (result.context != entry.result.context ||
-      result.request.header.service != entry.result.request.header.service) {
-    exit_with_error("native and translated code end a segment differently");
-  }
-
   memory_.roll_back(position);
   // The other slots were written by the segment itself.
   std::erase_if(list.return_addresses_by_slot,

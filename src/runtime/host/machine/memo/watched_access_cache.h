@@ -9,6 +9,7 @@
 
 #include "runtime/host/detect/detector.h"
 #include "runtime/host/machine/memo/segment_entry.h"
+#include "runtime/host/shadow/collector.h"
 
 namespace heddle::runtime {
 

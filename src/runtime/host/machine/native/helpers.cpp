@@ -88,6 +88,8 @@ void* heddle_on_memset(void* destination, int byte, uint64_t size) {
 }
 
 int64_t heddle_on_memcmp(const void* left, const void* right, uint64_t size) {
+  __builtin_prefetch(left);
+  __builtin_prefetch(right);
   track_access(left, size, kCopyReadMarks, AccessKind::kRead, to_address(memcmp));
   track_access(right, size, kCopyReadMarks, AccessKind::kRead, to_address(memcmp));
   return std::memcmp(left, right, size);

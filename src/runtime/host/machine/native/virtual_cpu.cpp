@@ -116,6 +116,10 @@ uint64_t draw_random_word(ThreadId thread) {
   GuestThread& state = get_guest_thread(thread);
   // A loop that draws numbers is not a spin.
   mark_guest_range(to_address(&state.hidden_state), 1, kCheckedWrite);
+  if (monitor_marking != MonitorMarking::kExclusive) {
+    mark_guest_range(to_address(&state.random_counter), sizeof state.random_counter,
+                     kTouched | kInput | kWritten);
+  }
   return hash_bytes(&++state.random_counter, sizeof state.random_counter, thread);
 }
 
@@ -129,6 +133,12 @@ void replace_machine_dependent_instructions() {
         replace_instructions(object, code, opcode);
     }
   }
+}
+
+void note_instruction_copy(uint64_t address, uint64_t copy_address) {
+  if (replaced_instructions == nullptr) return;
+  const auto entry = replaced_instructions->find(address);
+  if (entry != replaced_instructions->end()) (*replaced_instructions)[copy_address] = entry->second;
 }
 
 bool emulate_replaced_instruction(uint64_t* registers) {
