@@ -85,8 +85,7 @@ def test_sync_builtins_compile_without_warnings(compiler, file_name, qualifier):
       {qualifier}__sync_lock_release(word);
       {qualifier}__sync_add_and_fetch(word, 1);
       return {qualifier}__sync_lock_test_and_set(word, __sync_fetch_and_or(word, 2));
-    }}
-    """
+    }}\n"""
     flags = ["-c", "-Wall", "-Wextra", "-Wpedantic", "-Wredundant-decls", "-Werror"]
     object_file = compile_text(source, file_name, compiler=compiler, flags=flags)
     assert b"__heddle_announce_sync_builtin" in object_file.read_bytes()
