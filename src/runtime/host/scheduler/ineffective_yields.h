@@ -1,6 +1,6 @@
 // The deviation in which a thread's yields have no effect until another thread runs, so that a
-// bounded loop that yields runs to its end. If the deviation is taken at a sleep, the thread's
-// sleeps end at once too, which stalls the other threads.
+// bounded loop that yields runs to its end. If the deviation is taken at a sleep or a short timed
+// wait, the thread's sleeps and short timed waits end at once too, which stalls the other threads.
 //
 // The loop may be unbounded. The deviation therefore ends after a limited number of yields, and is
 // then not offered again for that loop.

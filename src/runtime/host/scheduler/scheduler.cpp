@@ -224,9 +224,7 @@ void Scheduler::run_thread(ThreadId thread, Word reply) {
   if (!is_suspended) return;
   note_arrival();
   if (fairness_.may_be_excluded(thread)) offer_ineffective_yields();
-  if (threads_[thread].request.header.operation == OperationKind::kSleep) {
-    offer_ineffective_sleeps();
-  }
+  if (threads_[thread].request.header.wait_mode == WaitMode::kTimed) offer_ineffective_sleeps();
 }
 
 // Returns whether `thread` has reached a visible operation.

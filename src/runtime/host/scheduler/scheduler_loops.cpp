@@ -142,12 +142,15 @@ void Scheduler::offer_ineffective_yields() {
   }
 }
 
-// At the end of a step in which the thread has arrived at a sleep.
+// At the end of a step in which the thread has arrived at a sleep or timed wait.
 void Scheduler::offer_ineffective_sleeps() {
   const ThreadId thread = progress_.previous_thread;
+  const Deadlines::Wait& wait = deadlines_.get_wait(thread);
+  if (!wait.is_sleep && wait.duration_ns > Deadlines::kMaxShortWaitNs) return;
   update_candidates();
   if (!waiting_.contains(thread)) return;
-  if (!ineffective_yields_.includes_sleeps() && polling_loops_.has_polled() && !enabled_.empty()) {
+  const bool may_be_retry = !wait.is_sleep || polling_loops_.has_polled();
+  if (!ineffective_yields_.includes_sleeps() && may_be_retry && !enabled_.empty()) {
     offer_ineffective_loop(locate_loop(), true);
   }
   if (ineffective_yields_.includes_sleeps()) stall_until_deadline(thread);
