@@ -15,6 +15,7 @@ class ClusterConnection {
       : options(std::move(client_options)),
         transport(transport),
         ledger(loop, transport, {options.storage_node_names, options.timeout_ms}),
+        program_copies(loop, kMaxConcurrentProgramCopies),
         scope(loop) {}
 
   // Retries kUnavailable on the next coordinator until options.timeout_ms has passed.
@@ -47,9 +48,12 @@ class ClusterConnection {
   Transport& transport;
   LedgerClient ledger;
   std::list<RunVerifier> verifiers;  // Of the operations in progress.
+  OperationQueue program_copies;     // From baselines.
   TaskScope scope;
 
  private:
+  static constexpr size_t kMaxConcurrentProgramCopies = 16;
+
   struct Call {
     std::string path;
     std::string request;

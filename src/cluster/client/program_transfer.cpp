@@ -1,5 +1,6 @@
 // The Client methods that upload and download programs.
 #include "base/file.h"
+#include "cluster/client/baseline.h"
 #include "cluster/client/client.h"
 #include "cluster/client/cluster_connection.h"
 #include "cluster/run/run_id.h"
@@ -85,18 +86,23 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
     return connection_->scope.post_task(0, [=] { on_run_id(validated.get_error()); });
   }
 
-  v1::SubmitRunRequest request;
-  request.set_run(encode_run(run));
+  const auto shared_run = std::make_shared<RunInfo>(std::move(run));
+  const std::shared_ptr<const RunReport> baseline = std::move(submission.baseline);
   const Callback<> on_submitted =
       chain_callback(on_run_id, [=](std::monostate) { on_run_id(upload->run_id); });
+  const Callback<> send_run = chain_callback(on_run_id, [=, this](std::monostate) {
+    v1::SubmitRunRequest request;
+    request.set_run(encode_run(*shared_run));
+    connection_->send_command(kSubmitRunMethod, request,
+                              explain_unknown_outcome("submission", upload->run_id, on_submitted));
+  });
   // The first failure ends the submission, since each queued block would wait for its own timeout.
   const Callback<> on_uploaded = [=, this](const Result<>& uploaded) {
     if (upload->running_count == 0) return;
     if (uploaded.is_ok()) {
       if (--upload->running_count > 0) return;
-      return connection_->send_command(
-          kSubmitRunMethod, request,
-          explain_unknown_outcome("submission", upload->run_id, on_submitted));
+      if (!baseline) return send_run(std::monostate());
+      return copy_baseline(*connection_, baseline, shared_run, send_run);
     }
     upload->running_count = 0;
     upload->sources_by_hash.clear();

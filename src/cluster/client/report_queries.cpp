@@ -1,4 +1,5 @@
 // The Client methods that read results.
+#include "cluster/client/baseline.h"
 #include "cluster/client/client.h"
 #include "cluster/client/cluster_connection.h"
 
@@ -181,19 +182,22 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
 }  // namespace
 
 void Client::get_status(const std::string& run_id, Callback<RunReport> on_report) {
-  std::make_shared<ResultQuery>(*connection_, run_id, QueryKind::kStatus, std::move(on_report))
+  std::make_shared<ResultQuery>(*connection_, run_id, QueryKind::kStatus,
+                                add_baseline_bugs(*connection_, std::move(on_report)))
       ->read_result();
 }
 
 void Client::get_report(const std::string& run_id, Callback<RunReport> on_report) {
-  std::make_shared<ResultQuery>(*connection_, run_id, QueryKind::kReport, std::move(on_report))
+  std::make_shared<ResultQuery>(*connection_, run_id, QueryKind::kReport,
+                                add_baseline_bugs(*connection_, std::move(on_report)))
       ->read_result();
 }
 
 void Client::wait_for_run(const std::string& run_id, ProgressHandler on_progress,
                           Callback<RunReport> on_report) {
-  poll_run(std::make_shared<RunWait>(
-      RunWait{*connection_, run_id, std::move(on_progress), std::move(on_report)}));
+  poll_run(
+      std::make_shared<RunWait>(RunWait{*connection_, run_id, std::move(on_progress),
+                                        add_baseline_bugs(*connection_, std::move(on_report))}));
 }
 
 void Client::stream_listing(const std::string& run_id, ListingRequest request, Callback<> on_done) {

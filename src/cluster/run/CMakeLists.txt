@@ -1,2 +1,2 @@
-heddle_add_component(run SOURCES run.cpp run_codec.cpp run_id.cpp
+heddle_add_component(run SOURCES bug_comparison.cpp run.cpp run_codec.cpp run_id.cpp
   LIBRARIES heddle_base heddle_proto heddle_schedule)

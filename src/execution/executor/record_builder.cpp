@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "execution/executor/failure_location.h"
+#include "execution/executor/finding_signature.h"
 #include "execution/program/suppressions.h"
 #include "runtime_api/wire.h"
 #include "search/schedule/outcome.h"
@@ -122,6 +123,7 @@ const ResolvedFinding& RecordBuilder::resolve_finding(const runtime_api::RawFind
   if (entry != findings_by_encoding_.end()) return entry->second;
   if (findings_by_encoding_.size() == kMaxCachedFindingCount) findings_by_encoding_.clear();
   ResolvedFinding resolved = symbolize_finding(raw);
+  resolved.finding.signature = compute_finding_signature(resolved.finding, raw, symbolizer_);
   if (Finding& finding = resolved.finding; raw.is_timing_assumption) {
     finding.message = fmt::format("{} after a stall longer than max_stall: {}",
                                   get_outcome_name(finding.kind), finding.message);

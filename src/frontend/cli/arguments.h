@@ -24,6 +24,8 @@ struct Arguments {
   std::string suite_file;
   std::vector<std::string> program_command;  // The words after "--".
   SuiteOptions suite_options;
+  std::vector<std::string> program_patterns;
+  std::string baseline;  // A run ID or "latest"; for `diff`, the older run.
   std::optional<uint32_t> job_count;
   SampleSpec sample;
   uint64_t user_seed = 0;  // It determines sample.first_seed.

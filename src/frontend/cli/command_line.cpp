@@ -84,6 +84,7 @@ class CommandLineParser {
     root_.require_subcommand(0, 1);
     add_start_commands();
     add_run_commands();
+    add_diff_command();
     add_replay_command();
     add_operation_commands();
     add_cluster_commands();
@@ -225,6 +226,8 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     SuiteOptions& options = arguments_.suite_options;
     add_string_option(app, "SUITE", "", "A suite file; or end with -- PROGRAM [ARGS...]",
                       arguments_.suite_file);
+    add_list_option(app, "--program", "PATTERN", "Only the programs with such a name; repeatable",
+                    arguments_.program_patterns);
     add_budget_options(app);
     add_value_option(app, "--executor", "NAME", "replay runs every schedule in a fresh process",
                      [&options](const std::string& name) { options.executor = name; })
@@ -258,6 +261,9 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     for (CLI::App* app : {&run, &sample}) {
       add_target_options(*app, true);
       add_detach_options(*app);
+      add_string_option(*app, "--baseline", "RUN_ID|latest",
+                        "Mark new bugs, and reuse the results of unchanged programs",
+                        arguments_.baseline);
       add_integer_option(*app, "--priority", 1, kMaxRunPriority,
                          "The run's weight in sharing workers", arguments_.suite_options.priority)
           ->default_str("1");
@@ -306,6 +312,15 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     add_program_name_option(add_run_command("unexplored", execute_unexplored, false,
                                             "List the unexplored prefixes: PREFIX, STATE",
                                             "RUN_ID --program ring"));
+  }
+
+  void add_diff_command() {
+    CLI::App& app =
+        add_command(root_, "diff", execute_diff, "List the new, known and fixed bugs of a run",
+                    {"OLD_RUN_ID NEW_RUN_ID"});
+    add_string_option(app, "OLD_RUN_ID", "", "The earlier run", arguments_.baseline)->required();
+    add_string_option(app, "NEW_RUN_ID", "", "The later run", arguments_.run_id)->required();
+    add_target_options(app);
   }
 
   void add_replay_command() {

@@ -8,7 +8,7 @@
 
 #include "base/text.h"
 #include "cluster/node/embedded_server.h"
-#include "frontend/cli/submission.h"
+#include "frontend/cli/program_selection.h"
 #include "frontend/report/text_report.h"
 #include "frontend/web/client_views.h"
 
@@ -66,10 +66,11 @@ Submission load_programs(const Arguments& arguments) {
     throw Error(ErrorCode::kInvalidInput,
                 arguments.suite_file + " is a program, not a suite file; put -- before it");
   }
-  return load_submission(
+  return load_matching_programs(
       arguments.suite_file.empty()
           ? make_command_suite(arguments.program_command, arguments.suite_options)
-          : read_suite_file(arguments.suite_file, arguments.suite_options));
+          : read_suite_file(arguments.suite_file, arguments.suite_options),
+      arguments.program_patterns);
 }
 
 ReportOptions make_report_options(const Arguments& arguments) {

@@ -18,6 +18,7 @@ ExitCode execute_status(const Arguments& arguments);
 ExitCode execute_report(const Arguments& arguments);
 ExitCode execute_schedules(const Arguments& arguments);
 ExitCode execute_unexplored(const Arguments& arguments);
+ExitCode execute_diff(const Arguments& arguments);
 ExitCode execute_list(const Arguments& arguments);
 ExitCode execute_dashboard(const Arguments& arguments);
 

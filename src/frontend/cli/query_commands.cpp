@@ -4,6 +4,7 @@
 #include "frontend/cli/commands.h"
 #include "frontend/report/cluster_json.h"
 #include "frontend/report/cluster_text.h"
+#include "frontend/report/diff_report.h"
 #include "frontend/web/client_views.h"
 
 namespace heddle {
@@ -47,6 +48,16 @@ ExitCode execute_schedules(const Arguments& arguments) {
 
 ExitCode execute_unexplored(const Arguments& arguments) {
   return print_listing(arguments, ListingKind::kUnexplored);
+}
+
+ExitCode execute_diff(const Arguments& arguments) {
+  Connection connection = open_connection(arguments);
+  const auto old_report =
+      connection.call_client<RunReport>(&Client::get_report, arguments.baseline);
+  const auto new_report = connection.call_client<RunReport>(&Client::get_report, arguments.run_id);
+  print_output(arguments.format == "json" ? format_diff_json(old_report, new_report)
+                                          : format_diff_text(old_report, new_report));
+  return ExitCode::kSuccess;
 }
 
 ExitCode execute_list(const Arguments& arguments) {

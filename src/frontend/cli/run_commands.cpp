@@ -8,6 +8,7 @@
 #include "frontend/cli/command_support.h"
 #include "frontend/cli/commands.h"
 #include "frontend/cli/interrupt_handler.h"
+#include "frontend/cli/program_selection.h"
 #include "frontend/cli/progress_display.h"
 
 namespace heddle {
@@ -71,6 +72,12 @@ ExitCode submit_programs(const Arguments& arguments, const std::optional<SampleS
   submission.options.max_slots = arguments.job_count.value_or(0);
   submission.options.sample = sample;
   return launch_run(arguments, [&](Connection& connection) {
+    if (!arguments.baseline.empty()) {
+      submission.baseline = fetch_baseline(connection, arguments.baseline, submission);
+      if (!submission.baseline && !arguments.is_quiet) {
+        print_message("no stopped run has any of these programs, so this run has no baseline");
+      }
+    }
     return connection.call_client<std::string>(&Client::submit_run, std::move(submission));
   });
 }

@@ -7,6 +7,7 @@
 
 #include "base/duration.h"
 #include "base/text.h"
+#include "cluster/run/bug_comparison.h"
 #include "cluster/run/sample_seed.h"
 #include "frontend/report/coverage_notes.h"
 #include "search/schedule/outcome.h"
@@ -51,6 +52,20 @@ void append_unexplored_notes(const ProgramResult& result, std::vector<std::strin
                                 format_quantity(group.prefix_count, "prefix"),
                                 format_prefix(group.first_prefix), group.cause));
   }
+}
+
+std::string describe_baseline(const RunReport& report) {
+  const RunInfo& run = report.run;
+  uint64_t new_bug_count = 0;
+  uint64_t reused_program_count = 0;
+  for (size_t index = 0; index < run.programs.size(); ++index) {
+    new_bug_count +=
+        std::ranges::count(identify_bugs(report, index), false, &IdentifiedBug::is_in_other_run);
+    reused_program_count += run.programs[index].reused_from.empty() ? 0 : 1;
+  }
+  return fmt::format("Since the baseline {}: {}. The results of {} were reused.",
+                     run.options.baseline_run_id, format_quantity(new_bug_count, "new bug"),
+                     format_quantity(reused_program_count, "program"));
 }
 
 }  // namespace
@@ -151,6 +166,7 @@ std::vector<std::string> list_run_notes(const RunReport& report, const ReportOpt
     notes.push_back(fmt::format("Random samples (depth {}, seed {}) do not count as coverage.",
                                 sample->depth, convert_to_user_seed(sample->first_seed)));
   }
+  if (report.baseline) notes.push_back(describe_baseline(report));
   const std::string_view stop_reason = get_stop_reason_name(run);
   if (!stop_reason.empty()) notes.push_back(fmt::format("Stop reason: {}.", stop_reason));
   if (run.phase == RunPhase::kExploring) {

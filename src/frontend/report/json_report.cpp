@@ -1,6 +1,9 @@
 #include "frontend/report/json_report.h"
 
+#include <functional>
+
 #include "base/json.h"
+#include "cluster/run/bug_comparison.h"
 #include "cluster/run/sample_seed.h"
 #include "frontend/report/coverage_notes.h"
 #include "frontend/report/description.h"
@@ -13,9 +16,13 @@ namespace {
 // Each trace takes two fresh replays.
 constexpr size_t kMaxTraceCount = 50;
 
-Json build_bug_json(const BugGroup& bug) {
+Json build_bug_json(bool has_baseline, const IdentifiedBug& identified) {
+  const BugGroup& bug = *identified.group;
+  const Json baseline_status = identified.is_in_other_run ? "known" : "new";
   const ExampleOutput output = ExampleOutput::decode_output(bug.output);
-  return {{"kind", get_outcome_name(bug.kind)},
+  return {{"id", identified.id},
+          {"baseline_status", has_baseline ? baseline_status : Json()},
+          {"kind", get_outcome_name(bug.kind)},
           {"prefix", format_prefix(bug.prefix)},
           {"preemption_count", bug.preemption_count},
           {"deviation_count", count_deviations(bug.prefix)},
@@ -96,6 +103,8 @@ Json build_program_json(const RunReport& report, size_t index) {
   const ProgramResult& result = report.result.programs[index];
   return {{"name", program.name},
           {"status", get_status_name(report.get_program_status(index))},
+          {"program_id", program.manifest_id},
+          {"reused_from", program.reused_from.empty() ? Json() : Json(program.reused_from)},
           {"bound", program.limits.bound},
           {"max_switches", convert_optional(program.limits.max_switches)},
           {"completed_bound", convert_optional(result.completed_bound)},
@@ -118,8 +127,10 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"blocked", build_json_array(result.blocked_groups, build_blocked_json)},
           {"divergence_count", result.divergence_count},
           {"divergences", build_json_array(result.divergences, build_divergence_json)},
-          {"bugs", build_json_array(result.bugs, build_bug_json)},
-          {"timing_assumptions", build_json_array(result.timing_assumptions, build_bug_json)},
+          {"bugs", build_json_array(identify_bugs(report, index),
+                                    std::bind_front(build_bug_json, report.baseline.has_value()))},
+          {"timing_assumptions", build_json_array(identify_bugs(result.timing_assumptions),
+                                                  std::bind_front(build_bug_json, false))},
           {"notes", list_program_notes(report, index)},
           {"statistics", build_program_statistics(report, index)}};
 }
@@ -157,6 +168,7 @@ Json build_report_json(const RunReport& report) {
           {"status", get_status_name(run.get_status())},
           {"stop_reason", stop_reason.empty() ? Json() : Json(stop_reason)},
           {"sample", sample_json},
+          {"baseline", report.baseline ? Json(run.options.baseline_run_id) : Json()},
           {"programs", programs},
           {"statistics", build_run_statistics(report)}};
 }

@@ -6,6 +6,7 @@
 
 #include "base/duration.h"
 #include "base/text.h"
+#include "cluster/run/bug_comparison.h"
 #include "frontend/report/coverage_notes.h"
 #include "frontend/report/description.h"
 #include "frontend/report/text_table.h"
@@ -39,10 +40,17 @@ std::string format_output_text(const std::string& output) {
   return text;
 }
 
-std::string format_bug_text(const BugGroup& bug, const std::string& replay_command) {
+std::string describe_identified_bug(const RunReport& report, const IdentifiedBug& bug) {
+  std::string description = describe_bug(*bug.group);
+  if (!report.baseline || bug.group->kind == Outcome::kTimingAssumption) return description;
+  return fmt::format("{} ({}, ID {})", description, bug.is_in_other_run ? "known" : "NEW", bug.id);
+}
+
+std::string format_bug_text(const BugGroup& bug, const std::string& description,
+                            const std::string& replay_command) {
   std::string text = format_line(
       bug.kind == Outcome::kTimingAssumption ? "\n  TIMING ASSUMPTION (no bug): " : "\n  BUG: ",
-      describe_bug(bug));
+      description);
   for (const std::string& line : split_lines(bug.message)) text += format_line("    ", line);
   text += fmt::format("    prefix {} ({}); found in {}\n", format_prefix(bug.prefix),
                       format_quantity(bug.preemption_count, "preemption"),
@@ -82,10 +90,12 @@ std::string format_program_text(const RunReport& report, size_t program_index,
     text += format_line("  ", note);
   }
   for (const std::string& note : list_fallback_notes(result)) text += format_line("  ", note);
-  for (const auto* groups : {&result.bugs, &result.timing_assumptions}) {
-    for (const BugGroup& bug : *groups) {
+  for (const auto& groups :
+       {identify_bugs(report, program_index), identify_bugs(result.timing_assumptions)}) {
+    for (const IdentifiedBug& bug : groups) {
       text +=
-          format_bug_text(bug, format_replay_command(report, program_index, bug.prefix, options));
+          format_bug_text(*bug.group, describe_identified_bug(report, bug),
+                          format_replay_command(report, program_index, bug.group->prefix, options));
     }
   }
   return text;
@@ -111,10 +121,10 @@ std::string format_status_text(const RunReport& report, const ReportOptions& opt
     for (const std::string& note : list_fallback_notes(report.result.programs[index])) {
       details += format_line("", name + ": " + note);
     }
-    for (const BugGroup& bug : report.result.programs[index].bugs) {
-      details += format_line("", name + ": BUG: " + describe_bug(bug));
-      details +=
-          format_line("  replay: ", format_replay_command(report, index, bug.prefix, options));
+    for (const IdentifiedBug& bug : identify_bugs(report, index)) {
+      details += format_line("", name + ": BUG: " + describe_identified_bug(report, bug));
+      details += format_line("  replay: ",
+                             format_replay_command(report, index, bug.group->prefix, options));
     }
   }
   return format_text_table(rows) + (details.empty() ? "" : "\n") + details + "\n" +

@@ -1,7 +1,7 @@
 pkg_check_modules(absl_flat_hash_set REQUIRED IMPORTED_TARGET absl_flat_hash_set)
 heddle_add_component(ledger
   SOURCES artifact_transfer.cpp catalog_client.cpp catalog_feed.cpp catalog_replica.cpp
-          chunk_feed.cpp epoch.cpp ledger_client.cpp local_replica.cpp
+          chunk_copy.cpp chunk_feed.cpp epoch.cpp ledger_client.cpp local_replica.cpp
           object.cpp object_fetch.cpp object_store.cpp peer_merger.cpp
           quorum_write.cpp storage_node.cpp storage_status.cpp store_salvage.cpp summary_codec.cpp
   LIBRARIES heddle_base heddle_chunk heddle_proto)

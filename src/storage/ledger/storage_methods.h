@@ -16,6 +16,8 @@ using ListMethod = Method<v1::ListEntriesRequest, Response>;
 // Readers put chunks too, when they write one back to a majority.
 inline constexpr PutMethod kPutChunk{"/heddle.v1.Storage/PutChunk", kReaderRoles | kWorkerRole};
 inline constexpr PutMethod kPutBlock{"/heddle.v1.Storage/PutBlock", kReaderRoles};
+inline constexpr Method<v1::CopyChunksRequest, v1::PutObjectResponse> kCopyChunks{
+    "/heddle.v1.Storage/CopyChunks", kReaderRoles};
 inline constexpr GetMethod kGetChunks{"/heddle.v1.Storage/GetChunks", kReaderRoles | kStorageRole};
 inline constexpr GetMethod kGetBlocks{"/heddle.v1.Storage/GetBlocks",
                                       kReaderRoles | kStorageRole | kWorkerRole};

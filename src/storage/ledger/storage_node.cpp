@@ -6,6 +6,7 @@
 #include <list>
 
 #include "base/log.h"
+#include "storage/ledger/chunk_copy.h"
 #include "storage/ledger/peer_merger.h"
 #include "storage/ledger/storage_methods.h"
 
@@ -44,6 +45,7 @@ class StorageNode::Service {
     register_method(storage_methods::kListObjects,
                     &Service::list_entries<&ObjectStore::list_objects, v1::ListEntriesResponse>);
     register_method(storage_methods::kExchangeEpoch, &Service::exchange_epoch);
+    register_method(storage_methods::kCopyChunks, &Service::copy_chunks);
     register_method(storage_methods::kDeleteRun, &Service::delete_run);
     register_method(storage_methods::kGetStatus, &Service::report_status);
     register_method(storage_methods::kPutCatalog, &Service::put_catalog);
@@ -163,6 +165,15 @@ class StorageNode::Service {
   }
 
   void commit_write(StoreWrite write, const Callback<v1::PutObjectResponse>& respond) {
+    std::vector<StoreWrite> writes;
+    writes.push_back(std::move(write));
+    commit_writes(std::move(writes), respond);
+  }
+
+  // All of `writes` are of one run and one kind.
+  void commit_writes(std::vector<StoreWrite> writes,
+                     const Callback<v1::PutObjectResponse>& respond) {
+    const StoreWrite& write = writes.front();
     const auto on_status = [this, respond, run_id = write.run_id](Result<WriteStatus> status) {
       if (!status.is_ok()) return respond(status.get_error());
       if (status.get_value() == WriteStatus::kRunDeleted) {
@@ -179,8 +190,6 @@ class StorageNode::Service {
     };
     // A full disk can stall recovery, so a recovering node takes deletions.
     LocalReplica& replica = write.object ? get_serving_replica() : get_open_replica();
-    std::vector<StoreWrite> writes;
-    writes.push_back(std::move(write));
     replica.write_objects(std::move(writes), on_status);
   }
 
@@ -190,6 +199,25 @@ class StorageNode::Service {
       throw Error(ErrorCode::kInvalidInput, "the object's kind does not match the method");
     }
     commit_write({request.run_id(), std::move(*request.mutable_object())}, respond);
+  }
+
+  void copy_chunks(v1::CopyChunksRequest& request, const Callback<v1::PutObjectResponse>& respond) {
+    if (request.source_run_id().empty() || request.chunk_ids().empty() ||
+        request.chunk_ids_size() > storage_methods::kMaxRequestedObjectCount) {
+      throw Error(ErrorCode::kInvalidInput, "the request has no source run, or no or too many IDs");
+    }
+    LocalReplica& replica = get_serving_replica();
+    if (replica.get_run(request.source_run_id()).is_deleted()) {
+      throw make_deleted_run_error(request.source_run_id());
+    }
+    const auto on_writes = [this, respond,
+                            count = request.chunk_ids_size()](std::vector<StoreWrite> writes) {
+      if (std::cmp_equal(writes.size(), count)) return commit_writes(std::move(writes), respond);
+      respond(Error(ErrorCode::kUnavailable, "a chunk of the baseline is not stored here"));
+    };
+    replica.read_store<std::vector<StoreWrite>>(
+        [request](const ObjectStore& store) { return prepare_chunk_copies(store, request); },
+        chain_callback<std::vector<StoreWrite>>(respond, on_writes));
   }
 
   void delete_run(v1::DeleteStoredRunRequest& request,

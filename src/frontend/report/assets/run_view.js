@@ -140,6 +140,7 @@ class RunView {
     return createElement("section", { class: "card bug" },
       createElement("div", { class: "row" },
         createBadge(bug.kind, bug.kind === "timing_assumption" ? "warning" : "failure"),
+        bug.baseline_status === "new" && createBadge("new", "warning"),
         createElement("h3", {}, createName(program.name)),
         createCode(bug.location), createElement("span", { class: "muted bug-count" })),
       createElement("p", { class: "message" }, bug.message),

@@ -1,0 +1,135 @@
+#include "cluster/client/baseline.h"
+
+#include <algorithm>
+
+#include "storage/ledger/replica_set.h"
+#include "storage/ledger/storage_methods.h"
+#include "storage/verifier/chunk_set.h"
+
+namespace heddle {
+namespace {
+
+constexpr uint64_t kCopyBatchBytes = uint64_t{1} << 20;
+
+struct BaselineCopy {
+  LedgerClient& ledger;
+  std::shared_ptr<const RunReport> baseline;
+  std::shared_ptr<RunInfo> run;
+};
+
+RunResult collect_baseline_bugs(const RunReport& baseline, const RunInfo& run) {
+  RunResult result;
+  const std::vector<ProgramSpec>& old_programs = baseline.run.programs;
+  for (const ProgramSpec& program : run.programs) {
+    std::vector<BugGroup>& bugs = result.programs.emplace_back().bugs;
+    const auto old_program = std::ranges::find(old_programs, program.name, &ProgramSpec::name);
+    if (old_program == old_programs.end()) continue;
+    bugs = baseline.result.programs[old_program - old_programs.begin()].bugs;
+    for (BugGroup& bug : bugs) bug.output.clear();
+  }
+  return result;
+}
+
+std::optional<size_t> find_reusable_program(const BaselineCopy& copy, const ProgramSpec& program) {
+  const RunInfo& old_run = copy.baseline->run;
+  // `--executor replay` asks for results that do not rest on memoization.
+  if (copy.run->options.sample ||
+      (copy.run->options.use_replay_executor && !old_run.options.use_replay_executor)) {
+    return std::nullopt;
+  }
+  std::optional<size_t> best_index;
+  uint64_t best_count = 0;
+  for (size_t index = 0; index < old_run.programs.size(); ++index) {
+    const TreeLimits& old_limits = old_run.programs[index].limits;
+    const uint64_t schedule_count = copy.baseline->result.programs[index].schedule_count;
+    if (old_run.programs[index].manifest_id == program.manifest_id && schedule_count > best_count &&
+        old_limits.bound <= program.limits.bound &&
+        old_limits.max_switches.value_or(UINT32_MAX) <=
+            program.limits.max_switches.value_or(UINT32_MAX)) {
+      best_index = index;
+      best_count = schedule_count;
+    }
+  }
+  return best_index;
+}
+
+std::vector<v1::CopyChunksRequest> make_copy_requests(const BaselineCopy& copy,
+                                                      uint32_t program_index,
+                                                      const ChunkSet& chunks) {
+  std::vector<v1::CopyChunksRequest> requests;
+  uint64_t byte_count = 0;
+  for (const ChunkExtent& extent : chunks.get_extents()) {
+    if (requests.empty() || byte_count >= kCopyBatchBytes ||
+        requests.back().chunk_ids_size() == storage_methods::kMaxRequestedObjectCount) {
+      v1::CopyChunksRequest& request = requests.emplace_back();
+      request.set_source_run_id(copy.baseline->run.run_id);
+      request.set_target_run_id(copy.run->run_id);
+      request.set_target_program_index(program_index);
+      byte_count = 0;
+    }
+    requests.back().add_chunk_ids(extent.id);
+    byte_count += extent.size_bytes;
+  }
+  return requests;
+}
+
+void copy_program_chunks(const BaselineCopy& copy, uint32_t program_index,
+                         const Callback<>& on_done) {
+  const std::optional<size_t> old_index =
+      find_reusable_program(copy, copy.run->programs[program_index]);
+  if (!old_index) return on_done(std::monostate());
+  const auto on_chunk_set = [=](Result<std::string> bytes) {
+    const auto requests = std::make_shared<std::vector<v1::CopyChunksRequest>>();
+    const Result<> decoded = capture_result([&] {
+      *requests = make_copy_requests(copy, program_index, ChunkSet(std::move(bytes.get_value())));
+    });
+    if (!decoded.is_ok()) return on_done(decoded);
+    copy.run->programs[program_index].reused_from = copy.baseline->run.run_id;
+    ReplicaSet& replicas = copy.ledger.get_replicas();
+    const auto send_request = [&replicas, requests](size_t index, Callback<> on_copied) {
+      write_to_quorum(replicas,
+                      {storage_methods::kCopyChunks.path, (*requests)[index].SerializeAsString()},
+                      std::move(on_copied));
+    };
+    run_operations(replicas.block_uploads, requests->size(), send_request, on_done);
+  };
+  copy.ledger.get_artifact(copy.baseline->result.chunk_set_ids.at(*old_index), on_chunk_set);
+}
+
+}  // namespace
+
+void copy_baseline(ClusterConnection& connection, std::shared_ptr<const RunReport> baseline,
+                   std::shared_ptr<RunInfo> run, const Callback<>& on_done) {
+  const BaselineCopy copy{connection.ledger, std::move(baseline), std::move(run)};
+  const Callback<> on_copied = [on_done](const Result<>& result) {
+    const bool is_deleted =
+        !result.is_ok() && result.get_error().get_code() == ErrorCode::kNotFound;
+    on_done(is_deleted ? std::monostate() : result);
+  };
+  const auto on_stored = [=, &connection](const std::string& result_id) {
+    copy.run->options.baseline_run_id = copy.baseline->run.run_id;
+    copy.run->options.baseline_result_id = result_id;
+    run_operations(connection.program_copies, copy.run->programs.size(),
+                   std::bind_front(copy_program_chunks, copy), on_copied);
+  };
+  copy.ledger.put_artifact(copy.run->run_id,
+                           encode_run_result(collect_baseline_bugs(*copy.baseline, *copy.run)),
+                           chain_callback<std::string>(on_done, on_stored));
+}
+
+Callback<RunReport> add_baseline_bugs(ClusterConnection& connection,
+                                      Callback<RunReport> on_report) {
+  return chain_callback<RunReport>(on_report, [&connection, on_report](RunReport report) {
+    const std::string result_id = report.run.options.baseline_result_id;
+    if (result_id.empty()) return on_report(std::move(report));
+    connection.ledger.get_artifact(
+        result_id, [report = std::move(report), on_report](Result<std::string> bytes) mutable {
+          on_report(capture_result<RunReport>([&] {
+            report.baseline = decode_run_result(bytes.get_value());
+            return std::move(report);
+          }));
+        });
+  });
+}
+
+}  // namespace heddle

@@ -1,0 +1,44 @@
+// Compares the bugs of one program in two runs. docs/baselines.md states the rules.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/run/run_report.h"
+
+namespace heddle {
+
+struct IdentifiedBug {
+  std::string id;
+  const BugGroup* group = nullptr;
+  bool is_in_other_run = false;
+};
+
+// Returns one element for each of `bugs`, in their order.
+std::vector<IdentifiedBug> identify_bugs(const std::vector<BugGroup>& bugs,
+                                         const std::vector<BugGroup>& other_run_bugs = {});
+
+// The bugs of a program, where the other run is the baseline of `report`.
+std::vector<IdentifiedBug> identify_bugs(const RunReport& report, size_t program_index);
+
+struct ComparedProgram {
+  const ProgramSpec* spec = nullptr;  // Both are null if the run lacks the program.
+  const ProgramResult* result = nullptr;
+  RunStatus status = RunStatus::kIncomplete;
+};
+
+struct ProgramDifference {
+  std::string name;
+  ComparedProgram old_program;
+  ComparedProgram new_program;
+  std::vector<IdentifiedBug> new_bugs;
+  std::vector<IdentifiedBug> known_bugs;
+  std::vector<IdentifiedBug> fixed_bugs;
+  std::vector<IdentifiedBug> unverified_bugs;  // Absent from a run that could have missed them.
+};
+
+// Matches the programs by name. The result points into both reports.
+std::vector<ProgramDifference> compare_runs(const RunReport& old_report,
+                                            const RunReport& new_report);
+
+}  // namespace heddle

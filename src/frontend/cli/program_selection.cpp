@@ -1,0 +1,83 @@
+#include "frontend/cli/program_selection.h"
+
+#include <fmt/core.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/text.h"
+#include "frontend/cli/submission.h"
+
+namespace heddle {
+namespace {
+
+bool matches_program(const std::string& pattern, const std::string& name) {
+  return pattern == name || fnmatch(pattern.c_str(), name.c_str(), FNM_LEADING_DIR) == 0;
+}
+
+// The test cases of an entry are named ENTRY/CASE, and are known only once it is loaded.
+bool may_match_entry(const std::string& pattern, const std::string& entry_name) {
+  for (size_t slash = pattern.find('/'); slash != std::string::npos;
+       slash = pattern.find('/', slash + 1)) {
+    if (matches_program(pattern.substr(0, slash), entry_name)) return true;
+  }
+  return matches_program(pattern, entry_name);
+}
+
+std::string find_latest_run_id(Connection& connection, const Submission& submission) {
+  std::set<std::string> names;
+  for (const SubmittedProgram& program : submission.programs) names.insert(program.name);
+  std::string run_id;
+  size_t max_shared_count = 0;
+  for (const RunInfo& run : connection.call_client<std::vector<RunInfo>>(&Client::list_runs)) {
+    const size_t shared_count = std::ranges::count_if(
+        run.programs, [&](const ProgramSpec& program) { return names.contains(program.name); });
+    if (run.is_sealed() && shared_count > max_shared_count &&
+        run.options.sample.has_value() == submission.options.sample.has_value()) {
+      run_id = run.run_id;
+      max_shared_count = shared_count;
+    }
+  }
+  return run_id;
+}
+
+}  // namespace
+
+Submission load_matching_programs(Suite suite, const std::vector<std::string>& patterns) {
+  if (patterns.empty()) return load_submission(suite);
+  const auto remove_others = [&](auto& programs, auto is_match) {
+    std::erase_if(programs, [&](const auto& program) {
+      return std::ranges::none_of(
+          patterns, [&](const std::string& pattern) { return is_match(pattern, program.name); });
+    });
+  };
+  remove_others(suite.programs, may_match_entry);
+  Submission submission = load_submission(suite);
+  remove_others(submission.programs, matches_program);
+  for (const std::string& pattern : patterns) {
+    const auto is_match = [&](const SubmittedProgram& program) {
+      return matches_program(pattern, program.name);
+    };
+    if (std::ranges::any_of(submission.programs, is_match)) continue;
+    throw Error(
+        ErrorCode::kInvalidInput,
+        fmt::format(
+            "--program {} matches no program of {}; give a name, NAME/CASE or a pattern with *",
+            quote_text(pattern), suite.label));
+  }
+  return submission;
+}
+
+std::shared_ptr<const RunReport> fetch_baseline(Connection& connection, const std::string& name,
+                                                const Submission& submission) {
+  const std::string run_id = name == "latest" ? find_latest_run_id(connection, submission) : name;
+  if (run_id.empty()) return nullptr;
+  auto baseline = std::make_shared<const RunReport>(
+      connection.call_client<RunReport>(&Client::get_status, run_id));
+  if (baseline->run.is_sealed()) return baseline;
+  throw Error(ErrorCode::kInvalidInput,
+              "the baseline " + run_id + " is still running; wait for it, or cancel it");
+}
+
+}  // namespace heddle

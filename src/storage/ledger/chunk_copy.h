@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "storage/ledger/object_store.h"
+
+namespace heddle {
+
+// Returns the writes that store the chunks of `request` under its target run and program, with the
+// same records and no cost. Omits the chunks that `store` lacks.
+std::vector<StoreWrite> prepare_chunk_copies(const ObjectStore& store,
+                                             const v1::CopyChunksRequest& request);
+
+}  // namespace heddle
