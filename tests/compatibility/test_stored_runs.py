@@ -5,6 +5,7 @@ record_release.py writes the fixtures in releases/. Add two for each release, an
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 from contextlib import suppress
@@ -13,8 +14,10 @@ from pathlib import Path
 import pytest
 
 from support.client import Client
+from support.etcd_data import open_etcd_data
+from support.local_cluster import start_cluster
 
-RELEASES = ["e4369ce"]
+RELEASES = ["e4369ce", "27a20d6"]
 
 
 def load_fixture(name):
@@ -59,6 +62,16 @@ def test_data_directory_gives_the_same_answers(release, tmp_path):
     check_answers(restore_data_directory(fixture, tmp_path), fixture)
 
 
+def test_run_of_other_rules_is_neither_resumed_nor_replayed(tmp_path):
+    fixture = load_fixture(RELEASES[-1])
+    client = restore_data_directory(fixture, tmp_path)
+    run_id = fixture["answers"]["list"]["runs"][0]["run_id"]
+    for command in (["resume"], ["replay", "--prefix=root"]):
+        message = client.run_command(*command, run_id, exit_codes=(2,)).stderr
+        assert "release 27a20d6" in message
+        assert "heddle export" in message
+
+
 def test_migration_may_be_killed(tmp_path):
     """Kills the server at its first write. CatalogTest has a crash after every call."""
     fixture = load_fixture(RELEASES[-1])
@@ -85,3 +98,27 @@ def test_damaged_metadata_is_refused_and_kept(tmp_path):
     (tmp_path / "metadata").write_bytes(content)
     assert "metadata is damaged" in client.run_command("list", exit_codes=(4,)).stderr
     assert (tmp_path / "metadata").read_bytes() == content
+
+
+def test_cluster_gives_the_same_answers_and_then_needs_no_etcd_data(tmp_path):
+    fixture = load_fixture("27a20d6_cluster")
+    with start_cluster(tmp_path, "--workers=0") as cluster:
+        cluster.stop_nodes()
+        for directory in tmp_path.glob("*/data"):
+            shutil.rmtree(directory)
+        for index, lines in enumerate(fixture["stores"]):
+            restore_store(lines, tmp_path / f"storage-{index}/data")
+        with open_etcd_data(cluster) as call_etcd:
+            for key, value in fixture["etcd"].items():
+                call_etcd("kv/put", key=key, value=value)
+        cluster.start_nodes()
+
+        for run_id, schedules in fixture["running"].items():
+            run = cluster.client.read_report("wait", run_id)
+            assert run.report["status"] == "incomplete"
+            assert set(map(tuple, schedules)) <= set(run.list_schedules())
+            cluster.client.run_command("delete", run_id, exit_codes=(0,))
+        cluster.stop_nodes()
+        shutil.rmtree(tmp_path / "etcd-0/data")
+        cluster.start_nodes()
+        check_answers(cluster.client, fixture)

@@ -194,6 +194,9 @@ std::vector<std::string> list_program_notes(const RunReport& report, size_t prog
     const ProgramProgress& progress = report.progress.programs.at(program_index);
     if (progress.is_oversized) notes.push_back(describe_oversized_tree(progress.fitting_limits));
   }
+  if (report.run.programs[program_index].is_skipped) {
+    notes.emplace_back("The test case was skipped: it skips itself in the root schedule.");
+  }
   append_coverage_notes(report, program_index, notes);
   if (result.schedule_count > 0 && !result.has_switch_points) {
     notes.emplace_back("Nothing ran concurrently: no step had more than one enabled thread.");

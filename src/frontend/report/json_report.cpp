@@ -103,6 +103,7 @@ Json build_program_json(const RunReport& report, size_t index) {
   const ProgramResult& result = report.result.programs[index];
   return {{"name", program.name},
           {"status", get_status_name(report.get_program_status(index))},
+          {"skipped", program.is_skipped},
           {"program_id", program.manifest_id},
           {"reused_from", program.reused_from.empty() ? Json() : Json(program.reused_from)},
           {"bound", program.limits.bound},

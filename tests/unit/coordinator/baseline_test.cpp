@@ -41,16 +41,18 @@ TEST_F(BaselineTest, ABaselineThatIsDeletedDuringTheCopyOnlyCostsTime) {
   submission =
       cluster.make_submission(std::vector<SimulatedProgram>(2, {kSmallProgram.model, {1}}));
   const std::string baseline_id = run_submission().run.run_id;
-  // The first program is copied to all three nodes, and the second waits until the deletion.
-  int copy_count = 0;
-  cluster.simulation.drops_request = [&](const std::string&, const std::string&,
-                                         const std::string& path) {
-    return path == storage_methods::kCopyChunks.path && ++copy_count > 3;
+  SimulatedNode other_node(cluster.simulation, "other-client");
+  Client other_client(other_node, other_node, {cluster.coordinator_names, cluster.storage_names});
+  // The client pauses after its request for one program, until the baseline is deleted.
+  cluster.simulation.drops_request = [&, has_paused = false](const std::string&, const std::string&,
+                                                             const std::string& path) mutable {
+    if (path == storage_methods::kCopyChunks.path && !std::exchange(has_paused, true)) {
+      cluster.get_node("client").set_paused(true);
+      other_client.delete_run(
+          baseline_id, [this](const Result<>&) { cluster.get_node("client").set_paused(false); });
+    }
+    return false;
   };
-  cluster.simulation.schedule_event(100'000, [&] {
-    cluster.get_client().delete_run(
-        baseline_id, [&](const Result<>&) { cluster.simulation.drops_request = nullptr; });
-  });
   const RunReport report = run_submission();
   expect_complete(report, 2 * kBoundOneCount);
   EXPECT_NE(report.result.programs[0].statistics.busy_time_us == 0,
