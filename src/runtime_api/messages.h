@@ -20,7 +20,6 @@ namespace heddle::runtime_api {
 // An executor refuses a runtime with another version. The layout of Hello never changes.
 inline constexpr uint32_t kProtocolVersion = 3;
 inline constexpr int kControlDescriptor = 200;
-inline constexpr int kScratchDescriptor = 202;  // The directory in which the program may write.
 inline constexpr const char* kControlVariable = "HEDDLE_CONTROL";
 
 enum class Mode : uint8_t {
@@ -154,9 +153,6 @@ enum class ScheduleStatus : uint8_t {
   kRefused,      // The program used something that is not modelled; `detail` names it.
   kFailed,       // An infrastructure failure, described by `detail`.
   kNeedsReplay,  // Mode::kMemoize cannot give the exact result; `detail` says why.
-  // Locating a race takes a second run, and the first has modified files. Reset the scratch
-  // directory and send the prefix again. This does not repeat indefinitely.
-  kNeedsRerun,
 };
 
 // The limits that a schedule may pass because it never ends, or because the test is long.
@@ -180,8 +176,6 @@ struct ScheduleSummary {
   bool reached_step_limit = false;
   bool fairness_excluded_choice = false;
   bool is_reused = false;
-  // The schedule may have changed the scratch directory. It is the last result of its batch.
-  bool modified_files = false;
   // The limit that has caused the first finding, unless the schedule's state was repeating.
   Limit exceeded_limit = kNoLimit;
   uint8_t approached_limits = 0;  // A mask of Limit values.

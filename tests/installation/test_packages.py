@@ -64,7 +64,7 @@ def test_first_bug_report(user, binary_directories, kind):
     }
 
 
-def test_inaccessible_scratch_directories_are_removed_without_root(user, binary_directories):
+def test_run_without_root_leaves_no_work_files(user, binary_directories):
     source = '#include <sys/stat.h>\nint main() { return mkdir("a", 0300) || mkdir("a/b", 0); }'
     (user.home / "modes.c").write_text(source)
     directory = binary_directories["tarball"]

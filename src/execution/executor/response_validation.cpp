@@ -40,9 +40,9 @@ bool are_valid_switch_points(const Prefix& prefix, const runtime_api::ScheduleRe
 
 bool is_valid_result(const Prefix& prefix, const runtime_api::ScheduleResult& result) {
   const runtime_api::ScheduleSummary& summary = result.summary;
-  return summary.status <= runtime_api::ScheduleStatus::kNeedsRerun &&
+  return summary.status <= runtime_api::ScheduleStatus::kNeedsReplay &&
          are_valid_booleans(summary.reached_step_limit, summary.fairness_excluded_choice,
-                            summary.is_reused, summary.modified_files) &&
+                            summary.is_reused) &&
          std::ranges::all_of(result.steps, is_valid_step) &&
          std::ranges::all_of(result.deviations, &Choice::is_valid,
                              &runtime_api::Deviation::choice) &&

@@ -30,6 +30,9 @@ constexpr const char* kGlibcTunables =
     ":glibc.cpu.x86_data_cache_size=0x8000:glibc.cpu.x86_shared_cache_size=0x1000000"
     ":glibc.cpu.x86_non_temporal_threshold=0xc00000:glibc.pthread.rseq=0";
 
+// In the runtime's in-memory file system.
+constexpr const char* kWorkingDirectoryPath = "/proc/self/fd/202";
+
 // Returns false if `process_group` stays idle while `socket` has no data.
 bool wait_until_readable(int socket, pid_t process_group) {
   pollfd source{socket, POLLIN};
@@ -59,24 +62,21 @@ void set_transfer_timeouts(int socket) {
 
 TestProcess::TestProcess(const ProgramImage& image, runtime_api::Mode mode,
                          int shared_cache_descriptor)
-    : image_(image),
-      mode_(mode),
-      shared_cache_descriptor_(shared_cache_descriptor),
-      scratch_(image) {}
+    : image_(image), mode_(mode), shared_cache_descriptor_(shared_cache_descriptor) {}
 
 SandboxOptions TestProcess::make_sandbox_options() const {
   const Manifest& manifest = image_.get_manifest();
   SandboxOptions options{.command = manifest.arguments,
                          .readable_paths = image_.get_readable_paths(),
-                         .working_directory = scratch_.get_working_directory(),
+                         .working_directory = inputs_->get_working_directory(),
                          .permits_debugger = mode_ == runtime_api::Mode::kDebug};
-  options.readable_paths.push_back(scratch_.get_root());
+  options.readable_paths.push_back(inputs_->get_root());
   options.command.insert(options.command.begin(),
                          fmt::format("{}{}", kImagePath, image_.get_executable_name()));
 
   std::map<std::string, std::string> variables = manifest.environment;
   for (const char* name : {"HOME", "TMPDIR", "TEST_TMPDIR"}) {
-    variables.emplace(name, fmt::format("/proc/self/fd/{}", runtime_api::kScratchDescriptor));
+    variables.emplace(name, kWorkingDirectoryPath);
   }
   variables[runtime_api::kControlVariable] = "1";
   variables["GLIBC_TUNABLES"] = kGlibcTunables;
@@ -99,8 +99,7 @@ void TestProcess::receive_or_fail(auto& message) {
 }
 
 pid_t TestProcess::start_process() {
-  scratch_.reset_content();
-  is_scratch_modified_ = false;
+  if (!inputs_) inputs_.emplace(image_);
   is_configured_ = false;
 
   std::array<int, 2> sockets{};
@@ -113,12 +112,12 @@ pid_t TestProcess::start_process() {
     if (mode_ != runtime_api::Mode::kDebug) set_transfer_timeouts(socket_.get());
     const FileDescriptor null_device = open_file("/dev/null", O_RDWR);
     const FileDescriptor image = open_file(image_.get_directory(), O_PATH);
-    const FileDescriptor scratch = open_file(scratch_.get_working_directory(), O_RDONLY);
     SandboxOptions options = make_sandbox_options();
-    options.descriptors = {
-        {STDIN_FILENO, null_device.get()},  {STDOUT_FILENO, null_device.get()},
-        {STDERR_FILENO, null_device.get()}, {runtime_api::kControlDescriptor, child_socket.get()},
-        {kImageDescriptor, image.get()},    {runtime_api::kScratchDescriptor, scratch.get()}};
+    options.descriptors = {{STDIN_FILENO, null_device.get()},
+                           {STDOUT_FILENO, null_device.get()},
+                           {STDERR_FILENO, null_device.get()},
+                           {runtime_api::kControlDescriptor, child_socket.get()},
+                           {kImageDescriptor, image.get()}};
     if (shared_cache_descriptor_ >= 0) {
       options.descriptors[runtime_api::kSharedCacheDescriptor] = shared_cache_descriptor_;
     }
@@ -142,17 +141,6 @@ pid_t TestProcess::start_process() {
   return process_->get_process_id();
 }
 
-std::vector<runtime_api::ScheduleResult> TestProcess::run_batch(
-    const runtime_api::BatchRequest& request) {
-  std::vector<runtime_api::ScheduleResult> results = exchange_batch(request);
-  if (results.back().summary.status == runtime_api::ScheduleStatus::kNeedsRerun) {
-    runtime_api::BatchRequest rerun = request;
-    rerun.prefixes = {request.prefixes[results.size() - 1]};
-    results.back() = std::move(exchange_batch(rerun).front());
-  }
-  return results;
-}
-
 bool TestProcess::send_configuration() const {
   const Manifest& manifest = image_.get_manifest();
   if (!runtime_api::send_message(socket_.get(),
@@ -168,12 +156,10 @@ bool TestProcess::send_configuration() const {
   return runtime_api::send_message(socket_.get(), modules);
 }
 
-std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
+std::vector<runtime_api::ScheduleResult> TestProcess::run_batch(
     const runtime_api::BatchRequest& request) {
   const ScheduleSettings& settings = image_.get_manifest().settings;
   if (!process_) start_process();
-  if (is_scratch_modified_) scratch_.reset_content();
-  is_scratch_modified_ = false;
 
   is_configured_ = is_configured_ || send_configuration();
   if (!is_configured_ || !runtime_api::send_message(socket_.get(), request)) {
@@ -188,7 +174,6 @@ std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
   current_cpu_seconds_ =
       std::max(current_cpu_seconds_, static_cast<double>(response.cpu_time_us) / 1e6);
   for (runtime_api::ScheduleResult& result : response.results) {
-    is_scratch_modified_ = is_scratch_modified_ || result.summary.modified_files;
     if (result.output.size() > settings.max_output_bytes) {
       result.output.erase(0, result.output.size() - settings.max_output_bytes);
     }

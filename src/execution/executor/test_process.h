@@ -3,11 +3,12 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string_view>
 #include <vector>
 
+#include "execution/executor/input_directory.h"
 #include "execution/executor/program_image.h"
-#include "execution/executor/scratch_directory.h"
 #include "execution/sandbox/sandboxed_process.h"
 #include "runtime_api/messages.h"
 
@@ -41,7 +42,6 @@ class TestProcess {
 
  private:
   SandboxOptions make_sandbox_options() const;
-  std::vector<runtime_api::ScheduleResult> exchange_batch(const runtime_api::BatchRequest& request);
   bool send_configuration() const;
   void receive_or_fail(auto& message);
   ProcessExit reap_process();
@@ -50,7 +50,7 @@ class TestProcess {
   const ProgramImage& image_;
   const runtime_api::Mode mode_;
   const int shared_cache_descriptor_;
-  const ScratchDirectory scratch_;
+  std::optional<InputDirectory> inputs_;  // Created at the first start.
 
   std::mutex mutex_;  // Guards is_cancelled_, and process_ against cancel_execution.
   bool is_cancelled_ = false;
@@ -58,7 +58,6 @@ class TestProcess {
 
   FileDescriptor socket_;
   bool is_configured_ = false;
-  bool is_scratch_modified_ = false;
   std::vector<runtime_api::Module> modules_;
   std::vector<uint64_t> counters_;
   double previous_cpu_seconds_ = 0;

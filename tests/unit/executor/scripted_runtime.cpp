@@ -62,7 +62,6 @@ int main(int, char** arguments) {
     for (const Prefix& prefix : request.prefixes) {
       response.results.push_back(make_result(prefix, is_memoized, arguments[1]));
       response.cpu_time_us += is_memoized ? 1 : 1'000'000;
-      if (response.results.back().summary.modified_files) break;
     }
     send_message(kControlDescriptor, response);
   }

@@ -134,10 +134,6 @@ uint32_t read_random_device() {
 HEDDLE_EXPORT int get_nprocs() noexcept { return kVirtualCpuCount; }
 HEDDLE_EXPORT int get_nprocs_conf() noexcept { return kVirtualCpuCount; }
 
-HEDDLE_EXPORT int sched_getcpu() noexcept {
-  return static_cast<int>(current_thread_id % kVirtualCpuCount);
-}
-
 HEDDLE_EXPORT int getcpu(unsigned* cpu, unsigned* node) noexcept {
   if (cpu != nullptr) *cpu = sched_getcpu();
   if (node != nullptr) *node = 0;

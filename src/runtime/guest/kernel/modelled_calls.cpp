@@ -74,7 +74,7 @@ void initialize_kernel_model() {
   for (const CallList& calls :
        {kDescriptorCalls, kTransferCalls, kPipeCalls, kCounterCalls, kPollCalls, kEpollCalls,
         kOpenCalls, kDirectoryCalls, kMetadataCalls, kMappingCalls, kConnectionCalls, kMessageCalls,
-        kOptionCalls, kSignalCalls}) {
+        kOptionCalls, kSignalCalls, kAttributeCalls}) {
     for (const ModelledCall& call : calls) call_index.calls_by_number[call.number] = &call;
   }
   create_initial_files(has_modelled_files());

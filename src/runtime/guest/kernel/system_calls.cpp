@@ -105,17 +105,6 @@ CallResult emulate_scheduling_call(const SystemCall& call) {
       return gettimeofday(get_pointer<timeval>(call, 0), nullptr);
     case SYS_time:
       return time(get_pointer<time_t>(call, 0));
-    case SYS_sched_getparam:
-      *get_pointer<sched_param>(call, 1) = {};
-      return 0;
-    case SYS_getpriority:
-      return PRIO_MAX;  // The kernel's encoding of the nice value 0.
-    case SYS_sched_getscheduler:
-    case SYS_sched_setscheduler:
-    case SYS_sched_setparam:
-    case SYS_sched_setaffinity:
-    case SYS_setpriority:
-      return 0;
     default:
       return std::nullopt;
   }
@@ -148,9 +137,6 @@ CallResult emulate_identity_call(const SystemCall& call) {
     case SYS_getrandom:
       fill_random_bytes(get_pointer<uint8_t>(call, 0), call.arguments[1]);
       return call.arguments[1];
-    case SYS_sched_getaffinity:
-      *get_pointer<uint64_t>(call, 2) = (1U << kVirtualCpuCount) - 1;
-      return sizeof(uint64_t);
     case SYS_uname:
       *get_pointer<utsname>(call, 0) = {"Linux", "heddle", "6.1.0", "1", "x86_64"};
       return 0;

@@ -14,6 +14,7 @@
 
 #include "runtime/abi/scope_table.h"
 #include "runtime/guest/kernel/signals.h"
+#include "runtime/guest/kernel/thread_attributes.h"
 #include "runtime/guest/libc/glibc_internals.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/sync/cancellation.h"
@@ -205,6 +206,7 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   thread.routine = routine;
   thread.argument = argument;
   thread.supplied_stack = supplied_stack;
+  inherit_thread_attributes(id, attributes);
   thread.blocked_signals = get_guest_thread().blocked_signals;
   offer_handle_reuse(thread);
   *check_array_write(handle) = get_handle(thread);

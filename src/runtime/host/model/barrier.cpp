@@ -10,8 +10,10 @@ Word arrive_at_barrier(Operation& operation) {
   SyncState& sync = operation.sync;
   SyncObject& barrier = operation.object;
   operation.release_object();
-  if (++operation.state < operation.request.value)
-    return kConditionWaitPrimitive.execute(operation);
+  if (++operation.state < operation.request.value) {
+    sync.undo_log.insert_thread(barrier.waiters, operation.thread);
+    return 0;
+  }
   // The waiters acquire now: when they resume, the clock may belong to the next phase.
   operation.acquire_object();
   for (ThreadId waiter : barrier.waiters) sync.happens_before.acquire_clock(waiter, barrier.clock);

@@ -40,7 +40,6 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
     finish_schedule(scheduler_, prefix, request, *this, result);
     result.summary.approached_limits |= list_approached_segment_limits();
     capture_unflushed_output();
-    result.summary.modified_files = machine_.has_modified_files();
   }
 
   Detector& get_detector() { return scheduler_.get_detector(); }
@@ -127,9 +126,8 @@ class ReplayRunner final : public ScheduleRunner {
 
   void run_schedule(const Prefix& prefix, const runtime_api::BatchRequest& request,
                     runtime_api::ScheduleResult& result) override {
-    bool is_rerun = std::exchange(pending_rerun_, std::nullopt) == prefix;
-    if (!is_rerun && watched_pages_.size() > kMaxRetainedPageCount) watched_pages_.clear();
-    while (true) {
+    if (watched_pages_.size() > kMaxRetainedPageCount) watched_pages_.clear();
+    for (bool is_rerun = false;; is_rerun = true) {
       ChildReport report = run_child(prefix, request);
       result = std::move(report.result);
       if (report.suspect_pages.empty()) return;
@@ -140,12 +138,6 @@ class ReplayRunner final : public ScheduleRunner {
       }
       watched_pages_.insert(watched_pages_.end(), report.suspect_pages.begin(),
                             report.suspect_pages.end());
-      if (result.summary.modified_files) {
-        result.summary.status = runtime_api::ScheduleStatus::kNeedsRerun;
-        pending_rerun_ = prefix;
-        return;
-      }
-      is_rerun = true;
     }
   }
 
@@ -176,7 +168,7 @@ class ReplayRunner final : public ScheduleRunner {
     int status = 0;
     if (child > 0) call_kernel(SYS_wait4, child, &status, 0, 0);
     if (has_report) return report;
-    report = {{{.status = runtime_api::ScheduleStatus::kFailed, .modified_files = true}}};
+    report = {{{.status = runtime_api::ScheduleStatus::kFailed}}};
     if (child < 0) {
       report.result.detail = "cannot start a process: error number " + std::to_string(-child);
     } else if (WIFSIGNALED(status)) {
@@ -185,7 +177,7 @@ class ReplayRunner final : public ScheduleRunner {
       report.result.summary.status = runtime_api::ScheduleStatus::kRefused;
       report.result.detail = kMissingInstructionCause;
     } else {
-      report.result.detail = "the runtime failed, or the disk of the scratch directory is full";
+      report.result.detail = "the runtime failed";
     }
     return report;
   }
@@ -204,7 +196,6 @@ class ReplayRunner final : public ScheduleRunner {
 
   ChildRunner child_runner_;
   std::vector<uint64_t> watched_pages_;
-  std::optional<Prefix> pending_rerun_;
 };
 
 }  // namespace

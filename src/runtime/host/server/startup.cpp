@@ -114,7 +114,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
     for (const Prefix& prefix : request.prefixes) {
       runtime_api::ScheduleResult& result = response.results.emplace_back();
       runner->run_schedule(prefix, request, result);
-      if (result.summary.modified_files || get_monotonic_time_us() >= deadline_us) break;
+      if (get_monotonic_time_us() >= deadline_us) break;
     }
     response.counters.assign(runner->get_counters().begin(), runner->get_counters().end());
     response.cpu_time_us = get_cpu_time_us();

@@ -57,6 +57,7 @@ struct KernelThread {
   bool has_made_step;       // In the current call.
   bool is_waiting;
   bool is_resolving_name;
+  bool has_created_epoll;
   Message message;
   std::array<char, 4 * kPageSize> buffer;  // Keeps large temporary data off the stack.
 };

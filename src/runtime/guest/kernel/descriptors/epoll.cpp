@@ -108,7 +108,13 @@ struct Epoll final : OpenFile {
 
 namespace {
 
+// Event libraries create an epoll instance, then probe for io_uring and work without it.
+int64_t reject_ring_probe() {
+  return get_kernel_thread().has_created_epoll ? -ENOSYS : kNotModelled;
+}
+
 int create_epoll(int flags) {
+  get_kernel_thread().has_created_epoll = true;
   return (flags & ~EPOLL_CLOEXEC) != 0 ? -EINVAL : install_file(create_object<Epoll>(), flags);
 }
 
@@ -207,6 +213,7 @@ constexpr ModelledCall kEpollTable[] = {
     HEDDLE_CALL(epoll_create, kProcess,
                 [](int size) { return size > 0 ? create_epoll(0) : -EINVAL; }),
     HEDDLE_CALL(epoll_create1, kProcess, create_epoll),
+    HEDDLE_CALL(io_uring_setup, kThread, reject_ring_probe),
     HEDDLE_CALL(epoll_ctl, kDescriptor, control_epoll),
     HEDDLE_CALL(epoll_wait, kDescriptor, wait_without_mask),
     HEDDLE_CALL(epoll_pwait, kDescriptor, wait_with_milliseconds),

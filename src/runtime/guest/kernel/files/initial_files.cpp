@@ -72,6 +72,7 @@ constexpr std::string_view kAbsentPrefixes[] = {"/usr/share/locale",
                                                 "/dev/log",
 
                                                 "/proc/sys/crypto/",
+                                                "/proc/version_signature",
                                                 "/sys/fs/cgroup/",
                                                 "/sys/devices/system/cpu/cpu0/cpufreq/",
                                                 "/sys/devices/system/cpu/cpu0/tsc_freq_khz",
@@ -133,7 +134,7 @@ std::vector<std::string> list_names(int64_t descriptor) {
 }
 
 // Returns false if the real directory at `path` cannot be opened, or if `is_ancestor` is set and it
-// is no level of the scratch directory.
+// is no level of the input directory.
 bool import_directory(const std::string& path, Inode& directory, bool is_ancestor = false) {
   const int64_t descriptor = call_kernel(SYS_open, path.c_str(), O_RDONLY | O_DIRECTORY);
   if (descriptor < 0) return false;

@@ -32,7 +32,6 @@ void NativeMachine::set_system_call_result(const SystemCall& call, int64_t value
 void NativeMachine::handle_system_call() {
   const SystemCall call = *to_pointer<SystemCall>(result_.request.object);
   const SystemCallResult result = execute_system_call(call);
-  has_modified_files_ |= result.modifies_files;
   if (result.snapshot_obstacle != nullptr) snapshot_obstacle_ = result.snapshot_obstacle;
   set_system_call_result(call, result.value, result_);
   if (result.refusal != nullptr) {

@@ -14,7 +14,6 @@ class NativeMachine : public Machine {
   void load_memory(AddressRange /*range*/) override {}
   void prepare_thread(ThreadId thread) override;
 
-  bool has_modified_files() const { return has_modified_files_; }
   const char* get_snapshot_obstacle() const { return snapshot_obstacle_; }
 
  protected:
@@ -32,7 +31,6 @@ class NativeMachine : public Machine {
   AccessCollector collector_;
   SegmentResult result_;
   ThreadId mapped_thread_count_ = 1;
-  bool has_modified_files_ = false;
   const char* snapshot_obstacle_ = nullptr;
 };
 

@@ -17,26 +17,25 @@
 namespace heddle::runtime {
 namespace {
 
-constexpr uint64_t kReadingCalls[] = {
-    SYS_read,       SYS_readv,    SYS_pread64,    SYS_preadv,       SYS_preadv2, SYS_open,
-    SYS_openat,     SYS_close,    SYS_lseek,      SYS_stat,         SYS_lstat,   SYS_fstat,
-    SYS_newfstatat, SYS_statx,    SYS_statfs,     SYS_fstatfs,      SYS_access,  SYS_faccessat,
-    SYS_faccessat2, SYS_readlink, SYS_readlinkat, SYS_getdents64,   SYS_getcwd,  SYS_chdir,
-    SYS_fchdir,     SYS_dup,      SYS_dup2,       SYS_dup3,         SYS_fcntl,   SYS_flock,
-    SYS_ioctl,      SYS_umask,    SYS_fadvise64,  SYS_memfd_create, SYS_mmap,    SYS_munmap,
-    SYS_mremap,     SYS_mprotect, SYS_madvise,    SYS_brk,          SYS_getuid,  SYS_geteuid,
-    SYS_getgid,     SYS_getegid,  SYS_prlimit64};
-
-constexpr uint64_t kWritingCalls[] = {
-    SYS_write,     SYS_writev,    SYS_pwrite64,  SYS_pwritev,  SYS_pwritev2,        SYS_creat,
-    SYS_truncate,  SYS_ftruncate, SYS_fallocate, SYS_sendfile, SYS_copy_file_range, SYS_mkdir,
-    SYS_mkdirat,   SYS_rmdir,     SYS_unlink,    SYS_unlinkat, SYS_rename,          SYS_renameat,
-    SYS_renameat2, SYS_link,      SYS_linkat,    SYS_symlink,  SYS_symlinkat,       SYS_chmod,
-    SYS_fchmod,    SYS_fchmodat,  SYS_utimensat};
+constexpr uint64_t kExecutedCalls[] = {
+    SYS_read,       SYS_readv,      SYS_pread64,    SYS_preadv,       SYS_preadv2,
+    SYS_open,       SYS_openat,     SYS_close,      SYS_lseek,        SYS_stat,
+    SYS_lstat,      SYS_fstat,      SYS_newfstatat, SYS_statx,        SYS_statfs,
+    SYS_fstatfs,    SYS_access,     SYS_faccessat,  SYS_faccessat2,   SYS_readlink,
+    SYS_readlinkat, SYS_getdents64, SYS_getcwd,     SYS_chdir,        SYS_fchdir,
+    SYS_dup,        SYS_dup2,       SYS_dup3,       SYS_fcntl,        SYS_flock,
+    SYS_ioctl,      SYS_umask,      SYS_fadvise64,  SYS_memfd_create, SYS_mmap,
+    SYS_munmap,     SYS_mremap,     SYS_mprotect,   SYS_madvise,      SYS_brk,
+    SYS_getuid,     SYS_geteuid,    SYS_getgid,     SYS_getegid,      SYS_write,
+    SYS_writev,     SYS_pwrite64,   SYS_pwritev,    SYS_pwritev2,     SYS_creat,
+    SYS_truncate,   SYS_ftruncate,  SYS_fallocate,  SYS_sendfile,     SYS_copy_file_range,
+    SYS_mkdir,      SYS_mkdirat,    SYS_rmdir,      SYS_unlink,       SYS_unlinkat,
+    SYS_rename,     SYS_renameat,   SYS_renameat2,  SYS_link,         SYS_linkat,
+    SYS_symlink,    SYS_symlinkat,  SYS_chmod,      SYS_fchmod,       SYS_fchmodat,
+    SYS_utimensat};
 
 // They affect only durability, and succeed without effect.
-constexpr uint64_t kIgnoredCalls[] = {SYS_fsync, SYS_fdatasync, SYS_sync_file_range,
-                                      SYS_sync,  SYS_syncfs,    SYS_msync};
+constexpr uint64_t kIgnoredCalls[] = {SYS_fsync, SYS_fdatasync, SYS_sync_file_range, SYS_syncfs};
 
 struct RefusedCall {
   uint64_t number;
@@ -99,14 +98,8 @@ bool makes_constants_writable(const SystemCall& call) {
 
 SystemCallResult execute_system_call(SystemCall call) {
   if (is_call_in(kIgnoredCalls, call.number)) return {};
-  SystemCallResult result{.modifies_files = is_call_in(kWritingCalls, call.number)};
-  if (!result.modifies_files && !is_call_in(kReadingCalls, call.number)) {
-    return {.refusal = get_call_name(call.number)};
-  }
-  if (call.number == SYS_open || call.number == SYS_openat) {
-    const uint64_t flags = call.arguments[call.number == SYS_open ? 1 : 2];
-    result.modifies_files = (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != O_RDONLY;
-  }
+  if (!is_call_in(kExecutedCalls, call.number)) return {.refusal = get_call_name(call.number)};
+  SystemCallResult result;
   const bool is_lock_wait = make_lock_nonblocking(call);
   result.value = run_with_fixed_addresses(call);
   if (is_lock_wait && (result.value == -EAGAIN || result.value == -EACCES)) {

@@ -1,5 +1,6 @@
-// Decides about the system calls that the guest half does not model. Calls on files and memory are
-// executed. All others are refused: they could block, or synchronize threads or processes unseen.
+// Decides about the system calls that the guest half does not model. Calls on memory are executed,
+// and so are those on the files of a program that was started directly. All others are refused:
+// they could block, or synchronize threads or processes unseen.
 #pragma once
 
 #include "runtime/abi/request.h"
@@ -9,7 +10,6 @@ namespace heddle::runtime {
 struct SystemCallResult {
   int64_t value = 0;
   const char* refusal = nullptr;  // If set, names the call.
-  bool modifies_files = false;
   // If set, says why a snapshot cannot describe guest memory from now on.
   const char* snapshot_obstacle = nullptr;
 };

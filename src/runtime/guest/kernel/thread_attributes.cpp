@@ -1,0 +1,122 @@
+#include "runtime/guest/kernel/thread_attributes.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/core/user_memory.h"
+#include "runtime/guest/state.h"
+#include "runtime/guest/sync/threads.h"
+
+namespace heddle::runtime {
+namespace {
+
+using CpuMask = uint8_t;
+static_assert(8 * sizeof(CpuMask) == kVirtualCpuCount);
+
+struct ThreadAttributes {
+  CpuMask excluded_cpus;
+  int8_t nice_value;
+  uint8_t policy;
+  uint8_t priority;
+
+  bool operator==(const ThreadAttributes&) const = default;
+};
+
+struct alignas(kPageSize) AttributeTable {
+  std::array<ThreadAttributes, kMaxThreadCount> threads;
+};
+
+constinit AttributeTable attribute_table{};
+
+// glibc passes the real ID for the main thread.
+ThreadAttributes& find_attributes(int thread_id) {
+  const ThreadId thread = thread_id == 0 ? current_thread_id : thread_id - kVirtualProcessId;
+  return attribute_table.threads[thread < kMaxThreadCount ? thread : 0];
+}
+
+int get_affinity(int thread_id, size_t size, uint64_t* mask) {
+  if (size < sizeof *mask) return -EINVAL;
+  const CpuMask cpus = ~find_attributes(thread_id).excluded_cpus;
+  return store_to_user(mask, cpus) != 0 ? -EFAULT : static_cast<int>(sizeof *mask);
+}
+
+int set_affinity(int thread_id, size_t size, const void* mask) {
+  CpuMask cpus = 0;
+  if (const int error = copy_from_user(&cpus, mask, std::min(size, sizeof cpus))) return error;
+  // A mask for a larger machine is accepted, since EINVAL would look like a bug of the program.
+  if (cpus != 0) find_attributes(thread_id).excluded_cpus = ~cpus;
+  return 0;
+}
+
+int set_priority(int thread_id, const int* pointer) {
+  int priority = 0;
+  if (const int error = load_from_user(priority, pointer)) return error;
+  find_attributes(thread_id).priority = priority;
+  return 0;
+}
+
+int set_policy(int thread_id, uint8_t policy, const int* priority) {
+  find_attributes(thread_id).policy = policy;
+  return set_priority(thread_id, priority);
+}
+
+int set_nice_value(int /*scope*/, int thread_id, int value) {
+  find_attributes(thread_id).nice_value = std::clamp(value, PRIO_MIN, PRIO_MAX - 1);
+  return 0;
+}
+
+constexpr ModelledCall kCalls[] = {
+    HEDDLE_CALL(sched_getaffinity, kThread, get_affinity),
+    HEDDLE_CALL(sched_setaffinity, kThread, set_affinity),
+    HEDDLE_CALL(sched_getscheduler, kThread,
+                [](int thread_id) { return find_attributes(thread_id).policy; }),
+    HEDDLE_CALL(sched_setscheduler, kThread, set_policy),
+    HEDDLE_CALL(sched_getparam, kThread,
+                [](int thread_id, int* priority) {
+                  return store_to_user(priority, find_attributes(thread_id).priority);
+                }),
+    HEDDLE_CALL(sched_setparam, kThread, set_priority),
+    HEDDLE_CALL(getpriority, kThread,
+                [](int /*scope*/, int thread_id) {
+                  return PRIO_MAX - find_attributes(thread_id).nice_value;
+                }),
+    HEDDLE_CALL(setpriority, kThread, set_nice_value),
+};
+
+}  // namespace
+
+constinit const CallList kAttributeCalls = kCalls;
+
+void inherit_thread_attributes(ThreadId child, const pthread_attr_t* attributes) {
+  ThreadAttributes inherited = find_attributes(0);
+  cpu_set_t cpus;
+  // Without an affinity, `attributes` gives the set of all CPUs.
+  if (attributes != nullptr && pthread_attr_getaffinity_np(attributes, sizeof cpus, &cpus) == 0 &&
+      !CPU_ISSET(CPU_SETSIZE - 1, &cpus) && static_cast<CpuMask>(cpus.__bits[0]) != 0) {
+    inherited.excluded_cpus = ~cpus.__bits[0];
+  }
+  if (inherited != ThreadAttributes{}) attribute_table.threads[child] = inherited;
+}
+
+HEDDLE_EXPORT int pthread_setaffinity_np(pthread_t handle, size_t size,
+                                         const cpu_set_t* mask) noexcept {
+  const GuestThread* thread = find_thread(handle);
+  return thread == nullptr ? ESRCH : -set_affinity(kVirtualProcessId + thread->id, size, mask);
+}
+
+HEDDLE_EXPORT int pthread_getaffinity_np(pthread_t handle, size_t size, cpu_set_t* mask) noexcept {
+  const GuestThread* thread = find_thread(handle);
+  if (thread == nullptr) return ESRCH;
+  return sched_getaffinity(kVirtualProcessId + thread->id, size, mask) == 0 ? 0 : errno;
+}
+
+HEDDLE_EXPORT int sched_getcpu() noexcept {
+  int cpu = current_thread_id % kVirtualCpuCount;
+  while ((find_attributes(0).excluded_cpus >> cpu & 1) != 0) cpu = (cpu + 1) % kVirtualCpuCount;
+  return cpu;
+}
+
+}  // namespace heddle::runtime
