@@ -33,6 +33,8 @@ constexpr auto kDirectNameParts = std::to_array<std::string_view>(
 constexpr auto kInterpretedMathPrefixes =
     std::to_array<std::string_view>({"frexp", "lgamma", "modf", "remquo", "sincos"});
 
+constexpr uint64_t kThreadDescriptorSize = 2368;  // Of struct pthread in glibc 2.36.
+
 AddressRange libm_range;
 uint64_t stub_count = 0;
 // The variables of system libraries that the executable holds, through copy relocations.
@@ -96,7 +98,11 @@ bool is_interpreted_code(uint64_t address) {
 }
 
 bool is_libc_data(uint64_t address) {
-  return kLibcHeaps.get_range().contains(address) || is_in_system_library(address) ||
+  // Each cancellation point writes the thread descriptor. As a checked write, that would keep a
+  // loop that sleeps from being a spin.
+  const uint64_t descriptor = get_control_block().thread_pointer;
+  return AddressRange{descriptor, descriptor + kThreadDescriptorSize}.contains(address) ||
+         kLibcHeaps.get_range().contains(address) || is_in_system_library(address) ||
          libm_range.contains(address) ||
          std::ranges::any_of(*copied_variables,
                              [&](AddressRange range) { return range.contains(address); });
