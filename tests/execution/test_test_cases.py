@@ -1,5 +1,7 @@
 """A binary of GoogleTest, Catch2 or doctest becomes one program per test case."""
 
+from xml.etree import ElementTree
+
 import pytest
 
 from support.compiler import compile_program
@@ -27,6 +29,9 @@ def test_google_test_cases_with_filter_operators_in_their_names(client, google_t
         "Deque of int.std::mutex *": ["google_test_names.cpp:13"],
         "Deque of int.slow": [],
     }
+    junit = client.run_command("report", "--format", "junit", run.run_id).stdout
+    skipped_cases = ElementTree.fromstring(junit).findall(".//testcase[skipped]")
+    assert [case.get("name") for case in skipped_cases] == ["google_test_names/Deque of int.slow"]
 
 
 def test_google_test_binary_that_ignores_the_filter_is_refused(client, google_test_binary):

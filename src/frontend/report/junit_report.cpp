@@ -51,6 +51,8 @@ void append_test_case(pugi::xml_node suite, const RunReport& report, size_t inde
     pugi::xml_node verdict = test_case.append_child(is_error ? "error" : "skipped");
     if (is_error) append_text_attribute(verdict, "type", "incomplete");
     append_text_attribute(verdict, "message", summarize_program(report, index));
+  } else if (report.run.programs[index].is_skipped) {
+    append_text_attribute(test_case.append_child("skipped"), "message", "the case skips itself");
   }
   test_case.append_child("system-out").text() = text.c_str();
 }
