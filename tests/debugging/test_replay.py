@@ -112,15 +112,13 @@ def test_stored_binary_replays_after_the_original_is_deleted(client, tmp_path):
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two CPUs")
 def test_bug_with_another_trace_than_the_stored_one_diverges(client):
     binary = compile_text("""
-        #include <stdio.h>
+        // Without unwind information, a function sees the real CPU.
+        __asm__(".text; read_apic_id: push %rbx; mov $1, %eax; cpuid; mov %ebx, %eax;"
+                "shr $24, %eax; pop %rbx; ret");
+        unsigned read_apic_id(void);
         _Atomic unsigned stored_cpu;
         int main(void) {
-          FILE* status = fopen("/proc/self/status", "r");
-          unsigned cpu = 0;
-          for (char line[256]; fgets(line, sizeof line, status);) {
-            sscanf(line, "Cpus_allowed_list: %u", &cpu);
-          }
-          stored_cpu = cpu;
+          stored_cpu = read_apic_id();
           return 1;
         }
     """)

@@ -16,6 +16,7 @@ from support.toolchains import SELECTED_TOOLCHAINS, has_system_headers, is_insta
 KEYS = {
     "bound",
     "cause",
+    "fallback",
     "flags",
     "minimum_preemptions",
     "outcomes",

@@ -17,11 +17,19 @@ def check_coverage(case, program):
     check_schedule_count(case, program["schedule_count"])
 
 
+def check_fallbacks(case, comparison):
+    """A replayed schedule does not test memoization. Measured costs may always select replay."""
+    expected = re.compile("replay is faster|" + case.values.get("fallback", "^$"))
+    causes = comparison.list_fallback_causes(case.name)
+    assert [cause for cause in causes if not expected.search(cause)] == []
+
+
 @parametrize_programs("correct")
 def test_correct_program(comparison, case):
     records = comparison.check_program(case.name)
     program = comparison.run.get_program(case.name)
     check_coverage(case, program)
+    check_fallbacks(case, comparison)
     if "results" in case.values:
         exit_codes = collect_exit_codes(records)
         results = {exit_code ^ case.get_passing_result() for exit_code in exit_codes}
@@ -40,6 +48,8 @@ def test_buggy_program(comparison, case):
     bugs = run.get_program(case.name)["bugs"]
     assert outcomes == set(case.values["outcomes"].split()), bugs
 
+    if case.source.parent.name == "termination":
+        check_fallbacks(case, comparison)
     if "minimum_preemptions" in case.values:
         assert min(bug["preemption_count"] for bug in bugs) == int(
             case.values["minimum_preemptions"]

@@ -22,7 +22,14 @@ class ExecutorComparison:
             assert run.get_program(name)["divergences"] == []
             assert run.get_program(name)["schedule_count"] == len(self.records[name])
         assert self.records[name] == self.reference_records[name]
+        # The records are equal too if a difference has made `auto` replay every schedule.
+        assert [cause for cause in self.list_fallback_causes(name) if "differs" in cause] == []
         return self.records[name]
+
+    def list_fallback_causes(self, name):
+        """Returns why `auto` has replayed schedules of the program `name`."""
+        reasons = self.run.get_program(name)["statistics"]["fallback_reasons"]
+        return [reason["cause"] for reason in reasons]
 
 
 def compare_executors(client, directory, entries):

@@ -133,6 +133,8 @@ void* allocate_block(uint64_t size, uint64_t alignment, AllocationOptions option
       .size_class = get_size_class(is_aligned ? size : size + alignment - kMinAlignment),
       .state = BlockDescriptor::kInUse};
 
+  // There is one region of huge pages, whose freed blocks go to the program's lists.
+  options.is_for_libc &= descriptor.get_block_size() < kHugePageBlockSize;
   ThreadHeap& heap = get_guest_thread().heap;
   uint64_t block = take_free_block(heap, descriptor, options.is_for_libc);
   const bool is_reused = block != 0;

@@ -11,11 +11,25 @@
 namespace heddle::runtime {
 namespace {
 
+// Whether `text` ends like "log.cpp:40".
+bool ends_with_source_line(std::string_view text) {
+  const auto remove_suffix = [&](char mark, char lowest, char highest) {
+    const size_t old_size = text.size();
+    while (!text.empty() && text.back() >= lowest && text.back() <= highest) text.remove_suffix(1);
+    if (text.size() == old_size || !text.ends_with(mark)) return false;
+    text.remove_suffix(1);
+    return true;
+  };
+  return remove_suffix(':', '0', '9') && remove_suffix('.', 'A', 'z');
+}
+
+// A separator within a line also occurs in log messages, as in "raft: ERROR: timeout".
 bool has_separator_at(std::string_view output, size_t index) {
   for (size_t number = 0; number < kFailureFormats.size(); ++number) {
     const std::string_view separator = kFailureFormats[number].separator;
     if ((guest_configuration.failure_formats >> number & 1) != 0 &&
-        std::ranges::mismatch(separator, output.substr(index)).in1 == separator.end()) {
+        std::ranges::mismatch(separator, output.substr(index)).in1 == separator.end() &&
+        (separator.ends_with('\n') || ends_with_source_line(output.substr(0, index)))) {
       return true;
     }
   }
