@@ -26,4 +26,4 @@ def test_memoized_records_equal_replayed_records(client, tmp_path, batch_index):
     for program in comparison.run.report["programs"]:
         comparison.check_program(program["name"])
         assert (program["status"], program["bugs"]) == ("complete", [])
-        assert program["statistics"]["reused_count"] > program["schedule_count"] / 2, program
+        assert comparison.list_fallback_causes(program["name"]) == []
