@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime_api/guide.h"
 #include "runtime_api/operation_kind.h"
 #include "search/schedule/record.h"
 #include "search/schedule/settings.h"
@@ -82,9 +83,12 @@ struct BatchRequest {
   // Mode::kDebug detects races and uses after free only near these addresses: the objects of the
   // findings that Mode::kReplay reports for the schedule.
   std::vector<uint64_t> watched_addresses;
+  Guide guide;  // For Mode::kReplay.
 
+  // Whether the result has a sampled_prefix.
+  bool is_sampled() const { return sample.depth != 0 || !guide.steps.empty(); }
   void visit_fields(auto& visit) {
-    visit(prefixes, time_budget_ms, trace_detail, sample, watched_addresses);
+    visit(prefixes, time_budget_ms, trace_detail, sample, watched_addresses, guide);
   }
 };
 
@@ -184,7 +188,7 @@ struct ScheduleSummary {
 struct ScheduleResult {
   ScheduleSummary summary;
   std::string detail;
-  Prefix sampled_prefix;  // The entries that PCT chose.
+  Prefix sampled_prefix;  // The entries that PCT or the guide chose.
   std::vector<SwitchPointSpan> switch_points;
   std::vector<RawFinding> findings;  // Ordered as in Record.
   std::string output;                // The end of stdout and stderr; Mode::kReplay only.

@@ -3,5 +3,5 @@ heddle_add_component(executor
           factory.cpp failure_location.cpp test_cases.cpp program_image.cpp record_builder.cpp
           replay_executor.cpp response_validation.cpp input_directory.cpp
           shared_cache_lane.cpp step_history.cpp monitoring_executor.cpp
-          symbolizer.cpp test_process.cpp
+          schedule_shrinker.cpp shrinking_executor.cpp symbolizer.cpp test_process.cpp
   LIBRARIES heddle_program heddle_sandbox heddle_schedule)

@@ -6,6 +6,7 @@
 #include "execution/executor/auto_executor.h"
 #include "execution/executor/monitoring_executor.h"
 #include "execution/executor/replay_executor.h"
+#include "execution/executor/shrinking_executor.h"
 
 namespace heddle {
 namespace {
@@ -70,7 +71,7 @@ class LazyExecutor final : public Executor {
       executor = std::make_unique<MonitoringExecutor>(*image_, shared_cache_directory_,
                                                       std::move(executor));
     }
-    executor_ = std::move(executor);
+    executor_ = std::make_unique<ShrinkingExecutor>(*image_, std::move(executor));
     return *executor_;
   }
 

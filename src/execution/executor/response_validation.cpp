@@ -58,7 +58,7 @@ bool is_valid_response(const runtime_api::BatchRequest& request,
   if (response.results.empty() || response.results.size() > request.prefixes.size()) return false;
   for (size_t index = 0; index < response.results.size(); ++index) {
     const runtime_api::ScheduleResult& result = response.results[index];
-    const bool is_sample = request.sample.depth != 0;
+    const bool is_sample = request.is_sampled();
     if (!is_valid_result(is_sample ? result.sampled_prefix : request.prefixes[index], result)) {
       return false;
     }

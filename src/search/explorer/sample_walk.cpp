@@ -19,9 +19,10 @@ std::vector<Execution> SampleWalk::execute_batch(Executor& executor,
 }
 
 void SampleWalk::accept_executions(std::vector<Execution> executions, const ExecutionSink& sink) {
-  if (next_index_ == end_index_) return;
+  // The range may have ended during the call. A bug is kept, since the run may be stopping.
+  if (next_index_ == end_index_ && executions.at(0).record.findings.empty()) return;
   sink(executions.at(0));
-  ++next_index_;
+  end_index_ = std::max(end_index_, ++next_index_);
 }
 
 KeyRange SampleWalk::get_remaining_range() const {

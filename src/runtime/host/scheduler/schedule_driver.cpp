@@ -1,6 +1,9 @@
 #include "runtime/host/scheduler/schedule_driver.h"
 
+#include <memory>
+
 #include "runtime/host/scheduler/ending.h"
+#include "runtime/host/scheduler/guided_sampler.h"
 #include "runtime/host/scheduler/pct_sampler.h"
 
 namespace heddle::runtime {
@@ -111,6 +114,27 @@ void run_sampled_step(Scheduler& scheduler, const StepOptions& options, PctSampl
   }
 }
 
+void run_guided_step(Scheduler& scheduler, const StepOptions& options, GuidedSampler& sampler,
+                     ScheduleResult& result) {
+  DeviationOffers& deviations = scheduler.get_deviations();
+  const uint32_t step = deviations.get_step();
+  ThreadId thread = options.default_thread;
+  if (!scheduler.get_polling_loops().is_extended()) {
+    thread = sampler.choose_thread(options);
+    deviations.begin_step(step, sampler.prepare_deviations(thread, step));
+  }
+  if (thread != options.default_thread && options.enabled.contains(thread)) {
+    result.sampled_prefix.push_back({step, thread});
+  } else {
+    thread = offer_stalls(scheduler, options);
+  }
+  execute_traced_step(scheduler, thread, TraceDetail::kSteps, result);
+  if (step < result.steps.size()) sampler.note_step(result.steps.back());
+  for (const runtime_api::Deviation& deviation : deviations.get_taken_deviations()) {
+    result.sampled_prefix.push_back({step, deviation.choice});
+  }
+}
+
 }  // namespace
 
 bool run_sequential_steps(Scheduler& scheduler, TraceDetail trace_detail, ScheduleResult& result) {
@@ -133,6 +157,10 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   DeviationOffers& deviations = scheduler.get_deviations();
   std::optional<PctSampler> sampler;
   if (request.sample.depth != 0) sampler.emplace(request.sample, progress.step_count);
+  std::unique_ptr<GuidedSampler> guided_sampler;
+  if (!request.guide.steps.empty()) {
+    guided_sampler = std::make_unique<GuidedSampler>(request.guide, progress.step_count);
+  }
   auto next_entry = prefix.begin() + progress.prefix_entry_count;
 
   while (true) {
@@ -149,6 +177,8 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
                                       observer, result);
       if (!result.detail.empty()) break;
       next_entry = end;
+    } else if (guided_sampler) {
+      run_guided_step(scheduler, *options, *guided_sampler, result);
     } else if (sampler) {
       run_sampled_step(scheduler, *options, *sampler, request.trace_detail, result);
     } else {
