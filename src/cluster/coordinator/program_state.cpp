@@ -10,7 +10,6 @@ namespace {
 
 // A sweep that ends this soon is not interrupted for deepening passes.
 constexpr double kMinInterruptedSweepMs = 500;
-constexpr uint32_t kMaxDeepeningLimit = 64;
 constexpr int64_t kWorkerExclusionMs = 60'000;
 constexpr int64_t kFirstRetryDelayMs = 1'000;
 // Each failed lease stores a chunk, so a costly round of attempts is repeated less often.
@@ -158,12 +157,14 @@ void ProgramState::record_released_pieces(const v1::ReleasedPieces& pieces) {
 void ProgramState::record_estimate(const v1::EstimateReport& report) {
   // A prediction that another coordinator has requested does not replace probes.
   if (report.levels().empty() || (work_.tree && report.executed_count() == 0)) return;
-  work_.tree = {.core_seconds_per_schedule = report.core_seconds_per_schedule(),
-                .executed_count = report.executed_count(),
-                .is_lower_bound = report.is_lower_bound()};
+  TreeEstimate estimate{.core_seconds_per_schedule = report.core_seconds_per_schedule(),
+                        .executed_count = report.executed_count(),
+                        .is_lower_bound = report.is_lower_bound()};
   for (const auto& level : report.levels()) {
-    work_.tree->counts.emplace_back(level.counts().begin(), level.counts().end());
+    estimate.counts.emplace_back(level.counts().begin(), level.counts().end());
   }
+  const bool has_probes = work_.tree && !work_.tree->is_lower_bound;
+  work_.tree = has_probes ? merge_estimates(std::vector{*work_.tree, estimate}) : estimate;
   is_plan_stale = true;
 }
 
@@ -212,9 +213,13 @@ std::set<std::string> ProgramState::list_failing_workers(const RetryCandidates& 
 }
 
 bool ProgramState::retry_abandoned_ranges() {
+  // The sweep includes the deepening passes, so they need no retries of their own.
+  const uint32_t sweep_length = planned_passes_.back().max_length;
   int64_t failure_count = 0;
   for (const auto& [id, pass] : passes) {
-    if (!pass.abandoned.empty()) failure_count += pass.transient_failure_count;
+    if (id.max_length == sweep_length && !pass.abandoned.empty()) {
+      failure_count += pass.transient_failure_count;
+    }
   }
   if (failure_count == 0) return false;
   const uint64_t stored_count = get_stored_count();
@@ -230,7 +235,7 @@ bool ProgramState::retry_abandoned_ranges() {
 
   last_retry_ms = elapsed_ms;
   for (auto& [id, pass] : passes) {
-    if (pass.transient_failure_count == 0) continue;
+    if (id.max_length != sweep_length || pass.transient_failure_count == 0) continue;
     pass.attempts_by_worker.clear();
     pass.abandoned = {};
     pass.transient_failure_count = 0;
@@ -239,7 +244,17 @@ bool ProgramState::retry_abandoned_ranges() {
 }
 
 void ProgramState::record_open_passes(PassId first_open_pass, double leased_ms, bool is_all_work) {
-  work_.open_length = first_open_pass.max_length;
+  const uint32_t closed_length = std::exchange(work_.open_length, first_open_pass.max_length);
+  // Every pass tries the blocked subtrees again, so deepening ends when the rest stops growing.
+  const auto has_abandoned_range = [&](const auto& entry) {
+    return entry.first.max_length == closed_length && !entry.second.abandoned.empty();
+  };
+  if (closed_length < work_.open_length && closed_length <= get_deepening_limit() &&
+      std::ranges::any_of(passes, has_abandoned_range) &&
+      count_covered_schedules(closed_length) <
+          2 * std::max<uint64_t>(1, count_covered_schedules(closed_length - 1))) {
+    work_.max_deepening_limit = closed_length;
+  }
   work_.open_length_covered_count = static_cast<double>(count_covered_schedules(work_.open_length));
   if (schedule_time_ms == 0) return;
   work_.leased_count = leased_ms / schedule_time_ms;

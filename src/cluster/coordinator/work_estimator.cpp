@@ -48,7 +48,7 @@ uint32_t WorkEstimator::choose_deepening_limit(uint32_t current_limit, bool is_o
   const double remaining_count = estimate_remaining_count().value_or(0);
   uint32_t limit = 0;
   double repeated_count = 0;
-  for (uint32_t length = 1; length < end_length; ++length) {
+  for (uint32_t length = 1; length < end_length && length <= max_deepening_limit; ++length) {
     repeated_count += length == counted_length ? counted_schedule_count
                                                : tree->get_schedule_count({limits.bound, length});
     if (repeated_count > remaining_count) break;

@@ -9,6 +9,8 @@
 
 namespace heddle {
 
+inline constexpr uint32_t kMaxDeepeningLimit = 64;
+
 struct WorkEstimator {
   // The schedules that the sweep has not covered.
   std::optional<double> estimate_remaining_count() const;
@@ -28,6 +30,8 @@ struct WorkEstimator {
 
   uint32_t open_length = kUnlimitedLength;  // The max_length of the first open pass.
   double open_length_covered_count = 0;
+
+  uint32_t max_deepening_limit = kMaxDeepeningLimit;
 
   // The verifier knows the exact number of schedules up to one length past the completed ones.
   uint32_t counted_length = 0;

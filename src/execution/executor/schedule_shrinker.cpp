@@ -13,9 +13,13 @@ namespace {
 using runtime_api::Guide;
 using runtime_api::GuideChoice;
 
+// Free switches do not count toward the bound, so fewer replays are spent on them.
+constexpr size_t kMaxFreeBlockCount = 32;
+
 enum class Reduction : uint8_t {
   kAdvance,   // Remove a preemption or deviation: the thread goes on.
   kPostpone,  // Remove a preemption: the thread's steps before it join its next ones.
+  kOmit,      // Remove a free switch, and leave its thread waiting for as long as possible.
   kDefault,   // Remove a free switch.
 };
 
@@ -26,7 +30,7 @@ bool is_free_switch(const TracedSchedule& schedule, const PrefixEntry& entry) {
 Prefix list_removable_entries(const TracedSchedule& schedule, Reduction reduction) {
   Prefix entries = schedule.prefix;
   std::erase_if(entries, [&](const PrefixEntry& entry) {
-    return is_free_switch(schedule, entry) != (reduction == Reduction::kDefault) ||
+    return is_free_switch(schedule, entry) != (reduction >= Reduction::kOmit) ||
            (entry.choice.is_deviation() && reduction == Reduction::kPostpone);
   });
   return entries;
@@ -56,6 +60,19 @@ void postpone_steps(Guide& guide, std::span<const PrefixEntry> preemptions) {
   }
 }
 
+// Removes the steps of the threads of `switches`, from the first of those on. The guide keeps its
+// indexes: such a step becomes one of a thread that does not exist.
+void omit_steps(Guide& guide, std::span<const PrefixEntry> switches) {
+  ThreadSet threads;
+  for (const PrefixEntry& entry : switches) threads.insert(entry.choice.get_index());
+  size_t index = switches.front().step;
+  while (index > 0 && threads.contains(guide.steps[index - 1].thread)) --index;
+  for (; index < guide.steps.size(); ++index) {
+    if (threads.contains(guide.steps[index].thread))
+      guide.steps[index].thread = ThreadSet::kEnd - 1;
+  }
+}
+
 Guide make_guide(const TracedSchedule& schedule, Reduction reduction,
                  std::span<const PrefixEntry> removed) {
   Guide guide{.unknown_step_choice = reduction == Reduction::kDefault ? GuideChoice::kDefault
@@ -76,6 +93,7 @@ Guide make_guide(const TracedSchedule& schedule, Reduction reduction,
     }
   }
   if (reduction == Reduction::kPostpone) postpone_steps(guide, removed);
+  if (reduction == Reduction::kOmit) omit_steps(guide, removed);
   return guide;
 }
 
@@ -87,6 +105,7 @@ bool apply_reduction(TracedSchedule& schedule, Reduction reduction,
   Prefix entries = list_removable_entries(schedule, reduction);
   for (size_t block_size = entries.size(); block_size > 0;
        block_size = block_size == 1 ? 0 : std::min((block_size + 1) / 2, entries.size())) {
+    if (reduction >= Reduction::kOmit && entries.size() > kMaxFreeBlockCount * block_size) break;
     for (size_t end = entries.size(); end > 0 && environment.has_time();) {
       const size_t begin = end - std::min(end, block_size);
       std::optional<TracedSchedule> candidate = environment.run_guide(
@@ -108,6 +127,7 @@ bool apply_reduction(TracedSchedule& schedule, Reduction reduction,
 void shrink_schedule(TracedSchedule& schedule, const ShrinkEnvironment& environment) {
   while (apply_reduction(schedule, Reduction::kAdvance, environment) ||
          apply_reduction(schedule, Reduction::kPostpone, environment) ||
+         apply_reduction(schedule, Reduction::kOmit, environment) ||
          apply_reduction(schedule, Reduction::kDefault, environment)) {
   }
 }

@@ -41,6 +41,10 @@ TEST(FailureTest, TheResultSurvivesTheDeathOfOneNodeOfEachRole) {
 TEST(FailureTest, SpooledResultsCountAfterAPartitionAndARestart) {
   SimulatedCluster cluster({.coordinator_count = 1, .worker_count = 1});
   const std::string run_id = start_large_run(cluster);
+  // Only the last pass has enough work for the whole partition.
+  while (cluster.get_status(run_id).result.programs[0].completed_bound < 1U) {
+    cluster.simulation.run_for(1'000);
+  }
   const auto get_count = [&] {
     return cluster.get_status(run_id).result.programs[0].schedule_count;
   };
