@@ -63,7 +63,7 @@ class RunVerifier {
 
   // Takes in the chunks that are on a majority. The value tells whether a caught-up majority
   // answered, so that every chunk acknowledged before the call is included. If it is false, the
-  // coverage is good for assigning work, but only a complete result may be shown or sealed.
+  // coverage is good for assigning work, but no result may be sealed.
   void refresh_chunks(Callback<bool> on_done);
 
   // The coverage summary. The samples of a sampling run are in pass 0.
@@ -80,7 +80,7 @@ class RunVerifier {
   // The exact result of the refreshed chunks. It streams the chunks of each incomplete program.
   void build_exact_result(Callback<RunResult> on_result);
 
-  // Stores the exact result and its chunk sets as artifacts, for the sealing compare-and-swap.
+  // Stores the exact result and its chunk sets as artifacts, for the seal's catalog record.
   // Later calls do not wait for the uploads.
   void prepare_seal(Callback<SealedResult> on_sealed);
 

@@ -89,7 +89,8 @@ TEST(SchedulingTest, EveryCoordinatorLearnsAtOnceThatARangeCanBeSplit) {
 
 TEST(SchedulingTest, ABusyWorkerSendsAboutOneHeartbeatPerSecond) {
   SimulatedCluster cluster({.coordinator_count = 1, .worker_count = 1});
-  cluster.submit_run({kOversizedProgram});
+  // Its first pass outlasts the test, so no range ends.
+  cluster.submit_run({{{.thread_count = 40}, {1, 1}, 20'000}});
   cluster.simulation.run_for(2'000);
   size_t heartbeat_count = 0;
   cluster.simulation.observe_call = [&](const ObservedCall& call) {
