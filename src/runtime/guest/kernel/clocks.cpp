@@ -43,7 +43,7 @@ int64_t get_start_time_ns(clockid_t clock) {
     case CLOCK_REALTIME:
     case CLOCK_REALTIME_COARSE:
     case CLOCK_TAI:
-      return 1'700'000'000 * kSecondNs;
+      return 1'800'000'000 * kSecondNs;  // Tests compare it with recent dates.
     default:
       return 100'000 * kSecondNs;
   }
