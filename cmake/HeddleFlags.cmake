@@ -9,7 +9,7 @@ set(HEDDLE_COMMON_COMPILE_OPTIONS -fno-optimize-sibling-calls -g -fno-lto -Wp,-U
 
 # The specs file passes -fsanitize=thread to the compiler proper only, so libtsan is not linked.
 # GCC expands string functions after instrumenting, so several options keep them as calls.
-# Two optimizations would execute conditional loads unconditionally, which gives false races.
+# Three optimizations would execute conditional loads unconditionally, which gives false races.
 # With -fipa-ra, a caller would keep AVX-512 values in registers that a callee's hook does not save.
 # The cold part of a partitioned function would lack the marker of instrumented code.
 # Failures are grouped by their call sites, so equal calls and functions must not be merged.
@@ -20,7 +20,7 @@ set(HEDDLE_GNU_COMPILE_OPTIONS
   -fno-builtin-stpcpy -fno-builtin-strncpy -fno-builtin-strcat -fno-builtin-strncat
   -fno-builtin-bcmp -fno-builtin-bcopy -fno-builtin-sprintf -fno-builtin-snprintf
   -fno-optimize-strlen --param=builtin-string-cmp-inline-length=0 -mstringop-strategy=libcall
-  -fno-tree-loop-im -fno-hoist-adjacent-loads -fno-ipa-ra -fno-reorder-blocks-and-partition
+  -fno-tree-loop-im -fno-hoist-adjacent-loads -fno-ipa-sra -fno-ipa-ra -fno-reorder-blocks-and-partition
   -fno-crossjumping -fno-tree-tail-merge -fno-ipa-icf)
 
 # Vectorization would give several accesses one source location. With -mcx16, Clang 14 leaves a

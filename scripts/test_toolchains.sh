@@ -1,6 +1,7 @@
 #!/bin/bash
 # Runs tests/programs from the tarball with each toolchain of tests/support/toolchains.py.
-# The default list needs the Debian 12 packages g++-11, gcc-11-plugin-dev, clang-22 and llvm-22-dev.
+# The default list needs the Debian 12 packages g++-11, gcc-11-plugin-dev, clang-22, llvm-22-dev,
+# libclang-rt-19-dev and libclang-rt-22-dev.
 # Usage: scripts/test_toolchains.sh [TOOLCHAIN...]
 set -euo pipefail
 cd "$(dirname "$0")/.."

@@ -71,11 +71,13 @@ void instrument_structure_copies(gimple_stmt_iterator& iterator, gcall* call) {
 // GCC would expand these functions after the instrumentation. The runtime checks a real call.
 void keep_library_call(gcall* call) {
   static constexpr std::array kExpandedFunctions{
-      BUILT_IN_MEMCPY, BUILT_IN_MEMMOVE, BUILT_IN_MEMPCPY, BUILT_IN_MEMSET,
-      BUILT_IN_STPCPY, BUILT_IN_STRCPY,  BUILT_IN_STRLEN,  BUILT_IN_STRNCPY};
+      BUILT_IN_MEMCPY, BUILT_IN_MEMMOVE, BUILT_IN_MEMPCPY, BUILT_IN_MEMSET, BUILT_IN_STPCPY,
+      BUILT_IN_STRCPY, BUILT_IN_STRLEN,  BUILT_IN_STRNCPY, BUILT_IN_MEMCMP, BUILT_IN_MEMCMP_EQ};
   tree callee = gimple_call_fndecl(call);
   if (std::ranges::count(kExpandedFunctions, DECL_FUNCTION_CODE(callee)) == 0) return;
-  const char* name = IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee));
+  const char* name = DECL_FUNCTION_CODE(callee) == BUILT_IN_MEMCMP_EQ
+                         ? "memcmp"
+                         : IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee));
   gimple_call_set_fndecl(call, build_fn_decl(name, TREE_TYPE(callee)));
   update_stmt(call);
 }

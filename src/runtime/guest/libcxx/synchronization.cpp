@@ -1,5 +1,4 @@
-// The atomic operations inside libc++.so. Those of atomic::wait need no wrapper: they only guard a
-// futex, and the caller loads the value itself.
+// The atomic operations inside libc++.so.
 
 #include "runtime/guest/libcxx/libcxx_wrapper.h"
 
@@ -10,6 +9,7 @@ int64_t add_to_count(void* count, int64_t value, int order) asm("__tsan_atomic64
 int64_t load_count(void* count, int order) asm("__tsan_atomic64_load");
 int exchange_count(void* count, int64_t* expected, int64_t desired, int order,
                    int failure_order) asm("__tsan_atomic64_compare_exchange_strong");
+int32_t load_futex_word(void* word, int order) asm("__tsan_atomic32_load");
 int acquire_guard(void* guard) asm("__cxa_guard_acquire");
 void release_guard(void* guard) asm("__cxa_guard_release");
 void abort_guard(void* guard) asm("__cxa_guard_abort");
@@ -45,6 +45,11 @@ class ExtraReference {
  private:
   SharedCount* state_;
 };
+
+// Returns an object outside guest memory, so that no atomic store replaces its clock.
+void* get_notification_clock(void* object) {
+  return to_pointer(to_address(object) | uint64_t{1} << 61);
+}
 
 }  // namespace
 
@@ -113,6 +118,30 @@ HEDDLE_LIBCXX_WRAPPER("_ZNSt3__131__arrive_barrier_algorithm_baseEPNS_24__barrie
   add_to_count(barrier, 0, __ATOMIC_SEQ_CST);
   return HEDDLE_LIBCXX(arrive_at_barrier)(barrier, phase);
 }
+
+// atomic::wait reads a futex word and then tests the value, which must be no older than that word.
+HEDDLE_LIBCXX_REPLACEMENT(
+    "_ZNSt3__123__libcpp_atomic_monitorEPVKNS_17__cxx_atomic_implIiNS_22__cxx_atomic_base_"
+    "implIiEEEE",
+    int32_t, read_own_futex, void* object) {
+  return load_futex_word(object, __ATOMIC_ACQUIRE);
+}
+
+// For an object of another size, the word is a counter of notifications in the library.
+HEDDLE_LIBCXX_WRAPPER("_ZNSt3__123__libcpp_atomic_monitorEPVKv", int32_t, read_notification_count,
+                      void* object) {
+  call_service(Service::kAcquire, get_notification_clock(object));
+  return HEDDLE_LIBCXX(read_notification_count)(object);
+}
+
+#define HEDDLE_NOTIFYING_FUNCTION(name)                                                       \
+  HEDDLE_LIBCXX_WRAPPER("_ZNSt3__123__cxx_atomic_" #name "EPVKv", void, name, void* object) { \
+    call_service(Service::kRelease, get_notification_clock(object));                          \
+    HEDDLE_LIBCXX(name)(object);                                                              \
+  }
+
+HEDDLE_NOTIFYING_FUNCTION(notify_one)
+HEDDLE_NOTIFYING_FUNCTION(notify_all)
 
 // libc++abi's header precedes the exception object. It starts as zeros.
 HEDDLE_LIBCXX_WRAPPER("__cxa_decrement_exception_refcount", void, release_libcxx_exception,
