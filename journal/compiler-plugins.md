@@ -45,3 +45,14 @@ plugin clears it only inside function bodies. GCC 15 merges in the pass `ifcombi
 - libc++ could be rebuilt with instrumentation, but its sources are not installed. Its stable ABI leaves few atomic operations out of line,
   found by listing the locked instructions of the library, so the runtime wraps those.
 - A glibc above 2.43 is refused even if its layouts pass. The fault of 2.38 was a renamed function, which no layout check would see.
+
+## What the first runs with GCC 16 found
+
+The plugin compiled unchanged, which said little. Four verdicts differed, so a new major version is refused until it has run the tests.
+
+| Cause | Effect | Change |
+|---|---|---|
+| `__builtin_memcmp(...) == 0` is expanded although `-fno-optimize-strlen` is set | A missed race | The plugin keeps the call |
+| A callee's conditional load moves into its caller | A false race | `-fno-ipa-sra` |
+| `atomic::wait` loads the value inside libstdc++.so | False races after a `latch` | The runtime replaces the four functions |
+| A constant-initialized `barrier` reads its lazily allocated state with a relaxed load | A true race, in the library | Suppressed, and listed in the report |

@@ -17,9 +17,11 @@ namespace heddle {
 namespace {
 
 constexpr size_t kMaxCachedFindingCount = 4096;
-// In libstdc++ 12, std::atomic<std::shared_ptr>::load unlocks with a relaxed operation. The
-// standard promises the program that this is no race.
-constexpr const char* kStandardLibraryRule = "race_top:bits/shared_ptr_atomic.h";
+// In libstdc++ 12, std::atomic<std::shared_ptr>::load unlocks with a relaxed operation. In 16,
+// std::barrier loads its lazily allocated state with one. The standard promises the program that
+// these are no races.
+constexpr const char* kStandardLibraryRules[] = {"race_top:bits/shared_ptr_atomic.h",
+                                                 "race:_M_alloc_state"};
 
 bool is_memory_finding(const runtime_api::RawFinding& raw) {
   return raw.kind == Outcome::kDataRace || raw.kind == Outcome::kUseAfterFree ||
@@ -77,7 +79,9 @@ Record make_diverged_record(Prefix prefix, Divergence divergence) {
 std::string RecordBuilder::find_suppression(const runtime_api::RawFinding& raw) {
   if (!is_memory_finding(raw)) return "";
   std::vector<std::string> rules = suppressions_;
-  if (raw.kind == Outcome::kDataRace) rules.emplace_back(kStandardLibraryRule);
+  if (raw.kind == Outcome::kDataRace) {
+    rules.insert(rules.end(), std::begin(kStandardLibraryRules), std::end(kStandardLibraryRules));
+  }
   for (const std::string& rule : rules) {
     for (size_t index = 0; index < raw.sites.size() && is_grouping_site(raw, index); ++index) {
       const runtime_api::FindingSite& site = raw.sites[index];
