@@ -1,6 +1,6 @@
 // Virtual time advances by the ends of sleeps and timeouts, and by readings. A reading takes 1 us
 // at first. So that loops that wait for a deadline end, it grows to 1 ms after 1,000 readings, and
-// it doubles while nothing else changes: with each step that reads it, and with each reading of
+// it doubles while nothing else changes: with each step that reads it, and with each 64 readings of
 // that step. CPU time advances by readings only.
 #pragma once
 
@@ -25,13 +25,14 @@ class VirtualClock {
   // Advances the time by one reading, which takes at most `max_duration_ns` or 1 us.
   void add_reading(ThreadId thread, uint32_t step, uint64_t max_duration_ns) {
     State& state = undo_log_.modify(state_);
-    ++state.reading_count;
     if (state.idle_step_count != 0 && step == state.last_step) {
       ++state.repeated_reading_count;
     } else {
       ++state.idle_step_count;
       state.repeated_reading_count = 0;
     }
+    // A loop that waits within one step ends by doubling, and leaves later readings short.
+    if (state.repeated_reading_count < kReadingsPerDoubling) ++state.reading_count;
     state.last_step = step;
     const uint64_t duration_ns =
         std::max(std::min(get_reading_duration_ns(), max_duration_ns), kMinReadingDurationNs);
@@ -61,6 +62,7 @@ class VirtualClock {
  private:
   static constexpr uint64_t kMinReadingDurationNs = 1000;
   static constexpr int64_t kIdleThreshold = 8;
+  static constexpr int64_t kReadingsPerDoubling = 64;
   static constexpr int64_t kMaxExactSleepCount = 1024;
 
   struct State {
@@ -75,8 +77,10 @@ class VirtualClock {
 
   uint64_t get_reading_duration_ns() const {
     const int64_t busy_exponent = std::clamp<int64_t>((state_.reading_count - 1000) / 16, 0, 10);
-    const int64_t idle_exponent = std::min<int64_t>(
-        state_.idle_step_count + state_.repeated_reading_count - kIdleThreshold, 26);
+    const int64_t idle_exponent =
+        std::min<int64_t>(state_.idle_step_count +
+                              state_.repeated_reading_count / kReadingsPerDoubling - kIdleThreshold,
+                          26);
     return kMinReadingDurationNs << std::max(busy_exponent, idle_exponent);
   }
 
