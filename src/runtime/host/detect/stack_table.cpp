@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/host/detect/stack_lifetime.h"
+
 namespace heddle::runtime {
 namespace {
 
@@ -28,6 +30,30 @@ bool is_trace_on_stack(const StackTrace& trace) {
   return true;
 }
 
+// Unwinds only up to the outer frames of `previous` that are still on the stack.
+StackTrace unwind_new_frames(const Context& context, const StackTrace* previous) {
+  const uint64_t thread = kThreadAreas.get_slot_index(context.rsp);
+  if (previous == nullptr || previous->addresses.empty() || thread >= kMaxThreadCount ||
+      !is_whole_trace(thread, *previous)) {
+    return unwind_stack(context);
+  }
+  const auto& [addresses, stack_pointers] = *previous;
+  size_t frame = addresses.size();
+  while (frame > 1 && stack_pointers[frame - 1] > context.rsp &&
+         to_pointer<uint64_t>(stack_pointers[frame - 1])[-1] == addresses[frame - 1] + 1) {
+    --frame;
+  }
+  if (frame == addresses.size()) return unwind_stack(context);
+  StackTrace trace = unwind_stack(context, stack_pointers[frame]);
+  if (trace.addresses.empty() || trace.stack_pointers.back() != stack_pointers[frame]) return trace;
+  if (trace.addresses.back() != addresses[frame]) return unwind_stack(context);
+  while (++frame < addresses.size() && trace.addresses.size() < kMaxFrameCount) {
+    trace.addresses.push_back(addresses[frame]);
+    trace.stack_pointers.push_back(stack_pointers[frame]);
+  }
+  return trace;
+}
+
 }  // namespace
 
 const StackTable::KnownTrace& StackTable::intern_stack(const Context& context) {
@@ -35,7 +61,7 @@ const StackTable::KnownTrace& StackTable::intern_stack(const Context& context) {
   for (const KnownTrace* candidate : candidates) {
     if (candidate != nullptr && is_trace_on_stack(candidate->trace)) return *candidate;
   }
-  StackTrace trace = unwind_stack(context);
+  StackTrace trace = unwind_new_frames(context, last_retained_trace_);
   const uint32_t index = number_stack(trace.addresses);
   include_red_zones(trace);
   if (!is_trace_on_stack(trace)) return last_trace_ = {std::move(trace), index, false};
@@ -46,6 +72,7 @@ const StackTable::KnownTrace& StackTable::intern_stack(const Context& context) {
   if (entry == end) {
     entry = traces_by_index_and_rsp_.emplace(key, KnownTrace{std::move(trace), index, true});
   }
+  last_retained_trace_ = &entry->second.trace;
   std::shift_right(candidates.begin(), candidates.end(), 1);
   return *(candidates.front() = &entry->second);
 }

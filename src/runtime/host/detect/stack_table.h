@@ -37,6 +37,7 @@ class StackTable {
   uint32_t number_stack(const runtime_api::Stack& addresses);
 
   KnownTrace last_trace_;
+  const StackTrace* last_retained_trace_ = nullptr;
   std::map<std::pair<uint64_t, uint64_t>, RecentTraces> traces_by_rip_and_rsp_;
   std::multimap<std::pair<uint32_t, uint64_t>, KnownTrace> traces_by_index_and_rsp_;
   std::map<runtime_api::Stack, uint32_t> indexes_;

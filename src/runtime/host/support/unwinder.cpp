@@ -12,9 +12,8 @@
 namespace heddle::runtime {
 namespace {
 
-constexpr size_t kMaxFrameCount = 48;
-
 std::jmp_buf* unwind_recovery_point = nullptr;
+uint64_t unwind_last_stack_pointer = 0;
 
 _Unwind_Reason_Code append_frame(_Unwind_Context* frame, void* argument) {
   auto& trace = *static_cast<StackTrace*>(argument);
@@ -24,6 +23,7 @@ _Unwind_Reason_Code append_frame(_Unwind_Context* frame, void* argument) {
   if (address != 0 && (is_exact != 0 || !trace.addresses.empty())) {
     trace.addresses.push_back(is_exact != 0 ? address : address - 1);
     trace.stack_pointers.push_back(_Unwind_GetCFA(frame));
+    if (trace.stack_pointers.back() == unwind_last_stack_pointer) return _URC_END_OF_STACK;
   }
   return trace.addresses.size() < kMaxFrameCount ? _URC_NO_REASON : _URC_END_OF_STACK;
 }
@@ -37,7 +37,8 @@ void append_frames(void* trace) {
 
 }  // namespace
 
-StackTrace unwind_stack(const Context& context) {
+StackTrace unwind_stack(const Context& context, uint64_t last_stack_pointer) {
+  unwind_last_stack_pointer = last_stack_pointer;
   StackTrace trace;
   heddle_call_below_context(&trace, append_frames, &context);
   return trace;

@@ -8,13 +8,15 @@
 
 namespace heddle::runtime {
 
+inline constexpr size_t kMaxFrameCount = 48;
+
 struct StackTrace {
   runtime_api::Stack addresses;
   std::vector<uint64_t> stack_pointers;  // Of each frame; its callee's return address is below it.
 };
 
-// A corrupt stack gives a shorter trace.
-StackTrace unwind_stack(const Context& context);
+// A corrupt stack gives a shorter trace. So does a frame with `last_stack_pointer`, which ends it.
+StackTrace unwind_stack(const Context& context, uint64_t last_stack_pointer = 0);
 
 // Returns the start of the function that contains `code_address`, or 0.
 uint64_t find_function_address(uint64_t code_address);
