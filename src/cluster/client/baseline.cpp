@@ -40,6 +40,8 @@ std::optional<size_t> find_reusable_program(const BaselineCopy& copy, const Prog
   std::optional<size_t> best_index;
   uint64_t best_count = 0;
   for (size_t index = 0; index < old_run.programs.size(); ++index) {
+    // A copied divergence would keep the program incomplete in every later run.
+    if (copy.baseline->result.programs[index].divergence_count > 0) continue;
     const TreeLimits& old_limits = old_run.programs[index].limits;
     const uint64_t schedule_count = copy.baseline->result.programs[index].schedule_count;
     if (old_run.programs[index].manifest_id == program.manifest_id && schedule_count > best_count &&

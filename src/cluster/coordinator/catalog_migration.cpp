@@ -25,7 +25,11 @@ CatalogValues convert_entries(const MetadataEntries& entries,
   for (const auto& [metadata_key, entry] : entries) {
     const std::string key = metadata_key.substr(kMetadataKeyPrefix.size());
     if (key.starts_with(kRunKeyPrefix)) {
-      values[key] = is_deleted_run(decode_run(entry.value), storage_nodes) ? "" : entry.value;
+      // An unreadable run is copied too, and the catalog ignores it.
+      const std::string& bytes = entry.value;
+      Result<RunInfo> run = capture_result<RunInfo>([&] { return decode_run(bytes); });
+      values[key] =
+          run.is_ok() && is_deleted_run(run.get_value(), storage_nodes) ? "" : entry.value;
     } else if (key.starts_with(kDrainKeyPrefix)) {
       values[key] = entry.value;
     } else if (key.starts_with("revoked/")) {

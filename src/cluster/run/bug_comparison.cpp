@@ -51,17 +51,27 @@ bool detects_as_much(ScheduleSettings settings, const ScheduleSettings& old_sett
   return settings == old_settings;
 }
 
-// Such a program may no longer reach the code of its earlier bugs.
-bool always_ends_in_new_bug(const ProgramDifference& difference) {
+uint64_t count_ended_schedules(const BugGroup& bug) {
   constexpr std::array kEndingKinds{Outcome::kAssertion, Outcome::kCrash, Outcome::kExitCode,
                                     Outcome::kDeadlock, Outcome::kHang};
+  return std::ranges::count(kEndingKinds, bug.kind) > 0 ? bug.schedule_count : 0;
+}
+
+bool always_ends_in_bug(const ProgramResult& result) {
+  uint64_t schedule_count = 0;
+  for (const BugGroup& bug : result.bugs) schedule_count += count_ended_schedules(bug);
+  return schedule_count >= result.schedule_count;
+}
+
+// Such a program may no longer reach the code of its earlier bugs.
+bool has_started_to_always_fail(const ProgramDifference& difference) {
+  const ProgramResult& result = *difference.new_program.result;
   uint64_t schedule_count = 0;
   for (const IdentifiedBug& bug : difference.new_bugs) {
-    if (std::ranges::count(kEndingKinds, bug.group->kind) > 0) {
-      schedule_count += bug.group->schedule_count;
-    }
+    schedule_count += count_ended_schedules(*bug.group);
   }
-  return schedule_count >= difference.new_program.result->schedule_count;
+  return schedule_count >= result.schedule_count ||
+         (always_ends_in_bug(result) && !always_ends_in_bug(*difference.old_program.result));
 }
 
 bool proves_fix(const ProgramDifference& difference, const BugGroup& bug) {
@@ -69,7 +79,7 @@ bool proves_fix(const ProgramDifference& difference, const BugGroup& bug) {
   if (spec == nullptr || spec->is_skipped || bug.preemption_count > spec->limits.bound ||
       bug.prefix.size() > spec->limits.max_switches.value_or(UINT32_MAX) ||
       !detects_as_much(spec->settings, difference.old_program.spec->settings) ||
-      always_ends_in_new_bug(difference)) {
+      has_started_to_always_fail(difference)) {
     return false;
   }
   const ProgramResult& old_result = *difference.old_program.result;
