@@ -37,7 +37,7 @@ Only the third was built. The host's part is one primitive of about 40 lines.
 
 ## What the comparison with Linux found
 
-The first five seeds passed, and about one seed in ten failed after that. Errors in the model:
+The first five seeds passed. About 1,500 were run in all. Errors in the model:
 
 - `readv` of 0 bytes on an epoll instance is `EINVAL`, not 0.
 - `connect` and `listen` on a Unix socket cause no edge-triggered event. A failed TCP `connect`, a UDP send and
@@ -51,3 +51,10 @@ packet, `listen` after a failed `connect` or `shutdown`, and the choice between 
 
 The test of the disk quota ran for 196 s after the change: `fallocate` no longer uses memory, so the
 program reached the endless loop in which it used to wait for the periodic measurement.
+
+## What libuv's tests found
+
+The first run blocked every test that creates a loop, because libuv probes `/proc/version_signature`. The run
+also gave false bugs that no test of the project had shown: barrier waits returned spuriously, because they
+shared their code with condition waits; affinities and nice values were accepted but not read back; and the
+virtual date, in 2023, was earlier than a test's lower bound.
