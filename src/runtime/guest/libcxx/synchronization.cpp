@@ -143,6 +143,32 @@ HEDDLE_LIBCXX_WRAPPER("_ZNSt3__123__libcpp_atomic_monitorEPVKv", int32_t, read_n
 HEDDLE_NOTIFYING_FUNCTION(notify_one)
 HEDDLE_NOTIFYING_FUNCTION(notify_all)
 
+HEDDLE_LIBCXX_WRAPPER("_ZNSt3__120__libcpp_atomic_waitEPVKvi", void, wait_for_notification,
+                      void* object, int32_t count) {
+  HEDDLE_LIBCXX(wait_for_notification)(object, count);
+}
+
+// libc++ 22 has new names for these four functions.
+HEDDLE_LIBCXX_REPLACEMENT("_ZNSt3__123__atomic_monitor_globalEPKv", int32_t, read_global_count,
+                          void* object) {
+  return read_notification_count(object);
+}
+
+HEDDLE_LIBCXX_REPLACEMENT("_ZNSt3__126__atomic_wait_global_tableEPKvi", void, wait_on_global_count,
+                          void* object, int32_t count) {
+  wait_for_notification(object, count);
+}
+
+HEDDLE_LIBCXX_REPLACEMENT("_ZNSt3__132__atomic_notify_one_global_tableEPKv", void,
+                          notify_one_by_global_count, void* object) {
+  notify_one(object);
+}
+
+HEDDLE_LIBCXX_REPLACEMENT("_ZNSt3__132__atomic_notify_all_global_tableEPKv", void,
+                          notify_all_by_global_count, void* object) {
+  notify_all(object);
+}
+
 // libc++abi's header precedes the exception object. It starts as zeros.
 HEDDLE_LIBCXX_WRAPPER("__cxa_decrement_exception_refcount", void, release_libcxx_exception,
                       void* exception) {
