@@ -13,7 +13,8 @@ add_custom_command(OUTPUT host_unwinder.o
   VERBATIM)
 
 file(GLOB_RECURSE runtime_sources CONFIGURE_DEPENDS *.cpp *.S)
-add_library(heddle_runtime SHARED ${runtime_sources} host_unwinder.o)
+add_library(heddle_runtime SHARED ${PROJECT_SOURCE_DIR}/src/search/schedule/tree.cpp
+  ${runtime_sources} host_unwinder.o)
 set_target_properties(heddle_runtime PROPERTIES
   UNITY_BUILD ON
   UNITY_BUILD_MODE GROUP
@@ -22,7 +23,7 @@ set_target_properties(heddle_runtime PROPERTIES
   LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_compile_options(heddle_runtime PRIVATE
   -march=x86-64-v3 -mtune=generic -fno-stack-protector -fcf-protection=none -fno-plt
-  $<$<COMPILE_LANGUAGE:CXX>:-fno-threadsafe-statics -fno-rtti>)
+  $<$<COMPILE_LANGUAGE:CXX>:-fno-threadsafe-statics -fno-rtti --param=inline-unit-growth=200>)
 target_compile_definitions(heddle_runtime PRIVATE NDEBUG)
 target_link_libraries(heddle_runtime PRIVATE heddle_runtime_api Zydis)
 target_link_options(heddle_runtime PRIVATE

@@ -15,6 +15,8 @@ enum Counter {
   kImportCount,
   kMissCount,
   kEvictionCount,
+  kRunAheadCount,  // Schedules that were started ahead of their request.
+  kRunAheadUseCount,
   kRootAccessCount,  // Of the process's first schedule, from the start of the program.
   kMissAccessCount,
   kTotalTicks,
@@ -24,15 +26,7 @@ enum Counter {
   kEvictionTicks,
 };
 
-inline constexpr std::array kCounterNames{
-    "schedule_count",    "step_count",        "hit_count",     "import_count",
-    "miss_count",        "eviction_count",
-
-    "root_access_count", "miss_access_count", "total_ticks",   "run_ticks",
-    "record_ticks",      "share_ticks",       "eviction_ticks"};
-static_assert(kCounterNames.size() == kEvictionTicks + 1);
-
-using Counters = std::array<uint64_t, kCounterNames.size()>;
+using Counters = std::array<uint64_t, kEvictionTicks + 1>;
 
 // Adds its lifetime to `tick_count`.
 class PhaseTimer {

@@ -11,6 +11,7 @@
 #include "runtime/host/machine/native/watchdog.h"
 #include "runtime/host/scheduler/schedule_driver.h"
 #include "runtime/host/server/guest_state.h"
+#include "runtime/host/server/run_ahead.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/shadow/monitored_code.h"
 
@@ -44,20 +45,20 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
                     runtime_api::ScheduleResult& result) override {
     if (obstacle_ != nullptr) return request_replay(obstacle_, result);
     const runtime_api::PhaseTimer timer(counters_[runtime_api::kTotalTicks]);
-    if (machine_.is_cache_full()) {
-      return_to_step(0);
-      machine_.shrink_cache();
+    const uint64_t miss_tick_count = machine_.get_miss_tick_count();
+    if (request.trace_detail == runtime_api::TraceDetail::kNone &&
+        run_ahead_.take_result(prefix, result)) {
+      ++counters_[runtime_api::kRunAheadUseCount];
+    } else {
+      complete_schedule(prefix, request, result);
+      // Until the first eviction, the order of the schedules costs nothing.
+      if (counters_[runtime_api::kEvictionCount] != 0) {
+        run_ahead_.advance_partners(prefix, result.summary,
+                                    machine_.get_miss_tick_count() - miss_tick_count,
+                                    scheduler_.get_sync_state().thread_count);
+      }
     }
-    const bool needs_all_steps = request.trace_detail != runtime_api::TraceDetail::kNone;
-    execute_schedule(needs_all_steps ? 0 : find_first_new_step(prefix), prefix, request, result);
     ++counters_[runtime_api::kScheduleCount];
-    previous_prefix_ = request.sample.depth != 0 ? result.sampled_prefix : prefix;
-    if (!has_unwatched_suspects() ||
-        result.summary.status == runtime_api::ScheduleStatus::kNeedsReplay)
-      return;
-    if (!watch_suspects()) return request_replay(kSuspectedFinding, result);
-    execute_schedule(0, prefix, request, result = {});
-    if (has_unwatched_suspects()) request_replay(kSuspectedFinding, result);
   }
 
   std::span<const uint64_t> get_counters() const override { return counters_; }
@@ -84,6 +85,32 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   static void request_replay(const char* reason, runtime_api::ScheduleResult& result) {
     result = {{.status = runtime_api::ScheduleStatus::kNeedsReplay}, reason};
+  }
+
+  void complete_schedule(const Prefix& prefix, const runtime_api::BatchRequest& request,
+                         runtime_api::ScheduleResult& result) {
+    if (machine_.is_cache_full()) {
+      return_to_step(0);
+      machine_.shrink_cache();
+    }
+    const bool needs_all_steps = request.trace_detail != runtime_api::TraceDetail::kNone;
+    execute_schedule(needs_all_steps ? 0 : find_first_new_step(prefix), prefix, request, result);
+    previous_prefix_ = request.sample.depth != 0 ? result.sampled_prefix : prefix;
+    if (!has_unwatched_suspects() ||
+        result.summary.status == runtime_api::ScheduleStatus::kNeedsReplay)
+      return;
+    if (!watch_suspects()) return request_replay(kSuspectedFinding, result);
+    execute_schedule(0, prefix, request, result = {});
+    if (has_unwatched_suspects()) request_replay(kSuspectedFinding, result);
+  }
+
+  bool try_cheap_schedule(const Prefix& prefix, runtime_api::ScheduleResult& result) {
+    ++counters_[runtime_api::kRunAheadCount];
+    const uint64_t max_tick_count = machine_.get_miss_tick_count() + RunAhead::kCostlyTickCount;
+    machine_.limit_misses(max_tick_count);
+    complete_schedule(prefix, {}, result);
+    machine_.limit_misses(UINT64_MAX);
+    return result.summary.status == runtime_api::ScheduleStatus::kExecuted;
   }
 
   bool has_unwatched_suspects() const {
@@ -144,6 +171,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   uint64_t initial_state_hash_ = 0;
   std::vector<Checkpoint> checkpoints_;  // One per step from first_step_ on.
   Prefix previous_prefix_;
+  RunAhead run_ahead_{std::bind_front(&MemoizingRunner::try_cheap_schedule, this)};
 };
 
 }  // namespace

@@ -50,6 +50,8 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   const bool is_reused = entry != nullptr;
   if (is_reused) {
     ++counters_[kHitCount];
+  } else if (get_miss_tick_count() + get_expected_tick_count(key) > max_miss_tick_count_) {
+    return request_replay("a costly schedule", context);
   } else if (is_cache_overflowing()) {
     // A free block serves only its own size class. The worker starts a new process.
     if (get_free_bytes() > kMaxOverflowBytes / 2) exit_with_error("the cache is fragmented");
@@ -119,11 +121,18 @@ SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   entry.access_count = count_segment_accesses();
   counters_[kMissAccessCount] += entry.access_count;
   ++counters_[kMissCount];
+  const uint64_t tick_count = get_expected_tick_count(key) =
+      run_tick_count + timer->get_elapsed_ticks();
   // A refusal may depend on this process's use of memory.
   if (request.header.service < Service::kRefuse) {
-    entry.usage.unexported_tick_count = run_tick_count + timer->get_elapsed_ticks();
+    entry.usage.unexported_tick_count = tick_count;
   }
   return entry;
+}
+
+uint64_t& MemoizingMachine::get_expected_tick_count(const SegmentKey& key) {
+  return miss_tick_counts_[combine_hashes(key.context.rip, key.context.rsp) %
+                           miss_tick_counts_.size()];
 }
 
 // Only munmap can be simulated: the pages stay, and a later access to them needs a replay.

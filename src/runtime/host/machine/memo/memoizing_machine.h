@@ -25,6 +25,13 @@ class MemoizingMachine : public NativeMachine {
   VersionedMemory& get_memory() { return memory_; }
   runtime_api::Counters& get_counters() { return counters_; }
 
+  uint64_t get_miss_tick_count() const {
+    return counters_[runtime_api::kRunTicks] + counters_[runtime_api::kRecordTicks];
+  }
+  // A miss that is likely to raise get_miss_tick_count above `tick_count` then ends the schedule
+  // with kNeedsReplay.
+  void limit_misses(uint64_t tick_count) { max_miss_tick_count_ = tick_count; }
+
   bool is_cache_full() { return get_cache_bytes() > get_cache_limit_bytes(); }
   // Requires position 0.
   void shrink_cache();
@@ -36,6 +43,7 @@ class MemoizingMachine : public NativeMachine {
   SegmentEntry& record_segment(const SegmentKey& key);
   const SegmentResult& apply_watched_entry(const SegmentEntry& entry);
   const SegmentResult& simulate_system_call(const SegmentResult& result);
+  uint64_t& get_expected_tick_count(const SegmentKey& key);
   uint64_t get_cache_bytes();
   // Resident memory that evicted entries have left.
   uint64_t get_free_bytes();
@@ -53,6 +61,9 @@ class MemoizingMachine : public NativeMachine {
   Translator translator_;
   AccessCollector segment_collector_;
   SegmentResult edited_result_;
+  // The cost of the last miss, by a hash of its thread and position in the code.
+  std::array<uint64_t, 4096> miss_tick_counts_{};
+  uint64_t max_miss_tick_count_ = UINT64_MAX;
   uint64_t fixed_host_bytes_ = 0;
   runtime_api::Counters counters_{};
 };

@@ -1,0 +1,138 @@
+#include "runtime/host/server/run_ahead.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime_api/counters.h"
+#include "runtime_api/wire.h"
+
+namespace heddle::runtime {
+namespace {
+
+constexpr uint64_t kMaxResultBytes = uint64_t{96} << 20;
+// How many steps a partner's last switch may be before that of the current subtree.
+constexpr uint32_t kMaxPartnerDistance = 12;
+constexpr size_t kMaxPartnerCount = 12;
+constexpr size_t kMaxPendingCount = 6;
+constexpr uint32_t kMaxAttemptCount = 9;
+constexpr uint64_t kRecentRequestCount = 4096;
+// The cost of running ahead, relative to the subtree's misses, up to which partners are added and
+// up to which they are kept.
+constexpr uint64_t kSearchPercent = 60;
+constexpr uint64_t kMaxPercent = 100;
+
+}  // namespace
+
+bool RunAhead::take_result(const Prefix& prefix, runtime_api::ScheduleResult& result) {
+  const auto stored = encoded_results_.extract(prefix);
+  if (stored.empty()) return false;
+  result_bytes_ -= stored.mapped().capacity();
+  runtime_api::Decoder decoder;
+  decoder.bytes = stored.mapped();
+  decoder(result);
+  return true;
+}
+
+void RunAhead::advance_partners(const Prefix& prefix, const runtime_api::ScheduleSummary& summary,
+                                uint64_t miss_tick_count, ThreadId thread_count) {
+  if (prefix.size() < 2 || summary.status != runtime_api::ScheduleStatus::kExecuted) return;
+  last_requests_by_preemption_count_[summary.preemption_count] = ++request_count_;
+  if (miss_tick_count < 4 * kCostlyTickCount) return;
+  if (Prefix parent(prefix.begin(), prefix.end() - 1); parent != parent_)
+    enter_subtree(std::move(parent));
+  miss_tick_count_ += miss_tick_count;
+  // Only a few schedules are left in a finished partner.
+  if (!finished_partners_.contains(parent_)) find_partners(thread_count);
+  if (!partners_.empty() && !is_within_budget(kMaxPercent)) partners_.pop_back();
+  const runtime_api::PhaseTimer timer(spent_tick_count_);
+  partners_.remove_if([&](Partner& partner) { return !advance_partner(partner); });
+}
+
+// The executor's requests are in about key order, within each range.
+void RunAhead::enter_subtree(Prefix parent) {
+  const auto first_kept = encoded_results_.lower_bound({parent.front()});
+  const bool is_new_range =
+      !parent_.empty() && parent.front().step > parent_.front().step + kMaxPartnerDistance;
+  const auto end = is_new_range ? encoded_results_.end() : first_kept;
+  for (auto result = encoded_results_.begin(); result != end;
+       result = encoded_results_.erase(result)) {
+    result_bytes_ -= result->second.capacity();
+  }
+  finished_partners_.erase(
+      finished_partners_.begin(),
+      is_new_range ? finished_partners_.end() : finished_partners_.lower_bound(parent));
+  parent_ = std::move(parent);
+  partners_.clear();
+  tried_candidate_count_ = 0;
+  miss_tick_count_ /= 2;
+  spent_tick_count_ /= 2;
+}
+
+// The candidates are the parent's next siblings in key order: any thread, or the same deviation.
+void RunAhead::find_partners(ThreadId thread_count) {
+  const PrefixEntry own = parent_.back();
+  const bool is_switch = own.choice.get_kind() == ChoiceKind::kThread;
+  const uint32_t choice_count = is_switch ? thread_count : 1;
+  while (partners_.size() < kMaxPartnerCount && is_within_budget(kSearchPercent)) {
+    const auto distance = static_cast<uint32_t>(tried_candidate_count_ / choice_count);
+    if (distance > std::min(kMaxPartnerDistance, own.step)) return;
+    const auto thread = static_cast<ThreadId>(tried_candidate_count_++ % choice_count);
+    const PrefixEntry candidate{own.step - distance, is_switch ? Choice(thread) : own.choice};
+    if (parent_.size() > 1 && candidate.step <= parent_.rbegin()[1].step) return;
+    const runtime_api::PhaseTimer timer(spent_tick_count_);
+    if (candidate > own) try_partner(candidate);
+  }
+}
+
+void RunAhead::try_partner(PrefixEntry last_entry) {
+  Prefix parent = parent_;
+  parent.back() = last_entry;
+  runtime_api::ScheduleResult result;
+  if (finished_partners_.contains(parent) || !try_schedule_(parent, result)) return;
+  const uint32_t count = result.summary.preemption_count;
+  Partner& partner =
+      partners_.emplace_back(Partner{std::move(parent), std::move(result.switch_points)});
+  partner.next_child = {partner.switch_points, {is_requested(count), is_requested(count + 1)}};
+}
+
+bool RunAhead::advance_partner(Partner& partner) {
+  std::vector<PendingChild>& pending = partner.pending_children;
+  for (PendingChild child : std::exchange(pending, {})) {
+    if (!try_child(partner, child)) pending.push_back(child);
+  }
+  for (ChildCursor& cursor = partner.next_child;
+       cursor.is_valid() && pending.size() < kMaxPendingCount; cursor.advance_cursor()) {
+    if (result_bytes_ > kMaxResultBytes) return false;
+    if (PendingChild child{cursor.get_switch(), 0}; !try_child(partner, child))
+      pending.push_back(child);
+  }
+  if (!partner.next_child.is_valid()) finished_partners_.insert(partner.parent);
+  return !pending.empty() &&
+         partner.skipped_count < 2 * kMaxPendingCount + partner.result_count / 16;
+}
+
+bool RunAhead::try_child(Partner& partner, PendingChild& child) {
+  Prefix prefix = partner.parent;
+  prefix.push_back(child.entry);
+  if (encoded_results_.contains(prefix)) return true;
+  runtime_api::ScheduleResult result;
+  if (!try_schedule_(prefix, result)) {
+    if (++child.attempt_count < kMaxAttemptCount) return false;
+    ++partner.skipped_count;
+    return true;
+  }
+  ++partner.result_count;
+  runtime_api::Encoder encoder;
+  encoder(result);
+  result_bytes_ +=
+      encoded_results_.emplace(std::move(prefix), encoder.bytes).first->second.capacity();
+  return true;
+}
+
+bool RunAhead::is_requested(uint32_t preemption_count) const {
+  const auto last = last_requests_by_preemption_count_.find(preemption_count);
+  return last != last_requests_by_preemption_count_.end() &&
+         request_count_ - last->second < kRecentRequestCount;
+}
+
+}  // namespace heddle::runtime
