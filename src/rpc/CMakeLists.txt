@@ -4,3 +4,5 @@ heddle_add_component(rpc
   SOURCES grpc_client.cpp grpc_server.cpp handler_table.cpp in_process_transport.cpp
   LIBRARIES heddle_base)
 target_link_libraries(heddle_rpc PRIVATE PkgConfig::grpc)
+# GCC takes the files of a unity build for headers.
+target_compile_options(heddle_rpc PRIVATE -Wno-subobject-linkage)
