@@ -1,4 +1,5 @@
 // The order of exploration within a program and within a run. All times are simulated.
+#include <algorithm>
 #include <sstream>
 
 #include "cluster/coordinator/run_planner.h"
