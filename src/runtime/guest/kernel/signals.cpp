@@ -105,7 +105,10 @@ int begin_sending(int process, uint32_t signal) {
   if (signal > kMaxSignal) return -EINVAL;
   if (process != kVirtualProcessId) return -ESRCH;
   if (signal == 0) return 0;
-  if ((to_mask(signal) & kFailureSignals) != 0) end_schedule(Service::kCrash, nullptr, signal);
+  if ((to_mask(signal) & kFailureSignals & ~get_guest_thread().blocked_signals) != 0 &&
+      !is_ignored(signal)) {
+    end_schedule(Service::kCrash, nullptr, signal);
+  }
   begin_step(nullptr);
   return 1;
 }

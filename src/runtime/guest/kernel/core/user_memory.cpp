@@ -22,6 +22,11 @@ int copy_to_user(void* destination, const void* source, size_t size) {
   return 0;
 }
 
+void set_pages_freed(const void* pages, size_t size, bool is_freed) {
+  heddle_call_host({.service = is_freed ? Service::kFreePages : Service::kAllocatePages},
+                   to_address(pages), size, 0);
+}
+
 int Transfer::set_buffers(const iovec* parts, size_t part_count) {
   constexpr uint64_t kMaxTransferSize = 0x7fff'f000;
   if (part_count > IOV_MAX) return -EINVAL;

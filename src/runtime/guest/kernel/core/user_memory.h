@@ -28,6 +28,9 @@ int store_to_user(Type* destination, const std::type_identity_t<Type>& value) {
   return copy_to_user(destination, &value, sizeof value);
 }
 
+// While pages are freed, an access to them is a finding.
+void set_pages_freed(const void* pages, size_t size, bool is_freed);
+
 struct SocketAddress;
 
 // The buffers and the progress of one read or write.

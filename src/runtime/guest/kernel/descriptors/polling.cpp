@@ -23,6 +23,7 @@ struct PollRequest {
   int descriptor;
   uint16_t events;
   uint16_t result;
+  OpenFile* file;  // While the call is blocked. As in Linux, that keeps the file open.
 };
 
 // The requests of one call, in memory that the race detector does not check.
@@ -38,7 +39,7 @@ class RequestList {
     if (is_large()) free_buffer(reinterpret_cast<uint8_t*>(begin_), byte_count_);
   }
 
-  void add_request(int descriptor, uint16_t events) { *end_++ = {descriptor, events, 0}; }
+  void add_request(int descriptor, uint16_t events) { *end_++ = {descriptor, events, 0, nullptr}; }
   PollRequest* begin() const { return begin_; }
   PollRequest* end() const { return end_; }
 
@@ -70,16 +71,19 @@ void update_result(PollRequest& request, uint64_t& event_time_ns) {
 }
 
 void set_waiting(const RequestList& requests, bool is_waiting) {
-  for (const PollRequest& request : requests) {
-    OpenFile* file = find_file(request.descriptor);
+  for (PollRequest& request : requests) {
+    if (is_waiting) request.file = find_file(request.descriptor);
+    OpenFile* file = request.file;
     if (file == nullptr) continue;
     if (is_waiting) {
+      ++file->reference_count;
       describe_descriptor(request.descriptor, *file);
       const bool is_output = (request.events & kOutputEvents) != 0;
       file->waiters[is_output].insert(current_thread_id);
       if ((request.events & kInputEvents) != 0) file->waiters[0].insert(current_thread_id);
     } else {
       for (ThreadSet& waiters : file->waiters) waiters.erase(current_thread_id);
+      file->drop_reference();
     }
   }
 }

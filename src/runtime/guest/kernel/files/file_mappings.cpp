@@ -20,6 +20,7 @@ struct FileMapping {
   AddressRange offsets;
   bool is_shared;
   bool is_writable;
+  AddressRange removed_offsets{};  // Truncated pages, which the detector treats as freed.
   FileMapping* next_of_file = nullptr;
   FileMapping* next_of_thread = nullptr;
 };
@@ -76,9 +77,26 @@ void check_unused_pages(const FileMapping& mapping, AddressRange offsets) {
   }
 }
 
+// Mappings of an input file are left out, because they share their addresses.
+void remove_pages(FileMapping& mapping, AddressRange offsets) {
+  const AddressRange part = intersect_ranges(mapping.offsets, offsets);
+  if (part.size() == 0 || kInputFileMemory.contains(mapping.address)) return;
+  set_pages_freed(mapping.get_bytes(part.begin), part.size(), true);
+  mapping.removed_offsets = {part.begin, std::max(part.end, mapping.removed_offsets.end)};
+}
+
+void restore_removed_pages(FileMapping& mapping, uint64_t end_offset) {
+  const AddressRange part = intersect_ranges(mapping.removed_offsets, {0, end_offset});
+  if (part.size() == 0) return;
+  set_pages_freed(mapping.get_bytes(part.begin), part.size(), false);
+  mapping.removed_offsets.begin = part.end;
+}
+
 // Turns the mapped pages at `addresses` into plain memory.
 void detach_mappings(AddressRange addresses) {
   while (FileMapping* mapping = find_mapping(addresses)) {
+    restore_removed_pages(*mapping, UINT64_MAX);
+    mapping->removed_offsets = {};
     Inode& inode = *mapping->file->inode;
     const AddressRange part = intersect_ranges(mapping->get_addresses(), addresses);
     const uint64_t begin = mapping->offsets.begin + (part.begin - mapping->address);
@@ -288,10 +306,19 @@ void copy_to_mappings(const Inode& inode, AddressRange range) {
   }
 }
 
-void resize_file(Inode& inode, uint64_t size) {
-  const uint64_t old_size = inode.content.get_size();
+void check_mapped_bytes(const Inode& inode, AddressRange range, bool is_write) {
   for (const FileMapping* mapping = inode.mappings; mapping != nullptr;
        mapping = mapping->next_of_file) {
+    const AddressRange part = intersect_ranges(mapping->offsets, range);
+    (is_write ? heddle_check_write : heddle_check_read)(mapping->get_bytes(part.begin),
+                                                        part.size());
+  }
+}
+
+void resize_file(Inode& inode, uint64_t size) {
+  const uint64_t old_size = inode.content.get_size();
+  for (FileMapping* mapping = inode.mappings; mapping != nullptr; mapping = mapping->next_of_file) {
+    restore_removed_pages(*mapping, align_up(size, kPageSize));
     AddressRange part = intersect_ranges(mapping->offsets, {size, old_size});
     clear_bytes(mapping->get_bytes(part.begin), part.size());
     if (size > old_size) {
@@ -299,6 +326,7 @@ void resize_file(Inode& inode, uint64_t size) {
       check_unused_pages(*mapping, part);
     }
     heddle_check_write(mapping->get_bytes(part.begin), part.size());
+    remove_pages(*mapping, {align_up(size, kPageSize), align_up(old_size, kPageSize)});
   }
   inode.content.set_size(size);
 }

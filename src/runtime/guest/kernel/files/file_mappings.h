@@ -10,6 +10,8 @@ namespace heddle::runtime {
 void copy_from_mappings(Inode& inode, AddressRange range);
 // Makes all mappings of the offsets in `range` show the file's content.
 void copy_to_mappings(const Inode& inode, AddressRange range);
+// Shows the race detector a read or write of the file as an access to its shared mappings.
+void check_mapped_bytes(const Inode& inode, AddressRange range, bool is_write);
 // Sets the size. That races with accesses to the mapped pages that it adds or removes.
 void resize_file(Inode& inode, uint64_t size);
 

@@ -28,6 +28,7 @@ struct RegularFile final : OpenFile {
     const uint64_t begin = transfer.offset < 0 ? offset : transfer.offset;
     const uint64_t end = std::min(begin + transfer.get_remaining_size(), inode->content.get_size());
     if (begin >= end) return 0;
+    check_mapped_bytes(*inode, {begin, end}, false);
     copy_from_mappings(*inode, {begin, end});
     for (uint64_t position = begin; position < end;) {
       const FileContent::Extent extent = inode->content.find_extent(position, end - position);
@@ -51,6 +52,7 @@ struct RegularFile final : OpenFile {
       transfer.load_bytes(extent.bytes, extent.size);
       position += extent.size;
     }
+    check_mapped_bytes(*inode, {begin, end}, true);
     copy_to_mappings(*inode, {begin, end});
     if (transfer.offset < 0) offset = end;
     inode->publish_change(true);
