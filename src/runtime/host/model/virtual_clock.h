@@ -30,6 +30,7 @@ class VirtualClock {
     } else {
       ++state.idle_step_count;
       state.repeated_reading_count = 0;
+      state.series_begin_ns = state.time_ns;
     }
     // A loop that waits within one step ends by doubling, and leaves later readings short.
     if (state.repeated_reading_count < kReadingsPerDoubling) ++state.reading_count;
@@ -40,6 +41,9 @@ class VirtualClock {
     state.cpu_time_ns += duration_ns;
     undo_log_.modify(thread_cpu_times_ns_[thread]) += duration_ns;
   }
+
+  // The time before the consecutive readings of one step that end with the last one.
+  uint64_t get_series_begin_ns() const { return state_.series_begin_ns; }
 
   // A sleep or timeout ends at `time_ns`, which is in the future.
   void advance_to(uint64_t time_ns) {
@@ -73,6 +77,7 @@ class VirtualClock {
     int64_t idle_step_count;         // The steps with a reading since the last change or sleep.
     int64_t repeated_reading_count;  // In the last of them.
     uint64_t last_step;
+    uint64_t series_begin_ns;
   };
 
   uint64_t get_reading_duration_ns() const {

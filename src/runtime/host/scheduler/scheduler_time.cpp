@@ -19,7 +19,12 @@ uint64_t Scheduler::read_clock_ns() {
   update_candidates();
   const uint64_t begin_ns = sync_.clock.get_time_ns();
   deadlines_.add_reading(thread, progress_.step_count, waiting_);
-  if (ineffective_yields_.is_active()) add_stall(begin_ns, thread);
+  if (ineffective_yields_.is_active()) {
+    add_stall(begin_ns, thread);
+  } else if (!(waiting_ & deadlines_.get_due_threads()).empty()) {
+    // No other thread could run while this step polled the clock up to that deadline.
+    add_stall(sync_.clock.get_series_begin_ns(), thread);
+  }
   return sync_.clock.get_time_ns();
 }
 
