@@ -14,7 +14,7 @@ from semantics.outcome_programs import (
 from semantics.waiting_programs import C_DECLARATIONS, format_c_threads, make_waiting_program
 from support.compiler import compile_text
 
-BATCH_SIZE = 10
+BATCH_SIZE = 5
 BOUNDS = range(2, 7)
 # A tenth of the default, so that a loop with a counter is recognized as waiting sooner.
 MAX_STEPS = 100_000
