@@ -1,5 +1,6 @@
 // Concurrency Kit's loads and stores are plain moves in inline assembly, and can lose an update.
 // outcomes: pass assertion
+// settings: memory_model = "sequential_consistency"
 // schedule_counts: 3 9 20
 // minimum_preemptions: 1
 #include <ck_pr.h>

@@ -1,8 +1,9 @@
 // The producer of a ring buffer advances an atomic index and notifies without taking the mutex, so
 // the notification can fall between the consumer's check and its wait. The fix takes the mutex.
+// One stale read of the index after the last notification has the same effect.
 // Report: https://github.com/yuzu-emu/yuzu/pull/9971
 // outcomes: pass deadlock
-// minimum_preemptions: 2
+// minimum_preemptions: 1
 #include <array>
 #include <atomic>
 #include <cassert>

@@ -1,5 +1,6 @@
 // Destructors of thread-specific data are scheduled, and end before the join.
-// schedule_counts: 3 5 7
+// The steps give 3, 5 and 7 schedules. In the others, one thread reuses the block of the other.
+// schedule_counts: 3 8 9
 #include "test_threads.h"
 
 static pthread_key_t key;

@@ -1,5 +1,6 @@
-// Two threads with one atomic operation each have the same tree when they also call libc.
-// schedule_counts: 3 5 7
+// Two threads with one atomic operation each have the same steps when they also call libc.
+// The steps give 3, 5 and 7 schedules. In the others, one thread reuses the block of the other.
+// schedule_counts: 3 8 9
 #include <stdio.h>
 
 #include "test_threads.h"

@@ -1,5 +1,6 @@
 // Steps on a coroutine's stack, which swapcontext enters.
-// schedule_counts: 3 9 20
+// The steps give 3, 9 and 20 schedules. In the others, one thread reuses the block of the other.
+// schedule_counts: 3 12 26
 #include <ucontext.h>
 
 #include "test_threads.h"
