@@ -204,7 +204,9 @@ class Execution:
         instructions = self.reads | self.writes | self.seq_cst
         buffered_stores = self.writes - self.reads - self.seq_cst
         preserved_order = self.sequenced_before & set(product(instructions, repeat=2))
-        preserved_order -= set(product(buffered_stores, self.reads - self.writes))
+        # A compare-exchange is a locked instruction even if it fails.
+        loads = [event for event, op in enumerate(self.operations) if op.kind == "load"]
+        preserved_order -= set(product(buffered_stores, loads))
         external_reads_from = self.reads_from - self.sequenced_before
         return is_acyclic(preserved_order | external_reads_from | self.overwritten_by)
 
