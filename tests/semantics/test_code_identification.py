@@ -70,15 +70,14 @@ def test_library_among_input_files_is_not_monitored(client, tmp_path):
     client.run_command("run", *arguments, exit_codes=(0,), cwd=tmp_path)
 
 
-def test_inline_assembly_in_program_of_first_release(client):
-    """That release marked no function, left assembly unchanged, and had no monitor."""
+def test_inline_assembly_in_object_with_only_sanitizer_instrumentation(client):
+    """Without the plugin, no function has a marker and the assembly has no hook."""
     source = """#include "test_threads.h"
         static int flag;
         static void set_flag(void) { __asm__ volatile("movl $1, %0" : "=m"(flag)); }
         int main(void) { RUN_THREADS(set_flag, set_flag); }"""
     binary = compile_program(compile_library(source, "-c", "-fsanitize=thread"))
-    runtime = compile_library("", "-shared", output_name="libheddle_runtime.so")
-    check_conflict(client, binary, options=("--env", f"LD_LIBRARY_PATH={runtime.parent}"))
+    check_conflict(client, binary)
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
