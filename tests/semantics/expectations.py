@@ -80,7 +80,7 @@ def has_one_compiler(source):
 
 
 def needs_system_headers(source):
-    return source.parent.name == "libraries" or source.stem == "userspace_rcu"
+    return source.parent.name == "libraries" or re.search("<(ck_|urcu)", source.read_text())
 
 
 def require_toolchain(name):

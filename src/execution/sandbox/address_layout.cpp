@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 #include <map>
@@ -150,7 +151,14 @@ void move_initial_mappings(const Tracee& tracee, const SandboxOptions& options) 
     if (!tracee.execute_system_call(registers.rip, number, values)) throw_system_error(action);
   };
 
-  const uint64_t executable_shift = kExecutableAddress - mappings.front().begin;
+  const auto is_loader = [&](uint64_t address) {
+    return address - auxiliary[AT_BASE] < kMaxLoaderBytes;
+  };
+  // With vm.legacy_va_layout, the executable is not the lowest mapping.
+  const auto executable = std::ranges::find_if(mappings, [&](const Mapping& mapping) {
+    return !mapping.is_special && !is_loader(mapping.begin);
+  });
+  const uint64_t executable_shift = kExecutableAddress - executable->begin;
   const uint64_t loader_shift = kLoaderAddress - auxiliary[AT_BASE];
   for (const auto& [begin, end, is_special] : mappings) {
     const uint64_t size = end - begin;
@@ -159,8 +167,7 @@ void move_initial_mappings(const Tracee& tracee, const SandboxOptions& options) 
       tracee.execute_system_call(registers.rip, SYS_munmap, {begin, size});
       continue;
     }
-    const bool is_loader = begin - auxiliary[AT_BASE] < kMaxLoaderBytes;
-    const uint64_t shift = is_loader ? loader_shift : executable_shift;
+    const uint64_t shift = is_loader(begin) ? loader_shift : executable_shift;
     call_kernel("move a mapping of the test process", SYS_mremap,
                 {begin, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, begin + shift});
     if (registers.rip - begin < size) registers.rip += shift;

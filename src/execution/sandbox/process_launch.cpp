@@ -75,7 +75,7 @@ struct Launch {
     const rlimit core_limit{1, 1};
     setrlimit(RLIMIT_CORE, &core_limit);
     umask(S_IWGRP | S_IWOTH);
-    check_result(chdir(options.working_directory.c_str()), "enter the scratch directory");
+    check_result(chdir(options.working_directory.c_str()), "enter the working directory");
     if (options.permits_debugger) prctl(PR_SET_PTRACER, parent_id);  // Fails without Yama.
     is_traced = ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) == 0;
     // The default personality also removes an inherited legacy layout.

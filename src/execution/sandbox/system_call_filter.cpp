@@ -48,11 +48,6 @@ constexpr const char* kSignalAndTimeCalls =
     "gettimeofday time times alarm getitimer setitimer timer_create timer_settime timer_gettime "
     "timer_getoverrun timer_delete";
 
-// Landlock does not restrict these. They succeed without effect, because std::filesystem::copy and
-// tests that pin their threads treat a failure as fatal.
-constexpr const char* kIgnoredCalls =
-    "chmod fchmod fchmodat chown fchown lchown fchownat utime utimes utimensat sched_setaffinity";
-
 // glibc falls back to clone and openat, whose flags a filter can read.
 constexpr const char* kUnimplementedCalls = "clone3 openat2";
 
@@ -110,7 +105,6 @@ std::string compile_filter() {
        {kMemoryCalls, kFileCalls, kEventCalls, kProcessCalls, kSignalAndTimeCalls}) {
     add_filter_rules(filter.get(), SCMP_ACT_ALLOW, names);
   }
-  add_filter_rules(filter.get(), SCMP_ACT_ERRNO(0), kIgnoredCalls);
   add_filter_rules(filter.get(), SCMP_ACT_ERRNO(ENOSYS), kUnimplementedCalls);
   add_conditional_rules(filter.get());
 
