@@ -15,12 +15,14 @@ constexpr size_t kMaxStackDepth = 64;
 // Only the headers of the compiler, its wrapper and the standard libraries. An installed
 // third-party header may well be the code under test.
 bool is_system_header(const std::string& path) {
-  return path.find("/include/c++/") != std::string::npos ||
-         path.find("/include/x86_64-linux-gnu/c++/") != std::string::npos ||
-         path == "/usr/include/stdlib.h" || path.find("/lib/heddle/") != std::string::npos ||
-         path.ends_with("/heddle_builtins.h") ||
-         path.starts_with("/usr/include/x86_64-linux-gnu/bits/") ||
-         path.starts_with("/usr/include/bits/") || path.starts_with("/usr/lib/");
+  // A toolchain may have its own system root.
+  static constexpr const char* kPathParts[] = {
+      "/include/c++/",         "/include/x86_64-linux-gnu/c++/",
+      "/usr/include/stdlib.h", "/usr/include/x86_64-linux-gnu/bits/",
+      "/usr/include/bits/",    "/lib/gcc/",
+      "/lib/heddle/",          "/heddle_builtins.h"};
+  const auto is_in_path = [&](const char* part) { return path.find(part) != std::string::npos; };
+  return path.starts_with("/usr/lib/") || std::ranges::any_of(kPathParts, is_in_path);
 }
 
 }  // namespace
