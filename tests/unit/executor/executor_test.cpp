@@ -51,7 +51,7 @@ class ExecutorTest : public testing::TestWithParam<ExecutorKind> {
   // Returns a letter per execution: diverged, blocked, memoized or replayed.
   std::string summarize_executions() const {
     std::string summary;
-    for (const auto& [record, output, is_reused] : executions_) {
+    for (const auto& [record, output, is_reused, fallback_reason] : executions_) {
       summary += record.divergence ? 'd' : record.blocked_cause ? 'b' : is_reused ? 'm' : 'r';
     }
     return summary;
@@ -150,6 +150,11 @@ TEST_P(AutoExecutorTest, RestartsADeadMemoizer) {
 
 TEST_P(AutoExecutorTest, DiscardsAMemoizerWithADifferentRoot) {
   execute_all("inexact_memoizer");
+  EXPECT_EQ(summarize_executions(), "rrrr");
+}
+
+TEST_P(AutoExecutorTest, DiscardsAMemoizerWithDifferentInitialMemory) {
+  execute_all("different_memory");
   EXPECT_EQ(summarize_executions(), "rrrr");
 }
 

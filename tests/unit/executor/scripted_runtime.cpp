@@ -27,6 +27,7 @@ ScheduleResult make_result(const Prefix& prefix, bool is_memoized, const std::st
 
   if (fault == "nondeterministic_root") change_step(2, run_count * 2 + is_memoized);
   if (fault == "inexact_memoizer" && is_memoized) change_step(2, 1);
+  if (fault == "different_memory" && is_memoized) result.initial_state_hash = 1;
   if (fault == "always_needs_replay" && is_memoized && run_count < 40) {
     result.summary.status = ScheduleStatus::kNeedsReplay;
   }
@@ -42,7 +43,8 @@ ScheduleResult make_result(const Prefix& prefix, bool is_memoized, const std::st
   if (fault == "dies" || (fault == "memoizer_dies" && is_memoized)) std::abort();
   if (fault == "blocks") pause();
   if (fault == "assertion" || (fault == "memoized_assertion" && is_memoized)) {
-    result.findings = {{Outcome::kAssertion, "size \xff== 2", "/build/queue.c:12"}};
+    result.findings = {
+        {Outcome::kAssertion, "size \xff== 2", "/build/queue.c:12", {FindingSite{}}}};
     if (!is_memoized) result.output = "size is 1";
   }
   return result;

@@ -1,6 +1,7 @@
 // Unbounded recursion on one order of two threads.
 // bound: 0
 // outcomes: pass crash
+// fallback: a stack overflow
 #include "test_threads.h"
 
 static atomic_int depth_limit = -1;

@@ -1,5 +1,6 @@
 // A store through one shared mapping appears in another and in the file.
 // bound: 1
+// fallback: a change of memory mappings
 #include <sys/mman.h>
 #include <unistd.h>
 

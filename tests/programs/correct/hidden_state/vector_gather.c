@@ -1,6 +1,7 @@
 // The state is read only by a gather and written only by a non-temporal store.
 // flags: -mavx2
 // results: 112 121 211
+// fallback: vpgatherdd
 #include <immintrin.h>
 
 #include "test_digits.h"

@@ -1,5 +1,6 @@
 // results: 112 121 211
 // Mocking libraries make read-only pages of the program writable.
+// fallback: writable code or constants
 #include <sys/mman.h>
 
 #include "test_digits.h"
