@@ -1,6 +1,7 @@
 #include "runtime/host/detect/stack_table.h"
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "runtime/host/detect/stack_lifetime.h"
 
@@ -54,6 +55,21 @@ StackTrace unwind_new_frames(const Context& context, const StackTrace* previous)
   return trace;
 }
 
+// Keeps the innermost frame of each function.
+runtime_api::Stack remove_recursive_calls(const runtime_api::Stack& addresses) {
+  static std::unordered_map<uint64_t, uint64_t> functions_by_address;
+  runtime_api::Stack frames;
+  std::vector<uint64_t> functions;
+  for (const uint64_t address : addresses) {
+    const auto [entry, is_new] = functions_by_address.try_emplace(address);
+    if (is_new) entry->second = find_function_address(address);
+    if (entry->second != 0 && std::ranges::count(functions, entry->second) != 0) continue;
+    functions.push_back(entry->second);
+    frames.push_back(address);
+  }
+  return frames;
+}
+
 }  // namespace
 
 const StackTable::KnownTrace& StackTable::intern_stack(const Context& context) {
@@ -80,11 +96,7 @@ const StackTable::KnownTrace& StackTable::intern_stack(const Context& context) {
 uint32_t StackTable::number_stack(const runtime_api::Stack& addresses) {
   const auto [entry, is_new] = indexes_.try_emplace(addresses, stacks_.size());
   if (!is_new) return entry->second;
-  // The key of a group is the innermost address, then the set of the others.
-  runtime_api::Stack key = addresses;
-  const auto callers = key.begin() + (key.empty() ? 0 : 1);
-  std::sort(callers, key.end());
-  key.erase(std::unique(callers, key.end()), key.end());
+  const runtime_api::Stack key = remove_recursive_calls(addresses);
   stacks_.push_back({&entry->first, groups_.try_emplace(key, groups_.size()).first->second});
   return entry->second;
 }
