@@ -80,7 +80,10 @@ INSTANTIATE_TEST_SUITE_P(Auto, AutoExecutorTest, testing::Values(ExecutorKind::k
 TEST_P(ExecutorTest, BugHasPortableTextAndOutput) {
   execute_all("assertion");
   const std::vector<Finding> expected = {{Outcome::kAssertion, "queue.c:12", "size \\xff== 2"}};
-  EXPECT_EQ(executions_[kFaultIndex].record.findings, expected);
+  std::vector<Finding> findings = executions_[kFaultIndex].record.findings;
+  EXPECT_NE(findings.at(0).signature, "");
+  findings[0].signature.clear();
+  EXPECT_EQ(findings, expected);
   EXPECT_EQ(executions_[kFaultIndex].output, "size is 1");
 }
 
