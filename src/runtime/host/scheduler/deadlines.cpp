@@ -6,6 +6,8 @@ namespace {
 // A reading takes at most this fraction of the time until the end of a long wait.
 constexpr uint64_t kPolledReadingDivisor = 8;
 constexpr uint64_t kReadingDivisor = 4096;
+// It also takes at most this fraction of the time for which a thread has been due without running.
+constexpr uint64_t kDelayDivisor = 256;
 
 // The deadline of a loop that polls the clock is unknown. So that such loops end in the order of
 // their deadlines, a reading above kShortReadingNs takes at most this fraction of the elapsed time.
@@ -63,6 +65,10 @@ void Deadlines::add_reading(ThreadId thread, uint32_t step, const ThreadSet& wai
     const uint64_t remaining_ns = wait.deadline_ns - clock_.get_time_ns();
     max_duration_ns = std::min(max_duration_ns,
                                remaining_ns / (wait.duration_ns > kMaxShortWaitNs ? divisor : 1));
+  }
+  for (ThreadId woken : due_) {
+    const uint64_t delay_ns = clock_.get_time_ns() - waits_[woken].deadline_ns;
+    max_duration_ns = std::min(max_duration_ns, delay_ns / kDelayDivisor);
   }
   clock_.add_reading(thread, step, max_duration_ns);
   update_due_threads();

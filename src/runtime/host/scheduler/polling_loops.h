@@ -53,6 +53,7 @@ class PollingLoops {
   // The thread must yield unless the result is kRunning.
   Verdict note_step(const Step& step);
 
+  bool is_repeating_without_progress() const { return loops_[0].is_repeating; }
   bool is_extended() const { return loops_[0].is_extended || loops_[1].is_extended; }
   uint32_t get_extended_step_count() const { return extended_step_count_; }
   // Extensions and ineffective yields start only in the first quarter of max_steps, so that they

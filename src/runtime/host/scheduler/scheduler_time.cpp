@@ -10,6 +10,8 @@ namespace {
 // The slices of a period take at most this fraction of the steps that remain until max_steps.
 constexpr uint32_t kPeriodDivisor = 4;
 
+constexpr uint64_t kLongReadingNs = 64'000;
+
 }  // namespace
 
 uint64_t Scheduler::read_clock_ns() {
@@ -19,6 +21,9 @@ uint64_t Scheduler::read_clock_ns() {
   update_candidates();
   const uint64_t begin_ns = sync_.clock.get_time_ns();
   deadlines_.add_reading(thread, progress_.step_count, waiting_);
+  // A polling loop that writes, such as one with a counter, must not stall the others for seconds.
+  progress_.polls_clock |= polling_loops_.is_repeating_without_progress() &&
+                           sync_.clock.get_time_ns() - begin_ns >= kLongReadingNs;
   if (ineffective_yields_.is_active()) {
     add_stall(begin_ns, thread);
   } else if (!(waiting_ & deadlines_.get_due_threads()).empty()) {
