@@ -42,6 +42,10 @@ Wrong guesses:
   not. Heddle explores it, because the program fails on real machines. The first version exempted every
   load of a thread's own store. The axiomatic checker found one program in 460 where that allowed a result
   that x86 forbids, so the exemption now ends at the thread's next `seq_cst` store or read-modify-write.
+- **A fence can take effect where it runs.** A fence is no step, so nothing could come between it and a
+  preceding `seq_cst` load. That missed an x86 result in five of the 100 batches of 20 generated programs, all
+  with a weaker store before the load. Such a fence is now deferred. Deferring every fence would hide
+  message passing whose reader has its fence before both loads.
 - **A `__sync` builtin is a `seq_cst` operation.** It is also a barrier for relaxed loads. Both compilers
   instrument it like the `__atomic` one, so a macro announces it to the runtime.
 - **All fence instructions were already modelled.** `_mm_mfence` was ignored and `sfence` was a full

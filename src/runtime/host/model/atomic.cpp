@@ -112,7 +112,9 @@ void note_load(const Operation& operation, Store* store) {
   const int order = get_load_order(operation.request.header);
   StoreVisibility& visibility = operation.sync.visibility;
   if (store != nullptr) visibility.note_read(operation.thread, *store, order);
-  if (order == __ATOMIC_SEQ_CST) visibility.note_seq_cst_load(operation.thread);
+  if (order == __ATOMIC_SEQ_CST) {
+    visibility.note_seq_cst_load(operation.thread, operation.sync.deviations.get_step());
+  }
 }
 
 AtomicResult execute_at_older_position(Operation& operation, const AtomicOperands& operands,
@@ -171,6 +173,7 @@ AtomicResult execute_on_cells(Operation& operation, const auto& cells,
                               const AtomicOperands& operands) {
   SyncState& sync = operation.sync;
   const RequestHeader& header = operation.request.header;
+  sync.visibility.order_deferred_fences(operation.thread);
   Store* newest = find_newest_store(operation, cells, operands);
   if (newest != nullptr && !header.is_silent &&
       !sync.visibility.is_known(*newest, operation.thread)) {

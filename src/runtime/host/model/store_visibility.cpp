@@ -68,14 +68,22 @@ void StoreVisibility::note_forwarded_read(Store& store) {
 
 void StoreVisibility::note_write(Store& store, int order) {
   ThreadState& writer = threads_[store.thread];
-  if (order == __ATOMIC_SEQ_CST || store.is_read_modify_write()) {
-    mark_pending_stores(writer.forwarded_stores);
+  const uint64_t is_buffered = order != __ATOMIC_SEQ_CST && !store.is_read_modify_write() ? 1 : 0;
+  if (writer.has_buffered_store != is_buffered) {
+    undo_log_.modify(writer.has_buffered_store) = is_buffered;
   }
+  if (is_buffered == 0) mark_pending_stores(writer.forwarded_stores);
   if (order == __ATOMIC_SEQ_CST) {
     store.sequenced_fence_count = last_fence_->number;
   } else if (store.is_read_modify_write()) {
     add_pending_store(writer.updates, store);
   }
+}
+
+void StoreVisibility::note_seq_cst_load(ThreadId thread, uint32_t step) {
+  ThreadState& state = threads_[thread];
+  mark_pending_stores(state.updates);
+  if (state.has_buffered_store != 0) undo_log_.modify(state.passing_load_step) = step;
 }
 
 void StoreVisibility::add_pending_store(Store*& list, Store& store) {
@@ -97,19 +105,42 @@ void StoreVisibility::mark_sequenced(Store& store) {
 
 void StoreVisibility::add_fence(ThreadId thread, uint32_t step) {
   note_x86_barrier(thread, step);
-  const Fence* previous = threads_[thread].last_fence;
+  ThreadState& state = threads_[thread];
+  const bool is_deferred = state.passing_load_step == step;
+  if (is_deferred && state.deferred_fence != nullptr) {
+    return happens_before_.release_clock(thread, state.deferred_fence->fenced_accesses);
+  }
+  order_deferred_fences(thread);
+  if (state.has_buffered_store != 0) undo_log_.modify(state.has_buffered_store) = 0;
+  const Fence* previous = state.last_fence;
   const Fence* jump = previous->jump;
   const bool are_jumps_equal = previous->depth - jump->depth == jump->depth - jump->jump->depth;
   Fence* fence = undo_log_.allocate<Fence>();
-  *fence = {.fenced_accesses = last_fence_->fenced_accesses,
-            .number = last_fence_->number + 1,
-            .time = happens_before_.get_time(thread),
+  *fence = {.time = happens_before_.get_time(thread),
             .depth = previous->depth + 1,
             .previous = previous,
             .jump = are_jumps_equal ? jump->jump : previous};
   happens_before_.release_clock(thread, fence->fenced_accesses);
-  undo_log_.modify(last_fence_) = undo_log_.modify(threads_[thread].last_fence) = fence;
   if (!fencing_threads_.contains(thread)) undo_log_.modify(fencing_threads_).insert(thread);
+  if (!is_deferred) return append_to_total_order(thread, *fence);
+  undo_log_.modify(state.deferred_fence) = fence;
+  ++undo_log_.modify(deferred_fence_count_);
+}
+
+void StoreVisibility::order_fences_before(ThreadId thread) {
+  for (ThreadId other : fencing_threads_) {
+    Fence*& fence = threads_[other].deferred_fence;
+    if (fence == nullptr || !happens_before_.is_ordered(other, fence->time, thread)) continue;
+    append_to_total_order(other, *fence);
+    undo_log_.modify(fence) = nullptr;
+    --undo_log_.modify(deferred_fence_count_);
+  }
+}
+
+void StoreVisibility::append_to_total_order(ThreadId thread, Fence& fence) {
+  undo_log_.modify(fence.number) = last_fence_->number + 1;
+  happens_before_.merge_clock(fence.fenced_accesses, last_fence_->fenced_accesses);
+  undo_log_.modify(last_fence_) = undo_log_.modify(threads_[thread].last_fence) = &fence;
 }
 
 }  // namespace heddle::runtime

@@ -41,9 +41,16 @@ class StoreVisibility {
   void note_read(ThreadId thread, Store& store, int order);
   void note_write(Store& store, int order);
   // The thread's earlier read-modify-writes count as seq_cst from now on.
-  void note_seq_cst_load(ThreadId thread) { mark_pending_stores(threads_[thread].updates); }
+  void note_seq_cst_load(ThreadId thread, uint32_t step);
   // A seq_cst fence, without its acquire and release.
   void add_fence(ThreadId thread, uint32_t step);
+  // A fence is no step, so no thread can run between it and the previous operation. If that is a
+  // seq_cst load that may have passed a store, x86 needs other threads to do so. Such a fence is
+  // deferred: it enters the total order before the first atomic operation that it happens before.
+  // Call this before each atomic operation.
+  void order_deferred_fences(ThreadId thread) {
+    if (deferred_fence_count_ != 0) order_fences_before(thread);
+  }
   // On x86, the operation of `step` would empty the thread's store buffer.
   void note_x86_barrier(ThreadId thread, uint32_t step) {
     undo_log_.modify(threads_[thread].x86_step_count) = uint64_t{step} + 1;
@@ -66,11 +73,16 @@ class StoreVisibility {
     // Its own stores that it has read by seq_cst loads since it last emptied its store buffer.
     Store* forwarded_stores = nullptr;
     uint64_t x86_step_count = 0;
+    uint64_t has_buffered_store = 0;  // Whether its last write or fence is a store below seq_cst.
+    uint64_t passing_load_step = UINT64_MAX;  // Of its last seq_cst load after such a store.
+    Fence* deferred_fence = nullptr;
   };
 
   static const Fence kNoFence;
 
   const Fence* find_last_fence_before(ThreadId thread) const;
+  void order_fences_before(ThreadId thread);
+  void append_to_total_order(ThreadId thread, Fence& fence);
   void note_forwarded_read(Store& store);
   void add_pending_store(Store*& list, Store& store);
   // Marks the stores of `list` as sequenced, and empties it.
@@ -81,6 +93,7 @@ class StoreVisibility {
   HappensBefore& happens_before_;
   const Fence* last_fence_ = &kNoFence;
   ThreadSet fencing_threads_;
+  uint64_t deferred_fence_count_ = 0;
   std::array<ThreadState, kMaxThreadCount> threads_;
 };
 
