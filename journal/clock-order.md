@@ -50,6 +50,14 @@ stopped at the sleeper's deadline, but their size kept doubling in the backgroun
 woken thread let 67 s pass, and the watchdog was a false bug. A wakeup now resets the size, and a reading is at
 most a 32nd of the elapsed time.
 
+The state-space oracle found three faults that the examples had missed:
+
+| Wrong verdict | Cause | Remedy |
+|---|---|---|
+| A sleeping poller was `blocked`, and no hang. | libc's cancellation point writes the thread descriptor, which counted as a shared write. | The descriptor is libc's data. |
+| A polled watchdog fired in the root. | The size of a reading doubled with each reading of a step, so 40 of them took seconds. | It doubles with each 64. |
+| The same, in a loop with a counter. | The write kept the clock from counting as polled, so the loop never yielded. | A long reading in a loop of polls yields. |
+
 ## Long tests
 
 Whether a schedule that passes a limit is a hang depends on the root. Giving the other schedules four times the

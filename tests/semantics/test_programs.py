@@ -3,7 +3,7 @@
 import re
 
 from semantics.expectations import parametrize_programs
-from semantics.schedule_counts import check_schedule_count
+from semantics.schedule_counts import check_schedule_count, list_unpinned_sources
 from support.client import write_suite
 from support.executors import collect_exit_codes
 
@@ -82,3 +82,7 @@ def test_nondeterministic_program(client, tmp_path, case):
             prefix for prefix, state in run.list_unexplored() if state == "diverged"
         }
         assert diverged.isdisjoint(schedule.prefix for schedule in run.list_schedules())
+
+
+def test_each_program_has_a_pinned_schedule_count():
+    assert list_unpinned_sources() == [], "run scripts/pin_schedule_counts.sh -k NAME"
