@@ -12,6 +12,9 @@ constexpr double kMaxWeightRatio = 4;
 // receiving program has this much work left per slot.
 constexpr double kImbalanceRatio = 2;
 constexpr double kMinRebalancedWorkMs = 10'000;
+// Nor does it move once its program has had this much time per slot. Its cache is then full, the
+// estimates vary with each subtree, and a program that finishes gives its slots away in any case.
+constexpr double kMaxRebalancedServiceMs = 15'000;
 // A program whose slots finish it within this many executor starts is the last to get more.
 constexpr double kNearlyFinishedStartupCount = 20;
 
@@ -235,8 +238,10 @@ class SlotPlacer {
     const Share& donor_share = program_shares_[*donor];
     const bool is_long =
         programs_[*target].remaining_core_ms > kMinRebalancedWorkMs * share.slot_count;
+    const bool is_donor_new =
+        donor_share.service_ms < kMaxRebalancedServiceMs * donor_share.slot_count;
     return (is_starved(share, donor_share, runs_[run_index].time_slice_ms) ||
-            (is_long && is_imbalanced(share, donor_share, kImbalanceRatio))) &&
+            (is_long && is_donor_new && is_imbalanced(share, donor_share, kImbalanceRatio))) &&
            transfer_slot(*donor, *target);
   }
 
