@@ -12,7 +12,7 @@ struct FallbackReason {
   std::string cause;
   std::string location;  // Such as "log.h:88"; empty if the cause has no source line.
 
-  auto operator<=>(const FallbackReason&) const = default;
+  auto operator<=>(const FallbackReason&) const = default;  // NOLINT(modernize-use-nullptr)
   void visit_fields(auto& visit) { visit(cause, location); }
 };
 

@@ -19,7 +19,7 @@ struct PassId {
   std::optional<uint32_t> get_max_switches() const {
     return max_length == kUnlimitedLength ? std::nullopt : std::optional(max_length);
   }
-  std::strong_ordering operator<=>(const PassId&) const = default;
+  std::strong_ordering operator<=>(const PassId&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 inline PassId make_pass_id(std::optional<uint32_t> max_switches, uint32_t preemption_count) {

@@ -5,3 +5,4 @@ list(TRANSFORM scheduler_sources PREPEND ${PROJECT_SOURCE_DIR}/src/runtime/host/
 heddle_add_unit_test(scheduler
   SOURCES fairness_test.cpp fingerprint_test.cpp host_memory.cpp loops_test.cpp
     spin_detector_test.cpp time_test.cpp ${scheduler_sources})
+target_compile_options(scheduler_test PRIVATE -march=x86-64-v3)
