@@ -30,3 +30,8 @@ few executions are cold and look costly, so merging stayed on for 8 threads x 20
 **The first soundness argument was wrong.** It took equal vector clocks and replies to imply equal
 memory. A review by reading found five ways to a false pass, such as two unordered atomic stores followed
 by a plain read. The differential tests that existed then had all passed.
+
+**Removed.** A prediction skipped the detector, so certification had to restate each of the detector's rules, and
+that gave three more false passes. Red zones, scopes and the kernel model would each have needed another rule. The
+code is in commit 27a20d6, under src/runtime/merge. [Constant-cost hits](constant-cost-hits.md) replace most of its
+gain. What it alone had is a small memory of whole orders; see [running ahead](running-ahead.md).

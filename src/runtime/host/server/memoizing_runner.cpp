@@ -29,8 +29,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     runtime_api::ScheduleResult unused;
     if (!run_sequential_steps(scheduler_, runtime_api::TraceDetail::kNone, unused)) {
       obstacle_ = "a program with one thread";
-    } else if (machine_.get_snapshot_obstacle() != nullptr) {
-      obstacle_ = machine_.get_snapshot_obstacle();
+    } else if (native_machine_.get_snapshot_obstacle() != nullptr) {
+      obstacle_ = native_machine_.get_snapshot_obstacle();
     } else if (has_unwatched_suspects()) {
       obstacle_ = kSuspectedFinding;
     }
@@ -162,8 +162,9 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   UndoLog undo_log_;
   HappensBefore happens_before_{undo_log_};
-  MemoizingMachine machine_;
-  runtime_api::Counters& counters_ = machine_.get_counters();
+  runtime_api::Counters counters_{};
+  NativeMachine native_machine_;
+  MemoizingMachine machine_{native_machine_, counters_};
   Scheduler scheduler_{machine_, undo_log_, happens_before_, guest_configuration.settings};
   std::string discarded_output_;
   const char* obstacle_ = nullptr;  // Why no schedule of the program can be memoized.

@@ -37,10 +37,11 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
                                                    Word reply) {
   if (!has_snapshot_) {
     // The step that creates the first thread precedes the snapshot, and can race with that thread.
-    const bool is_monitored = monitor_marking != MonitorMarking::kOff && has_created_thread();
-    const SegmentResult& result =
-        run_code(thread, context, reply,
-                 is_monitored ? translator_.get_translation(context.rip) : context.rip);
+    const bool is_monitored =
+        monitor_marking != MonitorMarking::kOff && native_machine_.has_created_thread();
+    const SegmentResult& result = native_machine_.run_code(
+        thread, context, reply,
+        is_monitored ? translator_.get_translation(context.rip) : context.rip);
     counters_[kRootAccessCount] += count_segment_accesses();
     return result;
   }
@@ -145,12 +146,12 @@ const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult&
     return request_replay("a change of memory mappings", result.context);
   }
   memory_.unmap_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize});
-  set_system_call_result(call, 0, edited_result_ = result);
+  NativeMachine::set_system_call_result(call, 0, edited_result_ = result);
   return edited_result_;
 }
 
 bool MemoizingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
-  if (!has_snapshot_) return NativeMachine::read_word(address, size, value);
+  if (!has_snapshot_) return native_machine_.read_word(address, size, value);
   const uint8_t* bytes = kGuestMemory.contains(address) ? memory_.read_bytes(address) : nullptr;
   if (bytes == nullptr) return false;
   for (const PageRange& pages : memory_.get_unmapped_ranges()) {
@@ -168,7 +169,7 @@ bool MemoizingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
 }
 
 bool MemoizingMachine::write_word(const WordWrite& write) {
-  if (!has_snapshot_) return NativeMachine::write_word(write);
+  if (!has_snapshot_) return native_machine_.write_word(write);
   const Line bytes = Line::repeat_word(write.value, write.address);
   for (uint64_t begin = write.address, end = begin + write.size; begin < end;) {
     if (!memory_.is_writable(begin / kPageSize)) return false;

@@ -12,18 +12,21 @@
 
 namespace heddle::runtime {
 
-class MemoizingMachine : public NativeMachine {
+class MemoizingMachine final : public Machine {
  public:
-  // Until this call the machine is a NativeMachine. The state at the call is position 0.
+  MemoizingMachine(NativeMachine& native_machine, runtime_api::Counters& counters)
+      : native_machine_(native_machine), counters_(counters) {}
+
+  // Until this call all work goes to the native machine. The state at the call is position 0.
   void take_snapshot(Detector& detector);
 
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
   bool read_word(uint64_t address, uint32_t size, Word& value) override;
   bool write_word(const WordWrite& write) override;
   void load_memory(AddressRange range) override;
+  void prepare_thread(ThreadId thread) override { native_machine_.prepare_thread(thread); }
 
   VersionedMemory& get_memory() { return memory_; }
-  runtime_api::Counters& get_counters() { return counters_; }
 
   uint64_t get_miss_tick_count() const {
     return counters_[runtime_api::kRunTicks] + counters_[runtime_api::kRecordTicks];
@@ -50,6 +53,8 @@ class MemoizingMachine : public NativeMachine {
   uint64_t get_cache_limit_bytes() const;
   bool is_cache_overflowing();
 
+  NativeMachine& native_machine_;
+  runtime_api::Counters& counters_;
   bool has_snapshot_ = false;
   const GranuleSet* watched_granules_ = nullptr;
   VersionedMemory memory_;
@@ -65,7 +70,6 @@ class MemoizingMachine : public NativeMachine {
   std::array<uint64_t, 4096> miss_tick_counts_{};
   uint64_t max_miss_tick_count_ = UINT64_MAX;
   uint64_t fixed_host_bytes_ = 0;
-  runtime_api::Counters counters_{};
 };
 
 }  // namespace heddle::runtime

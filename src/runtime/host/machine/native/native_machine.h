@@ -16,7 +16,6 @@ class NativeMachine : public Machine {
 
   const char* get_snapshot_obstacle() const { return snapshot_obstacle_; }
 
- protected:
   // Runs a segment from `code`, which is context.rip or its translation.
   SegmentResult& run_code(ThreadId thread, const Context& context, Word reply, uint64_t code);
   const AccessCollector& get_collector() const { return collector_; }
