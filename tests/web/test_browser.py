@@ -1,9 +1,13 @@
 """The dashboard and the HTML report in headless Chromium."""
 
+import os
+import re
+import subprocess
+
 import pytest
 from selenium.webdriver.common.by import By
 
-from support.client import write_suite
+from support.client import Client, write_suite
 from support.compiler import compile_text
 from web.synthetic import MARKUP_TEXT, SYNTHETIC_REPORTS, format_report
 
@@ -46,7 +50,13 @@ def check_page(browser):
     assert browser.get_log("browser") == []
 
 
+def show_first_bug(browser):
+    card = browser.find_element(By.CSS_SELECTOR, ".bug")
+    browser.execute_script("arguments[0].scrollIntoView()", card)
+
+
 def check_bug_view(browser):
+    show_first_bug(browser)
     assert len(read_texts(browser, ".timeline .preemption")) == 1
     assert len(read_texts(browser, ".timeline circle.failure")) == 1
     assert read_texts(browser, ".bug h3") == [MARKUP_TEXT]
@@ -83,8 +93,9 @@ def test_dashboard_links_a_run_to_its_progress(browser, dashboard_url):
     assert "max_switches 3" in read_texts(browser, "tbody tr:last-child")[0]
     browser.find_element(By.LINK_TEXT, "running").click()
     cells = read_texts(browser, "#programs tr:nth-child(2) td")
-    assert cells[:6] == [
+    assert cells[:7] == [
         "program_1",
+        "",
         "running",
         "bound 2, max_switches 3",
         "13 ✓",
@@ -113,6 +124,7 @@ def test_dashboard_shows_1000_workers_with_unhealthy_ones_first(browser, dashboa
 def test_dashboard_shows_a_failed_request(browser, dashboard_url):
     browser.get(dashboard_url + "#runs/unknown")
     assert read_texts(browser, "#error:not(:empty)") == ["Cannot update: no run has the ID unknown"]
+    assert read_texts(browser, "main p") == ["no run has the ID unknown"]
 
 
 def test_real_bug_has_a_timeline(browser, client, start_dashboard, tmp_path):
@@ -128,3 +140,129 @@ def test_real_bug_has_a_timeline(browser, client, start_dashboard, tmp_path):
         (bug,) = run.get_program()["bugs"]
         assert read_texts(browser, ".timeline .preemption") == [f"▼ {bug['prefix']}"]
         assert any("program.c:8" in title for title in read_texts(browser, ".timeline title"))
+
+
+def replace_responses(browser, route, replacement):
+    """`replacement` is a JavaScript function from the text of a response to the text to use."""
+    browser.execute_script(
+        "const original = fetchText;"
+        "fetchText = async (route, parameters) => {"
+        "  const text = await original(route, parameters);"
+        f" return route === '{route}' ? ({replacement})(text) : text; }}"
+    )
+
+
+def test_update_keeps_the_selection_and_the_scroll_position(browser, dashboard_url):
+    browser.get(dashboard_url + "#runs/running")
+    table = browser.find_element(By.CSS_SELECTOR, "#programs .scroll")
+    browser.execute_script(
+        "document.querySelector('main').style.width = '500px'; arguments[0].scrollLeft = 50;"
+        "getSelection().selectAllChildren(arguments[0].querySelectorAll('.name')[1])",
+        table,
+    )
+    replace_responses(browser, "run", "text => text.replaceAll('program_49', 'renamed')")
+    browser.find_element(By.CSS_SELECTOR, ".name[title=renamed]")
+    assert browser.execute_script("return getSelection().toString()") == "program_1"
+    assert table.get_property("scrollLeft") == 50
+
+
+def test_run_list_has_the_totals_of_a_running_run(browser, dashboard_url):
+    browser.get(dashboard_url)
+    assert read_texts(browser, "tbody tr:first-child td")[2:6] == [
+        "running",
+        "1 bug",
+        "50",
+        "116,100",
+    ]
+
+
+def test_failed_timeline_is_retried(browser, dashboard_url):
+    browser.get(dashboard_url + "#runs/complete")
+    replace_responses(
+        browser,
+        "trace",
+        "text => { if (window.isUp) return text; window.isUp = true; throw Error('outage'); }",
+    )
+    check_bug_view(browser)
+    assert browser.execute_script("return window.isUp")
+
+
+def test_chart_has_no_throughput_while_a_run_was_stopped(browser, dashboard_url):
+    browser.get(dashboard_url)
+    points = [(0, 0), (2, 200), (9, 200), (11, 600)]
+    samples = [{"unix_time_ms": 1000 * time, "schedule_count": count} for time, count in points]
+    rates = browser.execute_script("return computeRates(arguments[0], 8900)", samples)
+    assert [(rate["end"], rate["rate"]) for rate in rates] == [
+        (2, 100),
+        (2, 0),
+        (9, 0),
+        (9, 200),
+        (11, 200),
+    ]
+
+
+def test_program_table_precedes_the_bugs_and_shows_each_verdict(browser, dashboard_url):
+    browser.get(dashboard_url + "#runs/incomplete")
+    badge = browser.find_element(By.CSS_SELECTOR, "#programs .badge.failure").rect
+    assert badge["x"] + badge["width"] < 640
+    assert badge["y"] < browser.find_element(By.CSS_SELECTOR, ".bug").rect["y"]
+    name = browser.find_element(By.CSS_SELECTOR, "#programs .name")
+    assert name.get_property("scrollWidth") <= name.get_property("clientWidth")
+    assert read_texts(browser, ".cause.warning")[:2] == ["stopped: deadline", "nondeterministic"]
+
+
+def test_run_shows_its_submission_time_and_deadline(browser, client, counter_program, tmp_path):
+    path = tmp_path / "report.html"
+    arguments = ("--deadline=400d", "--format=html", "--", counter_program, 1, 1)
+    path.write_text(client.run_command("run", *arguments).stdout)
+    browser.get(path.as_uri())
+    (line,) = (text for text in read_texts(browser, "main p") if text.startswith("Submitted"))
+    submitted_year, deadline_year = map(int, re.findall(r"\d{4}", line))
+    assert deadline_year > submitted_year
+
+
+def test_copied_replay_command_works_in_another_directory(
+    browser, start_dashboard, lost_update_program, tmp_path
+):
+    client = Client("--data-dir", os.path.relpath(tmp_path / "data"))
+    run = client.explore_program(lost_update_program)
+    url = start_dashboard(*client.make_command("dashboard", "--listen", "127.0.0.1:0"))
+    browser.get(f"{url}#runs/{run.run_id}")
+    directory = tmp_path / "a/b/c/d/e"
+    directory.mkdir(parents=True)
+    result = subprocess.run(
+        read_texts(browser, ".command")[0], shell=True, cwd=directory, capture_output=True
+    )
+    assert result.returncode == 1, result.stderr
+
+
+@pytest.mark.parametrize(
+    ("kind", "expected_sites", "blocked_count"),
+    [
+        ("data_race", ["thread 1: write of 4 bytes (value) at program.c:", "thread 2: write"], 0),
+        ("deadlock", ["thread 0: ", "thread 2: mutex_lock"], 2),
+    ],
+)
+def test_timeline_marks_the_threads_of_a_finding(
+    browser, client, tmp_path, kind, expected_sites, blocked_count
+):
+    statement = "value = 1" if kind == "data_race" else "pthread_mutex_lock(&mutex)"
+    program = compile_text(
+        '#include "test_threads.h"\n'
+        "int value;\npthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;\n"
+        f"static void run_thread(void) {{ {statement}; }}\n"
+        "int main(void) { RUN_THREADS(run_thread, run_thread); }\n"
+    )
+    path = tmp_path / "report.html"
+    path.write_text(
+        client.run_command("run", "--format=html", "--max-switches=0", "--", program).stdout
+    )
+    browser.get(path.as_uri())
+    sites = sorted(read_texts(browser, ".trace .site"))
+    for site, expected in zip(sites, expected_sites, strict=True):
+        assert site.startswith(f"{kind}: {expected}")
+    assert len(read_texts(browser, ".timeline .involved")) == 2
+    assert (
+        browser.execute_script("return document.querySelectorAll('circle.failure').length")
+        == blocked_count
+    )

@@ -1,4 +1,5 @@
 #include "base/json.h"
+#include "execution/executor/symbolizer.h"
 #include "execution/replay/trace_format.h"
 #include "execution/replay/trace_summary.h"
 #include "search/schedule/outcome.h"
@@ -33,6 +34,7 @@ Json convert_site(const TraceSite& site) {
   return {{"thread", site.thread},
           {"description", site.description},
           {"object", site.object},
+          {"location", format_location(site.stack)},
           {"stack", std::move(stack)}};
 }
 

@@ -194,6 +194,8 @@ std::string format_run_view_json(const RunReport& report, const ReportOptions& o
   Json view = build_report_json(report);
   view["summary"] = summarize_run(report);
   view["notes"] = list_run_notes(report, options);
+  view["start_unix_time_ms"] = report.run.start_unix_time_ms;
+  view["deadline_ms"] = convert_optional(report.run.options.deadline_ms);
   view["throughput"] = build_json_array(report.run.throughput, build_throughput_json);
   for (size_t index = 0; index < report.run.programs.size(); ++index) {
     view["programs"][index]["model"] = describe_model(report.run.programs[index].settings);

@@ -16,6 +16,28 @@ function createSvgElement(tag, attributes, ...children) {
   return populateElement(element, attributes, children);
 }
 
+// Makes the children of `parent` equal to `nodes`. Nodes of the same type stay in the document, so
+// selected text, scroll positions and open details survive an update.
+function updateChildren(parent, ...nodes) {
+  nodes.forEach((node, index) => {
+    const current = parent.childNodes[index];
+    if (!current) {
+      parent.append(node);
+    } else if (current.nodeName !== node.nodeName) {
+      current.replaceWith(node);
+    } else if (current instanceof Text) {
+      if (current.data !== node.data) current.data = node.data;
+    } else {
+      for (const name of current.getAttributeNames()) {
+        if (name !== "open" && !node.hasAttribute(name)) current.removeAttribute(name);
+      }
+      for (const { name, value } of node.attributes) current.setAttribute(name, value);
+      updateChildren(current, ...node.childNodes);
+    }
+  });
+  while (parent.childNodes.length > nodes.length) parent.lastChild.remove();
+}
+
 function createCard(title, ...children) {
   return createElement("section", { class: "card" }, createElement("h2", {}, title), children);
 }
@@ -53,6 +75,10 @@ function formatCount(count) {
 
 function formatQuantity(count, noun) {
   return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+function formatTime(unixTimeMs) {
+  return new Date(unixTimeMs).toLocaleString();
 }
 
 function formatDuration(seconds) {

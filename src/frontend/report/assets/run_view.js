@@ -3,6 +3,9 @@
 const STATUS_COLORS = { complete: "success", running: "accent", incomplete: "warning", sampled: "muted" };
 // Higher preemption counts share the last column.
 const MAX_PREEMPTION_COLUMN_COUNT = 5;
+const MAX_CAUSE_COUNT = 3;
+const MAX_CAUSE_LENGTH = 120;
+const MAX_TRACE_RETRY_DELAY_MS = 60000;
 
 function createStatusBadge(status, isSample) {
   const text = isSample && status !== "running" ? "sampled" : status;
@@ -55,7 +58,16 @@ function createPassProgress(program, firstCount, lastCount) {
     formatCount(count), isCovered && " \u2713", createElement("progress", { value }));
 }
 
-function createProgramTable({ programs, sample }) {
+// The notes below the table have the whole text.
+function createIncompleteCauses(program, stopReason) {
+  const causes = program.blocked.map(({ cause }) => `blocked: ${cause}`);
+  if (program.divergence_count > 0) causes.unshift("nondeterministic");
+  if (stopReason) causes.unshift(`stopped: ${stopReason}`);
+  return causes.slice(0, MAX_CAUSE_COUNT).map((cause) => createElement("p", { class: "cause warning", title: cause },
+    cause.length > MAX_CAUSE_LENGTH ? `${cause.slice(0, MAX_CAUSE_LENGTH)}\u2026` : cause));
+}
+
+function createProgramTable({ programs, sample, stop_reason }) {
   const maxBound = Math.max(...programs.map((program) => program.bound));
   const columnCount = sample ? 0 : Math.min(maxBound + 1, MAX_PREEMPTION_COLUMN_COUNT);
   const passes = Array.from({ length: columnCount }, (_, count) =>
@@ -63,17 +75,18 @@ function createProgramTable({ programs, sample }) {
   const passHeadings = passes.map(([first, last]) =>
     first === last ? formatQuantity(first, "preemption") : `${first} to ${last} preemptions`);
   const hasSwitchColumn = programs.some((program) => program.completed_switches !== null);
-  return createTable(["Program", "Status", "Limits", ...(hasSwitchColumn ? ["Completed switches"] : []),
-    ...passHeadings, "Schedules", "Unexplored", "Bugs"],
+  return createTable(["Program", "Bugs", "Status", "Limits", ...(hasSwitchColumn ? ["Completed switches"] : []),
+    ...passHeadings, "Schedules", "Unexplored"],
     programs.map((program) => [
       createName(program.name),
-      createStatusBadge(program.status, sample),
+      createBugBadge(program.bugs.length),
+      [createStatusBadge(program.status, sample),
+        !sample && program.status === "incomplete" && createIncompleteCauses(program, stop_reason)],
       !sample && `bound ${program.bound}${program.max_switches === null ? "" : `, max_switches ${program.max_switches}`}`,
       ...(hasSwitchColumn ? [program.completed_switches !== null && formatCount(program.completed_switches)] : []),
       ...passes.map(([first, last]) => createPassProgress(program, first, last)),
       formatCount(countSchedules(program)),
       !sample && program.status !== "running" && formatCount(program.unexplored_prefix_count),
-      createBugBadge(program.bugs.length),
     ]));
 }
 
@@ -90,6 +103,11 @@ function createProgramNotes(programs) {
     createElement("li", {}, note, names.length < programs.length && ` (${names.join(", ")})`)));
 }
 
+function describeTimes({ statistics, start_unix_time_ms, deadline_ms }) {
+  const deadline = deadline_ms === null ? "no deadline" : `deadline ${formatTime(start_unix_time_ms + deadline_ms)}`;
+  return `Submitted ${formatTime(statistics.submit_unix_time_ms)}; ${deadline}.`;
+}
+
 function createRunSummary(report) {
   const bugCount = sumValues(report.programs.map((program) => program.bugs.length));
   return createElement("div", { class: "stack" },
@@ -97,9 +115,10 @@ function createRunSummary(report) {
       createElement("div", { class: "row" },
         createElement("h1", {}, createElement("bdi", {}, report.statistics.label || "Run")),
         createCode(report.run_id), createStatusBadge(report.status, report.sample), createBugBadge(bugCount)),
-      [report.summary, ...report.notes].map((line) => createElement("p", { class: "muted" }, line))),
+      [report.summary, describeTimes(report), ...report.notes]
+        .map((line) => createElement("p", { class: "muted" }, line))),
     createMetrics(report),
-    createThroughputChart(report.throughput));
+    createThroughputChart(report.throughput, report.start_unix_time_ms));
 }
 
 class RunView {
@@ -109,17 +128,20 @@ class RunView {
   #bugCardsByKey = new Map();
   #loadTrace;
 
-  // `loadTrace(programName, prefix)` resolves to a trace. Without it, the report's own are shown.
+  // `loadTrace(programName, prefix)` resolves to a trace or rejects.
+  // Without it, the report's own are shown.
   constructor(loadTrace) {
     this.#loadTrace = loadTrace;
-    document.querySelector("main").replaceChildren(this.#summary, this.#bugs, this.#programs);
   }
 
   // Cards of bugs that are already shown stay in the document, with their selection and scrolling.
   showReport(report) {
     document.title = `Heddle: ${report.run_id}`;
-    this.#summary.replaceChildren(createRunSummary(report));
-    this.#programs.replaceChildren(
+    if (!this.#summary.isConnected) {
+      document.querySelector("main").replaceChildren(this.#summary, this.#programs, this.#bugs);
+    }
+    updateChildren(this.#summary, createRunSummary(report));
+    updateChildren(this.#programs,
       createCard("Programs", createProgramTable(report), createProgramNotes(report.programs)));
     const previousCards = this.#bugCardsByKey;
     this.#bugCardsByKey = new Map();
@@ -127,8 +149,8 @@ class RunView {
       for (const bug of [...program.bugs, ...program.timing_assumptions]) {
         const key = JSON.stringify([program.name, bug.kind, bug.location, bug.prefix]);
         const card = previousCards.get(key) ?? this.#bugs.appendChild(this.#createBugCard(program, bug));
-        card.querySelector(".bug-count").textContent =
-          `${formatQuantity(bug.preemption_count, "preemption")}; found in ${formatQuantity(bug.schedule_count, "schedule")}`;
+        updateChildren(card.querySelector(".bug-count"), new Text(
+          `${formatQuantity(bug.preemption_count, "preemption")}; found in ${formatQuantity(bug.schedule_count, "schedule")}`));
         previousCards.delete(key);
         this.#bugCardsByKey.set(key, card);
       }
@@ -155,7 +177,14 @@ class RunView {
     new IntersectionObserver(async (entries, observer) => {
       if (!entries.some((entry) => entry.isIntersecting)) return;
       observer.disconnect();
-      placeholder.replaceWith(createTraceView(await this.#loadTrace(program.name, bug.prefix)));
+      for (let delayMs = 1000; placeholder.isConnected; delayMs = Math.min(2 * delayMs, MAX_TRACE_RETRY_DELAY_MS)) {
+        try {
+          placeholder.replaceWith(createTraceView(await this.#loadTrace(program.name, bug.prefix)));
+        } catch (error) {
+          placeholder.textContent = `No timeline yet; retrying. ${error.message}`;
+          await new Promise((resolve) => setTimeout(resolve, delayMs));
+        }
+      }
     }).observe(placeholder);
     return placeholder;
   }

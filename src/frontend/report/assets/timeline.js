@@ -4,23 +4,47 @@ const TIMELINE_LABEL_WIDTH = 76;
 const TIMELINE_ROW_HEIGHT = 24;
 const TIMELINE_WIDTH = 980;
 const MIN_LABELED_COLUMN_WIDTH = 18;
+const BLOCKING_KINDS = ["deadlock", "hang"];
+const MEMORY_KINDS = ["data_race", "use_after_free", "buffer_overflow"];
 
 function describeStep(step) {
   const parts = [step.operation, step.object, step.value, step.memory_order, step.location, ...step.deviations];
   return `step ${step.index}: ${parts.filter(Boolean).join("  ")}`;
 }
 
+function listMarkedSites(trace) {
+  return trace.findings.filter(({ kind }) => [...BLOCKING_KINDS, ...MEMORY_KINDS].includes(kind))
+    .flatMap(({ kind, sites }) => sites.map((site) => ({ kind, site })));
+}
+
+function describeSite(kind, site) {
+  const parts = [site.description, site.object && `(${site.object})`, site.location && `at ${site.location}`];
+  return `${kind}: thread ${site.thread}: ${parts.filter(Boolean).join(" ")}`;
+}
+
 function createTimeline(trace) {
   const { steps } = trace;
-  const threads = [...new Set(steps.map((step) => step.thread))].sort((left, right) => left - right);
+  const threads = [...new Set([...steps, ...listMarkedSites(trace).map(({ site }) => site)].map(({ thread }) => thread))]
+    .sort((left, right) => left - right);
   const columnWidth = Math.min(56, Math.max(10, TIMELINE_WIDTH / steps.length));
   const hasLabels = columnWidth >= MIN_LABELED_COLUMN_WIDTH;
   const getX = (column) => TIMELINE_LABEL_WIDTH + (column + 0.5) * columnWidth;
   const getY = (thread) => 28 + threads.indexOf(thread) * TIMELINE_ROW_HEIGHT;
   const labelY = 24 + threads.length * TIMELINE_ROW_HEIGHT;
   const width = getX(steps.length) + 20;
-  // A data race or a use after free does not end its schedule.
-  const endsInFailure = !["pass", "data_race", "use_after_free"].includes(trace.outcome);
+  // Other findings do not arise in the last step. The runtime does not record the step of a plain
+  // access, so a memory finding marks the whole rows of its threads.
+  const endsInFailure = ["assertion", "crash", "exit_code", "timing_assumption"].includes(trace.outcome);
+  const bands = listMarkedSites(trace).map(({ kind, site }) => {
+    const isBlocked = BLOCKING_KINDS.includes(kind);
+    const firstColumn = isBlocked ? steps.findLastIndex((step) => step.thread === site.thread) : -1;
+    const d = `M${getX(firstColumn + 0.5)} ${getY(site.thread)}H${width}`;
+    return [
+      createSvgElement("path", { class: "involved", d }),
+      isBlocked && createSvgElement("circle", { class: "failure", cx: getX(steps.length), cy: getY(site.thread), r: 6 },
+        createSvgElement("title", {}, describeSite(kind, site))),
+    ];
+  });
 
   const rows = threads.map((thread) => [
     createSvgElement("text", { x: 0, y: getY(thread) + 4 }, thread ? `thread ${thread}` : "main"),
@@ -51,7 +75,7 @@ function createTimeline(trace) {
   const labelHeight = 4.5 * steps.reduce((length, step) => Math.max(length, step.operation.length), 0);
   const height = labelY + (hasLabels ? labelHeight : 0);
   const attributes = { class: "timeline", width, height, role: "img", "aria-label": "Interleaving" };
-  return createElement("div", { class: "scroll" }, createSvgElement("svg", attributes, rows, edges, markers));
+  return createElement("div", { class: "scroll" }, createSvgElement("svg", attributes, rows, bands, edges, markers));
 }
 
 function createStepTable(steps) {
@@ -85,6 +109,7 @@ function createTraceView(trace) {
       createElement("p", { class: "muted legend" },
         createElement("span", { class: "warning" }, "\u25bc"), " preemption (step:thread)",
         foldedCount > 0 && `; dotted lines omit ${formatQuantity(foldedCount, "step")}`),
+      listMarkedSites(trace).map(({ kind, site }) => createElement("p", { class: "site failure" }, describeSite(kind, site))),
       trace.steps.flatMap((step) => step.deviations).map((text) => createElement("p", { class: "warning" }, text)),
       createDetails("Steps", createStepTable(trace.steps)),
     ],

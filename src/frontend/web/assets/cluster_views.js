@@ -20,10 +20,10 @@ function createRunList({ runs }) {
       createElement("a", { href: `#runs/${encodeURIComponent(run.run_id)}` }, createCode(run.run_id)),
       createName(run.label),
       createStatusBadge(run.status, run.is_sample),
-      createBugBadge(run.bug_count),
+      run.bug_count === null ? "unknown" : createBugBadge(run.bug_count) || "0",
       formatCount(run.program_count),
-      run.schedule_count !== null && formatCount(run.schedule_count),
-      new Date(run.submit_unix_time_ms).toLocaleString(),
+      run.schedule_count === null ? "unknown" : formatCount(run.schedule_count),
+      formatTime(run.submit_unix_time_ms),
       run.wall_seconds !== null && formatDuration(run.wall_seconds),
       !run.is_sample && createElement("span", { class: "muted message" }, run.limits),
     ])));

@@ -15,17 +15,31 @@ async function fetchText(route, parameters = {}) {
   return text;
 }
 
-// Calls `showData` whenever the data of `route` changes, until the next navigation.
-async function pollRoute(route, parameters, showData) {
+// The list has no totals for a running run, so they come from its status.
+async function fetchRunList() {
+  const list = JSON.parse(await fetchText("runs"));
+  await Promise.allSettled(list.runs.filter((run) => run.status === "running").map(async (run) => {
+    const { programs } = JSON.parse(await fetchText("run", { run: run.run_id }));
+    run.schedule_count = sumValues(programs.map(countSchedules));
+    run.bug_count = sumValues(programs.map((program) => program.bugs.length));
+  }));
+  return JSON.stringify(list);
+}
+
+// Calls `showData` whenever the JSON text from `fetchData` changes, until the next navigation.
+async function pollData(fetchData, showData) {
   const navigation = ++navigationCount;
   let shownText = null;
   while (navigation === navigationCount) {
     if (!document.hidden || shownText === null) {
-      const result = await fetchText(route, parameters).catch((error) => error);
+      const result = await fetchData().catch((error) => error);
       if (navigation !== navigationCount) return;
       const isError = result instanceof Error;
       connectionError.textContent = isError ? `Cannot update: ${result.message}` : "";
-      if (!isError && result !== shownText) {
+      if (isError && shownText === null) {
+        updateChildren(main, createCard("Cannot show this view", createElement("p", {}, result.message),
+          createElement("a", { href: "#runs" }, "List the runs")));
+      } else if (!isError && result !== shownText) {
         shownText = result;
         showData(JSON.parse(result));
       }
@@ -39,13 +53,12 @@ function showSelectedView() {
   main.replaceChildren();
   document.title = "Heddle";
   if (section === "nodes") {
-    pollRoute("nodes", {}, (status) => main.replaceChildren(createNodeView(status)));
+    pollData(() => fetchText("nodes"), (status) => updateChildren(main, createNodeView(status)));
   } else if (run) {
-    const view = new RunView((program, prefix) => fetchText("trace", { run, program, prefix })
-      .then(JSON.parse, (error) => ({ error: error.message })));
-    pollRoute("run", { run }, (report) => view.showReport(report));
+    const view = new RunView((program, prefix) => fetchText("trace", { run, program, prefix }).then(JSON.parse));
+    pollData(() => fetchText("run", { run }), (report) => view.showReport(report));
   } else {
-    pollRoute("runs", {}, (list) => main.replaceChildren(createRunList(list)));
+    pollData(fetchRunList, (list) => updateChildren(main, createRunList(list)));
   }
 }
 
