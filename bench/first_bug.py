@@ -43,10 +43,9 @@ def main() -> int:
         for thread_count in (8, 16, 40):
             for switch_count in (1, 2):
                 target = ["--", program, str(thread_count), str(switch_count)]
-                default_seconds, limited_seconds = (
-                    measure_seconds([*run_command, *options, *target], arguments.repeats)
-                    for options in ([], [f"--max-switches={switch_count}"])
-                )
+                default_seconds = measure_seconds([*run_command, *target], arguments.repeats)
+                limited_command = [*run_command, f"--max-switches={switch_count}", *target]
+                limited_seconds = measure_seconds(limited_command, arguments.repeats)
                 is_within_limit &= default_seconds <= 2 * limited_seconds + 2
                 print(
                     f"{thread_count:7}{switch_count:9}{default_seconds:11.2f}{limited_seconds:11.2f}",

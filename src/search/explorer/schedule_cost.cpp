@@ -48,7 +48,7 @@ uint64_t run_walk_batch(TreeWalk& walk, Executor& executor, uint64_t max_count) 
 
 }  // namespace
 
-// Each round advances all walks equally, and twice as far as the previous one. The last whole round
+// Each round advances all walks equally, and twice as far as the previous one. The last round
 // has the warmest caches and half of the measured schedules, so it gives the cost.
 ScheduleCost measure_schedule_cost(Executor& executor, const TreeLimits& limits,
                                    const TreeEstimate& estimate, const CostOptions& options) {
@@ -87,7 +87,9 @@ ScheduleCost measure_schedule_cost(Executor& executor, const TreeLimits& limits,
             run_walk_batch(walk, executor, std::min(batch_size, end_count - executed_count));
       }
     }
-    if (!has_time() || executed_count == start_count) break;
+    // A round that the budget interrupts still counts if it is longer than the previous one.
+    const bool is_short = 2 * (executed_count - start_count) < walk_length * walks.size();
+    if ((!has_time() && is_short) || executed_count == start_count) break;
     const double round_seconds = options.get_cpu_seconds() - start_seconds;
     const double previous_seconds = std::exchange(
         seconds_per_schedule, round_seconds / static_cast<double>(executed_count - start_count));
@@ -95,8 +97,7 @@ ScheduleCost measure_schedule_cost(Executor& executor, const TreeLimits& limits,
         std::abs(seconds_per_schedule - previous_seconds) < kStableCostChange * previous_seconds;
     stable_round_count = is_stable ? stable_round_count + 1 : 0;
     // If most walks have ended, the others do not represent the tree.
-    is_finished = (stable_round_count >= 2 && round_seconds >= kMinRoundSeconds) ||
-                  2 * (executed_count - start_count) < walk_length * walks.size();
+    is_finished = (stable_round_count >= 2 && round_seconds >= kMinRoundSeconds) || is_short;
 
     CostOptions remaining = options;
     remaining.time_budget_ms = get_time_left_ms();
