@@ -145,10 +145,11 @@ def test_real_bug_has_a_timeline(browser, client, start_dashboard, tmp_path):
 def replace_responses(browser, route, replacement):
     """`replacement` is a JavaScript function from the text of a response to the text to use."""
     browser.execute_script(
-        "const original = fetchText;"
-        "fetchText = async (route, parameters) => {"
-        "  const text = await original(route, parameters);"
-        f" return route === '{route}' ? ({replacement})(text) : text; }}"
+        "const original = fetch;"
+        "window.fetch = async (url) => {"
+        "  const response = await original(url);"
+        f" if (!url.startsWith('api/{route}?')) return response;"
+        f" return new Response(({replacement})(await response.text())); }}"
     )
 
 
@@ -191,14 +192,14 @@ def test_chart_has_no_throughput_while_a_run_was_stopped(browser, dashboard_url)
     browser.get(dashboard_url)
     points = [(0, 0), (2, 200), (9, 200), (11, 600)]
     samples = [{"unix_time_ms": 1000 * time, "schedule_count": count} for time, count in points]
-    rates = browser.execute_script("return computeRates(arguments[0], 8900)", samples)
-    assert [(rate["end"], rate["rate"]) for rate in rates] == [
-        (2, 100),
-        (2, 0),
-        (9, 0),
-        (9, 200),
-        (11, 200),
-    ]
+    changes = {"throughput": samples, "start_unix_time_ms": 8900}
+    replace_responses(
+        browser, "run", f"text => JSON.stringify({{...JSON.parse(text), ...{changes}}})"
+    )
+    browser.find_element(By.LINK_TEXT, "complete").click()
+    path = browser.find_element(By.CSS_SELECTOR, ".chart .line").get_attribute("d")
+    # The rates 0, 100 and 200 are at the heights 110, 59 and 8.
+    assert [point.split()[1] for point in path.split("L")[1:]] == ["59", "110", "110", "8", "8"]
 
 
 def test_program_table_precedes_the_bugs_and_shows_each_verdict(browser, dashboard_url):
