@@ -1,6 +1,7 @@
 #include "cluster/coordinator/scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/coordinator/placement.h"
 #include "cluster/coordinator/range_planner.h"
@@ -22,6 +23,8 @@ constexpr int64_t kMaxGrantsPerMs = 1;
 constexpr int64_t kPredictionRetryDelayMs = 1'000;
 constexpr int64_t kFirstEstimateDelayMs = 3'000;
 constexpr int64_t kMinEstimatedTimeMs = 30'000;
+// Fewer probes often miss the size by a factor of two, so up to 3% of the time goes to reach this.
+constexpr double kSufficientProbeCount = 120;
 constexpr int64_t kMinEstimateBudgetMs = 300;
 constexpr int64_t kMaxEstimateBudgetMs = 6'000;
 
@@ -118,7 +121,7 @@ void request_prediction(const ProgramSurvey& survey, int64_t now_ms) {
   }
 }
 
-// Probes the tree on one slot at geometrically growing intervals, for about 1% of the core time.
+// Probes the tree on one slot at geometrically growing intervals, for 1 to 3% of the core time.
 void request_probes(const ActiveRun& run, const ProgramSurvey& survey, int64_t now_ms) {
   ProgramState& program = *survey.program;
   const int64_t first_delay_ms =
@@ -135,7 +138,9 @@ void request_probes(const ActiveRun& run, const ProgramSurvey& survey, int64_t n
     return;
   }
   const int64_t time_budget_ms =
-      std::clamp(program.service_core_ms / 100, kMinEstimateBudgetMs, kMaxEstimateBudgetMs);
+      std::clamp(std::clamp<int64_t>(std::llround(kSufficientProbeCount * program.schedule_time_ms),
+                                     program.service_core_ms / 100, program.service_core_ms / 30),
+                 kMinEstimateBudgetMs, kMaxEstimateBudgetMs);
   if (send_estimate_command(survey, time_budget_ms, now_ms)) {
     program.last_estimate_active_time_ms = program.active_time_ms;
   }

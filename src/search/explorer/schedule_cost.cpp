@@ -12,7 +12,8 @@ namespace heddle {
 namespace {
 
 constexpr size_t kWalkCount = 16;
-// The marginal cost is measured once the walks have had this share of the budget.
+// The marginal cost is measured once the walks have had this share of the budget, or twice that
+// while their cost still changes.
 constexpr double kWalkTimeShare = 0.2;
 constexpr uint32_t kCostBatchBudgetMs = 20;
 // The measurement ends early after two changes below this fraction, and a round this long.
@@ -99,9 +100,11 @@ ScheduleCost measure_schedule_cost(Executor& executor, const TreeLimits& limits,
     // If most walks have ended, the others do not represent the tree.
     is_finished = (stable_round_count >= 2 && round_seconds >= kMinRoundSeconds) || is_short;
 
+    const double walk_time_share = kWalkTimeShare * (is_stable ? 1 : 2);
     CostOptions remaining = options;
     remaining.time_budget_ms = get_time_left_ms();
-    if ((is_finished || remaining.time_budget_ms < (1 - kWalkTimeShare) * options.time_budget_ms) &&
+    if ((is_finished ||
+         remaining.time_budget_ms < (1 - walk_time_share) * options.time_budget_ms) &&
         std::exchange(is_marginal_cost_due, false)) {
       const double warm_up_seconds = get_warm_up_seconds();
       unused_seconds -= options.get_cpu_seconds();
