@@ -21,6 +21,8 @@ def test_json_has_the_documented_fields():
     ]
     expected_bug = {"kind": "assertion", "prefix": "7:2,11:1", "preemption_count": 2}
     expected_bug |= {"schedule_count": 14, "message": "log", "location": "log", "output": "log"}
+    expected_bug |= {"id": "0edc0cd5fd37", "baseline_status": None}
+    expected_bug |= {"deviation_count": 0, "deviations": []}
     expected = {
         "name": "log",
         "status": "complete",
