@@ -45,9 +45,11 @@ starts every program's executor on every core. The planner runs the shortest pro
 the time together, and ranks the others behind them.
 
 In the simulation, 45 feasible programs complete beside 5 oversized ones in 1.3 times their own time,
-on 2 and on 64 cores. With six programs of 25 core-seconds and 96 core-seconds of time, three complete,
-which is the optimum.
+on 2 and on 64 cores. With six programs of 25 core-seconds and 96 core-seconds of time, three fit.
+One early run completed three, but that was luck: seeds 0 to 3 now all miss it. Letting a waiting program
+displace a running one only if it is half as long reached three on one seed, and probing after a sixteenth
+of the deadline as well on two. Neither is in the product.
 
-A trace of that last run showed the weak point: the leases' estimates of one program moved between
+A trace of that suite showed the weak point: the leases' estimates of one program moved between
 0 and 51 core-seconds, and no probe corrected them, because a program that seemed to end before the
 deadline was never probed. Now only one that seems to end in a quarter of that time is exempt.
