@@ -15,7 +15,7 @@ struct WriterEpoch {
   uint64_t number = 0;
   uint64_t writer_id = 0;  // Random, so that two coordinators never share an epoch.
 
-  auto operator<=>(const WriterEpoch&) const = default;
+  auto operator<=>(const WriterEpoch&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 // Of two records of one key, that with the higher version wins.
@@ -23,7 +23,7 @@ struct RecordVersion {
   WriterEpoch epoch;
   uint64_t write_number = 0;
 
-  auto operator<=>(const RecordVersion&) const = default;
+  auto operator<=>(const RecordVersion&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 // `record` is a v1::CatalogRecord.

@@ -68,7 +68,7 @@ int set_nice_value(int /*scope*/, int thread_id, int value) {
   return 0;
 }
 
-constexpr ModelledCall kCalls[] = {
+constexpr ModelledCall kAttributeCalls[] = {
     HEDDLE_CALL(sched_getaffinity, kThread, get_affinity),
     HEDDLE_CALL(sched_setaffinity, kThread, set_affinity),
     HEDDLE_CALL(sched_getscheduler, kThread,
@@ -88,7 +88,7 @@ constexpr ModelledCall kCalls[] = {
 
 }  // namespace
 
-constinit const CallList kAttributeCalls = kCalls;
+constinit const CallList kAttributeCalls = kAttributeCalls;
 
 void inherit_thread_attributes(ThreadId child, const pthread_attr_t* attributes) {
   ThreadAttributes inherited = find_attributes(0);

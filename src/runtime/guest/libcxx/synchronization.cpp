@@ -114,9 +114,9 @@ HEDDLE_LIBCXX_WRAPPER("_ZNSt3__117__assoc_sub_state12__make_readyEv", void, make
 
 // The result tells whether the caller is the last to arrive.
 HEDDLE_LIBCXX_WRAPPER("_ZNSt3__131__arrive_barrier_algorithm_baseEPNS_24__barrier_algorithm_baseEh",
-                      bool, arrive_at_barrier, void* barrier, uint8_t phase) {
+                      bool, arrive_at_library_barrier, void* barrier, uint8_t phase) {
   add_to_count(barrier, 0, __ATOMIC_SEQ_CST);
-  return HEDDLE_LIBCXX(arrive_at_barrier)(barrier, phase);
+  return HEDDLE_LIBCXX(arrive_at_library_barrier)(barrier, phase);
 }
 
 // atomic::wait reads a futex word and then tests the value, which must be no older than that word.

@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint64_t kWordsPerLine = kLineSize / sizeof(uint64_t);
 // With more changed lines, copying the interned page again is cheaper than saving them.
-constexpr int kMaxSavedLineCount = 20;
+constexpr int kMaxRecordLineCount = 20;
 
 using AliasedWord [[gnu::may_alias]] = uint64_t;
 
@@ -150,7 +150,7 @@ void VersionedMemory::copy_image(uint64_t page_number, const LoggedImage& logged
 void VersionedMemory::push_copy_record(Page& page, const LoggedImage& logged,
                                        uint64_t changed_lines, const uint8_t* old_bytes) {
   const bool needs_lines =
-      page.content == nullptr || std::popcount(changed_lines) <= kMaxSavedLineCount;
+      page.content == nullptr || std::popcount(changed_lines) <= kMaxRecordLineCount;
   const uint64_t saved_lines = needs_lines ? changed_lines : 0;
   const uint64_t capacity_log = get_capacity_log(saved_lines);
   CopyRecord* record = free_copy_records_[capacity_log];
