@@ -1,4 +1,4 @@
-"""The figures of a benchmark run. docs/workload.md defines them."""
+"""The figures of a benchmark run. docs/contributors/workload.md defines them."""
 
 from dataclasses import dataclass, fields
 

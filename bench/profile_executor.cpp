@@ -1,6 +1,6 @@
 // Runs the schedules of a suite's programs on memoizing processes alone, without workers or
-// storage, and prints where their time goes. docs/performance.md explains the columns. Of the
-// settings, only the bound and max_switches apply.
+// storage, and prints where their time goes. docs/contributors/performance.md explains the columns.
+// Of the settings, only the bound and max_switches apply.
 //
 // Usage: profile_executor SUITE NAME_PATTERN JOBS SECONDS_PER_PROGRAM
 

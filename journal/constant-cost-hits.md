@@ -47,7 +47,7 @@ TLB were blamed. Column C shows no gain. `perf annotate` puts over 60% of the co
 own lines: a schedule's entries exceed the L2 cache, and 32 processes share the L3. The next entries are now
 prefetched, which was not measured alone. Smaller entries for stack lines are the next thing to try.
 
-**Review.** A model that had not written the code read it against the arguments in docs/executors.md and found no
+**Review.** A model that had not written the code read it against the arguments in docs/contributors/executors.md and found no
 false pass. Two property tests compare the memory with plain copies and the filter with its page-by-page path.
 
 **Tests that passed for nothing.** For ten minutes a red-zone fault sent every schedule to `replay`, and all

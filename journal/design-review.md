@@ -59,7 +59,7 @@ The JSON listing built a document per record, and now writes text.
 ## `src/runtime` and `src/instrumentation`
 
 The subdirectories of `runtime` had no cycle, but nothing enforced that. `scripts/check_layers.py` now checks the
-order of the table in [runtime.md](../docs/runtime.md).
+order of the table in [runtime.md](../docs/contributors/runtime.md).
 
 | Finding | Change |
 |---|---|

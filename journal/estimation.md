@@ -56,7 +56,7 @@ range from 9.1 to 13.6 million.
 Release e4369ce timed the probes, which gave 1 to 5.3 times the CPU time of a complete run on 8 cores.
 Consecutive probes share almost no prefix, so each restores and executes more than a worker does, and
 the one-time translation was multiplied by the tree's size. The cost now comes from short walks, in
-CPU time, with the warm-up counted once per core. [The manual](../docs/estimation.md#accuracy) has the result.
+CPU time, with the warm-up counted once per core. [The manual](../docs/users/estimation.md#accuracy) has the result.
 
 That leaves programs whose segment cache fills over minutes. On 8 cores, `log_append` runs 209
 schedules/s in its first 3% and averages 5.8 core-ms, about 1,400/s. No measurement of a few seconds

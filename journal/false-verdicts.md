@@ -130,4 +130,4 @@ at the same point of each iteration, with the lock held. `spinner_holds_spin_loc
 - **255 threads.** Stored switch points are sets of 256 threads, and the number 255 in a stored prefix is a
   spurious failure. Reusing the numbers of ended threads would break their definition as creation order.
 
-`docs/support.md` has the other limits.
+`docs/users/support.md` has the other limits.

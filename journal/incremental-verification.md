@@ -61,7 +61,7 @@ after any restart of a storage node. The time was in allocations and cache misse
 |---|---|
 | Before | 21.9 s for 798,000 chunks, on 8 shared cores |
 | The next page is requested before one is processed; 16-byte keys; a direct path for a chunk without overlap; one map entry per lease instead of per chunk | 6.6 to 7.8 s for 1 million chunks on 32 cores, but 8.4 s for 558,000 on a slower, saturated VM. The machines differ from the first row, and the four were not measured separately. |
-| Pages are parsed off the loop into one buffer; flat hash tables with prefetching; storage nodes encode entries directly | Loop time per chunk from 5.0-7.8 to 2.5-3.2 microseconds, for 198,000 chunks on 2 shared cores. Under load on 32 cores, three alternating runs each: 98,000 chunks in 0.6-0.8 s instead of 0.8-1.0 s. The full-size figures in docs/verifier.md predate this change. |
+| Pages are parsed off the loop into one buffer; flat hash tables with prefetching; storage nodes encode entries directly | Loop time per chunk from 5.0-7.8 to 2.5-3.2 microseconds, for 198,000 chunks on 2 shared cores. Under load on 32 cores, three alternating runs each: 98,000 chunks in 0.6-0.8 s instead of 0.8-1.0 s. The full-size figures in docs/contributors/verifier.md predate this change. |
 
 In the first 1.6 s after a restart, most of a coordinator's CPU time goes to the TLS handshakes of 600 workers.
 

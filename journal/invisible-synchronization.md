@@ -47,7 +47,7 @@ lets the instruction run within that step, which yields its registers and flags.
 A hooked plain access costs about 26 ns (10 million `incq` in a program started directly, one run on 2 shared cores).
 
 Making every `mov` a step would multiply the schedules of multi-precision arithmetic. Making none a step would
-report Concurrency Kit's rings as races. The rule in `docs/programs.md` separates the two, and where it guesses
+report Concurrency Kit's rings as races. The rule in `docs/users/programs.md` separates the two, and where it guesses
 "plain" wrongly the result is a reported race, not a silent pass.
 
 A wrong guess: GNU as attaches `.loc` to the next instruction and not to `.byte`, so a hook had the previous

@@ -71,7 +71,7 @@ that do nothing, with all checks, and with all checks while translating and reco
 from `perf`, is the work that memoizing whole segments cannot avoid. A memoized step costs about 0.7 µs
 with its share of the restore, and [restoring](snapshots.md) a line 20 to 120 ns.
 
-Six of the [library tests](../docs/validation.md#third-party-libraries), changed to exit with 0, have 317 to
+Six of the [library tests](../docs/contributors/validation.md#third-party-libraries), changed to exit with 0, have 317 to
 4,123 schedules and no work. On one core of a loaded machine their ratio was 3.8 to 21, start-up included, and
 0.8 to 1.2 under `replay`. A native run of these is mostly process start, which `replay` partly avoids.
 

@@ -4,7 +4,7 @@
 #                 [NO_RACE_CHECK] [SINGLE_PROGRAM])
 #
 # Builds the instrumented copy TARGET_heddle, registers a CTest test that explores it, and adds it
-# to a suite file. Heddle's docs/cmake.md describes the arguments.
+# to a suite file. Heddle's docs/users/cmake.md describes the arguments.
 
 # Sets `output` to the remaining arguments as comma-separated TOML strings.
 function(_heddle_quote_strings output)

@@ -1,4 +1,4 @@
-# Workers that join a cluster outside Kubernetes; see docs/containers.md. A pod runs the node of its
+# Workers that join a cluster outside Kubernetes; see docs/operators/containers.md. A pod runs the node of its
 # own name: heddle-worker-0, heddle-worker-1 and so on.
 apiVersion: apps/v1
 kind: StatefulSet

@@ -1,4 +1,5 @@
-// A coordinator node. It holds soft state only; docs/architecture.md describes the protocol.
+// A coordinator node. It holds soft state only; docs/contributors/architecture.md describes the
+// protocol.
 #pragma once
 
 #include <memory>

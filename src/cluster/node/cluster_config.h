@@ -1,4 +1,4 @@
-// The cluster file, cluster.toml. docs/deployment.md describes its keys.
+// The cluster file, cluster.toml. docs/operators/deployment.md describes its keys.
 #pragma once
 
 #include <filesystem>

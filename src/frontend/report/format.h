@@ -1,4 +1,4 @@
-// Formats a run's report. docs/reports.md describes the formats.
+// Formats a run's report. docs/users/reports.md describes the formats.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// A suite as the user wrote it. docs/suite-file.md describes the format.
+// A suite as the user wrote it. docs/users/suite-file.md describes the format.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// The dashboard's HTTP server. docs/dashboard.md describes its routes and its authentication.
+// The dashboard's HTTP server. docs/users/dashboard.md describes its routes and its authentication.
 #pragma once
 
 #include <functional>

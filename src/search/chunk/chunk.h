@@ -1,4 +1,4 @@
-// A chunk: the immutable unit of results. docs/formats.md describes the bytes.
+// A chunk: the immutable unit of results. docs/contributors/formats.md describes the bytes.
 #pragma once
 
 #include <cstdint>

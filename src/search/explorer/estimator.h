@@ -1,4 +1,4 @@
-// Predicts the size and cost of a schedule tree by random probing; see docs/estimation.md.
+// Predicts the size and cost of a schedule tree by random probing; see docs/users/estimation.md.
 #pragma once
 
 #include <functional>

@@ -6,8 +6,9 @@
 
 namespace heddle {
 
-// The version of the scheduling rules in docs/semantics.md. A release executes only its own. Raise
-// it with every release that changes the bytes of a record, in the runtime or in the executor.
+// The version of the scheduling rules in docs/users/semantics.md. A release executes only its own.
+// Raise it with every release that changes the bytes of a record, in the runtime or in the
+// executor.
 inline constexpr uint32_t kSemanticsVersion = 3;
 
 // The values are stored.

@@ -1,4 +1,5 @@
-// The catalog is a small key-value map on the storage nodes. docs/ledger.md has the protocol.
+// The catalog is a small key-value map on the storage nodes. docs/contributors/ledger.md has the
+// protocol.
 #pragma once
 
 #include <compare>

@@ -1,4 +1,4 @@
-// The layout of objects on one disk. docs/formats.md lists the keys.
+// The layout of objects on one disk. docs/contributors/formats.md lists the keys.
 #pragma once
 
 #include <map>

@@ -1,4 +1,5 @@
-// The verifier: the only code that declares a program complete. docs/verifier.md has the argument.
+// The verifier: the only code that declares a program complete. docs/contributors/verifier.md has
+// the argument.
 #pragma once
 
 #include <functional>

@@ -1,6 +1,6 @@
-// The rules of docs/semantics.md: which threads are enabled, and what a step does. All executors
-// share this class and differ only in their Machine. Each heuristic is a class of its own, which
-// this one informs of events and consults for the next step.
+// The rules of docs/users/semantics.md: which threads are enabled, and what a step does. All
+// executors share this class and differ only in their Machine. Each heuristic is a class of its
+// own, which this one informs of events and consults for the next step.
 //
 // All state that outlasts a step is in the undo log.
 #pragma once

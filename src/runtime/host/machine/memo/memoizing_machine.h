@@ -1,5 +1,5 @@
-// The Machine that runs a segment only if it has not seen its inputs before. docs/executors.md has
-// the argument that this is exact.
+// The Machine that runs a segment only if it has not seen its inputs before.
+// docs/contributors/executors.md has the argument that this is exact.
 #pragma once
 
 #include "runtime/host/machine/memo/segment_cache.h"
