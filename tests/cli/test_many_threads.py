@@ -15,8 +15,10 @@ def count_entries(prefix):
     return prefix.count(":")
 
 
-@pytest.mark.parametrize("thread_count", [8, 16, 40])
-@pytest.mark.parametrize("switch_count", [1, 2])
+# 40 threads have 14 million schedules with two switches; bench/first_bug.py covers that case.
+@pytest.mark.parametrize(
+    ("thread_count", "switch_count"), [(8, 1), (16, 1), (40, 1), (8, 2), (16, 2)]
+)
 def test_default_options_find_a_shallow_bug(client, thread_count, switch_count):
     program = compile_program("fixtures/interrupted_reads.c")
     run = client.explore_program(program, thread_count, switch_count, options=["--fail-fast"])
