@@ -1,5 +1,7 @@
 # Design review
 
+The paths are those of release 27a20d6, which still had trace merging and scratch directories.
+
 ## Scope
 
 A reading of release e4369ce by a maintainer who had written none of it: `src/` without `src/runtime`,

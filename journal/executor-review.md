@@ -3,6 +3,7 @@
 **Problem.** A record of `auto` that differs from `replay` can be a false "complete". All existing tests
 passed. The runtime was then read against the arguments in [executors.md](../docs/contributors/executors.md), and each
 suspicion was written as a small program. Each program below failed before its fix.
+[Trace merging](merging.md), which several of them concern, has since been removed.
 
 ## Defects
 

@@ -1,5 +1,8 @@
 # Looking for wrong verdicts
 
+This records the reviews up to release 27a20d6. Since then, [trace merging](merging.md) and the scratch directory have been
+removed, and [reuse across threads](heap-red-zones-and-reuse.md) is explored.
+
 ## Method
 
 The first 240 test programs and their expectations were written from the scheduling rules and the

@@ -15,6 +15,9 @@ The replay executor forks for every schedule, so the sandbox must cost nothing p
 
 ## Details that were not obvious
 
+This section and the next describe release 27a20d6. The [kernel model](kernel-model.md) has since replaced the scratch
+directory and real signals, so the sandbox permits neither writes nor signals.
+
 - A filter cannot allow "signals to myself", because forked children have unknown IDs. Signal calls go to
   a supervisor thread by seccomp notification, which permits targets in the sandbox's process group.
 - `open` with `O_RDONLY | O_TRUNC` truncates a file that Landlock ABI 2 only lets a process read. The
