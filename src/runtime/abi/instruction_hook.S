@@ -1,5 +1,5 @@
 // The function that instrumented inline assembly calls before an instruction that accesses memory.
-// It preserves all registers, and passes them to guest/inline_assembly.cpp as a HookFrame.
+// It preserves all registers, and passes them to guest/sync/inline_assembly.cpp as a HookFrame.
 #include "runtime_api/markers.h"
 #include "runtime/abi/macros.inc"
 

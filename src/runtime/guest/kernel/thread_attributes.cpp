@@ -68,7 +68,7 @@ int set_nice_value(int /*scope*/, int thread_id, int value) {
   return 0;
 }
 
-constexpr ModelledCall kAttributeCalls[] = {
+constexpr ModelledCall kThreadAttributeCallTable[] = {
     HEDDLE_CALL(sched_getaffinity, kThread, get_affinity),
     HEDDLE_CALL(sched_setaffinity, kThread, set_affinity),
     HEDDLE_CALL(sched_getscheduler, kThread,
@@ -88,7 +88,7 @@ constexpr ModelledCall kAttributeCalls[] = {
 
 }  // namespace
 
-constinit const CallList kAttributeCalls = kAttributeCalls;
+constinit const CallList kAttributeCalls = kThreadAttributeCallTable;
 
 void inherit_thread_attributes(ThreadId child, const pthread_attr_t* attributes) {
   ThreadAttributes inherited = find_attributes(0);
