@@ -6,7 +6,7 @@ from support.client import run_heddle
 from support.compiler import compile_program
 
 
-@pytest.mark.parametrize(("seed", "executor"), [(1, "auto"), (3, "replay")])
+@pytest.mark.parametrize(("seed", "executor"), [(1, "auto"), (2, "auto"), (3, "replay")])
 def test_bug_of_three_preemptions_is_reported_with_at_most_five(client, seed, executor):
     program = compile_program("fixtures/long_handoff.c")
     options = ("--fail-fast", "--jobs=1", f"--seed={seed}", f"--executor={executor}")

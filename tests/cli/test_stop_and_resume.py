@@ -153,3 +153,13 @@ def test_killed_server_is_reported_with_the_remedy(client, counter_program, tmp_
     assert process.returncode == 4
     assert "heddle-server was killed" in message
     assert "heddle resume" in message
+
+
+def test_resume_completes_a_run_after_its_server_is_killed(client, counter_program, tmp_path):
+    arguments = make_counter_run_arguments(counter_program, FINITE_BOUND)
+    with start_foreground_run(client, make_endless_run_arguments(counter_program)) as (process, _):
+        run_id = start_run(client, *arguments)
+        wait_for_schedules(client, run_id)
+        os.kill(int((tmp_path / "data/server/pid").read_text()), signal.SIGKILL)
+        process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
+    check_resume_completes(client, run_id)

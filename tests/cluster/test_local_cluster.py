@@ -7,6 +7,7 @@ from support.background_run import (
     FINITE_BOUND,
     list_counter_schedules,
     make_counter_run_arguments,
+    make_endless_run_arguments,
     start_run,
     wait_for_schedules,
     wait_until,
@@ -32,11 +33,18 @@ def test_new_worker_has_its_own_libc_in_the_artifact_cache(cluster):
 
 
 def test_report_survives_the_loss_of_nodes_of_each_role(cluster, client, counter_program):
+    endless_run_id = start_run(cluster.client, *make_endless_run_arguments(counter_program))
+    wait_for_schedules(cluster.client, endless_run_id)
     arguments = make_counter_run_arguments(counter_program, FINITE_BOUND)
     run_id = start_run(cluster.client, *arguments)
     wait_for_schedules(cluster.client, run_id)
     for name in ("etcd-0", "storage-0", "coordinator-0", *WORKER_NAMES[:-1]):
         cluster.signal_node(name)
+
+    # The other run may have finished before the nodes were killed.
+    status = cluster.client.read_report("status", endless_run_id).get_program()
+    wait_for_schedules(cluster.client, endless_run_id, min_count=status["schedule_count"] + 1)
+    cluster.client.run_command("cancel", endless_run_id, exit_codes=(0,))
 
     run = cluster.client.read_report("wait", run_id)
     assert run.exit_code == 0

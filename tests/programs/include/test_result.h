@@ -4,7 +4,7 @@
 #include <stdlib.h>
 
 // Returns main's exit code: 0 if PASSING_RESULT is not set, else its exclusive or with `result` (0
-// to 255). Only passing schedules are merged, so a wrong merge turns another result into that one.
+// to 255).
 static inline int report_result(int result) {
   const char* passing_result = getenv("PASSING_RESULT");
   return passing_result != NULL ? result ^ atoi(passing_result) : 0;

@@ -1,5 +1,5 @@
-// The helper that decodes the instructions of inline assembly for guest/inline_assembly.cpp. Its
-// result depends only on constant code, so a memoized segment needs no input for it.
+// The helper that decodes the instructions of inline assembly for guest/sync/inline_assembly.cpp.
+// Its result depends only on constant code, so a memoized segment needs no input for it.
 
 #include <array>
 #include <cstring>
