@@ -32,6 +32,8 @@ from the last one at the same place in the code. With four processes for 90 s th
 **A real run was three times slower than the profile.** The coordinator moved each slot to another program about
 every 30 s, because the estimates of the remaining work vary with each subtree. Every move discarded a full cache and
 the results that were run ahead. Busy slots now move for balance only in a program's first 15 s per slot.
+That was not the whole cause: in a complete run `ordered_index` still costs 32 core-ms and `block_cache` 29, against
+12 and 8.5 in the profile. The passes by preemption count, which the profile lacks, have not been examined.
 
 **What it cannot help.** `lease_table_1` executes 60% of its work in one process. Its final verification is one
 segment over four shards, and nearly every schedule changes one of them. That needs reuse within a segment. The
