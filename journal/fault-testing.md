@@ -95,3 +95,7 @@ and a node could delete a file between `fallocate` and the assertion that its di
   second (12% to 294%, since chunk sizes differ by pass). The benchmark reads the workers' schedule counters instead.
 - A rate of 71% after a storage node's death looked like a dip or like noise. On an idle VM, all four trials without a fault
   have the same 66 to 82% at the same time after the submission, with the cores fully busy. Its cause was not found.
+- With deepening passes, 7 of 10,000 seeds never sealed. The first guess, a gap in the coverage index, was wrong: the
+  leases ended without a chunk. A coordinator truncated the leases of every pass that it considered closed, and only a
+  leader closes a pass with blocked ranges, so a former leader can end the new leader's retries forever. With truncation
+  limited to dropped and postponed passes, all seeds pass.

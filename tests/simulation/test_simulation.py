@@ -22,6 +22,11 @@ def test_fixed_seeds_keep_the_promises(tmp_path):
     assert len(run_simulator(tmp_path, 1, 200)) == 200
 
 
+def test_former_leader_does_not_truncate_retries_of_blocked_ranges(tmp_path):
+    for seed in (1111, 3017, 6259, 7375, 7528, 8329, 8762):
+        assert "passed" in run_simulator(tmp_path, seed, seed)[-1]
+
+
 def test_seed_determines_the_whole_log(tmp_path):
     for seed, summary in enumerate(run_simulator(tmp_path, 1, 8), start=1):
         log = run_simulator(tmp_path, seed)

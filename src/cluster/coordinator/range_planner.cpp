@@ -214,9 +214,14 @@ void truncate_overlaps(const ProgramSurvey& survey, const RoundContext& context)
 }
 
 // Ends the leases of passes that a change of the deepening limit has dropped or postponed.
+// A pass that this coordinator closed while it was the leader keeps its leases: they are the new
+// leader's retries of blocked ranges.
 void truncate_unplanned_leases(const ProgramSurvey& survey, const RoundContext& context) {
   for (const LeaseHandle& handle : survey.leases) {
-    if (!handle.is_expired && handle.lease->is_running() &&
+    const bool is_planned =
+        std::ranges::count(survey.program->get_planned_passes(), handle.get_pass()) > 0 &&
+        !survey.program->is_postponed(handle.lease->report);
+    if (!is_planned && !handle.is_expired && handle.lease->is_running() &&
         std::ranges::count(survey.open_passes, handle.get_pass(), &PassSurvey::pass) == 0) {
       truncate_lease(survey, context, handle, {});
     }
