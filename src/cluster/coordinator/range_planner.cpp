@@ -218,11 +218,10 @@ void truncate_overlaps(const ProgramSurvey& survey, const RoundContext& context)
 // leader's retries of blocked ranges.
 void truncate_unplanned_leases(const ProgramSurvey& survey, const RoundContext& context) {
   for (const LeaseHandle& handle : survey.leases) {
-    const bool is_planned =
-        std::ranges::count(survey.program->get_planned_passes(), handle.get_pass()) > 0 &&
-        !survey.program->is_postponed(handle.lease->report);
-    if (!is_planned && !handle.is_expired && handle.lease->is_running() &&
-        std::ranges::count(survey.open_passes, handle.get_pass(), &PassSurvey::pass) == 0) {
+    if (handle.is_expired || !handle.lease->is_running()) continue;
+    if (std::ranges::count(survey.open_passes, handle.get_pass(), &PassSurvey::pass) > 0) continue;
+    if (survey.program->is_postponed(handle.lease->report) ||
+        std::ranges::count(survey.program->get_planned_passes(), handle.get_pass()) == 0) {
       truncate_lease(survey, context, handle, {});
     }
   }
