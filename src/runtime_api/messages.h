@@ -19,7 +19,7 @@
 namespace heddle::runtime_api {
 
 // An executor refuses a runtime with another version. The layout of Hello never changes.
-inline constexpr uint32_t kProtocolVersion = 3;
+inline constexpr uint32_t kProtocolVersion = 4;
 inline constexpr int kControlDescriptor = 200;
 inline constexpr const char* kControlVariable = "HEDDLE_CONTROL";
 
@@ -75,6 +75,15 @@ struct SampleParameters {
   uint32_t step_count = 0;  // Priority changes are drawn from the steps below this.
 };
 
+// How a control schedule departs from the rules of virtual time. Only Mode::kReplay applies it.
+enum class TimeControl : uint8_t {
+  kNone,
+  // Only the woken thread sees the time of a stall beyond max_stall, and none sees such a delay.
+  kHideStalls,
+  // No deadline ends at no cost while a thread is enabled, and clock readings stay short.
+  kFinishWork,
+};
+
 struct BatchRequest {
   std::vector<Prefix> prefixes;
   uint32_t time_budget_ms = 0;
@@ -84,11 +93,12 @@ struct BatchRequest {
   // findings that Mode::kReplay reports for the schedule.
   std::vector<uint64_t> watched_addresses;
   Guide guide;  // For Mode::kReplay.
+  TimeControl time_control = TimeControl::kNone;
 
   // Whether the result has a sampled_prefix.
   bool is_sampled() const { return sample.depth != 0 || !guide.steps.empty(); }
   void visit_fields(auto& visit) {
-    visit(prefixes, time_budget_ms, trace_detail, sample, watched_addresses, guide);
+    visit(prefixes, time_budget_ms, trace_detail, sample, watched_addresses, guide, time_control);
   }
 };
 
@@ -114,9 +124,33 @@ struct RawFinding {
   std::string message;
   std::string location;  // "path:line" for an assertion; else empty, and `sites` gives it.
   std::vector<FindingSite> sites;
-  bool is_timing_assumption = false;  // It follows a long stall, after which a check has failed.
+  // The runtime sets this if the finding shares the verdict of a check that has failed after more
+  // than max_stall. If the control schedules show a bug, the executor replaces it by `time_note`.
+  bool is_timing_assumption = false;
+  std::string time_note;  // Names the TimeJump, for the message.
 
-  void visit_fields(auto& visit) { visit(kind, message, location, sites, is_timing_assumption); }
+  void visit_fields(auto& visit) {
+    visit(kind, message, location, sites, is_timing_assumption, time_note);
+  }
+};
+
+// Virtual time that has passed while a thread could run.
+struct TimeJump {
+  enum class Cause : uint8_t {
+    kStall,      // A ChoiceKind::kStall has ended the wait of `thread`.
+    kLoopStall,  // `thread` has polled the clock, or slept with ineffective yields.
+    kDelay,      // A ChoiceKind::kLateReading of `thread`.
+    kWork,       // The sum of the time at no cost. It has only `duration_ns`.
+  };
+
+  Cause cause = Cause::kStall;
+  ThreadId thread = 0;
+  // The first step at which a kStall was possible, or the step after a kLoopStall.
+  uint32_t control_step = 0;
+  uint64_t duration_ns = 0;
+  Stack stack;
+
+  void visit_fields(auto& visit) { visit(cause, thread, control_step, duration_ns, stack); }
 };
 
 struct Step {
@@ -179,6 +213,8 @@ struct ScheduleSummary {
   ScheduleStatus status = ScheduleStatus::kExecuted;
   bool reached_step_limit = false;
   bool fairness_excluded_choice = false;
+  bool reached_loop_limit = false;
+  bool has_failed_check = false;  // An assertion, an abort, an exit code or a framework's check.
   bool is_reused = false;
   // The limit that has caused the first finding, unless the schedule's state was repeating.
   Limit exceeded_limit = kNoLimit;
@@ -198,12 +234,15 @@ struct ScheduleResult {
   std::vector<Deviation> deviations;    // With TraceDetail::kStepsAndStacks, by ascending step.
   uint32_t extended_step_count = 0;     // The steps in extended polling loops, which PCT skips.
   std::vector<Stack> restricted_loops;  // Where a heuristic removed choices.
+  // Those before the first failed check, in order, if more than max_stall has passed.
+  std::vector<TimeJump> time_jumps;
   // For the root: a hash of guest memory after the step that creates the first thread.
   uint64_t initial_state_hash = 0;
 
   void visit_fields(auto& visit) {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
-          high_words, deviations, extended_step_count, restricted_loops, initial_state_hash);
+          high_words, deviations, extended_step_count, restricted_loops, time_jumps,
+          initial_state_hash);
   }
 };
 

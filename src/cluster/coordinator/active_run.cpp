@@ -21,6 +21,7 @@ RunSeal summarize_result(const SealedResult& sealed) {
     seal.bug_count += program.bugs.size();
     seal.divergence_count += program.divergence_count;
     seal.chunk_count += program.statistics.chunk_count;
+    seal.reached_loop_limit |= program.reached_loop_limit;
   }
   return seal;
 }

@@ -47,6 +47,8 @@ bool detects_as_much(ScheduleSettings settings, const ScheduleSettings& old_sett
   settings.max_output_bytes = old_settings.max_output_bytes;
   settings.max_spurious_events =
       std::min(settings.max_spurious_events, old_settings.max_spurious_events);
+  settings.max_loop_iterations =
+      std::min(settings.max_loop_iterations, old_settings.max_loop_iterations);
   settings.race_check = settings.race_check && old_settings.race_check;
   return settings == old_settings;
 }

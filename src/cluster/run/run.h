@@ -78,6 +78,7 @@ struct RunSeal {
   uint64_t bug_count = 0;
   uint64_t divergence_count = 0;
   uint64_t chunk_count = 0;
+  bool reached_loop_limit = false;  // In any program.
 };
 
 struct RunInfo {

@@ -204,7 +204,8 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
                 .fingerprint = summary.fingerprint,
                 .switch_points = std::move(result.switch_points),
                 .reached_step_limit = summary.reached_step_limit,
-                .fairness_excluded_choice = summary.fairness_excluded_choice};
+                .fairness_excluded_choice = summary.fairness_excluded_choice,
+                .reached_loop_limit = summary.reached_loop_limit};
   if (!result.restricted_loops.empty()) {
     record.restricted_loops = locate_loops(result.restricted_loops);
   }

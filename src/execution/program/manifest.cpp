@@ -62,7 +62,8 @@ std::string encode_manifest(const Manifest& manifest) {
 
   // The binding stops compiling when ScheduleSettings gains a field that the identity would omit.
   const auto& [max_step_accesses, max_stall_ms, max_steps, step_cpu_limit_ms, memory_limit_mib,
-               max_output_bytes, max_spurious_events, race_check, memory_model] = manifest.settings;
+               max_output_bytes, max_spurious_events, max_loop_iterations, race_check,
+               memory_model] = manifest.settings;
   message.set_max_step_accesses(max_step_accesses);
   message.set_max_stall_ms(max_stall_ms);
   message.set_max_steps(max_steps);
@@ -70,6 +71,7 @@ std::string encode_manifest(const Manifest& manifest) {
   message.set_memory_limit_mib(memory_limit_mib);
   message.set_max_output_bytes(max_output_bytes);
   message.set_max_spurious_events(max_spurious_events);
+  message.set_max_loop_iterations(max_loop_iterations);
   message.set_race_check(race_check);
   message.set_memory_model(static_cast<uint32_t>(memory_model));
   return message.SerializeAsString();
@@ -118,6 +120,7 @@ Manifest decode_manifest(std::string_view bytes) {
                        .memory_limit_mib = message.memory_limit_mib(),
                        .max_output_bytes = message.max_output_bytes(),
                        .max_spurious_events = message.max_spurious_events(),
+                       .max_loop_iterations = message.max_loop_iterations(),
                        .race_check = message.race_check(),
                        .memory_model = static_cast<MemoryModel>(message.memory_model())};
   return manifest;

@@ -62,6 +62,9 @@ std::string format_run_command(const Manifest& manifest, const TreeLimits& limit
   add_setting("--memory-limit-mib", &ScheduleSettings::memory_limit_mib);
   add_setting("--max-output-bytes", &ScheduleSettings::max_output_bytes);
   add_setting("--max-spurious-events", &ScheduleSettings::max_spurious_events);
+  if (manifest.semantics_version >= 4) {
+    add_setting("--max-loop-iterations", &ScheduleSettings::max_loop_iterations);
+  }
   if (manifest.semantics_version >= 3) {  // Earlier releases lack these options.
     const uint64_t max_stall_ms = manifest.settings.max_stall_ms;
     add_option("--max-stall",

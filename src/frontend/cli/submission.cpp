@@ -18,6 +18,7 @@ ScheduleSettings make_schedule_settings(const ProgramOptions& options) {
   settings.memory_limit_mib = options.memory_limit_mib.value();
   settings.max_output_bytes = options.max_output_bytes.value();
   settings.max_spurious_events = options.max_spurious_events.value();
+  settings.max_loop_iterations = options.max_loop_iterations.value();
   settings.max_stall_ms = options.max_stall_ms.value();
   settings.memory_model = options.memory_model.value();
   settings.race_check = options.race_check.value();

@@ -68,6 +68,10 @@ std::string describe_baseline(const RunReport& report) {
                      format_quantity(reused_program_count, "program"));
 }
 
+std::string describe_loop_limit(uint32_t max_loop_iterations) {
+  return fmt::format(", max_loop_iterations {}", max_loop_iterations);
+}
+
 }  // namespace
 
 std::string format_quantity(uint64_t count, std::string_view noun) {
@@ -85,16 +89,26 @@ std::string describe_oversized_tree(const std::optional<TreeLimits>& fitting_lim
          (fitting_limits ? describe_limits(*fitting_limits) + " would fit." : "reduce the test.");
 }
 
-std::string describe_run_limits(const RunInfo& run) {
+std::string describe_limits(const ProgramSpec& program, const ProgramResult& result) {
+  return describe_limits(program.limits) +
+         (result.reached_loop_limit ? describe_loop_limit(program.settings.max_loop_iterations)
+                                    : "");
+}
+
+std::string describe_run_limits(const RunInfo& run, bool reached_loop_limit) {
   std::map<std::string, uint64_t> program_counts;
-  for (const ProgramSpec& program : run.programs) ++program_counts[describe_limits(program.limits)];
-  if (program_counts.size() == 1) return program_counts.begin()->first;
+  uint32_t max_loop_iterations = UINT32_MAX;
+  for (const ProgramSpec& program : run.programs) {
+    ++program_counts[describe_limits(program.limits)];
+    max_loop_iterations = std::min(max_loop_iterations, program.settings.max_loop_iterations);
+  }
   std::string text;
   for (const auto& [limits, program_count] : program_counts) {
-    text += fmt::format("{}{} ({})", text.empty() ? "" : " and ", limits,
-                        format_quantity(program_count, "program"));
+    text += (text.empty() ? "" : " and ") + limits;
+    if (program_counts.size() > 1) text += " (" + format_quantity(program_count, "program") + ")";
   }
-  return text;
+  reached_loop_limit |= run.seal.reached_loop_limit;
+  return text + (reached_loop_limit ? describe_loop_limit(max_loop_iterations) : "");
 }
 
 std::string summarize_run(const RunReport& report) {
@@ -102,15 +116,17 @@ std::string summarize_run(const RunReport& report) {
   uint64_t schedule_count = 0;
   uint64_t sample_count = 0;
   uint64_t bug_count = 0;
+  bool reached_loop_limit = false;
   for (const ProgramResult& result : report.result.programs) {
+    reached_loop_limit |= result.reached_loop_limit;
     schedule_count += result.schedule_count;
     sample_count += result.sample_count;
     bug_count += result.bugs.size();
   }
   if (run.options.sample) return summarize_samples(run, sample_count, bug_count);
   return fmt::format("{} at {}: {}, {}", get_status_name(run.get_status()),
-                     describe_run_limits(run), format_quantity(schedule_count, "schedule"),
-                     format_bug_count(bug_count));
+                     describe_run_limits(run, reached_loop_limit),
+                     format_quantity(schedule_count, "schedule"), format_bug_count(bug_count));
 }
 
 std::string summarize_program(const RunReport& report, size_t program_index) {
@@ -118,10 +134,11 @@ std::string summarize_program(const RunReport& report, size_t program_index) {
   if (report.run.options.sample) {
     return summarize_samples(report.run, result.sample_count, result.bugs.size());
   }
-  const TreeLimits& limits = report.run.programs[program_index].limits;
+  const ProgramSpec& program = report.run.programs[program_index];
+  const TreeLimits& limits = program.limits;
   const RunStatus status = report.get_program_status(program_index);
   std::string summary = fmt::format(
-      "{} at {}: {}, {}", get_status_name(status), describe_limits(limits),
+      "{} at {}: {}, {}", get_status_name(status), describe_limits(program, result),
       format_quantity(result.schedule_count, "schedule"), format_bug_count(result.bugs.size()));
   if (status == RunStatus::kIncomplete) {
     summary += ", " + format_quantity(result.unexplored_prefix_count, "unexplored prefix");

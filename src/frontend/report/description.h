@@ -15,9 +15,12 @@ std::string format_quantity(uint64_t count, std::string_view noun);
 
 // Returns "bound 2" or "bound 2, max_switches 3".
 std::string describe_limits(const TreeLimits& limits);
+// Also names max_loop_iterations if that has removed a choice.
+std::string describe_limits(const ProgramSpec& program, const ProgramResult& result);
 
-// Names each distinct pair of limits, so that "complete" never hides a max_switches.
-std::string describe_run_limits(const RunInfo& run);
+// Names each distinct pair of limits, so that "complete" never hides a max_switches. Adds the
+// lowest max_loop_iterations if `reached_loop_limit` holds, here or in the seal of `run`.
+std::string describe_run_limits(const RunInfo& run, bool reached_loop_limit = false);
 
 // One sentence that says which limits would finish in time.
 std::string describe_oversized_tree(const std::optional<TreeLimits>& fitting_limits);

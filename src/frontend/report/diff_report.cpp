@@ -27,7 +27,7 @@ constexpr std::array<BugClass, 4> kBugClasses{
 std::string describe_compared_program(const ComparedProgram& program) {
   if (program.spec == nullptr) return "absent";
   return fmt::format("{} at {}, {}", get_status_name(program.status),
-                     describe_limits(program.spec->limits),
+                     describe_limits(*program.spec, *program.result),
                      format_quantity(program.result->schedule_count, "schedule"));
 }
 

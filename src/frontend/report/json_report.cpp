@@ -113,6 +113,7 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"memory_model", get_memory_model_name(program.settings.memory_model)},
           {"race_check", program.settings.race_check},
           {"max_spurious_events", program.settings.max_spurious_events},
+          {"max_loop_iterations", program.settings.max_loop_iterations},
           {"max_stall_ms", program.settings.max_stall_ms == kUnlimitedStall
                                ? Json()
                                : Json(program.settings.max_stall_ms)},
@@ -122,6 +123,7 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"has_switch_points", result.has_switch_points},
           {"fairness_excluded_choice", result.fairness_excluded_choice},
           {"restricted_loops", result.restricted_loops},
+          {"reached_loop_limit", result.reached_loop_limit},
           {"suppressions", build_json_array(result.suppressions, build_suppression_json)},
           {"uninstrumented_functions", program.uninstrumented_functions},
           {"unexplored_prefix_count", result.unexplored_prefix_count},

@@ -21,6 +21,7 @@ struct ProgramOptions {
   std::optional<uint64_t> memory_limit_mib;
   std::optional<uint64_t> max_output_bytes;
   std::optional<uint64_t> max_spurious_events;
+  std::optional<uint64_t> max_loop_iterations;
   std::optional<uint64_t> max_stall_ms;  // The key is `max_stall`.
   std::optional<MemoryModel> memory_model;
   std::optional<bool> race_check;
@@ -44,7 +45,7 @@ struct IntegerOption {
   const char* description;
 };
 
-inline constexpr std::array<IntegerOption, 8> kIntegerOptions = {{
+inline constexpr std::array<IntegerOption, 9> kIntegerOptions = {{
     {"bound", &ProgramOptions::bound, 0, kMaxRunBound, "Preemptions per schedule"},
     {"max_switches", &ProgramOptions::max_switches, 0, 1'000'000,
      "Forced switches per schedule, free ones included"},
@@ -59,6 +60,8 @@ inline constexpr std::array<IntegerOption, 8> kIntegerOptions = {{
     {"max_output_bytes", &ProgramOptions::max_output_bytes, 0, 1 << 20, "Output kept per bug"},
     {"max_spurious_events", &ProgramOptions::max_spurious_events, 0, 1'000,
      "Spurious wakeups after the first step of a wait, per schedule"},
+    {"max_loop_iterations", &ProgramOptions::max_loop_iterations, 1, 1'000'000,
+     "Iterations of an endless or polling loop that have switch points"},
 }};
 
 // A setting whose value is text.

@@ -132,6 +132,7 @@ void ChunkBuilder::add_record(const Record& record, std::string_view output, boo
     }
     if (record.reached_step_limit) encoded.flags |= kStepLimitFlag;
     if (record.fairness_excluded_choice) encoded.flags |= kFairnessFlag;
+    if (record.reached_loop_limit) encoded.flags |= kLoopLimitFlag;
   }
   encoded.details = state_->details_buffer;
   if (!encoded.details.empty()) encoded.flags |= kDetailsFlag;

@@ -8,7 +8,7 @@
 namespace heddle {
 namespace {
 
-constexpr uint8_t kResultFlags = kReusedFlag - 1;
+constexpr uint8_t kResultFlags = UINT8_MAX - kReusedFlag - kOutputFlag;
 
 }  // namespace
 
@@ -50,6 +50,7 @@ Record EncodedRecord::decode_record() const {
     }
     record.reached_step_limit = has_flag(kStepLimitFlag);
     record.fairness_excluded_choice = has_flag(kFairnessFlag);
+    record.reached_loop_limit = has_flag(kLoopLimitFlag);
   }
   return record;
 }

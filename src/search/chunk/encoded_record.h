@@ -17,6 +17,7 @@ enum RecordFlag : uint8_t {
   kStepLimitFlag = 4,
   kFairnessFlag = 8,
   kDetailsFlag = 16,
+  kLoopLimitFlag = 128,
   // These two describe an execution, and are not part of the record.
   kReusedFlag = 32,
   kOutputFlag = 64,

@@ -14,6 +14,7 @@ constexpr int kStepCountShift = 4;
 // the change is a list of intervals.
 constexpr uint64_t kIntervalChange = 3;
 // A step count of 0 marks a span of deviations. Its first varint has these fields instead.
+// A kind above kKindMask is stored as 0, and follows as a varint.
 constexpr uint64_t kKindMask = 7;
 constexpr uint64_t kDeviationOffsetBit = 8;
 
@@ -68,8 +69,10 @@ char* write_thread_span(char* output, const SwitchPointSpan& span, uint64_t next
 char* write_deviation_span(char* output, const SwitchPointSpan& span, uint64_t next_step,
                            std::span<const uint16_t> indexes) {
   const bool has_offset = span.first_step != next_step;
-  output = write_varint(output,
-                        static_cast<uint64_t>(span.kind) | (has_offset ? kDeviationOffsetBit : 0));
+  const auto kind = static_cast<uint64_t>(span.kind);
+  output =
+      write_varint(output, (kind > kKindMask ? 0 : kind) | (has_offset ? kDeviationOffsetBit : 0));
+  if (kind > kKindMask) output = write_varint(output, kind);
   if (has_offset) output = write_varint(output, uint64_t{span.first_step} + 2 - next_step);
   if (indexes.back() == indexes.size() - 1) return write_varint(output, indexes.size() + 1);
   return write_intervals(write_varint(output, 1), indexes);
@@ -126,19 +129,21 @@ class SpanDecoder {
   }
 
   void read_deviation_span(uint64_t head) {
+    uint64_t kind = head & kKindMask;
+    if (kind == 0) {
+      kind = reader_.read_varint();
+      require_valid(kind > kKindMask && kind < kChoiceKindNames.size(),
+                    "a span has an invalid kind");
+    }
     if ((head & kDeviationOffsetBit) != 0) next_step_ += reader_.read_varint() - 2;
     current_ = &deviations_;
-    deviations_ = {{static_cast<uint32_t>(next_step_),
-                    1,
-                    {},
-                    true,
-                    static_cast<ChoiceKind>(head & kKindMask)}};
+    deviations_ = {{static_cast<uint32_t>(next_step_), 1, {}, true, static_cast<ChoiceKind>(kind)}};
     const uint64_t index_count = reader_.read_varint() - 1;
     if (index_count == 0) read_intervals();
     for (uint64_t index = 0; index < index_count; ++index) toggle_alternative(index);
     require_valid(next_step_ < UINT32_MAX &&
                       next_step_ >= threads_.span.first_step + threads_.span.step_count &&
-                      deviation_order_.add_span(deviations_.span) && (head & kKindMask) != 0,
+                      deviation_order_.add_span(deviations_.span),
                   "a span of deviations is invalid or out of order");
   }
 

@@ -35,6 +35,7 @@ void merge_counts(Tally& tally, const Tally& other, auto merge_count) {
   merge_count(tally.schedule_count, other.schedule_count);
   merge_count(tally.reused_count, other.reused_count);
   tally.fairness_excluded_choice |= other.fairness_excluded_choice;
+  tally.reached_loop_limit |= other.reached_loop_limit;
   tally.has_switch_points |= other.has_switch_points;
   tally.merge_examples(other);
   for (const auto& [key, group] : other.bugs) {
@@ -91,6 +92,7 @@ void TallyBuilder::count_record(const EncodedRecord& record) {
   ++tally_.schedule_count;
   tally_.reused_count += record.has_flag(kReusedFlag) ? 1 : 0;
   tally_.fairness_excluded_choice |= record.has_flag(kFairnessFlag);
+  tally_.reached_loop_limit |= record.has_flag(kLoopLimitFlag);
   tally_.has_switch_points |= !record.spans.empty() || !record.prefix.empty();
   if (record.details.empty()) return;
   offer_example(record);

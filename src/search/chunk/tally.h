@@ -20,6 +20,7 @@ struct Tally {
   std::map<std::pair<Outcome, std::string>, BugGroup> bugs;
   std::map<std::string, uint64_t> suppression_counts;
   std::map<std::string, uint64_t> restricted_loop_counts;  // By source line.
+  bool reached_loop_limit = false;
 
   // `other` must count a disjoint set of schedules.
   void merge_tally(const Tally& other);

@@ -20,6 +20,11 @@ enum class ChoiceKind : uint8_t {
   kDelayedStore = 4,  // Index 0 is the latest of the earlier positions.
   kSpuriousEvent = 5,
   kOtherReuse = 6,
+  // The remaining kinds are offered only at the first eligible call of each thread and call stack.
+  // The index numbers the offers of the step.
+  kShortTransfer = 7,
+  kLateReading = 8,   // The thread is delayed before it reads the clock.
+  kEqualReading = 9,  // The reading is 1 ns after the previous one.
 };
 
 struct ChoiceKindName {
@@ -28,7 +33,7 @@ struct ChoiceKindName {
 };
 
 // By ChoiceKind.
-inline constexpr std::array<ChoiceKindName, 7> kChoiceKindNames = {{
+inline constexpr std::array<ChoiceKindName, 10> kChoiceKindNames = {{
     {"", "thread"},
     {"stall", "stall"},
     {"yields", "ineffective yields"},
@@ -36,6 +41,9 @@ inline constexpr std::array<ChoiceKindName, 7> kChoiceKindNames = {{
     {"delay", "delayed store"},
     {"spurious", "spurious event"},
     {"reuse", "other reuse"},
+    {"short", "short transfer"},
+    {"late", "late clock reading"},
+    {"equal", "equal clock reading"},
 }};
 
 constexpr const ChoiceKindName& get_choice_kind_name(ChoiceKind kind) {

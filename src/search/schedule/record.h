@@ -22,7 +22,7 @@ enum class Outcome : uint8_t {
   kDataRace = 6,
   kUseAfterFree = 7,
   kBufferOverflow = 8,
-  kTimingAssumption = 9,  // No bug: a check failed after a stall longer than max_stall.
+  kTimingAssumption = 9,  // No bug: a check assumes that at most max_stall passes.
 };
 
 inline constexpr Outcome kLastOutcome = Outcome::kTimingAssumption;
@@ -83,6 +83,7 @@ struct Record {
 
   // The source lines of the loops at which a heuristic removed choices, sorted.
   std::vector<std::string> restricted_loops;
+  bool reached_loop_limit = false;  // Whether max_loop_iterations removed a switch point.
 
   Outcome get_outcome() const { return findings.empty() ? Outcome::kPass : findings.front().kind; }
   bool operator==(const Record&) const = default;

@@ -9,7 +9,7 @@ namespace heddle {
 // The version of the scheduling rules in docs/users/semantics.md. A release executes only its own.
 // Raise it with every release that changes the bytes of a record, in the runtime or in the
 // executor.
-inline constexpr uint32_t kSemanticsVersion = 3;
+inline constexpr uint32_t kSemanticsVersion = 4;
 
 // The values are stored.
 enum class MemoryModel : uint8_t {
@@ -37,6 +37,7 @@ struct ScheduleSettings {
   uint32_t memory_limit_mib = 4'096;
   uint32_t max_output_bytes = 16'384;
   uint32_t max_spurious_events = 0;  // Spurious wakeups and weak compare-exchange failures.
+  uint32_t max_loop_iterations = 3;  // Of an endless or polling loop, with switch points.
   bool race_check = true;            // Detect data races and use after free.
   MemoryModel memory_model = MemoryModel::kCpp20;
 

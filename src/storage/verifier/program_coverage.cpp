@@ -341,6 +341,7 @@ ProgramResult ProgramCoverage::make_result(ProgramResult counts, Tally tally) co
     result.suppressions.push_back({rule, count});
   }
   result.fairness_excluded_choice = tally.fairness_excluded_choice;
+  result.reached_loop_limit = tally.reached_loop_limit;
   result.has_switch_points = tally.has_switch_points;
   result.statistics = statistics_;
   result.statistics.reused_count = tally.reused_count;

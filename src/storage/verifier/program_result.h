@@ -73,6 +73,7 @@ struct ProgramResult {
   ResultStatistics statistics;
   std::vector<BugGroup> timing_assumptions;   // Sorted by location. They are no bugs.
   std::vector<std::string> restricted_loops;  // As in Record.
+  bool reached_loop_limit = false;            // As in Record.
 
   bool operator==(const ProgramResult&) const = default;
 };

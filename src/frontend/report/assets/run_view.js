@@ -82,7 +82,8 @@ function createProgramTable({ programs, sample, stop_reason }) {
       createBugBadge(program.bugs.length),
       [createStatusBadge(program.status, sample),
         !sample && program.status === "incomplete" && createIncompleteCauses(program, stop_reason)],
-      !sample && `bound ${program.bound}${program.max_switches === null ? "" : `, max_switches ${program.max_switches}`}`,
+      !sample && `bound ${program.bound}${program.max_switches === null ? "" : `, max_switches ${program.max_switches}`}` +
+        (program.reached_loop_limit ? `, max_loop_iterations ${program.max_loop_iterations}` : ""),
       ...(hasSwitchColumn ? [program.completed_switches !== null && formatCount(program.completed_switches)] : []),
       ...passes.map(([first, last]) => createPassProgress(program, first, last)),
       formatCount(countSchedules(program)),

@@ -11,7 +11,7 @@ std::optional<uint32_t> DeviationOffers::offer(ChoiceKind kind, uint32_t count) 
 }
 
 std::optional<uint32_t> DeviationOffers::offer(ChoiceKind kind, const ThreadSet& indexes) {
-  const uint8_t kind_bit = get_kind_bit(kind);
+  const uint32_t kind_bit = get_kind_bit(kind);
   // No prefix has a deviation after one of a higher kind at the same step.
   if (indexes.empty() || is_offered(kind) || taken_kinds_ > kind_bit) return std::nullopt;
   offered_kinds_ |= kind_bit;

@@ -49,14 +49,14 @@ class DeviationOffers {
   void append_spans(std::vector<SwitchPointSpan>& spans) const;
 
  private:
-  static uint8_t get_kind_bit(ChoiceKind kind) { return 1U << static_cast<int>(kind); }
+  static uint32_t get_kind_bit(ChoiceKind kind) { return 1U << static_cast<int>(kind); }
   std::optional<uint32_t> choose_index(ChoiceKind kind, const ThreadSet& indexes);
 
   uint32_t step_ = 0;
   // Masks of get_kind_bit.
-  uint8_t offered_kinds_ = 0;
-  uint8_t taken_kinds_ = 0;
-  uint8_t child_kinds_ = 0;
+  uint32_t offered_kinds_ = 0;
+  uint32_t taken_kinds_ = 0;
+  uint32_t child_kinds_ = 0;
   uint64_t random_bits_ = 0;
   std::span<const PrefixEntry> forced_;
   PrefixEntry predicted_entry_;
