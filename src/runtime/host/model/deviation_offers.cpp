@@ -1,24 +1,46 @@
 #include "runtime/host/model/deviation_offers.h"
 
+#include <algorithm>
+
 namespace heddle::runtime {
+namespace {
+
+ThreadSet make_index_range(uint32_t first_index, uint32_t count) {
+  ThreadSet indexes;
+  const uint32_t end = std::min(first_index + count, Choice::kIndexLimit);
+  for (uint32_t index = first_index; index < end; ++index) indexes.insert(index);
+  return indexes;
+}
+
+}  // namespace
 
 std::optional<uint32_t> DeviationOffers::offer(ChoiceKind kind, uint32_t count) {
-  ThreadSet indexes;
-  for (uint32_t index = 0; index < count && index < Choice::kIndexLimit; ++index) {
-    indexes.insert(index);
-  }
-  return offer(kind, indexes);
+  return offer(kind, make_index_range(0, count));
+}
+
+std::optional<uint32_t> DeviationOffers::append_offer(ChoiceKind kind, uint32_t count) {
+  const uint32_t first_index = get_offered_indexes(kind).size();
+  const std::optional<uint32_t> index = offer(kind, make_index_range(first_index, count));
+  if (!index) return std::nullopt;
+  return *index - first_index;
 }
 
 std::optional<uint32_t> DeviationOffers::offer(ChoiceKind kind, const ThreadSet& indexes) {
   const uint32_t kind_bit = get_kind_bit(kind);
-  // No prefix has a deviation after one of a higher kind at the same step.
-  if (indexes.empty() || is_offered(kind) || taken_kinds_ > kind_bit) return std::nullopt;
+  // No prefix has a deviation after one of the same or a higher kind at the same step.
+  if (taken_kinds_ >= kind_bit || (kind < ChoiceKind::kOtherReuse && is_offered(kind))) {
+    return std::nullopt;
+  }
+  const ThreadSet earlier_indexes = get_offered_indexes(kind);
+  const ThreadSet new_indexes = indexes - earlier_indexes;
+  if (new_indexes.empty()) return std::nullopt;
+  offered_indexes_[static_cast<size_t>(kind)] = earlier_indexes | new_indexes;
   offered_kinds_ |= kind_bit;
-  const std::optional<uint32_t> index = choose_index(kind, indexes);
+  const std::optional<uint32_t> index = choose_index(kind, new_indexes);
   if (!index) {
+    ThreadSet& children = child_indexes_[static_cast<size_t>(kind)];
+    children = (child_kinds_ & kind_bit) != 0 ? children | new_indexes : new_indexes;
     child_kinds_ |= kind_bit;
-    indexes_by_kind_[static_cast<size_t>(kind)] = indexes;
     return std::nullopt;
   }
   taken_[std::popcount(taken_kinds_)] = {step_, {kind, *index}};
@@ -65,10 +87,10 @@ void DeviationOffers::set_store_steps(uint32_t older_store_step, uint32_t newer_
 }
 
 void DeviationOffers::append_spans(std::vector<SwitchPointSpan>& spans) const {
-  for (size_t number = indexes_by_kind_.size(); number-- > 0;) {
+  for (size_t number = child_indexes_.size(); number-- > 0;) {
     const auto kind = static_cast<ChoiceKind>(number);
     if ((child_kinds_ & get_kind_bit(kind)) == 0) continue;
-    spans.push_back({step_, 1, indexes_by_kind_[number], true, kind});
+    spans.push_back({step_, 1, child_indexes_[number], true, kind});
   }
 }
 

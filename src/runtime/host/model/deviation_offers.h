@@ -16,9 +16,16 @@ namespace heddle::runtime {
 class DeviationOffers {
  public:
   // Offers the deviations of `kind` with the indexes below `count`, and returns the index taken.
-  // Only a step's first offer of each kind counts.
+  // Only a step's first offer of each kind counts; from kOtherReuse on, its first of each index.
   std::optional<uint32_t> offer(ChoiceKind kind, uint32_t count = 1);
   std::optional<uint32_t> offer(ChoiceKind kind, const ThreadSet& indexes);
+  // Offers `count` more deviations of `kind`, whose indexes follow those of the step's earlier
+  // offers. Returns a number below `count`. Requires can_append_offer.
+  std::optional<uint32_t> append_offer(ChoiceKind kind, uint32_t count);
+  bool can_append_offer(ChoiceKind kind, uint32_t count) const {
+    return taken_kinds_ < get_kind_bit(kind) &&
+           get_offered_indexes(kind).size() + count <= Choice::kIndexLimit;
+  }
 
   // For a deviation that must take effect before it can be offered. Returns the index that the
   // step's last offer, of `kind`, will take if it has that index. Sampling selects among
@@ -50,6 +57,9 @@ class DeviationOffers {
 
  private:
   static uint32_t get_kind_bit(ChoiceKind kind) { return 1U << static_cast<int>(kind); }
+  ThreadSet get_offered_indexes(ChoiceKind kind) const {
+    return is_offered(kind) ? offered_indexes_[static_cast<size_t>(kind)] : ThreadSet();
+  }
   std::optional<uint32_t> choose_index(ChoiceKind kind, const ThreadSet& indexes);
 
   uint32_t step_ = 0;
@@ -60,7 +70,8 @@ class DeviationOffers {
   uint64_t random_bits_ = 0;
   std::span<const PrefixEntry> forced_;
   PrefixEntry predicted_entry_;
-  std::array<ThreadSet, kChoiceKindNames.size()> indexes_by_kind_;
+  std::array<ThreadSet, kChoiceKindNames.size()> offered_indexes_;
+  std::array<ThreadSet, kChoiceKindNames.size()> child_indexes_;
   std::array<runtime_api::Deviation, kChoiceKindNames.size()> taken_;
 };
 

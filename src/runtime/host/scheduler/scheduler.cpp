@@ -206,6 +206,7 @@ Word Scheduler::interrupt_wait(Operation& operation) {
 }
 
 void Scheduler::add_thread(ThreadId parent, ThreadId child) {
+  is_first_creation_ = child == 1;
   polling_loops_.restart_all_series();
   const Context& parent_context = threads_[parent].context;
   undo_log_.modify(threads_[child]) = {.request = {{.operation = OperationKind::kThreadStart}},
@@ -220,6 +221,7 @@ void Scheduler::add_thread(ThreadId parent, ThreadId child) {
 void Scheduler::run_thread(ThreadId thread, Word reply) {
   progress_.polls_clock = false;
   const bool is_suspended = run_segments(thread, reply);
+  is_first_creation_ = false;
   blocked_.finish_step(thread);
   if (!is_suspended) return;
   note_arrival();

@@ -15,6 +15,7 @@
 #include "runtime/host/scheduler/deadlines.h"
 #include "runtime/host/scheduler/fairness.h"
 #include "runtime/host/scheduler/fingerprint.h"
+#include "runtime/host/scheduler/first_calls.h"
 #include "runtime/host/scheduler/ineffective_yields.h"
 #include "runtime/host/scheduler/polling_loops.h"
 #include "runtime/host/scheduler/restricted_loops.h"
@@ -142,6 +143,8 @@ class Scheduler {
   void offer_ineffective_loop(LoopId loop, bool includes_sleeps);
   void record_step_site(ThreadId thread);
   LoopId locate_loop();
+  // Returns an index of call_stacks_.
+  uint32_t intern_call_stack(const Context& context);
 
   // In scheduler_time.cpp.
   void start_wait(ThreadId thread);
@@ -156,6 +159,11 @@ class Scheduler {
 
   // In scheduler_services.cpp. Returns nothing if the thread does not continue.
   std::optional<Word> execute_service(ThreadId thread);
+  // As DeviationOffers::append_offer, under the rule of FirstCalls, for the running thread's call
+  // at `context`. All schedules share the steps up to the first thread creation, so those offer
+  // nothing.
+  std::optional<uint32_t> offer_at_first_call(ChoiceKind kind, const Context& context,
+                                              uint32_t count = 1);
 
   const ScheduleSettings settings_;
   const bool is_detecting_ = settings_.race_check;
@@ -181,7 +189,8 @@ class Scheduler {
   IneffectiveYields ineffective_yields_{undo_log_, settings_.max_steps};
   RestrictedLoops restricted_loops_{undo_log_};
   StepSites step_sites_;
-  StackTable loop_stacks_;  // Its indexes are the LoopId values.
+  StackTable call_stacks_;  // Its indexes are the LoopId values.
+  FirstCalls first_calls_{undo_log_};
 
   StepRange waiting_loop_steps_{};  // The latest steps in which threads only polled.
   ThreadSet program_yielders_;      // The threads that have ever yielded by themselves.
@@ -197,6 +206,7 @@ class Scheduler {
   ThreadSet waiting_;  // Blocked, with a deadline in the future.
   StepOptions options_;
   bool is_sequential_step_ = false;
+  bool is_first_creation_ = false;  // Whether the step creates thread 1.
   uint64_t service_loop_state_hash_ = 0;
   runtime_api::HighWords high_words_;
   std::optional<Ending> ending_;

@@ -178,11 +178,14 @@ void Scheduler::record_step_site(ThreadId thread) {
 
 LoopId Scheduler::locate_loop() {
   const ThreadId thread = progress_.previous_thread;
-  const Context& context = threads_[thread].context;
-  sync_.machine.load_stack(thread, context);
-  const LoopId loop = loop_stacks_.intern_stack(context).index;
+  const LoopId loop = intern_call_stack(threads_[thread].context);
   restricted_loops_.set_current_loop(thread, loop);
   return loop;
+}
+
+uint32_t Scheduler::intern_call_stack(const Context& context) {
+  sync_.machine.load_stack(progress_.previous_thread, context);
+  return call_stacks_.intern_stack(context).index;
 }
 
 void Scheduler::restrict_switch_points(runtime_api::ScheduleResult& result) const {
@@ -196,7 +199,7 @@ void Scheduler::restrict_switch_points(runtime_api::ScheduleResult& result) cons
   std::vector<LoopId> loops;
   for (LoopId loop : restricted_loops_.get_loops()) loops.push_back(loop);
   remove_switch_points(result.switch_points, excluded, loops);
-  for (LoopId loop : loops) result.restricted_loops.push_back(loop_stacks_.get_stack(loop));
+  for (LoopId loop : loops) result.restricted_loops.push_back(call_stacks_.get_stack(loop));
   result.summary.fairness_excluded_choice = !loops.empty();
 }
 

@@ -42,8 +42,12 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     case Service::kInterruptThread:
       return interrupt_thread(request.value, request.object, request.operand);
     case Service::kOfferDeviation: {
-      const std::optional<uint32_t> index = sync_.deviations.offer(
-          static_cast<ChoiceKind>(request.value), static_cast<uint32_t>(request.operand));
+      const auto kind = static_cast<ChoiceKind>(request.value);
+      const auto count = static_cast<uint32_t>(request.operand);
+      const std::optional<uint32_t> index =
+          kind < FirstCalls::kFirstKind
+              ? sync_.deviations.offer(kind, count)
+              : offer_at_first_call(kind, threads_[thread].context, count);
       return index ? *index + 1 : 0;
     }
     case Service::kHasFailedSpuriously:
@@ -94,6 +98,17 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
       ending_ = Ending::kRequest;
       return std::nullopt;
   }
+}
+
+std::optional<uint32_t> Scheduler::offer_at_first_call(ChoiceKind kind, const Context& context,
+                                                       uint32_t count) {
+  if (sync_.thread_count == 1 || is_first_creation_ ||
+      !sync_.deviations.can_append_offer(kind, count)) {
+    return std::nullopt;
+  }
+  const uint32_t stack_group = call_stacks_.get_group(intern_call_stack(context));
+  if (!first_calls_.record_call(progress_.previous_thread, stack_group, kind)) return std::nullopt;
+  return sync_.deviations.append_offer(kind, count);
 }
 
 }  // namespace heddle::runtime
