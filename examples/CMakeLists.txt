@@ -21,6 +21,20 @@ heddle_add_instrumented_program(examples segment_compression_test
 heddle_add_native_program(examples segment_compression_test storage/segment_compression_test.cpp)
 target_link_libraries(native_segment_compression_test PRIVATE zstd)
 
+foreach(program IN ITEMS chain_replication crdt_merge group_commit hinted_handoff raft_log
+                         read_repair shard_rebalancing snapshot_transfer)
+  heddle_add_instrumented_program(examples ${program}_test replicated_storage/${program}_test.cpp)
+  heddle_add_native_program(examples ${program}_test replicated_storage/${program}_test.cpp)
+endforeach()
+
+# spdlog formats with fmt, which is instrumented only if it is compiled from its headers.
+foreach(program IN ITEMS async_logger concurrent_queue)
+  heddle_add_instrumented_program(examples ${program}_test libraries/${program}_test.cpp
+    -DFMT_HEADER_ONLY)
+  heddle_add_native_program(examples ${program}_test libraries/${program}_test.cpp)
+  target_compile_definitions(native_${program}_test PRIVATE FMT_HEADER_ONLY)
+endforeach()
+
 function(add_seeded_bug program bug)
   heddle_add_instrumented_program(examples ${program}_bug tests/${program}_test.cpp
     -DSEEDED_BUG=${bug})

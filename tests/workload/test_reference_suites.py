@@ -8,17 +8,24 @@ from pathlib import Path
 
 import pytest
 
-from support.client import write_suite
+from support.client import run_heddle, write_suite
 from support.local_cluster import reserve_loopback_ports
 from support.paths import BINARY_DIRECTORY, EXAMPLES_DIRECTORY, SOURCE_DIRECTORY
 
 
-def load_small_programs(suite_name):
-    """Returns the programs of a suite with their last argument, the data size, set to 2."""
+def load_programs(suite_name):
+    """Returns the programs of a suite, with the paths of this build's executables."""
     programs = tomllib.loads((SOURCE_DIRECTORY / "examples" / suite_name).read_text())["program"]
     for program in programs:
-        path, *arguments, _ = program["command"]
-        program["command"] = [EXAMPLES_DIRECTORY / Path(path).name, *arguments, 2]
+        program["command"][0] = EXAMPLES_DIRECTORY / Path(program["command"][0]).name
+    return programs
+
+
+def load_small_programs(suite_name):
+    """Returns the programs of a suite with their last argument, the data size, set to 2."""
+    programs = load_programs(suite_name)
+    for program in programs:
+        program["command"][-1] = 2
     return programs
 
 
@@ -50,6 +57,22 @@ def test_nightly_configurations_pass_natively():
     for program in programs:
         path, *arguments = program["command"]
         subprocess.run([path.parent / "native" / path.name, *map(str, arguments)], check=True)
+
+
+@pytest.mark.parametrize(
+    ("command", "minimum_step_count"),
+    [
+        pytest.param(program["command"], step_count, id=program["name"])
+        for suite_name, step_count in (("replication.toml", 1_000), ("libraries.toml", 10_000))
+        for program in load_programs(suite_name)
+    ],
+)
+def test_root_schedule_passes_and_has_the_documented_size(command, minimum_step_count):
+    arguments = ("--format", "json", "--prefix", "root", "--", *command)
+    trace = json.loads(run_heddle("replay", *arguments, exit_codes=(0,)).stdout)
+    assert trace["outcome"] == "pass"
+    assert 8 <= trace["thread_count"] <= 40
+    assert trace["step_count"] > minimum_step_count
 
 
 def test_benchmark_fails_if_a_selected_program_has_a_bug(tmp_path):
