@@ -57,9 +57,31 @@ struct Hello {
   uint32_t semantics_version = kSemanticsVersion;
 };
 
+// A symbolic link to the initial working directory, in the runtime's in-memory file system.
+inline constexpr const char* kWorkingDirectoryLink = "/proc/self/fd/202";
+
+// The initial files. Paths are relative to the working directory, and in normal form.
+struct InputTree {
+  struct Entry {
+    std::string path;
+    uint32_t mode = 0;   // As in st_mode.
+    std::string source;  // The real file that has the content, or the target of a symbolic link.
+
+    void visit_fields(auto& visit) { visit(path, mode, source); }
+  };
+
+  std::vector<Entry> entries;
+  std::vector<std::string> undeclared_paths;  // As in Manifest of program/manifest.h.
+
+  void visit_fields(auto& visit) { visit(entries, undeclared_paths); }
+};
+
 struct Configuration {
   Mode mode = Mode::kReplay;
   ScheduleSettings settings;
+  InputTree inputs;
+
+  void visit_fields(auto& visit) { visit(mode, settings, inputs); }
 };
 
 enum class TraceDetail : uint8_t { kNone, kSteps, kStepsAndStacks };
@@ -181,7 +203,8 @@ struct Deviation {
   // The store that a stale read returns, or that a delayed store follows; kNoStep for the object's
   // initial value.
   uint32_t older_store_step = kNoStep;
-  // The first newer store with another value, or the store that a delayed store precedes.
+  // The first newer store with another value, the store that a delayed store precedes, or the write
+  // that a torn read sees in part.
   uint32_t newer_store_step = kNoStep;
 };
 

@@ -2,13 +2,15 @@
 
 import os
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
 import pytest
 
-from support.client import Client
+from support.client import Client, write_suite
 from support.compiler import compile_text
+from support.paths import BINARY_DIRECTORY
 
 ADDRESS_PROGRAM = """
 #include <errno.h>
@@ -56,7 +58,7 @@ int main(void) {
   assert(truncate("../data/nested/input", 1) == 0);
   assert(mkdir("output", 0700) == 0 && mkdir("../output", 0700) == 0);
   assert(tmpfile() != NULL);
-  assert(open("../private", O_RDONLY) < 0);
+  assert(open("../absent", O_RDONLY) < 0);
 }
 """
 
@@ -82,11 +84,10 @@ def test_records_do_not_depend_on_paths_environment_or_file_system(
 
 
 @pytest.mark.parametrize("executor", ["auto", "replay"])
-def test_schedules_see_only_declared_files(client, tmp_path, executor):
+def test_schedules_change_only_copies_of_declared_files(client, tmp_path, executor):
     (tmp_path / "project/data/nested").mkdir(parents=True)
     (tmp_path / "project/data/nested/input").write_text("12345")
     (tmp_path / "project/build").mkdir()
-    (tmp_path / "project/private").touch()
 
     options = ("--executor", executor, "--file", "../data")
     binary = compile_text(FILE_PROGRAM)
@@ -94,6 +95,95 @@ def test_schedules_see_only_declared_files(client, tmp_path, executor):
     client.run_command("run", *options, "--", binary, cwd=working_directory, exit_codes=(0,))
     assert (tmp_path / "project/data/nested/input").read_text() == "12345"
     assert os.listdir(working_directory) == []
+
+
+PATH_PROGRAM = """
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+int main(int argument_count, char** arguments) {
+  const char *call = arguments[1], *path = arguments[2];
+  if (strcmp(call, "access") == 0) return access(path, F_OK) == 0;
+  if (strcmp(call, "rename") == 0) return rename(path, "target") == 0;
+  if (strcmp(call, "create") == 0) return creat(path, 0600) < 0 || access(path, F_OK) != 0;
+  if (strcmp(call, "unlink") == 0) unlink(path);
+  return open(path, O_RDONLY) >= 0;
+}
+"""
+
+
+@pytest.mark.parametrize(
+    ("call", "path", "is_refused"),
+    [
+        ("open", "sibling", True),
+        ("access", "sibling", True),
+        ("rename", "sibling", True),
+        ("open", "fixtures/table", True),
+        ("open", "../private", True),
+        ("open", "../data/second", True),
+        ("open", "../../other_project", True),
+        ("open", "absent", False),
+        ("open", "../data/absent", False),
+        ("create", "sibling", False),
+        ("unlink", "sibling", False),
+    ],
+)
+def test_undeclared_file_is_refused_by_name(client, tmp_path, call, path, is_refused):
+    for name in ("build/sibling", "build/fixtures/table", "private", "data/first", "data/second"):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).touch()
+    arguments = ("--file", "../data/first", "--", compile_text(PATH_PROGRAM), call, path)
+    exit_codes = (3 if is_refused else 0,)
+    result = client.run_command("run", *arguments, cwd=tmp_path / "build", exit_codes=exit_codes)
+    assert (f"): {path}" in result.stdout) == is_refused
+
+
+def test_undeclared_file_does_not_prevent_reuse_of_a_baseline(client, tmp_path):
+    (tmp_path / "suite").mkdir()
+    entry = {"command": [compile_text(PATH_PROGRAM), "open", "absent"]}
+    suite = write_suite(tmp_path / "suite/suite.toml", [entry])
+    baseline = client.explore_suite(suite)
+    (tmp_path / "suite/report.json").touch()
+    program = client.explore_suite(suite, ["--baseline", baseline.run_id]).get_program()
+    assert program["reused_from"] == baseline.run_id
+    assert program["program_id"] == baseline.get_program()["program_id"]
+
+
+def test_inputs_keep_empty_directories_links_and_modes(client, tmp_path):
+    inputs = tmp_path / "suite/inputs"
+    (inputs / "empty").mkdir(parents=True)
+    (inputs / "empty").chmod(0o710)
+    (inputs / "table").write_text("rows")
+    (inputs / "table").chmod(0o444)
+    (inputs / "current").symlink_to("table")
+    (inputs / "lock").symlink_to("owner:1")
+    (inputs / "cycle").symlink_to(".")
+    (tmp_path / "outside").write_text("12345")
+    (inputs / "external").symlink_to(tmp_path / "outside")
+    binary = compile_text("""
+        #include <assert.h>
+        #include <sys/stat.h>
+        #include <unistd.h>
+        int main(void) {
+          struct stat status;
+          char target[16];
+          assert(stat("inputs/empty", &status) == 0 && status.st_mode == (S_IFDIR | 0710));
+          assert(stat("inputs/cycle/current", &status) == 0 && status.st_mode == (S_IFREG | 0444));
+          assert(readlink("inputs/current", target, sizeof target) == 5);
+          assert(readlink("inputs/lock", target, sizeof target) == 7);
+          assert(lstat("inputs/external", &status) == 0 && S_ISREG(status.st_mode));
+          assert(status.st_size == 5);
+        }
+    """)
+    entry = {"command": [binary], "files": ["inputs/"]}
+    run = client.explore_suite(write_suite(tmp_path / "suite/suite.toml", [entry]))
+    assert run.exit_code == 0, run.get_program()
+
+    export = client.run_command("export", run.run_id, tmp_path / "exported", exit_codes=(0,))
+    environment = os.environ | {"PATH": str(BINARY_DIRECTORY)}
+    subprocess.run(["/bin/bash", "-c", export.stdout], env=environment, check=True)
 
 
 def test_file_outside_the_sandbox_is_refused_and_unchanged(client, memory_directory):

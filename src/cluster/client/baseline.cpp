@@ -44,8 +44,8 @@ std::optional<size_t> find_reusable_program(const BaselineCopy& copy, const Prog
     if (copy.baseline->result.programs[index].divergence_count > 0) continue;
     const TreeLimits& old_limits = old_run.programs[index].limits;
     const uint64_t schedule_count = copy.baseline->result.programs[index].schedule_count;
-    if (old_run.programs[index].manifest_id == program.manifest_id && schedule_count > best_count &&
-        old_limits.bound <= program.limits.bound &&
+    if (old_run.programs[index].get_program_id() == program.get_program_id() &&
+        schedule_count > best_count && old_limits.bound <= program.limits.bound &&
         old_limits.max_switches.value_or(UINT32_MAX) <=
             program.limits.max_switches.value_or(UINT32_MAX)) {
       best_index = index;

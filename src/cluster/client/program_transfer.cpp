@@ -1,5 +1,6 @@
 // The Client methods that upload and download programs.
 #include "base/file.h"
+#include "base/hash.h"
 #include "cluster/client/baseline.h"
 #include "cluster/client/client.h"
 #include "cluster/client/cluster_connection.h"
@@ -72,10 +73,14 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
   const Result<> validated = capture_result([&] {
     for (const auto& [name, program, limits, is_skipped] : submission.programs) {
       const Manifest& manifest = program.manifest;
-      const std::string manifest_id = compute_program_identity(manifest);
+      const std::string manifest_bytes = encode_manifest(manifest);
+      const std::string manifest_id = compute_content_hash(manifest_bytes);
       run.programs.push_back({name, limits, manifest_id, manifest.settings,
                               manifest.uninstrumented_functions, is_skipped});
-      upload->sources_by_hash[manifest_id].manifest_bytes = encode_manifest(manifest);
+      if (!manifest.undeclared_paths.empty()) {
+        run.programs.back().program_id = compute_program_identity(manifest);
+      }
+      upload->sources_by_hash[manifest_id].manifest_bytes = manifest_bytes;
       for (const std::string& hash : list_file_hashes(manifest)) {
         upload->sources_by_hash[hash].path = program.paths_by_hash.at(hash);
       }

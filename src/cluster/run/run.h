@@ -29,13 +29,17 @@ struct SampleSpec {
 struct ProgramSpec {
   std::string name;
   TreeLimits limits;
-  std::string manifest_id;  // The program's identity, and the artifact ID of its manifest.
+  std::string manifest_id;  // The artifact ID of its manifest.
   // Copied from the manifest, for reports.
   ScheduleSettings settings;
   std::vector<std::string> uninstrumented_functions;
   bool is_skipped = false;  // A test case that skips itself.
   std::string reused_from;  // The ID of the run whose chunks were copied, or empty.
+  std::string program_id;   // Empty if it equals manifest_id.
 
+  const std::string& get_program_id() const {
+    return program_id.empty() ? manifest_id : program_id;
+  }
   bool operator==(const ProgramSpec&) const = default;
 };
 

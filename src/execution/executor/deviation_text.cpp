@@ -39,6 +39,11 @@ std::string describe_effect(const runtime_api::ScheduleResult& result,
                          OperationKind::kAtomicCompareExchange
                  ? "is weak, and fails although the values are equal"
                  : "returns although no thread has woken it";
+    case ChoiceKind::kShortTransfer:
+      return deviation.newer_store_step == runtime_api::Deviation::kNoStep
+                 ? "moves only 1,448 bytes of the stream"
+                 : fmt::format("is a torn read, which sees only the first pages written by {}",
+                               newer_store);
     case ChoiceKind::kStall:
       return "reaches its deadline while another thread could still run, or ahead of an earlier "
              "deadline";

@@ -2,27 +2,24 @@
 
 #include <fcntl.h>
 
-#include <algorithm>
-
-#include "execution/program/input_path.h"
-
 namespace heddle {
 
 InputDirectory::InputDirectory(const ProgramImage& image)
-    : root_(image.get_directory().parent_path()), working_directory_(root_.get_path()) {
-  int depth = 0;
-  for (const ProgramFile& file : image.get_manifest().input_files) {
-    depth = std::max(depth, count_parent_references(file.name));
-  }
-  for (int level = 0; level < depth; ++level) working_directory_ /= ".heddle-level";
-  std::filesystem::create_directories(working_directory_);
-
+    : directory_(image.get_directory().parent_path()) {
   for (const ProgramFile& input : image.get_manifest().input_files) {
-    const std::filesystem::path path = (working_directory_ / input.name).lexically_normal();
-    std::filesystem::create_directories(path.parent_path());
-    const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
+    if (!S_ISREG(input.mode)) continue;
+    const FileDescriptor file = open_file(get_path() / input.hash, O_WRONLY | O_CREAT);
     write_descriptor(file.get(), input.name, image.read_verified_file(input));
   }
+}
+
+runtime_api::InputTree describe_input_tree(const Manifest& manifest) {
+  runtime_api::InputTree tree{.undeclared_paths = manifest.undeclared_paths};
+  for (const ProgramFile& input : manifest.input_files) {
+    tree.entries.push_back(
+        {input.name, input.mode, S_ISREG(input.mode) ? input.hash : input.link_target});
+  }
+  return tree;
 }
 
 }  // namespace heddle

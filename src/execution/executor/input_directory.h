@@ -1,11 +1,12 @@
-// The real working directory of a test process. It holds copies of the input files, which the
-// runtime maps into its in-memory file system.
+// The real working directory of a test process. It holds the content of each input file, named by
+// its hash, which the runtime maps into its in-memory file system.
 #pragma once
 
 #include <filesystem>
 
 #include "base/file.h"
 #include "execution/executor/program_image.h"
+#include "runtime_api/messages.h"
 
 namespace heddle {
 
@@ -14,13 +15,12 @@ class InputDirectory {
   // Creates a sibling of the directory of `image`. Throws Error.
   explicit InputDirectory(const ProgramImage& image);
 
-  const std::filesystem::path& get_root() const { return root_.get_path(); }
-  // Nested deeply enough that input paths that start with ".." stay inside the root.
-  const std::filesystem::path& get_working_directory() const { return working_directory_; }
+  const std::filesystem::path& get_path() const { return directory_.get_path(); }
 
  private:
-  TemporaryDirectory root_;
-  std::filesystem::path working_directory_;
+  TemporaryDirectory directory_;
 };
+
+runtime_api::InputTree describe_input_tree(const Manifest& manifest);
 
 }  // namespace heddle

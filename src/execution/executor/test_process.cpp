@@ -30,9 +30,6 @@ constexpr const char* kGlibcTunables =
     ":glibc.cpu.x86_data_cache_size=0x8000:glibc.cpu.x86_shared_cache_size=0x1000000"
     ":glibc.cpu.x86_non_temporal_threshold=0xc00000:glibc.pthread.rseq=0";
 
-// In the runtime's in-memory file system.
-constexpr const char* kWorkingDirectoryPath = "/proc/self/fd/202";
-
 // Returns false if `process_group` stays idle while `socket` has no data.
 bool wait_until_readable(int socket, pid_t process_group) {
   pollfd source{socket, POLLIN};
@@ -68,16 +65,15 @@ SandboxOptions TestProcess::make_sandbox_options() const {
   const Manifest& manifest = image_.get_manifest();
   SandboxOptions options{.command = manifest.arguments,
                          .readable_paths = image_.get_readable_paths(),
-                         .working_directory = inputs_->get_working_directory(),
+                         .working_directory = inputs_->get_path(),
                          .permits_debugger = mode_ == runtime_api::Mode::kDebug};
-  options.readable_paths.push_back(inputs_->get_root());
+  options.readable_paths.push_back(inputs_->get_path());
   options.command.insert(options.command.begin(),
                          fmt::format("{}{}", kImagePath, image_.get_executable_name()));
 
   std::map<std::string, std::string> variables = manifest.environment;
-  for (const char* name : {"HOME", "TMPDIR", "TEST_TMPDIR"}) {
-    variables.emplace(name, kWorkingDirectoryPath);
-  }
+  variables.emplace("HOME", runtime_api::kWorkingDirectoryLink);
+  for (const char* name : {"TMPDIR", "TEST_TMPDIR"}) variables.emplace(name, "/tmp");
   variables[runtime_api::kControlVariable] = "1";
   variables["GLIBC_TUNABLES"] = kGlibcTunables;
   variables["LD_BIND_NOW"] = "1";
@@ -143,8 +139,9 @@ pid_t TestProcess::start_process() {
 
 bool TestProcess::send_configuration() const {
   const Manifest& manifest = image_.get_manifest();
-  if (!runtime_api::send_message(socket_.get(),
-                                 runtime_api::Configuration{mode_, manifest.settings})) {
+  if (!runtime_api::send_message(
+          socket_.get(),
+          runtime_api::Configuration{mode_, manifest.settings, describe_input_tree(manifest)})) {
     return false;
   }
   if (!runtime_api::is_monitor_mode(mode_)) return true;

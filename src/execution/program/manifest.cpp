@@ -18,20 +18,33 @@ constexpr uint32_t kManifestFormatVersion = 1;
 void encode_file(const ProgramFile& file, v1::ProgramManifest::File& message) {
   message.set_name(file.name);
   message.set_hash(file.hash);
+  if (file.mode != ProgramFile::kDefaultMode) message.set_mode(file.mode);
+  message.set_link_target(file.link_target);
 }
 
-bool is_plain_file_name(const std::string& name) {
-  return is_valid_input_path(name) && name.find('/') == std::string::npos;
+bool is_valid_binary(const ProgramFile& file) {
+  return is_valid_input_path(file.name) && file.name.find('/') == std::string::npos &&
+         is_content_hash(file.hash);
+}
+
+bool is_valid_input_file(const ProgramFile& file) {
+  const uint32_t type = file.mode & ~ACCESSPERMS;
+  if (!is_valid_input_path(file.name)) return false;
+  if (type == S_IFREG) return is_content_hash(file.hash);
+  return type == S_IFDIR || (type == S_IFLNK && !file.link_target.empty());
 }
 
 ProgramFile decode_file(const v1::ProgramManifest::File& message,
-                        bool (*is_valid_name)(const std::string&)) {
-  if (!is_valid_name(message.name()) || !is_content_hash(message.hash())) {
+                        bool (*is_valid)(const ProgramFile&)) {
+  ProgramFile file{message.name(), message.hash(),
+                   message.mode() != 0 ? message.mode() : ProgramFile::kDefaultMode,
+                   message.link_target()};
+  if (!is_valid(file)) {
     throw Error(ErrorCode::kCorruptData,
-                fmt::format("file {} in the program manifest has an invalid name or hash",
+                fmt::format("file {} in the program manifest has an invalid name, hash or mode",
                             quote_text(message.name())));
   }
-  return {message.name(), message.hash()};
+  return file;
 }
 
 }  // namespace
@@ -43,6 +56,7 @@ std::string encode_manifest(const Manifest& manifest) {
   encode_file(manifest.executable, *message.mutable_executable());
   for (const auto& file : manifest.libraries) encode_file(file, *message.add_libraries());
   for (const auto& file : manifest.input_files) encode_file(file, *message.add_input_files());
+  for (const auto& path : manifest.undeclared_paths) message.add_undeclared_paths(path);
   for (const auto& argument : manifest.arguments) message.add_arguments(argument);
   for (const auto& [name, value] : manifest.environment) {
     auto& variable = *message.add_environment();
@@ -94,13 +108,15 @@ Manifest decode_manifest(std::string_view bytes) {
 
   Manifest manifest;
   manifest.semantics_version = message.semantics_version();
-  manifest.executable = decode_file(message.executable(), is_plain_file_name);
+  manifest.executable = decode_file(message.executable(), is_valid_binary);
   for (const auto& file : message.libraries()) {
-    manifest.libraries.push_back(decode_file(file, is_plain_file_name));
+    manifest.libraries.push_back(decode_file(file, is_valid_binary));
   }
   for (const auto& file : message.input_files()) {
-    manifest.input_files.push_back(decode_file(file, is_valid_input_path));
+    manifest.input_files.push_back(decode_file(file, is_valid_input_file));
   }
+  manifest.undeclared_paths.assign(message.undeclared_paths().begin(),
+                                   message.undeclared_paths().end());
   manifest.arguments.assign(message.arguments().begin(), message.arguments().end());
   for (const auto& variable : message.environment()) {
     manifest.environment[variable.name()] = variable.value();
@@ -126,14 +142,17 @@ Manifest decode_manifest(std::string_view bytes) {
   return manifest;
 }
 
-std::string compute_program_identity(const Manifest& manifest) {
+std::string compute_program_identity(Manifest manifest) {
+  manifest.undeclared_paths.clear();
   return compute_content_hash(encode_manifest(manifest));
 }
 
 std::vector<std::string> list_file_hashes(const Manifest& manifest) {
   std::set<std::string> hashes = {manifest.executable.hash};
   for (const auto& file : manifest.libraries) hashes.insert(file.hash);
-  for (const auto& file : manifest.input_files) hashes.insert(file.hash);
+  for (const auto& file : manifest.input_files) {
+    if (S_ISREG(file.mode)) hashes.insert(file.hash);
+  }
   return {hashes.begin(), hashes.end()};
 }
 

@@ -1,6 +1,8 @@
 // Everything that determines a program's schedules and outcomes. Files are named by content hash.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <map>
 #include <string>
 #include <string_view>
@@ -13,9 +15,14 @@ namespace heddle {
 inline constexpr std::string_view kRuntimeLibraryName = "libheddle_runtime.so";
 inline constexpr std::string_view kLoaderName = "ld.so";
 
+// Only an input file can be a directory or a symbolic link. Those have no hash.
 struct ProgramFile {
+  static constexpr uint32_t kDefaultMode = S_IFREG | 0644;
+
   std::string name;  // A file name; for an input file, a path relative to the working directory.
   std::string hash;  // The SHA-256 hash of the content, in hexadecimal.
+  uint32_t mode = kDefaultMode;  // The type and the permissions, as in st_mode.
+  std::string link_target{};
 
   bool operator==(const ProgramFile&) const = default;
 };
@@ -35,6 +42,9 @@ struct Manifest {
   ProgramFile executable;
   std::vector<ProgramFile> libraries;  // All shared libraries, and the loader as kLoaderName.
   std::vector<ProgramFile> input_files;
+  // What exists beside the input files at submission, but is no input. A schedule that looks for
+  // one of these paths is refused, because ENOENT would look like a bug of the program.
+  std::vector<std::string> undeclared_paths;
   std::vector<std::string> arguments;  // Without argv[0].
   std::map<std::string, std::string> environment;
   ScheduleSettings settings;
@@ -54,8 +64,9 @@ std::string encode_manifest(const Manifest& manifest);
 // Throws kCorruptData for malformed bytes or unsafe file names, kInvalidInput for a later version.
 Manifest decode_manifest(std::string_view bytes);
 
-// Returns the SHA-256 hash of the encoded manifest, in hexadecimal.
-std::string compute_program_identity(const Manifest& manifest);
+// Returns the SHA-256 hash of the encoded manifest without its undeclared paths, in hexadecimal.
+// Those paths change with unrelated files, and affect only whether a schedule is refused.
+std::string compute_program_identity(Manifest manifest);
 
 // Returns the distinct hashes of the executable, the libraries and the input files.
 std::vector<std::string> list_file_hashes(const Manifest& manifest);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <set>
 
 #include "base/error.h"
 #include "base/file.h"
@@ -12,7 +11,7 @@
 #include "base/text.h"
 #include "execution/program/code_audit.h"
 #include "execution/program/elf_file.h"
-#include "execution/program/input_path.h"
+#include "execution/program/input_files.h"
 #include "execution/program/shared_libraries.h"
 #include "execution/program/suppressions.h"
 #include "execution/program/uninstrumented_code.h"
@@ -23,7 +22,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMaxInputFileCount = 10'000;
 constexpr size_t kMaxArgumentBytes = 100'000;  // Of all arguments and environment variables.
 constexpr const char* kSearchPathVariable = "LD_LIBRARY_PATH";
 
@@ -55,36 +53,6 @@ void check_command_and_environment(const ProgramSource& source) {
     reject_program("the arguments and environment exceed {} bytes; pass the data in an input file",
                    kMaxArgumentBytes);
   }
-}
-
-// Returns the paths of all input files, relative to the base directory.
-std::set<std::string> expand_input_paths(const ProgramSource& source) {
-  std::set<std::string> names;
-  std::vector<fs::path> pending(source.files.begin(), source.files.end());
-  while (!pending.empty()) {
-    const fs::path name = pending.back().lexically_normal();
-    const fs::path path = source.base_directory / name;
-    pending.pop_back();
-    if (name.empty() || !is_valid_input_path((name / "file").lexically_normal())) {
-      reject_program("input file {} is not a relative path; give its path from {}",
-                     quote_text(name.string()), fs::absolute(source.base_directory).string());
-    }
-    if (fs::is_directory(path)) {
-      for (const auto& entry : fs::directory_iterator(path)) {
-        pending.push_back(name / entry.path().filename());
-      }
-    } else if (fs::is_regular_file(path)) {
-      names.insert(name);
-    } else {
-      reject_program("input file {} {}; correct the list of files", path.string(),
-                     fs::exists(path) ? "is not a regular file" : "does not exist");
-    }
-    if (names.size() + pending.size() > kMaxInputFileCount) {
-      reject_program("there are more than {} input files; list only those that the test reads",
-                     kMaxInputFileCount);
-    }
-  }
-  return names;
 }
 
 class ProgramLoader {
@@ -119,7 +87,7 @@ class ProgramLoader {
       if (is_system_library(library.name)) continue;
       binaries_.push_back({library.name, ElfFile(library.path)});
     }
-    for (const std::string& name : expand_input_paths(source_)) add_input_file(name);
+    add_input_files();
     if (std::ranges::none_of(binaries_, has_instrumentation, &NamedBinary::file)) {
       reject_program(
           "{} has no instrumented code; compile its sources, too, with heddle-c++ or "
@@ -164,9 +132,14 @@ class ProgramLoader {
     return file;
   }
 
-  void add_input_file(const std::string& name) {
-    const fs::path path = source_.base_directory / name;
-    program_.manifest.input_files.push_back(add_file(name, path, read_file(path)));
+  void add_input_files() {
+    Manifest& manifest = program_.manifest;
+    manifest.input_files = list_input_files(source_);
+    manifest.undeclared_paths = list_undeclared_paths(source_.base_directory, manifest.input_files);
+    for (ProgramFile& input : manifest.input_files) {
+      const fs::path path = source_.base_directory / input.name;
+      if (S_ISREG(input.mode)) input.hash = add_file(input.name, path, read_file(path)).hash;
+    }
   }
 
   const ProgramSource& source_;

@@ -35,7 +35,21 @@ void write_program_files(const Program& program, const fs::path& output_director
     write_file(file, output_directory / "lib", 0755);
   const fs::path working_directory = choose_working_directory(manifest, output_directory);
   fs::create_directories(working_directory);
-  for (const ProgramFile& file : manifest.input_files) write_file(file, working_directory, 0644);
+  for (const ProgramFile& file : manifest.input_files) {
+    const fs::path path = (working_directory / file.name).lexically_normal();
+    fs::create_directories(S_ISDIR(file.mode) ? path : path.parent_path());
+    if (S_ISREG(file.mode)) write_file(file, working_directory, 0600);
+  }
+  // Links come after all directories, so that nothing is written through one. A directory gets its
+  // permissions after its entries, because they may forbid changes.
+  for (auto file = manifest.input_files.rbegin(); file != manifest.input_files.rend(); ++file) {
+    const fs::path path = (working_directory / file->name).lexically_normal();
+    if (S_ISLNK(file->mode)) {
+      fs::create_symlink(file->link_target, path);
+    } else {
+      fs::permissions(path, static_cast<fs::perms>(file->mode) & fs::perms::all);
+    }
+  }
   if (manifest.suppressions.empty()) return;
   write_file_atomically(output_directory / "suppressions",
                         fmt::format("{}\n", fmt::join(manifest.suppressions, "\n")));
@@ -78,7 +92,12 @@ std::string format_run_command(const Manifest& manifest, const TreeLimits& limit
   add_option("--env", "LD_LIBRARY_PATH=" + (output_directory / "lib").string());
   for (const auto& [name, value] : manifest.environment)
     add_option("--env", fmt::format("{}={}", name, value));
-  for (const ProgramFile& file : manifest.input_files) add_option("--file", file.name);
+  for (const ProgramFile& file : manifest.input_files) {
+    const std::string parent_name = fs::path(file.name).parent_path();
+    if (!std::ranges::binary_search(manifest.input_files, parent_name, {}, &ProgramFile::name)) {
+      add_option("--file", file.name);
+    }
+  }
   command +=
       " -- " + quote_shell_argument((output_directory / "bin" / manifest.executable.name).string());
   for (const std::string& argument : manifest.arguments) {

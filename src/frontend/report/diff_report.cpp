@@ -49,7 +49,7 @@ std::string format_program_difference(const ProgramDifference& difference) {
 
 Json build_compared_program_json(const ComparedProgram& program) {
   if (program.spec == nullptr) return nullptr;
-  return {{"program_id", program.spec->manifest_id},
+  return {{"program_id", program.spec->get_program_id()},
           {"status", get_status_name(program.status)},
           {"schedule_count", program.result->schedule_count}};
 }

@@ -104,7 +104,7 @@ Json build_program_json(const RunReport& report, size_t index) {
   return {{"name", program.name},
           {"status", get_status_name(report.get_program_status(index))},
           {"skipped", program.is_skipped},
-          {"program_id", program.manifest_id},
+          {"program_id", program.get_program_id()},
           {"reused_from", program.reused_from.empty() ? Json() : Json(program.reused_from)},
           {"bound", program.limits.bound},
           {"max_switches", convert_optional(program.limits.max_switches)},

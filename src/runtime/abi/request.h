@@ -12,19 +12,23 @@ using Word = unsigned __int128;
 
 // Requests that are not visible operations. The host answers them within the current step.
 enum class Service : uint8_t {
-  kNone,            // The request is the visible operation `operation`.
-  kEndThread,       // Returns only if no other thread is left.
-  kFence,           // With `order`.
-  kAcquire,         // A happens-before edge from `object`. Returns `value`.
-  kRelease,         // A happens-before edge to `object`. Returns `value`.
-  kReturnValue,     // Returns `value`.
-  kReportChange,    // The guest has changed the atomic at `object`.
-  kProcessFence,    // Acts as a seq_cst fence in every thread, as membarrier does.
-  kReadClock,       // Returns the virtual time in nanoseconds.
-  kReadCpuClock,    // The same for thread `value`, or for the process if that is no thread.
-  kAllocatePages,   // The `value` bytes at `object` are in use again.
-  kFreePages,       // The `value` bytes at `object` are freed.
-  kDiscardPages,    // The kernel will unmap, move or clear the `value` bytes at `object`.
+  kNone,           // The request is the visible operation `operation`.
+  kEndThread,      // Returns only if no other thread is left.
+  kFence,          // With `order`.
+  kAcquire,        // A happens-before edge from `object`. Returns `value`.
+  kRelease,        // A happens-before edge to `object`. Returns `value`.
+  kReturnValue,    // Returns `value`.
+  kReportChange,   // The guest has changed the atomic at `object`.
+  kProcessFence,   // Acts as a seq_cst fence in every thread, as membarrier does.
+  kReadClock,      // Returns the virtual time in nanoseconds.
+  kReadCpuClock,   // The same for thread `value`, or for the process if that is no thread.
+  kAllocatePages,  // The `value` bytes at `object` are in use again.
+  kFreePages,      // The `value` bytes at `object` are freed.
+  kDiscardPages,   // The kernel will unmap, move or clear the `value` bytes at `object`.
+  kProtectPages,   // Gives the `value` bytes at `object` the PageProtection `operand`.
+  // A call on a file reads the `value` mapped bytes at `object`, or writes them if `operand` is 1.
+  // This races only with plain accesses. After a write, the next segment ignores their protection.
+  kAccessMapping,
   kDoubleFree,      // Of `object`.
   kIgnoreAccesses,  // Adds `value` to the thread's count of open regions without race checks.
   kIgnoreRange,     // Races on the `value` bytes at `object` are intended.
@@ -42,6 +46,13 @@ enum class Service : uint8_t {
   kHang,         // `object` is the message, `value` an instruction address and `operand` a Limit.
   kRefuse,       // `object` names what is not modelled.
   kNeedsReplay,  // `object` names what the memoizing executor cannot do.
+};
+
+enum class PageProtection : uint8_t {
+  kReadWrite,
+  kReadOnly,
+  kNoAccess,
+  kBeyondFile,  // As kNoAccess, but an access raises SIGBUS.
 };
 
 enum class WaitMode : uint8_t {

@@ -34,14 +34,14 @@ bool is_cancellation_point(uint64_t number) {
 }
 
 // Makes the call's step, if it has one. Returns false if the real kernel must execute the call.
-bool begin_call(CallScope scope, const uint64_t* arguments) {
+bool begin_call(CallScope scope, const uint64_t* arguments, bool is_checked) {
   if (scope == CallScope::kThread) return true;
   const char* path = to_pointer<char>(arguments[scope == CallScope::kRelativePath ? 1 : 0]);
   const auto descriptor = static_cast<int>(arguments[0]);
   if (scope == CallScope::kDescriptor ||
       (scope == CallScope::kRelativePath && (!is_user_address(path) || *path == 0))) {
     const bool is_real = !has_modelled_files() && find_file_or_path(descriptor) == nullptr;
-    if (!is_real || descriptor > STDERR_FILENO) begin_descriptor_step(descriptor);
+    if (!is_real || descriptor > STDERR_FILENO) begin_descriptor_step(descriptor, is_checked);
     return !is_real;
   }
   const bool has_path = scope == CallScope::kPath || scope == CallScope::kRelativePath;
@@ -70,14 +70,14 @@ ssize_t transfer_program_buffer(uint64_t number, uint32_t descriptor, const void
 
 }  // namespace
 
-void initialize_kernel_model() {
+void initialize_kernel_model(const runtime_api::InputTree& inputs) {
   for (const CallList& calls :
        {kDescriptorCalls, kTransferCalls, kPipeCalls, kCounterCalls, kPollCalls, kEpollCalls,
         kOpenCalls, kDirectoryCalls, kMetadataCalls, kMappingCalls, kConnectionCalls, kMessageCalls,
         kOptionCalls, kSignalCalls, kAttributeCalls}) {
     for (const ModelledCall& call : calls) call_index.calls_by_number[call.number] = &call;
   }
-  create_initial_files(has_modelled_files());
+  create_initial_files(inputs);
 }
 
 int64_t run_modelled_call(const SystemCall& call, bool has_program_buffer) {
@@ -89,10 +89,13 @@ int64_t run_modelled_call(const SystemCall& call, bool has_program_buffer) {
     pthread_testcancel();
   }
   KernelThread& thread = get_kernel_thread();
+  // fflush(NULL) and exit write the streams of other threads. An invisible lock orders that with
+  // fclose.
+  const bool is_checked = has_program_buffer || call.number != SYS_write;
   int64_t result = 0;
   do {
     thread.has_made_step = false;
-    if (!begin_call(model->scope, call.arguments)) return kNotModelled;
+    if (!begin_call(model->scope, call.arguments, is_checked)) return kNotModelled;
     thread.call_name = model->name;
     thread.has_program_buffer = has_program_buffer;
     result = model->handler(call.arguments);
@@ -107,10 +110,7 @@ bool has_modelled_files() { return guest_configuration.is_sandboxed; }
 int64_t forward_call(uint64_t number, const std::array<uint64_t, 6>& arguments) {
   const auto& [first, second, third, fourth, fifth, sixth] = arguments;
   const SystemCall call{number, {first, second, third, fourth, fifth, sixth}};
-  // The model maps shared pages only over equal content, which is no write.
-  if (number != SYS_mmap || (fourth & MAP_SHARED) == 0) {
-    if (const std::optional<int64_t> result = emulate_mapping_call(call)) return *result;
-  }
+  if (const std::optional<int64_t> result = emulate_mapping_call(call)) return *result;
   return static_cast<int64_t>(call_service(Service::kSystemCall, &call));
 }
 

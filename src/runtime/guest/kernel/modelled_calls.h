@@ -8,12 +8,16 @@
 #include <cstdint>
 #include <string_view>
 
+namespace heddle::runtime_api {
+struct InputTree;
+}
+
 namespace heddle::runtime {
 
 struct SystemCall;
 
 // The host calls this once, before the program starts.
-void initialize_kernel_model();
+void initialize_kernel_model(const runtime_api::InputTree& inputs);
 
 // Returns the call's result, or kNotModelled. `has_program_buffer` is false if the buffer of a read
 // or write may belong to one of libc's streams.

@@ -82,6 +82,16 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
   add_watched_access(accessor, kind, range, context);
 }
 
+void Detector::add_kernel_access(const Accessor& accessor, bool is_write, AddressRange range,
+                                 const Context& context) {
+  const AccessKind kind = is_write ? AccessKind::kAtomicWrite : AccessKind::kAtomicRead;
+  for (AddressRange rest = range; rest.size() != 0;) {
+    const PageAccess access = take_page_access(kind, rest, undo_log_);
+    filter_accesses(accessor, {&access, 1});
+  }
+  add_watched_access(accessor, kind, range, context);
+}
+
 void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
                               const Context& context) {
   const PageRange pages{range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize};

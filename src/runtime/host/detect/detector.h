@@ -58,6 +58,9 @@ class Detector {
   // Accesses that the host makes for a request at `context`.
   void add_atomic_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                          const Context& context);
+  // An access of a system call to a file's mapping. It is atomic, so two calls never race.
+  void add_kernel_access(const Accessor& accessor, bool is_write, AddressRange range,
+                         const Context& context);
   // `kind` is kAllocate, kWrite or kFree for whole pages, or kUseAfterFree for a double free.
   void add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
                       const Context& context);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/state.h"
 
 extern "C" const char __ehdr_start[], __etext[];  // The bounds of the runtime's code.
@@ -223,6 +224,11 @@ runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,
   if (kind < kNames.size()) {
     description = std::string(kNames[kind]) + " of " + std::to_string(access.access_size) +
                   (access.access_size == 1 ? " byte" : " bytes");
+  }
+  // The kernel model checks no bytes of its own except the one that stands for each descriptor.
+  if (kKernelArenas.get_range().contains(address)) {
+    description =
+        access.kind == AccessKind::kWrite ? "close of a descriptor" : "use of a descriptor";
   }
   return {access.thread, description, address, stacks_.get_stack(access.stack_index)};
 }

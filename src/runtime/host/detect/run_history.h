@@ -15,9 +15,9 @@ class RunHistory {
   RunHistory(UndoLog& undo_log, const HappensBefore& happens_before)
       : undo_log_(undo_log), happens_before_(happens_before) {}
 
-  // `kind` is kRead or kWrite.
+  // `kind` is a plain or atomic read or write.
   void add_run(ThreadId thread, uint32_t time, AccessKind kind, PageRange pages) {
-    const Run*& newest = undo_log_.modify(newest_runs_[thread][kind == AccessKind::kWrite]);
+    const Run*& newest = undo_log_.modify(newest_runs_[thread][static_cast<size_t>(kind)]);
     newest = prepend_run(pages, time, remove_superseded_run(newest, pages, kMaxSearchDepth));
     thread_limit_ = std::max(thread_limit_, thread + 1);
     for_each_region(pages, [&](uint64_t region, uint64_t region_pages) {
@@ -65,9 +65,11 @@ class RunHistory {
       }
     };
     for (ThreadId other = 0; other < thread_limit_; ++other) {
-      const auto& [reads, writes] = newest_runs_[other];
-      if (are_conflicting(AccessKind::kRead, kind)) check_runs(other, reads);
-      check_runs(other, writes);
+      for (size_t index = 0; index < kKindCount; ++index) {
+        if (are_conflicting(static_cast<AccessKind>(index), kind)) {
+          check_runs(other, newest_runs_[other][index]);
+        }
+      }
     }
     return conflicts.size() == conflict_count ? gap : PageRange{};
   }
@@ -91,6 +93,7 @@ class RunHistory {
 
  private:
   static constexpr int kMaxSearchDepth = 8;
+  static constexpr size_t kKindCount = 4;  // kRead to kAtomicWrite.
 
   struct Run {
     PageRange pages;
@@ -118,7 +121,7 @@ class RunHistory {
 
   UndoLog& undo_log_;
   const HappensBefore& happens_before_;
-  std::array<std::array<const Run*, 2>, kMaxThreadCount> newest_runs_{};  // Reads and writes.
+  std::array<std::array<const Run*, kKindCount>, kMaxThreadCount> newest_runs_{};
   // These cover all schedules so far, so a rollback leaves them alone.
   ThreadId thread_limit_ = 0;
   PageBitmap pages_in_runs_;

@@ -13,6 +13,29 @@ bool is_call_ready(const Operation& operation) {
          operation.object.waiters.contains(operation.thread);
 }
 
+uint64_t read_file_time_ns(const SyncState& sync) {
+  return sync.clock.get_time_ns() / kFileTimeTickNs * kFileTimeTickNs;
+}
+
+Word execute_file_command(const Operation& operation) {
+  SyncState& sync = operation.sync;
+  const Request& request = operation.request;
+  const FileHistories::Call call{
+      std::bit_cast<FileAccess>(std::array{request.value, request.operand}), request.object,
+      sync.ended_wait_count, operation.thread, sync.deviations.get_step()};
+  if (call.access.command == KernelCommand::kChangeFile) {
+    const uint64_t time_ns = read_file_time_ns(sync);
+    sync.file_histories.add_change(call, time_ns);
+    return time_ns;
+  }
+  if (call.access.command == KernelCommand::kObserveFile) {
+    return sync.file_histories.observe_changes(call) ? 1 : 0;
+  }
+  const auto [unwritten_part, write_step] = sync.file_histories.tear_read(call);
+  sync.deviations.set_store_steps(runtime_api::Deviation::kNoStep, write_step);
+  return std::bit_cast<Word>(unwritten_part);
+}
+
 Word execute_call(Operation& operation) {
   SyncState& sync = operation.sync;
   if (operation.request.header.wait_mode != WaitMode::kTry) {
@@ -25,11 +48,13 @@ Word execute_call(Operation& operation) {
       sync.undo_log.modify(operation.object.waiters).insert(operand);
       return 0;
     case KernelCommand::kReadTime:
-      return sync.clock.get_time_ns() / operand * operand;
+      return read_file_time_ns(sync);
     case KernelCommand::kFindThread:
       return sync.unfinished_threads.find_first(operand);
-    default:
+    case KernelCommand::kCall:
       return 0;
+    default:
+      return execute_file_command(operation);
   }
 }
 

@@ -9,6 +9,7 @@
 
 #include "runtime/host/detect/happens_before.h"
 #include "runtime/host/model/deviation_offers.h"
+#include "runtime/host/model/file_histories.h"
 #include "runtime/host/model/machine.h"
 #include "runtime/host/model/store_visibility.h"
 #include "runtime/host/model/virtual_clock.h"
@@ -69,6 +70,7 @@ struct SyncState {
   DeviationOffers deviations;
   bool has_weak_memory = false;  // Whether stores are recorded, so that older ones can be offered.
   StoreVisibility visibility{undo_log, happens_before};
+  FileHistories file_histories{undo_log, happens_before};
   // The write that restores an object, and the stale value that it holds for one segment.
   std::optional<std::pair<WordWrite, Word>> displaced_value;
   tsl::robin_map<uint64_t, SyncObject*, AddressHash> objects;
@@ -76,6 +78,7 @@ struct SyncState {
   tsl::robin_map<uint64_t, std::unique_ptr<uint64_t>, AddressHash> cell_masks;
 
   uint64_t thread_count = 1;
+  uint64_t ended_wait_count = 0;  // Of sleeps and timeouts.
   ThreadSet unfinished_threads{{1}};
   ThreadSet woken_threads;  // Waiters that were signalled and have not resumed.
   ThreadSet cancelled_threads;

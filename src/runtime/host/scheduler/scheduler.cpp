@@ -202,6 +202,7 @@ Word Scheduler::interrupt_wait(Operation& operation) {
     ++undo_log_.modify(spurious_wakeup_count_);
     return 0;
   }
+  ++undo_log_.modify(sync_.ended_wait_count);
   return operation.request.header.operation == OperationKind::kSleep ? 0 : ETIMEDOUT;
 }
 

@@ -84,6 +84,16 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     case Service::kDiscardPages:
       add_heap_event(AccessKind::kWrite, request.value);
       return 0;
+    case Service::kProtectPages:  // The machine has applied it.
+      return 0;
+    case Service::kAccessMapping:
+      if (is_detecting_) {
+        detector_.add_kernel_access(
+            get_accessor(thread), request.operand != 0,
+            {request.object, request.object + static_cast<uint64_t>(request.value)},
+            threads_[thread].context);
+      }
+      return 0;
     case Service::kDoubleFree:
       add_heap_event(AccessKind::kUseAfterFree, 1);
       return 0;

@@ -57,7 +57,7 @@ uint64_t get_cpu_time_us() {
 [[noreturn]] void run_standalone(const Context& start) {
   configure_guest({.max_step_accesses = UINT64_MAX, .max_steps = UINT32_MAX, .race_check = false},
                   false);
-  initialize_kernel_model();
+  initialize_kernel_model({});
   runtime_api::ScheduleResult result;
   create_native_runner(start)->run_schedule({}, {}, result);
   if (!result.detail.empty()) exit_with_error(result.detail.c_str());
@@ -102,7 +102,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
     configuration.settings.race_check = true;
   }
   configure_guest(configuration.settings, true);
-  initialize_kernel_model();
+  initialize_kernel_model(configuration.inputs);
   remove_process_randomness();
   replace_machine_dependent_instructions();
   redirect_libc_imports();

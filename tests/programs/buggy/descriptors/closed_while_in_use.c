@@ -1,7 +1,7 @@
 // A thread closes the log while another appends to it, and the record goes to the file that gets
 // the descriptor next.
-// outcomes: pass assertion
-// minimum_preemptions: 1
+// outcomes: pass assertion data_race
+// minimum_preemptions: 0
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -12,11 +12,11 @@ static int table_descriptor;
 
 static void append_record(void) {
   const int descriptor = log_descriptor;
-  if (descriptor >= 0) (void)!write(descriptor, "record", 6);
+  if (descriptor >= 0) (void)!write(descriptor, "record", 6);  // finding
 }
 
 static void replace_log_by_table(void) {
-  close(atomic_exchange(&log_descriptor, -1));
+  close(atomic_exchange(&log_descriptor, -1));  // finding
   table_descriptor = creat("table", 0600);
 }
 

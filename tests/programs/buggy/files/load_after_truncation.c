@@ -1,5 +1,5 @@
 // A reader keeps its mapping while another thread truncates the file. Growth restores the page.
-// outcomes: pass use_after_free
+// outcomes: pass crash
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -11,7 +11,7 @@ static int file;
 
 static void truncate_file(void) {
   pthread_mutex_lock(&mutex);
-  assert(ftruncate(file, 0) == 0);  // finding
+  assert(ftruncate(file, 0) == 0);
   pthread_mutex_unlock(&mutex);
 }
 

@@ -11,13 +11,13 @@ static int file;
 
 static void extend_file(void) {
   pthread_mutex_lock(&mutex);
-  assert(ftruncate(file, 4096) == 0);  // finding
+  assert(ftruncate(file, 4096) == 0);
   pthread_mutex_unlock(&mutex);
 }
 
 static void store_byte(void) {
   pthread_mutex_lock(&mutex);
-  mapping[0] = 1;
+  mapping[0] = 1;  // finding
   pthread_mutex_unlock(&mutex);
 }
 

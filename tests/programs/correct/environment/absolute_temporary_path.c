@@ -1,4 +1,4 @@
-// /tmp is the working directory, and temporary names are the same in all runs.
+// /tmp is not the working directory, and temporary names are the same in all runs.
 // bound: 1
 #include "test_threads.h"
 
@@ -13,5 +13,5 @@ static void replace_file(void) {
 int main(void) {
   assert(remove("/tmp/result") != 0);
   RUN_THREADS(replace_file, replace_file);
-  assert(remove("result") == 0);
+  assert(remove("result") != 0 && remove("/tmp/result") == 0);
 }

@@ -6,7 +6,7 @@
 #include "test_threads.h"
 
 int main(void) {
-  assert(mkdir("/tmp/logs", 0700) == 0);
+  assert(mkdir("/tmp/logs", 0700) == 0 && mkdir("logs", 0700) == 0);
   assert(strcmp(realpath("/tmp/logs/.", NULL), "/tmp/logs") == 0);
   assert(strcmp(realpath(getenv("TMPDIR"), NULL), getenv("TMPDIR")) == 0);
   const char* initial_directory = getcwd(NULL, 0);

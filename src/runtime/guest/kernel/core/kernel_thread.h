@@ -5,6 +5,7 @@
 // the model uses copy_bytes and clear_bytes instead of memcpy and memset.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <new>
 #include <optional>
@@ -16,7 +17,9 @@
 namespace heddle::runtime {
 
 inline constexpr ThreadRegion kKernelArenas{0x5c00'0000'0000, 8 * kGibibyte};
-inline constexpr AddressRange kInputFileMemory{0x5e00'0000'0000, 0x6000'0000'0000};
+inline constexpr AddressRange kInputFileMemory{0x5e00'0000'0000, 0x5f00'0000'0000};
+// What each thread's last writes have overwritten, for torn reads.
+inline constexpr ThreadRegion kSavedFileBytes{kInputFileMemory.end, 4 * kGibibyte};
 inline constexpr uint64_t kMaxBufferSize = 256 * 1024;
 
 extern constinit thread_local ThreadId current_thread_id;
@@ -27,6 +30,12 @@ inline void copy_bytes(void* destination, const void* source, size_t size) {
 
 inline void clear_bytes(void* destination, size_t size) {
   asm volatile("rep stosb" : "+D"(destination), "+c"(size) : "a"(0) : "memory");
+}
+
+// The result's size is 0 if the ranges are disjoint.
+inline AddressRange intersect_ranges(AddressRange left, AddressRange right) {
+  const uint64_t begin = std::max(left.begin, right.begin);
+  return {begin, std::max(begin, std::min(left.end, right.end))};
 }
 
 // Null-terminated text for the host. What exceeds the capacity is dropped.
@@ -45,6 +54,7 @@ struct KernelThread {
   uint64_t used_bytes;
   std::array<void*, std::bit_width(kMaxBufferSize)> free_buffers;  // By the size's logarithm.
   FileMapping* mappings;  // Those in the thread's part of the address space.
+  uint64_t saved_offset;  // Of the next bytes in its slot of kSavedFileBytes.
   const char* call_name;
   uint64_t pending_signals;
   uint64_t awaited_signals;                   // By sigwait.
@@ -57,9 +67,10 @@ struct KernelThread {
   bool has_made_step;       // In the current call.
   bool is_waiting;
   bool is_resolving_name;
-  bool has_created_epoll;
+  bool may_probe_ring;  // It has created an epoll instance, and libuv's probe has not followed yet.
   Message message;
-  std::array<char, 4 * kPageSize> buffer;  // Keeps large temporary data off the stack.
+  // Keeps large temporary data off the stack. The alignment suits files with O_DIRECT.
+  alignas(512) std::array<char, 4 * kPageSize> buffer;
 };
 
 inline KernelThread& get_kernel_thread(ThreadId thread = current_thread_id) {

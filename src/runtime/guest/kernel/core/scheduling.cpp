@@ -14,22 +14,34 @@ namespace heddle::runtime {
 namespace {
 
 uint64_t send_command(KernelCommand command, const void* object, uint64_t operand) {
-  return heddle_call_host(
-      {.operation = OperationKind::kFileOperation, .wait_mode = WaitMode::kTry, .is_silent = true},
-      to_address(object), static_cast<Word>(command), operand);
+  return send_kernel_request(object, static_cast<Word>(command), operand);
 }
 
 }  // namespace
 
+Word send_kernel_request(const void* object, Word value, Word operand) {
+  return heddle_call_host(
+      {.operation = OperationKind::kFileOperation, .wait_mode = WaitMode::kTry, .is_silent = true},
+      to_address(object), value, operand);
+}
+
+bool ChangingThreads::add_current_thread() {
+  if (__libc_single_threaded != 0) return false;
+  const uint16_t own_code = current_thread_id + 1;
+  code_ = code_ == 0 || code_ == own_code ? own_code : UINT16_MAX;
+  return true;
+}
+
+bool ChangingThreads::has_other_thread() const {
+  return code_ != 0 && code_ != current_thread_id + 1;
+}
+
 void OrderingClock::release() {
-  if (__libc_single_threaded != 0) return;
-  const uint16_t self = current_thread_id + 1;
-  releaser_ = releaser_ == 0 || releaser_ == self ? self : UINT16_MAX;
-  call_service(Service::kRelease, this);
+  if (releasers_.add_current_thread()) call_service(Service::kRelease, this);
 }
 
 void OrderingClock::acquire() const {
-  if (releaser_ != 0 && releaser_ != current_thread_id + 1) call_service(Service::kAcquire, this);
+  if (releasers_.has_other_thread()) call_service(Service::kAcquire, this);
 }
 
 void begin_step(const void* object) {
@@ -115,12 +127,15 @@ uint64_t compute_deadline_ns(uint64_t duration_ns) {
 }
 
 timespec read_file_time() {
-  constexpr uint64_t kTickNs = 4'000'000;
+  return to_real_time(send_command(KernelCommand::kReadTime, nullptr, 0));
+}
+
+timespec to_real_time(uint64_t virtual_time_ns) {
   // The clock's value at virtual time 0 follows from the virtual time of any later value.
   constexpr timespec kLaterTime{INT32_MAX, 0};
   const uint64_t start_ns =
       to_nanoseconds(kLaterTime) - to_virtual_time(CLOCK_REALTIME, kLaterTime);
-  return to_timespec(start_ns + send_command(KernelCommand::kReadTime, nullptr, kTickNs));
+  return to_timespec(start_ns + virtual_time_ns);
 }
 
 }  // namespace heddle::runtime

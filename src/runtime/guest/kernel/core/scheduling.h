@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <ctime>
 
+#include "runtime/abi/request.h"
 #include "runtime/guest/kernel/clocks.h"
 #include "search/schedule/thread_set.h"
 
@@ -11,15 +12,26 @@ namespace heddle::runtime {
 
 inline constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 
-// Orders the calls that observe a change after the calls that made it. Edges that can have no
-// effect cost no request.
+// The threads that have changed an object, in enough detail to omit the requests for
+// happens-before edges that can have no effect.
+class ChangingThreads {
+ public:
+  // Returns false, and adds nothing, if the program has created no thread yet.
+  bool add_current_thread();
+  bool has_other_thread() const;
+
+ private:
+  uint16_t code_ = 0;  // 0 if none, 1 + the thread if only one, and UINT16_MAX if several.
+};
+
+// Orders the calls that observe a change after the calls that made it.
 class OrderingClock {
  public:
   void release();
   void acquire() const;
 
  private:
-  uint16_t releaser_ = 0;  // 0 if none, 1 + the thread if only one, and UINT16_MAX if several.
+  ChangingThreads releasers_;
 };
 
 // Makes the visible operation of a call on `object`, which may be null.
@@ -49,6 +61,10 @@ uint64_t compute_deadline_ns(uint64_t duration_ns);
 
 // The real time in ticks of 4 ms, as in the kernel. Reading it takes no time.
 timespec read_file_time();
+timespec to_real_time(uint64_t virtual_time_ns);
+
+// Makes a KernelCommand other than kCall, and returns its reply.
+Word send_kernel_request(const void* object, Word value, Word operand);
 
 inline bool is_valid_duration(const timespec& duration) {
   return duration.tv_sec >= 0 && duration.tv_nsec >= 0 && duration.tv_nsec < kNanosecondsPerSecond;

@@ -22,11 +22,6 @@ int copy_to_user(void* destination, const void* source, size_t size) {
   return 0;
 }
 
-void set_pages_freed(const void* pages, size_t size, bool is_freed) {
-  heddle_call_host({.service = is_freed ? Service::kFreePages : Service::kAllocatePages},
-                   to_address(pages), size, 0);
-}
-
 int Transfer::set_buffers(const iovec* parts, size_t part_count) {
   constexpr uint64_t kMaxTransferSize = 0x7fff'f000;
   if (part_count > IOV_MAX) return -EINVAL;
@@ -39,6 +34,15 @@ int Transfer::set_buffers(const iovec* parts, size_t part_count) {
     remaining_size_ = std::min(remaining_size_ + part.iov_len, kMaxTransferSize);
   }
   return 0;
+}
+
+bool Transfer::is_aligned(uint64_t alignment) const {
+  uint64_t bits = 0;
+  const iovec* part = part_;
+  for (uint64_t size = 0; size < remaining_size_; size += part++->iov_len) {
+    if (part->iov_len != 0) bits |= to_address(part->iov_base) | part->iov_len;
+  }
+  return bits % alignment == 0;
 }
 
 iovec Transfer::take_part(uint64_t size) {

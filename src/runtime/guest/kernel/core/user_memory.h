@@ -28,9 +28,6 @@ int store_to_user(Type* destination, const std::type_identity_t<Type>& value) {
   return copy_to_user(destination, &value, sizeof value);
 }
 
-// While pages are freed, an access to them is a finding.
-void set_pages_freed(const void* pages, size_t size, bool is_freed);
-
 struct SocketAddress;
 
 // The buffers and the progress of one read or write.
@@ -41,6 +38,10 @@ class Transfer {
 
   uint64_t get_remaining_size() const { return remaining_size_; }
   uint64_t get_completed_size() const { return completed_size_; }
+  void limit_remaining_size(uint64_t size) { remaining_size_ = std::min(remaining_size_, size); }
+  // Whether the address and the size of each buffer are multiples of `alignment`. The transfer
+  // must not have started.
+  bool is_aligned(uint64_t alignment) const;
 
   // These advance by `size`, which is at most the remaining size. A null `source` stands for zeros,
   // and a null `destination` discards the bytes.

@@ -1,6 +1,8 @@
 // As in Linux, a notification puts an item on the ready list, and epoll_wait reports the listed
 // items that still have events. It lists a level-triggered item again, but no edge-triggered one.
 
+#include <linux/io_uring.h>
+
 #include <algorithm>
 #include <climits>
 
@@ -9,6 +11,9 @@
 #include "runtime/guest/kernel/descriptors/polling.h"
 #include "runtime/guest/kernel/files/inode.h"
 #include "runtime/guest/kernel/signals.h"
+
+// Null unless the program contains libuv.
+extern "C" [[gnu::weak, gnu::visibility("default")]] int uv_loop_init(void* loop);
 
 namespace heddle::runtime {
 
@@ -108,19 +113,27 @@ struct Epoll final : OpenFile {
 
 namespace {
 
-// Event libraries create an epoll instance, then probe for io_uring and work without it.
-int64_t reject_ring_probe() {
-  return get_kernel_thread().has_created_epoll ? -ENOSYS : kNotModelled;
+// libuv creates an epoll instance, then probes for io_uring and works without it. Any other ring is
+// refused, since a failure would look like a bug of the program.
+int64_t reject_ring_probe(uint32_t entry_count, const io_uring_params* parameters) {
+  KernelThread& thread = get_kernel_thread();
+  if (uv_loop_init == nullptr || !thread.may_probe_ring || !is_user_address(parameters)) {
+    return kNotModelled;
+  }
+  // Its optional ring for files precedes the one for epoll_ctl.
+  thread.may_probe_ring = (parameters->flags & IORING_SETUP_SQPOLL) != 0;
+  return entry_count == (thread.may_probe_ring ? 64 : 256) ? -ENOSYS : kNotModelled;
 }
 
 int create_epoll(int flags) {
-  get_kernel_thread().has_created_epoll = true;
+  get_kernel_thread().may_probe_ring = true;
   return (flags & ~EPOLL_CLOEXEC) != 0 ? -EINVAL : install_file(create_object<Epoll>(), flags);
 }
 
 int control_epoll(int epoll_descriptor, int operation, int descriptor, const epoll_event* pointer) {
   epoll_event event{};
   if (operation != EPOLL_CTL_DEL && load_from_user(event, pointer) != 0) return -EFAULT;
+  check_descriptor_use(descriptor);
   OpenFile* epoll_file = find_file(epoll_descriptor);
   OpenFile* file = find_file(descriptor);
   if (epoll_file == nullptr) return -EBADF;

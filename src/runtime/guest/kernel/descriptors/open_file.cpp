@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "runtime/abi/transitions.h"
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/files/file_locks.h"
 #include "runtime/guest/kernel/machine_identity.h"
@@ -24,6 +25,9 @@ struct alignas(kPageSize) DescriptorTable {
 
   std::array<Flags, kMaxDescriptorCount> flags;
   std::array<OpenFile*, kMaxDescriptorCount> files;
+  // For the race detector, a use of a descriptor reads this byte and closing it writes the byte. A
+  // number that is opened again gets a new one. Null for a descriptor whose calls are not steps.
+  std::array<const char*, kMaxDescriptorCount> checked_bytes;
 };
 
 constinit DescriptorTable table asm("descriptor_table"){};
@@ -39,7 +43,16 @@ void clear_entry(int descriptor) {
   file->drop_reference();
 }
 
+void close_entry(int descriptor) {
+  if (const char* byte = table.checked_bytes[descriptor]) heddle_check_write(byte, 1);
+  clear_entry(descriptor);
+}
+
+// Replacing an open descriptor is atomic, so it races with no use.
 int set_entry(int descriptor, OpenFile* file, int flags, bool is_scheduled) {
+  if (!table.flags[descriptor].is_open) {
+    table.checked_bytes[descriptor] = is_scheduled ? create_object<char>() : nullptr;
+  }
   ++file->reference_count;
   clear_entry(descriptor);
   table.files[descriptor] = file;
@@ -75,6 +88,7 @@ int duplicate_descriptor(int descriptor, int minimum, int flags) {
 int replace_descriptor(uint32_t source, uint32_t target, uint32_t flags) {
   if (source == target || (flags & ~O_CLOEXEC) != 0) return -EINVAL;
   if (!is_in_table(target)) return -EBADF;
+  check_descriptor_use(source);
   OpenFile* file = find_file_or_path(source);
   if (!has_modelled_files()) {
     const int result = forward_call(SYS_dup3, {source, target, flags});
@@ -98,7 +112,7 @@ int64_t close_descriptor_range(uint32_t first, uint32_t last, uint32_t flags) {
   for (uint32_t descriptor = first; descriptor <= last && is_in_table(descriptor); ++descriptor) {
     if (!table.flags[descriptor].is_open) continue;
     table.flags[descriptor].is_closed_on_exec = true;
-    if ((flags & kCloseOnExecFlag) == 0) clear_entry(descriptor);
+    if ((flags & kCloseOnExecFlag) == 0) close_entry(descriptor);
   }
   return has_modelled_files() ? 0 : kNotModelled;
 }
@@ -246,15 +260,21 @@ int install_file_pair(OpenFile* first, OpenFile* second, int flags, int* descrip
 
 int close_descriptor(int descriptor) {
   if (find_file_or_path(descriptor) == nullptr) return -EBADF;
-  clear_entry(descriptor);
+  close_entry(descriptor);
   return has_modelled_files() ? 0 : forward_call(SYS_close, {static_cast<uint64_t>(descriptor)});
 }
 
-void begin_descriptor_step(int descriptor) {
+void check_descriptor_use(int descriptor) {
+  if (!is_in_table(descriptor)) return;
+  if (const char* byte = table.checked_bytes[descriptor]) heddle_check_read(byte, 1);
+}
+
+void begin_descriptor_step(int descriptor, bool is_checked) {
   if (!is_in_table(descriptor)) return begin_step(nullptr);
   // A trace shows the object as descriptor_table plus the descriptor's number.
   if (!table.flags[descriptor].is_unscheduled)
     begin_step(to_pointer(to_address(&table) + descriptor));
+  if (is_checked) check_descriptor_use(descriptor);
 }
 
 void begin_wait_description() { begin_message(get_kernel_thread().call_name); }

@@ -97,8 +97,12 @@ int close_descriptor(int descriptor);
 // Installs two files and stores their descriptors in the program's array. Returns 0 or an error.
 int install_file_pair(OpenFile* first, OpenFile* second, int flags, int* descriptors);
 
-// Makes the step of a call on `descriptor`, if it has one.
-void begin_descriptor_step(int descriptor);
+// Reports a data race if the call is unordered with the closing of `descriptor`. It must precede
+// the call's effects, since a thread that observes one may close the descriptor.
+void check_descriptor_use(int descriptor);
+
+// Makes the step of a call on `descriptor`, if it has one, and checks the use if `is_checked`.
+void begin_descriptor_step(int descriptor, bool is_checked = true);
 
 // Starts the thread's message with the name of the current call.
 void begin_wait_description();

@@ -92,6 +92,7 @@ void set_waiting(const RequestList& requests, bool is_waiting) {
 int wait_for_results(const RequestList& requests, EventTimeout& timeout) {
   // Without descriptors the call is a sleep, and the wait is its only step.
   if (requests.begin() != requests.end() || timeout.has_expired()) begin_step(nullptr);
+  for (const PollRequest& request : requests) check_descriptor_use(request.descriptor);
   while (true) {
     int ready_count = 0;
     uint64_t event_time_ns = kNeverNs;

@@ -74,6 +74,7 @@ int64_t transfer_vector_at_current_offset(int descriptor, const iovec* parts, ui
 // An offset pointer that is null stands for the file's current offset.
 int64_t copy_between_files(int input, int64_t* input_pointer, int output, int64_t* output_pointer,
                            uint64_t size) {
+  for (int descriptor : {input, output}) check_descriptor_use(descriptor);
   OpenFile* source = find_file(input);
   if (!has_modelled_files()) refuse_feature("sendfile to a pipe or socket outside `heddle run`");
   if (const int error = check_direction(source, -1, false)) return error;
@@ -99,6 +100,7 @@ int64_t copy_between_files(int input, int64_t* input_pointer, int output, int64_
         output, part, output_pointer != nullptr ? output_offset + copied_size : -1, true, false);
     if (result <= 0) break;
     copied_size += result;
+    if (static_cast<uint64_t>(result) < part.iov_len) break;
   }
   if (output_pointer != nullptr) store_to_user(output_pointer, output_offset + copied_size);
   if (input_pointer != nullptr) {

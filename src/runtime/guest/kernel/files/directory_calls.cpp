@@ -8,6 +8,8 @@
 
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/files/descriptor_directory.h"
+#include "runtime/guest/kernel/files/missing_files.h"
 #include "runtime/guest/kernel/files/path_resolution.h"
 
 namespace heddle::runtime {
@@ -66,7 +68,11 @@ int remove_entry(int base, const char* path, int flags) {
     if (resolved.name.empty()) return -EBUSY;
     return resolved.name == "." ? -EINVAL : -ENOTEMPTY;
   }
-  if (resolved.inode == nullptr) return -ENOENT;
+  if (resolved.inode == nullptr) {
+    // The file is now missing on a real machine too, so later lookups are not refused.
+    if (is_undeclared_entry(*resolved.directory, resolved.name)) resolved.set_entry(nullptr);
+    return -ENOENT;
+  }
   if (!is_directory && resolved.has_trailing_slash)
     return resolved.inode->is_directory() ? -EISDIR : -ENOTDIR;
   if (const int error = check_removal(resolved, is_directory)) return error;
@@ -88,12 +94,12 @@ int check_rename_paths(const ResolvedPath& source, const ResolvedPath& target, u
       (is_exchange && target.inode == nullptr))
     return -ENOENT;
   if (flags == RENAME_NOREPLACE && target.inode != nullptr) return -EEXIST;
+  if (is_within(target.directory, source.inode)) return -EINVAL;
+  if (is_within(source.directory, target.inode)) return is_exchange ? -EINVAL : -ENOTEMPTY;
   if ((source.has_trailing_slash && !source.inode->is_directory()) ||
       (target.has_trailing_slash && !(is_exchange ? target : source).inode->is_directory())) {
     return -ENOTDIR;
   }
-  if (is_within(target.directory, source.inode)) return -EINVAL;
-  if (is_within(source.directory, target.inode)) return is_exchange ? -EINVAL : -ENOTEMPTY;
   return 0;
 }
 
@@ -107,6 +113,9 @@ int rename_entry(int old_base, const char* old_path, int new_base, const char* n
     return error;
   if (const int error = resolve_path(new_base, new_path, LastComponent::kEntry, target))
     return error;
+  if (source.inode == nullptr && is_undeclared_entry(*source.directory, source.name)) {
+    refuse_undeclared_path(old_path);
+  }
   if (const int error = check_rename_paths(source, target, flags)) return error;
   if (source.inode == target.inode) return 0;
   if (const int error = source.check_modification()) return error;
@@ -141,6 +150,15 @@ int read_link(int base, const char* path, char* buffer, int capacity) {
   return copy_to_user(buffer, inode->text.data(), size) != 0 ? -EFAULT : size;
 }
 
+std::optional<DirectoryEntry> find_entry_at_offset(Inode& directory, uint64_t offset) {
+  if (offset == 0) return DirectoryEntry{0, ".", &directory};
+  if (offset == 1) return DirectoryEntry{1, "..", directory.parent};
+  if (&directory == file_system.descriptor_directory) return find_next_descriptor_entry(offset);
+  const DirectoryEntry* entry = directory.find_next_entry(offset);
+  if (entry == nullptr) return std::nullopt;
+  return DirectoryEntry{entry->hash, entry->name, entry->inode};
+}
+
 // The buffer is not checked for races, since readdir protects it by an invisible lock.
 int64_t list_entries(int descriptor, char* buffer, uint32_t capacity) {
   OpenFile* file = find_file(descriptor);
@@ -149,10 +167,8 @@ int64_t list_entries(int descriptor, char* buffer, uint32_t capacity) {
   if (!directory.is_directory()) return -ENOTDIR;
   if (directory.link_count == 0) return -ENOENT;
   if (!is_user_address(buffer)) return -EFAULT;
-  const DirectoryEntry dot_entries[] = {{0, ".", &directory}, {1, "..", directory.parent}};
   int64_t size = 0;
-  while (const DirectoryEntry* entry = file->offset < 2 ? &dot_entries[file->offset]
-                                                        : directory.find_next_entry(file->offset)) {
+  while (const auto entry = find_entry_at_offset(directory, file->offset)) {
     const uint16_t length = align_up(offsetof(dirent64, d_name) + entry->name.size() + 1, 8);
     if (size + length > capacity) return size != 0 ? size : -EINVAL;
     auto* record = reinterpret_cast<dirent64*>(buffer + size);
@@ -179,19 +195,11 @@ int change_directory(int base, const char* path, int flags) {
 int64_t get_working_directory(char* buffer, uint64_t capacity) {
   const Inode* directory = file_system.working_directory;
   if (directory->link_count == 0) return -ENOENT;
-  auto& path = get_kernel_thread().buffer;
-  char* begin = &path.back();
-  *begin = 0;
-  if (directory == file_system.root) *--begin = '/';
-  for (; directory != file_system.root; directory = directory->parent) {
-    if (directory->text.size() >= static_cast<size_t>(begin - path.data())) return -ENAMETOOLONG;
-    begin -= directory->text.size();
-    copy_bytes(begin, directory->text.data(), directory->text.size());
-    *--begin = '/';
-  }
-  const uint64_t size = path.end() - begin;
+  const std::string_view path = format_absolute_path(*directory);
+  if (path.empty()) return -ENAMETOOLONG;
+  const uint64_t size = path.size() + 1;
   if (size > capacity) return -ERANGE;
-  return copy_to_user(buffer, begin, size) != 0 ? -EFAULT : size;
+  return copy_to_user(buffer, path.data(), size) != 0 ? -EFAULT : size;
 }
 
 constexpr ModelledCall kDirectoryTable[] = {

@@ -16,22 +16,74 @@ void*& get_child(void* node, uint32_t height, uint64_t offset) {
       node))[offset / kBlockSize >> kIndexBits * (height - 1) & ((1 << kIndexBits) - 1)];
 }
 
-}  // namespace
-
-void FileContent::set_input(std::span<uint8_t> bytes) {
-  input_ = bytes.data();
-  input_size_ = size_ = bytes.size();
+AddressRange get_enclosing_pages(AddressRange range) {
+  return {range.begin & -kPageSize, align_up(range.end, kPageSize)};
 }
 
-std::span<uint8_t> FileContent::get_unchanged_input() const {
-  return {input_, root_ == nullptr && !is_resized_ ? input_size_ : 0};
+bool is_in_zero_page(const uint8_t* byte) {
+  const auto* words = to_pointer<uint64_t>(to_address(byte) & -kPageSize);
+  uint64_t bits = 0;
+  for (size_t index = 0; index < kPageSize / sizeof bits; ++index) bits |= words[index];
+  return bits == 0;
+}
+
+}  // namespace
+
+void FileContent::set_input(std::span<uint8_t> bytes, bool has_views) {
+  input_ = bytes.data();
+  input_size_ = size_ = bytes.size();
+  has_views_ = has_views;
+}
+
+uint64_t FileContent::get_view_address(uint32_t index) const {
+  if (!has_views_ || root_ != nullptr) return 0;
+  return to_address(input_) + (index + 1) * get_view_stride(size_);
 }
 
 void FileContent::set_size(uint64_t size) {
+  const AddressRange later_pages{align_up(size, kPageSize), kMaxSize};
+  if (size <= size_) {
+    clear_blocks(root_, height_, 0, {size, UINT64_MAX});
+    holes_.erase(later_pages);
+    reserved_.erase(later_pages);
+  } else {
+    holes_.insert({get_page_aligned_size(), later_pages.begin});
+  }
   input_size_ = std::min(input_size_, size);
-  if (size < size_) clear_blocks(root_, height_, 0, {size, UINT64_MAX});
-  is_resized_ = true;
   size_ = size;
+  discard_views();
+}
+
+void FileContent::add_data_range(AddressRange range) {
+  const AddressRange pages = get_enclosing_pages(range);
+  holes_.insert({get_page_aligned_size(), pages.begin});
+  holes_.erase(pages);
+  reserved_.erase(pages);
+  size_ = std::max(size_, range.end);
+}
+
+void FileContent::reserve_range(AddressRange range) {
+  const AddressRange pages = get_enclosing_pages(range);
+  reserved_.insert({std::max(pages.begin, get_page_aligned_size()), pages.end});
+  for (AddressRange hole{0, pages.begin};
+       (hole.begin = holes_.find_next_offset(hole.end, true)) < pages.end;) {
+    hole.end = holes_.find_next_offset(hole.begin, false);
+    reserved_.insert(intersect_ranges(hole, pages));
+  }
+}
+
+void FileContent::punch_hole(AddressRange range) {
+  for (uint64_t offset = range.begin; offset < std::min(range.end, input_size_);) {
+    offset += create_extent(offset, kBlockSize).size;
+  }
+  clear_blocks(root_, height_, 0, range);
+  const AddressRange pages{align_up(range.begin, kPageSize), range.end & -kPageSize};
+  holes_.insert({pages.begin, std::min(pages.end, get_page_aligned_size())});
+  reserved_.erase(pages);
+}
+
+uint64_t FileContent::count_allocated_bytes() const {
+  return get_page_aligned_size() - holes_.count_members() + reserved_.count_members();
 }
 
 FileContent::Extent FileContent::find_extent(uint64_t offset, uint64_t size) const {
@@ -66,28 +118,30 @@ FileContent::Extent FileContent::create_extent(uint64_t offset, uint64_t size) {
           std::min(size, begin + kBlockSize - offset)};
 }
 
-void FileContent::copy_to_memory(AddressRange range, uint8_t* destination) const {
-  for (uint64_t offset = range.begin, end = std::min(range.end, size_); offset < end;) {
+void FileContent::copy_to_memory(AddressRange range, uint8_t* destination, bool is_zeroed) const {
+  const uint64_t end = is_zeroed ? std::min(range.end, size_) : range.end;
+  for (uint64_t offset = range.begin; offset < end;) {
     const Extent extent = find_extent(offset, end - offset);
-    if (extent.bytes != nullptr)
-      copy_bytes(destination + (offset - range.begin), extent.bytes, extent.size);
+    if (extent.bytes != nullptr) {
+      copy_bytes(destination, extent.bytes, extent.size);
+    } else if (!is_zeroed) {
+      clear_bytes(destination, extent.size);
+    }
     offset += extent.size;
+    destination += extent.size;
   }
 }
 
 void FileContent::copy_from_memory(AddressRange range, const uint8_t* source) {
   for (uint64_t offset = range.begin, end = std::min(range.end, size_); offset < end;) {
-    const Extent extent = create_extent(offset, end - offset);
-    copy_bytes(extent.bytes, source + (offset - range.begin), extent.size);
-    offset += extent.size;
+    const uint64_t size = std::min(end, align_up(offset + 1, kPageSize)) - offset;
+    if (!holes_.contains(offset) || !is_in_zero_page(source)) {
+      add_data_range({offset, offset + size});
+      copy_bytes(create_extent(offset, size).bytes, source, size);
+    }
+    offset += size;
+    source += size;
   }
-}
-
-void FileContent::clear_range(AddressRange range) {
-  for (uint64_t offset = range.begin; offset < std::min(range.end, input_size_);) {
-    offset += create_extent(offset, kBlockSize).size;
-  }
-  clear_blocks(root_, height_, 0, range);
 }
 
 void FileContent::clear_blocks(void*& node, uint32_t height, uint64_t begin, AddressRange range) {

@@ -1,18 +1,52 @@
 // A mapping of a file is a copy in anonymous memory, which snapshots and memoization cover. Calls
-// on the file keep shared mappings coherent with it.
+// on the file keep the mappings coherent with it. The host enforces their protection, which is also
+// what makes the pages beyond the end of the file fault.
 #pragma once
 
+#include "runtime/guest/kernel/descriptors/open_file.h"
 #include "runtime/guest/kernel/files/inode.h"
 
 namespace heddle::runtime {
 
-// Makes the stores to writable mappings of the offsets in `range` part of the file's content.
-void copy_from_mappings(Inode& inode, AddressRange range);
-// Makes all mappings of the offsets in `range` show the file's content.
-void copy_to_mappings(const Inode& inode, AddressRange range);
-// Shows the race detector a read or write of the file as an access to its shared mappings.
-void check_mapped_bytes(const Inode& inode, AddressRange range, bool is_write);
-// Sets the size. That races with accesses to the mapped pages that it adds or removes.
-void resize_file(Inode& inode, uint64_t size);
+struct FileMapping {
+  Inode& get_inode() const { return *file->inode; }
+  uint8_t* get_bytes(uint64_t offset) const { return to_pointer(address + offset - offsets.begin); }
+  AddressRange get_addresses() const { return {address, address + offsets.size()}; }
+  bool can_change_file() const { return is_shared && protection == PageProtection::kReadWrite; }
+
+  OpenFile* file;
+  uint64_t address;
+  AddressRange offsets;  // Whole pages.
+  PageProtection protection;
+  bool is_shared;
+  // It is private, and is or was writable. Changes of the file's existing pages do not reach it.
+  bool is_copy;
+  bool is_aliased = false;  // A real memory file backs it.
+  FileMapping* next_of_file = nullptr;
+  FileMapping* next_of_thread = nullptr;
+};
+
+// Returns the mapping with the lowest address among those that overlap `addresses`, or null.
+FileMapping* find_mapping(AddressRange addresses);
+// These two update the lists of mappings and the file's reference count, and nothing else.
+FileMapping& add_mapping(const FileMapping& value);
+void remove_mapping(FileMapping& mapping);
+
+// The remaining functions ignore the part of `offsets` that is not mapped.
+
+void set_page_protection(const FileMapping& mapping, AddressRange offsets,
+                         PageProtection protection);
+// Makes the race detector see an access of the kernel. Until the next request to the host, the
+// model may then write those bytes if `is_write`, whatever their protection.
+void access_mapping(const FileMapping& mapping, AddressRange offsets, bool is_write);
+// Overwrites the mapped bytes with the file's content.
+void reload_mapping(const FileMapping& mapping, AddressRange offsets);
+
+// Makes the stores to shared mappings part of the file's content.
+void copy_from_mappings(Inode& inode, AddressRange offsets);
+// As above, for a read of the file, which races with those stores.
+void read_from_mappings(Inode& inode, AddressRange offsets);
+// Applies to the mappings a change of the content at `offsets`, and of the size from `old_size`.
+void update_mappings(const Inode& inode, AddressRange offsets, uint64_t old_size);
 
 }  // namespace heddle::runtime

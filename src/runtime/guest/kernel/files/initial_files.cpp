@@ -8,17 +8,25 @@
 #include <string>
 #include <vector>
 
+#include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/files/missing_files.h"
 #include "runtime/guest/kernel/files/stored_file.h"
 #include "runtime/host/support/system.h"
+#include "runtime_api/messages.h"
 
 namespace heddle::runtime {
 namespace {
 
 using std::string_view_literals::operator""sv;
 
-// The executor nests the working directory in directories of this name if input paths start with
-// "..".
-constexpr std::string_view kLevelName = ".heddle-level";
+// The working directory is kInputRoot, followed by kLevelSuffix for each ".." in an input path.
+constexpr std::string_view kInputRoot = "/heddle";
+constexpr std::string_view kLevelSuffix = "/.heddle-level";
+
+// A smaller file is copied for each mapping.
+constexpr uint64_t kMinSizeForViews = 256 * 1024;
+// The kernel limits the number of mappings of a process.
+constexpr uint32_t kMaxFileCountWithViews = 256;
 
 struct NamedText {
   std::string_view path;
@@ -62,46 +70,18 @@ constexpr std::pair<std::string_view, Device> kDevices[] = {
     {"/dev/full", Device::kFull},      {"/dev/random", Device::kRandom},
     {"/dev/urandom", Device::kRandom}, {"/dev/tty", Device::kNone}};
 
-// Libraries probe for the first group and tolerate a failure. Tests of error handling use the
-// second.
-constexpr std::string_view kAbsentPrefixes[] = {"/usr/share/locale",
-                                                "/usr/lib/locale/locale-archive",
-                                                "/usr/share/zoneinfo/posixrules",
-                                                "/usr/lib/ssl/openssl.cnf",
-                                                "/var/run/nscd/",
-                                                "/dev/log",
-
-                                                "/proc/sys/crypto/",
-                                                "/proc/version_signature",
-                                                "/sys/fs/cgroup/",
-                                                "/sys/devices/system/cpu/cpu0/cpufreq/",
-                                                "/sys/devices/system/cpu/cpu0/tsc_freq_khz",
-                                                "/non",
-                                                "/not",
-                                                "/no/",
-                                                "/no_",
-                                                "/no-",
-                                                "/nosuch",
-                                                "/does",
-                                                "/invalid",
-                                                "/missing",
-                                                "/bogus",
-                                                "/bad",
-                                                "/fake",
-                                                "/foo",
-                                                "/path/",
-                                                "/this"};
-
 uint64_t next_input_address = kInputFileMemory.begin;
 
-// Returns the directory at the absolute `path`. Adds the missing ones as system directories.
+// Returns the directory at the absolute `path`. Adds the missing ones, as system directories
+// unless they are in kInputRoot.
 Inode& create_directories(std::string_view path) {
   if (path.empty()) return *file_system.root;
   Inode& parent = create_directories(path.substr(0, path.rfind('/')));
   const std::string_view name = path.substr(path.rfind('/') + 1);
   if (parent.find_child(name) == nullptr) {
-    parent.set_child(name, create_inode(S_IFDIR | 0555));
-    parent.find_child(name)->is_system_directory = true;
+    const bool is_input = path.starts_with(kInputRoot);
+    parent.set_child(name, create_inode(S_IFDIR | (is_input ? 0755 : 0555)));
+    parent.find_child(name)->is_system_directory = !is_input;
   }
   return *parent.find_child(name);
 }
@@ -133,37 +113,99 @@ std::vector<std::string> list_names(int64_t descriptor) {
   return names;
 }
 
-// Returns false if the real directory at `path` cannot be opened, or if `is_ancestor` is set and it
-// is no level of the input directory.
-bool import_directory(const std::string& path, Inode& directory, bool is_ancestor = false) {
-  const int64_t descriptor = call_kernel(SYS_open, path.c_str(), O_RDONLY | O_DIRECTORY);
-  if (descriptor < 0) return false;
-  std::vector<std::string> names = list_names(descriptor);
-  call_kernel(SYS_close, descriptor);
-  if (is_ancestor && std::erase(names, kLevelName) == 0) return false;
-  directory.mode = S_IFDIR | 0755;
-  for (const std::string& name : names) {
-    const std::string child_path = path + "/" + name;
-    Inode* child = create_inode(S_IFREG | 0644);
-    if (!import_directory(child_path, *child)) {
-      const int64_t file = check_result(call_kernel(SYS_open, child_path.c_str(), O_RDONLY));
-      if (const uint64_t size = check_result(call_kernel(SYS_lseek, file, 0, SEEK_END))) {
-        check_result(call_kernel(SYS_mmap, next_input_address, size, PROT_READ | PROT_WRITE,
-                                 MAP_PRIVATE | MAP_NORESERVE | MAP_FIXED_NOREPLACE, file, 0));
-        child->content.set_input({to_pointer(next_input_address), size});
-        next_input_address += align_up(size, kPageSize) + kPageSize;
-      }
-      call_kernel(SYS_close, file);
-    }
-    directory.set_child(name, child);
+// Maps the next `size` bytes of kInputFileMemory, to `descriptor` unless that is -1.
+uint8_t* map_input_memory(uint64_t size, int64_t descriptor) {
+  const int flags =
+      MAP_PRIVATE | MAP_NORESERVE | MAP_FIXED_NOREPLACE | (descriptor < 0 ? MAP_ANONYMOUS : 0);
+  const uint64_t address =
+      std::exchange(next_input_address, next_input_address + FileContent::get_view_stride(size));
+  return to_pointer(check_result(
+      call_kernel(SYS_mmap, address, size, PROT_READ | PROT_WRITE, flags, descriptor, 0)));
+}
+
+// Gives `content` the bytes of the real file at `path`. Returns whether it has views.
+bool import_content(const std::string& path, FileContent& content, bool may_have_views) {
+  const int64_t descriptor = check_result(call_kernel(SYS_open, path.c_str(), O_RDONLY));
+  const uint64_t size = check_result(call_kernel(SYS_lseek, descriptor, 0, SEEK_END));
+  const bool has_views = may_have_views && size >= kMinSizeForViews;
+  if (size != 0) content.set_input({map_input_memory(size, descriptor), size}, has_views);
+  for (uint32_t index = 0; has_views && index < FileContent::kViewCount; ++index) {
+    map_input_memory(size, descriptor);
   }
-  return true;
+  call_kernel(SYS_close, descriptor);
+  return has_views;
+}
+
+// Copies the real file or directory at the absolute `path` to the same path of the model.
+void import_binaries(const std::string& path) {
+  const int64_t descriptor = call_kernel(SYS_open, path.c_str(), O_RDONLY | O_DIRECTORY);
+  Inode& inode = add_inode(path, descriptor < 0 ? S_IFREG | 0644 : S_IFDIR | 0755);
+  if (descriptor < 0) {
+    import_content(path, inode.content, false);
+    return;
+  }
+  const std::string prefix = path + "/";
+  for (const std::string& name : list_names(descriptor)) import_binaries(prefix + name);
+  call_kernel(SYS_close, descriptor);
+}
+
+// Removes the leading ".." components of `path`, and returns their number.
+size_t remove_parent_references(std::string_view& path) {
+  size_t count = 0;
+  for (; path.starts_with("../"); path.remove_prefix(3)) ++count;
+  return count;
+}
+
+// Returns the absolute form of `path`, relative to a working directory with `depth` levels.
+std::string make_absolute_path(std::string_view path, size_t depth) {
+  std::string result(kInputRoot);
+  for (size_t level = remove_parent_references(path); level < depth; ++level) {
+    result += kLevelSuffix;
+  }
+  return path.empty() ? result : result.append("/").append(path);
+}
+
+void add_undeclared_paths(const std::vector<std::string>& paths, size_t depth) {
+  if (paths.empty()) return;
+  const std::span hashes(
+      reinterpret_cast<uint64_t*>(map_input_memory(paths.size() * sizeof(uint64_t), -1)),
+      paths.size());
+  std::ranges::transform(paths, hashes.begin(), [depth](const std::string& relative_path) {
+    const std::string path = make_absolute_path(relative_path, depth);
+    return hash_entry(create_directories(path.substr(0, path.rfind('/'))),
+                      path.substr(path.rfind('/') + 1));
+  });
+  std::ranges::sort(hashes);
+  file_system.undeclared_entry_hashes = hashes;
+}
+
+void add_input_tree(const runtime_api::InputTree& inputs) {
+  size_t depth = 0;
+  for (const runtime_api::InputTree::Entry& entry : inputs.entries) {
+    std::string_view path = entry.path;
+    depth = std::max(depth, remove_parent_references(path));
+  }
+  const std::string working_directory = make_absolute_path("", depth);
+  file_system.working_directory = &create_directories(working_directory);
+  add_inode(runtime_api::kWorkingDirectoryLink, S_IFLNK | 0777).text =
+      duplicate_text(working_directory);
+  uint32_t file_count_with_views = 0;
+  for (const auto& [path, mode, source] : inputs.entries) {
+    Inode& inode = add_inode(make_absolute_path(path, depth), mode);
+    if (inode.is_link()) inode.text = duplicate_text(source);
+    if (inode.is_regular() &&
+        import_content(source, inode.content, file_count_with_views < kMaxFileCountWithViews)) {
+      ++file_count_with_views;
+    }
+  }
+  // These come last, so that no address that the program sees depends on them.
+  add_undeclared_paths(inputs.undeclared_paths, depth);
 }
 
 void add_system_files() {
   for (const auto& [path, text] : kSystemFiles) {
     FileContent& content = add_inode(path, S_IFREG | 0444).content;
-    content.set_input({to_pointer(to_address(text.data())), text.size()});
+    content.set_input({to_pointer(to_address(text.data())), text.size()}, false);
   }
   for (const auto& [path, target] : kLinks) add_inode(path, S_IFLNK | 0777).text = target;
   for (const auto& [path, device] : kDevices) add_inode(path, S_IFCHR | 0666).device = device;
@@ -180,21 +222,14 @@ void open_standard_streams() {
   }
 }
 
-// glibc looks for a file of that name before it parses a rule such as "EST5EDT,M3.2.0,M11.1.0".
-bool is_time_zone_rule(std::string_view path) {
-  constexpr std::string_view kDirectory = "/usr/share/zoneinfo/";
-  if (!path.starts_with(kDirectory)) return false;
-  path.remove_prefix(kDirectory.size());
-  return path == "GMT" || path.find_first_of("0123456789") < path.find('/');
-}
-
 }  // namespace
 
-void create_initial_files(bool is_sandboxed) {
-  const AddressRange arenas = kKernelArenas.get_range();
-  if (call_kernel(SYS_mmap, arenas.begin, arenas.size(), PROT_READ | PROT_WRITE,
-                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0) < 0) {
-    exit_with_error("cannot reserve address space for files");
+void create_initial_files(const runtime_api::InputTree& inputs) {
+  for (const AddressRange range : {kKernelArenas.get_range(), kSavedFileBytes.get_range()}) {
+    if (call_kernel(SYS_mmap, range.begin, range.size(), PROT_READ | PROT_WRITE,
+                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0) < 0) {
+      exit_with_error("cannot reserve address space for files");
+    }
   }
   Inode* root = create_inode(S_IFDIR | 0555);
   root->parent = root;
@@ -202,35 +237,15 @@ void create_initial_files(bool is_sandboxed) {
   root->is_system_directory = true;
   file_system.root = root;
   file_system.umask = 022;
-  // One directory has both names, and getcwd returns the later one.
-  file_system.working_directory = &add_inode("/tmp", S_IFDIR | 0755);
-  file_system.descriptor_directory = &create_directories("/proc/self/fd");
-  file_system.descriptor_directory->is_system_directory = false;
-  file_system.descriptor_directory->set_child("202", file_system.working_directory);
-  if (!is_sandboxed) return;
+  file_system.working_directory = &create_directories(kInputRoot);
+  file_system.descriptor_directory = &add_inode("/proc/self/fd", S_IFDIR | 0500);
+  add_inode("/tmp", S_IFDIR | 01777);
+  if (!has_modelled_files()) return;
 
   add_system_files();
   open_standard_streams();
-  if (!import_directory("/proc/self/fd/201", add_inode("/proc/self/fd/201", S_IFDIR)) ||
-      !import_directory(".", *file_system.working_directory)) {
-    exit_with_error("cannot list the program's files");
-  }
-  Inode* ancestor = file_system.descriptor_directory;
-  for (std::string path = ".."; import_directory(path, *ancestor, true); path += "/..") {
-    ancestor = ancestor->parent;
-  }
-}
-
-void refuse_unless_absent(std::string_view path) {
-  const auto is_prefix = [path](std::string_view prefix) { return path.starts_with(prefix); };
-  if (std::ranges::any_of(kAbsentPrefixes, is_prefix) || is_time_zone_rule(path)) return;
-  const char* remedy = "use a relative path";
-  if (is_prefix("/usr/lib/locale/")) remedy = "set LOCPATH in `env`";
-  if (is_prefix("/usr/share/zoneinfo/")) remedy = "set TZDIR in `env`";
-  refuse_feature(begin_message("a file outside the sandbox (name it in `files` and ")
-                     .append_text(remedy)
-                     .append_text("): ")
-                     .append_text(path));
+  import_binaries("/proc/self/fd/201");
+  add_input_tree(inputs);
 }
 
 bool is_unscheduled_path(const char* path) {

@@ -2,17 +2,15 @@
 // few devices and system files that are the same on every machine.
 #pragma once
 
-#include <string_view>
+namespace heddle::runtime_api {
+struct InputTree;
+}
 
 namespace heddle::runtime {
 
 // The host calls this once, before the program starts. The bytes of input files are mapped, not
 // copied.
-void create_initial_files(bool is_sandboxed);
-
-// `path` is absolute and missing from a system directory. Ends the schedule as refused, unless the
-// file is also missing on many real machines.
-void refuse_unless_absent(std::string_view path);
+void create_initial_files(const runtime_api::InputTree& inputs);
 
 // Whether `path` names a constant system file or a random device. Calls on those are not steps,
 // because libc makes them on its own.

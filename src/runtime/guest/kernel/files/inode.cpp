@@ -36,27 +36,21 @@ Inode* create_inode(uint32_t mode) { return create_object<Inode>(mode); }
 
 Inode* create_file_inode(uint32_t mode) {
   Inode* inode = create_inode(S_ISLNK(mode) ? mode : mode & ~file_system.umask);
-  inode->update_times(true);
+  inode->update_times();
   inode->access_time = inode->change_time;
   return inode;
-}
-
-void Inode::update_times(bool is_content) {
-  change_time = read_file_time();
-  if (is_content) modification_time = change_time;
-}
-
-void Inode::publish_change(bool is_content) {
-  update_times(is_content);
-  clock.release();
 }
 
 void Inode::discard_if_unused() {
   if (link_count == 0 && open_count == 0) content.set_size(0);
 }
 
+const DirectoryEntry* Inode::find_entry(std::string_view child_name) const {
+  return *find_entry_link(&entries, child_name, hash_name(child_name));
+}
+
 Inode* Inode::find_child(std::string_view child_name) const {
-  const DirectoryEntry* entry = *find_entry_link(&entries, child_name, hash_name(child_name));
+  const DirectoryEntry* entry = find_entry(child_name);
   if (entry == nullptr) return nullptr;
   entry->clock.acquire();
   return entry->inode;
@@ -72,8 +66,8 @@ void Inode::set_child(std::string_view child_name, Inode* child) {
   if (entry == nullptr) entry = create_object<DirectoryEntry>(hash, duplicate_text(child_name));
   if (child != nullptr) {
     ++child->link_count;
-    if (child->is_directory()) {
-      ++subdirectory_count;
+    if (child->is_directory()) ++subdirectory_count;
+    if (!child->is_link()) {
       child->parent = this;
       child->text = entry->name;
     }

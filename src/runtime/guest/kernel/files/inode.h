@@ -32,10 +32,8 @@ struct Inode {
   bool permits_access(uint32_t access) const { return (mode >> 6 & access) == access; }
   uint64_t get_number() const { return (to_address(this) - kKernelArenas.begin) / 16; }
 
-  // Sets the change time, and the modification time if `is_content`.
-  void update_times(bool is_content);
-  // As above, and orders later readers after the thread.
-  void publish_change(bool is_content);
+  // Sets the change time and the modification time. Unlike file_order.h, it orders nothing.
+  void update_times() { modification_time = change_time = read_file_time(); }
   // Frees the content of a file that nothing refers to.
   void discard_if_unused();
 
@@ -44,6 +42,8 @@ struct Inode {
   Inode* find_child(std::string_view child_name) const;
   // Returns the entry with the lowest hash that is at least `hash`, or null.
   const DirectoryEntry* find_next_entry(uint64_t hash) const;
+  // Also finds a removed entry, and orders nothing.
+  const DirectoryEntry* find_entry(std::string_view child_name) const;
   // Adds, replaces or, if `child` is null, removes an entry, and updates the link counts.
   void set_child(std::string_view child_name, Inode* child);
 
@@ -51,7 +51,7 @@ struct Inode {
   uint32_t link_count = 0;  // The entries that refer to it, without "." and "..".
   uint32_t subdirectory_count = 0;
   uint32_t open_count = 0;
-  OrderingClock clock{};
+  ChangingThreads changing_threads{};
   OrderingClock lock_clock{};
   Device device = Device::kNone;
   bool is_system_directory = false;  // A real machine would have more entries in it.
@@ -59,7 +59,7 @@ struct Inode {
   timespec modification_time{};
   timespec change_time{};
   FileContent content{};
-  std::string_view text{};  // The target of a link, or the name of a directory.
+  std::string_view text{};  // The target of a link, or else the newest name in `parent`.
   Inode* parent = nullptr;
   DirectoryEntry* entries = nullptr;
   FileMapping* mappings = nullptr;
@@ -76,7 +76,8 @@ Inode* create_file_inode(uint32_t mode);
 struct alignas(kPageSize) FileSystem {
   Inode* root;
   Inode* working_directory;
-  Inode* descriptor_directory;  // /proc/self/fd
+  Inode* descriptor_directory;                        // /proc/self/fd
+  std::span<const uint64_t> undeclared_entry_hashes;  // Sorted; see missing_files.h.
   uint32_t umask;
 };
 

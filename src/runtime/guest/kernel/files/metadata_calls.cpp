@@ -9,6 +9,7 @@
 
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/files/file_order.h"
 #include "runtime/guest/kernel/files/path_resolution.h"
 #include "runtime/guest/kernel/machine_identity.h"
 
@@ -22,21 +23,23 @@ int read_status(int base, const char* path, int flags, struct stat& status) {
   if ((flags & ~(kLookupFlags | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE)) != 0) return -EINVAL;
   Inode* inode = nullptr;
   if (const int error = find_inode(base, path, flags, inode)) return error;
-  inode->clock.acquire();
+  observe_file(*inode, kSizeProperty | kAttributeProperty);
   status.st_dev = kDeviceNumber;
   status.st_ino = inode->get_number();
   status.st_mode = inode->mode;
   status.st_nlink = inode->link_count;
   if (inode->is_directory()) {
     if (inode->link_count != 0) status.st_nlink = 2 + inode->subdirectory_count;
-    status.st_size = kPageSize;
+    status.st_size = inode == file_system.descriptor_directory ? 0 : kPageSize;
   } else {
     if (!inode->is_regular() && !inode->is_link() && inode->link_count == 0) status.st_nlink = 1;
     status.st_size = inode->is_link() ? inode->text.size() : inode->content.get_size();
   }
   status.st_uid = status.st_gid = kVirtualUserId;
   status.st_blksize = kPageSize;
-  status.st_blocks = align_up(status.st_size, kPageSize) / S_BLKSIZE;
+  const uint64_t allocated_size = inode->is_regular() ? inode->content.count_allocated_bytes()
+                                                      : align_up(status.st_size, kPageSize);
+  status.st_blocks = allocated_size / S_BLKSIZE;
   status.st_atim = inode->access_time;
   status.st_mtim = inode->modification_time;
   status.st_ctim = inode->change_time;
@@ -102,7 +105,7 @@ int change_attributes(int base, const char* path, int flags, auto change) {
   Inode* inode = nullptr;
   if (const int error = find_inode(base, path, flags, inode)) return error;
   if (const int error = change(*inode)) return error;
-  inode->publish_change(false);
+  publish_attribute_change(*inode);
   return 0;
 }
 

@@ -3,30 +3,40 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
 #include <climits>
 #include <cstring>
 
 #include "runtime/guest/kernel/descriptors/open_file.h"
-#include "runtime/guest/kernel/files/initial_files.h"
+#include "runtime/guest/kernel/files/descriptor_directory.h"
+#include "runtime/guest/kernel/files/missing_files.h"
 
 namespace heddle::runtime {
 namespace {
 
 struct PathWalk {
-  std::string_view absolute_path;  // The last one that the walk has started.
+  std::string_view path;  // The call's, or the last absolute target of a link.
   int remaining_link_count = 40;
 };
 
-Inode* find_component(Inode& directory, std::string_view name) {
+Inode* find_component(Inode& directory, std::string_view name, bool follows_link) {
   if (name == ".") return &directory;
   if (name == "..") return directory.parent;
   Inode* child = directory.find_child(name);
   if (child != nullptr || &directory != file_system.descriptor_directory) return child;
-  int descriptor = -1;
-  if (std::from_chars(name.begin(), name.end(), descriptor).ptr != name.end()) return nullptr;
-  const OpenFile* file = find_file_or_path(descriptor);
-  return file != nullptr ? file->inode : nullptr;
+  return find_descriptor_inode(name, follows_link);
+}
+
+// Refuses the schedule if a real machine may have the missing `entry` and the call needs it.
+void check_missing_entry(const ResolvedPath& entry, bool is_last, LastComponent mode,
+                         const PathWalk& walk) {
+  // The program may add entries to a sticky directory such as /dev/shm.
+  const bool may_be_new = is_last && (entry.directory->mode & S_ISVTX) != 0;
+  if (entry.directory->is_system_directory && !may_be_new) refuse_unless_absent(walk.path);
+  // The other modes are those of calls that create or remove a file, or prepare its removal.
+  if ((!is_last || mode == LastComponent::kFollow) &&
+      is_undeclared_entry(*entry.directory, entry.name)) {
+    refuse_undeclared_path(walk.path);
+  }
 }
 
 void remove_leading_slashes(std::string_view& path) {
@@ -37,7 +47,7 @@ int walk_path(Inode* directory, std::string_view path, LastComponent mode, PathW
               ResolvedPath& result) {
   if (path.starts_with('/')) {
     directory = file_system.root;
-    walk.absolute_path = path;
+    walk.path = path;
   }
   remove_leading_slashes(path);
   result = {directory, directory, {}};
@@ -51,18 +61,14 @@ int walk_path(Inode* directory, std::string_view path, LastComponent mode, PathW
     const bool has_slash = !path.empty();
     remove_leading_slashes(path);
     const bool is_last = path.empty();
-    result = {directory, find_component(*directory, name), name, has_slash};
+    const bool follows_link = has_slash || mode != LastComponent::kKeep;
+    result = {directory, find_component(*directory, name, follows_link), name, has_slash};
     if (is_last && has_slash && mode == LastComponent::kFollowToCreate && result.has_entry_name())
       return -EISDIR;
     if (name.size() > NAME_MAX) return -ENAMETOOLONG;
-    // The program may add entries to a sticky directory such as /dev/shm.
-    const bool may_be_new = is_last && (directory->mode & S_ISVTX) != 0;
-    if (result.inode == nullptr && directory->is_system_directory && !may_be_new &&
-        !walk.absolute_path.empty()) {
-      refuse_unless_absent(walk.absolute_path);
-    }
+    if (result.inode == nullptr) check_missing_entry(result, is_last, mode, walk);
     if (result.inode == nullptr || (is_last && mode == LastComponent::kEntry)) continue;
-    if (result.inode->is_link() && (has_slash || mode != LastComponent::kKeep)) {
+    if (result.inode->is_link() && follows_link) {
       if (walk.remaining_link_count-- == 0) return -ELOOP;
       const LastComponent link_mode = has_slash ? LastComponent::kFollow : mode;
       if (const int error = walk_path(directory, result.inode->text, link_mode, walk, result))
@@ -75,6 +81,7 @@ int walk_path(Inode* directory, std::string_view path, LastComponent mode, PathW
 
 Inode* find_base_inode(int base) {
   if (base == AT_FDCWD) return file_system.working_directory;
+  check_descriptor_use(base);
   const OpenFile* file = find_file_or_path(base);
   return file != nullptr ? file->inode : nullptr;
 }
@@ -88,10 +95,24 @@ int ResolvedPath::check_modification() const {
 
 void ResolvedPath::set_entry(Inode* child) const {
   directory->set_child(name, child);
-  directory->update_times(true);
+  directory->update_times();
   for (Inode* changed : {inode, child}) {
     if (changed != nullptr) changed->change_time = directory->change_time;
   }
+}
+
+std::string_view format_absolute_path(const Inode& inode) {
+  auto& buffer = get_kernel_thread().buffer;
+  char* begin = &buffer.back();
+  *begin = 0;
+  if (&inode == file_system.root) *--begin = '/';
+  for (const Inode* node = &inode; node != file_system.root; node = node->parent) {
+    if (node->text.size() >= static_cast<size_t>(begin - buffer.data())) return {};
+    begin -= node->text.size();
+    copy_bytes(begin, node->text.data(), node->text.size());
+    *--begin = '/';
+  }
+  return {begin, &buffer.back()};
 }
 
 int load_path(const char* pointer, std::string_view& path) {
@@ -104,7 +125,7 @@ int load_path(const char* pointer, std::string_view& path) {
 int resolve_path(int base, std::string_view path, LastComponent mode, ResolvedPath& result) {
   Inode* directory = path.starts_with('/') ? file_system.root : find_base_inode(base);
   if (directory == nullptr) return -EBADF;
-  PathWalk walk;
+  PathWalk walk{path};
   return walk_path(directory, path, mode, walk, result);
 }
 

@@ -26,12 +26,15 @@ struct ResolvedPath {
   bool has_trailing_slash = false;
 };
 
+// `inode` must have a parent. The result is null-terminated and in the thread's buffer, or empty if
+// it does not fit.
+std::string_view format_absolute_path(const Inode& inode);
+
 // Reads the program's string. Returns 0 or an error.
 int load_path(const char* pointer, std::string_view& path);
 
-// Resolves `path` relative to the descriptor `base`, and returns 0 or an error. An absolute path
-// that may exist on a real machine but not in the model is refused, since ENOENT would look like a
-// bug of the program.
+// Resolves `path` relative to the descriptor `base`, and returns 0 or an error. Refuses the
+// paths that missing_files.h describes.
 int resolve_path(int base, std::string_view path, LastComponent mode, ResolvedPath& result);
 int resolve_path(int base, const char* path, LastComponent mode, ResolvedPath& result);
 

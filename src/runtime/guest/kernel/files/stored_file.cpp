@@ -7,6 +7,7 @@
 
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/files/file_mappings.h"
+#include "runtime/guest/kernel/files/file_order.h"
 #include "runtime/guest/kernel/files/initial_files.h"
 #include "runtime/guest/kernel/files/path_resolution.h"
 #include "runtime/guest/kernel/machine_identity.h"
@@ -24,19 +25,31 @@ struct RegularFile final : OpenFile {
 
   int64_t read_bytes(Transfer& transfer) override {
     if (kind == FileKind::kDirectory) return -EISDIR;
-    inode->clock.acquire();
     const uint64_t begin = transfer.offset < 0 ? offset : transfer.offset;
-    const uint64_t end = std::min(begin + transfer.get_remaining_size(), inode->content.get_size());
-    if (begin >= end) return 0;
-    check_mapped_bytes(*inode, {begin, end}, false);
-    copy_from_mappings(*inode, {begin, end});
-    for (uint64_t position = begin; position < end;) {
-      const FileContent::Extent extent = inode->content.find_extent(position, end - position);
-      transfer.store_bytes(extent.bytes, extent.size);
-      position += extent.size;
+    const uint64_t size = transfer.get_remaining_size();
+    const AddressRange offsets =
+        intersect_ranges({begin, begin + size}, {0, inode->content.get_size()});
+    if (offsets.size() != 0 && !is_aligned(transfer, begin)) return -EINVAL;
+    const std::optional<UnwrittenPart> unwritten_part = observe_read(
+        *inode, kMappedStoreProperty | (offsets.size() < size ? kSizeProperty : 0), offsets);
+    read_from_mappings(*inode, offsets);
+    if (unwritten_part) {
+      read_content(transfer, {begin, begin + unwritten_part->distance});
+      transfer.store_bytes(to_pointer(unwritten_part->saved_address), unwritten_part->size);
     }
-    if (transfer.offset < 0) offset = end;
+    if (!unwritten_part || unwritten_part->is_at_end == 0) {
+      read_content(transfer, {begin + transfer.get_completed_size(), offsets.end});
+    }
+    if (transfer.offset < 0) offset = begin + transfer.get_completed_size();
     return 0;
+  }
+
+  void read_content(Transfer& transfer, AddressRange offsets) const {
+    while (offsets.size() != 0) {
+      const FileContent::Extent extent = inode->content.find_extent(offsets.begin, offsets.size());
+      transfer.store_bytes(extent.bytes, extent.size);
+      offsets.begin += extent.size;
+    }
   }
 
   int64_t write_bytes(Transfer& transfer) override {
@@ -46,22 +59,28 @@ struct RegularFile final : OpenFile {
     if (transfer.is_append || (flags & O_APPEND) != 0) begin = content.get_size();
     const uint64_t end = begin + transfer.get_remaining_size();
     if (end > FileContent::kMaxSize) return -EFBIG;
-    if (end > content.get_size()) resize_file(*inode, end);
+    if (!is_aligned(transfer, begin)) return -EINVAL;
+    const FileAccess write = prepare_write(*inode, {begin, end});
+    content.add_data_range(write.offsets);
     for (uint64_t position = begin; position < end;) {
       const FileContent::Extent extent = content.create_extent(position, end - position);
       transfer.load_bytes(extent.bytes, extent.size);
       position += extent.size;
     }
-    check_mapped_bytes(*inode, {begin, end}, true);
-    copy_to_mappings(*inode, {begin, end});
     if (transfer.offset < 0) offset = end;
-    inode->publish_change(true);
+    update_mappings(*inode, write.offsets, write.old_size);
+    publish_content_change(*inode, write);
     return 0;
+  }
+
+  // O_DIRECT requires multiples of the logical block size, which is at least 512 on every device.
+  bool is_aligned(const Transfer& transfer, uint64_t begin) const {
+    return (flags & O_DIRECT) == 0 || (begin % S_BLKSIZE == 0 && transfer.is_aligned(S_BLKSIZE));
   }
 
   int64_t count_readable_bytes() override {
     if (kind != FileKind::kFile) return -ENOTTY;
-    inode->clock.acquire();
+    observe_file(*inode, kSizeProperty);
     return static_cast<uint32_t>(inode->content.get_size() - offset);
   }
 
@@ -104,6 +123,17 @@ struct DeviceFile final : OpenFile {
   }
 };
 
+int truncate_inode(Inode& inode, uint64_t size) {
+  if (size > FileContent::kMaxSize) return -EFBIG;
+  const uint64_t old_size = inode.content.get_size();
+  inode.content.set_size(size);
+  // Mapped pages beyond the end must hold zeros, which a later extension exposes.
+  update_mappings(inode, {size, size < old_size ? align_up(old_size, kPageSize) : size}, old_size);
+  publish_content_change(inode,
+                         {.old_size = old_size, .offsets = {old_size, std::max(old_size, size)}});
+  return 0;
+}
+
 int check_existing_file(const Inode& inode, int flags) {
   if ((flags & O_CREAT) != 0 && (flags & O_EXCL) != 0) return -EEXIST;
   if ((flags & O_CREAT) != 0 && inode.is_directory()) return -EISDIR;
@@ -145,8 +175,7 @@ int open_file(int base, const char* path, int flags, uint32_t mode) {
     inode = create_file_inode(S_IFREG | (mode & ALLPERMS));
     if (!is_temporary) resolved.set_entry(inode);
   } else if ((flags & O_TRUNC) != 0 && inode->is_regular()) {
-    resize_file(*inode, 0);
-    inode->publish_change(true);
+    truncate_inode(*inode, 0);
   }
   const int status_flags = flags & ~(O_CREAT | O_EXCL | O_NOCTTY | O_TRUNC | O_CLOEXEC);
   return install_file(create_stored_file(*inode, status_flags), flags, !is_unscheduled_path(path));
@@ -159,30 +188,32 @@ int create_memory_file(const char* /*name*/, uint32_t flags) {
                       (flags & MFD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
 }
 
-// The whole file counts as data, which SEEK_DATA and SEEK_HOLE permit.
+// SEEK_HOLE if `is_hole`, else SEEK_DATA.
+int64_t find_hole_or_data(Inode& inode, uint64_t offset, bool is_hole) {
+  const FileContent& content = inode.content;
+  const uint64_t size = content.get_size();
+  if (offset >= size) return -ENXIO;
+  copy_from_mappings(inode, {content.find_next_offset(offset, true), size});
+  const uint64_t result = content.find_next_offset(offset, is_hole);
+  observe_file(inode, kMappedStoreProperty, {offset & -kPageSize, align_up(result + 1, kPageSize)});
+  return is_hole || result < size ? static_cast<int64_t>(result) : -ENXIO;
+}
+
 int64_t seek_file(int descriptor, int64_t offset, uint32_t origin) {
   OpenFile* file = find_file(descriptor);
   if (file == nullptr) return -EBADF;
   if (origin > SEEK_HOLE) return -EINVAL;
   if (S_ISFIFO(file->inode->mode) || file->kind == FileKind::kSocket) return -ESPIPE;
   if (file->kind != FileKind::kFile && file->kind != FileKind::kDirectory) return 0;
-  int64_t base = origin == SEEK_CUR ? file->offset : 0;
-  if (origin >= SEEK_END) {
-    file->inode->clock.acquire();
-    const int64_t size = file->inode->content.get_size();
-    if (origin != SEEK_END && (offset < 0 || offset >= size)) return -ENXIO;
-    if (origin == SEEK_END) base = size;
-    if (origin == SEEK_HOLE) offset = size;
+  if (origin >= SEEK_END) observe_file(*file->inode, kSizeProperty);
+  if (origin > SEEK_END) {
+    offset = find_hole_or_data(*file->inode, offset, origin == SEEK_HOLE);
+    if (offset < 0) return offset;
   }
+  int64_t base = origin == SEEK_CUR ? file->offset : 0;
+  if (origin == SEEK_END) base = file->inode->content.get_size();
   if (__builtin_add_overflow(base, offset, &offset) || offset < 0) return -EINVAL;
   return file->offset = offset;
-}
-
-int truncate_inode(Inode& inode, uint64_t size) {
-  if (size > FileContent::kMaxSize) return -EFBIG;
-  resize_file(inode, size);
-  inode.publish_change(true);
-  return 0;
 }
 
 int truncate_descriptor(int descriptor, int64_t size) {
@@ -214,12 +245,14 @@ int allocate_range(int descriptor, int mode, int64_t offset, int64_t size) {
   if (!inode.is_regular()) return S_ISFIFO(inode.mode) ? -ESPIPE : -ENODEV;
   const AddressRange range{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset) + size};
   if (range.end > FileContent::kMaxSize) return -EFBIG;
-  if (mode == operation && range.end > inode.content.get_size()) resize_file(inode, range.end);
-  if (operation != 0) {
-    inode.content.clear_range(range);
-    copy_to_mappings(inode, range);
+  if (operation != 0) punch_hole(inode, range);
+  if (operation == FALLOC_FL_PUNCH_HOLE) return 0;
+  inode.content.reserve_range(range);
+  if (mode == operation && range.end > inode.content.get_size()) {
+    return truncate_inode(inode, range.end);
   }
-  inode.publish_change(true);
+  publish_content_change(inode,
+                         {.properties = kAttributeProperty, .old_size = inode.content.get_size()});
   return 0;
 }
 
@@ -262,6 +295,15 @@ constexpr ModelledCall kOpenTable[] = {
 }  // namespace
 
 constinit const CallList kOpenCalls = kOpenTable;
+
+void punch_hole(Inode& inode, AddressRange offsets) {
+  const uint64_t size = inode.content.get_size();
+  inode.content.punch_hole(offsets);
+  offsets = intersect_ranges(offsets, {0, size});
+  update_mappings(inode, offsets, size);
+  publish_content_change(inode,
+                         {.properties = kAttributeProperty, .old_size = size, .offsets = offsets});
+}
 
 OpenFile* create_stored_file(Inode& inode, int flags) {
   if ((flags & O_PATH) != 0) return create_object<RegularFile>(FileKind::kPath, &inode, flags);

@@ -8,4 +8,7 @@ namespace heddle::runtime {
 
 OpenFile* create_stored_file(Inode& inode, int flags);
 
+// Sets the bytes at `offsets` to zero, frees the whole pages among them, and keeps the size.
+void punch_hole(Inode& inode, AddressRange offsets);
+
 }  // namespace heddle::runtime

@@ -28,7 +28,7 @@ void MemoizingMachine::take_snapshot(Detector& detector) {
   watched_accesses_.emplace(detector, *this, memory_);
   watched_granules_ = &detector.get_watched_granules();
   has_snapshot_ = true;
-  memory_.start_tracking();
+  memory_.start_tracking(native_machine_.get_protections());
   fixed_host_bytes_ = get_host_allocated_bytes();
   discard_memory(kShadow);
 }
@@ -46,6 +46,7 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
     return result;
   }
   const SegmentKey key{reply, context, thread};
+  const PageRange exempt_pages = std::exchange(exempt_pages_, {});
   const uint64_t position = memory_.get_position();
   SegmentEntry* entry = find_entry(key);
   const bool is_reused = entry != nullptr;
@@ -76,10 +77,16 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
     const PhaseTimer timer(counters_[kShareTicks]);
     shared_cache_.export_entry(*entry, std::exchange(entry->usage.unexported_tick_count, 0));
   }
-  if (std::ranges::any_of(memory_.get_unmapped_ranges(), [&](PageRange pages) {
-        return entry->inputs.has_page_in(pages) || entry->outputs.has_page_in(pages);
-      })) {
-    return request_replay("an access to unmapped memory", result->context);
+  if (const PageProtections& protections = memory_.get_protections();
+      !protections.get_entries().empty() &&
+      (entry->inputs.has_forbidden_page(protections, false, exempt_pages) ||
+       entry->outputs.has_forbidden_page(protections, true, exempt_pages))) {
+    return request_replay("an access to unmapped or protected memory", result->context);
+  }
+  exempt_pages_ = get_exempt_pages(result->request);
+  if (result->request.header.service == Service::kProtectPages) {
+    memory_.protect_pages(get_requested_pages(result->request),
+                          static_cast<PageProtection>(result->request.operand));
   }
   return result->request.header.service == Service::kSystemCall ? simulate_system_call(*result)
                                                                 : *result;
@@ -145,7 +152,8 @@ const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult&
       !kGuestMemory.contains(range.begin) || !kGuestMemory.contains(range.end)) {
     return request_replay("a change of memory mappings", result.context);
   }
-  memory_.unmap_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize});
+  memory_.protect_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize},
+                        PageProtection::kNoAccess);
   NativeMachine::set_system_call_result(call, 0, edited_result_ = result);
   return edited_result_;
 }
@@ -153,9 +161,9 @@ const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult&
 bool MemoizingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
   if (!has_snapshot_) return native_machine_.read_word(address, size, value);
   const uint8_t* bytes = kGuestMemory.contains(address) ? memory_.read_bytes(address) : nullptr;
-  if (bytes == nullptr) return false;
-  for (const PageRange& pages : memory_.get_unmapped_ranges()) {
-    if (pages.contains(address / kPageSize)) return false;
+  if (bytes == nullptr ||
+      !permits_access(memory_.get_protections().get_value(address / kPageSize), false)) {
+    return false;
   }
   if (address % kPageSize <= kPageSize - sizeof value) {
     std::memcpy(&value, bytes, sizeof value);
@@ -173,6 +181,7 @@ bool MemoizingMachine::write_word(const WordWrite& write) {
   const Line bytes = Line::repeat_word(write.value, write.address);
   for (uint64_t begin = write.address, end = begin + write.size; begin < end;) {
     if (!memory_.is_writable(begin / kPageSize)) return false;
+    if (!permits_access(memory_.get_protections().get_value(begin / kPageSize), true)) return false;
     const uint64_t offset = begin % kLineSize;
     const uint64_t size = std::min(end - begin, kLineSize - offset);
     memory_.write_line(begin - offset, bytes, ~(kAllBits << size) << offset);

@@ -66,6 +66,7 @@ class MemoizingMachine final : public Machine {
   Translator translator_;
   AccessCollector segment_collector_;
   SegmentResult edited_result_;
+  PageRange exempt_pages_;  // The next segment ignores their protection.
   // The cost of the last miss, by a hash of its thread and position in the code.
   std::array<uint64_t, 4096> miss_tick_counts_{};
   uint64_t max_miss_tick_count_ = UINT64_MAX;

@@ -106,13 +106,28 @@ uint64_t MemoryImage::overwrite_word(const WordSelector& selector, uint64_t valu
   return (value & ~own.bit_mask) | (own.read_value(line.bytes + offset) & selector.bit_mask);
 }
 
-bool MemoryImage::has_page_in(PageRange pages) const {
-  const auto line =
-      std::ranges::lower_bound(lines, pages.begin * kPageSize, {}, &LineImage::address);
-  return (line != lines.end() && line->address < pages.end * kPageSize) ||
-         std::ranges::any_of(regions, [&](const RegionImagePointer& image) {
-           return (image->get_pages() & get_pages_in_region(pages, image->get_region())) != 0;
-         });
+bool MemoryImage::has_forbidden_page(const PageProtections& protections, bool is_write,
+                                     PageRange exempt_pages) const {
+  const PageRange extent{protections.get_entries().front().range.begin,
+                         protections.get_entries().back().range.end};
+  for (auto line =
+           std::ranges::lower_bound(lines, extent.begin * kPageSize, {}, &LineImage::address);
+       line != lines.end() && line->address < extent.end * kPageSize; ++line) {
+    const uint64_t page = line->address / kPageSize;
+    if (!exempt_pages.contains(page) && !permits_access(protections.get_value(page), is_write)) {
+      return true;
+    }
+  }
+  return std::ranges::any_of(regions, [&](const RegionImagePointer& image) {
+    const uint64_t region = image->get_region();
+    uint64_t forbidden_pages = 0;
+    for (const auto& [pages, protection] :
+         protections.find_entries({region * kPagesPerRegion, (region + 1) * kPagesPerRegion})) {
+      if (!permits_access(protection, is_write))
+        forbidden_pages |= get_pages_in_region(pages, region);
+    }
+    return (image->get_pages() & forbidden_pages & ~get_pages_in_region(exempt_pages, region)) != 0;
+  });
 }
 
 void SegmentEntry::prefetch_lists() const {

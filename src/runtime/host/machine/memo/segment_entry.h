@@ -68,7 +68,10 @@ struct MemoryImage {
   std::optional<Difference> find_difference(const MemoryImage& other) const;
   // Returns `value`, the selected bytes, with those that the image has replaced.
   uint64_t overwrite_word(const WordSelector& selector, uint64_t value) const;
-  bool has_page_in(PageRange pages) const;
+  // Whether `protections`, which must have an entry, forbid the access to a page outside
+  // `exempt_pages`.
+  bool has_forbidden_page(const PageProtections& protections, bool is_write,
+                          PageRange exempt_pages) const;
 
   // Calls visit(page, lines). A page may occur more than once.
   void for_each_page(auto visit) const {

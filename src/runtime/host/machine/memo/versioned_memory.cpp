@@ -9,7 +9,9 @@ namespace heddle::runtime {
 
 VersionedMemory* VersionedMemory::instance_ = nullptr;
 
-void VersionedMemory::start_tracking() {
+void VersionedMemory::start_tracking(const PageProtections& protections) {
+  protections_ = protections;
+  enforce_protections(protections, kPageFlags, false);
   instance_ = this;
   page_tracker->prepare_page = prepare_page;
   copy_records_.begin = copy_records_.end = to_address(reserve_growing_memory(64 * kGibibyte));
@@ -55,9 +57,9 @@ void VersionedMemory::write_image(const RegionImage& image) {
   add_change(Change::kImage, image.get_region() * kPagesPerRegion * kPageSize);
 }
 
-void VersionedMemory::unmap_pages(PageRange pages) {
-  unmapped_ranges_.push_back(pages);
-  add_change(Change::kUnmapping, 0);
+void VersionedMemory::protect_pages(PageRange pages, PageProtection protection) {
+  protections_.set_value(pages, protection);
+  add_change(Change::kProtection, 0);
 }
 
 VersionedMemory::Commit VersionedMemory::begin_commit(TouchedPage touched, bool is_written,
@@ -133,7 +135,7 @@ void VersionedMemory::roll_back(uint64_t position) {
       region.log->pop_back();
       region.version = region.log->empty() ? ContentHash{} : region.log->back().version;
     } else {
-      unmapped_ranges_.pop_back();
+      protections_.undo_change();
     }
   }
 }

@@ -12,6 +12,7 @@
 #include <array>
 
 #include "runtime/host/machine/memo/region_image.h"
+#include "runtime/host/machine/native/page_protections.h"
 #include "runtime/host/shadow/marks.h"
 #include "runtime/host/support/hash.h"
 #include "runtime/host/support/line.h"
@@ -23,7 +24,7 @@ namespace heddle::runtime {
 class VersionedMemory {
  public:
   // From this call on, guest memory changes only through this class and by translated code.
-  void start_tracking();
+  void start_tracking(const PageProtections& protections);
 
   // Returns the current bytes at `address`, up to the end of the page, or null if it is not mapped.
   const uint8_t* read_bytes(uint64_t address) {
@@ -65,9 +66,9 @@ class VersionedMemory {
   // `image` must live until forget_images.
   void write_image(const RegionImage& image);
 
-  // Notes pages that the guest has unmapped. They remain accessible.
-  void unmap_pages(PageRange pages);
-  const std::vector<PageRange>& get_unmapped_ranges() const { return unmapped_ranges_; }
+  // Notes pages that the guest has protected or unmapped. They remain accessible.
+  void protect_pages(PageRange pages, PageProtection protection);
+  const PageProtections& get_protections() const { return protections_; }
 
   // Puts the current bytes of `page` at the guest's address.
   void load_page(uint64_t page) {
@@ -158,9 +159,9 @@ class VersionedMemory {
 
   struct Change {
     enum Kind : uint32_t {
-      kLine,       // The other fields are the old state of the line and its page.
-      kImage,      // The last image of the region of `address` was added.
-      kUnmapping,  // The last of unmapped_ranges_ was added.
+      kLine,        // The other fields are the old state of the line and its page.
+      kImage,       // The last image of the region of `address` was added.
+      kProtection,  // The last change of protections_ was made.
     };
 
     uint64_t address;
@@ -233,7 +234,7 @@ class VersionedMemory {
   std::array<CopyRecord*, 7> free_copy_records_{};
   std::vector<uint64_t> seen_pages_;
   tsl::robin_map<uint64_t, uint64_t, AddressHash> seen_counts_by_huge_page_;
-  std::vector<PageRange> unmapped_ranges_;
+  PageProtections protections_;
   uint64_t initial_content_bytes_ = 0;
 };
 

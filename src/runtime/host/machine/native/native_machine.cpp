@@ -1,5 +1,7 @@
 #include "runtime/host/machine/native/native_machine.h"
 
+#include <csignal>
+
 #include "runtime/host/machine/native/segment.h"
 #include "runtime/host/machine/native/system_call_policy.h"
 
@@ -15,7 +17,23 @@ SegmentResult& NativeMachine::run_code(ThreadId thread, const Context& context, 
   result_ = execute_segment(thread, context, reply, code, collector_);
   if (has_created_thread()) collector_.retain_masks();
   if (result_.request.header.service == Service::kSystemCall) handle_system_call();
+  update_protections();
   return result_;
+}
+
+void NativeMachine::update_protections() {
+  Request& request = result_.request;
+  enforce_protections(protections_, exempt_pages_, true);
+  exempt_pages_ = get_exempt_pages(request);
+  enforce_protections(protections_, exempt_pages_, false);
+  if (request.header.service == Service::kProtectPages) {
+    const auto protection = static_cast<PageProtection>(request.operand);
+    protections_.set_value(get_requested_pages(request), protection);
+    protect_real_pages(get_requested_pages(request), protection);
+  } else if (request.header.service == Service::kCrash && request.value == SIGSEGV &&
+             protections_.get_value(request.operand / kPageSize) == PageProtection::kBeyondFile) {
+    request.value = SIGBUS;
+  }
 }
 
 void NativeMachine::set_system_call_result(const SystemCall& call, int64_t value,

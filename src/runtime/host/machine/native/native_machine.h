@@ -1,6 +1,7 @@
 // The Machine of the replay executor: the program's own code runs on its own memory.
 #pragma once
 
+#include "runtime/host/machine/native/page_protections.h"
 #include "runtime/host/model/machine.h"
 #include "runtime/host/shadow/collector.h"
 
@@ -15,6 +16,7 @@ class NativeMachine : public Machine {
   void prepare_thread(ThreadId thread) override;
 
   const char* get_snapshot_obstacle() const { return snapshot_obstacle_; }
+  const PageProtections& get_protections() const { return protections_; }
 
   // Runs a segment from `code`, which is context.rip or its translation.
   SegmentResult& run_code(ThreadId thread, const Context& context, Word reply, uint64_t code);
@@ -26,9 +28,12 @@ class NativeMachine : public Machine {
 
  private:
   void handle_system_call();
+  void update_protections();
 
   AccessCollector collector_;
   SegmentResult result_;
+  PageProtections protections_;
+  PageRange exempt_pages_;  // Writable during the next segment, whatever their protection.
   ThreadId mapped_thread_count_ = 1;
   const char* snapshot_obstacle_ = nullptr;
 };

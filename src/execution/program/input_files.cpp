@@ -1,0 +1,133 @@
+#include "execution/program/input_files.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+#include "base/text.h"
+#include "execution/program/input_path.h"
+
+namespace heddle {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxInputFileCount = 10'000;
+constexpr size_t kMaxInputEntryCount = 100'000;  // Including directories and links.
+
+// The result has no trailing slash, and is empty for the base directory.
+fs::path normalize_input_name(const fs::path& name) {
+  return (name / "file").lexically_normal().parent_path();
+}
+
+std::set<fs::path> list_declared_names(const ProgramSource& source) {
+  std::set<fs::path> names;
+  for (const std::string& text : source.files) {
+    const fs::path name = normalize_input_name(text);
+    if (text.empty() || !is_valid_input_path(name / "file")) {
+      throw Error(ErrorCode::kInvalidInput,
+                  fmt::format("input file {} is not a relative path; give its path from {}",
+                              quote_text(text), fs::absolute(source.base_directory).string()));
+    }
+    if (const fs::path path = source.base_directory / name; !fs::exists(path)) {
+      throw Error(
+          ErrorCode::kInvalidInput,
+          fmt::format("input file {} does not exist; correct the list of files", path.string()));
+    }
+    names.insert(name);
+  }
+  return names;
+}
+
+bool has_declared_ancestor(fs::path name, const std::set<fs::path>& declared_names) {
+  while (is_valid_input_path(name)) {
+    name = name.parent_path();
+    if (declared_names.contains(name)) return true;
+  }
+  return false;
+}
+
+bool is_retained_link(const fs::path& base_directory, const fs::path& name,
+                      const std::set<fs::path>& declared_names) {
+  const fs::path path = base_directory / name;
+  if (!is_valid_input_path(name) || !fs::is_symlink(path)) return false;
+  std::error_code error;
+  if (!fs::exists(path, error)) return true;
+  const fs::path target = normalize_input_name(name.parent_path() / fs::read_symlink(path));
+  return (declared_names.contains(target) || has_declared_ancestor(target, declared_names)) &&
+         fs::equivalent(path, base_directory / target, error);
+}
+
+void check_input_count(size_t count, size_t max_count, const char* description) {
+  if (count <= max_count) return;
+  throw Error(ErrorCode::kInvalidInput,
+              fmt::format("there are more than {} {}; list only those that the test reads",
+                          max_count, description));
+}
+
+}  // namespace
+
+std::vector<ProgramFile> list_input_files(const ProgramSource& source) {
+  const std::set<fs::path> declared_names = list_declared_names(source);
+  std::vector<fs::path> pending_names;
+  for (const fs::path& name : declared_names) {
+    if (!has_declared_ancestor(name, declared_names)) pending_names.push_back(name);
+  }
+  std::vector<ProgramFile> inputs;
+  size_t regular_file_count = 0;
+  while (!pending_names.empty()) {
+    const fs::path name = std::move(pending_names.back());
+    pending_names.pop_back();
+    const fs::path path = source.base_directory / name;
+    if (is_retained_link(source.base_directory, name, declared_names)) {
+      inputs.push_back({name, "", S_IFLNK | ACCESSPERMS, fs::read_symlink(path)});
+      continue;
+    }
+    const fs::file_status status = fs::status(path);
+    const auto permissions = static_cast<uint32_t>(status.permissions() & fs::perms::all);
+    if (fs::is_directory(status)) {
+      if (is_valid_input_path(name)) inputs.push_back({name, "", S_IFDIR | permissions});
+      for (const auto& entry : fs::directory_iterator(path)) {
+        pending_names.push_back(name / entry.path().filename());
+      }
+    } else if (fs::is_regular_file(status)) {
+      inputs.push_back({name, "", S_IFREG | permissions});
+      check_input_count(++regular_file_count, kMaxInputFileCount, "input files");
+    } else {
+      throw Error(ErrorCode::kInvalidInput,
+                  fmt::format("input file {} is not a regular file; correct the list of files",
+                              path.string()));
+    }
+    check_input_count(inputs.size() + pending_names.size(), kMaxInputEntryCount,
+                      "input files, directories and links");
+  }
+  std::ranges::sort(inputs, {}, &ProgramFile::name);
+  return inputs;
+}
+
+std::vector<std::string> list_undeclared_paths(const fs::path& base_directory,
+                                               const std::vector<ProgramFile>& inputs) {
+  std::set<std::string> directory_names{""};
+  for (const ProgramFile& input : inputs) {
+    for (fs::path name = fs::path(input.name).parent_path(); directory_names.insert(name).second;) {
+      name = name.parent_path();
+    }
+  }
+  std::vector<std::string> paths;
+  for (const std::string& directory_name : directory_names) {
+    for (const auto& entry : fs::directory_iterator(
+             base_directory / directory_name, fs::directory_options::skip_permission_denied)) {
+      const std::string name = directory_name / entry.path().filename();
+      if (!directory_names.contains(name) &&
+          !std::ranges::binary_search(inputs, name, {}, &ProgramFile::name)) {
+        paths.push_back(name);
+      }
+    }
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+}  // namespace heddle

@@ -1,0 +1,17 @@
+// Finds the input files of a program, and the other files beside them.
+#pragma once
+
+#include "execution/program/program.h"
+
+namespace heddle {
+
+// Returns the entries of `source.files` and everything below them, sorted by name and without
+// hashes. A symbolic link stays one if it is dangling or leads to an input by a relative path. Any
+// other is replaced by its target. Throws kInvalidInput or std::filesystem::filesystem_error.
+std::vector<ProgramFile> list_input_files(const ProgramSource& source);
+
+// Returns, sorted, the other entries of `base_directory` and of the directories that hold `inputs`.
+std::vector<std::string> list_undeclared_paths(const std::filesystem::path& base_directory,
+                                               const std::vector<ProgramFile>& inputs);
+
+}  // namespace heddle

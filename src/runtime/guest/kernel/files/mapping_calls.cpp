@@ -1,0 +1,392 @@
+// mmap and its relatives, as far as they apply to mappings of files.
+
+#include <sys/mman.h>
+
+#include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/files/file_mappings.h"
+#include "runtime/guest/kernel/files/file_order.h"
+#include "runtime/guest/kernel/files/stored_file.h"
+
+namespace heddle::runtime {
+namespace {
+
+constexpr uint64_t kReadWriteFlags = PROT_READ | PROT_WRITE;
+constexpr uint64_t kAnonymousFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+constexpr AddressRange kAllOffsets{0, FileContent::kMaxSize};
+
+PageProtection to_page_protection(int flags) {
+  if ((flags & PROT_WRITE) != 0) return PageProtection::kReadWrite;
+  return flags != PROT_NONE ? PageProtection::kReadOnly : PageProtection::kNoAccess;
+}
+
+AddressRange get_offsets_in_file(const FileMapping& mapping) {
+  return {0, mapping.get_inode().content.get_page_aligned_size()};
+}
+
+// Gives the pages of a mapping their protection, or makes them all writable again.
+void enforce_protection(const FileMapping& mapping, bool is_enforced) {
+  using enum PageProtection;
+  const AddressRange in_file = get_offsets_in_file(mapping);
+  if (mapping.protection != kReadWrite) {
+    set_page_protection(mapping, in_file, is_enforced ? mapping.protection : kReadWrite);
+  }
+  set_page_protection(mapping, {in_file.end, kAllOffsets.end},
+                      is_enforced ? kBeyondFile : kReadWrite);
+}
+
+// Replaces the real pages of a mapping by those of the real file `descriptor`, or by anonymous ones
+// if that is -1, and fills them. The race detector sees no access. Returns whether it has
+// succeeded.
+bool replace_real_pages(FileMapping& mapping, int descriptor) {
+  mapping.is_aliased = descriptor >= 0;
+  const SystemCall call{SYS_mmap,
+                        {mapping.address, mapping.offsets.size(), kReadWriteFlags,
+                         MAP_FIXED | (mapping.is_aliased ? MAP_SHARED : kAnonymousFlags),
+                         static_cast<uint64_t>(descriptor), mapping.offsets.begin}};
+  if (static_cast<int64_t>(call_service(Service::kSystemCall, &call)) < 0) return false;
+  mapping.get_inode().content.copy_to_memory(mapping.offsets, to_pointer(mapping.address), true);
+  return true;
+}
+
+bool has_writable_alias(const Inode& inode) {
+  for (const FileMapping* writer = inode.mappings; writer != nullptr;
+       writer = writer->next_of_file) {
+    if (!writer->can_change_file()) continue;
+    for (const FileMapping* other = inode.mappings; other != nullptr; other = other->next_of_file) {
+      if (other != writer && !other->is_copy &&
+          intersect_ranges(writer->offsets, other->offsets).size() != 0) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Copies cannot make a store through one address appear at another. If that is needed, a real
+// memory file backs the mappings, and the schedule is not memoized.
+void share_aliased_pages(Inode& inode) {
+  if (!has_writable_alias(inode)) return;
+  copy_from_mappings(inode, kAllOffsets);
+  inode.content.discard_views();
+  const uint64_t descriptor = forward_call(SYS_memfd_create, {to_address("")});
+  for (FileMapping* mapping = inode.mappings; mapping != nullptr; mapping = mapping->next_of_file) {
+    if (mapping->is_copy) continue;
+    if (forward_call(SYS_ftruncate, {descriptor, kAllOffsets.end}) < 0 ||
+        !replace_real_pages(*mapping, descriptor)) {
+      refuse_feature("overlapping shared mappings of a file on this machine");
+    }
+    enforce_protection(*mapping, true);
+  }
+  forward_call(SYS_close, {descriptor});
+}
+
+// Shortens `mapping` to end at `address`, and returns a new mapping for the rest.
+FileMapping& split_mapping(FileMapping& mapping, uint64_t address) {
+  FileMapping upper = mapping;
+  upper.address = address;
+  mapping.offsets.end = upper.offsets.begin += address - mapping.address;
+  return add_mapping(upper);
+}
+
+// Calls visit_mapping(FileMapping&) for each mapping in `addresses`, after splitting those that
+// extend beyond it, and visit_gap(AddressRange) for the other memory. Both return 0, or an error
+// that ends the iteration and is its result.
+int64_t visit_address_range(AddressRange addresses, auto visit_mapping, auto visit_gap) {
+  while (FileMapping* mapping = find_mapping(addresses)) {
+    if (mapping->address < addresses.begin) mapping = &split_mapping(*mapping, addresses.begin);
+    if (mapping->get_addresses().end > addresses.end) split_mapping(*mapping, addresses.end);
+    if (addresses.begin < mapping->address) {
+      if (const int64_t error = visit_gap({addresses.begin, mapping->address})) return error;
+    }
+    addresses.begin = mapping->get_addresses().end;
+    if (const int64_t error = visit_mapping(*mapping)) return error;
+  }
+  return addresses.size() != 0 ? visit_gap(addresses) : 0;
+}
+
+// Makes the step of a call that involves a mapping of a file. Returns false for any other call.
+bool begin_mapping_call(AddressRange addresses) {
+  if (addresses.begin % kPageSize != 0 || find_mapping(addresses) == nullptr) return false;
+  begin_step(nullptr);
+  return true;
+}
+
+// Executes the system call `number`, with `visit_mapping` for the mappings of files in its range.
+int64_t run_range_call(uint64_t number, uint64_t address, uint64_t size, uint64_t argument,
+                       auto visit_mapping) {
+  const AddressRange addresses{address, address + align_up(size, kPageSize)};
+  if (!begin_mapping_call(addresses)) return kNotModelled;
+  return visit_address_range(addresses, visit_mapping, [&](AddressRange gap) {
+    return forward_call(number, {gap.begin, gap.size(), argument});
+  });
+}
+
+// Makes the stores to a mapping part of the file, before the mapping ceases to be writable.
+void flush_mapping(const FileMapping& mapping) {
+  if (!mapping.can_change_file()) return;
+  Inode& inode = mapping.get_inode();
+  inode.content.copy_from_memory(mapping.offsets, to_pointer(mapping.address));
+  publish_content_change(
+      inode, {.properties = kMappedStoreProperty, .old_size = inode.content.get_size()});
+}
+
+// Turns the pages of a mapping into plain memory.
+void detach_mapping(FileMapping& mapping) {
+  flush_mapping(mapping);
+  enforce_protection(mapping, false);
+  remove_mapping(mapping);
+}
+
+void free_pages(const FileMapping& mapping) {
+  access_mapping(mapping, kAllOffsets, true);
+  if (kInputFileMemory.contains(mapping.address)) {
+    // The view can be mapped again, which happens after this call.
+    set_page_protection(mapping, kAllOffsets, PageProtection::kNoAccess);
+    call_service(Service::kRelease, mapping.get_bytes(0) - 1);
+  } else {
+    const SystemCall call{SYS_munmap, {mapping.address, mapping.offsets.size()}};
+    call_service(Service::kSystemCall, &call);
+  }
+}
+
+int64_t unmap_file(FileMapping& mapping) {
+  detach_mapping(mapping);
+  free_pages(mapping);
+  return 0;
+}
+
+// Prepares for MAP_FIXED. `replacement` is null for anonymous memory.
+void detach_replaced_mappings(AddressRange addresses, const FileMapping* replacement) {
+  const auto visit_mapping = [&](FileMapping& mapping) {
+    // Other threads may go on using pages that keep their content.
+    const bool keeps_content = replacement != nullptr && replacement->is_shared &&
+                               mapping.is_shared &&
+                               &replacement->get_inode() == &mapping.get_inode() &&
+                               replacement->get_bytes(0) == mapping.get_bytes(0);
+    if (!keeps_content) access_mapping(mapping, kAllOffsets, true);
+    mapping.get_inode().content.discard_views();
+    detach_mapping(mapping);
+    return 0;
+  };
+  visit_address_range(addresses, visit_mapping, [](AddressRange gap) {
+    return call_service(Service::kDiscardPages, to_pointer(gap.begin), gap.size());
+  });
+}
+
+// Returns an address for `mapping` in a view of its input file, or 0.
+uint64_t acquire_view(const FileMapping& mapping) {
+  const FileContent& content = mapping.get_inode().content;
+  if (mapping.protection == PageProtection::kReadWrite ||
+      mapping.offsets.end > content.get_page_aligned_size()) {
+    return 0;
+  }
+  // Each thread starts at its own view, so its addresses rarely depend on other threads.
+  for (uint32_t count = 0; count < FileContent::kViewCount; ++count) {
+    const uint64_t view =
+        content.get_view_address((current_thread_id + count) % FileContent::kViewCount);
+    if (view == 0) break;
+    if (find_mapping({view + mapping.offsets.begin, view + mapping.offsets.end}) == nullptr) {
+      call_service(Service::kAcquire, to_pointer(view - 1));
+      set_page_protection({.address = view, .offsets = kAllOffsets}, mapping.offsets,
+                          PageProtection::kReadWrite);
+      return view + mapping.offsets.begin;
+    }
+  }
+  return 0;
+}
+
+// Gives `mapping` writable pages with the file's content. Of `flags`, only those for the address
+// matter. Returns 0 or an error.
+int64_t allocate_pages(FileMapping& mapping, uint64_t flags) {
+  flags &= MAP_FIXED | MAP_FIXED_NOREPLACE;
+  if (flags == MAP_FIXED) return replace_real_pages(mapping, -1) ? 0 : -ENOMEM;
+  if (flags == 0) {
+    mapping.address = acquire_view(mapping);
+    if (mapping.address != 0) return 0;
+  }
+  const int64_t address =
+      forward_call(SYS_mmap, {mapping.address, mapping.offsets.size(), kReadWriteFlags,
+                              kAnonymousFlags | flags, UINT64_MAX});
+  if (address < 0) return address;
+  mapping.address = address;
+  mapping.get_inode().content.copy_to_memory(mapping.offsets, to_pointer(address), true);
+  return 0;
+}
+
+// The mapping starts with `private_bytes` instead of the file's content.
+int64_t create_mapping(FileMapping mapping, uint64_t flags,
+                       std::span<const uint8_t> private_bytes = {}) {
+  Inode& inode = mapping.get_inode();
+  observe_file(inode, kMappedStoreProperty, mapping.offsets);
+  copy_from_mappings(inode, mapping.offsets);
+  if (const int64_t error = allocate_pages(mapping, flags)) return error;
+  copy_bytes(to_pointer(mapping.address), private_bytes.data(), private_bytes.size());
+  enforce_protection(add_mapping(mapping), true);
+  share_aliased_pages(inode);
+  return mapping.address;
+}
+
+int64_t map_anonymous_pages(AddressRange addresses, uint64_t protection, uint64_t flags) {
+  const SystemCall call{SYS_mmap,
+                        {addresses.begin, addresses.size(), protection, flags, UINT64_MAX}};
+  if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != MAP_FIXED ||
+      addresses.begin % kPageSize != 0 || find_mapping(addresses) == nullptr) {
+    return forward_call(SYS_mmap, std::to_array(call.arguments));
+  }
+  detach_replaced_mappings(addresses, nullptr);
+  return call_service(Service::kSystemCall, &call);
+}
+
+int64_t map_memory(uint64_t address, uint64_t size, int protection, int flags, int descriptor,
+                   uint64_t offset) {
+  if (!has_modelled_files()) return kNotModelled;
+  if ((flags & MAP_ANONYMOUS) == 0) begin_descriptor_step(descriptor);
+  if (offset % kPageSize != 0) return -EINVAL;
+  if (size > kGuestMemory.end) return -ENOMEM;
+  size = align_up(size, kPageSize);
+  const AddressRange addresses{address, address + size};
+  if ((flags & MAP_ANONYMOUS) != 0) return map_anonymous_pages(addresses, protection, flags);
+  OpenFile* file = find_file(descriptor);
+  if (file == nullptr) return -EBADF;
+  if (size == 0 || (flags & MAP_SHARED_VALIDATE) == 0) return -EINVAL;
+  if (size > FileContent::kMaxSize) return -ENOMEM;
+  if (offset > FileContent::kMaxSize - size) return -EOVERFLOW;
+  const bool is_shared = (flags & MAP_SHARED) != 0;
+  const FileMapping mapping{.file = file,
+                            .address = address,
+                            .offsets = {offset, offset + size},
+                            .protection = to_page_protection(protection),
+                            .is_shared = is_shared,
+                            .is_copy = !is_shared && (protection & PROT_WRITE) != 0};
+  if (!file->is_readable() || (mapping.can_change_file() && !file->is_writable())) return -EACCES;
+  if (file->inode->device == Device::kZero) {
+    return map_anonymous_pages(addresses, protection,
+                               kAnonymousFlags | (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)));
+  }
+  if (file->kind != FileKind::kFile) return -ENODEV;
+  if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == MAP_FIXED) {
+    if (address % kPageSize != 0) return -EINVAL;
+    if (address < kGuestMemory.begin) refuse_feature("mmap at a low address");
+    if (!kGuestMemory.contains(addresses.end)) return -ENOMEM;
+    detach_replaced_mappings(addresses, &mapping);
+  }
+  return create_mapping(mapping, flags);
+}
+
+int64_t unmap_memory(uint64_t address, uint64_t size) {
+  return run_range_call(SYS_munmap, address, size, 0, unmap_file);
+}
+
+int64_t protect_mapping(FileMapping& mapping, PageProtection protection) {
+  if (protection == mapping.protection) return 0;
+  const bool is_writable = protection == PageProtection::kReadWrite;
+  if (is_writable && mapping.is_shared && !mapping.file->is_writable()) return -EACCES;
+  flush_mapping(mapping);
+  mapping.protection = protection;
+  set_page_protection(mapping, get_offsets_in_file(mapping), protection);
+  if (!is_writable) return 0;
+  mapping.get_inode().content.discard_views();
+  mapping.is_copy = !mapping.is_shared;
+  if (mapping.is_shared) {
+    share_aliased_pages(mapping.get_inode());
+  } else if (mapping.is_aliased) {
+    copy_from_mappings(mapping.get_inode(), mapping.offsets);
+    if (!replace_real_pages(mapping, -1)) return -ENOMEM;
+    enforce_protection(mapping, true);
+  }
+  return 0;
+}
+
+int64_t protect_memory(uint64_t address, uint64_t size, int flags) {
+  if ((flags & ~(PROT_READ | PROT_WRITE | PROT_EXEC)) != 0) return kNotModelled;
+  return run_range_call(SYS_mprotect, address, size, flags, [&](FileMapping& mapping) {
+    return protect_mapping(mapping, to_page_protection(flags));
+  });
+}
+
+// Moves the mappings at `addresses`, which `moved` describes with its new size. An empty range
+// makes a second mapping of the same pages.
+int64_t move_mapping(AddressRange addresses, const FileMapping& moved) {
+  const FileReference reference(*moved.file);
+  const auto reject_gap = [](AddressRange /*gap*/) { return -EFAULT; };
+  if (!moved.is_copy) {
+    // Unmapping comes first, since the two mappings would otherwise be aliases.
+    const int64_t error = visit_address_range(addresses, unmap_file, reject_gap);
+    return error != 0 ? error : create_mapping(moved, 0);
+  }
+  const AddressRange offsets = intersect_ranges(
+      {moved.offsets.begin, moved.offsets.begin + addresses.size()}, get_offsets_in_file(moved));
+  set_page_protection(moved, offsets, PageProtection::kReadWrite);
+  const int64_t address = create_mapping(moved, 0, {to_pointer(addresses.begin), offsets.size()});
+  if (address >= 0) visit_address_range(addresses, unmap_file, reject_gap);
+  return address;
+}
+
+int64_t remap_memory(uint64_t address, uint64_t old_size, uint64_t new_size, int flags) {
+  old_size = align_up(old_size, kPageSize);
+  new_size = align_up(new_size, kPageSize);
+  if (!begin_mapping_call({address, address + 1})) return kNotModelled;
+  const FileMapping* mapping = find_mapping({address, address + 1});
+  if (mapping == nullptr) return -EFAULT;
+  if (new_size == 0 || (old_size == 0 && !mapping->is_shared)) return -EINVAL;
+  if ((flags & ~MREMAP_MAYMOVE) != 0) refuse_feature("mremap of a file to a fixed address");
+  if (new_size <= old_size) {
+    visit_address_range({address + new_size, address + old_size}, unmap_file, [](AddressRange gap) {
+      return forward_call(SYS_munmap, {gap.begin, gap.size()});
+    });
+    return address;
+  }
+  if (flags == 0 || new_size > FileContent::kMaxSize) return -ENOMEM;
+  FileMapping moved = *mapping;
+  moved.offsets.begin += address - std::exchange(moved.address, address);
+  moved.offsets.end = moved.offsets.begin + new_size;
+  moved.is_aliased = false;
+  return move_mapping({address, address + old_size}, moved);
+}
+
+int64_t advise_mapping(const FileMapping& mapping, int advice) {
+  if (advice == MADV_FREE) return -EINVAL;
+  if (advice == MADV_REMOVE) {
+    if (!mapping.is_shared || !mapping.file->is_writable()) return -EACCES;
+    punch_hole(mapping.get_inode(), mapping.offsets);
+  } else if (mapping.is_copy) {
+    observe_file(mapping.get_inode(), kMappedStoreProperty, mapping.offsets);
+    copy_from_mappings(mapping.get_inode(), mapping.offsets);
+    reload_mapping(mapping, get_offsets_in_file(mapping));
+  }
+  return 0;
+}
+
+int64_t advise_memory(uint64_t address, uint64_t size, int advice) {
+  constexpr int kDiscardLockedAdvice = 24;  // MADV_DONTNEED_LOCKED, from Linux 5.18.
+  if (advice == kDiscardLockedAdvice) advice = MADV_DONTNEED;
+  if (advice != MADV_DONTNEED && advice != MADV_REMOVE && advice != MADV_FREE) return kNotModelled;
+  // Discarded pages of a file keep their content, so that call needs no step.
+  if (const FileMapping* mapping = find_mapping({address, address + 1});
+      advice == MADV_DONTNEED && mapping != nullptr && !mapping->is_copy &&
+      address % kPageSize == 0 && size <= mapping->get_addresses().end - address) {
+    return 0;
+  }
+  return run_range_call(SYS_madvise, address, size, advice, [&](const FileMapping& mapping) {
+    return advise_mapping(mapping, advice);
+  });
+}
+
+int synchronize_memory(uint64_t address, uint64_t /*size*/, int flags) {
+  const int mode = flags & ~MS_INVALIDATE;
+  return address % kPageSize == 0 && (mode == 0 || mode == MS_SYNC || mode == MS_ASYNC) ? 0
+                                                                                        : -EINVAL;
+}
+
+constexpr ModelledCall kMappingTable[] = {
+    HEDDLE_CALL(mmap, kThread, map_memory),         HEDDLE_CALL(munmap, kThread, unmap_memory),
+    HEDDLE_CALL(mprotect, kThread, protect_memory), HEDDLE_CALL(mremap, kThread, remap_memory),
+    HEDDLE_CALL(madvise, kThread, advise_memory),   HEDDLE_CALL(msync, kThread, synchronize_memory),
+};
+
+}  // namespace
+
+constinit const CallList kMappingCalls = kMappingTable;
+
+}  // namespace heddle::runtime

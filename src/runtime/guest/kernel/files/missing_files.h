@@ -1,0 +1,22 @@
+// Files that a real machine has and the model lacks. ENOENT for one of them would look like a bug
+// of the program, so the schedule is refused instead.
+#pragma once
+
+#include "runtime/guest/kernel/files/inode.h"
+
+namespace heddle::runtime {
+
+// A component of `path` is missing from a system directory. Ends the schedule as refused, unless
+// the file is also missing on many real machines.
+void refuse_unless_absent(std::string_view path);
+
+// Returns the element of FileSystem::undeclared_entry_hashes for an entry.
+uint64_t hash_entry(const Inode& directory, std::string_view name);
+
+// Whether the entry existed at submission, is no input, and was neither created nor removed by the
+// program.
+bool is_undeclared_entry(const Inode& directory, std::string_view name);
+
+[[noreturn]] void refuse_undeclared_path(std::string_view path);
+
+}  // namespace heddle::runtime
