@@ -29,8 +29,8 @@ Only the third was built. The host's part is one primitive of about 40 lines.
   nothing per write. It fails a test that writes, sleeps and then removes old files. Reading the clock
   would advance it and leak the order of calls. The model reads the time without advancing it, in ticks of 4 ms.
 - **A clock per write on pipes and sockets.** With one clock per pipe, a read of the first byte would be ordered
-  after later writes too. Files have one clock each, which can hide a race in one schedule, but not in the
-  schedule where the reader goes first.
+  after later writes too. Files first had one clock each, which hid races; see
+  file-order-and-faults.md.
 - **Mappings are copies.** Returning a pointer into the file's storage is simpler, but then `munmap` has no
   effect and a use after it is invisible. Copies cannot alias, so overlapping writable mappings use a real
   memory file and are replayed.

@@ -16,6 +16,14 @@ uint64_t PacketQueue::count_bytes() const {
   return size;
 }
 
+bool PacketQueue::has_more_bytes_than(uint64_t size) const {
+  uint64_t count = 0;
+  for (const Packet* packet = head_; packet != nullptr && count <= size; packet = packet->next) {
+    count += packet->size - packet->read_size;
+  }
+  return count > size;
+}
+
 void PacketQueue::append_packet(Transfer& transfer, uint32_t size, uint32_t charge,
                                 const SocketAddress* source) {
   added_charge_ += charge;
@@ -27,10 +35,10 @@ void PacketQueue::append_packet(Transfer& transfer, uint32_t size, uint32_t char
   tail_ = packet;
 }
 
-void PacketQueue::remove_first_packet() {
+const SocketAddress* PacketQueue::remove_first_packet() {
   removed_charge_ += head_->charge;
   free_buffer(head_->data, head_->size);
-  head_ = head_->next;
+  return std::exchange(head_, head_->next)->source;
 }
 
 void PacketQueue::read_stream(Transfer& transfer) {

@@ -14,6 +14,8 @@ class PacketQueue {
   uint64_t get_charge() const { return added_charge_ - removed_charge_; }
   uint64_t get_first_packet_size() const { return is_empty() ? 0 : head_->size; }
   uint64_t count_bytes() const;
+  // Unlike count_bytes, this orders the thread after no write.
+  bool has_more_bytes_than(uint64_t size) const;
 
   // Takes `size` bytes from `transfer`. With a `charge` of 0, they share that of the last packet.
   void append_packet(Transfer& transfer, uint32_t size, uint32_t charge,
@@ -28,6 +30,8 @@ class PacketQueue {
   // Orders the thread after the reads, if the queue would have reached `capacity` without them.
   void acquire_space(uint64_t capacity) const;
 
+  // Returns the source of the packet.
+  const SocketAddress* remove_first_packet();
   void discard_packets();
 
  private:
@@ -40,8 +44,6 @@ class PacketQueue {
     uint32_t read_size = 0;
     OrderingClock clock{};
   };
-
-  void remove_first_packet();
 
   Packet* head_ = nullptr;
   Packet* tail_ = nullptr;

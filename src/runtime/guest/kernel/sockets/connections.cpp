@@ -6,7 +6,7 @@
 
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/files/inode.h"
-#include "runtime/guest/kernel/sockets/socket.h"
+#include "runtime/guest/kernel/sockets/buffer_space.h"
 
 namespace heddle::runtime {
 namespace {
@@ -70,6 +70,7 @@ int listen_on_socket(int descriptor, uint32_t backlog) {
   if (!socket->is_bound()) bind_address(*socket, socket->local_address);
   if (socket->is_tcp() && has_address_conflict(*socket, socket->local_address)) return -EADDRINUSE;
   socket->state = State::kListening;
+  socket->has_listened = true;
   socket->backlog = std::min<uint32_t>(backlog, SOMAXCONN);
   socket->state_clock.release();
   wake_threads(socket->waiters[1]);
@@ -121,7 +122,8 @@ int connect_unix_stream(int descriptor, Socket& socket, SocketAddress& address) 
 
 // Sends a TCP FIN.
 void send_end(Socket& socket) {
-  if (std::exchange(socket.is_send_shut_down, true) || socket.state != State::kConnected) return;
+  socket.is_send_shut_down = true;
+  if (socket.state != State::kConnected || socket.peer->has_received_end) return;
   Socket& peer = *socket.peer;
   peer.has_received_end = peer.is_receive_shut_down = true;
   if (socket.has_received_end) socket.state = peer.state = State::kClosed;
@@ -131,7 +133,7 @@ void send_end(Socket& socket) {
 // The backlog is unlimited, since a real client repeats its request until there is room.
 int connect_tcp(Socket& socket, SocketAddress& address) {
   if (socket.progress == Progress::kConnected || socket.state == State::kListening) return -EISCONN;
-  if (socket.progress == Progress::kShutDown) return -EINVAL;
+  if (socket.progress == Progress::kShutDown || socket.has_listened) return -EINVAL;
   if (socket.progress == Progress::kUnconnected) {
     Socket* listener = nullptr;
     find_destination(socket, address, listener);
@@ -139,8 +141,8 @@ int connect_tcp(Socket& socket, SocketAddress& address) {
     socket.error = 0;
     if (listener != nullptr) {
       socket.local_address = get_source_address(socket, address);
+      // An earlier shutdown stays in effect, but sends no FIN.
       add_connection(socket, *listener);
-      if (std::exchange(socket.is_send_shut_down, false)) send_end(socket);
     } else {
       socket.is_receive_shut_down = socket.is_send_shut_down = true;
       socket.error = ECONNREFUSED;
@@ -328,10 +330,9 @@ void Socket::finish_close() {
   is_closed = true;
   unbind_address(*this);
   const bool is_reset = !queue.is_empty() || is_reset_on_close();
-  queue.discard_packets();
+  discard_queued_data(*this);
   if (state == State::kListening) stop_listening(*this);
   if (state == State::kConnected && type != SOCK_DGRAM) close_connection(*this, is_reset);
-  if (type == SOCK_DGRAM && peer != nullptr && is_reset) peer->notify_waiters(kOutputEvents);
 }
 
 int find_socket(int descriptor, Socket*& socket) {

@@ -4,9 +4,10 @@
 #include <climits>
 #include <csignal>
 
+#include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/signals.h"
-#include "runtime/guest/kernel/sockets/socket.h"
+#include "runtime/guest/kernel/sockets/buffer_space.h"
 
 namespace heddle::runtime {
 namespace {
@@ -14,6 +15,18 @@ namespace {
 using State = Socket::State;
 
 constexpr uint64_t kMaxUdpSize = 65507;
+constexpr uint64_t kShortTransferSize = 1448;  // The data of one TCP segment on Ethernet.
+
+bool is_nonblocking(const Socket& socket, const Transfer& transfer) {
+  return (socket.flags & O_NONBLOCK) != 0 || (transfer.flags & MSG_DONTWAIT) != 0;
+}
+
+// Returns whether the schedule takes the deviation, which shortens `transfer`.
+bool offer_short_transfer(Transfer& transfer) {
+  if (!offer_deviation(ChoiceKind::kShortTransfer)) return false;
+  transfer.limit_remaining_size(kShortTransferSize);
+  return true;
+}
 
 int64_t fail_broken_connection(Socket& socket, const Transfer& transfer) {
   socket.state_clock.acquire();
@@ -28,36 +41,41 @@ int64_t fail_broken_connection(Socket& socket, const Transfer& transfer) {
 int64_t send_stream(Socket& socket, Transfer& transfer) {
   if (socket.is_unix() && socket.state != State::kConnected) return -ENOTCONN;
   if (socket.state != State::kConnected || socket.is_send_shut_down ||
-      (socket.is_unix() && socket.peer->is_receive_shut_down)) {
+      (socket.is_unix() && socket.peer->is_receive_shut_down &&
+       transfer.get_remaining_size() != 0)) {
     return fail_broken_connection(socket, transfer);
   }
   if (transfer.get_remaining_size() == 0) return 0;
   Socket& peer = *socket.peer;
-  const uint64_t capacity = socket.get_send_capacity();
-  if (peer.is_receive_shut_down && peer.is_send_shut_down) {
-    transfer.load_bytes(nullptr, std::min(transfer.get_remaining_size(), capacity));
+  if (peer.is_receive_shut_down && socket.has_received_end) {
+    transfer.limit_remaining_size(socket.get_option(SOL_SOCKET, SO_SNDBUF));
+    transfer.load_bytes(nullptr, transfer.get_remaining_size());
     peer.reset_connection();
     socket.reset_connection();
     return 0;
   }
-  while (transfer.get_remaining_size() != 0) {
-    if (peer.queue.get_charge() >= capacity) return -EAGAIN;
-    // As in Linux, a small write is never split.
-    const uint64_t size = std::min(transfer.get_remaining_size(), 8 * kPageSize);
-    peer.queue.acquire_space(capacity);
-    peer.queue.append_packet(transfer, size, size);
-    peer.notify_waiters(kInputEvents);
+  if (is_nonblocking(socket, transfer) && transfer.get_remaining_size() > kShortTransferSize &&
+      has_stream_space(socket) && offer_short_transfer(transfer)) {
+    // The space for the rest appears later, which is an event.
+    socket.notify_waiters(kOutputEvents);
   }
-  return 0;
+  return append_stream_data(socket, transfer);
 }
 
-void deliver_datagram(Transfer& transfer, const SocketAddress& source, Socket& destination) {
-  const uint64_t size = transfer.get_remaining_size();
-  destination.queue.append_packet(transfer, size, size + 1, create_object<SocketAddress>(source));
-  destination.notify_waiters(kInputEvents);
+void receive_stream(Socket& socket, Transfer& transfer) {
+  if ((transfer.flags & MSG_WAITALL) == 0 && transfer.get_remaining_size() > kShortTransferSize &&
+      socket.reported_size <= kShortTransferSize &&
+      socket.queue.has_more_bytes_than(kShortTransferSize) && offer_short_transfer(transfer)) {
+    // The rest arrives later, which is an event.
+    socket.notify_waiters(kInputEvents);
+  }
+  const uint64_t old_size = transfer.get_completed_size();
+  read_queued_data(socket, transfer);
+  const uint64_t size = transfer.get_completed_size() - old_size;
+  socket.reported_size = std::max(socket.reported_size, size);
+  if ((transfer.flags & MSG_PEEK) == 0) socket.reported_size -= size;
 }
 
-// The receiver's queue is unlimited, so no datagram is lost.
 int64_t send_udp(Socket& socket, Transfer& transfer) {
   if (!socket.is_bound()) bind_address(socket, socket.local_address);
   if (transfer.get_remaining_size() > kMaxUdpSize) return -EMSGSIZE;
@@ -72,7 +90,7 @@ int64_t send_udp(Socket& socket, Transfer& transfer) {
   const SocketAddress source = get_source_address(socket, address);
   if (destination != nullptr &&
       (destination->state != State::kConnected || destination->remote_address == source)) {
-    deliver_datagram(transfer, source, *destination);
+    append_udp_datagram(source, *destination, transfer);
     return 0;
   }
   transfer.load_bytes(nullptr, transfer.get_remaining_size());
@@ -83,11 +101,10 @@ int64_t send_udp(Socket& socket, Transfer& transfer) {
   return 0;
 }
 
-// Only sockets that are connected to each other have a limited queue.
 int64_t send_unix_datagram(Socket& socket, Transfer& transfer) {
   if (socket.error != 0) return socket.take_error();
   if (transfer.address == nullptr && socket.state != State::kConnected) return -ENOTCONN;
-  const uint64_t capacity = socket.get_send_capacity();
+  const uint64_t capacity = socket.get_option(SOL_SOCKET, SO_SNDBUF);
   if (transfer.get_remaining_size() + 32 > std::min(capacity, kMaxBufferSize)) return -EMSGSIZE;
   if (socket.is_send_shut_down) {
     socket.state_clock.acquire();
@@ -106,12 +123,7 @@ int64_t send_unix_datagram(Socket& socket, Transfer& transfer) {
   }
   if (destination->peer != nullptr && destination->peer != &socket) return -EPERM;
   if (destination->is_receive_shut_down) return -EPIPE;
-  if (socket.peer == destination && destination->peer == &socket) {
-    if (destination->queue.get_charge() >= capacity) return -EAGAIN;
-    destination->queue.acquire_space(capacity);
-  }
-  deliver_datagram(transfer, socket.local_address, *destination);
-  return 0;
+  return append_unix_datagram(socket, *destination, transfer);
 }
 
 // The result of a read when the queue is empty.
@@ -121,16 +133,9 @@ int64_t report_end_of_data(Socket& socket, const Transfer& transfer) {
   }
   socket.state_clock.acquire();
   if (socket.has_received_end || (socket.is_tcp() && transfer.get_completed_size() != 0)) return 0;
-  const bool is_nonblocking =
-      (socket.flags & O_NONBLOCK) != 0 || (transfer.flags & MSG_DONTWAIT) != 0;
-  return socket.error == 0 && socket.type == SOCK_DGRAM && is_nonblocking ? -EAGAIN
-                                                                          : socket.take_error();
-}
-
-bool has_send_space(const Socket& socket) {
-  return socket.state != State::kConnected || socket.peer == nullptr ||
-         socket.peer->peer != &socket ||
-         socket.peer->queue.get_charge() < socket.get_send_capacity();
+  return socket.error == 0 && socket.type == SOCK_DGRAM && is_nonblocking(socket, transfer)
+             ? -EAGAIN
+             : socket.take_error();
 }
 
 int64_t send_message(int descriptor, const msghdr& message, int flags) {
@@ -250,27 +255,20 @@ int64_t Socket::read_bytes(Transfer& transfer) {
   if (state == State::kListening) return -ENOTCONN;
   if (queue.is_empty() || (type != SOCK_STREAM && error != 0))
     return report_end_of_data(*this, transfer);
-  const uint64_t old_charge = queue.get_charge();
-  int64_t result = 0;
-  if (type == SOCK_STREAM) {
-    queue.read_stream(transfer);
-  } else {
-    result = queue.read_datagram(transfer);
-  }
-  if (peer != nullptr && queue.get_charge() != old_charge && has_send_space(*peer) &&
-      (is_unix() || old_charge >= peer->get_send_capacity())) {
-    peer->notify_waiters(kOutputEvents);
-  }
-  if (type != SOCK_STREAM || (transfer.flags & MSG_WAITALL) == 0 ||
-      transfer.get_remaining_size() == 0)
-    return result;
+  if (type != SOCK_STREAM) return read_queued_data(*this, transfer);
+  receive_stream(*this, transfer);
+  if ((transfer.flags & MSG_WAITALL) == 0 || transfer.get_remaining_size() == 0) return 0;
   if ((transfer.flags & MSG_PEEK) != 0) refuse_feature("waiting with MSG_PEEK and MSG_WAITALL");
   return report_end_of_data(*this, transfer);
 }
 
 int64_t Socket::count_readable_bytes() {
   if (state == State::kListening) return -EINVAL;
-  if (type != SOCK_DGRAM) return queue.count_bytes();
+  if (type != SOCK_DGRAM) {
+    const uint64_t size = queue.count_bytes();
+    reported_size = std::max(reported_size, size);
+    return size;
+  }
   queue.acquire_data();
   return queue.get_first_packet_size();
 }
@@ -283,7 +281,7 @@ uint32_t Socket::get_events() {
   if ((is_receive_shut_down && is_send_shut_down) ||
       (type != SOCK_DGRAM && state == State::kClosed))
     events |= EPOLLHUP;
-  if (state != State::kListening && (has_send_space(*this) || (is_tcp() && is_send_shut_down))) {
+  if (state != State::kListening && (poll_send_space(*this) || (is_tcp() && is_send_shut_down))) {
     events |= is_tcp() ? kOutputEvents : kOutputEvents | EPOLLWRBAND;
   }
   return events;
@@ -294,8 +292,9 @@ void Socket::acquire_events(uint32_t events) {
     queue.acquire_data();
     if (pending_count != 0) next_pending->state_clock.acquire();
   }
-  if ((events & kOutputEvents) != 0 && peer != nullptr)
-    peer->queue.acquire_space(get_send_capacity());
+  if ((events & kOutputEvents) != 0) acquire_send_space(*this);
+  // The end of a stream arrives after all of its data.
+  if ((events & (EPOLLHUP | EPOLLRDHUP)) != 0 && !queue.is_empty()) count_readable_bytes();
   if ((events & (kFailureEvents | EPOLLRDHUP)) != 0 ||
       ((events & kInputEvents) != 0 && queue.is_empty()))
     state_clock.acquire();

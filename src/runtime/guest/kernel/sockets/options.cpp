@@ -32,6 +32,7 @@ namespace {
 
 constexpr int kDefaultBufferSize = 212'992;  // Also the largest that can be requested.
 constexpr int kDefaultTcpSendBufferSize = 2'626'560;
+constexpr int kDefaultTcpReceiveBufferSize = 131'072;
 
 enum class ValueKind : uint8_t { kFlag, kNumber, kBufferSize, kTimeout, kLinger, kReadOnly };
 
@@ -94,9 +95,11 @@ OptionValue get_stored_value(const Socket& socket, int level, int name) {
     if (option->level == level && option->name == name) return option->value;
   }
   OptionValue value{};
-  const bool is_tcp_send_buffer = socket.is_tcp() && level == SOL_SOCKET && name == SO_SNDBUF;
-  value.number =
-      is_tcp_send_buffer ? kDefaultTcpSendBufferSize : find_rule(level, name).default_value;
+  const OptionRule& rule = find_rule(level, name);
+  value.number = rule.default_value;
+  if (socket.is_tcp() && rule.kind == ValueKind::kBufferSize) {
+    value.number = name == SO_SNDBUF ? kDefaultTcpSendBufferSize : kDefaultTcpReceiveBufferSize;
+  }
   return value;
 }
 
@@ -175,11 +178,6 @@ int Socket::get_option(int level, int name) const {
 bool Socket::is_reset_on_close() const {
   const linger lingering = get_stored_value(*this, SOL_SOCKET, SO_LINGER).lingering;
   return is_tcp() && lingering.l_onoff != 0 && lingering.l_linger == 0;
-}
-
-uint64_t Socket::get_send_capacity() const {
-  return get_option(SOL_SOCKET, SO_SNDBUF) +
-         (is_tcp() ? peer->get_option(SOL_SOCKET, SO_RCVBUF) : 0);
 }
 
 }  // namespace heddle::runtime

@@ -18,6 +18,7 @@ struct SocketAddress {
 };
 
 struct SocketOption;
+struct WaitingSender;
 
 struct Socket final : OpenFile {
   // kClosed is also the state of a new socket, and of a TCP connection that has ended.
@@ -43,8 +44,6 @@ struct Socket final : OpenFile {
   void publish_state();
   // Ends a TCP connection as a reset segment does.
   void reset_connection();
-  // The bytes that may be unread at the peer.
-  uint64_t get_send_capacity() const;
   // Returns the first 32 bits of the option's value.
   int get_option(int level, int name) const;
   bool is_reset_on_close() const;
@@ -53,6 +52,7 @@ struct Socket final : OpenFile {
   const int type;
   State state = State::kClosed;
   Progress progress = Progress::kUnconnected;
+  bool has_listened = false;
   bool is_receive_shut_down = false;
   bool is_send_shut_down = false;
   bool has_received_end = false;  // A TCP FIN.
@@ -63,7 +63,14 @@ struct Socket final : OpenFile {
   SocketAddress local_address;
   SocketAddress remote_address;  // Not for Unix sockets, whose peer may bind later.
   PacketQueue queue;
+  // The bytes of `queue` that the program knows to have arrived. No short transfer omits them.
+  uint64_t reported_size = 0;
   const SocketOption* options = nullptr;
+
+  // For Unix sockets other than streams.
+  uint64_t datagram_charge = 0;  // Of the unread datagrams that it has sent.
+  uint32_t datagram_count = 0;   // In `queue`.
+  WaitingSender* waiting_senders = nullptr;
 
   uint32_t backlog = 0;
   uint32_t pending_count = 0;
