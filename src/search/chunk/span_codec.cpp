@@ -14,7 +14,8 @@ constexpr int kStepCountShift = 4;
 // the change is a list of intervals.
 constexpr uint64_t kIntervalChange = 3;
 // A step count of 0 marks a span of deviations. Its first varint has these fields instead.
-// A kind above kKindMask is stored as 0, and follows as a varint.
+// A kind above kKindMask is stored as 0, and follows as a varint. Such a span always has an offset,
+// since a zero byte would end the spans of the record.
 constexpr uint64_t kKindMask = 7;
 constexpr uint64_t kDeviationOffsetBit = 8;
 
@@ -68,8 +69,8 @@ char* write_thread_span(char* output, const SwitchPointSpan& span, uint64_t next
 // The step is at least next_step - 1, so its offset is never 0.
 char* write_deviation_span(char* output, const SwitchPointSpan& span, uint64_t next_step,
                            std::span<const uint16_t> indexes) {
-  const bool has_offset = span.first_step != next_step;
   const auto kind = static_cast<uint64_t>(span.kind);
+  const bool has_offset = span.first_step != next_step || kind > kKindMask;
   output =
       write_varint(output, (kind > kKindMask ? 0 : kind) | (has_offset ? kDeviationOffsetBit : 0));
   if (kind > kKindMask) output = write_varint(output, kind);

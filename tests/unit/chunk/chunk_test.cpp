@@ -26,7 +26,8 @@ Record make_random_root(std::mt19937_64& random) {
   uint32_t step = 0;
   for (uint64_t count = random() % 20; count > 0; --count) {
     step += random() % 3;
-    for (const ChoiceKind kind : {ChoiceKind::kOtherReuse, ChoiceKind::kStall}) {
+    for (const ChoiceKind kind : {ChoiceKind::kEqualReading, ChoiceKind::kShortTransfer,
+                                  ChoiceKind::kOtherReuse, ChoiceKind::kStall}) {
       const ThreadSet indexes{{1 + random() % 7, 0, 0, random() % 2 << 63}};
       if (random() % 2 == 0) record.switch_points.push_back({step, 1, indexes, true, kind});
     }
@@ -41,6 +42,7 @@ Record make_random_root(std::mt19937_64& random) {
   if (random() % 2 == 0) record.findings = {{Outcome::kHang, "a.c:1", std::string("\0\xff", 2)}};
   if (random() % 2 == 0) record.matched_suppressions = {"race:push"};
   if (random() % 2 == 0) record.restricted_loops = {"queue.h:7", "ring.h:21"};
+  record.reached_loop_limit = random() % 2 == 0;
   return record;
 }
 

@@ -42,6 +42,7 @@ TEST(ManifestTest, EveryFieldRoundTripsAndChangesTheIdentity) {
       [](Manifest& manifest) { ++manifest.settings.memory_limit_mib; },
       [](Manifest& manifest) { ++manifest.settings.max_output_bytes; },
       [](Manifest& manifest) { ++manifest.settings.max_spurious_events; },
+      [](Manifest& manifest) { ++manifest.settings.max_loop_iterations; },
       [](Manifest& manifest) { manifest.settings.race_check = false; }};
   std::set<std::string> identities;
   for (const auto change_field : changes) {
