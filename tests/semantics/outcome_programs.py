@@ -35,6 +35,7 @@ class Outcome(NamedTuple):
 
     values: tuple | None
     finding_kinds: tuple = ()
+    names_long_stall: bool = False
 
 
 class OutcomeProgram(NamedTuple):
@@ -75,9 +76,12 @@ class OutcomeProgram(NamedTuple):
 
     def decode_record(self, record):
         messages = {finding["kind"]: finding["message"] for finding in record["findings"]}
-        row = int(re.search(r"\d+", messages.pop("exit_code", "0"))[0])
+        exit_message = messages.pop("exit_code", "0")
+        row = int(re.search(r"\d+", exit_message)[0])
         has_values = messages.keys() <= {"data_race"} and row < len(self.value_table)
-        return Outcome(self.value_table[row] if has_values else None, tuple(sorted(messages)))
+        values = self.value_table[row] if has_values else None
+        names_long_stall = re.search("after a (stall|delay) of", exit_message) is not None
+        return Outcome(values, tuple(sorted(messages)), names_long_stall)
 
 
 def make_value_table(outcomes):

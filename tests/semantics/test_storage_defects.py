@@ -8,11 +8,8 @@ from semantics.expectations import ProgramCase
 from support.compiler import compile_program
 from support.paths import PROGRAMS_DIRECTORY
 
-KNOWN_MISSES = {
-    "deadline_before_permit": pytest.mark.xfail(reason="no stall occurs between two clock readings")
-}
 SOURCES = [
-    pytest.param(source, id=source.stem, marks=KNOWN_MISSES.get(source.stem, ()))
+    pytest.param(source, id=source.stem)
     for source in sorted((PROGRAMS_DIRECTORY / "fixtures/storage_defects").iterdir())
 ]
 

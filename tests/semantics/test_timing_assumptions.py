@@ -1,4 +1,4 @@
-"""A check that fails after a stall longer than max_stall is listed, and is no bug."""
+"""Control schedules decide whether a check that fails after more than max_stall is a bug."""
 
 import json
 
@@ -54,3 +54,85 @@ def test_finding_before_the_stall_remains_a_bug(client):
     (record,) = (record for record in run.list_records() if record["prefix"] == "2:stall0")
     assert [finding["kind"] for finding in record["findings"]] == ["timing_assumption", "data_race"]
     client.run_command("replay", "--prefix", "2:stall0", run.run_id, exit_codes=(1,))
+
+
+@pytest.mark.parametrize(
+    ("rule", "is_bug"), [("timing:between_updates.c", False), ("timing:transfer_amount", True)]
+)
+def test_bug_names_its_stall_unless_a_rule_matches(client, tmp_path, rule, is_bug):
+    (tmp_path / "rules").write_text(rule)
+    binary = compile_program("buggy/time/long_timer_between_updates.c")
+    options = ["--bound", 1, "--suppressions", tmp_path / "rules"]
+    run = client.explore_program(binary, options=options)
+    (record,) = (record for record in run.list_records() if record["findings"])
+    assert record["outcome"] == ("assertion" if is_bug else "timing_assumption")
+    assert record["matched_suppressions"] == ([] if is_bug else [rule])
+    stall = "after a stall of 3600.0 s in the wait of thread 0 at long_timer_between_updates.c:23"
+    assert (stall in record["findings"][0]["message"]) == is_bug
+
+
+@pytest.mark.parametrize(
+    ("statements", "bug_kinds"),
+    [
+        ("if (is_timeout()) { use_after_free(); fail_check(); }", {"use_after_free"}),
+        ("if (is_timeout()) { fail_check(); use_after_free(); }", set()),
+        ("fail_check(); if (is_timeout()) use_after_free();", {"exit_code", "use_after_free"}),
+    ],
+)
+def test_framework_check_fails_when_it_prints(client, statements, bug_kinds):
+    binary = compile_text(f"""
+        #include <semaphore.h>
+        #include <stdio.h>
+        #include <stdlib.h>
+        #include "test_deadline.h"
+        #include "test_threads.h"
+        const char framework_signature[] = "[ RUN      ]";
+        static sem_t finished;
+        static int exit_code;
+        volatile int* volatile block;
+        static void post_semaphore(void) {{ sem_post(&finished); }}
+        static bool is_timeout(void) {{
+          return sem_timedwait(&finished, get_deadline(CLOCK_REALTIME)) != 0;
+        }}
+        static void use_after_free(void) {{ free((void*)block); *block = 1; }}
+        static void fail_check(void) {{
+          printf("test.cpp:1: Failure\\ntimeout\\n");
+          fflush(stdout);
+          exit_code = 1;
+        }}
+        int main(void) {{
+          sem_init(&finished, 0, 0);
+          block = malloc(sizeof *block);
+          start_thread(post_semaphore);
+          {statements}
+          return exit_code;
+        }}""")
+    program = client.explore_program(binary, options=["--bound", 1]).get_program()
+    assert {bug["kind"] for bug in program["bugs"]} == bug_kinds
+    assert bool(program["timing_assumptions"]) == ("exit_code" not in bug_kinds)
+
+
+@pytest.mark.parametrize(
+    "condition", ["!is_cancelled", "read_time_us() < start_us + 3000000"], ids=["flag", "clock"]
+)
+def test_root_is_blocked_if_it_passes_once_its_threads_work_on(client, condition):
+    binary = compile_text(f"""
+        #include <unistd.h>
+        #include "test_deadline.h"
+        #include "test_threads.h"
+        static atomic_int is_cancelled, item_count;
+        static void cancel_later(void) {{ sleep(4); is_cancelled = 1; }}
+        static void process_items(void) {{
+          const long start_us = read_time_us();
+          for (int index = 0; index < 15000 && {condition}; ++index) ++item_count;
+        }}
+        int main(void) {{
+          start_thread(cancel_later);
+          RUN_THREADS(process_items);
+          assert(item_count == 15000);
+        }}""")
+    run = client.explore_program(binary, options=["--max-switches", 0])
+    assert (run.get_program()["bugs"], run.list_unexplored()) == ([], [("root", "blocked")])
+    assert "raise max_steps" in run.get_program()["blocked"][0]["cause"]
+    options = ["--max-switches", 0, "--max-steps", 20_000_000]
+    assert client.explore_program(binary, options=options).exit_code == 0

@@ -22,16 +22,18 @@ TIMING_ASSUMPTION = Outcome(None, ("timing_assumption",))
 
 
 def list_checks(name, command, model, program):
-    """Checks that a stall is not free, that a long one gives no bug, and that none is missed."""
+    """Checks that a stall is not free, that a long one is named, and that none is missed."""
     short, unlimited = model.outcomes_with_short_stalls, model.all_outcomes
     # A deadlock or a hang is a bug after any stall.
     stuck = {outcome for outcome in unlimited if outcome.finding_kinds}
+    after_long_stall = {outcome._replace(names_long_stall=True) for outcome in unlimited}
+    after_long_stall.add(TIMING_ASSUMPTION)
     variants = {
         "no_stall": ({"bound": 0, "max_stall": "unlimited"}, model.outcomes_without_stall, set()),
         # Only a failed check is a timing assumption, so the outcome with exit code 0 is allowed.
         "default": (
             {},
-            short | stuck | {TIMING_ASSUMPTION, *map(Outcome, program.value_table[:1])},
+            short | stuck | after_long_stall | set(map(Outcome, program.value_table[:1])),
             short | stuck,
         ),
         "unlimited": ({"max_stall": "unlimited"}, unlimited, unlimited),

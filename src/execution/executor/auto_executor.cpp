@@ -22,7 +22,10 @@ AutoExecutor::AutoExecutor(const ProgramImage& image,
                            const std::filesystem::path& shared_cache_directory)
     : replay_(image),
       shared_cache_(shared_cache_directory, compute_program_identity(image.get_manifest())),
-      memoizer_(image, runtime_api::Mode::kMemoize, shared_cache_.get_descriptor()) {}
+      memoizer_(image, runtime_api::Mode::kMemoize, shared_cache_.get_descriptor()) {
+  replay_.get_record_builder().get_control_schedules().set_memoizing_runner(
+      [this](const Prefix& prefix) { return std::move(run_memoized_batch({{prefix}}).front()); });
+}
 
 std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> prefixes,
                                                        uint32_t time_budget_ms) {
@@ -120,6 +123,7 @@ void AutoExecutor::switch_to_replay(std::string_view reason) {
   // If most schedules fell back, their cause is the one that the user can remove.
   if (costs_.fallback_count <= costs_.memoized_count) fallback_reason_ = {std::string(reason)};
   state_ = State::kReplaying;
+  replay_.get_record_builder().get_control_schedules().set_memoizing_runner(nullptr);
   memoizer_.stop_process();
 }
 

@@ -24,6 +24,17 @@ std::string describe_step(const runtime_api::ScheduleResult& result, uint32_t in
                      location.empty() ? "" : " at " + escape_terminal_text(location), index);
 }
 
+const char* describe_spurious_event(OperationKind operation) {
+  switch (operation) {
+    case OperationKind::kAtomicCompareExchange:
+      return "is weak, and fails although the values are equal";
+    case OperationKind::kFileOperation:
+      return "sends a signal that arrives just before its receiver starts to wait";
+    default:
+      return "returns although no thread has woken it";
+  }
+}
+
 std::string describe_effect(const runtime_api::ScheduleResult& result,
                             const runtime_api::Deviation& deviation, Symbolizer& symbolizer) {
   const std::string older_store = describe_step(result, deviation.older_store_step, symbolizer);
@@ -34,23 +45,26 @@ std::string describe_effect(const runtime_api::ScheduleResult& result,
     case ChoiceKind::kDelayedStore:
       return fmt::format("takes effect after {} and before {}", older_store, newer_store);
     case ChoiceKind::kSpuriousEvent:
-      return deviation.step_index < result.steps.size() &&
-                     result.steps[deviation.step_index].operation ==
-                         OperationKind::kAtomicCompareExchange
-                 ? "is weak, and fails although the values are equal"
-                 : "returns although no thread has woken it";
+      return describe_spurious_event(deviation.step_index < result.steps.size()
+                                         ? result.steps[deviation.step_index].operation
+                                         : OperationKind::kConditionWait);
     case ChoiceKind::kShortTransfer:
       return deviation.newer_store_step == runtime_api::Deviation::kNoStep
                  ? "moves only 1,448 bytes of the stream"
                  : fmt::format("is a torn read, which sees only the first pages written by {}",
                                newer_store);
+    case ChoiceKind::kLateReading:
+      return "is followed by a delay of max_stall, at most 1 s, before a clock reading";
+    case ChoiceKind::kEqualReading:
+      return "is followed by a clock reading only 1 ns after the previous one";
     case ChoiceKind::kStall:
       return "reaches its deadline while another thread could still run, or ahead of an earlier "
              "deadline";
     case ChoiceKind::kIneffectiveYields:
       return "lets no other thread run, and neither does the rest of its loop";
     default:
-      return "is followed by an allocation or a thread creation that gets another address";
+      return "is followed by an allocation or a thread creation that gets another address, or by a "
+             "sched_getcpu that returns the CPU of another thread";
   }
 }
 
@@ -68,6 +82,20 @@ std::string describe_deviation(const runtime_api::ScheduleResult& result,
   return fmt::format("{}: {} {}", get_choice_kind_name(deviation.choice.get_kind()).description,
                      describe_step(result, deviation.step_index, symbolizer),
                      describe_effect(result, deviation, symbolizer));
+}
+
+std::string describe_time_jumps(const std::vector<runtime_api::TimeJump>& jumps,
+                                Symbolizer& symbolizer) {
+  using enum runtime_api::TimeJump::Cause;
+  const runtime_api::TimeJump& jump = *std::ranges::max_element(
+      jumps, {}, [](const auto& other) { return other.cause == kWork ? 0 : other.duration_ns; });
+  if (jump.cause == kWork) return "more than max_stall of virtual time while threads worked";
+  const std::string location = format_location(symbolizer.resolve_stack(jump.stack));
+  const char* call = jump.cause == kStall ? "wait" : "loop";
+  return fmt::format(
+      "a {} of {:.1f} s in the {} of thread {}{}", jump.cause == kDelay ? "delay" : "stall",
+      static_cast<double>(jump.duration_ns) / 1e9, jump.cause == kDelay ? "clock reading" : call,
+      jump.thread, location.empty() ? "" : " at " + location);
 }
 
 }  // namespace heddle

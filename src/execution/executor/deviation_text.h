@@ -14,4 +14,8 @@ std::string get_memory_order_name(const runtime_api::Step& step);
 std::string describe_deviation(const runtime_api::ScheduleResult& result,
                                const runtime_api::Deviation& deviation, Symbolizer& symbolizer);
 
+// Names the longest stall or delay of `jumps`, or else the time at no cost. Requires a jump.
+std::string describe_time_jumps(const std::vector<runtime_api::TimeJump>& jumps,
+                                Symbolizer& symbolizer);
+
 }  // namespace heddle

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "execution/executor/deviation_text.h"
 #include "execution/executor/failure_location.h"
 #include "execution/executor/finding_signature.h"
 #include "execution/program/suppressions.h"
@@ -132,6 +133,8 @@ const ResolvedFinding& RecordBuilder::resolve_finding(const runtime_api::RawFind
     finding.message = fmt::format("{} after a stall longer than max_stall: {}",
                                   get_outcome_name(finding.kind), finding.message);
     finding.kind = Outcome::kTimingAssumption;
+  } else if (!raw.time_note.empty()) {
+    finding.message += "; after " + make_record_text(raw.time_note);
   }
   return findings_by_encoding_.emplace(std::move(encoder.bytes), std::move(resolved)).first->second;
 }
@@ -146,7 +149,8 @@ std::string RecordBuilder::describe_long_schedule(bool is_root,
   const char* evidence =
       is_root ? "the root schedule's state keeps changing" : "the root schedule is near that limit";
   if (limit == runtime_api::kTimeSliceLimit) {
-    evidence = "a wait of the root schedule ended while other threads were still working";
+    evidence = "more than max_stall passed in the root schedule while threads were still working";
+    setting = "max_steps or max_loop_iterations";
   }
   return fmt::format("the test may only be long, since {}; if it ends by itself, raise {}: {}{}{}",
                      evidence, setting, finding.location, finding.location.empty() ? "" : ": ",
@@ -163,6 +167,38 @@ std::vector<std::string> RecordBuilder::locate_loops(
     if (!entry->second.empty()) locations.insert(entry->second);
   }
   return {locations.begin(), locations.end()};
+}
+
+// A pattern matches the failed check, or a call at which time has jumped.
+std::string RecordBuilder::find_timing_suppression(const runtime_api::ScheduleResult& result) {
+  const runtime_api::RawFinding& check = result.findings.front();
+  for (const std::string& rule : suppressions_) {
+    if (!rule.starts_with(kTimingRule)) continue;
+    const std::string_view pattern = std::string_view(rule).substr(kTimingRule.size());
+    const auto is_match = [&](const auto& site) {
+      return matches_stack(pattern, symbolizer_.resolve_stack(site.stack));
+    };
+    if (matches_pattern(pattern, check.location) || std::ranges::any_of(check.sites, is_match) ||
+        std::ranges::any_of(result.time_jumps, is_match)) {
+      return make_record_text(rule);
+    }
+  }
+  return "";
+}
+
+// Returns the suppression rule that decides the verdict, if any.
+std::string RecordBuilder::classify_timing(const Prefix& prefix,
+                                           runtime_api::ScheduleResult& result) {
+  if (result.time_jumps.empty() || result.findings.empty()) return "";
+  if (std::string rule = find_timing_suppression(result); !rule.empty()) return rule;
+  const auto verdict = control_schedules_.classify_failure(prefix, result.time_jumps);
+  if (verdict == ControlSchedules::Verdict::kUnfinishedWork && prefix.empty()) {
+    result.summary.exceeded_limit = runtime_api::kTimeSliceLimit;
+  } else if (verdict == ControlSchedules::Verdict::kBug) {
+    for (runtime_api::RawFinding& finding : result.findings) finding.is_timing_assumption = false;
+    result.findings.front().time_note = describe_time_jumps(result.time_jumps, symbolizer_);
+  }
+  return "";
 }
 
 Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& result) {
@@ -189,6 +225,10 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
                             make_record_text(result.detail)));
   }
 
+  std::set<std::string> matched_rules;
+  if (std::string rule = classify_timing(prefix, result); !rule.empty())
+    matched_rules.insert(std::move(rule));
+
   // Only a replayed root reports the limits of a segment.
   if (prefix.empty()) {
     root_approached_limits_ = root_approached_limits_.value_or(0) | summary.approached_limits;
@@ -209,7 +249,6 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
   if (!result.restricted_loops.empty()) {
     record.restricted_loops = locate_loops(result.restricted_loops);
   }
-  std::set<std::string> matched_rules;
   std::set<std::string> premature_free_keys;
   std::set<std::pair<Outcome, std::string>> bug_keys;
   const auto is_consequence = [&](const runtime_api::RawFinding& raw) {

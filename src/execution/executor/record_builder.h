@@ -7,6 +7,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "execution/executor/control_schedules.h"
 #include "execution/executor/symbolizer.h"
 #include "runtime_api/messages.h"
 
@@ -24,19 +25,25 @@ struct ResolvedFinding {
 
 class RecordBuilder {
  public:
-  // Both arguments must outlive this object.
-  RecordBuilder(Symbolizer& symbolizer, const std::vector<std::string>& suppressions)
-      : symbolizer_(symbolizer), suppressions_(suppressions) {}
+  // The arguments must outlive this object. `replay_process` runs the control schedules.
+  RecordBuilder(Symbolizer& symbolizer, const std::vector<std::string>& suppressions,
+                TestProcess& replay_process)
+      : symbolizer_(symbolizer), suppressions_(suppressions), control_schedules_(replay_process) {}
 
-  // Moves the switch points out of `result`. Throws kUnavailable unless its status is kExecuted,
-  // kDiverged or kRefused. A schedule that exceeds a limit is blocked, and no hang, if it is the
-  // root or if the root, in an earlier call, has approached that limit.
+  // Moves the switch points out of `result`, and gives its findings their verdict on timing. Throws
+  // kUnavailable unless its status is kExecuted, kDiverged or kRefused. A schedule that exceeds a
+  // limit is blocked, and no hang, if it is the root or if the root, in an earlier call, has
+  // approached that limit.
   Record build_record(Prefix prefix, runtime_api::ScheduleResult& result);
 
   // The reference is valid until the next call.
   const ResolvedFinding& resolve_finding(const runtime_api::RawFinding& raw);
 
+  ControlSchedules& get_control_schedules() { return control_schedules_; }
+
  private:
+  std::string classify_timing(const Prefix& prefix, runtime_api::ScheduleResult& result);
+  std::string find_timing_suppression(const runtime_api::ScheduleResult& result);
   ResolvedFinding symbolize_finding(const runtime_api::RawFinding& raw);
   std::string find_suppression(const runtime_api::RawFinding& raw);
   std::string describe_long_schedule(bool is_root, const runtime_api::ScheduleResult& result);
@@ -44,6 +51,7 @@ class RecordBuilder {
 
   Symbolizer& symbolizer_;
   const std::vector<std::string>& suppressions_;
+  ControlSchedules control_schedules_;
   std::unordered_map<std::string, ResolvedFinding> findings_by_encoding_;
   std::map<runtime_api::Stack, std::string> loop_locations_;
   std::optional<uint8_t> root_approached_limits_;

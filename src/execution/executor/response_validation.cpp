@@ -18,7 +18,12 @@ bool is_valid_step(const runtime_api::Step& step) {
 
 bool is_valid_finding(const runtime_api::RawFinding& finding) {
   return finding.kind != Outcome::kPass && finding.kind <= kLastOutcome &&
+         are_valid_booleans(finding.is_timing_assumption) &&
          finding.sites.size() <= size_t{2} * ThreadSet::kEnd;
+}
+
+bool is_valid_time_jump(const runtime_api::TimeJump& jump) {
+  return jump.cause <= runtime_api::TimeJump::Cause::kWork && jump.thread < ThreadSet::kEnd;
 }
 
 bool are_valid_switch_points(const Prefix& prefix, const runtime_api::ScheduleResult& result) {
@@ -48,6 +53,7 @@ bool is_valid_result(const Prefix& prefix, const runtime_api::ScheduleResult& re
          std::ranges::all_of(result.deviations, &Choice::is_valid,
                              &runtime_api::Deviation::choice) &&
          std::ranges::all_of(result.findings, is_valid_finding) &&
+         std::ranges::all_of(result.time_jumps, is_valid_time_jump) &&
          (summary.status != runtime_api::ScheduleStatus::kExecuted ||
           are_valid_switch_points(prefix, result));
 }

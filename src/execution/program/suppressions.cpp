@@ -17,10 +17,10 @@ namespace {
 constexpr std::string_view kRaceRule = "race:";
 constexpr std::string_view kTopFrameRaceRule = "race_top:";
 
-// The types after the first two concern reports that only ThreadSanitizer makes. They are accepted
-// so that one file serves both tools.
+// The types after the first three concern reports that only ThreadSanitizer makes. They are
+// accepted so that one file serves both tools.
 constexpr auto kRuleTypes = std::to_array<std::string_view>(
-    {kRaceRule, kTopFrameRaceRule,
+    {kRaceRule, kTopFrameRaceRule, kTimingRule,
      "called_from_lib:", "deadlock:", "mutex:", "signal:", "thread:"});
 
 bool matches_frame(std::string_view pattern, const Frame& frame) {
@@ -64,6 +64,12 @@ bool matches_pattern(std::string_view pattern, std::string_view text) {
   return !text.empty() && fnmatch(glob.c_str(), std::string(text).c_str(), 0) == 0;
 }
 
+bool matches_stack(std::string_view pattern, std::span<const Frame> stack) {
+  return std::ranges::any_of(stack, [&](const Frame& frame) {
+    return frame.module != kRuntimeLibraryName && matches_frame(pattern, frame);
+  });
+}
+
 std::vector<std::string> parse_suppressions(std::string_view text, std::string_view file_name) {
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   constexpr const char* kWhitespace = " \t";
@@ -82,8 +88,8 @@ std::vector<std::string> parse_suppressions(std::string_view text, std::string_v
     };
     if (std::ranges::none_of(kRuleTypes, has_type)) {
       throw Error(ErrorCode::kInvalidInput,
-                  fmt::format("{}:{}: {} is not a suppression rule; write race:PATTERN or "
-                              "race_top:PATTERN",
+                  fmt::format("{}:{}: {} is not a suppression rule; write race:PATTERN, "
+                              "race_top:PATTERN or timing:PATTERN",
                               file_name, line_number, quote_text(line)));
     }
     rules.insert(line);
@@ -96,12 +102,9 @@ bool matches_suppression(std::string_view rule, std::span<const Frame> stack,
   const std::string_view pattern = rule.substr(rule.find(':') + 1);
   const bool is_top_rule = rule.starts_with(kTopFrameRaceRule);
   if (!is_top_rule && !rule.starts_with(kRaceRule)) return false;
-  const auto is_match = [&](const Frame& frame) {
-    return frame.module != kRuntimeLibraryName && matches_frame(pattern, frame);
-  };
-  return std::ranges::any_of(list_top_frames(stack), is_match) ||
+  return matches_stack(pattern, list_top_frames(stack)) ||
          (!is_top_rule &&
-          (matches_pattern(pattern, variable_name) || std::ranges::any_of(stack, is_match)));
+          (matches_pattern(pattern, variable_name) || matches_stack(pattern, stack)));
 }
 
 }  // namespace heddle

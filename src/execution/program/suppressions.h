@@ -14,6 +14,12 @@ namespace heddle {
 // and a trailing `$` its end. Nothing matches an empty `text`.
 bool matches_pattern(std::string_view pattern, std::string_view text);
 
+// Whether `pattern` matches the function, file or module of a frame of the program.
+bool matches_stack(std::string_view pattern, std::span<const Frame> stack);
+
+// Such a rule makes a check that fails after more than max_stall a timing assumption.
+inline constexpr std::string_view kTimingRule = "timing:";
+
 // Returns the distinct "TYPE:PATTERN" rules of `text`, sorted. Throws kInvalidInput with
 // `file_name` and the line number.
 std::vector<std::string> parse_suppressions(std::string_view text, std::string_view file_name);

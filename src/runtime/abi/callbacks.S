@@ -112,7 +112,39 @@ internal heddle_callback_return
   xor %r11d, %r11d
   ret
 
+// These keep the SSE, AVX and AVX-512 state below rbx, and use rax and rdx.
+.macro push_vector_state
+  mov %rsp, %rbx
+  sub $4096, %rsp
+  and $-64, %rsp
+  .irp offset, 0, 8, 16, 24, 32, 40, 48, 56
+    movq $0, 512 + \offset(%rsp)  // The XSAVE header.
+  .endr
+  mov $0xe6, %eax
+  xor %edx, %edx
+  xsave (%rsp)
+.endm
+
+.macro pop_vector_state
+  mov $0xe6, %eax
+  xor %edx, %edx
+  xrstor (%rsp)
+  mov %rbx, %rsp
+.endm
+
+// The thread continues, without the mark of this access, if a signal handler has run meanwhile.
 .Laccess_limit:
+  push_scratch_registers
+  push %rbx
+  push_vector_state
+  mov 80(%rbx), %rdi
+  call heddle_await_signal
+  mov %eax, %ecx
+  pop_vector_state
+  pop %rbx
+  test %cl, %cl
+  pop_scratch_registers
+  jnz heddle_callback_return
   mov (%rsp), %rdi
   call_on_helper_stack heddle_on_access_limit
 
@@ -129,24 +161,13 @@ internal heddle_run_touch_page
   pushfq
   push_scratch_registers
   store_callee_saved HEDDLE_HELPER_CONTEXT
-  mov %rsp, %rbx
-  sub $4096, %rsp
-  and $-64, %rsp
-  .irp offset, 0, 8, 16, 24, 32, 40, 48, 56
-    movq $0, 512 + \offset(%rsp)  // The XSAVE header.
-  .endr
-  mov $0xe6, %eax  // SSE, AVX and AVX-512 state.
-  xor %edx, %edx
-  xsave (%rsp)
+  push_vector_state
   cld
   movb $0, heddle_is_in_guest(%rip)
   mov %rbx, %rdi
   call \function
   movb $1, heddle_is_in_guest(%rip)
-  mov $0xe6, %eax
-  xor %edx, %edx
-  xrstor (%rsp)
-  mov %rbx, %rsp
+  pop_vector_state
   mov HEDDLE_HELPER_CONTEXT, %rbx
   pop_scratch_registers
   popfq

@@ -12,16 +12,18 @@ using Word = unsigned __int128;
 
 // Requests that are not visible operations. The host answers them within the current step.
 enum class Service : uint8_t {
-  kNone,           // The request is the visible operation `operation`.
-  kEndThread,      // Returns only if no other thread is left.
-  kFence,          // With `order`.
-  kAcquire,        // A happens-before edge from `object`. Returns `value`.
-  kRelease,        // A happens-before edge to `object`. Returns `value`.
-  kReturnValue,    // Returns `value`.
-  kReportChange,   // The guest has changed the atomic at `object`.
-  kProcessFence,   // Acts as a seq_cst fence in every thread, as membarrier does.
-  kReadClock,      // Returns the virtual time in nanoseconds.
-  kReadCpuClock,   // The same for thread `value`, or for the process if that is no thread.
+  kNone,          // The request is the visible operation `operation`.
+  kEndThread,     // Returns only if no other thread is left.
+  kFence,         // With `order`.
+  kAcquire,       // A happens-before edge from `object`. Returns `value`.
+  kRelease,       // A happens-before edge to `object`. Returns `value`.
+  kReturnValue,   // Returns `value`.
+  kReportChange,  // The guest has changed the atomic at `object`.
+  kProcessFence,  // Acts as a seq_cst fence in every thread, as membarrier does.
+  // Returns the virtual time in nanoseconds. If `value` is 1 the program reads it, so the reading
+  // has deviations, and the reply may be kNeedsStepReply.
+  kReadClock,
+  kReadCpuClock,   // The CPU time of thread `value`, or of the process if that is no thread.
   kAllocatePages,  // The `value` bytes at `object` are in use again.
   kFreePages,      // The `value` bytes at `object` are freed.
   kDiscardPages,   // The kernel will unmap, move or clear the `value` bytes at `object`.
@@ -33,10 +35,11 @@ enum class Service : uint8_t {
   kIgnoreAccesses,  // Adds `value` to the thread's count of open regions without race checks.
   kIgnoreRange,     // Races on the `value` bytes at `object` are intended.
   // Moves the pending Request of the thread `value` to `object`. At its next step, that thread runs
-  // the code at `operand`, whose result becomes the reply. Returns 0 if it has changed nothing.
+  // the code at `operand`, whose result becomes the reply. Returns an Interruption.
   kInterruptThread,
   // Offers `operand` deviations of the ChoiceKind `value`. Returns 0, or 1 + the index taken.
   kOfferDeviation,
+  kReportFailedCheck,    // A test framework has printed its first failed check.
   kHasFailedSpuriously,  // Returns whether the step's weak compare-exchange has.
   kSystemCall,           // `object` points to a SystemCall.
 
@@ -53,6 +56,15 @@ enum class PageProtection : uint8_t {
   kReadOnly,
   kNoAccess,
   kBeyondFile,  // As kNoAccess, but an access raises SIGBUS.
+};
+
+// The current step cannot have deviations. The guest must make a step, and repeat its request.
+inline constexpr Word kNeedsStepReply = Word{1} << 64;
+
+enum class Interruption : uint8_t {
+  kNone,  // The host has changed nothing.
+  kDuringCall,
+  kBeforeCall,  // The handler runs before the pending wait begins, so it does not end that wait.
 };
 
 enum class WaitMode : uint8_t {
@@ -89,6 +101,12 @@ struct Request {
   Word value = 0;
   Word operand = 0;  // The expected value of a compare-exchange, or a deadline.
 };
+
+// A thread that reaches max_step_accesses may be polling a flag that a signal handler sets. It then
+// sleeps until a signal arrives, with the `object`, `value` and `operand` of a Service::kHang.
+inline bool is_signal_poll(const Request& request) {
+  return request.header.operation == OperationKind::kSleep && request.object != 0;
+}
 
 struct SystemCall {
   uint64_t number;

@@ -81,6 +81,8 @@ struct GuestThread {
   void* result;
   uint64_t random_counter;
   uint64_t blocked_signals;
+  bool is_signal_before_call;  // See Interruption::kBeforeCall.
+  uint8_t cpu_number;          // 1 + the CPU that sched_getcpu prefers, or 0 before the first call.
   std::array<char, 16> name;
   AddressRange supplied_stack;                  // From pthread_attr_setstack, or empty.
   std::array<OutputLine, 2> last_output_lines;  // Of the standard output and the standard error.
@@ -146,6 +148,7 @@ struct alignas(kPageSize) GuestProcess {
   void* loader_finalizer;
 
   FailedCheck failed_check;
+  uint8_t last_cpu_number;  // 1 + the last result of sched_getcpu in any thread, or 0.
 };
 
 extern GuestConfiguration guest_configuration;

@@ -54,12 +54,21 @@ uint64_t get_nanoseconds_since(int64_t start_ns, timespec time) {
   return std::clamp<__int128>(time_ns - start_ns, 0, kNeverNs);
 }
 
-timespec read_clock(clockid_t clock, uint64_t offset_ns = 0) {
-  const Word elapsed_ns = is_cpu_clock(clock) ? call_service(Service::kReadCpuClock, nullptr,
-                                                             get_cpu_clock_thread(clock))
-                                              : call_service(Service::kReadClock);
-  const auto time_ns = static_cast<int64_t>(elapsed_ns + offset_ns) + get_start_time_ns(clock);
+timespec to_clock_time(clockid_t clock, Word elapsed_ns) {
+  const auto time_ns = static_cast<int64_t>(elapsed_ns) + get_start_time_ns(clock);
   return {time_ns / kSecondNs, time_ns % kSecondNs};
+}
+
+timespec read_clock(clockid_t clock) {
+  if (is_cpu_clock(clock)) {
+    return to_clock_time(
+        clock, call_service(Service::kReadCpuClock, nullptr, get_cpu_clock_thread(clock)));
+  }
+  while (true) {
+    const Word reply = call_service(Service::kReadClock, nullptr, 1);
+    if (reply != kNeedsStepReply) return to_clock_time(clock, reply);
+    begin_step(nullptr);
+  }
 }
 
 }  // namespace
@@ -69,7 +78,8 @@ uint64_t to_virtual_time(clockid_t clock, timespec time) {
 }
 
 timespec get_time_after(const timespec& duration) {
-  return read_clock(CLOCK_MONOTONIC, get_nanoseconds_since(0, duration));
+  return to_clock_time(CLOCK_MONOTONIC,
+                       call_service(Service::kReadClock) + get_nanoseconds_since(0, duration));
 }
 
 HEDDLE_EXPORT int clock_gettime(clockid_t clock, timespec* time) noexcept {

@@ -13,7 +13,7 @@ inline constexpr uint64_t kNeverNs = uint64_t{1} << 61;
 // Returns the virtual time at which `clock` shows `time`, clamped to [0, kNeverNs].
 uint64_t to_virtual_time(clockid_t clock, timespec time);
 
-// Returns the CLOCK_MONOTONIC time that is `duration` from now.
+// Returns the CLOCK_MONOTONIC time that is `duration` from now. The reading has no deviations.
 timespec get_time_after(const timespec& duration);
 
 }  // namespace heddle::runtime

@@ -12,6 +12,7 @@
 #include "runtime/guest/kernel/machine_identity.h"
 #include "runtime/guest/kernel/modelled_calls.h"
 #include "runtime/guest/sync/threads.h"
+#include "runtime/host/machine/native/watchdog.h"
 
 namespace heddle::runtime {
 namespace {
@@ -26,7 +27,7 @@ constexpr uint64_t kSignalsIgnoredByDefault =
     to_mask(SIGCHLD) | to_mask(SIGCONT) | to_mask(SIGURG) | to_mask(SIGWINCH);
 constexpr uint64_t kStopSignals =
     to_mask(SIGSTOP) | to_mask(SIGTSTP) | to_mask(SIGTTIN) | to_mask(SIGTTOU);
-// Programs raise these to report a failure, and test frameworks handle them only to print it.
+// Programs raise these to report a failure.
 constexpr uint64_t kFailureSignals =
     to_mask(SIGABRT) | to_mask(SIGSEGV) | to_mask(SIGTRAP) | to_mask(SIGFPE);
 
@@ -53,7 +54,18 @@ bool is_ignored(int signal) {
          (handler == 0 && (to_mask(signal) & kSignalsIgnoredByDefault) != 0);
 }
 
+// A test framework has one handler for SIGSEGV and other fatal signals, which only prints them.
+bool has_program_handler(int signal) {
+  const uint64_t handler = get_action(signal)[0];
+  return handler > to_address(SIG_IGN) &&
+         (guest_configuration.failure_formats == 0 || handler != get_action(SIGSEGV)[0] ||
+          handler != get_action(SIGILL)[0]);
+}
+
 [[noreturn]] void apply_default_action(int signal) {
+  if ((to_mask(signal) & kFailureSignals) != 0 || signal == SIGALRM) {
+    end_schedule(Service::kCrash, nullptr, signal);
+  }
   if ((to_mask(signal) & kStopSignals) != 0) refuse_feature("a signal that stops the process");
   Message& message = begin_message("terminated by signal ").append_number(signal);
   if (const char* name = sigabbrev_np(signal))
@@ -106,8 +118,8 @@ int begin_sending(int process, uint32_t signal) {
   if (process != kVirtualProcessId) return -ESRCH;
   if (signal == 0) return 0;
   if ((to_mask(signal) & kFailureSignals & ~get_guest_thread().blocked_signals) != 0 &&
-      !is_ignored(signal)) {
-    end_schedule(Service::kCrash, nullptr, signal);
+      !is_ignored(signal) && !has_program_handler(signal)) {
+    apply_default_action(signal);
   }
   begin_step(nullptr);
   return 1;
@@ -263,6 +275,18 @@ bool deliver_signals(int64_t result) {
     get_guest_thread().blocked_signals = mask;
   }
   return (has_deliverable_signal() && run_handlers(result)) || is_restarted;
+}
+
+// The access callback that returns to `return_address` has reached max_step_accesses. Returns false
+// if no handler can end the loop, and otherwise true once one has run.
+extern "C" bool heddle_await_signal(uint64_t return_address) {
+  for (uint32_t signal = 1; signal <= kMaxSignal; ++signal) {
+    if (!has_program_handler(signal) || !accepts_signal(current_thread_id, signal)) continue;
+    heddle_call_host({.operation = OperationKind::kSleep}, to_address(kAccessLimitMessage),
+                     return_address - 1, get_exceeded_access_limit());
+    return true;
+  }
+  return false;
 }
 
 HEDDLE_EXPORT int pthread_kill(pthread_t handle, int signal) noexcept {

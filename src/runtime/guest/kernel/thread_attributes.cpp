@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/core/user_memory.h"
 #include "runtime/guest/state.h"
@@ -114,8 +115,17 @@ HEDDLE_EXPORT int pthread_getaffinity_np(pthread_t handle, size_t size, cpu_set_
 }
 
 HEDDLE_EXPORT int sched_getcpu() noexcept {
-  int cpu = current_thread_id % kVirtualCpuCount;
+  uint8_t& cpu_number = get_guest_thread().cpu_number;
+  if (cpu_number == 0) {
+    cpu_number = current_thread_id % kVirtualCpuCount + 1;
+    const uint8_t last_number = guest_process.last_cpu_number;
+    if (last_number != 0 && last_number != cpu_number && offer_deviation(ChoiceKind::kOtherReuse)) {
+      cpu_number = last_number;
+    }
+  }
+  int cpu = cpu_number - 1;
   while ((find_attributes(0).excluded_cpus >> cpu & 1) != 0) cpu = (cpu + 1) % kVirtualCpuCount;
+  guest_process.last_cpu_number = cpu + 1;
   return cpu;
 }
 

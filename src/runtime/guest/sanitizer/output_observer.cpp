@@ -42,7 +42,9 @@ void record_failed_check(std::string_view output, FailedCheck& check) {
     if (output[index] == '\n') line_start = index + 1;
     if (output[index] != ':' || !has_separator_at(output, index)) continue;
     const std::string_view text = output.substr(line_start, check.size() - 1);
-    return copy_unchecked(check.data(), text.data(), text.size());
+    copy_unchecked(check.data(), text.data(), text.size());
+    call_service(Service::kReportFailedCheck);
+    return;
   }
 }
 

@@ -22,6 +22,8 @@ struct SegmentResult {
   const BulkAccesses* bulk_accesses = nullptr;      // More accesses, if the segment is memoized.
   std::span<const WatchedAccess> watched_accesses;  // If the segment is memoized.
   HeapActivity heap_activity;
+  uint64_t access_count = 0;  // As max_step_accesses counts them.
+  uint64_t access_hash = 0;   // Of the addresses that the segment accesses.
 };
 
 // The write of an operation to its object.

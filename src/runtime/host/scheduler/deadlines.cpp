@@ -30,10 +30,11 @@ bool Deadlines::has_sleeper(const ThreadSet& waiting) const {
   return is_found;
 }
 
-void Deadlines::start_wait(ThreadId thread, uint64_t deadline_ns, bool is_sleep) {
+void Deadlines::start_wait(ThreadId thread, uint64_t deadline_ns, uint64_t work_time_ns,
+                           bool is_sleep) {
   const uint64_t time_ns = clock_.get_time_ns();
   deadline_ns = std::max(std::min(deadline_ns, VirtualClock::kMaxTimeNs), time_ns);
-  undo_log_.modify(waits_[thread]) = {deadline_ns, deadline_ns - time_ns, is_sleep};
+  undo_log_.modify(waits_[thread]) = {deadline_ns, deadline_ns - time_ns, work_time_ns, is_sleep};
   undo_log_.insert_thread(timed_, thread);
   undo_log_.set_membership(due_, thread, deadline_ns == time_ns);
 }
@@ -57,7 +58,8 @@ void Deadlines::advance_time(uint64_t time_ns) {
   update_due_threads();
 }
 
-void Deadlines::add_reading(ThreadId thread, uint32_t step, const ThreadSet& waiting) {
+void Deadlines::add_reading(const VirtualClock::Reading& reading, bool is_equal,
+                            const ThreadSet& waiting) {
   const uint64_t divisor = clock_.is_polled() ? kPolledReadingDivisor : kReadingDivisor;
   uint64_t max_duration_ns = std::max(kShortReadingNs, clock_.get_time_ns() / kElapsedTimeDivisor);
   for (ThreadId waiter : waiting) {
@@ -70,10 +72,29 @@ void Deadlines::add_reading(ThreadId thread, uint32_t step, const ThreadSet& wai
     const uint64_t delay_ns = clock_.get_time_ns() - waits_[woken].deadline_ns;
     max_duration_ns = std::min(max_duration_ns, delay_ns / kDelayDivisor);
   }
-  clock_.add_reading(thread, step, max_duration_ns);
+  clock_.add_reading(reading,
+                     is_equal ? 1 : std::max(max_duration_ns, VirtualClock::kMinReadingDurationNs));
   update_due_threads();
   // A thread that wakes may end the polling, so the readings become short again.
   if (!(waiting & due_).empty()) clock_.note_change();
+}
+
+void Deadlines::hide_time(uint64_t begin_ns, ThreadId observer) {
+  const uint64_t duration_ns = clock_.get_time_ns() - begin_ns;
+  clock_.rewind_time(duration_ns);
+  undo_log_.modify(clock_offsets_ns_[observer]) += duration_ns;
+  if (due_.contains(observer)) undo_log_.modify(waits_[observer]).deadline_ns = begin_ns;
+  for (ThreadId thread : timed_) {
+    undo_log_.set_membership(due_, thread, waits_[thread].deadline_ns <= begin_ns);
+  }
+}
+
+void Deadlines::note_possible_stalls(uint32_t step, const ThreadSet& waiting) {
+  const ThreadSet new_threads = waiting - with_possible_stall_;
+  for (ThreadId thread : new_threads) {
+    undo_log_.insert_thread(with_possible_stall_, thread);
+    undo_log_.modify(first_stall_steps_[thread]) = step;
+  }
 }
 
 uint64_t Deadlines::add_stall(uint64_t begin_ns, ThreadId running_thread, const ThreadSet& enabled,

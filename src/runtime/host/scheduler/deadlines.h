@@ -18,6 +18,7 @@ class Deadlines {
   struct Wait {
     uint64_t deadline_ns;
     uint64_t duration_ns;
+    uint64_t initial_work_time_ns;  // TimeJumps::get_work_time_ns at the start.
     bool is_sleep;
   };
 
@@ -31,11 +32,12 @@ class Deadlines {
   bool has_sleeper(const ThreadSet& waiting) const;
 
   // `thread` has arrived at a timed operation.
-  void start_wait(ThreadId thread, uint64_t deadline_ns, bool is_sleep);
+  void start_wait(ThreadId thread, uint64_t deadline_ns, uint64_t work_time_ns, bool is_sleep);
   // `thread` executes that operation.
   void end_wait(ThreadId thread) {
     undo_log_.erase_thread(timed_, thread);
     undo_log_.erase_thread(due_, thread);
+    undo_log_.erase_thread(with_possible_stall_, thread);
   }
 
   // A thread that is disabled as spinning at a sleep stands for one that repeats the sleep. When it
@@ -45,8 +47,18 @@ class Deadlines {
 
   // Advances the virtual time to `time_ns`.
   void advance_time(uint64_t time_ns);
-  // The time of a reading of the clock passes.
-  void add_reading(ThreadId thread, uint32_t step, const ThreadSet& waiting);
+  // The time of a reading of the clock passes: 1 ns if `is_equal`.
+  void add_reading(const VirtualClock::Reading& reading, bool is_equal, const ThreadSet& waiting);
+
+  // For a control schedule. Takes back the time since `begin_ns` for all threads but `observer`,
+  // whose readings and absolute deadlines are from then on ahead by its clock offset.
+  void hide_time(uint64_t begin_ns, ThreadId observer);
+  uint64_t get_clock_offset_ns(ThreadId thread) const { return clock_offsets_ns_[thread]; }
+
+  // A stall of each member of `waiting` is possible at `step`.
+  void note_possible_stalls(uint32_t step, const ThreadSet& waiting);
+  // The first such step in the current wait of `thread`.
+  uint32_t get_first_stall_step(ThreadId thread) const { return first_stall_steps_[thread]; }
 
   // The time has advanced from `begin_ns` while `running_thread` ran, although the `enabled`
   // threads, and those of `waiting` from their deadlines on, could have run. Returns the longest
@@ -65,8 +77,11 @@ class Deadlines {
   ThreadSet timed_;
   ThreadSet due_;
   ThreadSet repeating_;
+  ThreadSet with_possible_stall_;  // In their current wait.
   std::array<Wait, kMaxThreadCount> waits_{};
   std::array<uint64_t, kMaxThreadCount> stalls_ns_{};
+  std::array<uint64_t, kMaxThreadCount> clock_offsets_ns_{};
+  std::array<uint64_t, kMaxThreadCount> first_stall_steps_{};  // Only results depend on these.
 };
 
 }  // namespace heddle::runtime

@@ -82,6 +82,13 @@ bool has_signal_handler(Machine& machine, int signal) {
   return handler > to_address(SIG_IGN);
 }
 
+bool has_any_signal_handler(Machine& machine) {
+  for (size_t index = 0; index < guest_process.signal_actions.size(); ++index) {
+    if (has_signal_handler(machine, static_cast<int>(index))) return true;
+  }
+  return false;
+}
+
 // Adds a test framework's first failed check, or else the last line that the thread has printed.
 void add_cause_of_exit(Machine& machine, RawFinding& finding) {
   const std::string check =
@@ -101,6 +108,17 @@ void add_cause_of_exit(Machine& machine, RawFinding& finding) {
     std::string text = read_guest_string(machine, to_address(line.text.data()));
     if (!text.empty()) site.description = std::move(text);
   }
+}
+
+// The request of `thread` has the fields of a Service::kHang.
+void describe_hung_step(const Scheduler& scheduler, ThreadId thread,
+                        runtime_api::ScheduleResult& result) {
+  const Request& request = scheduler.get_thread(thread).request;
+  result.summary.exceeded_limit = static_cast<runtime_api::Limit>(request.operand);
+  result.findings.push_back({Outcome::kHang,
+                             read_guest_string(scheduler.get_sync_state().machine, request.object),
+                             "",
+                             {{thread, "", 0, {static_cast<uint64_t>(request.value)}}}});
 }
 
 void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleResult& result) {
@@ -140,8 +158,11 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
       }
       return add_finding(Outcome::kCrash, describe_signal(signal, operand));
     case Service::kHang:
-      result.summary.exceeded_limit = static_cast<runtime_api::Limit>(operand);
-      return result.findings.push_back({Outcome::kHang, text, "", {{thread, "", 0, {value}}}});
+      // Translated code cannot wait for a signal at max_step_accesses.
+      if (scheduler.get_sync_state().undo_log.is_logging() && has_any_signal_handler(machine)) {
+        set_status(ScheduleStatus::kNeedsReplay, "a loop that a signal handler may end");
+      }
+      return describe_hung_step(scheduler, thread, result);
     case Service::kRefuse:
       return refuse_operation(text);
     default:
@@ -166,21 +187,24 @@ std::string describe_step_limit(const Scheduler& scheduler, runtime_api::Schedul
          std::to_string(StepLimits::kSequentialStepFactor) + " times " + setting;
 }
 
-// Whether the schedule has ended with an assertion, an abort or an exit code other than 0.
+// Whether the schedule has ended with an assertion, an abort, SIGALRM or an exit code other than 0.
 bool has_ended_at_check(const Scheduler& scheduler) {
   if (scheduler.get_ending() != Scheduler::Ending::kRequest) return false;
   const Request& request = scheduler.get_thread(scheduler.get_progress().previous_thread).request;
   // Some assertion macros abort with a trap instruction.
-  const bool is_abort =
-      request.value == SIGABRT || request.value == SIGILL || request.value == SIGTRAP;
+  const bool is_abort = request.value == SIGABRT || request.value == SIGILL ||
+                        request.value == SIGTRAP || request.value == SIGALRM;
   return request.header.service == Service::kAssertion ||
          (request.header.service == Service::kNone && request.value != 0) ||
          (request.header.service == Service::kCrash && is_abort);
 }
 
-// A test framework's failed check does not end the schedule.
-bool has_failed_framework_check(Machine& machine) {
-  return !read_guest_string(machine, to_address(guest_process.failed_check.data())).empty();
+// Returns ThreadSet::kEnd if no thread is at a request for which is_signal_poll holds.
+ThreadId find_signal_poller(const Scheduler& scheduler) {
+  for (ThreadId thread : scheduler.get_sync_state().unfinished_threads) {
+    if (is_signal_poll(scheduler.get_thread(thread).request)) return thread;
+  }
+  return ThreadSet::kEnd;
 }
 
 }  // namespace
@@ -202,6 +226,8 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
   } else if (scheduler.get_ending() == Scheduler::Ending::kTooLongForUndoLog) {
     result.summary.status = ScheduleStatus::kNeedsReplay;
     result.detail = "a very long series of steps with one enabled thread";
+  } else if (const ThreadId poller = find_signal_poller(scheduler); poller != ThreadSet::kEnd) {
+    describe_hung_step(scheduler, poller, result);
   } else if (scheduler.get_spin_detector().get_spinning_threads().empty()) {
     add_finding(Outcome::kDeadlock, "all threads are blocked");
   } else {
@@ -212,14 +238,15 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
   const bool has_ending_finding = !result.findings.empty();
   result.findings.insert(result.findings.end(), findings.begin(), findings.end());
   result.summary.approached_limits = scheduler.list_approached_limits();
-  const std::optional<uint64_t> earlier_count = scheduler.get_finding_count_at_long_stall();
-  if (earlier_count && has_ending_finding &&
-      (has_ended_at_check(scheduler) ||
-       has_failed_framework_check(scheduler.get_sync_state().machine))) {
-    for (size_t index = 0; index < result.findings.size(); ++index) {
-      result.findings[index].is_timing_assumption = index == 0 || index > *earlier_count;
-    }
-  } else if (scheduler.may_have_cut_work_short() && has_ended_at_check(scheduler)) {
+  const TimeJumps& time_jumps = scheduler.get_time_jumps();
+  // A test framework's failed check does not end the schedule.
+  result.summary.has_failed_check =
+      has_ending_finding && (has_ended_at_check(scheduler) || time_jumps.has_failed_check());
+  if (result.summary.has_failed_check)
+    time_jumps.describe_jumps(scheduler.get_call_stacks(), result);
+  // A watchdog has fired at no cost. The work may end beyond the max_steps of a control schedule.
+  if (scheduler.get_progress().has_interrupted_work && !result.time_jumps.empty() &&
+      result.time_jumps.front().cause == TimeJumps::Cause::kWork) {
     result.summary.exceeded_limit = runtime_api::kTimeSliceLimit;
   }
   if (findings.size() == RaceReporter::kMaxFindingCount) {

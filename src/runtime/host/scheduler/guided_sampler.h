@@ -19,6 +19,9 @@ class GuidedSampler {
  public:
   // The steps before `first_step` have run.
   GuidedSampler(const runtime_api::Guide& guide, uint32_t first_step) : guide_(guide) {
+    if (first_step != 0 && first_step <= guide.steps.size()) {
+      next_choice_ = std::max(next_choice_, guide.steps[first_step - 1].next_choice);
+    }
     next_indexes_.fill(kNoIndex);
     successors_.resize(guide.steps.size());
     for (uint32_t index = guide.steps.size(); index-- > first_step;) {

@@ -27,10 +27,8 @@ constexpr uint32_t kMaxNewObjectPollCount = 64;
 constexpr uint32_t kMaxExactIdleStepCount = 2048;
 constexpr uint32_t kKeptTailStepCount = 16;
 
-StepRange get_excluded_part(StepRange idle_steps, uint32_t max_kept_count) {
-  if (idle_steps.end - idle_steps.begin <= max_kept_count) return {};
-  return {idle_steps.begin, idle_steps.end - kKeptTailStepCount};
-}
+// A series repeats only after at least this many iterations, which keep their switch points.
+constexpr uint32_t kInitialIterationCount = 2;
 
 }  // namespace
 
@@ -50,21 +48,23 @@ void PollingLoops::note_poll(UseCounts& use_counts) {
 
 void PollingLoops::note_wait() {
   if (loops_[0].first_repeated_step != 0 && idle_steps_.begin >= loops_[0].first_step) {
-    close_idle_steps(kPollLimits[0].total_count);
+    close_idle_steps(true);
   }
 }
 
 PollingLoops::Verdict PollingLoops::note_step(const Step& step) {
   if (is_extended()) ++undo_log_.modify(extended_step_count_);
-  std::unique_ptr<SeriesNumbers>& entry = series_by_site_[step.site];
-  if (entry == nullptr) entry = std::make_unique<SeriesNumbers>();
-  SeriesNumbers& site_series = *entry;
+  std::unique_ptr<UseCounts>& visits = visits_by_site_[step.site];
+  if (visits == nullptr) visits = std::make_unique<UseCounts>();
   for (size_t index = 0; index < loops_.size(); ++index) {
     const Loop& loop = loops_[index];
     if (!loop.is_repeating) continue;
-    const bool is_new_site = site_series[index] != series_[index].number + 1;
-    if (is_new_site) undo_log_.modify(site_series)[index] = series_[index].number + 1;
-    if (!advance_loop(index, step, is_new_site)) continue;
+    UseCount& visit = (*visits)[index];
+    const uint32_t visit_count = visit.series == series_[index].number ? visit.count : 0;
+    const bool is_kept_visit =
+        visit_count == 0 || visit_count + kInitialIterationCount < max_loop_iterations_;
+    if (is_kept_visit) undo_log_.modify(visit) = {series_[index].number, visit_count + 1};
+    if (!advance_loop(index, step, is_kept_visit)) continue;
     if (loop.is_extended) waiting_loop_identities_.push_front(undo_log_, loop.identity);
     excluded_steps_.push_front(undo_log_,
                                {{loop.first_repeated_step, step.number + 1}, locate_loop_()});
@@ -74,7 +74,7 @@ PollingLoops::Verdict PollingLoops::note_step(const Step& step) {
   if (step.is_poll && !step.is_changed && step.number >= loops_[0].first_repeated_step &&
       step.use_counts[0].count > kPollLimits[0].same_object_count) {
     if (idle_steps_.end != step.number) {
-      close_idle_steps(kMaxExactIdleStepCount);
+      close_idle_steps(false);
       idle_steps_.begin = step.number;
     }
     undo_log_.modify(idle_steps_).end = step.number + 1;
@@ -86,9 +86,9 @@ PollingLoops::Verdict PollingLoops::note_step(const Step& step) {
 }
 
 // Returns whether loop `index` is a waiting loop.
-bool PollingLoops::advance_loop(size_t index, const Step& step, bool is_new_site) {
+bool PollingLoops::advance_loop(size_t index, const Step& step, bool is_kept_visit) {
   Loop& loop = loops_[index];
-  if (is_new_site) {
+  if (is_kept_visit) {
     if (undo_log_.modify(loop).first_repeated_step == 0) loop.first_step = step.number;
     loop.first_repeated_step = step.number + 1;
   }
@@ -106,8 +106,9 @@ bool PollingLoops::advance_loop(size_t index, const Step& step, bool is_new_site
     return false;
   }
   undo_log_.modify(loop.last_poll_step) = step.number;
+  if (is_kept_visit) return false;
   if (loop.is_extended) {
-    return use_count > max_steps_ / kPollDivisor ||
+    return use_count > max_steps_ / kPollDivisor + loops_[0].scan_segment_count ||
            step.number - loop.first_step > max_steps_ / kStepDivisor;
   }
   const uint64_t identity = combine_hashes(step.site, step.object_address);
@@ -122,15 +123,46 @@ bool PollingLoops::can_extend(const Loop& loop, const Step& step) const {
          has_spare_steps(step.remaining_step_count);
 }
 
-void PollingLoops::close_idle_steps(uint32_t max_kept_count) {
-  const StepRange excluded = get_excluded_part(idle_steps_, max_kept_count);
+bool PollingLoops::note_segment(const SegmentResult& segment) {
+  if (segment.has_shared_write && !idle_steps_.has_shared_write) {
+    undo_log_.modify(idle_steps_).has_shared_write = true;
+  }
+  const uint64_t site = combine_hashes(segment.context.rip, segment.context.rsp);
+  // The first segment at a site has no earlier iteration to differ from.
+  if (segment.access_count == 0 || !record_segment_key(combine_hashes(site, segment.access_hash)) ||
+      record_segment_key(site)) {
+    return false;
+  }
+  ++undo_log_.modify(loops_[0]).scan_segment_count;
+  close_idle_steps(false);
+  return true;
+}
+
+bool PollingLoops::record_segment_key(uint64_t key) {
+  uint64_t& slot = segment_keys_[key % kSegmentKeyCount];
+  const uint64_t tag = combine_hashes(key, series_[0].number);
+  if (slot == tag) return false;
+  undo_log_.modify(slot) = tag;
+  return true;
+}
+
+StepRange PollingLoops::find_excluded_idle_steps(bool precedes_wait) const {
+  const uint32_t step_count = idle_steps_.end - idle_steps_.begin;
+  const bool is_kept = precedes_wait
+                           ? step_count <= kPollLimits[0].total_count
+                           : step_count <= kMaxExactIdleStepCount || idle_steps_.has_shared_write;
+  return is_kept ? StepRange{} : StepRange{idle_steps_.begin, idle_steps_.end - kKeptTailStepCount};
+}
+
+void PollingLoops::close_idle_steps(bool precedes_wait) {
+  const StepRange excluded = find_excluded_idle_steps(precedes_wait);
   if (excluded.end != 0) excluded_steps_.push_front(undo_log_, {excluded, idle_steps_.loop});
   undo_log_.modify(idle_steps_) = {};
 }
 
 std::vector<ExcludedSteps> PollingLoops::list_excluded_steps() const {
   std::vector<ExcludedSteps> parts;
-  const StepRange excluded = get_excluded_part(idle_steps_, kMaxExactIdleStepCount);
+  const StepRange excluded = find_excluded_idle_steps(false);
   if (excluded.end != 0) parts.push_back({excluded, idle_steps_.loop});
   for (const ExcludedSteps& part : excluded_steps_) parts.push_back(part);
   return parts;

@@ -4,6 +4,9 @@
 // keeps running, up to a limit. A loop that ends before the limit follows the core rules. One that
 // reaches the limit is a waiting loop: its thread yields, and the repeated iterations are removed
 // from the schedule's switch points afterwards, which keeps the tree small.
+//
+// An iteration that accesses other memory than the earlier ones is a part of a scan. It keeps its
+// switch points if the loop ends by itself, and does not count toward the limit of polls.
 #pragma once
 
 #include <tsl/robin_map.h>
@@ -33,8 +36,11 @@ class PollingLoops {
 
   enum class Verdict { kRunning, kWaiting, kWaitingWithChanges };
 
-  PollingLoops(UndoLog& undo_log, uint32_t max_steps, LoopLocator locate_loop)
-      : undo_log_(undo_log), max_steps_(max_steps), locate_loop_(std::move(locate_loop)) {}
+  PollingLoops(UndoLog& undo_log, const ScheduleSettings& settings, LoopLocator locate_loop)
+      : undo_log_(undo_log),
+        max_steps_(settings.max_steps),
+        max_loop_iterations_(settings.max_loop_iterations),
+        locate_loop_(std::move(locate_loop)) {}
 
   // A read that changed nothing, or a lock operation, on the object that has `use_counts`.
   void note_poll(UseCounts& use_counts);
@@ -53,7 +59,11 @@ class PollingLoops {
   // The thread must yield unless the result is kRunning.
   Verdict note_step(const Step& step);
 
+  // While this holds, each segment must be passed to note_segment.
   bool is_repeating_without_progress() const { return loops_[0].is_repeating; }
+  // Returns whether the segment is a part of a scan.
+  bool note_segment(const SegmentResult& segment);
+
   bool is_extended() const { return loops_[0].is_extended || loops_[1].is_extended; }
   uint32_t get_extended_step_count() const { return extended_step_count_; }
   // Extensions and ineffective yields start only in the first quarter of max_steps, so that they
@@ -74,17 +84,19 @@ class PollingLoops {
     uint64_t identity;        // The highest hash of a site with a repeated object.
     uint64_t last_poll_step;  // Of a repeated object.
     uint32_t first_step;
-    // Follows the last step at a new site or object. 0 before the first step.
+    // Follows the last step that stays a switch point. 0 before the first step.
     uint32_t first_repeated_step;
     uint32_t new_object_poll_count;  // Since the loop is long.
+    uint32_t scan_segment_count;
     bool is_repeating;
     bool is_extended;
   };
 
-  using SeriesNumbers = std::array<uint32_t, 2>;
+  static constexpr size_t kSegmentKeyCount = 1 << 16;
 
   struct alignas(8) IdleSteps : StepRange {
     LoopId loop;  // Once they are too many to keep.
+    bool has_shared_write;
   };
 
   void restart_series(size_t index) {
@@ -93,18 +105,25 @@ class PollingLoops {
     undo_log_.modify(series) = {series.number + 1, 0};
     if (loops_[index].is_repeating) undo_log_.modify(loops_[index]) = {};
   }
-  bool advance_loop(size_t index, const Step& step, bool is_new_site);
+  bool advance_loop(size_t index, const Step& step, bool is_kept_visit);
+  // Returns false if the current series without progress has recorded `key` before.
+  bool record_segment_key(uint64_t key);
   bool can_extend(const Loop& loop, const Step& step) const;
-  void close_idle_steps(uint32_t max_kept_count);
+  StepRange find_excluded_idle_steps(bool precedes_wait) const;
+  void close_idle_steps(bool precedes_wait);
 
   UndoLog& undo_log_;
   const uint32_t max_steps_;
+  const uint32_t max_loop_iterations_;
   const LoopLocator locate_loop_;
   // The polls of one thread: [0] since it last made progress, [1] since it began to run.
   std::array<PollSeries, 2> series_{};
   std::array<Loop, 2> loops_{};
-  // By the hash of a site, 1 + the number of the last series whose loop had a step there.
-  tsl::robin_map<uint64_t, std::unique_ptr<SeriesNumbers>> series_by_site_;
+  // By the hash of a site, the steps that each loop has had there, as long as they are kept.
+  tsl::robin_map<uint64_t, std::unique_ptr<UseCounts>> visits_by_site_;
+  // A direct-mapped set. After a collision a key counts as new, which keeps more switch points.
+  uint64_t* const segment_keys_ =
+      reinterpret_cast<uint64_t*>(reserve_host_memory(kSegmentKeyCount * sizeof(uint64_t)));
   // The latest consecutive steps that repeat a site and an object and change no object.
   IdleSteps idle_steps_{};
   uint64_t extended_step_count_ = 0;

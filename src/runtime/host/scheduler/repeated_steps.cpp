@@ -19,8 +19,8 @@ void StepSites::list_repeated_steps(std::span<LoopSteps> loops,
       const Entry& entry = entries_[step];
       if (entry.thread != loop.thread) continue;
       uint32_t& site_visit_count = site_visit_counts[key | entry.site_hash];
-      if (site_visit_count < kKeptSiteVisitCount &&
-          ++object_visit_counts[key | entry.site_and_object_hash] <= kKeptObjectVisitCount) {
+      if (site_visit_count < std::max(max_loop_iterations_, kMinKeptSiteVisitCount) &&
+          ++object_visit_counts[key | entry.site_and_object_hash] <= max_loop_iterations_) {
         ++site_visit_count;
       } else if (!excluded.empty() && excluded.back().steps.end == step &&
                  excluded.back().loop == loop.loop) {
@@ -32,9 +32,10 @@ void StepSites::list_repeated_steps(std::span<LoopSteps> loops,
   }
 }
 
-void remove_switch_points(std::vector<SwitchPointSpan>& spans, std::span<ExcludedSteps> excluded,
+bool remove_switch_points(std::vector<SwitchPointSpan>& spans, std::span<ExcludedSteps> excluded,
                           std::vector<LoopId>& loops) {
-  if (excluded.empty()) return;
+  if (excluded.empty()) return false;
+  bool has_removed_step = false;
   std::ranges::stable_sort(excluded, {},
                            [](const ExcludedSteps& part) { return part.steps.begin; });
   auto part = excluded.begin();
@@ -44,6 +45,7 @@ void remove_switch_points(std::vector<SwitchPointSpan>& spans, std::span<Exclude
       while (part != excluded.end() && part->steps.end <= std::max(step, part->steps.begin)) ++part;
       if (part != excluded.end() && part->steps.begin <= step) {
         if (std::ranges::count(loops, part->loop) == 0) loops.push_back(part->loop);
+        has_removed_step = true;
         step = part->steps.end;
         continue;
       }
@@ -55,6 +57,7 @@ void remove_switch_points(std::vector<SwitchPointSpan>& spans, std::span<Exclude
       step = end;
     }
   }
+  return has_removed_step;
 }
 
 }  // namespace heddle::runtime

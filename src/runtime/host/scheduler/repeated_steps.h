@@ -40,10 +40,11 @@ struct LoopSteps {
 // need not change this, since a step that runs again is recorded again.
 class StepSites {
  public:
-  // A step is repeated if its thread has had this many at the same site on the same object, or that
-  // many at the same site.
-  static constexpr uint32_t kKeptObjectVisitCount = 3;
-  static constexpr uint32_t kKeptSiteVisitCount = 32;
+  // A step is repeated if its thread has had `max_loop_iterations` at the same site on the same
+  // object, or that many and at least kMinKeptSiteVisitCount at the same site.
+  static constexpr uint32_t kMinKeptSiteVisitCount = 32;
+
+  explicit StepSites(uint32_t max_loop_iterations) : max_loop_iterations_(max_loop_iterations) {}
 
   void record_step(uint32_t step, ThreadId thread, uint64_t site, uint64_t object) {
     if (step >= entries_.size()) entries_.resize(step + 1 + step / 2);
@@ -61,12 +62,13 @@ class StepSites {
     uint32_t site_and_object_hash;
   };
 
+  const uint32_t max_loop_iterations_;
   std::vector<Entry> entries_;
 };
 
 // Removes the steps of `excluded` from `spans`. Appends to `loops` those that lost a switch point,
-// unless it has them.
-void remove_switch_points(std::vector<SwitchPointSpan>& spans, std::span<ExcludedSteps> excluded,
+// unless it has them. Returns whether it has removed any.
+bool remove_switch_points(std::vector<SwitchPointSpan>& spans, std::span<ExcludedSteps> excluded,
                           std::vector<LoopId>& loops);
 
 }  // namespace heddle::runtime

@@ -118,11 +118,8 @@ void run_guided_step(Scheduler& scheduler, const StepOptions& options, GuidedSam
                      ScheduleResult& result) {
   DeviationOffers& deviations = scheduler.get_deviations();
   const uint32_t step = deviations.get_step();
-  ThreadId thread = options.default_thread;
-  if (!scheduler.get_polling_loops().is_extended()) {
-    thread = sampler.choose_thread(options);
-    deviations.begin_step(step, sampler.prepare_deviations(thread, step));
-  }
+  ThreadId thread = sampler.choose_thread(options);
+  deviations.begin_step(step, sampler.prepare_deviations(thread, step));
   if (thread != options.default_thread && options.enabled.contains(thread)) {
     result.sampled_prefix.push_back({step, thread});
   } else {

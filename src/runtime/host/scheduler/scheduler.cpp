@@ -26,6 +26,7 @@ Scheduler::Scheduler(Machine& machine, UndoLog& undo_log, HappensBefore& happens
                      const ScheduleSettings& settings)
     : settings_(settings), undo_log_(undo_log), sync_(machine, undo_log, happens_before) {
   sync_.has_weak_memory = settings.memory_model == MemoryModel::kCpp20;
+  sync_.clock.apply_settings(settings);
 }
 
 void Scheduler::start_main(const Context& context) {
@@ -87,7 +88,7 @@ uint64_t Scheduler::count_deviations() {
 // Returns false if the operation of `thread` proves to block, so that the step has no effect.
 bool Scheduler::switch_threads(ThreadId thread) {
   fairness_.note_thread_switch(thread);
-  starvation_check_.note_thread_switch(thread);
+  starvation_check_.note_thread_switch(progress_.step_count - 1, thread);
   deadlines_.note_thread_switch(thread);
   polling_loops_.restart_all_series();
   ineffective_yields_.end_deviation();
@@ -220,7 +221,7 @@ void Scheduler::add_thread(ThreadId parent, ThreadId child) {
 
 // Runs `thread` until its next visible operation, its end or the end of the schedule.
 void Scheduler::run_thread(ThreadId thread, Word reply) {
-  progress_.polls_clock = false;
+  has_read_clock_ = polls_clock_ = false;
   const bool is_suspended = run_segments(thread, reply);
   is_first_creation_ = false;
   blocked_.finish_step(thread);
@@ -251,6 +252,7 @@ bool Scheduler::run_segments(ThreadId thread, Word reply) {
       sync_.clock.note_change();
       progress_.wrote_since_lock = true;
     }
+    note_segment(segment);
 
     const RequestHeader header = segment.request.header;
     restore_displaced_value(sync_);

@@ -22,6 +22,7 @@
 #include "runtime/host/scheduler/spin_detector.h"
 #include "runtime/host/scheduler/starvation_check.h"
 #include "runtime/host/scheduler/step_limits.h"
+#include "runtime/host/scheduler/time_jumps.h"
 #include "runtime/host/scheduler/time_slices.h"
 #include "runtime_api/messages.h"
 
@@ -30,7 +31,8 @@ namespace heddle::runtime {
 // The possibilities for one step.
 struct StepOptions {
   ThreadSet enabled;
-  ThreadSet stalls;  // The threads that may run the step as a ChoiceKind::kStall.
+  ThreadSet stalls;    // The threads that may run the step as a ChoiceKind::kStall.
+  ThreadSet excluded;  // The threads that could run, but have lost priority by a rule for loops.
   ThreadId default_thread = 0;
   bool is_preemptive = false;  // Whether any other thread would be a preemption.
 };
@@ -45,7 +47,6 @@ class Scheduler {
     uint32_t preemption_count;
     ThreadId previous_thread;
     bool wrote_since_lock;  // Whether a shared write followed the last lock operation.
-    bool polls_clock;       // Whether the current step yields because it does.
     // Whether only one thread has run since its deadline ended while other threads were working.
     bool has_interrupted_work;
 
@@ -64,6 +65,8 @@ class Scheduler {
   Scheduler(Machine& machine, UndoLog& undo_log, HappensBefore& happens_before,
             const ScheduleSettings& settings);
 
+  // Makes this a control schedule. Call it before start_main.
+  void set_time_control(runtime_api::TimeControl control);
   // Runs main from `context` to its first visible operation.
   void start_main(const Context& context);
 
@@ -78,22 +81,15 @@ class Scheduler {
 
   // For a helper that the running segment has called.
   void report_watched_access(AccessKind kind, AddressRange range, const Context& context);
-  // The running thread reads the virtual time.
-  uint64_t read_clock_ns();
+  // The running segment reads the virtual time at `context`.
+  uint64_t read_timestamp_counter_ns(const Context& context);
 
   // Removes from `result` the switch points that the heuristics exclude, and lists the loops at
   // which they have removed choices.
   void restrict_switch_points(runtime_api::ScheduleResult& result) const;
 
-  // The number of the detector's findings at the first stall longer than max_stall, if any.
-  std::optional<uint64_t> get_finding_count_at_long_stall() const {
-    return finding_count_at_long_stall_;
-  }
-  // Whether a failed check may only mean that other threads needed more steps than their slices.
-  bool may_have_cut_work_short() const {
-    return progress_.has_interrupted_work && interrupted_work_ns_ > settings_.get_max_stall_ns();
-  }
-
+  const TimeJumps& get_time_jumps() const { return time_jumps_; }
+  const StackTable& get_call_stacks() const { return call_stacks_; }
   bool has_ended() const { return ending_.has_value(); }
   Ending get_ending() const { return *ending_; }
   const Progress& get_progress() const { return progress_; }
@@ -134,6 +130,7 @@ class Scheduler {
 
   // In scheduler_loops.cpp. These apply to the running thread.
   void note_step(const Operation& operation, Word old_state, Word reply);
+  void note_segment(const SegmentResult& segment);
   void limit_waiting_loop();
   void note_arrival();
   void note_yield(Fairness::Yield kind);
@@ -149,13 +146,17 @@ class Scheduler {
   // In scheduler_time.cpp.
   void start_wait(ThreadId thread);
   void end_wait(ThreadId thread);
-  void stall_until_deadline(ThreadId thread);
-  void add_stall(uint64_t begin_ns, ThreadId running_thread);
+  // These five apply to the running thread.
+  Word read_program_clock(const Context& context);
+  uint64_t read_clock_ns(bool is_equal = false);
+  void stall_until_deadline(TimeJumps::Cause cause);
+  void add_stall(TimeJumps::Cause cause, uint64_t begin_ns, uint64_t work_time_ns = 0);
+  bool add_time_jump(TimeJumps::Cause cause, uint64_t duration_ns, const Context& context);
   ThreadSet update_period();
   void note_sliced_step(const Operation& operation, bool is_repeated_use, bool is_changed);
 
   // In scheduler_signals.cpp.
-  bool interrupt_thread(ThreadId thread, uint64_t request_address, uint64_t entry_address);
+  Interruption interrupt_thread(ThreadId thread, uint64_t request_address, uint64_t entry_address);
 
   // In scheduler_services.cpp. Returns nothing if the thread does not continue.
   std::optional<Word> execute_service(ThreadId thread);
@@ -180,15 +181,17 @@ class Scheduler {
   SuspendedThreads threads_{};
   BlockedThreads blocked_{sync_, threads_};
   Deadlines deadlines_{undo_log_, sync_.clock};
+  TimeJumps time_jumps_{undo_log_, detector_, settings_.get_max_stall_ns()};
+  runtime_api::TimeControl time_control_ = runtime_api::TimeControl::kNone;
 
   SpinDetector spins_{sync_};
   Fairness fairness_{undo_log_};
   StarvationCheck starvation_check_{undo_log_};
-  PollingLoops polling_loops_{undo_log_, settings_.max_steps, [this] { return locate_loop(); }};
-  TimeSlices slices_{undo_log_, settings_.max_steps, [this] { return locate_loop(); }};
+  PollingLoops polling_loops_{undo_log_, settings_, [this] { return locate_loop(); }};
+  TimeSlices slices_{undo_log_, settings_, [this] { return locate_loop(); }};
   IneffectiveYields ineffective_yields_{undo_log_, settings_.max_steps};
   RestrictedLoops restricted_loops_{undo_log_};
-  StepSites step_sites_;
+  StepSites step_sites_{settings_.max_loop_iterations};
   StackTable call_stacks_;  // Its indexes are the LoopId values.
   FirstCalls first_calls_{undo_log_};
 
@@ -196,9 +199,7 @@ class Scheduler {
   ThreadSet program_yielders_;      // The threads that have ever yielded by themselves.
   ThreadSet forced_yielders_;       // The threads whose last yield was forced by a heuristic.
   uint64_t spurious_wakeup_count_ = 0;
-  uint64_t interrupted_work_ns_ = 0;  // The time that ends of periods have skipped during work.
   uint64_t approached_limits_ = 0;
-  std::optional<uint64_t> finding_count_at_long_stall_;
   uint32_t unlogged_sequential_step_count_ = 0;  // Constant once the undo log has started.
 
   // These last for one step. The sets are those of the last call of update_candidates.
@@ -207,6 +208,8 @@ class Scheduler {
   StepOptions options_;
   bool is_sequential_step_ = false;
   bool is_first_creation_ = false;  // Whether the step creates thread 1.
+  bool has_read_clock_ = false;
+  bool polls_clock_ = false;  // If so, the step yields.
   uint64_t service_loop_state_hash_ = 0;
   runtime_api::HighWords high_words_;
   std::optional<Ending> ending_;

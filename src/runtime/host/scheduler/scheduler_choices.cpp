@@ -42,6 +42,7 @@ const StepOptions* Scheduler::prepare_step() {
   if (slices_.has_period() ||
       !(deadlines_.get_timed_threads() | slices_.get_woken_threads()).empty()) {
     woken = update_period();
+    deadlines_.note_possible_stalls(progress_.step_count, waiting_);
   }
   is_sequential_step_ = enabled_.size() == 1 && !slices_.has_period();
 
@@ -49,7 +50,8 @@ const StepOptions* Scheduler::prepare_step() {
   ThreadSet schedulable = select_fair_threads();
   options_.is_preemptive = schedulable.contains(previous) || !woken.empty();
   if (slices_.has_exhausted_thread()) schedulable = slices_.select_preferred(schedulable);
-  if (schedulable != enabled_) restricted_loops_.note_excluded_threads(enabled_ - schedulable);
+  options_.excluded = enabled_ - schedulable;
+  if (!options_.excluded.empty()) restricted_loops_.note_excluded_threads(options_.excluded);
   if (woken = woken & schedulable; !woken.empty()) {
     options_.default_thread = woken.find_first();
   } else {
@@ -111,8 +113,9 @@ bool Scheduler::advance_spinning_threads(bool is_limited) {
 ThreadSet Scheduler::select_fair_threads() {
   const ThreadId previous = progress_.previous_thread;
   const ThreadSet schedulable = fairness_.select_schedulable(previous, enabled_);
-  if (!starvation_check_.is_due(progress_.step_count) || polling_loops_.is_extended() ||
-      ineffective_yields_.is_active() || !sync_.unfinished_threads.contains(previous)) {
+  if (!starvation_check_.is_due(progress_.step_count, schedulable.contains(previous)) ||
+      polling_loops_.is_extended() || ineffective_yields_.is_active() ||
+      !sync_.unfinished_threads.contains(previous)) {
     return schedulable;
   }
   const ThreadSet starved =

@@ -15,6 +15,13 @@ bool can_be_part_of_spin(OperationKind kind, Word reply) {
          kind == kSemaphorePost || kind == kYield || kind == kSleep;
 }
 
+// Whether a real thread can execute the operation without a wait or a system call.
+bool can_avoid_kernel(OperationKind kind, Word reply) {
+  using enum OperationKind;
+  return (can_be_part_of_spin(kind, reply) && kind != kYield && kind != kSleep) ||
+         kind == kThreadStart || kind == kOnceEnter || kind == kOnceLeave;
+}
+
 }  // namespace
 
 void Scheduler::note_step(const Operation& operation, Word old_state, Word reply) {
@@ -24,6 +31,9 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
   if (slices_.is_tracked(thread)) {
     note_sliced_step(operation, operation.object.observers.contains(thread), is_changed);
   }
+
+  if (sync_.clock.has_recent_reading() && !can_avoid_kernel(kind, reply))
+    sync_.clock.note_system_call();
 
   spins_.note_step(operation, old_state);
   if (!can_be_part_of_spin(kind, reply)) {
@@ -66,6 +76,17 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
   if (ineffective_yields_.is_active()) ineffective_yields_.end_unbounded_loop(progress_.step_count);
 }
 
+void Scheduler::note_segment(const SegmentResult& segment) {
+  if (sync_.clock.has_recent_reading()) {
+    sync_.clock.note_accesses(segment.access_count + 1);
+    // That service carries the result of a system call that the host has executed.
+    if (segment.request.header.service == Service::kReturnValue) sync_.clock.note_system_call();
+  }
+  if (polling_loops_.is_repeating_without_progress() && polling_loops_.note_segment(segment)) {
+    sync_.clock.note_change();
+  }
+}
+
 // The steps of a thread that polls alone are sequential, but it is usually hung. So that such a
 // hang costs only max_steps, the loop is cut there unless the root shares it.
 void Scheduler::limit_waiting_loop() {
@@ -92,7 +113,7 @@ void Scheduler::limit_waiting_loop() {
 void Scheduler::note_arrival() {
   const ThreadId thread = progress_.previous_thread;
   const SuspendedThread& suspended = threads_[thread];
-  if (progress_.polls_clock) {
+  if (polls_clock_) {
     note_yield(Fairness::Yield::kToAll);
     polling_loops_.note_wait();
   }
@@ -153,7 +174,7 @@ void Scheduler::offer_ineffective_sleeps() {
   if (!ineffective_yields_.includes_sleeps() && may_be_retry && !enabled_.empty()) {
     offer_ineffective_loop(locate_loop(), true);
   }
-  if (ineffective_yields_.includes_sleeps()) stall_until_deadline(thread);
+  if (ineffective_yields_.includes_sleeps()) stall_until_deadline(TimeJumps::Cause::kLoopStall);
 }
 
 void Scheduler::offer_ineffective_loop(LoopId loop, bool includes_sleeps) {
@@ -198,7 +219,7 @@ void Scheduler::restrict_switch_points(runtime_api::ScheduleResult& result) cons
 
   std::vector<LoopId> loops;
   for (LoopId loop : restricted_loops_.get_loops()) loops.push_back(loop);
-  remove_switch_points(result.switch_points, excluded, loops);
+  result.summary.reached_loop_limit = remove_switch_points(result.switch_points, excluded, loops);
   for (LoopId loop : loops) result.restricted_loops.push_back(call_stacks_.get_stack(loop));
   result.summary.fairness_excluded_choice = !loops.empty();
 }

@@ -40,7 +40,7 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
       execute_process_fence(sync_, thread);
       return 0;
     case Service::kInterruptThread:
-      return interrupt_thread(request.value, request.object, request.operand);
+      return static_cast<Word>(interrupt_thread(request.value, request.object, request.operand));
     case Service::kOfferDeviation: {
       const auto kind = static_cast<ChoiceKind>(request.value);
       const auto count = static_cast<uint32_t>(request.operand);
@@ -67,7 +67,10 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
       blocked_.invalidate_threads(sync_.get_object(request.object).dependents);
       return 0;
     case Service::kReadClock:
-      return read_clock_ns();
+      return request.value != 0 ? read_program_clock(threads_[thread].context) : read_clock_ns();
+    case Service::kReportFailedCheck:
+      time_jumps_.note_failed_check();
+      return 0;
     case Service::kReadCpuClock:
       read_clock_ns();
       return request.value < kMaxThreadCount

@@ -1,6 +1,7 @@
 // Sleeps, timeouts, stalls and readings of the clock.
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/host/scheduler/scheduler.h"
 
@@ -12,34 +13,64 @@ constexpr uint32_t kPeriodDivisor = 4;
 
 constexpr uint64_t kLongReadingNs = 64'000;
 
+constexpr uint64_t kMaxReadingDelayNs = 1'000'000'000;
+
 }  // namespace
 
-uint64_t Scheduler::read_clock_ns() {
+Word Scheduler::read_program_clock(const Context& context) {
+  // Without an earlier reading or a deadline, a delay would only shift all times.
+  if (sync_.clock.get_time_ns() == 0 && deadlines_.get_timed_threads().empty())
+    return read_clock_ns();
+  if (is_first_creation_) return kNeedsStepReply;
+  if (offer_at_first_call(ChoiceKind::kLateReading, context)) {
+    const uint64_t delay_ns = std::min(settings_.get_max_stall_ns(), kMaxReadingDelayNs);
+    if (!add_time_jump(TimeJumps::Cause::kDelay, delay_ns, context)) {
+      deadlines_.advance_time(sync_.clock.get_time_ns() + delay_ns);
+    }
+  }
+  return read_clock_ns(sync_.clock.has_recent_reading() &&
+                       offer_at_first_call(ChoiceKind::kEqualReading, context).has_value());
+}
+
+uint64_t Scheduler::read_timestamp_counter_ns(const Context& context) {
+  return is_first_creation_ ? read_clock_ns() : static_cast<uint64_t>(read_program_clock(context));
+}
+
+uint64_t Scheduler::read_clock_ns(bool is_equal) {
   const ThreadId thread = progress_.previous_thread;
   spins_.note_side_effect(thread);
-  progress_.polls_clock |= sync_.clock.is_polled();
+  polls_clock_ |= sync_.clock.is_polled();
   update_candidates();
   const uint64_t begin_ns = sync_.clock.get_time_ns();
-  deadlines_.add_reading(thread, progress_.step_count, waiting_);
+  deadlines_.add_reading(
+      {thread, std::exchange(has_read_clock_, true), sync_.unfinished_threads.size() == 1},
+      is_equal, waiting_);
+  const uint64_t duration_ns = sync_.clock.get_time_ns() - begin_ns;
+  if (duration_ns > VirtualClock::kMinReadingDurationNs) time_jumps_.add_work_time(duration_ns);
   // A polling loop that writes, such as one with a counter, must not stall the others for seconds.
-  progress_.polls_clock |= polling_loops_.is_repeating_without_progress() &&
-                           sync_.clock.get_time_ns() - begin_ns >= kLongReadingNs;
+  polls_clock_ |= polling_loops_.is_repeating_without_progress() && duration_ns >= kLongReadingNs;
   if (ineffective_yields_.is_active()) {
-    add_stall(begin_ns, thread);
+    add_stall(TimeJumps::Cause::kLoopStall, begin_ns);
   } else if (!(waiting_ & deadlines_.get_due_threads()).empty()) {
     // No other thread could run while this step polled the clock up to that deadline.
-    add_stall(sync_.clock.get_series_begin_ns(), thread);
+    add_stall(TimeJumps::Cause::kLoopStall, sync_.clock.get_series_begin_ns());
   }
-  return sync_.clock.get_time_ns();
+  return sync_.clock.get_time_ns() + deadlines_.get_clock_offset_ns(thread);
+}
+
+void Scheduler::set_time_control(runtime_api::TimeControl control) {
+  time_control_ = control;
+  if (control == runtime_api::TimeControl::kFinishWork) sync_.clock.keep_readings_short();
 }
 
 void Scheduler::start_wait(ThreadId thread) {
   const Request& request = threads_[thread].request;
   const bool is_sleep = request.header.operation == OperationKind::kSleep;
   const auto duration_ns = static_cast<uint64_t>(is_sleep ? request.value : 0);
-  const uint64_t deadline_ns =
-      std::max(static_cast<uint64_t>(request.operand), sync_.clock.get_time_ns() + duration_ns);
-  deadlines_.start_wait(thread, deadline_ns, is_sleep);
+  const uint64_t offset_ns = deadlines_.get_clock_offset_ns(thread);
+  const uint64_t deadline_ns = std::max(static_cast<uint64_t>(request.operand),
+                                        sync_.clock.get_time_ns() + offset_ns + duration_ns);
+  deadlines_.start_wait(thread, deadline_ns - offset_ns, time_jumps_.get_work_time_ns(), is_sleep);
   if (duration_ns != 0 && spins_.get_spinning_threads().contains(thread)) {
     deadlines_.repeat_sleep(thread);
   }
@@ -49,7 +80,7 @@ void Scheduler::start_wait(ThreadId thread) {
 void Scheduler::end_wait(ThreadId thread) {
   const bool is_timeout = blocked_.get_threads().contains(thread);
   if (waiting_.contains(thread)) {
-    stall_until_deadline(thread);
+    stall_until_deadline(TimeJumps::Cause::kStall);
     slices_.restart_period(progress_.step_count - 1, true);
   } else if (is_timeout && ineffective_yields_.includes_sleeps()) {
     ineffective_yields_.ignore_yield(progress_.step_count, IneffectiveYields::kYieldsPerSleep);
@@ -60,17 +91,33 @@ void Scheduler::end_wait(ThreadId thread) {
   deadlines_.end_wait(thread);
 }
 
-void Scheduler::stall_until_deadline(ThreadId thread) {
+void Scheduler::stall_until_deadline(TimeJumps::Cause cause) {
   const uint64_t begin_ns = sync_.clock.get_time_ns();
-  deadlines_.advance_time(deadlines_.get_wait(thread).deadline_ns);
-  add_stall(begin_ns, thread);
+  const Deadlines::Wait& wait = deadlines_.get_wait(progress_.previous_thread);
+  deadlines_.advance_time(wait.deadline_ns);
+  // A real machine may need no time for the work during the wait, and then a longer stall.
+  add_stall(cause, begin_ns, time_jumps_.get_work_time_ns() - wait.initial_work_time_ns);
 }
 
-void Scheduler::add_stall(uint64_t begin_ns, ThreadId running_thread) {
-  const uint64_t stall_ns = deadlines_.add_stall(begin_ns, running_thread, enabled_, waiting_);
-  if (stall_ns > settings_.get_max_stall_ns() && !finding_count_at_long_stall_) {
-    undo_log_.modify(finding_count_at_long_stall_) = detector_.get_findings().size();
+void Scheduler::add_stall(TimeJumps::Cause cause, uint64_t begin_ns, uint64_t work_time_ns) {
+  const ThreadId thread = progress_.previous_thread;
+  const uint64_t stall_ns = deadlines_.add_stall(begin_ns, thread, enabled_, waiting_);
+  if (stall_ns != 0 && add_time_jump(cause, stall_ns + work_time_ns, threads_[thread].context)) {
+    deadlines_.hide_time(begin_ns, thread);
   }
+}
+
+// Returns whether the schedule is a control schedule that must hide the jump.
+bool Scheduler::add_time_jump(TimeJumps::Cause cause, uint64_t duration_ns,
+                              const Context& context) {
+  const ThreadId thread = progress_.previous_thread;
+  const uint32_t control_step = cause == TimeJumps::Cause::kStall
+                                    ? deadlines_.get_first_stall_step(thread)
+                                    : progress_.step_count;
+  const bool is_long =
+      time_jumps_.add_jump({cause, thread, control_step, intern_call_stack(context),
+                            progress_.prefix_entry_count, duration_ns});
+  return is_long && time_control_ == runtime_api::TimeControl::kHideStalls;
 }
 
 // Starts or ends a period of TimeSlices. Returns the threads that become due by its end.
@@ -81,11 +128,14 @@ ThreadSet Scheduler::update_period() {
   if (needs_period != slices_.has_period()) slices_.restart_period(step, needs_period);
   if (!slices_.has_exhausted_thread() || !slices_.is_period_over(enabled_)) return {};
 
+  const uint64_t max_duration_ns = std::max(slices_.get_used_time_ns(), Deadlines::kMaxShortWaitNs);
   slices_.restart_period(step, true);
-  if (waiting_.empty()) return {};
-  restricted_loops_.note_excluded_threads(enabled_);
+  if (waiting_.empty() || time_control_ == runtime_api::TimeControl::kFinishWork) return {};
   const uint64_t deadline_ns = deadlines_.find_earliest_wait(waiting_).deadline_ns;
-  undo_log_.modify(interrupted_work_ns_) += deadline_ns - sync_.clock.get_time_ns();
+  const uint64_t duration_ns = deadline_ns - sync_.clock.get_time_ns();
+  if (duration_ns > max_duration_ns) return {};
+  restricted_loops_.note_excluded_threads(enabled_);
+  time_jumps_.add_work_time(duration_ns);
   progress_.has_interrupted_work = true;
   const ThreadSet running = enabled_;
   deadlines_.advance_time(deadline_ns);

@@ -5,7 +5,9 @@
 namespace heddle::runtime {
 
 // Threads that change shared data without end and never yield, such as two that wake each other,
-// escape fair scheduling. A periodic check finds the threads that they starve.
+// escape fair scheduling. A periodic check finds the threads that they starve. It interrupts a
+// thread only after a whole period of that thread's consecutive steps, so the length of such a
+// burst does not depend on the absolute step.
 class StarvationCheck {
  public:
   // A prime, so that the checks fall on different operations of a loop.
@@ -13,7 +15,10 @@ class StarvationCheck {
 
   explicit StarvationCheck(UndoLog& undo_log) : undo_log_(undo_log) {}
 
-  bool is_due(uint32_t step) const { return step >= state_.next_step; }
+  bool is_due(uint32_t step, bool can_previous_thread_run) const {
+    return step >= state_.next_step &&
+           (!can_previous_thread_run || step - burst_begin_ >= kPeriodStepCount);
+  }
 
   // Returns the members of `enabled` that were enabled at an earlier call and have not run since.
   ThreadSet find_starved_threads(uint32_t step, ThreadId previous_thread,
@@ -24,7 +29,10 @@ class StarvationCheck {
     return starved;
   }
 
-  void note_thread_switch(ThreadId thread) { undo_log_.erase_thread(state_.unscheduled, thread); }
+  void note_thread_switch(uint32_t step, ThreadId thread) {
+    undo_log_.erase_thread(state_.unscheduled, thread);
+    undo_log_.modify(burst_begin_) = step;
+  }
 
  private:
   struct State {
@@ -34,6 +42,7 @@ class StarvationCheck {
 
   UndoLog& undo_log_;
   State state_;
+  uint64_t burst_begin_ = 0;  // The step of the last thread switch.
 };
 
 }  // namespace heddle::runtime

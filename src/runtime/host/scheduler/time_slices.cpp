@@ -13,7 +13,7 @@ constexpr uint32_t kCheckStepCount = 17;
 constexpr uint64_t kMaxStepsDurationNs = 4'000'000'000;
 constexpr uint64_t kLoopingMaxStepsDurationNs = 500'000'000'000;
 // A thread may be in such a loop after this many polls of a flag, or lock operations.
-constexpr uint8_t kMinLoopPollCount = 8;
+constexpr uint32_t kMinLoopPollCount = 8;
 
 // A slice has at least max_steps / kMinSliceDivisor steps. So that a periodic timer does not take a
 // schedule to max_steps, that minimum halves after each kPeriodsPerHalving periods.
@@ -71,8 +71,9 @@ bool TimeSlices::note_step(const Step& step) {
     undo_log_.set_membership(tracked_, thread, was_exhausted || woken_.contains(thread));
     return false;
   }
-  if (step.is_flag_poll) increment_saturating(slice.flag_poll_count);
-  if (step.is_lock) increment_saturating(slice.lock_count);
+  const uint32_t max_poll_count = std::max(kMinLoopPollCount, max_loop_iterations_);
+  if (step.is_flag_poll && slice.flag_poll_count < max_poll_count) ++slice.flag_poll_count;
+  if (step.is_lock && slice.lock_count < max_poll_count) ++slice.lock_count;
   if (exhausted_.contains(thread)) {
     note_final_step(thread);
     return false;
@@ -113,6 +114,8 @@ void TimeSlices::check_slice(ThreadId thread, const std::optional<EarliestDeadli
   if ((deadline && slice.step_count >= max_step_count) ||
       (!may_be_bounded_spin && slice.step_count >= compute_slice_size(thread, deadline))) {
     exhaust_thread(thread);
+    undo_log_.modify(period_.used_time_ns) =
+        std::min(period_.used_time_ns, deadline ? deadline->remaining_ns : 0);
   }
 }
 
@@ -176,6 +179,8 @@ uint64_t TimeSlices::compute_slice_size(ThreadId thread,
   const Slice& slice = slices_[thread];
   const bool polls_flag = slice.flag_poll_count >= kMinLoopPollCount;
   const bool polls_lock = slice.lock_count >= kMinLoopPollCount;
+  const uint32_t iteration_count = polls_flag ? slice.flag_poll_count : slice.lock_count;
+  if ((polls_flag || polls_lock) && iteration_count < max_loop_iterations_) return UINT64_MAX;
   const uint32_t halving_count = std::min(period_.exhausted_period_count / kPeriodsPerHalving, 31U);
   const uint64_t min_step_count = max_steps_ / kMinSliceDivisor >> halving_count;
   if (!deadline) return polls_flag || polls_lock ? min_step_count : UINT64_MAX;

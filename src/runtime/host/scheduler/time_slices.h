@@ -6,7 +6,8 @@
 // earliest deadline. A thread that has used its slice is exhausted, and loses priority to those
 // that have not. A thread that only polls is exhausted once its loop is too long to be a bounded
 // one. When all enabled threads are exhausted, each runs some final steps, in which it can release
-// its locks and react to the others. Then the earliest deadline ends.
+// its locks and react to the others. Then the earliest deadline ends, unless it is a long one and
+// some slice was sized for a shorter wait that has ended meanwhile.
 //
 // The repeated steps of an exhausted thread are no switch points if its loop proves to be
 // open-ended: it only polls, a thread that has just woken changes an atomic that it reads, or it
@@ -37,8 +38,11 @@ class TimeSlices {
     bool may_end_loops;
   };
 
-  TimeSlices(UndoLog& undo_log, uint32_t max_steps, LoopLocator locate_loop)
-      : undo_log_(undo_log), max_steps_(max_steps), locate_loop_(std::move(locate_loop)) {}
+  TimeSlices(UndoLog& undo_log, const ScheduleSettings& settings, LoopLocator locate_loop)
+      : undo_log_(undo_log),
+        max_steps_(settings.max_steps),
+        max_loop_iterations_(settings.max_loop_iterations),
+        locate_loop_(std::move(locate_loop)) {}
 
   bool has_period() const { return period_.is_open; }
   uint32_t get_period_begin() const { return period_.first_step; }
@@ -66,6 +70,8 @@ class TimeSlices {
   ThreadSet select_preferred(const ThreadSet& schedulable) const;
   // Whether all `enabled` threads have run their final steps.
   bool is_period_over(const ThreadSet& enabled) const { return (enabled - finished_).empty(); }
+  // The shortest time until a deadline for which a used slice of this period was sized.
+  uint64_t get_used_time_ns() const { return period_.used_time_ns; }
 
   // Appends the open-ended loops of a schedule that has ended after `step_count` steps.
   void list_loop_steps(uint32_t step_count, std::vector<LoopSteps>& loops) const;
@@ -79,6 +85,7 @@ class TimeSlices {
     bool is_open;
     bool has_exhausted_thread;
     bool has_final_steps;  // In this round.
+    uint64_t used_time_ns = UINT64_MAX;
   };
 
   struct ExhaustedPeriod {
@@ -93,8 +100,8 @@ class TimeSlices {
     uint32_t final_round;
     uint32_t final_step_count;
     uint32_t idle_step_count;  // Consecutive.
-    uint8_t flag_poll_count;   // These four saturate.
-    uint8_t lock_count;
+    uint32_t flag_poll_count;  // These four saturate.
+    uint32_t lock_count;
     uint8_t steps_since_wakeup;
     uint8_t steps_since_exhaustion;
   };
@@ -108,6 +115,7 @@ class TimeSlices {
 
   UndoLog& undo_log_;
   const uint32_t max_steps_;
+  const uint32_t max_loop_iterations_;
   const LoopLocator locate_loop_;
   Period period_{};
   ThreadSet exhausted_;

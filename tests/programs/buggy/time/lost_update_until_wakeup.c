@@ -1,7 +1,7 @@
 // Time that passes while workers loop is no stall, so a check that fails afterwards is a bug.
 // bound: 1
 // settings: max_steps = 100000
-// outcomes: pass assertion timing_assumption
+// outcomes: pass assertion
 #include <unistd.h>
 
 #include "test_threads.h"

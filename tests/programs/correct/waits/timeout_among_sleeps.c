@@ -1,5 +1,7 @@
 // A timeout ends at its deadline among sleeps, and while another thread only yields.
-// bound: 0
+// Only ineffective sleeps, which stall that thread for over an hour, fail the assertion.
+// outcomes: pass timing_assumption
+// settings: max_steps = 40000
 #include <sched.h>
 #include <semaphore.h>
 #include <unistd.h>

@@ -3,6 +3,7 @@
 #include <sys/single_threaded.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/abi/kernel_command.h"
 #include "runtime/guest/kernel/core/call_table.h"
@@ -84,10 +85,12 @@ extern "C" const char heddle_signal_entry[];
 
 void interrupt_thread(ThreadId thread) {
   KernelThread& target = get_kernel_thread(thread);
-  if (!target.is_interrupted) {
-    target.is_interrupted = call_service(Service::kInterruptThread, &target.interrupted_request,
-                                         thread, to_address(heddle_signal_entry)) != 0;
-  }
+  if (target.is_interrupted) return;
+  const auto interruption =
+      static_cast<Interruption>(call_service(Service::kInterruptThread, &target.interrupted_request,
+                                             thread, to_address(heddle_signal_entry)));
+  target.is_interrupted = interruption != Interruption::kNone;
+  get_guest_thread(thread).is_signal_before_call = interruption == Interruption::kBeforeCall;
 }
 
 // Runs the handlers, then completes the interrupted request and returns its reply.
@@ -96,6 +99,10 @@ extern "C" Word heddle_handle_interruption() {
   auto request = std::bit_cast<Request>(thread.interrupted_request);
   thread.is_interrupted = false;
   RequestHeader& header = request.header;
+  if (std::exchange(get_guest_thread().is_signal_before_call, false)) {
+    deliver_signals(0);
+    return heddle_call_host(header, request.object, request.value, request.operand);
+  }
   const bool is_sleep = header.operation == OperationKind::kSleep;
   const bool is_timed = header.wait_mode == WaitMode::kTimed;
   const bool is_restarted = deliver_signals(is_sleep || is_timed ? -EINTR : -kRestartError);

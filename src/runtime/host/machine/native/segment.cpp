@@ -13,6 +13,21 @@ int64_t get_access_limit() {
       std::min<uint64_t>(guest_configuration.settings.max_step_accesses, INT64_MAX));
 }
 
+// So that a large segment costs little, only the first few masks of bytes count.
+uint64_t hash_accesses(std::span<const PageAccess> accesses) {
+  uint64_t hash = 0;
+  uint64_t remaining_mask_count = 256;
+  for (const PageAccess& access : accesses) {
+    hash += combine_hashes(access.page, access.bytes.lines);
+    const uint64_t mask_count = std::min(access.bytes.count_masks(), remaining_mask_count);
+    for (uint64_t index = 0; index < mask_count; ++index) {
+      hash += combine_hashes(access.page * kPageSize + index, access.bytes.masks[index]);
+    }
+    remaining_mask_count -= mask_count;
+  }
+  return hash;
+}
+
 }  // namespace
 
 SegmentResult execute_segment(ThreadId thread, const Context& context, Word reply, uint64_t code,
@@ -33,7 +48,9 @@ SegmentResult execute_segment(ThreadId thread, const Context& context, Word repl
           .request = block.request,
           .accesses = collector.get_accesses(),
           .has_shared_write = collector.has_shared_write(),
-          .heap_activity = block.heap_activity};
+          .heap_activity = block.heap_activity,
+          .access_count = count_segment_accesses(),
+          .access_hash = hash_accesses(collector.get_accesses())};
 }
 
 uint64_t count_segment_accesses() { return get_access_limit() - get_control_block().access_budget; }

@@ -20,11 +20,15 @@ bool emulate_timestamp_counter(uint64_t* registers) {
   const bool is_rdtscp = code[0] == 0x0f && code[1] == 0x01 && code[2] == 0xf9;
   if (!is_rdtsc && !is_rdtscp) return false;
   Scheduler& scheduler = get_attached_scheduler();
-  const uint64_t tick_count = kInitialTickCount + kTicksPerNs * scheduler.read_clock_ns();
+  registers[REG_RIP] += is_rdtscp ? 3 : 2;
+  const Context context{registers[REG_RBX], registers[REG_RBP], registers[REG_R12],
+                        registers[REG_R13], registers[REG_R14], registers[REG_R15],
+                        registers[REG_RSP], registers[REG_RIP]};
+  const uint64_t tick_count =
+      kInitialTickCount + kTicksPerNs * scheduler.read_timestamp_counter_ns(context);
   registers[REG_RAX] = static_cast<uint32_t>(tick_count);
   registers[REG_RDX] = tick_count >> 32;
   if (is_rdtscp) registers[REG_RCX] = scheduler.get_progress().previous_thread % kVirtualCpuCount;
-  registers[REG_RIP] += is_rdtscp ? 3 : 2;
   return true;
 }
 

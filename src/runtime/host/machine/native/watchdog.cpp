@@ -86,9 +86,12 @@ void note_segment_end() {
 
 uint8_t list_approached_segment_limits() { return approached_limits; }
 
+uint8_t get_exceeded_access_limit() {
+  return has_found_cycle ? runtime_api::kNoLimit : runtime_api::kAccessLimit;
+}
+
 void report_access_limit(uint64_t instruction) {
-  abandon_segment(Service::kHang, "a step exceeds max_step_accesses", instruction,
-                  has_found_cycle ? runtime_api::kNoLimit : runtime_api::kAccessLimit);
+  abandon_segment(Service::kHang, kAccessLimitMessage, instruction, get_exceeded_access_limit());
 }
 
 void check_watchdog(ucontext_t& context) {

@@ -1,0 +1,68 @@
+#include "runtime/host/model/virtual_clock.h"
+
+namespace heddle::runtime {
+namespace {
+
+constexpr int64_t kMinIdleThreshold = 8;
+constexpr int64_t kReadingsPerDoubling = 64;
+constexpr int64_t kMaxExactSleepCount = 1024;
+constexpr uint64_t kRecentAccessLimit = 1000;
+
+// Readings grow once their weight is that of max_steps / kExactReadingDivisor ordinary ones. Short
+// iterations of the only thread are cheap and have no switch points, so their weight is 1.
+constexpr int64_t kReadingWeight = 16;
+constexpr int64_t kExactReadingDivisor = 1000;
+constexpr int64_t kWeightPerDoubling = 16 * kReadingWeight;
+
+constexpr int64_t kShortIdleReadingDivisor = 16;
+
+}  // namespace
+
+void VirtualClock::apply_settings(const ScheduleSettings& settings) {
+  max_steps_ = std::max(settings.max_steps, ScheduleSettings().max_steps);
+  idle_threshold_ = std::max<int64_t>(settings.max_loop_iterations, kMinIdleThreshold);
+}
+
+void VirtualClock::add_reading(const Reading& reading, uint64_t max_duration_ns) {
+  State& state = undo_log_.modify(state_);
+  if (state.idle_step_count != 0 && reading.is_repeated) {
+    ++repeated_reading_count_;
+  } else {
+    ++state.idle_step_count;
+    repeated_reading_count_ = 0;
+    series_begin_ns_ = state.time_ns;
+  }
+  // A loop that waits within one step ends by doubling, and leaves later readings short.
+  if (repeated_reading_count_ < kReadingsPerDoubling) {
+    state.reading_weight += reading.is_only_thread && has_recent_reading() ? 1 : kReadingWeight;
+  }
+  const uint64_t duration_ns = std::min(get_reading_duration_ns(), max_duration_ns);
+  state.time_ns += duration_ns;
+  state.cpu_time_ns += duration_ns;
+  state.recent_access_budget = kRecentAccessLimit;
+  undo_log_.modify(thread_cpu_times_ns_[reading.thread]) += duration_ns;
+}
+
+void VirtualClock::advance_to(uint64_t time_ns) {
+  State& state = undo_log_.modify(state_);
+  state.time_ns = time_ns;
+  state.recent_access_budget = 0;
+  // A loop that sleeps may measure its sleeps, so its readings grow only if it is long.
+  if (++state.idle_sleep_count <= kMaxExactSleepCount) state.idle_step_count = 0;
+}
+
+uint64_t VirtualClock::get_reading_duration_ns() const {
+  if (keeps_readings_short_ &&
+      state_.idle_step_count + repeated_reading_count_ <= max_steps_ / kShortIdleReadingDivisor) {
+    return kMinReadingDurationNs;
+  }
+  const int64_t exact_weight = max_steps_ / kExactReadingDivisor * kReadingWeight;
+  const int64_t busy_exponent =
+      std::clamp<int64_t>((state_.reading_weight - exact_weight) / kWeightPerDoubling, 0, 10);
+  const int64_t idle_exponent = std::min<int64_t>(
+      state_.idle_step_count + repeated_reading_count_ / kReadingsPerDoubling - idle_threshold_,
+      26);
+  return kMinReadingDurationNs << std::max(busy_exponent, idle_exponent);
+}
+
+}  // namespace heddle::runtime

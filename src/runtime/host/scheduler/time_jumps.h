@@ -1,0 +1,72 @@
+// Accounts for the virtual time that passes while a thread could run: stalls, delays at clock
+// readings, and time at no cost while threads work. If a check fails after more than max_stall of
+// it, the executor derives its control schedules from this account.
+#pragma once
+
+#include <optional>
+
+#include "runtime/host/detect/detector.h"
+#include "runtime/host/detect/stack_table.h"
+#include "runtime/host/support/undo_list.h"
+
+namespace heddle::runtime {
+
+class TimeJumps {
+ public:
+  using Cause = runtime_api::TimeJump::Cause;
+
+  // As runtime_api::TimeJump.
+  struct Jump {
+    Cause cause;
+    ThreadId thread;
+    uint32_t control_step;
+    uint32_t stack_index;
+    uint32_t prefix_entry_count;  // Before the step of the jump.
+    uint64_t duration_ns;
+  };
+
+  TimeJumps(UndoLog& undo_log, const Detector& detector, uint64_t max_stall_ns)
+      : undo_log_(undo_log), detector_(detector), max_stall_ns_(max_stall_ns) {}
+
+  // The duration of a stall is the longest time for which a thread has now been runnable without
+  // running. Returns whether the jump and all earlier delays pass max_stall.
+  bool add_jump(const Jump& jump);
+  void add_work_time(uint64_t duration_ns);
+  uint64_t get_work_time_ns() const { return account_.work_time_ns; }
+
+  // A test framework has printed its first failed check. Later jumps cannot have caused it.
+  void note_failed_check();
+  bool has_failed_check() const { return failed_check_.has_value(); }
+
+  // For a schedule with a failed check, whose findings are its ending and then the detector's.
+  // Lists the jumps, and marks the findings that share the verdict of the check.
+  void describe_jumps(const StackTable& stacks, runtime_api::ScheduleResult& result) const;
+
+ private:
+  struct Account {
+    UndoList<Jump> jumps;
+    uint64_t delay_ns = 0;
+    uint64_t work_time_ns = 0;
+    uint64_t long_jump_count = 0;  // The jumps that have passed max_stall.
+    // The number of the detector's findings when max_stall was first passed.
+    std::optional<uint64_t> earlier_finding_count;
+  };
+
+  struct FailedCheck {
+    Account account;
+    uint64_t finding_count;
+  };
+
+  bool has_long_work_time(const Account& account) const {
+    return account.work_time_ns != 0 && account.work_time_ns + account.delay_ns > max_stall_ns_;
+  }
+  void note_passed_limit();
+
+  UndoLog& undo_log_;
+  const Detector& detector_;
+  const uint64_t max_stall_ns_;
+  Account account_;
+  std::optional<FailedCheck> failed_check_;
+};
+
+}  // namespace heddle::runtime

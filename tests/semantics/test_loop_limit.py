@@ -1,0 +1,83 @@
+"""Which iterations of a long loop have switch points, and how loops share the steps."""
+
+import pytest
+
+from support.compiler import compile_text
+
+
+def compile_loop(loop):
+    """Main runs `loop` while a thread that sets `flag` is enabled."""
+    return compile_text(f"""
+        #include "test_threads.h"
+        static atomic_int flag;
+        volatile int rows[20000];
+        static void set_flag(void) {{ flag = 1; }}
+        int main(void) {{
+          const pthread_t thread = start_thread(set_flag);
+          {loop}
+          join_thread(thread);
+        }}""")
+
+
+@pytest.mark.parametrize(
+    ("statement", "iteration_count", "is_limited"),
+    [
+        ("(void)rows[index]", 20_000, False),
+        ("++rows[0]", 3_000, False),
+        ("(void)rows[0]", 3_000, True),
+    ],
+)
+def test_finite_loop_keeps_the_iterations_that_work(client, statement, iteration_count, is_limited):
+    binary = compile_loop(
+        f"for (int index = 0; index < {iteration_count} && !flag; ++index) {statement};"
+    )
+    run = client.explore_program(binary, options=["--bound", 0])
+    (root,) = run.list_records()
+    switch_point_count = sum(span["step_count"] for span in root["switch_points"])
+    assert switch_point_count < 100 if is_limited else switch_point_count == iteration_count
+    assert run.get_program()["reached_loop_limit"] == is_limited
+    for arguments in (["report", run.run_id], ["list"]):
+        assert ("max_loop_iterations 3" in client.run_command(*arguments).stdout) == is_limited
+
+
+@pytest.mark.parametrize("pause", ["", "usleep(1000);"], ids=["enabled", "sleeping"])
+def test_max_loop_iterations_reaches_a_later_iteration(client, pause):
+    binary = compile_text(f"""
+        #include <unistd.h>
+        #include "test_threads.h"
+        static atomic_int should_stop;
+        static void count_iterations(void) {{
+          int count = 0;
+          while (!should_stop) ++count;
+          assert(count != 39);
+        }}
+        static void stop_worker(void) {{ {pause} should_stop = 1; }}
+        int main(void) {{ RUN_THREADS(count_iterations, stop_worker); }}""")
+    options = ["--bound", 1, "--max-steps", 100_000]
+    assert client.explore_program(binary, options=options).exit_code == 0
+    run = client.explore_program(binary, options=[*options, "--max-loop-iterations", 40])
+    assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["assertion"]
+
+
+@pytest.mark.parametrize(
+    "iteration", ["++count;", "sem_wait(&turns[index]); sem_post(&turns[1 - index]); ++count;"]
+)
+def test_sample_lets_a_runnable_thread_finish(client, iteration):
+    binary = compile_text(f"""
+        #include <semaphore.h>
+        #include "test_threads.h"
+        static atomic_int should_stop, count, worker_count, progress;
+        static sem_t turns[2];
+        static void work_until_stopped(void) {{
+          const int index = worker_count++;
+          while (!should_stop) {{ {iteration} }}
+          sem_post(&turns[1 - index]);
+        }}
+        static void stop_workers(void) {{ while (++progress < 500) {{}} should_stop = 1; }}
+        int main(void) {{
+          for (int index = 0; index < 2; ++index) sem_init(&turns[index], 0, index);
+          RUN_THREADS(stop_workers, work_until_stopped, work_until_stopped);
+        }}""")
+    run = client.read_report("sample", "--count", 8, "--seed", 1, "--", binary)
+    program = run.get_program()
+    assert (program["bugs"], program["blocked"], program["sample_count"]) == ([], [], 8)
