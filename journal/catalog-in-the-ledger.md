@@ -58,3 +58,21 @@ the others had lost. So each node also compares its keys with its peers'.
 The first timeouts were fixed: ten reads of 1 s. With three clusters on two saturated cores, two of them replaced their members every
 13 s for four minutes and never became healthy. A read now has 5 s, and the time before a replacement doubles from 15 s to 4 minutes.
 Data of an earlier release is kept until a coordinator has marked it as migrated, since members may be upgraded minutes apart.
+
+## New IDs for a new etcd cluster
+
+In etcd 3.4.23, a bootstrapped member's ID is a hash of its peer URLs and `--initial-cluster-token`, and the cluster ID is a hash of the
+member IDs (`etcdserver/api/membership`). Release f811b3c passed no token. A node without data and without a quorum to join thus came back
+as the same member without its votes and its log. This is also why B above returned without any error.
+
+| Option, compared on paper | Assessment |
+|---|---|
+| A token in the cluster file | It is the same at every new start. |
+| A token from the clock | Nodes that start in different periods never meet, and two starts in one period share the IDs. |
+| One node starts alone and adds the others | Each side of a partition gets a quorum of its own, which needs a rule for merging. |
+| The waiting nodes agree on a random token | Chosen. The lowest name of a waiting majority sends it once to each, on the peer port that etcd is not yet using. |
+
+That needs no consensus: if a message is lost or two nodes draw tokens, a member finds no quorum and is replaced like any silent one.
+
+The node exited when its data was removed because the marker of disposable data vanished too, so it tried to keep a backup of a
+directory that no longer existed. The doubling of the timeout, described above, was missing from the code, and is now there.

@@ -54,7 +54,7 @@ std::shared_ptr<grpc::ServerCredentials> make_server_credentials(
 uint32_t get_certificate_role(const grpc::ServerContext& context) {
   const auto names = context.auth_context()->FindPropertyValues(GRPC_X509_CN_PROPERTY_NAME);
   if (names.size() != 1) return 0;
-  for (const Role role : {kClientRole, kWorkerRole, kCoordinatorRole, kStorageRole}) {
+  for (const Role role : {kClientRole, kWorkerRole, kCoordinatorRole, kStorageRole, kEtcdRole}) {
     if (get_role_name(role) == std::string_view(names[0].data(), names[0].size())) return role;
   }
   return 0;

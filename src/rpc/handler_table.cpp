@@ -12,6 +12,8 @@ std::string_view get_role_name(Role role) {
       return "coordinator";
     case kStorageRole:
       return "storage";
+    case kEtcdRole:
+      return "etcd";
   }
   throw Error(ErrorCode::kInternal, "unknown role " + std::to_string(role));
 }

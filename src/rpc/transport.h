@@ -11,7 +11,13 @@
 
 namespace heddle {
 
-enum Role : uint32_t { kClientRole = 1, kWorkerRole = 2, kCoordinatorRole = 4, kStorageRole = 8 };
+enum Role : uint32_t {
+  kClientRole = 1,
+  kWorkerRole = 2,
+  kCoordinatorRole = 4,
+  kStorageRole = 8,
+  kEtcdRole = 16
+};
 
 // An RPC with Protobuf request and response types.
 template <typename RequestType, typename ResponseType>

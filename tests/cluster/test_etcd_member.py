@@ -1,5 +1,9 @@
 import os
+import re
+import shutil
 import signal
+
+import pytest
 
 from support.background_run import wait_until
 from support.client import run_heddle
@@ -22,3 +26,33 @@ def test_crashed_etcd_is_restarted_and_an_alarm_is_shown(tmp_path):
         wait_until(lambda: cluster.get_health()["etcd-0"] == "faulty")
         assert cluster.get_status()["etcd_members"][0]["alarms"] == ["NOSPACE"]
         assert "alarm NOSPACE" in run_heddle("cluster", "status", tmp_path).stdout
+
+
+def read_etcd_ids(cluster, node_name):
+    """Returns the member ID and the cluster ID with which the node's etcd last became ready."""
+    log = (cluster.directory / node_name / "log").read_text()
+    pattern = r'published local member.*"local-member-id":"(\w+)".*"cluster-id":"(\w+)"'
+    return re.findall(pattern, log)[-1]
+
+
+@pytest.mark.parametrize("member_count", [1, 3])
+def test_members_without_data_never_reuse_an_id(tmp_path, member_count):
+    names = [f"etcd-{index}" for index in range(member_count)]
+    options = (f"--etcd={member_count}", "--storage=1", "--coordinators=1", "--workers=0")
+    with start_cluster(tmp_path, *options) as cluster:
+        first_cluster_id = read_etcd_ids(cluster, "etcd-0")[1]
+        first_ids = {value for name in names for value in read_etcd_ids(cluster, name)}
+
+        shutil.rmtree((tmp_path / "etcd-0/data").rename(tmp_path / "removed"))
+        wait_until(lambda: read_etcd_ids(cluster, "etcd-0")[0] not in first_ids)
+        wait_until(lambda: set(cluster.get_health().values()) == {"healthy"})
+        second_ids = read_etcd_ids(cluster, "etcd-0")
+        assert (second_ids[1] == first_cluster_id) == (member_count > 1)
+
+        cluster.stop_nodes()
+        for name in names:
+            shutil.rmtree(tmp_path / name / "data/member/wal")
+        cluster.start_nodes()
+        last_ids = {value for name in names for value in read_etcd_ids(cluster, name)}
+        assert len(last_ids) == member_count + 1
+        assert last_ids.isdisjoint({*first_ids, *second_ids})

@@ -7,9 +7,9 @@ heddle_add_component(cluster_config
   LIBRARIES heddle_rpc heddle_toml OpenSSL::Crypto)
 
 heddle_add_component(cluster
-  SOURCES connection.cpp embedded_server.cpp embedded_session.cpp etcd_health.cpp
-          etcd_supervisor.cpp local_cluster.cpp metrics_server.cpp node.cpp pid_file.cpp
-          session_socket.cpp
+  SOURCES connection.cpp embedded_server.cpp embedded_session.cpp etcd_bootstrap.cpp
+          etcd_health.cpp etcd_supervisor.cpp local_cluster.cpp metrics_server.cpp node.cpp
+          pid_file.cpp session_socket.cpp
   LIBRARIES heddle_client heddle_cluster_config heddle_coordinator heddle_durable_metadata
             heddle_rocksdb_disk heddle_system_environment heddle_worker)
 target_link_libraries(heddle_cluster PRIVATE PkgConfig::httplib)

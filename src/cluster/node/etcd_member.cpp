@@ -10,6 +10,7 @@ namespace heddle {
 std::string get_etcd_peer_url(const NodeConfig& node) { return "https://" + node.peer_address; }
 
 std::vector<std::string> make_etcd_command(const ClusterConfig& config, const NodeConfig& node,
+                                           const std::string& cluster_token,
                                            const std::vector<std::string>& existing_member_names) {
   const bool is_new_cluster = existing_member_names.empty();
   std::vector<std::string> members;
@@ -27,6 +28,7 @@ std::vector<std::string> make_etcd_command(const ClusterConfig& config, const No
       "--initial-advertise-peer-urls=" + get_etcd_peer_url(node),
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       fmt::format("--initial-cluster-state={}", is_new_cluster ? "new" : "existing"),
+      "--initial-cluster-token=" + cluster_token,
       // The check refuses to replace a member while any other one is down.
       "--strict-reconfig-check=false",
       // A member's certificate is still verified, but need not name the source address, which

@@ -14,6 +14,7 @@
 #include "base/system_event_loop.h"
 #include "base/task_scope.h"
 #include "cluster/node/credentials.h"
+#include "cluster/node/etcd_bootstrap.h"
 #include "cluster/node/etcd_member.h"
 #include "cluster/node/pid_file.h"
 #include "proto/etcd.pb.h"
@@ -29,7 +30,7 @@ constexpr int64_t kMemberCallTimeoutMs = 5'000;
 // its member again and again before that has started.
 constexpr int64_t kMinUnhealthyTimeoutMs = 15'000;
 constexpr int64_t kMaxUnhealthyTimeoutMs = 240'000;
-// etcd refuses to start a new cluster until the other members have discarded the old one.
+// A joining etcd exits if its peers are unreachable or change the membership meanwhile.
 constexpr int kMaxFailedStartCountWithPeers = kMaxUnhealthyTimeoutMs / kProbeInterval.count();
 constexpr int kMaxFailedStartCountAlone = 2;
 constexpr int kExecFailureExitCode = 127;
@@ -83,7 +84,7 @@ class EtcdSupervisor {
                         *exit_code));
       }
       discard_data(exit_code ? fmt::format("exit code {}", *exit_code)
-                             : "no answer, or another state than its peers");
+                             : "no data, no answer, or another state than its peers");
     }
   }
 
@@ -142,20 +143,38 @@ class EtcdSupervisor {
     }
   }
 
+  // Without a write-ahead log, etcd starts as a new member. A log that is unreadable may exist.
+  bool has_write_ahead_log() const {
+    std::error_code error;
+    for (std::filesystem::directory_iterator file(member_directory_ / "wal", error), end;
+         !error && file != end; file.increment(error)) {
+      if (file->path().extension() == ".wal") return true;
+    }
+    return error && error != std::errc::no_such_file_or_directory;
+  }
+
   // Data that an earlier release wrote may be the only copy of its runs.
   bool is_replaceable() {
-    return std::filesystem::exists(disposable_marker_path_) || find_peer_with_quorum().has_value();
+    return std::filesystem::exists(disposable_marker_path_) || !has_write_ahead_log() ||
+           find_peer_with_quorum().has_value();
   }
 
   void discard_data(const std::string& cause) {
     if (!is_replaceable()) return;
     log_warning("replacing the etcd member", {{"cause", cause}});
     const std::filesystem::path backup_path = node_.directory / "data" / "member.previous";
+    std::error_code error;
     if (!std::filesystem::exists(disposable_marker_path_) &&
         !std::filesystem::exists(backup_path)) {
-      std::filesystem::rename(member_directory_, backup_path);
+      std::filesystem::rename(member_directory_, backup_path, error);
+    } else {
+      std::filesystem::remove_all(member_directory_, error);
     }
-    std::filesystem::remove_all(member_directory_);
+    // Another process may be removing the same files.
+    if (error && error != std::errc::no_such_file_or_directory) {
+      throw Error(ErrorCode::kUnavailable,
+                  fmt::format("cannot remove {}: {}", member_directory_.string(), error.message()));
+    }
   }
 
   bool is_member_of_node(const etcd::Member& member, const std::string& name) const {
@@ -185,27 +204,37 @@ class EtcdSupervisor {
     return names;
   }
 
-  // Returns the members of the cluster to join, or none if there is no quorum.
-  std::vector<std::string> join_quorum() {
-    while (const std::optional<std::string> peer_name = find_peer_with_quorum()) {
+  // Waits until this node can join a quorum or start a new cluster, and returns etcd's command.
+  std::vector<std::string> prepare_new_member() {
+    log_info("waiting for a quorum of etcd, or for a majority of its members without data");
+    EtcdBootstrap bootstrap(loop_, config_, node_);
+    while (bootstrap.get_token().empty()) {
+      const std::optional<std::string> peer_name = find_peer_with_quorum();
+      if (!peer_name) {
+        bootstrap.negotiate_token();
+        continue;
+      }
       try {
-        return replace_member(*peer_name);
+        return make_etcd_command(config_, node_, make_cluster_token(loop_),
+                                 replace_member(*peer_name));
       } catch (const Error& error) {
         log_warning("cannot rejoin etcd", {{"peer", *peer_name}, {"cause", error.what()}});
         std::this_thread::sleep_for(kProbeInterval);
       }
     }
-    return {};
+    return make_etcd_command(config_, node_, bootstrap.get_token());
   }
 
   pid_t start_process() {
-    std::vector<std::string> existing_member_names;
-    if (!std::filesystem::exists(member_directory_)) {
+    // If the data vanishes before etcd reads it, a token of its own keeps it out of every cluster.
+    std::vector<std::string> command = make_etcd_command(config_, node_, make_cluster_token(loop_));
+    if (!has_write_ahead_log()) {
+      if (std::filesystem::exists(member_directory_)) discard_data("no write-ahead log");
+      command = prepare_new_member();
+      create_private_directory(node_.directory / "data");
       mark_disposable();
-      existing_member_names = join_quorum();
     }
-    const pid_t process_id =
-        spawn_dependent_process(make_etcd_command(config_, node_, existing_member_names));
+    const pid_t process_id = spawn_dependent_process(command);
     write_process_id(pid_file_, process_id);
     return process_id;
   }
@@ -239,6 +268,8 @@ class EtcdSupervisor {
         loop_.post_task(kProbeInterval.count(), [on_interval] { on_interval(std::monostate()); });
       });
       if (is_member_healthy()) {
+        // etcd keeps answering from open files that have been removed, but could not restart.
+        if (!has_write_ahead_log()) break;
         unhealthy_ms = failed_start_count_ = 0;
         unhealthy_timeout_ms_ = kMinUnhealthyTimeoutMs;
       } else if (!process_.is_paused && is_replaceable()) {
@@ -248,7 +279,10 @@ class EtcdSupervisor {
       }
     }
     process_.is_killed = !process_.has_ended;
-    if (process_.is_killed) kill(process_id, SIGKILL);
+    if (process_.is_killed) {
+      kill(process_id, SIGKILL);
+      unhealthy_timeout_ms_ = std::min(2 * unhealthy_timeout_ms_, kMaxUnhealthyTimeoutMs);
+    }
     loop_.run_until([this] { return process_.has_ended; });
     return process_.exit_code;
   }

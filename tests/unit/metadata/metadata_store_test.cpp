@@ -102,7 +102,7 @@ class EtcdTest : public testing::Test {
   }
 
   void start_member(const NodeConfig& node) {
-    processes_[node.name] = spawn_process({.command = make_etcd_command(config_, node)});
+    processes_[node.name] = spawn_process({.command = make_etcd_command(config_, node, "test")});
   }
 
   void kill_member(const std::string& name) {
