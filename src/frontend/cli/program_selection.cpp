@@ -25,7 +25,8 @@ bool may_match_entry(const std::string& pattern, const std::string& entry_name) 
   return matches_program(pattern, entry_name);
 }
 
-std::string find_latest_run_id(Connection& connection, const Submission& submission) {
+std::string find_latest_run_id(Connection& connection, const Submission& submission,
+                               const std::set<std::string>& excluded_run_ids) {
   std::set<std::string> names;
   for (const SubmittedProgram& program : submission.programs) names.insert(program.name);
   std::string run_id;
@@ -33,13 +34,36 @@ std::string find_latest_run_id(Connection& connection, const Submission& submiss
   for (const RunInfo& run : connection.call_client<std::vector<RunInfo>>(&Client::list_runs)) {
     const size_t shared_count = std::ranges::count_if(
         run.programs, [&](const ProgramSpec& program) { return names.contains(program.name); });
-    if (run.is_sealed() && shared_count > max_shared_count &&
+    if (run.is_sealed() && !excluded_run_ids.contains(run.run_id) &&
+        shared_count > max_shared_count &&
         run.options.sample.has_value() == submission.options.sample.has_value()) {
       run_id = run.run_id;
       max_shared_count = shared_count;
     }
   }
   return run_id;
+}
+
+std::shared_ptr<const RunReport> fetch_status(Connection& connection, const std::string& run_id) {
+  return std::make_shared<const RunReport>(
+      connection.call_client<RunReport>(&Client::get_status, run_id));
+}
+
+// If the selected run is deleted or resumed before its report is read, the selection is repeated.
+std::shared_ptr<const RunReport> fetch_latest_baseline(Connection& connection,
+                                                       const Submission& submission) {
+  std::set<std::string> tried_run_ids;
+  while (true) {
+    const std::string run_id = find_latest_run_id(connection, submission, tried_run_ids);
+    if (run_id.empty()) return nullptr;
+    tried_run_ids.insert(run_id);
+    try {
+      auto baseline = fetch_status(connection, run_id);
+      if (baseline->run.is_sealed()) return baseline;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kNotFound) throw;
+    }
+  }
 }
 
 }  // namespace
@@ -71,13 +95,11 @@ Submission load_matching_programs(Suite suite, const std::vector<std::string>& p
 
 std::shared_ptr<const RunReport> fetch_baseline(Connection& connection, const std::string& name,
                                                 const Submission& submission) {
-  const std::string run_id = name == "latest" ? find_latest_run_id(connection, submission) : name;
-  if (run_id.empty()) return nullptr;
-  auto baseline = std::make_shared<const RunReport>(
-      connection.call_client<RunReport>(&Client::get_status, run_id));
+  if (name == "latest") return fetch_latest_baseline(connection, submission);
+  auto baseline = fetch_status(connection, name);
   if (baseline->run.is_sealed()) return baseline;
   throw Error(ErrorCode::kInvalidInput,
-              "the baseline " + run_id + " is still running; wait for it, or cancel it");
+              "the baseline " + name + " is still running; wait for it, or cancel it");
 }
 
 }  // namespace heddle
