@@ -95,3 +95,10 @@ def test_uninstrumented_binary(tmp_path):
 def test_invalid_cluster_file(tmp_path, text, expected_message):
     (tmp_path / "cluster.toml").write_text(text)
     expect_refusal(tmp_path, ["list", "--cluster", "cluster.toml"], expected_message)
+
+
+@pytest.mark.parametrize("template", ["{} = 1", "[{}]", "env = {{ {} = 1 }}"])
+@pytest.mark.parametrize("key_part", ["a", ' "a" '])
+def test_dotted_key_with_too_many_parts(tmp_path, template, key_part):
+    (tmp_path / "suite.toml").write_text(template.format(".".join([key_part] * 100_000)))
+    expect_refusal(tmp_path, ["run", "suite.toml"], "suite.toml:1: a dotted key has more than 16")
