@@ -2,6 +2,7 @@
 """Shows that the simulation detects each defect in tests/simulation/defects.toml.
 
 It changes no source file and no build output. Build the target `simulate` first.
+Arguments select defects by name.
 """
 
 import json
@@ -68,6 +69,7 @@ def check_defect(name: str, defect: dict[str, str]) -> bool:
 
 def main() -> int:
     defects = tomllib.loads((SOURCE_DIRECTORY / "tests/simulation/defects.toml").read_text())
+    defects = {name: defects[name] for name in sys.argv[1:] or defects}
     with ThreadPoolExecutor(os.cpu_count()) as executor:
         detections = list(executor.map(check_defect, defects.keys(), defects.values()))
     return 0 if all(detections) else 1

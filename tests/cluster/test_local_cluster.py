@@ -1,4 +1,9 @@
 import hashlib
+import re
+import shlex
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -7,9 +12,7 @@ from support.background_run import (
     FINITE_BOUND,
     list_counter_schedules,
     make_counter_run_arguments,
-    make_endless_run_arguments,
     start_run,
-    wait_for_schedules,
     wait_until,
 )
 from support.client import remove_run_details, run_heddle
@@ -32,19 +35,38 @@ def test_new_worker_has_its_own_libc_in_the_artifact_cache(cluster):
     assert (cluster.directory / "worker-3/data/artifacts" / libc_hash).is_file()
 
 
-def test_report_survives_the_loss_of_nodes_of_each_role(cluster, client, counter_program):
-    endless_run_id = start_run(cluster.client, *make_endless_run_arguments(counter_program))
-    wait_for_schedules(cluster.client, endless_run_id)
-    arguments = make_counter_run_arguments(counter_program, FINITE_BOUND)
+def start_run_and_pause_workers(cluster, arguments, worker_names):
+    """Returns the run ID if a paused worker holds a range of it, or None if it finished first."""
     run_id = start_run(cluster.client, *arguments)
-    wait_for_schedules(cluster.client, run_id)
-    for name in ("etcd-0", "storage-0", "coordinator-0", *WORKER_NAMES[:-1]):
-        cluster.signal_node(name)
 
-    # The other run may have finished before the nodes were killed.
-    status = cluster.client.read_report("status", endless_run_id).get_program()
-    wait_for_schedules(cluster.client, endless_run_id, min_count=status["schedule_count"] + 1)
-    cluster.client.run_command("cancel", endless_run_id, exit_codes=(0,))
+    def has_busy_worker():
+        workers = cluster.get_status()["workers"]
+        return any(node["busy_core_count"] for node in workers if node["name"] in worker_names)
+
+    def is_explored():
+        program = cluster.client.read_report("status", run_id).get_program()
+        return program["completed_bound"] == program["bound"]
+
+    wait_until(lambda: has_busy_worker() or is_explored())
+    for name in worker_names:
+        cluster.signal_node(name, signal.SIGSTOP)
+    if has_busy_worker() and not is_explored():
+        return run_id
+    for name in worker_names:
+        cluster.signal_node(name, signal.SIGCONT)
+    cluster.client.read_report("wait", run_id)
+    return None
+
+
+def test_report_survives_the_loss_of_nodes_of_each_role(cluster, client, counter_program):
+    *killed_names, survivor_name = WORKER_NAMES
+    arguments = make_counter_run_arguments(counter_program, FINITE_BOUND)
+    # The survivor gets no work before the kill, so the run ends only if lost ranges are recovered.
+    cluster.client.run_command("drain", survivor_name, exit_codes=(0,))
+    run_id = wait_until(lambda: start_run_and_pause_workers(cluster, arguments, killed_names))
+    for name in ("etcd-0", "storage-0", "coordinator-0", *killed_names):
+        cluster.signal_node(name)
+    cluster.client.run_command("drain", survivor_name, "--undo", exit_codes=(0,))
 
     run = cluster.client.read_report("wait", run_id)
     assert run.exit_code == 0
@@ -70,6 +92,40 @@ def test_runs_survive_a_restart_of_the_cluster(cluster, lost_update_program):
     assert cluster.client.read_report("report", run.run_id).report == run.report
     prefix = run.get_program()["bugs"][0]["prefix"]
     cluster.client.run_command("replay", "--prefix", prefix, run.run_id, exit_codes=(1,))
+
+
+def test_simultaneous_resumes_all_succeed(cluster, counter_program):
+    run_id = cluster.client.explore_program(counter_program, 2, 2).run_id
+    with ThreadPoolExecutor() as executor:
+        runs = executor.map(lambda _: cluster.client.read_report("resume", run_id), range(4))
+        assert [run.exit_code for run in runs] == [0] * 4
+    assert cluster.client.read_report("wait", run_id).report["statistics"]["generation"] == 5
+
+
+@pytest.mark.parametrize("function_name", ["get_status", "submit_run"])
+def test_run_starts_although_its_latest_baseline_is_deleted(
+    cluster, counter_program, function_name
+):
+    """gdb stops the client at `function_name`, after it has selected the baseline."""
+    client, command = cluster.client, (counter_program, 2, 1)
+    older_id, latest_id = (client.explore_program(*command).run_id for _ in range(2))
+    gdb_commands = [
+        "set auto-solib-add off",
+        f"tbreak -qualified heddle::Client::{function_name}",
+        "run",
+        f"shell {shlex.join(client.make_command('delete', latest_id))}",
+        "continue",
+    ]
+    gdb_options = ["--batch", "--nx", "--readnever", "--return-child-result"]
+    gdb_options += [f"--ex={text}" for text in gdb_commands]
+    run_command = client.make_command("run", "--detach", "--baseline=latest", "--", *command)
+    output = subprocess.check_output(["gdb", *gdb_options, "--args", *run_command], text=True)
+
+    (run_id,) = re.findall(r"(?m)^\d{8}-\w{10}$", output)
+    run = client.read_report("wait", run_id)
+    assert run.exit_code == 0
+    expected_id = older_id if function_name == "get_status" else latest_id
+    assert run.report["baseline"] == expected_id
 
 
 def test_drained_worker_returns_to_service(cluster):

@@ -145,6 +145,13 @@ class FaultCluster(LocalCluster):
             for timestamp, run_id, chunk_id in ACKNOWLEDGEMENT_PATTERN.findall(self.read_log(name))
         ]
 
+    def read_run_record(self, node_name, run_id):
+        """Returns the node's catalog record in hexadecimal, or "" if it cannot be read now."""
+        store_option = f"--db={self.disks[node_name].directory / 'store'}"
+        command = ["ldb", store_option, "get", "--value_hex", f"kruns/{run_id}"]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        return result.stdout if result.stdout.startswith("0x") else ""
+
     def record_stored_chunks(self):
         """Reads the disks of the storage nodes, which must be stopped, with RocksDB's own tool."""
         start_time = time.time()

@@ -4,9 +4,12 @@ import hashlib
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from functools import partial
 
+from faults.breakpoints import pause_at_functions
 from faults.fault_kinds import (
+    block_links,
     cut_power,
     fill_disks,
     kill_nodes,
@@ -16,6 +19,7 @@ from faults.fault_kinds import (
     wipe_disk,
 )
 from faults.harness import SLOW_EXECUTION
+from faults.network import CLIENT_NAME
 from support.background_run import wait_until
 
 
@@ -147,8 +151,6 @@ def wipe_etcd_member_while_peer_lags(harness):
     with kill_nodes(cluster, ["etcd-1"]):
         with wipe_disk(cluster, ["etcd-0"]):
             pass
-        # etcd refuses an empty disk if a peer that knows the member is already up.
-        wait_until(lambda: (cluster.disks["etcd-0"].directory / "member/wal").exists())
         cluster.start_processes("etcd-2")
         wait_until(lambda: cluster.get_health()["etcd-2"] == "healthy")
     wait_until(lambda: harness.client.record_final_report(run_id))
@@ -231,6 +233,79 @@ def pause_leader_of_stopping_run(harness):
     assert client.poll_status(run_id, bool)["digest"] == digest
 
 
+def pause_leader_with_half_written_seal(harness):
+    """The leader's seal reaches storage-0 only. It returns after another seal has been reported."""
+    cluster, client = harness.cluster, harness.client
+    suite_path = write_small_suite(harness)
+    cluster.kill_processes("coordinator-1", "worker-0")
+    run_id = wait_until(lambda: client.submit_run(suite_path))
+    read_record = partial(cluster.read_run_record, run_id=run_id)
+    submitted_record = wait_until(lambda: read_record("storage-0"))
+
+    with ExitStack() as faults:
+        functions = ("Catalog::update_run", "CatalogClient::write_values")
+        with pause_at_functions(cluster, "coordinator-0", *functions) as wait_for_pause:
+            cluster.start_processes("worker-0")
+            wait_for_pause()
+            links = [("coordinator-0", name) for name in ("storage-1", "storage-2")]
+            faults.enter_context(block_links(cluster, links))
+            # Repair would copy the seal to the other storage nodes.
+            links = [(name, "storage-0") for name in ("storage-1", "storage-2", "coordinator-1")]
+            faults.enter_context(block_links(cluster, links))
+        wait_until(lambda: read_record("storage-0") not in ("", submitted_record))
+        faults.enter_context(pause_nodes(cluster, ["coordinator-0"]))
+        assert "sealing a run" in cluster.read_log("coordinator-0")
+        assert wait_until(lambda: read_record("storage-1")) == submitted_record
+
+        cluster.start_processes("coordinator-1")
+        digest = client.poll_status(run_id, lambda status: status["status"] == "complete")["digest"]
+        assert "sealing a run" in cluster.read_log("coordinator-1")
+    cluster.wait_until_healthy()
+    with kill_nodes(cluster, ["coordinator-1", "storage-2"]):
+        assert client.poll_status(run_id, bool)["digest"] == digest
+        cluster.kill_processes("coordinator-0")
+        cluster.start_processes("coordinator-0")
+        assert client.poll_status(run_id, bool)["digest"] == digest
+    wait_until(lambda: client.record_final_report(run_id))
+
+
+@contextmanager
+def delay_first_attempt(harness, handler_name, *command):
+    """Yields the result of `command`, whose first attempt coordinator-0 handles after the block."""
+    cluster = harness.cluster
+    with pause_at_functions(cluster, "coordinator-0", handler_name) as wait_for_pause:
+        result = ThreadPoolExecutor().submit(cluster.client.run_command, *command)
+        wait_for_pause()
+        with block_links(cluster, [(CLIENT_NAME, "coordinator-0")]):
+            yield result.result()
+    # A coordinator changes the catalog in request order, so this submission follows the attempt.
+    with kill_nodes(cluster, ["coordinator-1"]):
+        suite_path = harness.write_suite("barrier", [])
+        wait_until(lambda: harness.client.submit_run(suite_path))
+
+
+def delay_refused_deletion(harness):
+    """An attempt of a refused `delete` continues after the run has been sealed."""
+    cluster, client = harness.cluster, harness.client
+    suite_path = harness.write_suite("endless", [(12, 5)], bound=5)
+    run_id = wait_until(lambda: client.submit_run(suite_path, *SLOW_EXECUTION))
+    with delay_first_attempt(harness, "RunService::remove_run", "delete", run_id) as result:
+        assert result.returncode == 2 and "is running" in result.stderr, result
+        client.repeat_command("cancel", run_id)
+    cluster.client.run_command("report", run_id, exit_codes=(0,))
+
+
+def delay_undone_drain(harness):
+    """An attempt of a successful `drain` continues after `drain --undo`."""
+    with delay_first_attempt(
+        harness, "Coordinator::Service::drain_worker", "drain", "worker-0"
+    ) as result:
+        assert result.returncode == 0, result
+        harness.client.repeat_command("drain", None, "worker-0", "--undo")
+    assert harness.cluster.get_health()["worker-0"] not in ("draining", "drained")
+    finish_run(harness, write_small_suite(harness))
+
+
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
@@ -246,5 +321,8 @@ SCENARIOS = {
         replace_etcd_disks,
         wipe_storage_node_while_peer_lags,
         pause_leader_of_stopping_run,
+        pause_leader_with_half_written_seal,
+        delay_refused_deletion,
+        delay_undone_drain,
     )
 }

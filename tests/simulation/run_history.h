@@ -46,7 +46,8 @@ class RunHistory {
   bool is_cancel_requested = false;  // Since the last confirmed resume.
   bool is_cancel_confirmed = false;  // Since the last requested resume.
   bool has_unconfirmed_resume = false;
-  bool is_deletion_requested = false;
+  bool is_deletion_requested = false;  // Refused requests aside.
+  bool has_refused_deletion = false;
   bool is_deletion_confirmed = false;
 
  private:

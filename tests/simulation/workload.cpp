@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "base/log.h"
+#include "cluster/run/control_protocol.h"
 #include "simulation/violation.h"
 
 namespace heddle {
@@ -11,6 +12,8 @@ namespace {
 
 // A run has at most a few minutes of work for one core.
 constexpr int64_t kSealTimeoutMs = 20 * 60'000;
+// Delayed attempts arrive before the recovery period after the last fault ends.
+constexpr int64_t kMaxAttemptDelayMs = 15'000;
 constexpr int64_t kOldUploadAgeMs = int64_t{3} * 24 * 3'600'000;
 
 }  // namespace
@@ -29,7 +32,10 @@ Workload::Workload(SimulatedCluster& cluster, LedgerHistory& ledger)
   for (const Request request : {&Workload::cancel_run, &Workload::resume_run}) {
     if (simulation_.draw_boolean(0.35)) enabled_requests_.push_back(request);
   }
-  if (simulation_.draw_boolean(0.1)) enabled_requests_.push_back(&Workload::delete_run);
+  for (const Request request : {&Workload::delete_run, &Workload::toggle_drain}) {
+    if (simulation_.draw_boolean(0.15)) enabled_requests_.push_back(request);
+  }
+  simulation_.observe_call = std::bind_front(&Workload::repeat_change_later, this);
   cluster.get_environment(cluster.worker_names.back()).fingerprint_salt = 1;
   for (const std::string& name : cluster.worker_names) {
     SimulatedEnvironment& environment = cluster.get_environment(name);
@@ -88,6 +94,10 @@ std::optional<Value> Workload::call_client(auto method, const RunHistory& run, a
   }
   const Error& error = result.get_error();
   log_info("request failed", {{"run", run.get_run_id()}, {"cause", error.what()}});
+  check_promise("definite answer",
+                !run.has_refused_deletion || run.is_deletion_requested ||
+                    error.get_code() != ErrorCode::kNotFound,
+                "run {} is unknown after a refused deletion", run.get_run_id());
   check_promise("availability",
                 run.is_deletion_requested ||
                     (error.get_code() == ErrorCode::kUnavailable && !expects_availability_),
@@ -190,14 +200,67 @@ void Workload::resume_run(RunHistory& run) {
 }
 
 void Workload::delete_run(RunHistory& run) {
-  const std::optional<RunReport> report = read_report(run, false);
-  if (!report || !report->run.is_sealed()) return;
-  run.is_deletion_requested = true;
-  if (call_client(&Client::delete_run, run)) run.is_deletion_confirmed = true;
+  log_info("deleting", {{"run", run.get_run_id()}});
+  const bool was_requested = std::exchange(run.is_deletion_requested, true);
+  const auto send_deletion = [&](Client* client, const std::string& run_id,
+                                 const Callback<bool>& on_answer) {
+    client->delete_run(run_id, [on_answer](const Result<>& result) {
+      if (result.is_ok() || result.get_error().get_code() == ErrorCode::kInvalidInput) {
+        return on_answer(result.is_ok());
+      }
+      on_answer(result.get_error());
+    });
+  };
+  const std::optional<bool> is_deleted = call_client<bool>(send_deletion, run);
+  if (!is_deleted.has_value()) return;
+  run.is_deletion_confirmed = *is_deleted;
+  run.is_deletion_requested = *is_deleted || was_requested;
+  run.has_refused_deletion |= !*is_deleted;
+}
+
+Result<> Workload::drain_first_worker(bool is_draining) {
+  log_info("draining", {{"is_draining", is_draining}});
+  return simulation_.await_result(std::bind_front(&Client::drain_worker, &cluster_.get_client(),
+                                                  cluster_.worker_names.front(), is_draining));
+}
+
+void Workload::toggle_drain(RunHistory& /*run*/) {
+  if (!is_drained_.has_value()) return;
+  const Result<> result = drain_first_worker(!*is_drained_);
+  if (result.is_ok()) {
+    is_drained_ = !*is_drained_;
+  } else if (result.get_error().get_code() == ErrorCode::kUnavailable) {
+    is_drained_.reset();
+  }
+}
+
+void Workload::check_and_end_drain() {
+  const WorkerHealth health = cluster_.get_cluster_status().workers.at(0).health;
+  const bool is_drained = health == WorkerHealth::kDraining || health == WorkerHealth::kDrained;
+  check_promise("definite answer", is_drained == is_drained_.value_or(is_drained),
+                "the first worker is {}, contrary to the last answer", get_health_name(health));
+  if (is_drained) drain_first_worker(false).get_value();
+}
+
+void Workload::repeat_change_later(const ObservedCall& call) {
+  const std::array<std::string_view, 5> paths{kSubmitRunMethod.path, kCancelRunMethod.path,
+                                              kResumeRunMethod.path, kRemoveRunMethod.path,
+                                              kDrainWorkerMethod.path};
+  if (call.source != "client" || std::ranges::count(paths, call.path) == 0) return;
+  // After a call without a response, an attempt that is lost for good must remain possible.
+  if (!call.response.is_ok() && simulation_.draw_boolean(0.5)) return;
+  delayed_client_.post_task(
+      simulation_.draw_integer(0, kMaxAttemptDelayMs),
+      [this, destination = call.destination, path = call.path, request = call.request] {
+        log_info("delayed attempt", {{"path", path}});
+        delayed_client_.send_request(destination, path, request, 1,
+                                     [](const Result<std::string>&) {});
+      });
 }
 
 void Workload::finish_runs() {
   expects_availability_ = true;
+  check_and_end_drain();
   if (runs_.empty()) submit_run();
   for (RunHistory& run : runs_) {
     if (run.is_deletion_requested) continue;

@@ -12,6 +12,7 @@ class Workload {
  public:
   // Draws the features of the programs and the kinds of requests, independently of each other.
   Workload(SimulatedCluster& cluster, LedgerHistory& ledger);
+  ~Workload() { simulation_.observe_call = nullptr; }
 
   // Requests may fail as unavailable meanwhile.
   void send_requests(int64_t duration_ms);
@@ -43,6 +44,11 @@ class Workload {
   void cancel_run(RunHistory& run);
   void resume_run(RunHistory& run);
   void delete_run(RunHistory& run);
+  void toggle_drain(RunHistory& run);
+  Result<> drain_first_worker(bool is_draining);
+  void check_and_end_drain();
+  // Sends a copy of a client's change to a coordinator later, as a delayed attempt.
+  void repeat_change_later(const ObservedCall& call);
 
   RunReport wait_for_seal(RunHistory& run);
   void check_nothing_is_omitted(const RunHistory& run, const RunReport& report);
@@ -57,10 +63,13 @@ class Workload {
   const bool has_unrunnable_schedules_;
   const int64_t max_run_count_;
   std::vector<Request> enabled_requests_;
+  SimulatedNode delayed_client_{simulation_, "delayed-client"};
 
   std::deque<RunHistory> runs_;
   uint64_t submission_count_ = 0;
   uint64_t answer_count_ = 0;
+  // Of the first worker. It is unknown after a request without a definite answer.
+  std::optional<bool> is_drained_ = false;
   bool expects_availability_ = false;
 };
 

@@ -16,17 +16,13 @@ v1::ChangeRunRequest make_change_request(const std::string& run_id) {
   return request;
 }
 
-// Sends `request` so that it has no effect after any later resume.
-template <typename MethodType>
-void send_conditional_change(ClusterConnection& connection, const MethodType& method,
-                             const v1::ChangeRunRequest& request, const Callback<>& on_done) {
-  const auto on_run = [=, &connection](const RunReport& report) {
-    v1::ChangeRunRequest conditional_request = request;
-    conditional_request.set_observed_request_id(report.run.request_id);
-    connection.send_command(method, conditional_request,
-                            explain_unknown_outcome("command", request.run_id(), on_done));
-  };
-  connection.query_run(request.run_id(), 0, false, chain_callback<RunReport>(on_done, on_run));
+void request_run_change(ClusterConnection& connection,
+                        const Method<v1::ChangeRunRequest, v1::ChangeOutcome>& method,
+                        const v1::ChangeRunRequest& request, const Callback<>& on_done) {
+  v1::CountChangesRequest subject;
+  subject.set_run_id(request.run_id());
+  connection.request_change(subject, method, request, on_done,
+                            make_outcome_handler("command", "status " + request.run_id(), on_done));
 }
 
 // Appends the runs whose IDs follow those of `runs`.
@@ -62,32 +58,35 @@ void Client::get_run(const std::string& run_id, Callback<RunInfo> on_run) {
                          }));
 }
 
+// The query avoids a catalog write for a run that has stopped, as after every local `heddle run`.
 void Client::cancel_run(const std::string& run_id, Callback<> on_done) {
-  send_conditional_change(*connection_, kCancelRunMethod, make_change_request(run_id), on_done);
+  get_run(run_id, chain_callback<RunInfo>(on_done, [=, this](const RunInfo& run) {
+            if (run.phase != RunPhase::kExploring) return on_done(std::monostate());
+            request_run_change(*connection_, kCancelRunMethod, make_change_request(run_id),
+                               on_done);
+          }));
 }
 
 void Client::resume_run(const std::string& run_id, ResumeOptions options, Callback<> on_done) {
   v1::ChangeRunRequest request = make_change_request(run_id);
-  request.set_request_id(connection_->scope.get_loop().generate_random_number() | 1);
   if (options.bound) request.set_bound(*options.bound);
   if (options.max_switches) request.set_max_switches(*options.max_switches);
   if (options.deadline_ms) request.set_deadline_ms(*options.deadline_ms);
   if (options.max_slots) request.set_max_slots(*options.max_slots);
-  send_conditional_change(*connection_, kResumeRunMethod, request, on_done);
+  request_run_change(*connection_, kResumeRunMethod, request, on_done);
 }
 
-// The query tells an unknown run from one that an attempt with a lost response has deleted.
+// The query tells an unknown run from one that a simultaneous command deletes, which is no error.
 void Client::delete_run(const std::string& run_id, Callback<> on_done) {
   const auto on_removal = [on_done](const Result<>& removed) {
     const bool is_absent =
         !removed.is_ok() && removed.get_error().get_code() == ErrorCode::kNotFound;
     on_done(is_absent ? std::monostate{} : removed);
   };
-  connection_->query_run(
-      run_id, 0, false, chain_callback<RunReport>(on_done, [=, this](const RunReport&) {
-        connection_->send_command(kRemoveRunMethod, make_change_request(run_id),
-                                  explain_unknown_outcome("deletion", run_id, on_removal));
-      }));
+  get_run(run_id, chain_callback<RunInfo>(on_done, [=, this](const RunInfo&) {
+            request_run_change(*connection_, kRemoveRunMethod, make_change_request(run_id),
+                               on_removal);
+          }));
 }
 
 void Client::list_runs(Callback<std::vector<RunInfo>> on_runs) {

@@ -69,16 +69,29 @@ void ClusterConnection::query_run(const std::string& run_id, int64_t max_wait_ms
                    });
 }
 
-Callback<> explain_unknown_outcome(const std::string& change, const std::string& run_id,
-                                   Callback<> on_done) {
-  return [=, on_done = std::move(on_done)](const Result<>& result) {
-    if (result.is_ok() || result.get_error().get_code() != ErrorCode::kUnavailable) {
-      return on_done(result);
+v1::ChangeId ClusterConnection::make_change_id(uint64_t earlier_change_count) const {
+  v1::ChangeId change_id;
+  change_id.set_nonce(scope.get_loop().generate_random_number());
+  change_id.set_earlier_change_count(earlier_change_count);
+  return change_id;
+}
+
+Callback<v1::ChangeOutcome> make_outcome_handler(const std::string& change,
+                                                 const std::string& status_arguments,
+                                                 Callback<> on_done) {
+  return [=, on_done = std::move(on_done)](Result<v1::ChangeOutcome> response) {
+    if (!response.is_ok()) {
+      return on_done(Error(
+          response.get_error().get_code(),
+          fmt::format(
+              "{}; the outcome is unknown: the {} may still take effect, so check `heddle {}`",
+              response.get_error().what(), change, status_arguments)));
     }
-    on_done(
-        Error(ErrorCode::kUnavailable, fmt::format("{0}; the outcome is unknown: the {1} may still "
-                                                   "take effect, so check `heddle status {2}`",
-                                                   result.get_error().what(), change, run_id)));
+    const v1::ChangeOutcome& outcome = response.get_value();
+    if (!outcome.has_refusal_code()) return on_done(std::monostate());
+    const uint32_t index = outcome.refusal_code();
+    on_done(Error(index < kRefusalCodes.size() ? kRefusalCodes.at(index) : ErrorCode::kInternal,
+                  outcome.refusal_message()));
   };
 }
 

@@ -9,6 +9,12 @@
 
 namespace heddle {
 
+// Returns a callback that passes a stored outcome to `on_done`. To any other error it adds that
+// `change` may still take effect, and that `heddle status_arguments` shows whether it did.
+Callback<v1::ChangeOutcome> make_outcome_handler(const std::string& change,
+                                                 const std::string& status_arguments,
+                                                 Callback<> on_done);
+
 class ClusterConnection {
  public:
   ClusterConnection(EventLoop& loop, Transport& transport, ClientOptions client_options)
@@ -30,15 +36,21 @@ class ClusterConnection {
              })}));
   }
 
-  // For the methods whose response is empty.
+  // Sends `request` with a new ChangeId, for the existing run or worker that `subject` names.
+  // `on_unsent` receives the error if no attempt was sent.
   template <typename MethodType>
-  void send_command(const MethodType& method, typename MethodType::Request request,
-                    Callback<> on_done) {
-    call_coordinator(
-        method, std::move(request),
-        chain_callback<v1::ControlAcknowledgement>(
-            on_done, [on_done](const v1::ControlAcknowledgement&) { on_done(std::monostate{}); }));
+  void request_change(const v1::CountChangesRequest& subject, const MethodType& method,
+                      typename MethodType::Request request, const Callback<>& on_unsent,
+                      const Callback<v1::ChangeOutcome>& on_outcome) {
+    const auto on_count = [=, this](const v1::CountChangesResponse& response) mutable {
+      *request.mutable_change_id() = make_change_id(response.change_count());
+      call_coordinator(method, std::move(request), on_outcome);
+    };
+    call_coordinator(kCountChangesMethod, subject,
+                     chain_callback<v1::CountChangesResponse>(on_unsent, on_count));
   }
+
+  v1::ChangeId make_change_id(uint64_t earlier_change_count) const;
 
   // Yields the run. The result and progress are set only if it is running and they are requested.
   void query_run(const std::string& run_id, int64_t max_wait_ms, bool include_live_result,
@@ -67,9 +79,5 @@ class ClusterConnection {
 
   size_t coordinator_index_ = 0;
 };
-
-// Returns a callback that adds to a kUnavailable error that `change` may have been applied.
-Callback<> explain_unknown_outcome(const std::string& change, const std::string& run_id,
-                                   Callback<> on_done);
 
 }  // namespace heddle

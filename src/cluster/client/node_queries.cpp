@@ -83,10 +83,14 @@ void Client::drain_worker(const std::string& worker_name, bool is_draining, Call
   v1::DrainWorkerRequest request;
   request.set_worker_name(worker_name);
   request.set_is_draining(is_draining);
-  connection_->send_command(kDrainWorkerMethod, request, [=, this](const Result<>& marked) {
+  v1::CountChangesRequest subject;
+  subject.set_worker_name(worker_name);
+  const auto on_marked = [=, this](const Result<>& marked) {
     if (!marked.is_ok() || !is_draining) return on_done(marked);
     wait_until_drained(*this, connection_->scope, worker_name, on_done);
-  });
+  };
+  connection_->request_change(subject, kDrainWorkerMethod, request, on_done,
+                              make_outcome_handler("command", "cluster status", on_marked));
 }
 
 }  // namespace heddle

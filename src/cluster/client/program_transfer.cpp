@@ -98,8 +98,10 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
   const Callback<> send_run = chain_callback(on_run_id, [=, this](std::monostate) {
     v1::SubmitRunRequest request;
     request.set_run(encode_run(*shared_run));
-    connection_->send_command(kSubmitRunMethod, request,
-                              explain_unknown_outcome("submission", upload->run_id, on_submitted));
+    *request.mutable_change_id() = connection_->make_change_id(/*earlier_change_count=*/0);
+    connection_->call_coordinator(
+        kSubmitRunMethod, request,
+        make_outcome_handler("submission", "status " + upload->run_id, on_submitted));
   });
   // The first failure ends the submission, since each queued block would wait for its own timeout.
   const Callback<> on_uploaded = [=, this](const Result<>& uploaded) {

@@ -1,5 +1,5 @@
 heddle_add_component(coordinator
-  SOURCES active_run.cpp catalog.cpp catalog_migration.cpp
+  SOURCES active_run.cpp catalog.cpp catalog_entry.cpp catalog_migration.cpp
           coordinator.cpp housekeeper.cpp membership.cpp placement.cpp
           program_state.cpp program_survey.cpp progress.cpp range_planner.cpp run_planner.cpp
           run_service.cpp scheduler.cpp upload_collector.cpp work_estimator.cpp worker_registry.cpp

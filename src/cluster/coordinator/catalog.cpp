@@ -34,22 +34,32 @@ const RunInfo& Catalog::get_run(const std::string& run_id) const {
               "there is no run " + quote_text(run_id) + "; `heddle list` shows the runs");
 }
 
+const v1::CatalogEntry& Catalog::get_entry(const std::string& key) const {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() ? v1::CatalogEntry::default_instance() : entry->second;
+}
+
+void Catalog::apply_value(const std::string& key, const std::string& value) {
+  keys_.insert(key);
+  const std::string& content = (entries_[key] = decode_catalog_entry(value)).content();
+  const std::string name = key.substr(key.find('/') + 1);
+  if (key.starts_with(kDrainKeyPrefix)) {
+    drained_workers_.erase(name);
+    if (!content.empty()) drained_workers_.insert(name);
+  } else if (key.starts_with(kRunKeyPrefix) && content.empty()) {
+    runs_.erase(name);
+    revoked_run_ids_.insert(name);
+  } else if (key.starts_with(kRunKeyPrefix)) {
+    runs_.insert_or_assign(name, decode_run(content));
+  }
+}
+
 void Catalog::apply_values(const CatalogValues& values) {
   for (const auto& [key, value] : values) {
-    keys_.insert(key);
-    const std::string name = key.substr(key.find('/') + 1);
-    if (key.starts_with(kDrainKeyPrefix)) {
-      drained_workers_.erase(name);
-      if (!value.empty()) drained_workers_.insert(name);
-    } else if (key.starts_with(kRunKeyPrefix) && value.empty()) {
-      runs_.erase(name);
-      revoked_run_ids_.insert(name);
-    } else if (key.starts_with(kRunKeyPrefix)) {
-      try {
-        runs_.insert_or_assign(name, decode_run(value));
-      } catch (const Error& error) {
-        log_error("ignoring a run", {{"run", name}, {"cause", error.what()}});
-      }
+    try {
+      apply_value(key, value);
+    } catch (const Error& error) {
+      log_error("ignoring a catalog record", {{"key", key}, {"cause", error.what()}});
     }
   }
   on_change_();
@@ -94,50 +104,94 @@ void Catalog::read_run(const std::string& run_id, const Callback<RunInfo>& on_ru
   }));
 }
 
-void Catalog::update_value(const std::string& key,
-                           std::function<std::optional<std::string>()> compute_value,
-                           const Callback<>& on_done) {
-  const auto update = [key, compute_value = std::move(compute_value)] {
+void Catalog::update_entry(const std::string& key, EntryMutator mutate, const Callback<>& on_done) {
+  const auto update = [this, key, mutate = std::move(mutate)] {
+    v1::CatalogEntry entry = get_entry(key);
     CatalogValues values;
-    if (std::optional<std::string> value = compute_value()) values[key] = std::move(*value);
+    if (mutate(entry)) values[key] = encode_catalog_entry(entry);
     return values;
   };
   rebuild_copy(chain_callback(
       on_done, [=, this](std::monostate) { client_.update_values(key, update, on_done); }));
 }
 
-void Catalog::create_run(const RunInfo& run, const Callback<>& on_done) {
-  const auto compute_value = [this, run]() -> std::optional<std::string> {
-    if (is_revoked(run.run_id)) throw make_expired_upload_error();
-    if (runs_.contains(run.run_id)) return std::nullopt;
-    return encode_run(run);
+Catalog::EntryMutator Catalog::make_entry_mutator(const std::string& run_id,
+                                                  RunMutator mutate) const {
+  return [this, run_id, mutate = std::move(mutate)](v1::CatalogEntry& entry) {
+    RunInfo run = get_run(run_id);
+    if (!mutate(run)) return false;
+    entry.set_content(run.phase == RunPhase::kDeleting ? "" : encode_run(run));
+    return true;
   };
-  update_value(kRunKeyPrefix + run.run_id, compute_value, on_done);
 }
 
 void Catalog::update_run(const std::string& run_id, RunMutator mutate, const Callback<>& on_done) {
-  const auto compute_value = [this, run_id,
-                              mutate = std::move(mutate)]() -> std::optional<std::string> {
-    RunInfo run = get_run(run_id);
-    if (!mutate(run)) return std::nullopt;
-    return run.phase == RunPhase::kDeleting ? "" : encode_run(run);
-  };
-  update_value(kRunKeyPrefix + run_id, compute_value, on_done);
+  update_entry(kRunKeyPrefix + run_id, make_entry_mutator(run_id, std::move(mutate)), on_done);
 }
 
 void Catalog::revoke_run_id(const std::string& run_id, const Callback<>& on_done) {
   const std::string key = kRunKeyPrefix + run_id;
-  update_value(
-      key,
-      [this, key] { return keys_.contains(key) ? std::nullopt : std::optional<std::string>(""); },
-      on_done);
+  update_entry(
+      key, [this, key](v1::CatalogEntry&) { return !keys_.contains(key); }, on_done);
 }
 
-void Catalog::set_worker_drained(const std::string& worker_name, bool is_drained,
-                                 const Callback<>& on_done) {
-  update_value(
-      kDrainKeyPrefix + worker_name, [is_drained] { return std::string(is_drained ? "1" : ""); },
-      on_done);
+void Catalog::decide_change(const std::string& key, const v1::ChangeId& change_id,
+                            EntryMutator mutate, const Callback<v1::ChangeOutcome>& on_outcome) {
+  const auto decide = [change_id, mutate = std::move(mutate)](v1::CatalogEntry& entry) {
+    if (find_change_outcome(entry, change_id)) return false;
+    add_change_outcome(entry, change_id, capture_result([&] { mutate(entry); }));
+    return true;
+  };
+  const auto on_decided = [=, this](std::monostate) {
+    on_outcome(capture_result<v1::ChangeOutcome>(
+        [&] { return find_change_outcome(get_entry(key), change_id).value(); }));
+  };
+  update_entry(key, decide, chain_callback(on_outcome, on_decided));
+}
+
+void Catalog::create_run(const v1::ChangeId& change_id, const RunInfo& run,
+                         EventLoop::Task check_change,
+                         const Callback<v1::ChangeOutcome>& on_outcome) {
+  const auto create = [this, run, check_change = std::move(check_change)](v1::CatalogEntry& entry) {
+    if (is_revoked(run.run_id)) throw make_expired_upload_error();
+    if (!entry.content().empty()) {
+      throw Error(ErrorCode::kUnavailable, "run ID " + run.run_id + " is in use; submit again");
+    }
+    check_change();
+    entry.set_content(encode_run(run));
+    return true;
+  };
+  decide_change(kRunKeyPrefix + run.run_id, change_id, create, on_outcome);
+}
+
+void Catalog::change_run(const v1::ChangeRunRequest& request, RunMutator mutate,
+                         const Callback<v1::ChangeOutcome>& on_outcome) {
+  decide_change(kRunKeyPrefix + request.run_id(), request.change_id(),
+                make_entry_mutator(request.run_id(), std::move(mutate)), on_outcome);
+}
+
+void Catalog::drain_worker(const v1::DrainWorkerRequest& request, EventLoop::Task check_change,
+                           const Callback<v1::ChangeOutcome>& on_outcome) {
+  const auto drain = [request, check_change = std::move(check_change)](v1::CatalogEntry& entry) {
+    check_change();
+    entry.set_content(request.is_draining() ? "1" : "");
+    return true;
+  };
+  decide_change(kDrainKeyPrefix + request.worker_name(), request.change_id(), drain, on_outcome);
+}
+
+void Catalog::read_change_count(const v1::CountChangesRequest& request,
+                                const Callback<v1::CountChangesResponse>& respond) {
+  refresh_copy(chain_callback(respond, [=, this](std::monostate) {
+    respond(capture_result<v1::CountChangesResponse>([&] {
+      const std::string key = request.has_run_id()
+                                  ? kRunKeyPrefix + get_run(request.run_id()).run_id
+                                  : kDrainKeyPrefix + request.worker_name();
+      v1::CountChangesResponse response;
+      response.set_change_count(count_changes(get_entry(key)));
+      return response;
+    }));
+  }));
 }
 
 }  // namespace heddle

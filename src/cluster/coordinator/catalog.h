@@ -5,14 +5,15 @@
 #include <set>
 
 #include "base/task_scope.h"
+#include "cluster/coordinator/catalog_entry.h"
 #include "cluster/run/run.h"
 #include "storage/ledger/catalog_client.h"
 #include "storage/metadata/metadata_store.h"
 
 namespace heddle {
 
-// The value of a run's key is the encoded run, or is empty if its ID is revoked. That of a worker's
-// key is empty unless it is drained.
+// The content of a run's entry is the encoded run, or is empty if its ID is revoked. That of a
+// worker's entry is empty unless it is drained.
 inline const std::string kRunKeyPrefix = "runs/";
 inline const std::string kDrainKeyPrefix = "drained/";
 // Marks the results of a run that an earlier release lost together with its metadata store.
@@ -51,27 +52,41 @@ class Catalog {
   // removes the run and revokes its ID.
   void read_run(const std::string& run_id, const Callback<RunInfo>& on_run);
   void update_run(const std::string& run_id, RunMutator mutate, const Callback<>& on_done);
-  // Succeeds too if the run exists. Fails with kUnavailable if its ID is revoked.
-  void create_run(const RunInfo& run, const Callback<>& on_done);
   // Makes every later create_run of `run_id` fail, unless the run exists.
   void revoke_run_id(const std::string& run_id, const Callback<>& on_done);
-  void set_worker_drained(const std::string& worker_name, bool is_drained,
-                          const Callback<>& on_done);
+
+  // The changes that clients request. Each is decided once, as catalog_entry.h describes. An
+  // exception from `check_change` or `mutate` becomes its refusal.
+  void create_run(const v1::ChangeId& change_id, const RunInfo& run, EventLoop::Task check_change,
+                  const Callback<v1::ChangeOutcome>& on_outcome);
+  void change_run(const v1::ChangeRunRequest& request, RunMutator mutate,
+                  const Callback<v1::ChangeOutcome>& on_outcome);
+  void drain_worker(const v1::DrainWorkerRequest& request, EventLoop::Task check_change,
+                    const Callback<v1::ChangeOutcome>& on_outcome);
+  // Fails with kNotFound for an unknown run.
+  void read_change_count(const v1::CountChangesRequest& request,
+                         const Callback<v1::CountChangesResponse>& respond);
 
  private:
+  // Changes `entry` and returns true, or returns false or throws to leave it.
+  using EntryMutator = std::function<bool(v1::CatalogEntry& entry)>;
+
   void refresh_periodically();
   void rebuild_copy(Callback<> on_done);
   void apply_values(const CatalogValues& values);
   const RunInfo& get_run(const std::string& run_id) const;
-  // `compute_value` returns nothing to leave the key unchanged.
-  void update_value(const std::string& key,
-                    std::function<std::optional<std::string>()> compute_value,
-                    const Callback<>& on_done);
+  void apply_value(const std::string& key, const std::string& value);
+  const v1::CatalogEntry& get_entry(const std::string& key) const;
+  EntryMutator make_entry_mutator(const std::string& run_id, RunMutator mutate) const;
+  void update_entry(const std::string& key, EntryMutator mutate, const Callback<>& on_done);
+  void decide_change(const std::string& key, const v1::ChangeId& change_id, EntryMutator mutate,
+                     const Callback<v1::ChangeOutcome>& on_outcome);
 
   LedgerClient& ledger_;
   MetadataStore& metadata_;
   EventLoop::Task on_change_;
   CatalogClient client_;
+  std::map<std::string, v1::CatalogEntry> entries_;
   std::map<std::string, RunInfo> runs_;
   std::set<std::string> revoked_run_ids_;
   std::set<std::string> drained_workers_;

@@ -34,10 +34,10 @@ class Coordinator::Service {
     serve_control_method(transport, kGetNodesMethod, std::bind_front(&Service::get_nodes, this));
     serve_control_method(transport, kDrainWorkerMethod,
                          std::bind_front(&Service::drain_worker, this));
+    serve_control_method(transport, kCountChangesMethod,
+                         std::bind_front(&Catalog::read_change_count, &catalog_));
     serve_control_method(transport, kRefreshCatalogMethod,
-                         [this](const v1::ClusterQuery&, const Acknowledge& respond) {
-                           catalog_.refresh_copy(make_acknowledger(respond));
-                         });
+                         std::bind_front(&Service::refresh_catalog, this));
   }
 
   CoordinatorStatus get_status() const {
@@ -126,13 +126,22 @@ class Coordinator::Service {
     respond(std::move(response));
   }
 
-  void drain_worker(const v1::DrainWorkerRequest& request, const Acknowledge& respond) {
-    const std::string& name = request.worker_name();
-    if (!workers_.get_workers().contains(name) && !catalog_.get_drained_workers().contains(name)) {
-      throw Error(ErrorCode::kNotFound, "there is no worker " + quote_text(name) +
-                                            "; `heddle cluster status` shows the workers");
-    }
-    catalog_.set_worker_drained(name, request.is_draining(), make_acknowledger(respond));
+  void refresh_catalog(const v1::ClusterQuery& /*request*/,
+                       const Callback<v1::ControlAcknowledgement>& respond) {
+    catalog_.refresh_copy(chain_callback(
+        respond, [respond](std::monostate) { respond(v1::ControlAcknowledgement()); }));
+  }
+
+  void drain_worker(const v1::DrainWorkerRequest& request,
+                    const Callback<v1::ChangeOutcome>& respond) {
+    const auto check_worker = [this, name = request.worker_name()] {
+      if (!workers_.get_workers().contains(name) &&
+          !catalog_.get_drained_workers().contains(name)) {
+        throw Error(ErrorCode::kNotFound, "there is no worker " + quote_text(name) +
+                                              "; `heddle cluster status` shows the workers");
+      }
+    };
+    catalog_.drain_worker(request, check_worker, respond);
   }
 
   EventLoop& loop_;

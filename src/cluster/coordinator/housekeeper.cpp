@@ -82,22 +82,23 @@ void Housekeeper::audit_run(const RunInfo& run, const Callback<>& on_done) {
       }));
 }
 
-void Housekeeper::delete_run(const std::string& run_id, Callback<> on_done) {
-  const auto mark_run = [](RunInfo& run) {
-    if (!run.is_sealed()) {
-      throw Error(ErrorCode::kInvalidInput,
-                  "run " + run.run_id + " is running; stop it with `heddle cancel` first");
-    }
+void Housekeeper::free_deleted_run(const std::string& run_id, const EventLoop::Task& on_done) {
+  if (!catalog_.is_revoked(run_id)) return on_done();
+  log_info("deleting a run", {{"run", run_id}});
+  ledger_.delete_run(run_id, [on_done](const Result<>&) { on_done(); });
+}
+
+// If this update is delayed until the run has been resumed and sealed again, the run is no longer
+// expired. The next retention interval retries a failure.
+void Housekeeper::delete_expired_run(const RunInfo& expired_run) {
+  const auto remove = [generation = expired_run.generation](RunInfo& run) {
+    if (run.generation != generation) return false;
     run.phase = RunPhase::kDeleting;
     return true;
   };
-  catalog_.update_run(run_id, mark_run, chain_callback(on_done, [=, this](std::monostate) {
-                        log_info("deleting a run", {{"run", run_id}});
-                        // The deletion is durable. If the data remains, upload_collector_ removes
-                        // it.
-                        ledger_.delete_run(
-                            run_id, [on_done](const Result<>&) { on_done(std::monostate()); });
-                      }));
+  catalog_.update_run(
+      expired_run.run_id, remove,
+      [this, run_id = expired_run.run_id](const Result<>&) { free_deleted_run(run_id, [] {}); });
 }
 
 // The report of an upload is lost if its worker or the coordinators crash in time.
@@ -125,7 +126,7 @@ void Housekeeper::apply_retention() {
         storage_nodes.get_value(),
         retention_.max_age_ms > 0 ? get_retention_time_ms() - retention_.max_age_ms : 0);
     for (const std::string& run_id : list_expired_runs(storage_nodes.get_value())) {
-      delete_run(run_id, [](const Result<>&) {});  // The next interval retries a failure.
+      delete_expired_run(catalog_.get_runs().at(run_id));
     }
   };
   catalog_.refresh_copy([this, on_status](const Result<>& refreshed) {

@@ -19,14 +19,16 @@ class Housekeeper {
   // The uploads so far need no audit.
   void forget_uploads(const std::string& run_id) { upload_times_ms_.erase(run_id); }
 
-  // Fails with kInvalidInput unless the run is sealed. An interrupted deletion is finished later.
-  void delete_run(const std::string& run_id, Callback<> on_done);
+  // Removes the run's data from the storage nodes if the catalog has revoked its ID. After a
+  // failure, the upload collector removes it later.
+  void free_deleted_run(const std::string& run_id, const EventLoop::Task& on_done);
 
  private:
   void start_next_audit();
   void audit_run(const RunInfo& run, const Callback<>& on_done);
   void find_unreported_uploads(const std::vector<StorageStatus>& storage_nodes);
   void apply_retention();
+  void delete_expired_run(const RunInfo& expired_run);
   int64_t get_retention_time_ms() const;
   std::vector<std::string> list_expired_runs(const std::vector<StorageStatus>& storage_nodes) const;
 

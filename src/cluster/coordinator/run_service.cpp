@@ -36,10 +36,6 @@ v1::GetRunResponse make_run_response(const RunInfo& run) {
   return response;
 }
 
-bool is_superseded(const v1::ChangeRunRequest& request, const RunInfo& run) {
-  return request.has_observed_request_id() && request.observed_request_id() != run.request_id;
-}
-
 // A lower limit would drop explored schedules, and their bugs, from the report.
 void raise_limits(const v1::ChangeRunRequest& request, RunInfo& run) {
   const auto check_limit = [&](const ProgramSpec& program, std::string_view option,
@@ -93,11 +89,6 @@ void check_control_version(uint32_t version) {
                           version, kControlProtocolVersion));
 }
 
-Callback<> make_acknowledger(const Acknowledge& respond) {
-  return chain_callback(respond,
-                        [respond](std::monostate) { respond(v1::ControlAcknowledgement()); });
-}
-
 RunService::RunService(EventLoop& loop, Transport& transport, RunServiceContext context)
     : context_(context), scope_(loop) {
   serve_control_method(transport, kSubmitRunMethod, std::bind_front(&RunService::submit_run, this));
@@ -116,37 +107,36 @@ void RunService::check_active_run_limit(const std::string& run_id) const {
                   kMaxActiveRunCount));
 }
 
-void RunService::submit_run(const v1::SubmitRunRequest& request, const Acknowledge& respond) {
+void RunService::submit_run(const v1::SubmitRunRequest& request,
+                            const Callback<v1::ChangeOutcome>& respond) {
   RunInfo submitted = decode_run(request.run());
   RunInfo run{submitted.run_id, submitted.options, std::move(submitted.programs),
               submitted.semantics_version};
-  check_semantics_version(run);
   run.submit_unix_time_ms = run.start_unix_time_ms = scope_.get_loop().get_unix_time_ms();
-  validate_run(run);
-  check_active_run_limit(run.run_id);
   log_info("run submitted", {{"run", run.run_id}, {"program_count", run.programs.size()}});
-  context_.catalog.create_run(run, make_acknowledger(respond));
+  const auto check_submission = [this, run] {
+    check_semantics_version(run);
+    validate_run(run);
+    check_active_run_limit(run.run_id);
+  };
+  context_.catalog.create_run(request.change_id(), run, check_submission, respond);
 }
 
-void RunService::cancel_run(const v1::ChangeRunRequest& request, const Acknowledge& respond) {
-  const auto cancel = [request](RunInfo& run) {
-    if (run.phase != RunPhase::kExploring || is_superseded(request, run)) return false;
+void RunService::cancel_run(const v1::ChangeRunRequest& request,
+                            const Callback<v1::ChangeOutcome>& respond) {
+  const auto cancel = [](RunInfo& run) {
+    if (run.phase != RunPhase::kExploring) return false;
     begin_stopping(run, StopReason::kCancelled);
     return true;
   };
-  context_.catalog.update_run(request.run_id(), cancel, make_acknowledger(respond));
+  context_.catalog.change_run(request, cancel, respond);
 }
 
-void RunService::resume_run(const v1::ChangeRunRequest& request, const Acknowledge& respond) {
-  check_active_run_limit(request.run_id());
-  const auto resume = [request, now_ms = scope_.get_loop().get_unix_time_ms()](RunInfo& run) {
+void RunService::resume_run(const v1::ChangeRunRequest& request,
+                            const Callback<v1::ChangeOutcome>& respond) {
+  const auto resume = [this, request, now_ms = scope_.get_loop().get_unix_time_ms()](RunInfo& run) {
     check_semantics_version(run);
-    if (run.request_id == request.request_id()) return false;
-    if (is_superseded(request, run)) {
-      throw Error(ErrorCode::kUnavailable,
-                  "another command resumed run " + run.run_id + " meanwhile; repeat this one");
-    }
-    run.request_id = request.request_id();
+    check_active_run_limit(run.run_id);
     ++run.generation;
     run.phase = RunPhase::kExploring;
     run.stop_reason = StopReason::kNone;
@@ -159,11 +149,24 @@ void RunService::resume_run(const v1::ChangeRunRequest& request, const Acknowled
     validate_run(run);
     return true;
   };
-  context_.catalog.update_run(request.run_id(), resume, make_acknowledger(respond));
+  context_.catalog.change_run(request, resume, respond);
 }
 
-void RunService::remove_run(const v1::ChangeRunRequest& request, const Acknowledge& respond) {
-  context_.housekeeper.delete_run(request.run_id(), make_acknowledger(respond));
+void RunService::remove_run(const v1::ChangeRunRequest& request,
+                            const Callback<v1::ChangeOutcome>& respond) {
+  const auto remove = [](RunInfo& run) {
+    if (!run.is_sealed()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "run " + run.run_id + " is running; stop it with `heddle cancel` first");
+    }
+    run.phase = RunPhase::kDeleting;
+    return true;
+  };
+  const auto on_outcome = [this, request, respond](const v1::ChangeOutcome& outcome) {
+    context_.housekeeper.free_deleted_run(request.run_id(), [=] { respond(outcome); });
+  };
+  context_.catalog.change_run(request, remove,
+                              chain_callback<v1::ChangeOutcome>(respond, on_outcome));
 }
 
 void RunService::list_runs(const v1::ListRunsRequest& request,

@@ -27,11 +27,6 @@ void serve_control_method(Transport& transport, const MethodType& method, auto h
                });
 }
 
-using Acknowledge = Callback<v1::ControlAcknowledgement>;
-
-// Returns a callback that sends its result as the response.
-Callback<> make_acknowledger(const Acknowledge& respond);
-
 class RunService {
  public:
   RunService(EventLoop& loop, Transport& transport, RunServiceContext context);
@@ -46,10 +41,10 @@ class RunService {
     uint32_t generation = 0;
   };
 
-  void submit_run(const v1::SubmitRunRequest& request, const Acknowledge& respond);
-  void cancel_run(const v1::ChangeRunRequest& request, const Acknowledge& respond);
-  void resume_run(const v1::ChangeRunRequest& request, const Acknowledge& respond);
-  void remove_run(const v1::ChangeRunRequest& request, const Acknowledge& respond);
+  void submit_run(const v1::SubmitRunRequest& request, const Callback<v1::ChangeOutcome>& respond);
+  void cancel_run(const v1::ChangeRunRequest& request, const Callback<v1::ChangeOutcome>& respond);
+  void resume_run(const v1::ChangeRunRequest& request, const Callback<v1::ChangeOutcome>& respond);
+  void remove_run(const v1::ChangeRunRequest& request, const Callback<v1::ChangeOutcome>& respond);
   void list_runs(const v1::ListRunsRequest& request, const Callback<v1::ListRunsResponse>& respond);
   void get_run(const v1::GetRunRequest& request, const Callback<v1::GetRunResponse>& respond);
 
@@ -57,7 +52,6 @@ class RunService {
   void add_query(RunQuery query);
   void answer_running_query(uint64_t query_id);
   void finish_query(uint64_t query_id, Result<v1::GetRunResponse> response);
-  // The slots that `run` can expect.
 
   RunServiceContext context_;
   std::map<uint64_t, RunQuery> queries_;

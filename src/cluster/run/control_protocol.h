@@ -1,6 +1,8 @@
 // The coordinator's RPCs, and conversions for the fields of their messages.
 #pragma once
 
+#include <array>
+
 #include "proto/control.pb.h"
 #include "rpc/transport.h"
 #include "search/schedule/key_range.h"
@@ -8,7 +10,7 @@
 
 namespace heddle {
 
-inline constexpr uint32_t kControlProtocolVersion = 2;
+inline constexpr uint32_t kControlProtocolVersion = 3;
 
 // The longest time for which a coordinator holds a heartbeat.
 inline constexpr int64_t kHeartbeatIntervalMs = 1'000;
@@ -20,24 +22,30 @@ inline constexpr int64_t kMaxRangeDurationMs = 1'000'000'000'000;
 
 inline constexpr Method<v1::HeartbeatRequest, v1::HeartbeatResponse> kHeartbeatMethod{
     "/heddle.v1.Coordinator/Heartbeat", kWorkerRole};
-inline constexpr Method<v1::SubmitRunRequest, v1::ControlAcknowledgement> kSubmitRunMethod{
+inline constexpr Method<v1::SubmitRunRequest, v1::ChangeOutcome> kSubmitRunMethod{
     "/heddle.v1.Coordinator/SubmitRun", kClientRole};
 inline constexpr Method<v1::GetRunRequest, v1::GetRunResponse> kGetRunMethod{
     "/heddle.v1.Coordinator/GetRun", kClientRole};
-inline constexpr Method<v1::ChangeRunRequest, v1::ControlAcknowledgement> kCancelRunMethod{
+inline constexpr Method<v1::ChangeRunRequest, v1::ChangeOutcome> kCancelRunMethod{
     "/heddle.v1.Coordinator/CancelRun", kClientRole};
-inline constexpr Method<v1::ChangeRunRequest, v1::ControlAcknowledgement> kResumeRunMethod{
+inline constexpr Method<v1::ChangeRunRequest, v1::ChangeOutcome> kResumeRunMethod{
     "/heddle.v1.Coordinator/ResumeRun", kClientRole};
-inline constexpr Method<v1::ChangeRunRequest, v1::ControlAcknowledgement> kRemoveRunMethod{
+inline constexpr Method<v1::ChangeRunRequest, v1::ChangeOutcome> kRemoveRunMethod{
     "/heddle.v1.Coordinator/RemoveRun", kClientRole};
+inline constexpr Method<v1::CountChangesRequest, v1::CountChangesResponse> kCountChangesMethod{
+    "/heddle.v1.Coordinator/CountChanges", kClientRole};
 inline constexpr Method<v1::ListRunsRequest, v1::ListRunsResponse> kListRunsMethod{
     "/heddle.v1.Coordinator/ListRuns", kClientRole};
 inline constexpr Method<v1::ClusterQuery, v1::GetNodesResponse> kGetNodesMethod{
     "/heddle.v1.Coordinator/GetNodes", kClientRole};
-inline constexpr Method<v1::DrainWorkerRequest, v1::ControlAcknowledgement> kDrainWorkerMethod{
+inline constexpr Method<v1::DrainWorkerRequest, v1::ChangeOutcome> kDrainWorkerMethod{
     "/heddle.v1.Coordinator/DrainWorker", kClientRole};
 inline constexpr Method<v1::ClusterQuery, v1::ControlAcknowledgement> kRefreshCatalogMethod{
     "/heddle.v1.Coordinator/RefreshCatalog", kCoordinatorRole};
+
+// ChangeOutcome.refusal_code is a stored index into this array. A higher one means kInternal.
+inline constexpr std::array kRefusalCodes{ErrorCode::kInvalidInput, ErrorCode::kNotFound,
+                                          ErrorCode::kUnavailable, ErrorCode::kPermissionDenied};
 
 inline v1::EncodedRange encode_range(const KeyRange& range) {
   v1::EncodedRange message;

@@ -20,6 +20,13 @@ void require_in_range(std::string_view name, int64_t value, int64_t minimum, int
               fmt::format("{} is {}; it must be from {} to {}", name, value, minimum, maximum));
 }
 
+// Names the last release that executes programs with the scheduling rules `semantics_version`.
+std::string describe_release(uint32_t semantics_version) {
+  if (semantics_version <= 2) return "release 27a20d6";
+  if (semantics_version == 3) return "release f811b3c";
+  return fmt::format("a release whose --version says \"semantics {}\"", semantics_version);
+}
+
 }  // namespace
 
 std::string_view get_status_name(RunStatus status) {
@@ -62,15 +69,11 @@ void validate_run(const RunInfo& run) {
 
 void check_semantics_version(const RunInfo& run) {
   if (run.semantics_version == kSemanticsVersion) return;
-  const std::string release =
-      run.semantics_version <= 2
-          ? "release 27a20d6"
-          : fmt::format("a release whose --version says \"semantics {}\"", run.semantics_version);
   throw Error(ErrorCode::kInvalidInput,
               fmt::format("run {0} has other scheduling rules than this release (semantics {1}), "
                           "which can only read its results; to continue or replay it, write its "
                           "program with `heddle export {0} DIR` and run that with {2}",
-                          run.run_id, kSemanticsVersion, release));
+                          run.run_id, kSemanticsVersion, describe_release(run.semantics_version)));
 }
 
 uint32_t find_program_index(const RunInfo& run, const std::string& name) {

@@ -94,7 +94,6 @@ struct RunInfo {
   RunPhase phase = RunPhase::kExploring;
   StopReason stop_reason = StopReason::kNone;
   uint32_t generation = 1;  // A resume or a late conflicting record starts the next one.
-  uint64_t request_id = 0;  // Of the submission or resume that started this generation.
   int64_t submit_unix_time_ms = 0;
   int64_t start_unix_time_ms = 0;  // Of the submission or the last resume.
   RunSeal seal;                    // If is_sealed(). While stopping, result_id is the status.

@@ -21,8 +21,7 @@ HEDDLE_MAP_STRUCT(ThroughputSample, unix_time_ms, schedule_count);
 HEDDLE_MAP_STRUCT(RunSeal, result_id, finish_unix_time_ms, is_complete, schedule_count, bug_count,
                   divergence_count, chunk_count, reached_loop_limit);
 HEDDLE_MAP_STRUCT(RunInfo, run_id, options, programs, semantics_version, phase, stop_reason,
-                  generation, request_id, submit_unix_time_ms, start_unix_time_ms, seal,
-                  throughput);
+                  generation, submit_unix_time_ms, start_unix_time_ms, seal, throughput);
 
 // The positional layout of format version 1. It never changes.
 void visit_fields(SampleSpec& sample, auto& visit) {
@@ -43,10 +42,11 @@ void visit_fields(ThroughputSample& sample, auto& visit) {
 void visit_fields(RunInfo& run, auto& visit) {
   RunOptions& options = run.options;
   RunSeal& seal = run.seal;
+  uint64_t unused_request_id = 0;
   run.semantics_version = 2;  // Or 1, which only the manifests tell.
   visit(run.run_id, options.label, options.deadline_ms, options.priority, options.max_slots,
         options.fail_fast, options.use_replay_executor, options.sample, run.programs, run.phase,
-        run.stop_reason, run.generation, run.request_id, run.submit_unix_time_ms,
+        run.stop_reason, run.generation, unused_request_id, run.submit_unix_time_ms,
         run.start_unix_time_ms, seal.result_id, seal.finish_unix_time_ms, seal.is_complete,
         seal.schedule_count, seal.bug_count, seal.divergence_count, seal.chunk_count,
         run.throughput);

@@ -1,4 +1,5 @@
 // The ledger alone holds the runs. All times in these tests are simulated.
+#include "cluster/coordinator/catalog_entry.h"
 #include "storage/ledger/storage_methods.h"
 #include "unit/coordinator/report_checks.h"
 
@@ -7,12 +8,6 @@ namespace {
 
 const SimulatedProgram kTinyProgram{kSmallProgram.model, {0}, 10'000};
 constexpr uint64_t kTinyCount = 13;
-
-void delete_run(SimulatedCluster& cluster, const std::string& run_id) {
-  cluster.simulation
-      .await_result(std::bind_front(&Client::delete_run, &cluster.get_client(), run_id))
-      .get_value();
-}
 
 void start_nodes(SimulatedCluster& cluster, const std::vector<std::string>& names) {
   for (const std::string& name : names) cluster.start_node(name);
@@ -86,9 +81,9 @@ bool has_stored_seal(SimulatedCluster& cluster, const std::string& node_name,
                      const std::string& run_id) {
   const MemoryDisk::Contents contents = cluster.get_disk(node_name).get_synced_contents();
   const auto entry = contents.find("kruns/" + run_id);
-  return entry != contents.end() &&
-         decode_run(parse_message<v1::CatalogRecord>(entry->second).get_value().value())
-             .is_sealed();
+  if (entry == contents.end()) return false;
+  const std::string value = parse_message<v1::CatalogRecord>(entry->second).get_value().value();
+  return decode_run(decode_catalog_entry(value).content()).is_sealed();
 }
 
 TEST(CatalogTest, TheHalfWrittenSealOfAPausedLeaderDoesNotReplaceAReportedOne) {

@@ -239,12 +239,12 @@ TEST(LifecycleTest, DeletesAnUnsubmittedUploadAndRefusesItsLateSubmission) {
   EXPECT_EQ(count_stored_runs(cluster), 2);
   cluster.simulation.run_for(800'000);
   EXPECT_EQ(count_stored_runs(cluster), 1);
-  EXPECT_FALSE(cluster.simulation
-                   .await_result<std::string>([&](auto on_response) {
-                     cluster.get_node("client").send_request("coordinator-0", kSubmitRunMethod.path,
-                                                             request, 1'000, on_response);
-                   })
-                   .is_ok());
+  auto response = cluster.simulation.await_result<std::string>([&](auto on_response) {
+    cluster.get_node("client").send_request("coordinator-0", kSubmitRunMethod.path, request, 1'000,
+                                            on_response);
+  });
+  EXPECT_EQ(parse_message<v1::ChangeOutcome>(response.get_value()).get_value().refusal_message(),
+            make_expired_upload_error().what());
   EXPECT_EQ(list_run_ids(cluster), std::vector{run_id});
 }
 

@@ -44,6 +44,12 @@ inline std::vector<std::string> list_run_ids(SimulatedCluster& cluster) {
   return run_ids;
 }
 
+inline void delete_run(SimulatedCluster& cluster, const std::string& run_id) {
+  cluster.simulation
+      .await_result(std::bind_front(&Client::delete_run, &cluster.get_client(), run_id))
+      .get_value();
+}
+
 inline std::optional<ErrorCode> get_error_code(const std::function<void()>& operation) {
   try {
     operation();

@@ -1,6 +1,7 @@
 // A coordinator that was paused or cut off holds old requests and an old catalog. Neither may undo
 // what a client has been told since. All times in these tests are simulated.
-#include "cluster/run/control_protocol.h"
+#include "base/task_scope.h"
+#include "cluster/coordinator/catalog_entry.h"
 #include "support/remote_metadata_store.h"
 #include "unit/coordinator/report_checks.h"
 
@@ -23,6 +24,13 @@ class StaleStateTest : public testing::Test {
     cluster.get_node("client").send_request("coordinator-1", delayed_path, delayed_request, 1'000,
                                             [](const Result<std::string>&) {});
     cluster.simulation.run_for(1'000);
+  }
+
+  void drain_worker(const std::string& name, bool is_draining) {
+    cluster.simulation
+        .await_result(
+            std::bind_front(&Client::drain_worker, &cluster.get_client(), name, is_draining))
+        .get_value();
   }
 
   void disconnect_from_stores(const std::string& coordinator_name) {
@@ -58,13 +66,63 @@ TEST_F(StaleStateTest, ADelayedResumeDoesNotUndoALaterOne) {
   EXPECT_EQ(cluster.get_status(run_id).run.options.max_slots, 2U);
 }
 
+TEST_F(StaleStateTest, ADelayedResumeHasNoEffectAfterItsOutcomeIsDropped) {
+  const std::string run_id = cluster.submit_run({kLargeProgram});
+  copy_next_request(kResumeRunMethod.path);
+  cluster.resume_run(run_id, {.max_slots = 1});
+  for (int count = 0; count <= kMaxStoredOutcomeCount; ++count) {
+    cluster.resume_run(run_id, {.max_slots = 2});
+  }
+  deliver_delayed_request();
+  EXPECT_EQ(cluster.get_status(run_id).run.options.max_slots, 2U);
+}
+
+TEST_F(StaleStateTest, SimultaneousResumesEachTakeEffectOnce) {
+  const std::string run_id = cluster.submit_run({kLargeProgram});
+  const Result<> result = cluster.simulation.await_result([&](const Callback<>& on_done) {
+    const Callback<> on_resumed = join_callbacks(3, on_done);
+    for (int count = 0; count < 3; ++count) cluster.get_client().resume_run(run_id, {}, on_resumed);
+  });
+  EXPECT_TRUE(result.is_ok());
+  EXPECT_EQ(cluster.get_status(run_id).run.generation, 4U);
+}
+
+TEST_F(StaleStateTest, ARefusedDeletionDoesNotRemoveTheRunLater) {
+  const std::string run_id = cluster.submit_run({kLargeProgram});
+  copy_next_request(kRemoveRunMethod.path);
+  EXPECT_EQ(get_error_code([&] { delete_run(cluster, run_id); }), ErrorCode::kInvalidInput);
+  cluster.cancel_run(run_id);
+  cluster.wait_for_run(run_id);
+  deliver_delayed_request();
+  EXPECT_EQ(list_run_ids(cluster), std::vector{run_id});
+}
+
+TEST_F(StaleStateTest, ADelayedUndoWithoutEffectDoesNotEndALaterDrain) {
+  copy_next_request(kDrainWorkerMethod.path);
+  drain_worker("worker-0", false);
+  drain_worker("worker-0", true);
+  deliver_delayed_request();
+  EXPECT_EQ(cluster.get_cluster_status().workers.at(0).health, WorkerHealth::kDrained);
+}
+
+TEST_F(StaleStateTest, ARefusedSubmissionDoesNotStartLater) {
+  cluster.crash_node("worker-0");
+  std::string run_id;
+  for (int count = 0; count < 256; ++count) run_id = cluster.submit_run({kSmallProgram});
+  copy_next_request(kSubmitRunMethod.path);
+  EXPECT_EQ(get_error_code([&] { cluster.submit_run({kSmallProgram}); }),
+            ErrorCode::kPermissionDenied);
+  cluster.cancel_run(run_id);
+  cluster.wait_for_run(run_id);
+  deliver_delayed_request();
+  EXPECT_EQ(list_run_ids(cluster).size(), 256U);
+}
+
 TEST_F(StaleStateTest, ADelayedSubmissionDoesNotRecreateADeletedRun) {
   copy_next_request(kSubmitRunMethod.path);
   const std::string run_id = cluster.submit_run({{kSmallProgram.model, {0}}});
   cluster.wait_for_run(run_id);
-  cluster.simulation
-      .await_result(std::bind_front(&Client::delete_run, &cluster.get_client(), run_id))
-      .get_value();
+  delete_run(cluster, run_id);
   deliver_delayed_request();
   EXPECT_TRUE(list_run_ids(cluster).empty());
 }
