@@ -61,7 +61,7 @@ def dump_store(store_directory: Path) -> list[str]:
 def record_data_directory() -> dict[str, object]:
     answers = record_answers(Client("--data-dir", "data"))
     return {
-        "files": {"metadata": Path("data/metadata").read_bytes().hex()},
+        "files": {path.name: path.read_bytes().hex() for path in Path("data").glob("metadata")},
         "store": dump_store(Path("data/storage/store")),
         "answers": answers,
     }
@@ -85,17 +85,23 @@ def record_cluster() -> dict[str, object]:
     }
 
 
+def compile_recorded_program(directory: Path) -> Path:
+    shutil.copy(Path(__file__).with_name("recorded_program.c"), directory / "program.c")
+    flags = ["-O1", "-pthread", f"-ffile-prefix-map={directory}=."]
+    subprocess.run(
+        [BINARY_DIRECTORY / "heddle-cc", *flags, "program.c", "-o", "program"],
+        cwd=directory,
+        check=True,
+    )
+    return directory / "program"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cluster", action="store_true", help="instead of a data directory")
     record_fixture = record_cluster if parser.parse_args().cluster else record_data_directory
-    source_path = Path(__file__).absolute().with_name("recorded_program.c")
     with tempfile.TemporaryDirectory() as directory, chdir(directory):
-        shutil.copy(source_path, "program.c")
-        flags = ["-O1", "-pthread", f"-ffile-prefix-map={directory}=."]
-        subprocess.run(
-            [BINARY_DIRECTORY / "heddle-cc", *flags, "program.c", "-o", "program"], check=True
-        )
+        compile_recorded_program(Path(directory))
         print(json.dumps(record_fixture(), separators=(",", ":")))
 
 

@@ -13,11 +13,16 @@ from pathlib import Path
 
 import pytest
 
+from compatibility.record_release import BLOCK_KEY_PREFIX, compile_recorded_program
 from support.client import Client
 from support.etcd_data import open_etcd_data
 from support.local_cluster import start_cluster
 
-RELEASES = ["e4369ce", "27a20d6"]
+# Each release, with the last release that can execute its runs.
+EXECUTING_RELEASES = {"e4369ce": "27a20d6", "27a20d6": "27a20d6", "f811b3c": "f811b3c"}
+RELEASES = list(EXECUTING_RELEASES)
+LAST_RELEASE_WITH_METADATA_FILE = "27a20d6"
+REFERENCE_COUNT_KEY_PREFIX = "0x6E"  # "n" in the output of `ldb dump --hex`.
 
 
 def load_fixture(name):
@@ -25,6 +30,13 @@ def load_fixture(name):
 
 
 def restore_store(lines, directory):
+    """A block that the fixture omits gets no reference count, so that a new run can upload it."""
+    keys = {line.split()[0] for line in lines}
+    lines = [
+        line
+        for line in lines
+        if line.split()[0].replace(REFERENCE_COUNT_KEY_PREFIX, BLOCK_KEY_PREFIX) in keys
+    ]
     directory.mkdir()
     command = ["ldb", f"--db={directory}/store", "--create_if_missing", "load", "--hex"]
     subprocess.run(command, input="\n".join(lines), text=True, check=True)
@@ -62,19 +74,40 @@ def test_data_directory_gives_the_same_answers(release, tmp_path):
     check_answers(restore_data_directory(fixture, tmp_path), fixture)
 
 
-def test_run_of_other_rules_is_neither_resumed_nor_replayed(tmp_path):
-    fixture = load_fixture(RELEASES[-1])
+@pytest.mark.parametrize("release", RELEASES)
+def test_stored_run_serves_as_a_baseline_and_in_diff(release, tmp_path):
+    fixture = load_fixture(release)
+    client = restore_data_directory(fixture, tmp_path)
+    old_run_id = fixture["answers"]["list"]["runs"][-1]["run_id"]
+    (old_program,) = fixture["answers"][f"report {old_run_id}"]["programs"]
+    options = ("--bound=1", "--jobs=1", f"--baseline={old_run_id}")
+    run = client.explore_program(compile_recorded_program(tmp_path), 2, 0, options=options)
+    program = run.get_program()
+    assert (program["status"], program["reused_from"]) == ("complete", None)
+    assert [bug["baseline_status"] for bug in program["bugs"]] == ["known"] * len(
+        old_program["bugs"]
+    )
+
+    diff = client.run_command("diff", "--format=json", old_run_id, run.run_id, exit_codes=(0,))
+    (changes,) = json.loads(diff.stdout)["programs"]
+    assert len(changes["known"]) == len(old_program["bugs"])
+    assert changes["new"] == changes["fixed"] == []
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_run_of_other_rules_is_neither_resumed_nor_replayed(release, tmp_path):
+    fixture = load_fixture(release)
     client = restore_data_directory(fixture, tmp_path)
     run_id = fixture["answers"]["list"]["runs"][0]["run_id"]
     for command in (["resume"], ["replay", "--prefix=root"]):
         message = client.run_command(*command, run_id, exit_codes=(2,)).stderr
-        assert "release 27a20d6" in message
+        assert f"release {EXECUTING_RELEASES[release]}" in message
         assert "heddle export" in message
 
 
 def test_migration_may_be_killed(tmp_path):
     """Kills the server at its first write. CatalogTest has a crash after every call."""
-    fixture = load_fixture(RELEASES[-1])
+    fixture = load_fixture(LAST_RELEASE_WITH_METADATA_FILE)
     client = restore_data_directory(fixture, tmp_path)
     old_logs = set(tmp_path.glob("storage/store/*.log"))
 
@@ -93,15 +126,16 @@ def test_migration_may_be_killed(tmp_path):
 
 
 def test_damaged_metadata_is_refused_and_kept(tmp_path):
-    client = restore_data_directory(load_fixture(RELEASES[-1]), tmp_path)
+    client = restore_data_directory(load_fixture(LAST_RELEASE_WITH_METADATA_FILE), tmp_path)
     content = (tmp_path / "metadata").read_bytes()[:-1] + b"?"
     (tmp_path / "metadata").write_bytes(content)
     assert "metadata is damaged" in client.run_command("list", exit_codes=(4,)).stderr
     assert (tmp_path / "metadata").read_bytes() == content
 
 
-def test_cluster_gives_the_same_answers_and_then_needs_no_etcd_data(tmp_path):
-    fixture = load_fixture("27a20d6_cluster")
+@pytest.mark.parametrize("release", RELEASES[1:])
+def test_cluster_gives_the_same_answers_and_then_needs_no_etcd_data(release, tmp_path):
+    fixture = load_fixture(f"{release}_cluster")
     with start_cluster(tmp_path, "--workers=0") as cluster:
         cluster.stop_nodes()
         for directory in tmp_path.glob("*/data"):
