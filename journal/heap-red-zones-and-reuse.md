@@ -27,3 +27,16 @@ the tree must be the same without it.
 
 A wrong guess: the first test freed and reallocated directly after the first `pthread_create`, and found nothing. All schedules
 share that step, so it cannot deviate. It now takes new blocks by default.
+
+## Suspending reuse
+
+New blocks were offered three times per thread and size class, and not in segments of more than 16 blocks. A stale pointer in the
+fifth round passed. More offers would grow with the length of a test, and each gives other addresses to the cache. The deviation now lasts for the rest of the
+schedule and applies to all threads. One offer then covers every later use after free, and all such schedules share one set of addresses.
+
+The offer of another thread's block keeps its limits. It cannot last, because each such allocation needs a happens-before edge.
+
+## Uninitialized locks
+
+A new block was all zeros, which is a valid mutex. A tag written by `pthread_mutex_init` cannot be required, since static initializers and
+`std::mutex` write none. So the start of a new block is filled with a pattern.

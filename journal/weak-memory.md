@@ -76,3 +76,24 @@ had a bug, and delayed stores added less than 0.005 to each.
 `failover` makes most of its weak compare-exchanges while one thread runs alone, and each failure
 repeats the later tree. Before the second thread, where tests fill their containers, only the first
 call at each site may fail for that reason.
+
+## A total order other than the order of execution
+
+A `seq_cst` payload behind a relaxed flag passed, although it fails on ARM. The reader runs after the writer, but C++20 lets
+it precede the writer in the total order.
+
+| Option | Judgement, on paper |
+|---|---|
+| Log all atomic operations and search for a cycle | Exact, but a search per load, and it repeats results of other schedules in programs with only `seq_cst`. |
+| A second vector clock for the total order | It doubles the cost of each release, and an edge into the past invalidates the clocks that were derived. |
+| One minimum position per thread (chosen) | A comparison per operation. Moving a thread's last operations earlier breaks only edges into them, and the position bounds those. |
+
+The move is offered only for stores that ran before one that the thread has read without synchronizing. A deviation adds an edge
+into the past, so it raises the positions of all other threads. A fence that ran earlier may now follow a moved store, so after a move
+every fence makes all earlier stores visible.
+
+## Mixed sizes
+
+A history ended at an access of another size, which missed store buffering between a word and its half. One history per group of
+overlapping cells would have lost store buffering between the two halves. The histories are instead merged when the size changes. The copies point to
+their originals, so a read through one size limits later reads through another.

@@ -1,6 +1,7 @@
 """Classic litmus tests, seeded random ones, and their C source."""
 
 import random
+from itertools import product
 from typing import NamedTuple
 
 from semantics.axiomatic_model import READ_KINDS, Operation, list_locations
@@ -76,6 +77,16 @@ def parse_shape(shape):
     return [[parse_access(word) for word in thread.split()] for thread in shape.text.split("|")]
 
 
+def parse_mixed_program(text):
+    """Parses the notation of docs/users/memory-model.md, in which capitals are seq_cst."""
+
+    def parse_operation(word):
+        operation = Operation("fence") if word == "FENCE" else parse_access(word.lower())
+        return operation._replace(order="seq_cst" if word[0].isupper() else "relaxed")
+
+    return [list(map(parse_operation, thread.split())) for thread in text.split("/")]
+
+
 def make_classic_program(shape, strength):
     program = []
     for accesses in parse_shape(shape):
@@ -88,6 +99,36 @@ def make_classic_program(shape, strength):
                 order = {"load": "acquire", "store": "release"}.get(access.kind, "acq_rel")
             thread.append(access._replace(order=order))
         program.append(thread)
+    return program
+
+
+def generate_message_passing_programs():
+    """Yields all orders and seq_cst fences for which each thread has a part in the total order."""
+
+    def generate_variants(accesses):
+        for has_fence, *orders in product([False, True], *[ORDERS_BY_KIND[accesses[0].kind]] * 2):
+            first, second = (op._replace(order=o) for op, o in zip(accesses, orders, strict=True))
+            if has_fence or "seq_cst" in orders:
+                yield [first, *[Operation("fence", order="seq_cst")] * has_fence, second]
+
+    yield from product(*map(generate_variants, parse_shape(SHAPES["message_passing"])))
+
+
+def make_unsynchronized_program(seed):
+    """Surrounds a flag that does not synchronize with random operations, most of them seq_cst."""
+    generator = random.Random(seed)
+    orders = generator.choice([("relaxed", "seq_cst"), ("seq_cst", "relaxed"), ("relaxed",) * 2])
+    program = [
+        [Operation("store", "x", 1, "seq_cst"), Operation("store", "y", 1, orders[0])],
+        [Operation("load", "y", order=orders[1]), Operation("load", "x", order="seq_cst")],
+        *[[]] * (generator.random() < 0.3),
+    ]
+    for bit in range(1, 5):
+        kind = generator.choice(["load", "load", "store", "store", "fetch_add", "fence"])
+        order = generator.choice(["seq_cst", "seq_cst", *ORDERS_BY_KIND.get(kind, ["relaxed"])])
+        location = None if kind == "fence" else generator.choice("xyzzz")
+        thread = program[-bit % len(program)]
+        thread.insert(generator.randint(0, len(thread)), Operation(kind, location, 1 << bit, order))
     return program
 
 

@@ -89,3 +89,19 @@ def test_sync_builtins_compile_without_warnings(compiler, file_name, qualifier):
     flags = ["-c", "-Wall", "-Wextra", "-Wpedantic", "-Wredundant-decls", "-Werror"]
     object_file = compile_text(source, file_name, compiler=compiler, flags=flags)
     assert b"__heddle_announce_sync_builtin" in object_file.read_bytes()
+
+
+@pytest.mark.xfail(strict=True, reason="a segment that frees over 16 blocks is no donor")
+def test_block_of_a_cleared_container_reaches_another_thread(client):
+    binary = compile_text("""#include "test_threads.h"
+        void* volatile blocks[20];
+        static void free_blocks(void) { for (int n = 0; n < 20; ++n) free(blocks[n]); }
+        static void allocate_block(void) {
+          void* volatile block = malloc(8);
+          assert(block != blocks[19]);
+        }
+        int main(void) {
+          for (int n = 0; n < 20; ++n) blocks[n] = malloc(8);
+          RUN_THREADS(free_blocks, allocate_block);
+        }""")
+    assert client.explore_program(binary, options=["--bound", 1]).exit_code == 1

@@ -11,8 +11,11 @@ from semantics.litmus_programs import (
     SHAPES,
     STRENGTHS,
     format_c_threads,
+    generate_message_passing_programs,
     make_classic_program,
     make_random_program,
+    make_unsynchronized_program,
+    parse_mixed_program,
     parse_shape,
 )
 from semantics.outcome_programs import (
@@ -54,12 +57,14 @@ def select_random_program(seed):
     )
 
 
-def check_programs(client, directory, programs, batch_index, bounds=BOUNDS):
+def check_programs(client, directory, programs, batch_index, bounds=BOUNDS, requires_all=False):
     checks = []
     for name, program in programs.items():
         outcomes = compute_outcomes(program)
         allowed = outcomes["c++20 with forwarding"]
         required = outcomes["x86" if mixes_seq_cst_with_weaker_orders(program) else "rc11"]
+        if requires_all:
+            required = outcomes["c++20"] & outcomes["rc11"]
         c_program = OutcomeProgram(*format_c_threads(program), make_value_table(allowed))
         checks.append(OutcomeCheck({"name": name}, c_program, allowed, required))
     source = format_batch_source(C_DECLARATIONS, [check.program for check in checks])
@@ -117,3 +122,25 @@ def test_random_programs(client, tmp_path, batch_index):
     seeds = list_batch_seeds(batch_index, BATCH_SIZE)
     programs = {f"seed_{seed}": select_random_program(seed) for seed in seeds}
     check_programs(client, tmp_path, programs, batch_index)
+
+
+def test_message_passing_has_every_outcome(client, tmp_path):
+    variants = enumerate(generate_message_passing_programs())
+    programs = {f"variant_{index}": program for index, program in variants}
+    check_programs(client, tmp_path, programs, batch_index=0, bounds=(2,), requires_all=True)
+
+
+@pytest.mark.parametrize("batch_index", list_batch_indexes(1))
+def test_operations_around_an_unsynchronized_flag(client, tmp_path, batch_index):
+    seeds = list_batch_seeds(batch_index, BATCH_SIZE)
+    programs = {f"seed_{seed}": make_unsynchronized_program(seed) for seed in seeds}
+    check_programs(client, tmp_path, programs, batch_index)
+
+
+@pytest.mark.xfail(strict=True, reason="docs/users/memory-model.md lists these as not explored")
+@pytest.mark.parametrize(
+    "text", ["x=1 FENCE y=1 / y Z=1 X", "X=1 y=1 / y X / y X", "x=1 FENCE y=1 / z=1 Z FENCE y x"]
+)
+def test_other_total_orders_are_explored(client, tmp_path, text):
+    programs = {"program": parse_mixed_program(text)}
+    check_programs(client, tmp_path, programs, batch_index=0, bounds=(4,), requires_all=True)

@@ -1,12 +1,13 @@
 """On seeded random programs, Heddle reports a race on exactly the schedules that have one."""
 
 import random
+import re
 from itertools import islice
 
 import pytest
 
 from semantics.batches import list_batch_indexes, list_batch_seeds, make_compile_options
-from semantics.race_oracle import RaceCheckedProcess
+from semantics.race_oracle import RaceCheckedProcess, compute_outcome
 from support.compiler import compile_text
 from support.enumerator import generate_schedules
 from support.executors import compare_executors
@@ -111,11 +112,16 @@ def test_races_equal_oracle(client, tmp_path, batch_index):
     )
     entries = [
         {"name": f"program_{index}", "command": [binary, index], "bound": bound}
-        | {"memory_model": "sequential_consistency"}  # The oracle has no stale reads.
         for index, (_, bound, _) in enumerate(cases)
     ]
     comparison = compare_executors(client, tmp_path, entries)
+    deviation_outcomes = set()
     for entry, (program, _, expected) in zip(entries, cases, strict=True):
         records = comparison.check_program(entry["name"])
         actual = [(row["prefix"], row["preemption_count"], row["outcome"]) for row in records]
-        assert actual == expected, program
+        deviating = [row for row in actual if re.search(":[a-z]", row[0])]
+        assert [row for row in actual if row not in deviating] == expected, program
+        for prefix, _, outcome in deviating:
+            assert outcome == compute_outcome(program, prefix), (program, prefix)
+            deviation_outcomes.add(outcome)
+    assert deviation_outcomes == {"pass", "data_race"}

@@ -112,14 +112,24 @@ def test_report_keeps_end_of_failing_output(client):
     assert len(report) < 100_000
 
 
-def test_exceeding_memory_limit_is_not_an_outcome(client, tmp_path):
-    binary = compile_text("""
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "for (int index = 0; index < 128; ++index) block = memset(malloc(1 << 20), 1, 1 << 20);",
+        "block = memmove(mapping, mapping + 1, 100 << 20);",
+    ],
+    ids=["allocations", "one_access"],
+)
+def test_exceeding_memory_limit_is_not_an_outcome(client, tmp_path, statement):
+    binary = compile_text(f"""
         #include <stdlib.h>
         #include <string.h>
+        #include <sys/mman.h>
         void* volatile block;
-        int main(void) {
-          for (int index = 0; index < 128; ++index) block = memset(malloc(1 << 20), 1, 1 << 20);
-        }""")
+        int main(void) {{
+          char* mapping = mmap(0, 1 << 27, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANON, -1, 0);
+          {statement}
+        }}""")
     run = explore_with_both_executors(
         client, tmp_path, {"command": [binary], "memory_limit_mib": 64}
     )

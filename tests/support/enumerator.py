@@ -30,7 +30,7 @@ def generate_schedules(program, bound, max_switches=None, process_class=None, pa
     pending = [({}, 0)]
     while pending:
         switches, preemption_count = pending.pop()
-        outcome, alternatives = _execute_schedule((process_class or Process)(program), switches)
+        outcome, alternatives = execute_schedule((process_class or Process)(program), switches)
         prefix = ",".join(f"{step}:{thread}" for step, thread in switches.items()) or "root"
         yield prefix, preemption_count, outcome
         is_parent = parent_prefixes is None or prefix in parent_prefixes
@@ -42,7 +42,7 @@ def generate_schedules(program, bound, max_switches=None, process_class=None, pa
                 pending.append((switches | {step: thread}, preemption_count + is_preemption))
 
 
-def _execute_schedule(process, switches):
+def execute_schedule(process, switches):
     """Returns the outcome and each (step, thread, is_preemption) that is not a default choice."""
     alternatives = []
     step = previous = 0

@@ -42,6 +42,8 @@ struct HeapActivity {
   // A segment with more allocations or frees fills or clears whole containers.
   static constexpr uint32_t kMaxSingleBlockCount = 16;
 
+  bool is_bulk() const { return std::max(allocation_count, free_count) > kMaxSingleBlockCount; }
+
   uint32_t allocation_count = 0;
   uint32_t free_count = 0;  // Of blocks from earlier segments.
   uint64_t allocated_classes = 0;
@@ -54,8 +56,7 @@ struct HeapActivity {
 extern "C" {
 void heddle_mark_new_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
 void heddle_mark_reused_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
-// Returns BlockDescriptor::was_shared: whether the block is one of the segment's first that were
-// allocated in an earlier segment.
+// Returns BlockDescriptor::was_shared: whether the block was allocated in an earlier segment.
 bool heddle_mark_freed_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
 // For a block without padding.
 void heddle_mark_resized_block(void* pointer, BlockDescriptor descriptor, uint64_t new_size);

@@ -117,6 +117,9 @@ struct SystemCall {
 inline constexpr int kMutexTypeMask = 3;  // NORMAL, RECURSIVE, ERRORCHECK or ADAPTIVE_NP.
 inline constexpr int kRobustMutexFlag = 16;
 
+// The first 32 bits of a lock, a semaphore or a condition variable that has been destroyed.
+inline constexpr uint32_t kDestroyedState = UINT32_MAX;
+
 // The states of a pthread_once_t and of a static initializer's guard.
 inline constexpr uint32_t kOnceDone = 1;
 inline constexpr uint32_t kOnceRunning = 0x100;

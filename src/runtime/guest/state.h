@@ -40,6 +40,7 @@ struct ThreadHeap {
   uint64_t used_huge_page_bytes;
   uint64_t used_mapping_bytes;
   uint64_t cached_large_bytes;  // In the free lists of `program_arena`.
+  uint64_t quarantined_bytes;   // Of the new blocks that `is_reuse_suspended` has caused.
   HeapArena program_arena;
   HeapArena libc_arena;
 
@@ -137,6 +138,7 @@ struct alignas(kPageSize) GuestProcess {
   std::array<bool, 3> is_stream_redirected;
   std::array<SignalAction, 64> signal_actions;
   FreeLists shared_free_lists;
+  bool is_reuse_suspended;  // The host sets it; see host/model/heap_reuse.h.
   std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
   void (*make_future_ready)(ThreadExitAction*);
   std::array<uint64_t, kOnceSlotCount> once_completion_counts;

@@ -41,6 +41,12 @@ constexpr uint64_t kHugePageBlockSize = 4 * kMebibyte;
 // program that allocates in one thread and frees in another.
 constexpr uint64_t kMaxCachedLargeBytes = 64 * kMebibyte;
 
+// While reuse is suspended, the blocks that a thread takes instead of freed ones may use this
+// fraction of memory_limit_mib.
+constexpr uint64_t kQuarantineDivisor = 16;
+// The start of a new block gets a pattern, so that an uninitialized lock in it is invalid.
+constexpr uint64_t kMaxPatternSize = 512;
+
 BlockHeader& get_header(uint64_t address) {
   return *to_pointer<BlockHeader>(address - sizeof(BlockHeader));
 }
@@ -79,11 +85,22 @@ uint64_t pop_free_block(uint64_t& list) {
 
 // Returns the heap whose free list serves the allocation, or null if it needs a new block.
 ThreadHeap* select_heap(ThreadHeap& heap, uint32_t size_class, bool is_for_libc) {
-  if (heap.donor_number == 0 || is_for_libc) return &heap;
-  ThreadHeap& donor = get_guest_thread(heap.donor_number - 1).heap;
-  const uint64_t block = donor.program_arena.free_lists[size_class];
-  if (block == 0 || !get_header(block).descriptor.was_shared) return &heap;
-  return &donor == &heap ? nullptr : &donor;
+  if (is_for_libc) return &heap;
+  const auto has_shared_block = [size_class](const ThreadHeap& owner) {
+    const uint64_t block = owner.program_arena.free_lists[size_class];
+    return block != 0 && get_header(block).descriptor.was_shared;
+  };
+  if (heap.donor_number != 0) {
+    ThreadHeap& donor = get_guest_thread(heap.donor_number - 1).heap;
+    if (has_shared_block(donor)) return &donor == &heap ? nullptr : &donor;
+  }
+  if (!has_shared_block(heap) || !guest_process.is_reuse_suspended) return &heap;
+  const uint64_t quarantined_bytes = heap.quarantined_bytes + get_class_size(size_class);
+  if (quarantined_bytes >
+      guest_configuration.settings.memory_limit_mib * kMebibyte / kQuarantineDivisor)
+    return &heap;
+  heap.quarantined_bytes = quarantined_bytes;
+  return nullptr;
 }
 
 // Returns the start of a block that has been freed, or 0.
@@ -109,11 +126,12 @@ FreeLists& reserve_free_list(uint64_t block, BlockDescriptor descriptor) {
   return heap.program_arena.free_lists;
 }
 
-// The zeros of a new block are a write. A request for whole pages keeps a large sparse table cheap.
-void check_initial_zeros(uint8_t* pointer, uint64_t size) {
-  const uint64_t paged_size = size >= kHugePageBlockSize ? size / kPageSize * kPageSize : 0;
-  if (paged_size != 0) call_service(Service::kDiscardPages, pointer, paged_size);
-  heddle_check_write(pointer + paged_size, size - paged_size);
+// The stores are volatile, since the race detector would check a call of memset.
+void fill_with_pattern(uint8_t* pointer, uint64_t size) {
+  using Vector [[gnu::vector_size(kMinAlignment)]] = uint8_t;
+  for (uint64_t offset = 0; offset < std::min(size, kMaxPatternSize); offset += sizeof(Vector)) {
+    *reinterpret_cast<volatile Vector*>(pointer + offset) = Vector{} + 0xbe;
+  }
 }
 
 void* allocate_block(uint64_t size, uint64_t alignment, AllocationOptions options = {}) {
@@ -144,13 +162,13 @@ void* allocate_block(uint64_t size, uint64_t alignment, AllocationOptions option
   descriptor.is_padded = to_address(pointer) != block;
   descriptor.was_shared = is_reused && get_header(block).descriptor.was_shared;
   get_header(to_address(pointer)) = {block, descriptor};
+  if (descriptor.is_large() && (is_reused || __libc_single_threaded == 0)) {
+    call_service(Service::kAllocatePages, to_pointer(block), descriptor.get_block_size());
+  }
   if (!is_reused) {
     heddle_mark_new_block(pointer, descriptor, block);
-    if (options.is_zeroed && __libc_single_threaded == 0) check_initial_zeros(pointer, size);
+    if (!options.is_zeroed && !options.is_for_libc) fill_with_pattern(pointer, size);
     return pointer;
-  }
-  if (descriptor.is_large()) {
-    call_service(Service::kAllocatePages, to_pointer(block), descriptor.get_block_size());
   }
   heddle_mark_reused_block(pointer, descriptor, block);
   return options.is_zeroed ? std::memset(pointer, 0, size) : pointer;

@@ -290,9 +290,8 @@ extern "C" bool heddle_await_signal(uint64_t return_address) {
 }
 
 HEDDLE_EXPORT int pthread_kill(pthread_t handle, int signal) noexcept {
-  const GuestThread* thread = find_thread(handle);
-  if (thread == nullptr) return ESRCH;
-  const SystemCall call{SYS_tkill, {kVirtualProcessId + thread->id, static_cast<uint64_t>(signal)}};
+  const GuestThread& thread = resolve_handle(handle);
+  const SystemCall call{SYS_tkill, {kVirtualProcessId + thread.id, static_cast<uint64_t>(signal)}};
   const int error = -run_modelled_call(call, false);
   return error == ESRCH ? 0 : error;  // As in glibc, for a thread that has ended.
 }

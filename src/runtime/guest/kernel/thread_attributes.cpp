@@ -104,14 +104,12 @@ void inherit_thread_attributes(ThreadId child, const pthread_attr_t* attributes)
 
 HEDDLE_EXPORT int pthread_setaffinity_np(pthread_t handle, size_t size,
                                          const cpu_set_t* mask) noexcept {
-  const GuestThread* thread = find_thread(handle);
-  return thread == nullptr ? ESRCH : -set_affinity(kVirtualProcessId + thread->id, size, mask);
+  return -set_affinity(kVirtualProcessId + resolve_handle(handle).id, size, mask);
 }
 
 HEDDLE_EXPORT int pthread_getaffinity_np(pthread_t handle, size_t size, cpu_set_t* mask) noexcept {
-  const GuestThread* thread = find_thread(handle);
-  if (thread == nullptr) return ESRCH;
-  return sched_getaffinity(kVirtualProcessId + thread->id, size, mask) == 0 ? 0 : errno;
+  const GuestThread& thread = resolve_handle(handle);
+  return sched_getaffinity(kVirtualProcessId + thread.id, size, mask) == 0 ? 0 : errno;
 }
 
 HEDDLE_EXPORT int sched_getcpu() noexcept {

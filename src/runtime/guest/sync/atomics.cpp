@@ -251,6 +251,11 @@ void exchange_atomic_object(size_t size, void* object, void* value, void* result
 
 bool compare_exchange_atomic_object(size_t size, void* object, void* expected, void* desired,
                                     int order, int failure_order) {
+  // GCC passes no `weak` argument, so its heddle_builtins.h adds this flag to `order`.
+  constexpr int kWeakOrderFlag = 1 << 20;
+  const bool is_weak = (order & kWeakOrderFlag) != 0;
+  if (is_weak)
+    get_guest_thread().is_exchange_weak = may_fail_spuriously(__builtin_return_address(0));
   void* actual = __builtin_alloca(size);
   if (is_word_size(size)) {
     const Word word = call_compare_exchange(object, size, load_word(desired, size), order,
@@ -262,7 +267,8 @@ bool compare_exchange_atomic_object(size_t size, void* object, void* expected, v
   }
   const bool is_equal = std::memcmp(actual, expected, size) == 0;
   if (!is_equal) std::memcpy(expected, actual, size);
-  return is_equal;
+  const bool is_spurious = is_weak && __heddle_end_weak_exchange() != 0;
+  return is_equal && !is_spurious;
 }
 
 }  // namespace heddle::runtime

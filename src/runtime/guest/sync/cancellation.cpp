@@ -25,10 +25,9 @@ int exchange_cancellation_setting(bool& setting, int value, int* old_value) {
 }  // namespace
 
 HEDDLE_EXPORT int pthread_cancel(pthread_t handle) {
-  GuestThread* thread = find_thread(handle);
-  if (thread == nullptr) return ESRCH;
-  call_operation(OperationKind::kThreadCancel, &thread->is_cancelled, sizeof(bool), thread->id);
-  refuse_asynchronous_cancellation(*thread);
+  GuestThread& thread = resolve_handle(handle);
+  call_operation(OperationKind::kThreadCancel, &thread.is_cancelled, sizeof(bool), thread.id);
+  refuse_asynchronous_cancellation(thread);
   return 0;
 }
 

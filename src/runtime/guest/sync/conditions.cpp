@@ -83,7 +83,8 @@ HEDDLE_EXPORT int pthread_cond_destroy(pthread_cond_t* condition) noexcept {
   if (waiter_count != 0) {
     end_schedule(Service::kCrash, "destruction of a condition variable on which a thread waits");
   }
-  return check_exclusive_use(condition);
+  return destroy_object(condition,
+                        "destruction of a condition variable that is destroyed or not initialized");
 }
 
 }  // namespace heddle::runtime

@@ -47,11 +47,19 @@ int call_write_lock(OperationKind operation, pthread_rwlock_t* lock, Wait wait =
 
 }  // namespace
 
+int destroy_object(volatile void* object, const char* error_message) {
+  check_exclusive_use(object);
+  auto* state = static_cast<volatile uint32_t*>(object);
+  if (*state != 0) end_schedule(Service::kCrash, error_message);
+  *state = kDestroyedState;
+  return 0;
+}
+
 int call_mutex_operation(RequestHeader header, pthread_mutex_t* mutex, uint64_t deadline_ns) {
   const int kind = mutex->__data.__kind;
-  if (kind < 0) {  // Destroyed, and possibly freed.
-    heddle_check_read(mutex, kStateSize);
-    return EINVAL;
+  if ((kind & ~(kMutexTypeMask | kRobustMutexFlag)) != 0) {
+    heddle_check_read(mutex, kStateSize);  // Reports a use after free too.
+    end_schedule(Service::kCrash, "use of a mutex that is destroyed or not initialized");
   }
   if ((kind & kRobustMutexFlag) != 0) return call_robust_mutex(header, mutex, deadline_ns);
   return static_cast<int>(
@@ -71,10 +79,11 @@ HEDDLE_EXPORT int pthread_mutex_init(pthread_mutex_t* mutex,
 }
 
 HEDDLE_EXPORT int pthread_mutex_destroy(pthread_mutex_t* mutex) noexcept {
-  check_exclusive_use(mutex);
-  if (mutex->__data.__lock != 0) return EBUSY;
+  // A robust mutex may be destroyed after its owner has ended.
+  if ((mutex->__data.__kind & ~kMutexTypeMask) == kRobustMutexFlag) mutex->__data.__lock = 0;
   mutex->__data.__kind = -1;
-  return 0;
+  return destroy_object(mutex,
+                        "destruction of a mutex that is locked, destroyed or not initialized");
 }
 
 HEDDLE_EXPORT int pthread_mutex_consistent(pthread_mutex_t* mutex) noexcept {
@@ -92,7 +101,8 @@ HEDDLE_EXPORT int pthread_rwlock_init(pthread_rwlock_t* lock,
 }
 
 HEDDLE_EXPORT int pthread_rwlock_destroy(pthread_rwlock_t* lock) noexcept {
-  return check_exclusive_use(lock);
+  return destroy_object(
+      lock, "destruction of a read-write lock that is locked, destroyed or not initialized");
 }
 
 // Defines the blocking, try, timed and clock forms of pthread_KIND_NAME.
@@ -136,7 +146,8 @@ HEDDLE_EXPORT int pthread_spin_init(pthread_spinlock_t* lock, int /*is_shared*/)
 }
 
 HEDDLE_EXPORT int pthread_spin_destroy(pthread_spinlock_t* lock) noexcept {
-  return check_exclusive_use(lock);
+  return destroy_object(lock,
+                        "destruction of a spin lock that is locked, destroyed or not initialized");
 }
 
 HEDDLE_EXPORT int pthread_spin_lock(pthread_spinlock_t* lock) noexcept {

@@ -21,7 +21,10 @@ HEDDLE_EXPORT int sem_init(sem_t* semaphore, int /*is_shared*/, unsigned value) 
   return check_exclusive_use(semaphore);
 }
 
-HEDDLE_EXPORT int sem_destroy(sem_t* semaphore) noexcept { return check_exclusive_use(semaphore); }
+HEDDLE_EXPORT int sem_destroy(sem_t* semaphore) noexcept {
+  semaphore->__align = kDestroyedState;
+  return check_exclusive_use(semaphore);
+}
 
 HEDDLE_EXPORT sem_t* sem_open(const char* /*name*/, int /*flags*/, ...) noexcept {
   end_schedule(Service::kRefuse, "sem_open");

@@ -112,20 +112,30 @@ void offer_handle_reuse(GuestThread& thread) {
   thread.reused_handle = std::exchange(handle, 0);
 }
 
+// Returns null if `handle` is not a thread.
+GuestThread* find_thread(pthread_t handle) {
+  if (handle == guest_configuration.main_thread) return &get_guest_thread(0);
+  if (!kThreadAreas.get_range().contains(handle)) return nullptr;
+  const ThreadId thread = kThreadAreas.get_slot_index(handle);
+  if (thread == 0 || handle != get_thread_pointer(thread) || get_guest_thread(thread).id != thread)
+    return nullptr;
+  const ThreadId successor = get_guest_thread(thread).handle_successor;
+  return &get_guest_thread(successor != 0 ? successor : thread);
+}
+
 int join_thread(pthread_t handle, void** result, Wait wait) {
-  GuestThread* thread = find_thread(handle);
-  if (thread == nullptr) return ESRCH;
-  if (thread->id == current_thread_id) return EDEADLK;
-  if (thread->is_detached) return EINVAL;
+  GuestThread& thread = resolve_handle(handle);
+  if (thread.id == current_thread_id) return EDEADLK;
+  if (thread.is_detached) end_schedule(Service::kCrash, "join of a thread that is detached");
   const int error = (wait.mode == WaitMode::kTry ? call_operation : call_cancellable_operation)(
-      OperationKind::kThreadJoin, to_pointer(thread->id), 0, 0, wait);
-  if (error == 0 && std::exchange(thread->is_joined, true)) {
+      OperationKind::kThreadJoin, to_pointer(thread.id), 0, 0, wait);
+  if (error == 0 && std::exchange(thread.is_joined, true)) {
     end_schedule(Service::kCrash, "join of a thread that has been joined");
   }
-  if (error == 0 && thread->has_read_handle && thread->id != 0) {
-    get_guest_thread().reusable_handle = get_handle(*thread);
+  if (error == 0 && thread.has_read_handle && thread.id != 0) {
+    get_guest_thread().reusable_handle = get_handle(thread);
   }
-  if (error == 0 && result != nullptr) *check_array_write(result) = thread->result;
+  if (error == 0 && result != nullptr) *check_array_write(result) = thread.result;
   return exit_if_cancelled(error);
 }
 
@@ -147,13 +157,11 @@ AddressRange get_static_tls_range(ThreadId thread) {
   return {get_thread_pointer(thread) - size, get_thread_pointer(thread)};
 }
 
-GuestThread* find_thread(pthread_t handle) {
-  if (handle == guest_configuration.main_thread) return &get_guest_thread(0);
-  if (!kThreadAreas.get_range().contains(handle)) return nullptr;
-  const ThreadId thread = kThreadAreas.get_slot_index(handle);
-  if (handle != get_thread_pointer(thread)) return nullptr;
-  const ThreadId successor = get_guest_thread(thread).handle_successor;
-  return &get_guest_thread(successor != 0 ? successor : thread);
+GuestThread& resolve_handle(pthread_t handle) {
+  GuestThread* thread = find_thread(handle);
+  if (thread == nullptr) end_schedule(Service::kCrash, "use of a pthread_t that is not a thread");
+  if (thread->is_joined) end_schedule(Service::kCrash, "use of a thread that has been joined");
+  return *thread;
 }
 
 extern "C" [[noreturn]] void heddle_run_thread(ThreadId thread) {
@@ -245,36 +253,33 @@ HEDDLE_EXPORT int pthread_clockjoin_np(pthread_t handle, void** result, clockid_
 }
 
 HEDDLE_EXPORT int pthread_detach(pthread_t handle) noexcept {
-  GuestThread* thread = find_thread(handle);
-  if (thread == nullptr) return ESRCH;
-  if (thread->is_joined) end_schedule(Service::kCrash, "detach of a thread that has been joined");
-  return std::exchange(thread->is_detached, true) ? EINVAL : 0;
+  if (std::exchange(resolve_handle(handle).is_detached, true)) {
+    end_schedule(Service::kCrash, "detach of a thread that is detached");
+  }
+  return 0;
 }
 
 HEDDLE_EXPORT int pthread_setname_np(pthread_t handle, const char* name) noexcept {
-  GuestThread* thread = find_thread(handle);
-  if (thread == nullptr) return ESRCH;
+  GuestThread& thread = resolve_handle(handle);
   const size_t length = std::strlen(name);
-  if (length >= thread->name.size()) return ERANGE;
-  copy_unchecked(thread->name.data(), name, length + 1);
+  if (length >= thread.name.size()) return ERANGE;
+  copy_unchecked(thread.name.data(), name, length + 1);
   return 0;
 }
 
 HEDDLE_EXPORT int pthread_getname_np(pthread_t handle, char* name, size_t size) noexcept {
-  const GuestThread* thread = find_thread(handle);
-  if (thread == nullptr) return ESRCH;
-  if (size < thread->name.size()) return ERANGE;
-  copy_unchecked(name, thread->name.data(), thread->name.size());
+  const GuestThread& thread = resolve_handle(handle);
+  if (size < thread.name.size()) return ERANGE;
+  copy_unchecked(name, thread.name.data(), thread.name.size());
   return 0;
 }
 
 HEDDLE_EXPORT int pthread_getattr_np(pthread_t handle, pthread_attr_t* attributes) noexcept {
-  const GuestThread* thread = find_thread(handle);
-  if (thread == nullptr) return ESRCH;
+  const GuestThread& thread = resolve_handle(handle);
   const AddressRange stack =
-      thread->supplied_stack.size() != 0 ? thread->supplied_stack : get_stack_range(thread->id);
+      thread.supplied_stack.size() != 0 ? thread.supplied_stack : get_stack_range(thread.id);
   pthread_attr_init(attributes);
-  if (thread->is_detached) pthread_attr_setdetachstate(attributes, PTHREAD_CREATE_DETACHED);
+  if (thread.is_detached) pthread_attr_setdetachstate(attributes, PTHREAD_CREATE_DETACHED);
   return pthread_attr_setstack(attributes, to_pointer(stack.begin), stack.size());
 }
 

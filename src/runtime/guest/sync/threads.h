@@ -7,7 +7,7 @@ namespace heddle::runtime {
 // For a thread other than main.
 AddressRange get_static_tls_range(ThreadId thread);
 
-// Returns null if `handle` is not a thread.
-GuestThread* find_thread(pthread_t handle);
+// Ends the schedule as a crash if `handle` is not a thread, or if the thread has been joined.
+GuestThread& resolve_handle(pthread_t handle);
 
 }  // namespace heddle::runtime

@@ -59,10 +59,13 @@ void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, Add
 }
 
 void Detector::report_access(const Accessor& accessor, const WatchedAccess& watched_access) {
-  const RaceReporter::Access access{watched_access, accessor.thread, accessor.time,
-                                    accessor.fenced_write};
+  RaceReporter::Access access{watched_access, accessor.thread, accessor.time,
+                              accessor.fenced_write};
   const bool is_plain = access.kind == AccessKind::kRead || access.kind == AccessKind::kWrite;
-  if (is_plain && ignore_depths_[accessor.thread] > 0) return;
+  if (ignore_depths_[accessor.thread] > 0) {
+    if (is_plain) return;
+    if (access.kind == AccessKind::kAllocate) access.time = 0;  // It happens before every access.
+  }
   const uint64_t address = access.range.begin;
   const std::optional<ThreadId> owner = find_other_owner(accessor.thread, address);
   if (owner && is_dead_address(*owner, address)) {
@@ -176,7 +179,13 @@ const StackTrace* Detector::store_frames(ThreadId thread, const Context& context
 
 void Detector::update_frames(ThreadId thread, const Context& context) {
   const StackTrace* previous = areas_[thread].frames;
+  const std::span<const AddressRange> checked_variables = areas_[thread].ended_variables;
   const StackTrace* current = store_frames(thread, context);
+  for (const AddressRange& variable : areas_[thread].ended_variables) {
+    if (std::ranges::count(checked_variables, variable.begin, &AddressRange::begin) == 0) {
+      check_lifetime_end(thread, variable, context);
+    }
+  }
   if (previous == nullptr || current == nullptr) return;
   check_lifetime_end(thread,
                      {previous->stack_pointers.front(),

@@ -26,9 +26,6 @@ bool is_covered_by(const VectorClock& clock, const VectorClock& other) {
   return (is_later[0] | is_later[1] | is_later[2] | is_later[3]) == 0;
 }
 
-bool is_acquire_order(int order) { return order != __ATOMIC_RELAXED && order != __ATOMIC_RELEASE; }
-bool is_release_order(int order) { return order >= __ATOMIC_RELEASE; }
-
 }  // namespace
 
 void HappensBefore::create_thread(ThreadId parent, ThreadId child) {
@@ -36,8 +33,8 @@ void HappensBefore::create_thread(ThreadId parent, ThreadId child) {
   release_clock(parent, threads_[child].clock);
 }
 
-void HappensBefore::acquire_clock(ThreadId thread, const VectorClock& object) {
-  merge_clock(threads_[thread].clock, object);
+bool HappensBefore::acquire_clock(ThreadId thread, const VectorClock& object) {
+  return merge_clock(threads_[thread].clock, object);
 }
 
 void HappensBefore::release_clock(ThreadId thread, VectorClock& object) {
@@ -117,9 +114,10 @@ VectorClock HappensBefore::join_clocks(const VectorClock& left, const VectorCloc
   return {values, size};
 }
 
-void HappensBefore::merge_clock(VectorClock& target, const VectorClock& source) {
-  if (is_covered_by(source, target)) return;
+bool HappensBefore::merge_clock(VectorClock& target, const VectorClock& source) {
+  if (is_covered_by(source, target)) return false;
   undo_log_.modify(target) = is_covered_by(target, source) ? source : join_clocks(target, source);
+  return true;
 }
 
 VectorClock HappensBefore::publish_clock(ThreadId thread) {

@@ -16,6 +16,12 @@ struct VectorClock {
   uint32_t get_time(ThreadId thread) const { return thread < size ? values[thread] : 0; }
 };
 
+// `order` is a std::memory_order.
+constexpr bool is_acquire_order(int order) {
+  return order != __ATOMIC_RELAXED && order != __ATOMIC_RELEASE;
+}
+constexpr bool is_release_order(int order) { return order >= __ATOMIC_RELEASE; }
+
 // A fenced write is a relaxed atomic write after a release fence. It does not happen before the
 // threads that synchronize through it, since it follows the fence. Yet a thread that has acquired
 // the fence and has read the written value, or a successor of it, may free the object, as reference
@@ -51,8 +57,9 @@ class HappensBefore {
     threads_[thread].clock = clock;
   }
 
-  void merge_clock(VectorClock& target, const VectorClock& source);
-  void acquire_clock(ThreadId thread, const VectorClock& object);
+  // These two return whether the target or the thread's clock has changed.
+  bool merge_clock(VectorClock& target, const VectorClock& source);
+  bool acquire_clock(ThreadId thread, const VectorClock& object);
   void release_clock(ThreadId thread, VectorClock& object);
 
   // `order` is a std::memory_order.

@@ -10,6 +10,9 @@ extern "C" const char __ehdr_start[], __etext[];  // The bounds of the runtime's
 namespace heddle::runtime {
 namespace {
 
+// In a WordAccess, a free whose bytes have been allocated again.
+constexpr AccessKind kEarlierFree = AccessKind::kUseAfterFree;
+
 bool is_atomic_access(AccessKind kind) {
   return kind == AccessKind::kAtomicRead || kind == AccessKind::kAtomicWrite;
 }
@@ -144,7 +147,7 @@ void RaceReporter::add_access(const Access& access, const GranuleSet& watched) {
                           !is_called_by_system_library(current.stack_index, is_allocation ? 2 : 1);
   for_each_watched_word(access.range, watched, [&](uint64_t word_address, uint8_t byte_mask) {
     current.byte_mask = byte_mask;
-    if (is_allocation) return record_allocation(word_address, byte_mask, is_checked);
+    if (is_allocation) return record_allocation(word_address, current, is_checked);
     if (is_checked && access.kind != AccessKind::kRedZone) check_word(word_address, current);
     record_word(word_address, current);
   });
@@ -156,13 +159,17 @@ bool RaceReporter::is_unordered(const WordAccess& earlier, ThreadId thread) cons
 }
 
 void RaceReporter::check_word(uint64_t word_address, const WordAccess& current) {
+  bool has_conflict = false;
   for (const WordAccess& earlier : words_[word_address]) {
+    // The race with the preceding free is the same bug.
+    if (has_conflict && earlier.kind == AccessKind::kAllocate) continue;
     const uint8_t common_bytes = earlier.byte_mask & current.byte_mask;
     const bool is_race =
         are_conflicting(earlier.kind, current.kind) && is_unordered(earlier, current.thread);
     const uint64_t address = word_address + std::countr_zero(common_bytes);
     if (common_bytes != 0 && (is_invalidation(earlier.kind) || (is_race && !is_ignored(address)))) {
       report_conflict(current, earlier, address);
+      has_conflict = true;
     }
   }
 }
@@ -185,17 +192,19 @@ void RaceReporter::report_conflict(const WordAccess& current, const WordAccess& 
   findings_.push_back(std::move(finding));
 }
 
-// An access through a pointer to the previous block may follow. It races with the free unless that
-// happens before it.
-void RaceReporter::record_allocation(uint64_t word_address, uint8_t byte_mask, bool keeps_free) {
+// A later access races with the allocation unless that happens before it. If it uses a pointer to
+// the previous block, it may also race with the free.
+void RaceReporter::record_allocation(uint64_t word_address, const WordAccess& allocation,
+                                     bool is_checked) {
   std::vector<WordAccess>& accesses = modify_word(word_address);
   for (WordAccess& earlier : accesses) {
-    if (keeps_free && earlier.kind == AccessKind::kFree) {
-      earlier.kind = AccessKind::kAllocate;
+    if (is_checked && earlier.kind == AccessKind::kFree) {
+      earlier.kind = kEarlierFree;
     } else {
-      earlier.byte_mask &= ~byte_mask;
+      earlier.byte_mask &= ~allocation.byte_mask;
     }
   }
+  if (is_checked) accesses.push_back(allocation);
   std::erase_if(accesses, [](const WordAccess& earlier) { return earlier.byte_mask == 0; });
 }
 
@@ -221,6 +230,7 @@ runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,
   const auto kind = static_cast<size_t>(access.kind);
   std::string description = access.kind == AccessKind::kRedZone ? "allocation of an adjacent block"
                                                                 : runtime_api::kFreeDescription;
+  if (access.kind == AccessKind::kAllocate) description = "allocation";
   if (kind < kNames.size()) {
     description = std::string(kNames[kind]) + " of " + std::to_string(access.access_size) +
                   (access.access_size == 1 ? " byte" : " bytes");

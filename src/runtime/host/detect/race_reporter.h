@@ -42,8 +42,7 @@ class RaceReporter {
   const std::vector<runtime_api::RawFinding>& get_findings() const { return findings_; }
 
  private:
-  // An access to some bytes of one aligned 8-byte word. A recorded kAllocate is the free that
-  // preceded the allocation.
+  // An access to some bytes of one aligned 8-byte word.
   struct WordAccess {
     ThreadId thread;
     uint32_t time;
@@ -79,7 +78,7 @@ class RaceReporter {
                              const char* relation);
   void report_conflict(const WordAccess& current, const WordAccess& earlier, uint64_t address);
   void check_word(uint64_t word_address, const WordAccess& current);
-  void record_allocation(uint64_t word_address, uint8_t byte_mask, bool keeps_free);
+  void record_allocation(uint64_t word_address, const WordAccess& allocation, bool is_checked);
   void record_word(uint64_t word_address, WordAccess current);
   runtime_api::FindingSite describe_access(const WordAccess& access, uint64_t address) const;
   // Returns whether the first `frame_count` frames outside the runtime are in system libraries.

@@ -2,6 +2,7 @@
 
 #include "runtime/host/model/atomic_cells.h"
 #include "runtime/host/model/memory_deviations.h"
+#include "runtime/host/model/mixed_size_history.h"
 
 namespace heddle::runtime {
 namespace {
@@ -51,21 +52,30 @@ void write_cells(Operation& operation, const auto& cells, bool is_read_modify_wr
   }
 }
 
-// Returns the newest store of the operation's object, or null. The history ends at a plain write,
-// and at an atomic operation on an overlapping range, for which C++ has no rules.
+void set_newest_store(UndoLog& undo_log, const auto& cells, Store* store) {
+  for (SyncObject* cell : cells) undo_log.modify(cell->history.newest) = store;
+}
+
+// Returns the newest store of the operation's object, or null. The history ends at a plain write.
 Store* find_newest_store(const Operation& operation, const auto& cells,
                          const AtomicOperands& operands) {
-  constexpr int kAddressBits = 48;
-  const uint64_t range_key = operands.size << kAddressBits | operation.request.object;
-  UndoLog& undo_log = operation.sync.undo_log;
-  Store*& newest = operation.object.history.newest;
-  bool is_current = newest == nullptr || newest->value.halves == operands.current.halves;
-  for (SyncObject* cell : cells) {
-    if (cell->history.range_key == range_key) continue;
-    undo_log.modify(cell->history.range_key) = range_key;
-    is_current = false;
+  SyncState& sync = operation.sync;
+  const uint64_t address = operation.request.object;
+  const uint64_t range_key = StoreHistory::make_range_key(address, operands.size);
+  Store* newest = operation.object.history.newest;
+  const auto has_range = [&](const SyncObject* cell) {
+    return cell->history.range_key == range_key;
+  };
+  if (std::ranges::all_of(cells, has_range)) [[likely]] {
+    if (newest == nullptr || newest->value.halves == operands.current.halves) return newest;
+    newest = nullptr;
+  } else {
+    newest = operands.current.large_bytes == nullptr
+                 ? merge_cell_histories(sync, cells, address, operands.current.get_word())
+                 : nullptr;
+    for (SyncObject* cell : cells) sync.undo_log.modify(cell->history.range_key) = range_key;
   }
-  if (!is_current) undo_log.modify(newest) = nullptr;
+  set_newest_store(sync.undo_log, cells, newest);
   return newest;
 }
 
@@ -113,7 +123,8 @@ void note_load(const Operation& operation, Store* store) {
   StoreVisibility& visibility = operation.sync.visibility;
   if (store != nullptr) visibility.note_read(operation.thread, *store, order);
   if (order == __ATOMIC_SEQ_CST) {
-    visibility.note_seq_cst_load(operation.thread, operation.sync.deviations.get_step());
+    visibility.note_seq_cst_load(operation.thread, operation.object.history,
+                                 operation.sync.deviations.get_step());
   }
 }
 
@@ -153,6 +164,9 @@ Word write_newest_store(Operation& operation, const auto& cells, const AtomicOpe
     for (const SyncObject* cell : cells) acquire_source(operation, *cell, header.order);
   }
   const AtomicValue value = compute_stored_value(header, operands.current, operands.value);
+  const uint32_t min_position =
+      sync.visibility.order_write(operation.thread, operation.object.history, header.order, is_read,
+                                  sync.deviations.get_step());
   Store* store = nullptr;
   // A store of the only unfinished thread happens before all later operations.
   if (sync.has_weak_memory && sync.unfinished_threads.size() > 1) {
@@ -163,9 +177,10 @@ Word write_newest_store(Operation& operation, const auto& cells, const AtomicOpe
   write_cells(operation, cells, is_read);
   if (store != nullptr) {
     store->clock = operation.object.clock;
+    store->min_position = min_position;
     store->fenced_write = operation.object.fenced_write;
   }
-  if (store != newest) sync.undo_log.modify(operation.object.history.newest) = store;
+  if (store != newest) set_newest_store(sync.undo_log, cells, store);
   return value.get_word();
 }
 
@@ -173,7 +188,7 @@ AtomicResult execute_on_cells(Operation& operation, const auto& cells,
                               const AtomicOperands& operands) {
   SyncState& sync = operation.sync;
   const RequestHeader& header = operation.request.header;
-  sync.visibility.order_deferred_fences(operation.thread);
+  sync.visibility.order_deferred_fences(operation.thread, sync.deviations.get_step());
   Store* newest = find_newest_store(operation, cells, operands);
   if (newest != nullptr && !header.is_silent &&
       !sync.visibility.is_known(*newest, operation.thread)) {
@@ -195,6 +210,12 @@ AtomicResult execute_on_cells(Operation& operation, const auto& cells,
     result.newest_value = write_newest_store(operation, cells, operands, newest);
   }
   return result;
+}
+
+void add_fence_to_total_order(SyncState& sync, ThreadId thread) {
+  if (sync.has_weak_memory && sync.thread_count > 1) {
+    sync.visibility.add_fence(thread, sync.deviations.get_step());
+  }
 }
 
 // Applies the barrier, if any, of the x86 instruction behind the operation.
@@ -250,16 +271,16 @@ AtomicResult execute_atomic_access(Operation& operation, const AtomicOperands& o
 }
 
 void add_visibility_fence(SyncState& sync, ThreadId thread) {
-  if (sync.has_weak_memory && sync.thread_count > 1) {
-    sync.visibility.add_fence(thread, sync.deviations.get_step());
-  }
+  sync.visibility.order_after_step(thread, sync.deviations.get_step());
+  add_fence_to_total_order(sync, thread);
 }
 
 void execute_fence(SyncState& sync, ThreadId thread, int order) {
   HappensBefore& happens_before = sync.happens_before;
+  sync.visibility.order_fence(thread, order, sync.deviations.get_step());
   if (order != __ATOMIC_SEQ_CST) return happens_before.apply_fence(thread, order);
   happens_before.apply_fence(thread, __ATOMIC_ACQUIRE);
-  add_visibility_fence(sync, thread);
+  add_fence_to_total_order(sync, thread);
   happens_before.apply_fence(thread, __ATOMIC_RELEASE);
 }
 
@@ -270,6 +291,7 @@ void execute_process_fence(SyncState& sync, ThreadId thread) {
   for (ThreadId other = 0; other < sync.thread_count; ++other)
     happens_before.release_clock(other, clock);
   happens_before.acquire_clock(thread, clock);
+  sync.visibility.freeze_total_order(sync.deviations.get_step());
   execute_fence(sync, thread, __ATOMIC_SEQ_CST);
   for (ThreadId other : sync.unfinished_threads) happens_before.acquire_clock(other, clock);
 }

@@ -17,6 +17,7 @@ void split_cell(SyncState& sync, uint64_t address, uint8_t size) {
   // In reused memory, the object may be a lock by now, which must keep its clock.
   sync.happens_before.merge_clock(upper.clock, lower.clock);
   upper.fenced_write = lower.fenced_write;
+  upper.history = lower.history;
   upper.cell = {.size = static_cast<uint8_t>(lower.cell.size - size), .is_overlapped = true};
   sync.undo_log.modify(lower.cell) = {size, lower.cell.max_access_size, true};
 }

@@ -16,7 +16,7 @@ Word arrive_at_barrier(Operation& operation) {
   }
   // The waiters acquire now: when they resume, the clock may belong to the next phase.
   operation.acquire_object();
-  for (ThreadId waiter : barrier.waiters) sync.happens_before.acquire_clock(waiter, barrier.clock);
+  for (ThreadId waiter : barrier.waiters) sync.acquire_clock(waiter, barrier.clock);
   sync.undo_log.modify(barrier.clock) = {};
   wake_threads(sync, barrier, barrier.waiters);
   operation.state = 0;

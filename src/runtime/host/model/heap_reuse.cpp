@@ -29,30 +29,30 @@ void HeapReuse::apply_index(ThreadId thread, uint32_t index) {
   // this uses the donor's present one, as an allocator that passes on blocks in batches would.
   VectorClock& clock = *sync_.undo_log.allocate<VectorClock>() = {};
   sync_.happens_before.release_clock(donor, clock);
-  sync_.happens_before.acquire_clock(thread, clock);
+  sync_.acquire_clock(thread, clock);
 }
 
 void HeapReuse::collect_offers(ThreadId thread, const HeapActivity& activity) {
   const ThreadState& state = threads_[thread];
-  new_block_classes_ |= activity.reused_classes & ~state.new_block_limit.classes_by_count.back();
-  for_each_bit(activity.allocated_classes & all_freed_classes_ &
-                   ~state.foreign_block_limit.classes_by_count.back(),
-               [&](uint64_t size_class) {
-                 const std::optional<ThreadId> donor = find_donor(thread, size_class);
-                 if (!donor) return;
-                 offered_indexes_.insert(*donor + 1);
-                 foreign_block_classes_ |= uint64_t{1} << size_class;
-               });
-  is_step_relevant_ |= (new_block_classes_ | foreign_block_classes_) != 0;
+  has_reused_block_ |= activity.reused_classes != 0 && has_offered_suspension_ == 0;
+  is_step_relevant_ |= has_reused_block_;
+  if (activity.is_bulk()) return;
+  for_each_bit(
+      activity.allocated_classes & all_freed_classes_ & ~state.classes_by_offer_count.back(),
+      [&](uint64_t size_class) {
+        const std::optional<ThreadId> donor = find_donor(thread, size_class);
+        if (!donor) return;
+        offered_indexes_.insert(*donor + 1);
+        foreign_block_classes_ |= uint64_t{1} << size_class;
+      });
+  is_step_relevant_ |= foreign_block_classes_ != 0;
 }
 
 void HeapReuse::add_activity(ThreadId thread, const HeapActivity& activity) {
   has_allocated_ |= applied_index_ != 0 && !is_first_creation_ && activity.allocation_count != 0;
-  const bool is_bulk =
-      std::max(activity.allocation_count, activity.free_count) > HeapActivity::kMaxSingleBlockCount;
-  if (!is_bulk) collect_offers(thread, activity);
+  collect_offers(thread, activity);
   ThreadState& state = threads_[thread];
-  const uint64_t added_classes = is_bulk ? 0 : activity.freed_classes;
+  const uint64_t added_classes = activity.is_bulk() ? 0 : activity.freed_classes;
   const uint64_t freed_classes = (state.freed_classes & ~activity.reused_classes) | added_classes;
   if (freed_classes != state.freed_classes) {
     sync_.undo_log.modify(state.freed_classes) = freed_classes;
@@ -66,13 +66,25 @@ void HeapReuse::add_activity(ThreadId thread, const HeapActivity& activity) {
 
 void HeapReuse::finish_relevant_step(ThreadId thread) {
   is_step_relevant_ = false;
-  if (new_block_classes_ != 0) offered_indexes_.insert(thread + 1);
-  count_offers(threads_[thread].new_block_limit, std::exchange(new_block_classes_, 0));
-  count_offers(threads_[thread].foreign_block_limit, std::exchange(foreign_block_classes_, 0));
-  if (std::exchange(has_allocated_, false)) offered_indexes_.insert(applied_index_);
-  if (std::exchange(applied_index_, 0) != 0) write_donor_number(thread, 0);
-  sync_.deviations.choose_randomly(0);  // It is too late for a deviation that was not predicted.
-  sync_.deviations.offer(ChoiceKind::kOtherReuse, std::exchange(offered_indexes_, {}));
+  DeviationOffers& deviations = sync_.deviations;
+  const uint32_t applied_index = std::exchange(applied_index_, 0);
+  // If another deviation of the step excludes the offer, the next step with a reuse makes it.
+  const bool offers_suspension = std::exchange(has_reused_block_, false) && applied_index == 0 &&
+                                 deviations.can_append_offer(ChoiceKind::kOtherReuse, 1);
+  if (offers_suspension) offered_indexes_.insert(thread + 1);
+  count_offers(thread, std::exchange(foreign_block_classes_, 0));
+  const bool has_allocated = std::exchange(has_allocated_, false);
+  if (has_allocated) offered_indexes_.insert(applied_index);
+  if (applied_index != 0) write_donor_number(thread, 0);
+  deviations.choose_randomly(0);  // It is too late for a deviation that was not predicted.
+  const bool is_suspended =
+      deviations.offer(ChoiceKind::kOtherReuse, std::exchange(offered_indexes_, {})) == thread + 1;
+  if (is_suspended) {
+    sync_.machine.write_word({.value = 1,
+                              .address = to_address(&guest_process.is_reuse_suspended),
+                              .size = sizeof(bool)});
+  }
+  if (is_suspended || offers_suspension) sync_.undo_log.modify(has_offered_suspension_) = 1;
 }
 
 std::optional<ThreadId> HeapReuse::find_donor(ThreadId thread, uint64_t size_class) const {
@@ -82,9 +94,9 @@ std::optional<ThreadId> HeapReuse::find_donor(ThreadId thread, uint64_t size_cla
   return std::nullopt;
 }
 
-void HeapReuse::count_offers(OfferLimit& limit, uint64_t classes) {
+void HeapReuse::count_offers(ThreadId thread, uint64_t classes) {
   if (classes == 0) return;
-  for (uint64_t& counted : sync_.undo_log.modify(limit).classes_by_count) {
+  for (uint64_t& counted : sync_.undo_log.modify(threads_[thread].classes_by_offer_count)) {
     classes &= std::exchange(counted, counted | classes);
   }
 }

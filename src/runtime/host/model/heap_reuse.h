@@ -1,12 +1,15 @@
 // Decides at which steps the heap may depart from its default, in which a thread reuses its own
 // freed blocks. Only a block that outlived the segment of its allocation counts, since no other
-// thread can have a stale pointer to any other. Segments that allocate or free many blocks do not
-// count either: a deviation changes all later addresses, so little of its schedule is memoized.
+// thread can have a stale pointer to any other.
 //
 // The index of a deviation is 1 + a thread, the donor; index 0 is the reuse of a pthread_t, which
-// pthread_create offers. If the donor is another thread, the step's
-// allocations take the blocks that the donor freed last. If it is the running thread, they take new
-// blocks instead of its own.
+// pthread_create offers.
+// - If the donor is the running thread, reuse is suspended: from this step on, all threads take new
+//   blocks instead of their own. One such offer per schedule thus exposes every later stale
+//   pointer.
+// - If it is another thread, the step's allocations take the blocks that the donor freed last. That
+//   changes all later addresses, so little of the schedule is memoized. Segments that allocate or
+//   free many blocks therefore cause no such offer.
 #pragma once
 
 #include <array>
@@ -41,18 +44,14 @@ class HeapReuse {
   }
 
  private:
-  // Limits the offers of each form to kMaxOfferCount steps per thread and size class, so that they
-  // do not grow with the length of a test.
-  struct OfferLimit {
-    static constexpr size_t kMaxOfferCount = 3;
-    // Element N has the classes with more than N offers.
-    std::array<uint64_t, kMaxOfferCount> classes_by_count;
-  };
+  // Another thread's block is offered at this many steps per thread and size class, so that the
+  // offers do not grow with the length of a test.
+  static constexpr size_t kMaxOfferCount = 3;
 
   struct ThreadState {
     uint64_t freed_classes;  // Those of which the thread has freed a block since it reused one.
-    OfferLimit new_block_limit;
-    OfferLimit foreign_block_limit;
+    // Element N has the classes with more than N offers of another thread's block.
+    std::array<uint64_t, kMaxOfferCount> classes_by_offer_count;
   };
 
   // The last two threads that freed a block of one size class, the last one first.
@@ -64,7 +63,7 @@ class HeapReuse {
   void collect_offers(ThreadId thread, const HeapActivity& activity);
   void finish_relevant_step(ThreadId thread);
   std::optional<ThreadId> find_donor(ThreadId thread, uint64_t size_class) const;
-  void count_offers(OfferLimit& limit, uint64_t classes);
+  void count_offers(ThreadId thread, uint64_t classes);
   // `value` is as in ThreadHeap::donor_number.
   void write_donor_number(ThreadId thread, uint64_t value) const;
 
@@ -72,6 +71,7 @@ class HeapReuse {
   std::array<ThreadState, kMaxThreadCount> threads_{};
   std::array<RecentDonors, 64> donors_by_class_{};
   uint64_t all_freed_classes_ = 0;
+  uint64_t has_offered_suspension_ = 0;
 
   // These describe the current step, and are in their default state between steps.
   bool is_step_relevant_ = false;
@@ -79,7 +79,7 @@ class HeapReuse {
   bool is_first_creation_ = false;  // If so, new blocks are the default and no deviation.
   bool has_allocated_ = false;      // Only if applied_index_ is not 0.
   ThreadSet offered_indexes_;
-  uint64_t new_block_classes_ = 0;
+  bool has_reused_block_ = false;
   uint64_t foreign_block_classes_ = 0;
 };
 

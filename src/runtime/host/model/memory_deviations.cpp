@@ -11,20 +11,41 @@ bool is_x86_instruction(const Operation& operation) {
 // visible ones. Returns the chosen store, or null.
 Store* offer_successors(const Operation& operation, Store& newest, ChoiceKind kind, int order,
                         auto is_candidate) {
-  const StoreVisibility& visibility = operation.sync.visibility;
-  const StoreVisibility::View view =
-      visibility.get_view(operation.thread, order, is_x86_instruction(operation));
+  StoreVisibility& visibility = operation.sync.visibility;
+  const ThreadId thread = operation.thread;
   std::array<Store*, Choice::kIndexLimit> candidates;
   uint32_t count = 0;
-  for (Store* store = &newest; !visibility.is_visible(*store, view); store = store->older) {
-    if (!is_candidate(*store)) continue;
-    // Of too many candidates, the last index stands for the oldest one.
-    count = std::min(count + 1, Choice::kIndexLimit);
-    candidates[count - 1] = store;
+  Store* store = &newest;
+  const auto add_candidates = [&](const StoreVisibility::View& view, uint64_t step_limit) {
+    for (; !visibility.is_visible(*store, view); store = store->older) {
+      if (store->step >= step_limit || !is_candidate(*store)) continue;
+      // Of too many candidates, the last index stands for the oldest one.
+      count = std::min(count + 1, Choice::kIndexLimit);
+      candidates[count - 1] = store;
+    }
+  };
+  const StoreVisibility::View view =
+      visibility.get_view(thread, order, is_x86_instruction(operation));
+  add_candidates(view, UINT64_MAX);
+  // The candidates from this index on need an earlier position in the total order.
+  const uint32_t first_reordered_index = std::min(count, Choice::kIndexLimit - 1);
+  const uint64_t min_position = visibility.get_min_position(thread);
+  const uint64_t unsynchronized_step = visibility.get_unsynchronized_step(thread);
+  if (min_position < unsynchronized_step && !is_x86_instruction(operation)) {
+    add_candidates({.thread = thread, .step_count = min_position}, unsynchronized_step);
   }
   if (count == 0) return nullptr;
   const std::optional<uint32_t> index = operation.sync.deviations.offer(kind, count);
-  return index ? candidates[*index] : nullptr;
+  if (!index) return nullptr;
+
+  // The operation now precedes some that have run, which the minimum positions do not reflect.
+  const uint32_t step = operation.sync.deviations.get_step();
+  for (ThreadId other : operation.sync.unfinished_threads) {
+    if (other != thread || kind == ChoiceKind::kDelayedStore)
+      visibility.order_after_step(other, step);
+  }
+  if (*index >= first_reordered_index) visibility.note_reordering(step);
+  return candidates[*index];
 }
 
 // Whether reading `store` has the same consequences as reading its predecessor.

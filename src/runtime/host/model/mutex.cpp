@@ -9,6 +9,9 @@
 namespace heddle::runtime {
 namespace {
 
+constexpr const char* kInvalidMutexMessage =
+    "use of a mutex or spin lock that is destroyed or not initialized";
+
 int get_type(const Operation& operation) {
   return static_cast<int>(operation.request.value) & kMutexTypeMask;
 }
@@ -30,15 +33,16 @@ bool is_abandoned(const Operation& operation) {
 bool can_lock_mutex(const Operation& operation) {
   const LockState lock = LockState::decode(operation.state);
   return lock.owner == 0 || (lock.is_held_by(operation.thread) && is_owner_checked(operation)) ||
-         is_abandoned(operation);
+         is_abandoned(operation) || !lock.is_valid(operation.sync);
 }
 
 Word lock_mutex(Operation& operation) {
   LockState lock = LockState::decode(operation.state);
+  if (!lock.is_valid(operation.sync)) return operation.reject_usage(kInvalidMutexMessage);
   const int error = is_abandoned(operation) ? EOWNERDEAD : 0;
   if (error == EOWNERDEAD) {
     SyncState& sync = operation.sync;
-    sync.happens_before.acquire_clock(operation.thread, sync.get_object(lock.owner - 1).clock);
+    sync.acquire_clock(operation.thread, sync.get_object(lock.owner - 1).clock);
   }
   if (lock.owner == 0 || error == EOWNERDEAD) {
     lock = {static_cast<uint16_t>(operation.thread + 1), 0};
@@ -55,6 +59,7 @@ Word lock_mutex(Operation& operation) {
 Word unlock_mutex(Operation& operation) {
   LockState lock = LockState::decode(operation.state);
   if (!lock.is_held_by(operation.thread)) {
+    if (!lock.is_valid(operation.sync)) return operation.reject_usage(kInvalidMutexMessage);
     // A silent unlock is part of a condition wait, which reports the error itself.
     if (!is_owner_checked(operation) && !is_robust(operation) &&
         !operation.request.header.is_silent) {

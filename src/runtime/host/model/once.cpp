@@ -11,6 +11,8 @@ bool is_initializer_idle(const Operation& operation) { return operation.state !=
 Word begin_initialization(Operation& operation) {
   operation.acquire_object();
   if (operation.state == kOnceDone) return 0;
+  if (operation.state != 0)
+    return operation.reject_usage("use of a once flag that is not initialized");
   operation.state = kOnceRunning;
   return 1;
 }

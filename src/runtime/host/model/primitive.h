@@ -26,7 +26,12 @@ struct Operation {
     return request.header.is_cancellable && sync.cancelled_threads.contains(thread) &&
            !sync.woken_threads.contains(thread);
   }
-  void acquire_object() const { sync.happens_before.acquire_clock(thread, object.clock); }
+  // Returns the reply of an operation that the program must not make.
+  Word reject_usage(const char* message) {
+    usage_error = message;
+    return 0;
+  }
+  void acquire_object() const { sync.acquire_clock(thread, object.clock); }
   void release_object() const { sync.happens_before.release_clock(thread, object.clock); }
 };
 
@@ -64,8 +69,10 @@ struct LockState {
   }
   Word encode() const { return std::bit_cast<uint32_t>(*this); }
   bool is_held_by(ThreadId thread) const { return owner == thread + 1; }
+  // False for a destroyed lock, and for most uninitialized ones.
+  bool is_valid(const SyncState& sync) const { return owner <= sync.thread_count; }
   bool has_owner_finished(const SyncState& sync) const {
-    return owner != 0 && owner <= sync.thread_count && !sync.unfinished_threads.contains(owner - 1);
+    return owner != 0 && is_valid(sync) && !sync.unfinished_threads.contains(owner - 1);
   }
 };
 

@@ -8,6 +8,13 @@
 namespace heddle::runtime {
 namespace {
 
+constexpr const char* kInvalidLockMessage =
+    "use of a read-write lock that is destroyed or not initialized";
+
+bool is_invalid_lock(const Operation& operation) {
+  return !LockState::decode(operation.state).is_valid(operation.sync);
+}
+
 // A writer that locks again gets EDEADLK, or EBUSY from a try operation.
 bool is_relock_error(const Operation& operation) {
   return LockState::decode(operation.state).is_held_by(operation.thread) &&
@@ -21,14 +28,15 @@ uint64_t& get_held_read_lock_count(const Operation& operation) {
 
 bool can_lock_shared(const Operation& operation) {
   return (LockState::decode(operation.state).owner == 0 && operation.object.waiters.empty()) ||
-         is_relock_error(operation);
+         is_relock_error(operation) || is_invalid_lock(operation);
 }
 
 bool can_lock_exclusive(const Operation& operation) {
-  return operation.state == 0 || is_relock_error(operation);
+  return operation.state == 0 || is_relock_error(operation) || is_invalid_lock(operation);
 }
 
 Word lock_shared(Operation& operation) {
+  if (is_invalid_lock(operation)) return operation.reject_usage(kInvalidLockMessage);
   if (is_relock_error(operation)) return EDEADLK;
   LockState lock = LockState::decode(operation.state);
   if (++lock.count == 0) return EAGAIN;
@@ -40,10 +48,11 @@ Word lock_shared(Operation& operation) {
 
 Word lock_exclusive(Operation& operation) {
   operation.sync.undo_log.modify(operation.object.waiters).erase(operation.thread);
+  if (is_invalid_lock(operation)) return operation.reject_usage(kInvalidLockMessage);
   if (is_relock_error(operation)) return EDEADLK;
   operation.state = LockState{static_cast<uint16_t>(operation.thread + 1), 0}.encode();
   operation.acquire_object();
-  operation.sync.happens_before.acquire_clock(operation.thread, operation.object.shared_clock);
+  operation.sync.acquire_clock(operation.thread, operation.object.shared_clock);
   return 0;
 }
 

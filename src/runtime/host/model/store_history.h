@@ -39,14 +39,20 @@ struct Store {
 
   // No store may come between a read-modify-write and its predecessor.
   bool is_read_modify_write() const { return sequence_head != this; }
+  // Returns the store that holds `reads`, `sequenced_fence_count` and the pending state.
+  Store& get_original() { return original != nullptr ? *original : *this; }
+  const Store& get_original() const { return original != nullptr ? *original : *this; }
 
   AtomicValue value;
   VectorClock clock;                     // What reading the store acquires.
   Store* older = nullptr;                // Null for the value with which the history starts.
   const Store* sequence_head = nullptr;  // The latest store up to this one that read nothing.
+  Store* original = nullptr;             // Null unless mixed_size_history.h has copied the store.
   // Its entry in a list of stores that a later operation of their thread will mark as sequenced.
   Store* next_pending = nullptr;
   bool is_pending = false;
+  // The first position in the total order for a thread that has acquired the store.
+  uint32_t min_position = 0;
   Reads reads;
   // The number of seq_cst fences before the first seq_cst operation that wrote or read the store.
   uint64_t sequenced_fence_count = kNotSequenced;
@@ -56,10 +62,18 @@ struct Store {
   FencedWriteId fenced_write = 0;  // As SyncObject::fenced_write.
 };
 
+// All cells of one atomic operation get the same `newest` and `range_key`.
 struct StoreHistory {
-  Store* newest = nullptr;  // Null if every thread must read the value in memory.
-  // Identifies the address and size of the last atomic operation on the cell.
-  uint64_t range_key = 0;
+  static constexpr int kAddressBits = 48;
+
+  static uint64_t make_range_key(uint64_t address, uint64_t size) {
+    return size << kAddressBits | address;
+  }
+  uint64_t get_address() const { return range_key % (uint64_t{1} << kAddressBits); }
+
+  Store* newest = nullptr;     // Null if every thread must read the value in memory.
+  uint64_t range_key = 0;      // Of the last atomic operation on the cell.
+  uint64_t load_position = 0;  // In the total order, after the last seq_cst load of the object.
 };
 
 }  // namespace heddle::runtime

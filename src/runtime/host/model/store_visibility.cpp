@@ -11,7 +11,8 @@ StoreVisibility::View StoreVisibility::get_view(ThreadId thread, int order,
     return {thread, last_fence_->fenced_accesses, last_fence_->number + 1, step_count};
   }
   const Fence* fence = find_last_fence_before(thread);
-  return {thread, fence->fenced_accesses, fence->number, step_count};
+  return {thread, fence->fenced_accesses, fence->number,
+          fence == &kNoFence ? step_count : std::max(step_count, reordered_step_count_)};
 }
 
 const StoreVisibility::Fence* StoreVisibility::find_last_fence_before(ThreadId thread) const {
@@ -33,25 +34,31 @@ bool StoreVisibility::is_visible(const Store& store, const View& view) const {
     return happens_before_.is_ordered(thread, time, view.thread) ||
            time <= view.fenced_accesses.get_time(thread);
   };
-  if (is_covered(store.thread, store.time) || store.sequenced_fence_count < view.fence_count ||
+  const Store& original = store.get_original();
+  if (is_covered(store.thread, store.time) || original.sequenced_fence_count < view.fence_count ||
       store.step < view.step_count) {
     return true;
   }
-  for (const Store::Read* read = store.reads.list; read != nullptr; read = read->next) {
+  for (const Store::Read* read = original.reads.list; read != nullptr; read = read->next) {
     if (is_covered(read->thread, read->time)) return true;
   }
   return false;
 }
 
-void StoreVisibility::note_read(ThreadId thread, Store& store, int order) {
-  if (store.older == nullptr) return;
+void StoreVisibility::note_read(ThreadId thread, Store& source, int order) {
+  if (source.older == nullptr) return;
+  Store& store = source.get_original();
   if (store.thread == thread) {
     if (order == __ATOMIC_SEQ_CST) note_forwarded_read(store);
     return;
   }
+  ThreadState& reader = threads_[thread];
+  raise_position(is_acquire_order(order) ? reader.min_position : reader.pending_position,
+                 store.min_position);
   if (order == __ATOMIC_SEQ_CST) mark_sequenced(store);
-  if (store.step >= threads_[thread].x86_step_count) note_x86_barrier(thread, store.step);
+  if (store.step >= reader.x86_step_count) note_x86_barrier(thread, store.step);
   if (is_known(store, thread)) return;
+  raise_position(reader.unsynchronized_step, store.step);
   auto* read = undo_log_.allocate<Store::Read>();
   *read = {thread, happens_before_.get_time(thread), store.reads.list};
   undo_log_.modify(store.reads).list = read;
@@ -80,7 +87,32 @@ void StoreVisibility::note_write(Store& store, int order) {
   }
 }
 
-void StoreVisibility::note_seq_cst_load(ThreadId thread, uint32_t step) {
+uint32_t StoreVisibility::order_write(ThreadId thread, const StoreHistory& history, int order,
+                                      bool is_read_modify_write, uint32_t step) {
+  ThreadState& writer = threads_[thread];
+  const Store* older = history.newest;
+  // Any earlier fence may happen before a load of the older store.
+  const uint64_t read_position = std::max(history.load_position, fence_position_);
+  const uint64_t position =
+      std::max<uint64_t>(read_position, older != nullptr ? older->min_position : 0);
+  const bool follows_other_thread = older != nullptr && older->thread != thread;
+  const bool is_ordered = is_read_modify_write || order == __ATOMIC_SEQ_CST;
+  raise_position(is_ordered ? writer.min_position : writer.pending_position,
+                 follows_other_thread ? position : read_position);
+  if (is_read_modify_write && follows_other_thread && !is_known(*older, thread)) {
+    raise_position(writer.unsynchronized_step, older->step);
+  }
+  return is_release_order(order) ? step + 1 : std::max(position, writer.release_position);
+}
+
+void StoreVisibility::order_fence(ThreadId thread, int order, uint32_t step) {
+  ThreadState& state = threads_[thread];
+  if (is_acquire_order(order)) raise_position(state.min_position, state.pending_position);
+  if (is_release_order(order)) raise_position(state.release_position, uint64_t{step} + 1);
+}
+
+void StoreVisibility::note_seq_cst_load(ThreadId thread, StoreHistory& history, uint32_t step) {
+  raise_position(history.load_position, uint64_t{step} + 1);
   ThreadState& state = threads_[thread];
   mark_pending_stores(state.updates);
   if (state.has_buffered_store != 0) undo_log_.modify(state.passing_load_step) = step;
@@ -110,7 +142,7 @@ void StoreVisibility::add_fence(ThreadId thread, uint32_t step) {
   if (is_deferred && state.deferred_fence != nullptr) {
     return happens_before_.release_clock(thread, state.deferred_fence->fenced_accesses);
   }
-  order_deferred_fences(thread);
+  order_deferred_fences(thread, step);
   if (state.has_buffered_store != 0) undo_log_.modify(state.has_buffered_store) = 0;
   const Fence* previous = state.last_fence;
   const Fence* jump = previous->jump;
@@ -122,22 +154,24 @@ void StoreVisibility::add_fence(ThreadId thread, uint32_t step) {
             .jump = are_jumps_equal ? jump->jump : previous};
   happens_before_.release_clock(thread, fence->fenced_accesses);
   if (!fencing_threads_.contains(thread)) undo_log_.modify(fencing_threads_).insert(thread);
-  if (!is_deferred) return append_to_total_order(thread, *fence);
+  if (!is_deferred) return append_to_total_order(thread, *fence, step);
   undo_log_.modify(state.deferred_fence) = fence;
   ++undo_log_.modify(deferred_fence_count_);
 }
 
-void StoreVisibility::order_fences_before(ThreadId thread) {
+void StoreVisibility::order_fences_before(ThreadId thread, uint32_t step) {
   for (ThreadId other : fencing_threads_) {
     Fence*& fence = threads_[other].deferred_fence;
     if (fence == nullptr || !happens_before_.is_ordered(other, fence->time, thread)) continue;
-    append_to_total_order(other, *fence);
+    append_to_total_order(other, *fence, step);
+    order_after_step(thread, step);
     undo_log_.modify(fence) = nullptr;
     --undo_log_.modify(deferred_fence_count_);
   }
 }
 
-void StoreVisibility::append_to_total_order(ThreadId thread, Fence& fence) {
+void StoreVisibility::append_to_total_order(ThreadId thread, Fence& fence, uint32_t step) {
+  raise_position(fence_position_, uint64_t{step} + 1);
   undo_log_.modify(fence.number) = last_fence_->number + 1;
   happens_before_.merge_clock(fence.fenced_accesses, last_fence_->fenced_accesses);
   undo_log_.modify(last_fence_) = undo_log_.modify(threads_[thread].last_fence) = &fence;

@@ -63,6 +63,13 @@ struct SyncState {
     return *object;
   }
 
+  // For synchronization by anything but an atomic operation or a fence.
+  void acquire_clock(ThreadId thread, const VectorClock& source) {
+    if (happens_before.acquire_clock(thread, source)) {
+      visibility.order_after_step(thread, deviations.get_step());
+    }
+  }
+
   Machine& machine;
   UndoLog& undo_log;
   HappensBefore& happens_before;

@@ -11,12 +11,14 @@ Word create_thread(Operation& operation) {
   sync.undo_log.modify(sync.unfinished_threads).insert(child);
   sync.happens_before.create_thread(operation.thread, child);
   sync.visibility.note_x86_barrier(child, sync.deviations.get_step());
+  sync.visibility.order_after_step(child, sync.deviations.get_step());
   sync.machine.prepare_thread(child);
   return child;
 }
 
+// The object's clock is from the step of the creation, which the thread's position follows already.
 Word start_thread(Operation& operation) {
-  operation.acquire_object();
+  operation.sync.happens_before.acquire_clock(operation.thread, operation.object.clock);
   return operation.thread;
 }
 

@@ -8,12 +8,21 @@
 namespace heddle::runtime {
 namespace {
 
+// The state of a condition variable is 0 from its initialization to its destruction.
+constexpr const char* kInvalidConditionMessage =
+    "use of a condition variable that is destroyed or not initialized";
+
 Word join_waiters(Operation& operation) {
   SyncState& sync = operation.sync;
   const bool returns_at_once = sync.deviations.offer(ChoiceKind::kSpuriousEvent).has_value();
   sync.undo_log.modify(returns_at_once ? sync.woken_threads : operation.object.waiters)
       .insert(operation.thread);
   return 0;
+}
+
+Word join_condition_waiters(Operation& operation) {
+  return operation.state == 0 ? join_waiters(operation)
+                              : operation.reject_usage(kInvalidConditionMessage);
 }
 
 Word join_waiters_if_equal(Operation& operation) {
@@ -26,6 +35,8 @@ Word wake_waiters(Operation& operation) {
   SyncState& sync = operation.sync;
   if (operation.request.header.operation == OperationKind::kFutexWake) {
     add_visibility_fence(sync, operation.thread);
+  } else if (operation.state != 0) {
+    return operation.reject_usage(kInvalidConditionMessage);
   }
   const uint64_t waiter_count = operation.object.waiters.size();
   const auto limit = static_cast<uint64_t>(operation.request.value);
@@ -48,7 +59,7 @@ bool is_woken_and_mutex_free(const Operation& operation) {
   operation.sync.machine.read_word(operation.request.value, sizeof(LockState), mutex_state);
   const LockState lock = LockState::decode(mutex_state);
   return lock.owner == 0 || lock.is_held_by(operation.thread) ||
-         lock.has_owner_finished(operation.sync);
+         lock.has_owner_finished(operation.sync) || !lock.is_valid(operation.sync);
 }
 
 Word resume_waiter(Operation& operation) {
@@ -66,7 +77,7 @@ void wake_threads(SyncState& sync, SyncObject& object, ThreadSet threads) {
   sync.undo_log.modify(sync.woken_threads) = sync.woken_threads | threads;
 }
 
-const Primitive kConditionWaitPrimitive{join_waiters};
+const Primitive kConditionWaitPrimitive{join_condition_waiters};
 const Primitive kConditionResumePrimitive{resume_waiter, is_woken_and_mutex_free};
 const Primitive kFutexWaitPrimitive{join_waiters_if_equal};
 const Primitive kWakePrimitive{wake_waiters};

@@ -9,7 +9,7 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
   const Request& request = threads_[thread].request;
   HappensBefore& happens_before = sync_.happens_before;
   const auto acquire_object = [&](uint64_t address) {
-    happens_before.acquire_clock(thread, sync_.get_object(address).clock);
+    sync_.acquire_clock(thread, sync_.get_object(address).clock);
   };
   const auto release_object = [&](uint64_t address) {
     happens_before.release_clock(thread, sync_.get_object(address).clock);

@@ -1,5 +1,5 @@
-// Locking a destroyed mutex fails with EINVAL, but reads it first.
-// outcomes: use_after_free
+// Locking a destroyed mutex is a crash, and also a use after free if it is freed.
+// outcomes: crash
 #include "test_threads.h"
 
 pthread_mutex_t* volatile mutex;

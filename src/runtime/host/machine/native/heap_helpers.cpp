@@ -41,6 +41,8 @@ uint64_t heddle_on_mark_new_block(uint64_t pointer, BlockDescriptor descriptor, 
   count_allocation(descriptor);
   const uint64_t block_end = block + descriptor.get_block_size();
   const AddressRange inner = get_inner_red_zone(pointer, descriptor, block);
+  // An allocation is a write. For a large block, Service::kAllocatePages reports it.
+  if (!descriptor.is_large()) mark_allocated({pointer, pointer + descriptor.size});
   // The previous block's red zone usually covers the header. Marking it again would be suspect.
   if (descriptor.is_padded || descriptor.is_large() || block % kGibibyte == kBlockHeaderSize) {
     mark_allocated(get_left_red_zone(pointer));
@@ -65,8 +67,10 @@ uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor
   const bool is_new = (*get_shadow(pointer) & kAllocated) != 0 ||
                       (*get_shadow(pointer + descriptor.size) & kFreed) != 0;
   HeapActivity& activity = get_control_block().heap_activity;
-  const bool was_shared = !is_new && ++activity.free_count <= HeapActivity::kMaxSingleBlockCount;
-  if (was_shared) activity.freed_classes |= get_class_bit(descriptor);
+  if (!is_new) {
+    ++activity.free_count;
+    activity.freed_classes |= get_class_bit(descriptor);
+  }
   if (descriptor.is_large()) {
     // Service::kFreePages follows, and is a write to the whole block.
     if (descriptor.is_padded) mark_allocated(get_left_red_zone(pointer));
@@ -75,7 +79,7 @@ uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor
     mark_freed({pointer, pointer + descriptor.size});
     count_accesses(descriptor.size);
   }
-  return was_shared ? 1 : 0;
+  return is_new ? 0 : 1;
 }
 
 uint64_t heddle_on_mark_resized_block(uint64_t pointer, BlockDescriptor descriptor,

@@ -47,10 +47,11 @@ Scheduler& get_attached_scheduler() { return *attached_scheduler; }
 bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks) {
   if (size == 0) return false;
   const AddressRange markable{kGuestMemory.begin, kGuestMemory.end - kPageSize};
-  if (size > guest_configuration.settings.memory_limit_mib * kMebibyte ||
-      !markable.contains(address) || !markable.contains(address + size - 1)) {
+  const bool is_invalid = !markable.contains(address) || size > markable.end - address;
+  if (is_invalid || size > guest_configuration.settings.memory_limit_mib * kMebibyte) {
     get_control_block().context = get_helper_caller();
-    abandon_segment(Service::kCrash, nullptr, SIGSEGV, address);
+    if (is_invalid) abandon_segment(Service::kCrash, nullptr, SIGSEGV, address);
+    abandon_segment(Service::kRefuse, "an access to more memory than memory_limit_mib");
   }
   return mark_range({address, address + size}, marks);
 }
