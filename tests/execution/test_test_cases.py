@@ -55,5 +55,13 @@ def test_failed_check_is_the_location(client, option, header, flag):
     assert list_locations_by_case(run) == {
         '-counters [2], "racy"': ["framework_cases.cpp:22", "framework_cases.cpp:23"],
         "one thread": [],
+        "one *": [],
     }
     assert all(program["uninstrumented_functions"] == [] for program in run.report["programs"])
+
+
+def test_catch2_filter_with_a_comma_runs_each_case_alone(client):
+    flags = ["-O0", "-DFRAMEWORK_HEADER=<catch2/catch.hpp>", "-lCatch2WithMain"]
+    binary = compile_program("fixtures/framework_cases.cpp", compiler="clang", flags=flags)
+    run = client.explore_program(binary, "one thread,one*", options=["--catch2", "--bound", 0])
+    assert list_locations_by_case(run) == {"one thread": [], "one *": []}

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <regex>
 #include <sstream>
 
 #include "base/error.h"
@@ -171,7 +172,58 @@ std::string escape_catch2_name(std::string_view name) {
   return escaped;
 }
 
+// The listing quotes a name that starts with "#".
+Lines unquote_catch2_names(Lines names) {
+  for (std::string& name : names) {
+    if (name.starts_with("\"#") && name.ends_with('"')) name = name.substr(1, name.size() - 2);
+  }
+  return names;
+}
+
+// Returns whether the argument after `argument` may be its value, and so no filter.
+bool may_take_value(const std::string& argument) {
+  static const std::regex kCatch2Flag(
+      "-[sbeia#]+|--(success|break|nothrow|invisibles|abort|filenames-as-tags|skip-benchmarks|"
+      "benchmark-no-analysis|allow-running-no-tests)");
+  return argument.starts_with('-') && argument.find_first_of("=:") == std::string::npos &&
+         !std::regex_match(argument, kCatch2Flag);
+}
+
+// Returns `program` with a filter that also requires all `patterns`. Catch2 requires all patterns
+// between two commas, across arguments, so each alternative gets them.
+Program restrict_catch2_filter(Program program, const Lines& patterns) {
+  Lines& arguments = program.manifest.arguments;
+  bool is_value = false;
+  for (std::string argument : std::exchange(arguments, {})) {
+    const bool is_filter =
+        !std::exchange(is_value, may_take_value(argument)) && !argument.starts_with('-');
+    for (size_t index = 0; is_filter && index < argument.size(); ++index) {
+      if (argument[index] == '\\') {
+        ++index;
+      } else if (argument[index] == ',') {
+        if (index != 0) arguments.push_back(argument.substr(0, index));
+        arguments.insert(arguments.end(), patterns.begin(), patterns.end());
+        argument.erase(0, std::exchange(index, 0));
+      }
+    }
+    arguments.push_back(std::move(argument));
+  }
+  return add_arguments(std::move(program), patterns);
+}
+
+// A filter that follows an unknown option is not restricted, so its alternatives would always run.
+void verify_catch2_restriction(const Program& program) {
+  static const std::regex kMatchCount(R"(\n[1-9]\d* matching test case)");
+  if (std::regex_search(
+          read_listing(restrict_catch2_filter(program, {kUnusedCaseName}), {"--list-tests"}),
+          kMatchCount)) {
+    reject_binary(program,
+                  "ignores a filter, or has a filter with a comma directly after an option");
+  }
+}
+
 std::vector<TestCaseProgram> split_catch2_cases(const Program& program) {
+  verify_catch2_restriction(program);
   std::vector<std::string> list_arguments{"--list-test-names-only"};
   std::string listing = read_listing(program, list_arguments);
   const bool is_version_3 = contains_text(listing, "Unrecognised token: --list-test-names-only");
@@ -180,21 +232,31 @@ std::vector<TestCaseProgram> split_catch2_cases(const Program& program) {
     listing = read_listing(program, list_arguments);
   }
   const std::string empty_listing =
-      read_listing(add_arguments(program, {kUnusedCaseName}), list_arguments);
+      read_listing(restrict_catch2_filter(program, {kUnusedCaseName}), list_arguments);
   if (listing == empty_listing) return {};
   // Version 3 exits with code 4 if the only case skips itself.
   const Program base =
       is_version_3 ? add_arguments(program, {"--allow-running-no-tests"}) : program;
   std::vector<TestCaseProgram> cases;
-  for (std::string name : remove_own_output(listing, empty_listing)) {
-    if (name.starts_with("\"#") && name.ends_with('"')) name = name.substr(1, name.size() - 2);
-    cases.push_back({name, add_arguments(base, {escape_catch2_name(name)})});
+  for (const std::string& name : unquote_catch2_names(remove_own_output(listing, empty_listing))) {
+    cases.push_back({name});
   }
   run_in_parallel(cases.size(), get_available_core_count(), [&](size_t index) {
     TestCaseProgram& test_case = cases[index];
-    const Lines names =
-        remove_own_output(read_listing(test_case.program, list_arguments), empty_listing);
-    if (names.size() != 1 || !contains_text(names[0], test_case.name)) reject_selection(test_case);
+    Lines patterns{escape_catch2_name(test_case.name)};
+    const auto select_cases = [&] {
+      test_case.program = restrict_catch2_filter(base, patterns);
+      return unquote_catch2_names(
+          remove_own_output(read_listing(test_case.program, list_arguments), empty_listing));
+    };
+    // A "*" at either end of a name is a wildcard that cannot be escaped, so its other matches are
+    // excluded.
+    Lines names = select_cases();
+    for (const std::string& name : names) {
+      if (name != test_case.name) patterns.push_back("~" + escape_catch2_name(name));
+    }
+    if (patterns.size() > 1) names = select_cases();
+    if (names != Lines{test_case.name}) reject_selection(test_case);
     test_case.is_skipped =
         is_version_3 && contains_text(run_root_schedule(test_case.program).output, ": SKIPPED:");
   });
