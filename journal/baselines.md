@@ -21,8 +21,14 @@ baseline is deleted halfway, the verifier finds gaps and workers fill them. The 
 | Ingredient | Assessment |
 |---|---|
 | The line relative to the function's start | Fails as soon as a line is inserted in the function. |
-| A hash of the source line | The best discriminator, but workers have no sources, and a record must be a function of the stored program. |
-| File and function, plus the asserted expression or the global variable | Chosen. Two heap races in one function collide, and are numbered by line. |
+| File and function, plus the asserted expression or the global variable | The first design. Two races on one variable, two lambdas and two checks of a test case collided, so a new bug was called known. |
+| The line's rank among the function's lines with code | Fails when a statement is inserted, and depends on the optimizer. |
+| The text of a framework's message | Needs a parser per framework to remove the values, and does nothing for races. |
+| Source text, read at submission | The sources may be absent or newer than the binary. |
+| Source text, hashed by the compiler plugins | Added to the first design. It costs five bytes per line, and a record stays a function of the stored program. |
+
+Bugs are grouped by kind and location, so an ID alone could not separate two of them in one run. Adding the signature to that key would have changed the
+groups of stored runs. The location instead names the callers of a wait, and the directories of files that share a name.
 
 The first rule for "fixed" asked only for coverage. A program that now crashes in its first line is complete with one schedule, and
 would have had all its bugs fixed. So would one that gained a suppression. Both are now `unverified`.

@@ -17,11 +17,11 @@ endfunction()
 heddle_add_support_files(heddle_compiler_headers ${CMAKE_CURRENT_SOURCE_DIR} .
   instrument.specs heddle_builtins.h include/*)
 heddle_add_support_files(heddle_plugin_sources ${PROJECT_SOURCE_DIR}/src plugin_sources
-  compiler/assembly_* compiler/vector_* compiler/gcc/* compiler/clang/*
-  runtime_api/lane_layout.h runtime_api/markers.h)
+  compiler/assembly_* compiler/source_* compiler/vector_* compiler/gcc/* compiler/clang/*
+  runtime_api/lane_layout.h runtime_api/line_hashes.h runtime_api/markers.h)
 
 heddle_add_component(plugin_support
-  SOURCES assembly_lexer.cpp assembly_rewriter.cpp vector_intrinsics.cpp)
+  SOURCES assembly_lexer.cpp assembly_rewriter.cpp source_section.cpp vector_intrinsics.cpp)
 set_target_properties(heddle_plugin_support PROPERTIES POSITION_INDEPENDENT_CODE ON)
 
 # The compiler that loads a plugin defines its undefined symbols.

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <map>
 #include <numeric>
+#include <regex>
 
 #include "base/hash.h"
 #include "search/schedule/outcome.h"
@@ -15,8 +16,22 @@ namespace {
 
 bool has_no_signature(const BugGroup& bug) { return bug.signature.empty(); }
 
-// Bugs with one signature are numbered in the order of their lines. Results of format version 1
-// have no signatures, so the kind and the files stand in.
+bool has_comparable_signature(const BugGroup& bug, const BugGroup& other) {
+  const auto get_version = [](std::string_view signature) {
+    return signature.substr(std::min(signature.size(), kSignatureLength));
+  };
+  return !has_no_signature(bug) && !has_no_signature(other) &&
+         get_version(bug.signature) == get_version(other.signature);
+}
+
+// Returns the files of `location` without the callers of waits, which older results lack.
+std::string list_location_files(const std::string& location) {
+  static const std::regex kCaller(R"( from \S+:\d+)");
+  return remove_line_numbers(std::regex_replace(location, kCaller, ""));
+}
+
+// Bugs with one signature are numbered in the order of their lines. If the signatures of an older
+// result are missing or not comparable, the kind and the files stand in.
 std::vector<std::string> list_bug_ids(const std::vector<BugGroup>& bugs, bool uses_signatures) {
   std::vector<size_t> indexes(bugs.size());
   std::iota(indexes.begin(), indexes.end(), 0);
@@ -28,9 +43,9 @@ std::vector<std::string> list_bug_ids(const std::vector<BugGroup>& bugs, bool us
   for (const size_t index : indexes) {
     const BugGroup& bug = bugs[index];
     ids[index] = uses_signatures
-                     ? bug.signature
+                     ? bug.signature.substr(0, kSignatureLength)
                      : compute_content_hash(
-                           remove_line_numbers(bug.location).append(get_outcome_name(bug.kind)))
+                           list_location_files(bug.location).append(get_outcome_name(bug.kind)))
                            .substr(0, kSignatureLength);
     const size_t count = ++counts_by_signature[ids[index]];
     if (count > 1) ids[index] += "-" + std::to_string(count);
@@ -76,12 +91,29 @@ bool has_started_to_always_fail(const ProgramDifference& difference) {
          (always_ends_in_bug(result) && !always_ends_in_bug(*difference.old_program.result));
 }
 
+// Returns whether the later run may have `bug` under another ID, or as a timing assumption.
+bool may_be_reclassified(const ProgramDifference& difference, const BugGroup& bug) {
+  const auto may_be_same_bug = [&](const IdentifiedBug& other) {
+    return other.group->kind == bug.kind && !has_comparable_signature(bug, *other.group);
+  };
+  // A timing assumption has the signature that it would have as a bug. A new one may also end the
+  // schedules in which the bug would follow.
+  const auto may_hide_bug = [&](const IdentifiedBug& assumption) {
+    return !assumption.is_in_other_run || !has_comparable_signature(bug, *assumption.group) ||
+           assumption.group->signature == bug.signature;
+  };
+  return std::ranges::any_of(difference.new_bugs, may_be_same_bug) ||
+         std::ranges::any_of(identify_bugs(difference.new_program.result->timing_assumptions,
+                                           difference.old_program.result->timing_assumptions),
+                             may_hide_bug);
+}
+
 bool proves_fix(const ProgramDifference& difference, const BugGroup& bug) {
   const auto& [spec, result, status] = difference.new_program;
   if (spec == nullptr || spec->is_skipped || bug.preemption_count > spec->limits.bound ||
       bug.prefix.size() > spec->limits.max_switches.value_or(UINT32_MAX) ||
       !detects_as_much(spec->settings, difference.old_program.spec->settings) ||
-      has_started_to_always_fail(difference)) {
+      has_started_to_always_fail(difference) || may_be_reclassified(difference, bug)) {
     return false;
   }
   const ProgramResult& old_result = *difference.old_program.result;
@@ -123,7 +155,9 @@ std::vector<IdentifiedBug> identify_bugs(const std::vector<BugGroup>& bugs,
                                          const std::vector<BugGroup>& other_run_bugs) {
   const bool has_signatures = std::ranges::none_of(bugs, has_no_signature);
   const bool compares_signatures =
-      has_signatures && std::ranges::none_of(other_run_bugs, has_no_signature);
+      has_signatures && std::ranges::all_of(other_run_bugs, [&](const BugGroup& other) {
+        return bugs.empty() || has_comparable_signature(bugs.front(), other);
+      });
   const std::vector<std::string> ids = list_bug_ids(bugs, has_signatures);
   const std::vector<std::string> compared_ids = list_bug_ids(bugs, compares_signatures);
   std::vector<std::string> other_ids = list_bug_ids(other_run_bugs, compares_signatures);

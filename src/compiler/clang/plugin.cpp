@@ -1,10 +1,12 @@
 // A pass plugin for Clang that completes the instrumentation of LLVM's ThreadSanitizer pass.
 
 #include <llvm/Config/llvm-config.h>
+#include <llvm/IR/DebugInfoMetadata.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Module.h>
 #include <llvm/Passes/PassBuilder.h>
 #include <llvm/Support/CommandLine.h>
+#include <llvm/Support/FileSystem.h>
 #if LLVM_VERSION_MAJOR >= 22
 #include <llvm/Plugins/PassPlugin.h>
 #else
@@ -14,14 +16,39 @@
 #include "compiler/clang/access_rewriter.h"
 #include "compiler/clang/instruction_checks.h"
 #include "compiler/clang/scope_marks.h"
+#include "compiler/source_section.h"
 #include "runtime_api/markers.h"
 
 namespace {
+
+// Describes the files of the unit's instructions, and of the calls through which they were inlined.
+void append_source_section(llvm::Module& unit) {
+  llvm::DenseSet<const llvm::DIFile*> files;
+  for (const llvm::Function& function : unit) {
+    for (const llvm::Instruction& instruction : instructions(function)) {
+      for (const llvm::DILocation* location = instruction.getDebugLoc().get(); location != nullptr;
+           location = location->getInlinedAt()) {
+        if (location->getFile() != nullptr) files.insert(location->getFile());
+      }
+    }
+  }
+  heddle::compiler::SourceSection section;
+  for (const llvm::DIFile* file : files) {
+    const std::string directory = file->getDirectory().str();
+    const std::string path = file->getFilename().str();
+    // Clang has applied -fdebug-prefix-map already, so `directory` may not exist.
+    const bool is_in_directory = !path.starts_with('/') && llvm::sys::fs::exists(directory);
+    section.add_file(is_in_directory ? (llvm::Twine(directory) + "/" + path).str() : path,
+                     directory, path);
+  }
+  unit.appendModuleInlineAsm(section.format_assembly());
+}
 
 struct InstrumentationPass : llvm::PassInfoMixin<InstrumentationPass> {
   static bool isRequired() { return true; }
 
   static llvm::PreservedAnalyses run(llvm::Module& unit, llvm::ModuleAnalysisManager& /*manager*/) {
+    append_source_section(unit);
     llvm::Constant* marker = llvm::ConstantDataArray::getString(
         unit.getContext(), encode_marker(heddle::instrumentation::kFunction), false);
     for (llvm::Function& function : unit) {
@@ -63,6 +90,9 @@ void set_llvm_option(llvm::StringRef name, llvm::StringRef value) {
 void register_pass(llvm::PassBuilder& builder) {
   // The capture analysis would omit members of shared stack objects (LLVM issue 132739).
   set_llvm_option("capture-tracking-max-uses-to-explore", "0");
+  // An access that is merged from two branches has no source line.
+  set_llvm_option("hoist-common-insts", "false");
+  set_llvm_option("sink-common-insts", "false");
   // Both promotions would execute conditional loads unconditionally, which gives false races.
   set_llvm_option("disable-licm-promotion", "true");
   builder.getPassInstrumentationCallbacks()->registerShouldRunOptionalPassCallback(

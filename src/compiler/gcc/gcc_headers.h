@@ -30,4 +30,7 @@
 #include <asan.h>
 #include <target.h>
 #include <diagnostic-core.h>
+#include <file-prefix-map.h>
+#include <output.h>
+#include <toplev.h>
 // clang-format on

@@ -3,6 +3,7 @@
 #include "compiler/assembly_rewriter.h"
 #include "compiler/gcc/scope_marks.h"
 #include "compiler/gcc/statement_checks.h"
+#include "compiler/source_section.h"
 #include "runtime_api/markers.h"
 // Must be last.
 #include "compiler/gcc/gcc_headers.h"
@@ -14,6 +15,27 @@ constexpr pass_data kPassData = {.type = GIMPLE_PASS,
                                  .tv_id = TV_NONE,
                                  .properties_required = PROP_ssa | PROP_cfg,
                                  .todo_flags_finish = TODO_update_ssa};
+
+std::set<const char*> source_paths;
+
+// Adds the file of `statement`, and those of the calls through which it was inlined.
+void collect_source_paths(const gimple* statement) {
+  source_paths.insert(LOCATION_FILE(gimple_location(statement)));
+  for (tree scope = gimple_block(statement); scope != NULL_TREE && TREE_CODE(scope) == BLOCK;
+       scope = BLOCK_SUPERCONTEXT(scope)) {
+    source_paths.insert(LOCATION_FILE(BLOCK_SOURCE_LOCATION(scope)));
+  }
+}
+
+void write_source_section(void* /*event_data*/, void* /*user_data*/) {
+  source_paths.erase(nullptr);
+  if (source_paths.empty()) return;
+  heddle::compiler::SourceSection section;
+  const std::string directory = remap_debug_filename(get_src_pwd());
+  for (const char* path : source_paths)
+    section.add_file(path, directory, remap_debug_filename(path));
+  fputs(section.format_assembly().c_str(), asm_out_file);
+}
 
 class InstrumentationPass final : public gimple_opt_pass {
  public:
@@ -31,6 +53,7 @@ class InstrumentationPass final : public gimple_opt_pass {
     basic_block block = nullptr;
     FOR_EACH_BB_FN(block, body) {
       for (auto iterator = gsi_start_bb(block); !gsi_end_p(iterator); gsi_next(&iterator)) {
+        collect_source_paths(gsi_stmt(iterator));
         heddle::compiler::instrument_statement(iterator);
       }
     }
@@ -86,6 +109,7 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
   if (GCCPLUGIN_VERSION_MAJOR >= 15) {
     register_callback(plugin_info->base_name, PLUGIN_OVERRIDE_GATE, disable_load_merging, nullptr);
   }
+  register_callback(plugin_info->base_name, PLUGIN_FINISH_UNIT, write_source_section, nullptr);
   select_target_function = std::exchange(targetm.set_current_function, select_function);
   write_target_epilogue = std::exchange(targetm.asm_out.function_epilogue, write_marked_epilogue);
   return 0;

@@ -1,17 +1,20 @@
 #include "execution/executor/failure_location.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
+#include <charconv>
+#include <map>
 #include <regex>
-#include <vector>
-
-#include "execution/executor/symbolizer.h"
 
 namespace heddle {
 namespace {
 
-constexpr size_t kMaxLocationFrameCount = 3;
+constexpr size_t kMaxFailureFrameCount = 3;
+constexpr size_t kMaxWaitFrameCount = 4;
+
+bool is_join_site(const runtime_api::FindingSite& site) {
+  return site.description.starts_with(
+      runtime_api::get_operation_name(runtime_api::OperationKind::kThreadJoin));
+}
 
 // An assertion identifies the check, unless it is constant or tests the parameter of a function
 // that is named like a check.
@@ -27,18 +30,49 @@ bool is_helper_assertion(const std::string& message, const Frame* frame) {
           std::regex_match(frame->function.substr(0, kMaxMatchedNameSize), kHelperName));
 }
 
-std::string append_callers(std::string location, std::span<const Frame> frames) {
-  std::vector<std::string> locations{std::move(location)};
-  const Frame* user_frame = find_user_frame(frames);
-  for (const Frame& frame : frames) {
+// Returns an empty location if `stack` has only frames of system libraries.
+FindingLocation locate_user_frame(std::span<const Frame> stack) {
+  std::string text = format_location(stack);
+  if (text.empty()) return {};
+  return {std::move(text), {*find_user_frame(stack)}};
+}
+
+void append_callers(FindingLocation& location, std::span<const Frame> stack, const char* separator,
+                    size_t max_frame_count) {
+  const Frame* user_frame = find_user_frame(stack);
+  for (const Frame& frame : stack) {
     if (&frame <= user_frame || frame.is_system || frame.line <= 0) continue;
     // GCC's partial inlining, like recursion, gives a function a second frame.
-    if (frame.function == std::prev(&frame)->function) continue;
-    const std::string caller = format_location({&frame, 1});
-    if (std::ranges::count(locations, caller) == 0) locations.push_back(caller);
-    if (locations.size() == kMaxLocationFrameCount) break;
+    const Frame& callee = *std::prev(&frame);
+    if (frame.function == callee.function && frame.function_line == callee.function_line) continue;
+    const auto has_line = [&](const Frame& other) {
+      return other.line == frame.line && other.file == frame.file;
+    };
+    if (std::ranges::any_of(location.frames, has_line)) continue;
+    location.text += separator + format_location({&frame, 1});
+    location.frames.push_back(frame);
+    if (location.frames.size() == max_frame_count) break;
   }
-  return fmt::format("{}", fmt::join(locations, ", "));
+}
+
+// `text` is the "FILE:LINE" of an assertion or of a test framework's message. The stack of an
+// assertion supplies the function and the directory.
+FindingLocation parse_location(const std::string& text, std::span<const Frame> stack,
+                               Symbolizer& symbolizer) {
+  const size_t colon_index = text.rfind(':');
+  int line = 0;
+  std::from_chars(text.data() + (colon_index + 1), text.data() + text.size(), line);
+  if (colon_index == std::string::npos || line <= 0) return {text.substr(text.rfind('/') + 1)};
+  const std::filesystem::path path = text.substr(0, colon_index);
+  const auto own_frame = std::ranges::find(stack, path.filename(), [](const Frame& frame) {
+    return std::filesystem::path(frame.file).filename();
+  });
+  Frame frame = own_frame != stack.end() ? *own_frame : Frame{.file = path};
+  frame.line = line;
+  frame.module.clear();  // format_location omits the frames of system libraries.
+  if (const SourceFile* file = symbolizer.find_source_file(frame))
+    frame.directory_prefix = file->directory_prefix;
+  return locate_user_frame({&frame, 1});
 }
 
 // Replaces each word that has a digit by "#", except for source lines such as "log2.c:40".
@@ -53,25 +87,54 @@ std::string remove_numbers(const std::string& line) {
   return text.append(rest, line.end());
 }
 
+// For a finding with one site.
+FindingLocation locate_failure(const runtime_api::RawFinding& raw, Symbolizer& symbolizer) {
+  const std::vector<Frame> stack = symbolizer.resolve_stack(raw.sites.front().stack);
+  const bool is_exit = raw.kind == Outcome::kExitCode;
+  if (!raw.location.empty() && raw.kind != Outcome::kAssertion)
+    return parse_location(raw.location, {}, symbolizer);
+  FindingLocation location = raw.location.empty() ? locate_user_frame(stack)
+                                                  : parse_location(raw.location, stack, symbolizer);
+  if (location.text.empty()) {
+    if (!is_exit) return {};
+    const std::string& last_line = raw.sites.front().description;
+    return {raw.message + (last_line.empty() ? "" : " after: " + remove_numbers(last_line))};
+  }
+  if (is_exit || raw.message.ends_with("(SIGABRT)") ||
+      is_helper_assertion(raw.message, find_user_frame(stack))) {
+    append_callers(location, stack, ", ", kMaxFailureFrameCount);
+  }
+  return location;
+}
+
 }  // namespace
 
-std::string format_failure_location(const runtime_api::RawFinding& finding,
-                                    std::span<const Frame> frames) {
-  if (!finding.location.empty()) {
-    const std::string location = finding.location.substr(finding.location.rfind('/') + 1);
-    const bool is_helper = finding.kind == Outcome::kAssertion &&
-                           is_helper_assertion(finding.message, find_user_frame(frames));
-    return is_helper ? append_callers(location, frames) : location;
+// A thread that joins a blocked thread is not a cause, and would split one deadlock into many
+// groups.
+bool is_grouping_site(const runtime_api::RawFinding& raw, size_t index) {
+  if (raw.kind == Outcome::kDataRace || raw.kind == Outcome::kUseAfterFree) return index < 2;
+  if (raw.kind != Outcome::kDeadlock && raw.kind != Outcome::kHang) return index == 0;
+  return !is_join_site(raw.sites[index]) || std::ranges::all_of(raw.sites, is_join_site);
+}
+
+FindingLocation locate_finding(const runtime_api::RawFinding& raw, Symbolizer& symbolizer) {
+  const bool is_wait = raw.kind == Outcome::kDeadlock || raw.kind == Outcome::kHang;
+  if (raw.sites.size() == 1 && !is_wait) return locate_failure(raw, symbolizer);
+  std::map<std::string, std::vector<Frame>> frames_by_text;
+  for (size_t index = 0; index < raw.sites.size(); ++index) {
+    if (!is_grouping_site(raw, index)) continue;
+    const std::vector<Frame> stack = symbolizer.resolve_stack(raw.sites[index].stack);
+    FindingLocation site = locate_user_frame(stack);
+    if (site.text.empty()) continue;
+    if (is_wait) append_callers(site, stack, " from ", kMaxWaitFrameCount);
+    frames_by_text.emplace(std::move(site.text), std::move(site.frames));
   }
-  const std::string location = format_location(frames);
-  const bool is_exit = finding.kind == Outcome::kExitCode;
-  if (location.empty()) {
-    const std::string& last_line = finding.sites.front().description;
-    if (!is_exit) return "";
-    return finding.message + (last_line.empty() ? "" : " after: " + remove_numbers(last_line));
+  FindingLocation location;
+  for (const auto& [text, frames] : frames_by_text) {
+    location.text += (location.text.empty() ? "" : ", ") + text;
+    location.frames.insert(location.frames.end(), frames.begin(), frames.end());
   }
-  return is_exit || finding.message.ends_with("(SIGABRT)") ? append_callers(location, frames)
-                                                           : location;
+  return location;
 }
 
 }  // namespace heddle

@@ -1,20 +1,29 @@
-// The location by which a failure that ends a schedule is grouped. Unrelated checks often fail
-// through one helper function or with one exit code, so the failing line alone is not enough.
+// The location by which findings are grouped into bugs. Unrelated checks often fail through one
+// helper function or with one exit code, and unrelated waits share a wrapper, so the innermost line
+// alone is not enough.
 #pragma once
 
-#include <span>
 #include <string>
+#include <vector>
 
-#include "execution/program/frame.h"
+#include "execution/executor/symbolizer.h"
 #include "runtime_api/messages.h"
 
 namespace heddle {
 
-// `frames` is the stack of the finding's only site. The result is:
+struct FindingLocation {
+  std::string text;
+  std::vector<Frame> frames;  // Those that `text` names.
+};
+
+// Whether the site at `index` is a part of the location of `raw`.
+bool is_grouping_site(const runtime_api::RawFinding& raw, size_t index);
+
+// The text is:
+// - for a deadlock or a hang, each thread's line and its callers: "port.h:9 from log.c:40";
 // - for abort, exit or an assertion in a helper, the line and two callers: "check.h:9, log.c:40";
 // - for a return from main, the exit code and main's last line of output without its numbers;
-// - otherwise the line of the assertion, the framework's failed check or the fault.
-std::string format_failure_location(const runtime_api::RawFinding& finding,
-                                    std::span<const Frame> frames);
+// - otherwise the lines of the accesses, the assertion, the framework's failed check or the fault.
+FindingLocation locate_finding(const runtime_api::RawFinding& raw, Symbolizer& symbolizer);
 
 }  // namespace heddle

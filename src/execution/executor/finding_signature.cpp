@@ -13,7 +13,7 @@
 namespace heddle {
 namespace {
 
-// Parameter lists and the numbers of lambdas change with unrelated edits.
+// Parameter lists change with unrelated edits.
 std::string remove_parameter_list(std::string function) {
   constexpr std::string_view kAnonymousNamespace = "(anonymous namespace)::";
   for (size_t index = 0; (index = function.find(kAnonymousNamespace)) != std::string::npos;) {
@@ -22,44 +22,43 @@ std::string remove_parameter_list(std::string function) {
   return function.substr(0, function.find('('));
 }
 
-// Replaces each "log.h:88" in `location` by the file and the function.
-std::multiset<std::string> list_location_functions(
-    const std::string& location, const std::map<std::string, std::string>& functions_by_line) {
-  std::multiset<std::string> functions;
-  for (size_t begin = 0; begin < location.size();) {
-    const size_t end = std::min(location.find(", ", begin), location.size());
-    const std::string line = location.substr(begin, end - begin);
-    const auto function = functions_by_line.find(line);
-    functions.insert(remove_line_numbers(line) + " " +
-                     (function != functions_by_line.end() ? function->second : ""));
-    begin = end + 2;
-  }
-  return functions;
+// The name of a lambda depends on whether it is inlined, and its number on the other lambdas.
+bool is_lambda(const std::string& function) {
+  return function.starts_with("operator()") || function.find("::operator()") != std::string::npos;
+}
+
+std::string identify_frame(const Frame& frame, Symbolizer& symbolizer) {
+  const bool has_name = !frame.function.empty() && !is_lambda(frame.function);
+  std::string name = has_name ? remove_parameter_list(frame.function) : "";
+  const SourceFile* file = symbolizer.find_source_file(frame);
+  if (file == nullptr) return name;
+  if (!has_name) name = file->identify_definition(frame.line);
+  return name + " " + file->identify_line(frame.line, has_name ? frame.function_line : 0);
 }
 
 }  // namespace
 
-std::string compute_finding_signature(const Finding& finding, const runtime_api::RawFinding& raw,
-                                      Symbolizer& symbolizer) {
-  std::map<std::string, std::string> functions_by_line;
+std::string compute_finding_signature(const runtime_api::RawFinding& raw,
+                                      const FindingLocation& location, Symbolizer& symbolizer) {
+  std::multiset<std::string> lines;
+  for (const Frame& frame : location.frames) {
+    lines.insert(remove_line_numbers(format_location({&frame, 1})) +
+                 identify_frame(frame, symbolizer));
+  }
+  if (lines.empty()) lines.insert(remove_line_numbers(location.text));
   std::set<std::string> variables;
   for (const runtime_api::FindingSite& site : raw.sites) {
-    for (const Frame& frame : symbolizer.resolve_stack(site.stack)) {
-      functions_by_line.emplace(format_location({&frame, 1}),
-                                remove_parameter_list(frame.function));
-    }
     // A suffix such as ".2" numbers the static variables of a file.
     const std::string variable = symbolizer.find_symbol_name(site.object);
     if (!variable.empty()) variables.insert(variable.substr(0, variable.find('.')));
   }
   // Other messages hold values, which depend on the schedule.
-  const bool is_expression = finding.message.starts_with("assertion failed: ");
-  const std::multiset<std::string> functions =
-      list_location_functions(finding.location, functions_by_line);
-  return compute_content_hash(fmt::format("{}\n{}\n{}\n{}", get_outcome_name(finding.kind),
-                                          fmt::join(functions, ","), fmt::join(variables, ","),
-                                          is_expression ? finding.message : ""))
-      .substr(0, kSignatureLength);
+  const bool is_expression = raw.message.starts_with("assertion failed: ");
+  return compute_content_hash(fmt::format("{}\n{}\n{}\n{}", get_outcome_name(raw.kind),
+                                          fmt::join(lines, ","), fmt::join(variables, ","),
+                                          is_expression ? raw.message : ""))
+      .substr(0, kSignatureLength)
+      .append(kSignatureVersion);
 }
 
 }  // namespace heddle

@@ -29,19 +29,6 @@ bool is_memory_finding(const runtime_api::RawFinding& raw) {
          raw.kind == Outcome::kBufferOverflow;
 }
 
-bool is_join_site(const runtime_api::FindingSite& site) {
-  return site.description.starts_with(
-      runtime_api::get_operation_name(runtime_api::OperationKind::kThreadJoin));
-}
-
-// Whether the site at `index` is a part of the location that groups `raw` with other findings. A
-// thread that joins a blocked thread is not a cause, and would split one deadlock into many groups.
-bool is_grouping_site(const runtime_api::RawFinding& raw, size_t index) {
-  if (raw.kind == Outcome::kDataRace || raw.kind == Outcome::kUseAfterFree) return index < 2;
-  if (raw.kind != Outcome::kDeadlock && raw.kind != Outcome::kHang) return index == 0;
-  return !is_join_site(raw.sites[index]) || std::ranges::all_of(raw.sites, is_join_site);
-}
-
 // One premature free gives a finding for each access to the object and for each block that it owns.
 // Returns a key that those findings of one schedule share, or nothing if `raw` involves no free.
 std::optional<std::string> make_premature_free_key(const runtime_api::RawFinding& raw) {
@@ -98,27 +85,20 @@ std::string RecordBuilder::find_suppression(const runtime_api::RawFinding& raw) 
 
 ResolvedFinding RecordBuilder::symbolize_finding(const runtime_api::RawFinding& raw) {
   std::string message = raw.message;
-  std::set<std::string> locations;
-  for (size_t index = 0; index < raw.sites.size(); ++index) {
+  for (size_t index = 0; raw.sites.size() > 1 && index < raw.sites.size(); ++index) {
     if (!is_grouping_site(raw, index)) continue;
     const runtime_api::FindingSite& site = raw.sites[index];
-    const std::string location = format_location(symbolizer_.resolve_stack(site.stack));
-    if (!location.empty()) locations.insert(location);
-    if (raw.sites.size() == 1) continue;
-
     message +=
         fmt::format("{}thread {}: {}", message.empty() ? "" : "; ", site.thread, site.description);
     const std::string variable = symbolizer_.find_symbol_name(site.object);
     if (!variable.empty()) message += fmt::format(" ({})", variable);
+    const std::string location = format_location(symbolizer_.resolve_stack(site.stack));
     if (!location.empty()) message += " at " + location;
   }
-  if (raw.sites.size() == 1) {
-    locations = {format_failure_location(raw, symbolizer_.resolve_stack(raw.sites[0].stack))};
-  }
-
-  std::string location;
-  for (const std::string& part : locations) location += (location.empty() ? "" : ", ") + part;
-  return {{raw.kind, make_record_text(location), make_record_text(message)}, find_suppression(raw)};
+  const FindingLocation location = locate_finding(raw, symbolizer_);
+  return {{raw.kind, make_record_text(location.text), make_record_text(message),
+           compute_finding_signature(raw, location, symbolizer_)},
+          find_suppression(raw)};
 }
 
 const ResolvedFinding& RecordBuilder::resolve_finding(const runtime_api::RawFinding& raw) {
@@ -128,7 +108,6 @@ const ResolvedFinding& RecordBuilder::resolve_finding(const runtime_api::RawFind
   if (entry != findings_by_encoding_.end()) return entry->second;
   if (findings_by_encoding_.size() == kMaxCachedFindingCount) findings_by_encoding_.clear();
   ResolvedFinding resolved = symbolize_finding(raw);
-  resolved.finding.signature = compute_finding_signature(resolved.finding, raw, symbolizer_);
   if (Finding& finding = resolved.finding; raw.is_timing_assumption) {
     finding.message = fmt::format("{} after a stall longer than max_stall: {}",
                                   get_outcome_name(finding.kind), finding.message);

@@ -5,25 +5,13 @@
 #include <algorithm>
 
 #include "execution/program/shared_libraries.h"
+#include "runtime_api/line_hashes.h"
 
 namespace heddle {
 namespace {
 
 constexpr size_t kMaxCachedAddressCount = 50'000;
 constexpr size_t kMaxStackDepth = 64;
-
-// Only the headers of the compiler, its wrapper and the standard libraries. An installed
-// third-party header may well be the code under test.
-bool is_system_header(const std::string& path) {
-  // A toolchain may have its own system root.
-  static constexpr const char* kPathParts[] = {
-      "/include/c++/",         "/include/x86_64-linux-gnu/c++/",
-      "/usr/include/stdlib.h", "/usr/include/x86_64-linux-gnu/bits/",
-      "/usr/include/bits/",    "/lib/gcc/",
-      "/lib/heddle/",          "/heddle_builtins.h"};
-  const auto is_in_path = [&](const char* part) { return path.find(part) != std::string::npos; };
-  return path.starts_with("/usr/lib/") || std::ranges::any_of(kPathParts, is_in_path);
-}
 
 }  // namespace
 
@@ -55,6 +43,8 @@ std::vector<Frame> Symbolizer::resolve_address(uint64_t address) {
   for (Frame& frame : frames) {
     frame.module = module->name;
     frame.is_system = is_system_library(module->name) || is_system_header(frame.file);
+    if (const SourceFile* file = find_source_file(frame))
+      frame.directory_prefix = file->directory_prefix;
     if (frame.function.empty()) frame.function = fmt::format("{}+{:#x}", module->name, address);
   }
   return frames;
@@ -82,9 +72,29 @@ std::string Symbolizer::find_symbol_name(uint64_t address) {
   return name;
 }
 
+// It reads all libraries of the manifest, since the loaded ones depend on the schedule.
+const SourceFile* Symbolizer::find_source_file(const Frame& frame) {
+  if (frame.is_system) return nullptr;
+  if (!source_files_) {
+    SourceFiles source_files;
+    const auto add_module = [&](const std::string& name) {
+      const std::filesystem::path path = get_module_path(name);
+      const ElfFile& file = files_.try_emplace(path, path).first->second.file;
+      source_files.add_section(file.read_section(line_hashes::kSectionName));
+    };
+    add_module("");
+    for (const ProgramFile& library : image_.get_manifest().libraries) {
+      if (!is_system_library(library.name)) add_module(library.name);
+    }
+    source_files_ = std::move(source_files);
+  }
+  return source_files_->find_file(std::filesystem::path(frame.compilation_directory) / frame.file);
+}
+
 const Frame* find_user_frame(std::span<const Frame> frames) {
   const auto get_rank = [](const Frame& frame) {
-    if (!frame.is_system) return frame.line > 0 ? 0 : 2;
+    // An instruction that the optimizer has merged has a file but no line.
+    if (!frame.is_system) return frame.file.empty() ? 2 : 0;
     if (frame.module == kRuntimeLibraryName) return 4;
     return frame.line > 0 ? 1 : 3;
   };
@@ -95,7 +105,8 @@ std::string format_location(std::span<const Frame> frames) {
   const Frame* frame = find_user_frame(frames);
   if (frame == nullptr || is_system_library(frame->module)) return "";
   if (frame->line <= 0) return frame->function;
-  return fmt::format("{}:{}", frame->file.substr(frame->file.rfind('/') + 1), frame->line);
+  return fmt::format("{}{}:{}", frame->directory_prefix,
+                     frame->file.substr(frame->file.rfind('/') + 1), frame->line);
 }
 
 }  // namespace heddle

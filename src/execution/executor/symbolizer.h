@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -10,6 +11,7 @@
 
 #include "execution/executor/program_image.h"
 #include "execution/program/debug_info.h"
+#include "execution/program/source_files.h"
 #include "runtime_api/messages.h"
 
 namespace heddle {
@@ -26,6 +28,9 @@ class Symbolizer {
 
   // Returns the global variable or function at `address`, such as "queue+8", or an empty string.
   std::string find_symbol_name(uint64_t address);
+
+  // Returns null unless heddle-cc has compiled the file of `frame`.
+  const SourceFile* find_source_file(const Frame& frame);
 
  private:
   struct ModuleFile {
@@ -44,6 +49,7 @@ class Symbolizer {
   const ProgramImage& image_;
   const std::vector<runtime_api::Module>& modules_;
   std::map<std::filesystem::path, ModuleFile> files_;
+  std::optional<SourceFiles> source_files_;
   std::unordered_map<uint64_t, std::vector<Frame>> frames_by_address_;
 };
 

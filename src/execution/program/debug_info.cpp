@@ -87,10 +87,11 @@ std::vector<Dwarf_Die> list_inlined_calls(Dwarf_Die function, uint64_t address) 
   return calls;
 }
 
-std::string get_function_name(Dwarf_Die entry) {
+void set_function(Frame& frame, Dwarf_Die entry) {
+  dwarf_decl_line(&entry, &frame.function_line);
   const std::string_view linkage_name = get_string_attribute(entry, DW_AT_linkage_name);
-  return demangle_name(linkage_name.empty() ? get_string_attribute(entry, DW_AT_name)
-                                            : linkage_name);
+  frame.function =
+      demangle_name(linkage_name.empty() ? get_string_attribute(entry, DW_AT_name) : linkage_name);
 }
 
 std::string normalize_source_path(const char* path) {
@@ -124,11 +125,13 @@ std::vector<Frame> DebugInfo::find_frames(uint64_t address) {
     if (is_new) append_function_ranges(*unit, 0, ranges->second);
     if (const auto function = find_entry_at(dwarf_.get(), ranges->second, address)) {
       for (const Dwarf_Die& call : list_inlined_calls(*function, address)) {
-        frames.back().function = get_function_name(call);
+        set_function(frames.back(), call);
         frames.push_back(get_call_site(*unit, call));
       }
-      frames.back().function = get_function_name(*function);
+      set_function(frames.back(), *function);
     }
+    for (Frame& frame : frames)
+      frame.compilation_directory = get_string_attribute(*unit, DW_AT_comp_dir);
   }
   if (const ElfSymbol* symbol = file_.find_symbol(address)) {
     // A suffix such as ".cold" or ".constprop.0" marks a part or a clone of the function.

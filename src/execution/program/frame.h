@@ -9,8 +9,11 @@ struct Frame {
   std::string function;
   std::string file;
   int line = 0;
-  std::string module;      // The file name of the executable or library.
-  bool is_system = false;  // In a system header, a system library or the runtime.
+  std::string module;                 // The file name of the executable or library.
+  bool is_system = false;             // In a system header, a system library or the runtime.
+  std::string compilation_directory;  // A relative `file` starts there.
+  int function_line = 0;              // Where `function` is defined.
+  std::string directory_prefix;       // As in SourceFile.
 };
 
 }  // namespace heddle

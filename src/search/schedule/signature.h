@@ -6,7 +6,10 @@
 
 namespace heddle {
 
+// A signature is a hash of this length and then a version. Those of rules version 3 have no
+// version. Hashes of different versions are not comparable.
 inline constexpr size_t kSignatureLength = 12;
+inline constexpr const char* kSignatureVersion = "2";
 
 // Turns "log2.h:88, log2.c:4" into "log2.h:, log2.c:".
 inline std::string remove_line_numbers(std::string location) {
