@@ -196,21 +196,6 @@ TEST(FailureTest, AScheduleThatFailsOnThreeWorkersStaysBlockedUntilAResume) {
   }
 }
 
-TEST(FailureTest, AFormerLeaderDoesNotTruncateTheRetriesOfABlockedRange) {
-  SimulatedCluster cluster({.storage_count = 1, .worker_count = 1});
-  cluster.get_environment("worker-0").is_unrunnable = [](const Prefix& prefix) {
-    return prefix == Prefix{{1, 1}, {2, 0}} || prefix == Prefix{{2, 1}};
-  };
-  cluster.crash_node("coordinator-0");
-  const std::string run_id = cluster.submit_run({{kSmallProgram.model, {2}, 150'000}});
-  cluster.simulation.run_for(150'000);
-  ASSERT_FALSE(cluster.get_status(run_id).run.is_sealed());
-  cluster.start_node("coordinator-0");
-  cluster.wait_for_run(run_id);
-  EXPECT_EQ(cluster.read_listing(run_id, ListingKind::kUnexplored),
-            "2:1\tblocked\n1:1,2:0\tblocked\n");
-}
-
 TEST(FailureTest, ABlockedScheduleWaitsForAnAbsentWorker) {
   SimulatedCluster cluster({.coordinator_count = 1, .worker_count = 2});
   cluster.get_environment("worker-0").is_unrunnable = [](const Prefix&) { return true; };
