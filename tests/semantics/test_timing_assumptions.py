@@ -136,3 +136,19 @@ def test_root_is_blocked_if_it_passes_once_its_threads_work_on(client, condition
     assert "raise max_steps" in run.get_program()["blocked"][0]["cause"]
     options = ["--max-switches", 0, "--max-steps", 20_000_000]
     assert client.explore_program(binary, options=options).exit_code == 0
+
+
+@pytest.mark.xfail(strict=True, reason="work beyond max_steps counts as endless")
+def test_cancelled_work_beyond_max_steps_is_no_bug(client):
+    binary = compile_text("""
+        #include <unistd.h>
+        #include "test_threads.h"
+        static atomic_int is_cancelled, item_count;
+        static void cancel_later(void) { sleep(4); is_cancelled = 1; }
+        int main(void) {
+          start_thread(cancel_later);
+          while (!is_cancelled && ++item_count < 50000) {}
+          assert(item_count == 50000);
+        }""")
+    run = client.explore_program(binary, options=["--max-switches", 0, "--max-steps", 50_000])
+    assert run.get_program()["bugs"] == []

@@ -89,7 +89,10 @@ std::string describe_time_jumps(const std::vector<runtime_api::TimeJump>& jumps,
   using enum runtime_api::TimeJump::Cause;
   const runtime_api::TimeJump& jump = *std::ranges::max_element(
       jumps, {}, [](const auto& other) { return other.cause == kWork ? 0 : other.duration_ns; });
-  if (jump.cause == kWork) return "more than max_stall of virtual time while threads worked";
+  if (jump.cause == kWork) {
+    return "more than max_stall of virtual time while threads worked (if the check only needs that "
+           "work to finish, raise max_steps)";
+  }
   const std::string location = format_location(symbolizer.resolve_stack(jump.stack));
   const char* call = jump.cause == kStall ? "wait" : "loop";
   return fmt::format(

@@ -1,0 +1,57 @@
+# Control schedules, clock deviations and the loop limit
+
+## Problem
+
+Under rules version 3, every check that failed after a stall above `max_stall` was a timing assumption. That hid a
+lost update against a 5 s flusher, and a use after free behind an RPC timeout. In the other direction, virtual time
+failed correct roots after 7,000 clock readings or 20,000 checks of a flag.
+
+## Where the controls run
+
+| Option | Assessment |
+|---|---|
+| In the runtime, at the end of the schedule | The replay runner has one schedule per process, and each mode would have to be a part of the memoizer's state. Not built. |
+| In the executor, all in fresh processes | A test with many timed waits has one control per wait and parent, each at the cost of a replay. Not built. |
+| In the executor; the first row on the memoizer, with a cache | Chosen. That control is an ordinary prefix, which all stalls of one wait share, and it decides every watchdog. |
+
+The second and third rows change the rules of time, so they run only in `Mode::kReplay`: one replay for the trace, and
+one per row. Other times shift the step numbers, for example because a heartbeat no longer wakes. The same
+prefix would then preempt at another operation, pass, and hide a bug. So these controls follow a guide, as the shrinker does.
+
+Failures on the way:
+
+- The guided sampler finds its position from the traced steps. Without `TraceDetail::kSteps` it took no stall, every
+  control passed, and the flusher's bug stayed hidden. It also ignored an entry at the first step, and entries in long loops.
+- The new kinds of deviation needed a longer span head. The first encoding began with a zero byte, which ends the spans of a record.
+
+Workers that loop until a sleeper stops them take the third control to `max_steps`. Only the root's control runs that far;
+its result stands for all schedules. Finite work of more than `max_steps` steps looks the same, so a watchdog that cancels it
+gives a false bug, whose message names the setting. Calling such a root `blocked` would block every stress test whose root has a real bug.
+
+A control with longer slices, instead of unlimited ones, would always end. It was rejected: a bug that depends on the
+iteration at which a worker stops would pass in that control by chance.
+
+## Clock deviations
+
+A late reading and an equal reading are two kinds, and the index numbers the offers of a step, because a check and its use
+are often in one step. The step that creates the first thread precedes the snapshot and cannot have children, so a reading
+in it starts a new step. The alternative was to replay the whole subtree below such a deviation.
+
+Children of the roots of `storage.toml` and `bench.toml`, against commit f811b3c: `request_timers` has 756 instead of 728, and
+the other 23 programs have the same numbers.
+
+## Loops
+
+- A scan is recognized by a hash of the addresses that a segment accesses, which both executors compute from the same marks.
+  Treating such an iteration as progress would have kept every switch point of an endless loop that fills a buffer. It
+  only extends the loop, and keeps its switch points if the loop then ends.
+- Readings could grow more slowly for all programs, but a loop that works for 100 ms would have about five times the
+  iterations. Only the readings of a lone thread, which have no switch points, got the larger allowance.
+- A test of NuRaft failed 53 of its first 227 schedules: slices that were used up beside a 50 ms wait ended a 30 s timeout, once the
+  short wait was gone. A period now ends a long wait only if its slices were sized for it. None of 417 schedules at bound 0 then failed.
+- PCT gave a starved thread one step per starvation check, so 300 steps exceeded `max_steps`. That thread now gets the highest priority.
+- A loop that polls a `sig_atomic_t` waits for its signal at `max_step_accesses`. Splitting all long segments earlier would be
+  faster for loops that also count, but would change the segments of every program.
+
+The waiting model still lets a short clock poll expire without a stall. A 20 ms poll beside a thread that yields 40 times expires
+in the root, and the rules allow that, since both threads only poll.
