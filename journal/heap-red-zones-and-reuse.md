@@ -33,6 +33,8 @@ share that step, so it cannot deviate. It now takes new blocks by default.
 New blocks were offered three times per thread and size class, and not in segments of more than 16 blocks. A stale pointer in the
 fifth round passed. More offers would grow with the length of a test, and each gives other addresses to the cache. The deviation now lasts for the rest of the
 schedule and applies to all threads. One offer then covers every later use after free, and all such schedules share one set of addresses.
+The root schedule has fewer reuse offers in 13 of the 24 programs of `bench.toml` and `storage.toml`, such as 79 fewer of 676 children in `block_cache`,
+and one more in `snapshot_isolation`.
 
 The offer of another thread's block keeps its limits. It cannot last, because each such allocation needs a happens-before edge.
 
