@@ -47,7 +47,7 @@ class RunHistory {
   bool is_cancel_confirmed = false;  // Since the last requested resume.
   bool has_unconfirmed_resume = false;
   bool is_deletion_requested = false;  // Refused requests aside.
-  bool has_refused_deletion = false;
+  bool is_kept_after_refusal = false;  // Its last deletion was refused, and none follows.
   bool is_deletion_confirmed = false;
 
  private:

@@ -95,8 +95,7 @@ std::optional<Value> Workload::call_client(auto method, const RunHistory& run, a
   const Error& error = result.get_error();
   log_info("request failed", {{"run", run.get_run_id()}, {"cause", error.what()}});
   check_promise("definite answer",
-                !run.has_refused_deletion || run.is_deletion_requested ||
-                    error.get_code() != ErrorCode::kNotFound,
+                !run.is_kept_after_refusal || error.get_code() != ErrorCode::kNotFound,
                 "run {} is unknown after a refused deletion", run.get_run_id());
   check_promise("availability",
                 run.is_deletion_requested ||
@@ -200,6 +199,7 @@ void Workload::resume_run(RunHistory& run) {
 }
 
 void Workload::delete_run(RunHistory& run) {
+  if (run.is_kept_after_refusal) return;
   log_info("deleting", {{"run", run.get_run_id()}});
   const bool was_requested = std::exchange(run.is_deletion_requested, true);
   const auto send_deletion = [&](Client* client, const std::string& run_id,
@@ -215,7 +215,10 @@ void Workload::delete_run(RunHistory& run) {
   if (!is_deleted.has_value()) return;
   run.is_deletion_confirmed = *is_deleted;
   run.is_deletion_requested = *is_deleted || was_requested;
-  run.has_refused_deletion |= !*is_deleted;
+  if (run.is_deletion_requested || simulation_.draw_boolean(0.3)) return;
+  // The delayed attempt then finds a sealed run, and no later deletion hides its effect.
+  run.is_kept_after_refusal = true;
+  cancel_run(run);
 }
 
 Result<> Workload::drain_first_worker(bool is_draining) {
