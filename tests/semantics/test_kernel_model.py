@@ -48,6 +48,7 @@ def test_model_agrees_with_kernel(client, tmp_path, batch_index):
         pytest.param(3321, id="empty_send_to_shut_down_peer"),
         pytest.param(3214, id="connect_after_listen", marks=requires_reference_kernel),
         pytest.param(6574, id="connect_after_full_shutdown", marks=requires_reference_kernel),
+        pytest.param(7726, id="connect_of_former_listener", marks=requires_reference_kernel),
         pytest.param(8412, id="rename_onto_ancestor", marks=requires_reference_kernel),
     ],
 )
@@ -154,7 +155,9 @@ def test_deadlock_report_names_the_descriptors(client):
     assert "epoll_wait on descriptor 5 (epoll), descriptor 3 (socket)" in bug["message"]
 
 
-@pytest.mark.parametrize("name", ["observed_calls_order_threads", "loopback_transfer", "growing_read_only_mapping"])
+@pytest.mark.parametrize(
+    "name", ["observed_calls_order_threads", "loopback_transfer", "growing_read_only_mapping"]
+)
 def test_schedules_with_system_calls_are_memoized(client, name):
     binary = compile_program(f"correct/descriptors/{name}.c")
     program = client.explore_program(binary, options=["--jobs", 1]).get_program()
