@@ -108,6 +108,7 @@ int main(int argument_count, char** arguments) {
   if (strcmp(call, "access") == 0) return access(path, F_OK) == 0;
   if (strcmp(call, "rename") == 0) return rename(path, "target") == 0;
   if (strcmp(call, "create") == 0) return creat(path, 0600) < 0 || access(path, F_OK) != 0;
+  if (strcmp(call, "open_or_create") == 0) return open(path, O_CREAT | O_RDWR, 0600) < 0;
   if (strcmp(call, "unlink") == 0) unlink(path);
   return open(path, O_RDONLY) >= 0;
 }
@@ -120,6 +121,7 @@ int main(int argument_count, char** arguments) {
         ("open", "sibling", True),
         ("access", "sibling", True),
         ("rename", "sibling", True),
+        ("open_or_create", "sibling", True),
         ("open", "fixtures/table", True),
         ("open", "../private", True),
         ("open", "../data/second", True),

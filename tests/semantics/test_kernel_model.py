@@ -64,7 +64,8 @@ def test_holes_mappings_and_socket_buffers_agree_with_kernel(client, tmp_path, b
 
 
 @pytest.mark.parametrize(
-    "check_name", ["descriptor_directory", "direct_alignment", "moved_private_mapping"]
+    "check_name",
+    ["descriptor_directory", "direct_alignment", "mapped_holes", "moved_private_mapping"],
 )
 def test_file_details(client, check_name):
     binary = compile_program("fixtures/file_details.c")

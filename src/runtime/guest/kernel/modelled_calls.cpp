@@ -34,14 +34,14 @@ bool is_cancellation_point(uint64_t number) {
 }
 
 // Makes the call's step, if it has one. Returns false if the real kernel must execute the call.
-bool begin_call(CallScope scope, const uint64_t* arguments, bool is_checked) {
+bool begin_call(CallScope scope, const uint64_t* arguments, bool is_stream_write) {
   if (scope == CallScope::kThread) return true;
   const char* path = to_pointer<char>(arguments[scope == CallScope::kRelativePath ? 1 : 0]);
   const auto descriptor = static_cast<int>(arguments[0]);
   if (scope == CallScope::kDescriptor ||
       (scope == CallScope::kRelativePath && (!is_user_address(path) || *path == 0))) {
     const bool is_real = !has_modelled_files() && find_file_or_path(descriptor) == nullptr;
-    if (!is_real || descriptor > STDERR_FILENO) begin_descriptor_step(descriptor, is_checked);
+    if (!is_real || descriptor > STDERR_FILENO) begin_descriptor_step(descriptor, is_stream_write);
     return !is_real;
   }
   const bool has_path = scope == CallScope::kPath || scope == CallScope::kRelativePath;
@@ -60,8 +60,7 @@ bool begin_call(CallScope scope, const uint64_t* arguments, bool is_checked) {
       call_service(Service::kReturnValue, nullptr, static_cast<uint64_t>(result)));
 }
 
-ssize_t transfer_program_buffer(uint64_t number, uint32_t descriptor, const void* buffer,
-                                size_t size) {
+ssize_t run_direct_call(uint64_t number, uint32_t descriptor, const void* buffer, size_t size) {
   const SystemCall call{number, {descriptor, to_address(buffer), size}};
   int64_t result = run_modelled_call(call, true);
   if (result == kNotModelled) result = call_service(Service::kSystemCall, &call);
@@ -80,24 +79,21 @@ void initialize_kernel_model(const runtime_api::InputTree& inputs) {
   create_initial_files(inputs);
 }
 
-int64_t run_modelled_call(const SystemCall& call, bool has_program_buffer) {
+int64_t run_modelled_call(const SystemCall& call, bool is_direct_call) {
   const auto& calls = call_index.calls_by_number;
   const ModelledCall* model = call.number < calls.size() ? calls[call.number] : nullptr;
   if (model == nullptr) return kNotModelled;
-  if (get_guest_thread().is_cancelled &&
-      (has_program_buffer || is_cancellation_point(call.number))) {
+  if (get_guest_thread().is_cancelled && (is_direct_call || is_cancellation_point(call.number))) {
     pthread_testcancel();
   }
   KernelThread& thread = get_kernel_thread();
-  // fflush(NULL) and exit write the streams of other threads. An invisible lock orders that with
-  // fclose.
-  const bool is_checked = has_program_buffer || call.number != SYS_write;
+  const bool is_stream_write = !is_direct_call && call.number == SYS_write;
   int64_t result = 0;
   do {
     thread.has_made_step = false;
-    if (!begin_call(model->scope, call.arguments, is_checked)) return kNotModelled;
+    if (!begin_call(model->scope, call.arguments, is_stream_write)) return kNotModelled;
     thread.call_name = model->name;
-    thread.has_program_buffer = has_program_buffer;
+    thread.is_direct_call = is_direct_call;
     result = model->handler(call.arguments);
     if (thread.has_made_step) result = end_model_segment(result);
     if (result == -ECANCELED) exit_if_cancelled(ECANCELED);
@@ -120,11 +116,15 @@ void write_program_output(std::string_view text, bool is_standard_error) {
 }
 
 HEDDLE_EXPORT ssize_t read(int descriptor, void* buffer, size_t size) {
-  return transfer_program_buffer(SYS_read, descriptor, buffer, size);
+  return run_direct_call(SYS_read, descriptor, buffer, size);
 }
 
 HEDDLE_EXPORT ssize_t write(int descriptor, const void* buffer, size_t size) {
-  return transfer_program_buffer(SYS_write, descriptor, buffer, size);
+  return run_direct_call(SYS_write, descriptor, buffer, size);
+}
+
+HEDDLE_EXPORT int close(int descriptor) {
+  return run_direct_call(SYS_close, descriptor, nullptr, 0);
 }
 
 }  // namespace heddle::runtime

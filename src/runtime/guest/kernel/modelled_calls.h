@@ -19,9 +19,9 @@ struct SystemCall;
 // The host calls this once, before the program starts.
 void initialize_kernel_model(const runtime_api::InputTree& inputs);
 
-// Returns the call's result, or kNotModelled. `has_program_buffer` is false if the buffer of a read
-// or write may belong to one of libc's streams.
-int64_t run_modelled_call(const SystemCall& call, bool has_program_buffer);
+// Returns the call's result, or kNotModelled. `is_direct_call` holds if the program has called
+// read, write or close itself, so that the call is not one of libc's streams.
+int64_t run_modelled_call(const SystemCall& call, bool is_direct_call);
 
 // Passes text on standard output or standard error to the host.
 void write_program_output(std::string_view text, bool is_standard_error);

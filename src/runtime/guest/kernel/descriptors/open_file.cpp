@@ -16,6 +16,15 @@
 namespace heddle::runtime {
 namespace {
 
+// For the race detector, a use of a descriptor reads one of these bytes, and closing it writes
+// them.
+struct CheckedBytes {
+  char other_use;
+  // Only a direct call of close writes this one. fflush(NULL) and exit write the streams of other
+  // threads, and an invisible lock orders that with fclose.
+  char stream_write;
+};
+
 struct alignas(kPageSize) DescriptorTable {
   struct Flags {
     bool is_open;
@@ -25,9 +34,8 @@ struct alignas(kPageSize) DescriptorTable {
 
   std::array<Flags, kMaxDescriptorCount> flags;
   std::array<OpenFile*, kMaxDescriptorCount> files;
-  // For the race detector, a use of a descriptor reads this byte and closing it writes the byte. A
-  // number that is opened again gets a new one. Null for a descriptor whose calls are not steps.
-  std::array<const char*, kMaxDescriptorCount> checked_bytes;
+  // A number that is opened again gets new bytes. Null if the descriptor's calls are not steps.
+  std::array<const CheckedBytes*, kMaxDescriptorCount> checked_bytes;
 };
 
 constinit DescriptorTable table asm("descriptor_table"){};
@@ -44,14 +52,16 @@ void clear_entry(int descriptor) {
 }
 
 void close_entry(int descriptor) {
-  if (const char* byte = table.checked_bytes[descriptor]) heddle_check_write(byte, 1);
+  if (const CheckedBytes* bytes = table.checked_bytes[descriptor]) {
+    heddle_check_write(bytes, get_kernel_thread().is_direct_call ? sizeof *bytes : 1);
+  }
   clear_entry(descriptor);
 }
 
 // Replacing an open descriptor is atomic, so it races with no use.
 int set_entry(int descriptor, OpenFile* file, int flags, bool is_scheduled) {
   if (!table.flags[descriptor].is_open) {
-    table.checked_bytes[descriptor] = is_scheduled ? create_object<char>() : nullptr;
+    table.checked_bytes[descriptor] = is_scheduled ? create_object<CheckedBytes>() : nullptr;
   }
   ++file->reference_count;
   clear_entry(descriptor);
@@ -264,17 +274,19 @@ int close_descriptor(int descriptor) {
   return has_modelled_files() ? 0 : forward_call(SYS_close, {static_cast<uint64_t>(descriptor)});
 }
 
-void check_descriptor_use(int descriptor) {
+void check_descriptor_use(int descriptor, bool is_stream_write) {
   if (!is_in_table(descriptor)) return;
-  if (const char* byte = table.checked_bytes[descriptor]) heddle_check_read(byte, 1);
+  if (const CheckedBytes* bytes = table.checked_bytes[descriptor]) {
+    heddle_check_read(is_stream_write ? &bytes->stream_write : &bytes->other_use, 1);
+  }
 }
 
-void begin_descriptor_step(int descriptor, bool is_checked) {
+void begin_descriptor_step(int descriptor, bool is_stream_write) {
   if (!is_in_table(descriptor)) return begin_step(nullptr);
   // A trace shows the object as descriptor_table plus the descriptor's number.
   if (!table.flags[descriptor].is_unscheduled)
     begin_step(to_pointer(to_address(&table) + descriptor));
-  if (is_checked) check_descriptor_use(descriptor);
+  check_descriptor_use(descriptor, is_stream_write);
 }
 
 void begin_wait_description() { begin_message(get_kernel_thread().call_name); }

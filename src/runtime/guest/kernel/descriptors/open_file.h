@@ -99,10 +99,10 @@ int install_file_pair(OpenFile* first, OpenFile* second, int flags, int* descrip
 
 // Reports a data race if the call is unordered with the closing of `descriptor`. It must precede
 // the call's effects, since a thread that observes one may close the descriptor.
-void check_descriptor_use(int descriptor);
+void check_descriptor_use(int descriptor, bool is_stream_write = false);
 
-// Makes the step of a call on `descriptor`, if it has one, and checks the use if `is_checked`.
-void begin_descriptor_step(int descriptor, bool is_checked = true);
+// Makes the step of a call on `descriptor`, if it has one, and checks the use.
+void begin_descriptor_step(int descriptor, bool is_stream_write = false);
 
 // Starts the thread's message with the name of the current call.
 void begin_wait_description();

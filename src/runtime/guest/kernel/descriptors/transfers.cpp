@@ -34,7 +34,7 @@ int64_t transfer_buffer(int descriptor, iovec buffer, int64_t offset, bool is_wr
 template <bool kIsWrite>
 int64_t transfer_at_current_offset(int descriptor, void* buffer, size_t size) {
   return transfer_buffer(descriptor, {buffer, size}, -1, kIsWrite,
-                         get_kernel_thread().has_program_buffer);
+                         get_kernel_thread().is_direct_call);
 }
 
 template <bool kIsWrite>

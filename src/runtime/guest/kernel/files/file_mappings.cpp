@@ -75,6 +75,25 @@ void read_from_mappings(Inode& inode, AddressRange offsets) {
   copy_from_mappings(inode, offsets);
 }
 
+uint64_t fill_mapped_holes(Inode& inode, uint64_t max_size) {
+  FileContent& content = inode.content;
+  uint64_t unexamined_size = 0;
+  for (const FileMapping* mapping = inode.mappings; mapping != nullptr;
+       mapping = mapping->next_of_file) {
+    if (!mapping->can_change_file()) continue;
+    const uint64_t end = std::min(mapping->offsets.end, content.get_size());
+    for (AddressRange hole{0, mapping->offsets.begin};
+         (hole.begin = content.find_next_offset(hole.end, true)) < end;) {
+      hole.end = std::min(content.find_next_offset(hole.begin, false), end);
+      const uint64_t size = std::min(align_up(hole.size(), kPageSize), max_size);
+      content.copy_from_memory({hole.begin, hole.begin + size}, mapping->get_bytes(hole.begin));
+      max_size -= size;
+      unexamined_size += align_up(hole.size(), kPageSize) - size;
+    }
+  }
+  return unexamined_size;
+}
+
 void update_mappings(const Inode& inode, AddressRange offsets, uint64_t old_size) {
   const uint64_t old_end = align_up(old_size, kPageSize);
   const uint64_t new_end = inode.content.get_page_aligned_size();

@@ -46,6 +46,9 @@ void reload_mapping(const FileMapping& mapping, AddressRange offsets);
 void copy_from_mappings(Inode& inode, AddressRange offsets);
 // As above, for a read of the file, which races with those stores.
 void read_from_mappings(Inode& inode, AddressRange offsets);
+// As copy_from_mappings, for the first `max_size` bytes of holes that a store may have filled.
+// Returns the size of the remaining ones.
+uint64_t fill_mapped_holes(Inode& inode, uint64_t max_size);
 // Applies to the mappings a change of the content at `offsets`, and of the size from `old_size`.
 void update_mappings(const Inode& inode, AddressRange offsets, uint64_t old_size);
 

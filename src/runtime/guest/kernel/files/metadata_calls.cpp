@@ -9,6 +9,7 @@
 
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/files/file_mappings.h"
 #include "runtime/guest/kernel/files/file_order.h"
 #include "runtime/guest/kernel/files/path_resolution.h"
 #include "runtime/guest/kernel/machine_identity.h"
@@ -18,6 +19,15 @@ namespace {
 
 constexpr int kLookupFlags = AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH;
 constexpr uint32_t kDeviceNumber = 1;
+
+uint64_t count_allocated_bytes(Inode& inode) {
+  // Examining all of a large sparse mapping would make each stat slow. Its further holes count as
+  // allocated, but the sum does not exceed the size.
+  const uint64_t unexamined_size = fill_mapped_holes(inode, 4 * kMebibyte);
+  const uint64_t known_size = inode.content.count_allocated_bytes();
+  return std::max(known_size,
+                  std::min(known_size + unexamined_size, inode.content.get_page_aligned_size()));
+}
 
 int read_status(int base, const char* path, int flags, struct stat& status) {
   if ((flags & ~(kLookupFlags | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE)) != 0) return -EINVAL;
@@ -37,8 +47,8 @@ int read_status(int base, const char* path, int flags, struct stat& status) {
   }
   status.st_uid = status.st_gid = kVirtualUserId;
   status.st_blksize = kPageSize;
-  const uint64_t allocated_size = inode->is_regular() ? inode->content.count_allocated_bytes()
-                                                      : align_up(status.st_size, kPageSize);
+  const uint64_t allocated_size =
+      inode->is_regular() ? count_allocated_bytes(*inode) : align_up(status.st_size, kPageSize);
   status.st_blocks = allocated_size / S_BLKSIZE;
   status.st_atim = inode->access_time;
   status.st_mtim = inode->modification_time;

@@ -9,6 +9,7 @@
 #include "runtime/guest/kernel/files/file_mappings.h"
 #include "runtime/guest/kernel/files/file_order.h"
 #include "runtime/guest/kernel/files/initial_files.h"
+#include "runtime/guest/kernel/files/missing_files.h"
 #include "runtime/guest/kernel/files/path_resolution.h"
 #include "runtime/guest/kernel/machine_identity.h"
 #include "runtime/guest/kernel/modelled_calls.h"
@@ -168,6 +169,11 @@ int open_file(int base, const char* path, int flags, uint32_t mode) {
 
   Inode* inode = resolved.inode;
   if (inode == nullptr && !is_creating) return -ENOENT;
+  // With these flags, the program could read the content of the real file.
+  if (inode == nullptr && (flags & (O_TRUNC | O_EXCL | O_WRONLY)) == 0 &&
+      is_undeclared_entry(*resolved.directory, resolved.name)) {
+    refuse_undeclared_path(path);
+  }
   if (const int error =
           inode != nullptr ? check_existing_file(*inode, flags) : resolved.check_modification())
     return error;
@@ -193,7 +199,7 @@ int64_t find_hole_or_data(Inode& inode, uint64_t offset, bool is_hole) {
   const FileContent& content = inode.content;
   const uint64_t size = content.get_size();
   if (offset >= size) return -ENXIO;
-  copy_from_mappings(inode, {content.find_next_offset(offset, true), size});
+  fill_mapped_holes(inode, UINT64_MAX);
   const uint64_t result = content.find_next_offset(offset, is_hole);
   observe_file(inode, kMappedStoreProperty, {offset & -kPageSize, align_up(result + 1, kPageSize)});
   return is_hole || result < size ? static_cast<int64_t>(result) : -ENXIO;
