@@ -129,6 +129,7 @@ int main(int argument_count, char** arguments) {
         ("open", "absent", False),
         ("open", "../data/absent", False),
         ("create", "sibling", False),
+        ("open_or_create", "fixtures", False),
         ("unlink", "sibling", False),
     ],
 )

@@ -122,7 +122,8 @@ std::vector<std::string> list_undeclared_paths(const fs::path& base_directory,
       const std::string name = directory_name / entry.path().filename();
       if (!directory_names.contains(name) &&
           !std::ranges::binary_search(inputs, name, {}, &ProgramFile::name)) {
-        paths.push_back(name);
+        std::error_code error;
+        paths.push_back(entry.is_directory(error) ? name + "/" : name);
       }
     }
   }

@@ -11,6 +11,7 @@ namespace heddle {
 std::vector<ProgramFile> list_input_files(const ProgramSource& source);
 
 // Returns, sorted, the other entries of `base_directory` and of the directories that hold `inputs`.
+// The path of a directory ends with a slash.
 std::vector<std::string> list_undeclared_paths(const std::filesystem::path& base_directory,
                                                const std::vector<ProgramFile>& inputs);
 

@@ -10,7 +10,7 @@ static FILE* stream;
 static int descriptor;
 
 static void flush_stream(void) {
-  fputc('x', stream);  // finding: the first output calls fstat
+  fputc('x', stream);           // finding: the first output calls fstat
   assert(fflush(stream) <= 0);  // finding
 }
 

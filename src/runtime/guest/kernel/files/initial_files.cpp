@@ -170,10 +170,12 @@ void add_undeclared_paths(const std::vector<std::string>& paths, size_t depth) {
   const std::span hashes(
       reinterpret_cast<uint64_t*>(map_input_memory(paths.size() * sizeof(uint64_t), -1)),
       paths.size());
-  std::ranges::transform(paths, hashes.begin(), [depth](const std::string& relative_path) {
+  std::ranges::transform(paths, hashes.begin(), [depth](std::string_view relative_path) {
+    const bool is_directory = relative_path.ends_with('/');
+    if (is_directory) relative_path.remove_suffix(1);
     const std::string path = make_absolute_path(relative_path, depth);
     return hash_entry(create_directories(path.substr(0, path.rfind('/'))),
-                      path.substr(path.rfind('/') + 1));
+                      path.substr(path.rfind('/') + 1), is_directory);
   });
   std::ranges::sort(hashes);
   file_system.undeclared_entry_hashes = hashes;

@@ -45,6 +45,12 @@ bool is_time_zone_rule(std::string_view path) {
   return path == "GMT" || path.find_first_of("0123456789") < path.find('/');
 }
 
+bool is_undeclared(const Inode& directory, std::string_view name, bool is_directory) {
+  return std::ranges::binary_search(file_system.undeclared_entry_hashes,
+                                    hash_entry(directory, name, is_directory)) &&
+         directory.find_entry(name) == nullptr;
+}
+
 }  // namespace
 
 void refuse_unless_absent(std::string_view path) {
@@ -63,14 +69,16 @@ void refuse_unless_absent(std::string_view path) {
                      .append_text(path));
 }
 
-uint64_t hash_entry(const Inode& directory, std::string_view name) {
-  return hash_bytes(name.data(), name.size(), directory.get_number());
+uint64_t hash_entry(const Inode& directory, std::string_view name, bool is_directory) {
+  return hash_bytes(name.data(), name.size(), 2 * directory.get_number() + (is_directory ? 1 : 0));
 }
 
 bool is_undeclared_entry(const Inode& directory, std::string_view name) {
-  return std::ranges::binary_search(file_system.undeclared_entry_hashes,
-                                    hash_entry(directory, name)) &&
-         directory.find_entry(name) == nullptr;
+  return is_undeclared(directory, name, false) || is_undeclared(directory, name, true);
+}
+
+bool is_undeclared_file(const Inode& directory, std::string_view name) {
+  return is_undeclared(directory, name, false);
 }
 
 void refuse_undeclared_path(std::string_view path) {

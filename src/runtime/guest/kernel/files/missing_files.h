@@ -11,11 +11,13 @@ namespace heddle::runtime {
 void refuse_unless_absent(std::string_view path);
 
 // Returns the element of FileSystem::undeclared_entry_hashes for an entry.
-uint64_t hash_entry(const Inode& directory, std::string_view name);
+uint64_t hash_entry(const Inode& directory, std::string_view name, bool is_directory);
 
 // Whether the entry existed at submission, is no input, and was neither created nor removed by the
 // program.
 bool is_undeclared_entry(const Inode& directory, std::string_view name);
+// As above, unless the entry was a directory.
+bool is_undeclared_file(const Inode& directory, std::string_view name);
 
 [[noreturn]] void refuse_undeclared_path(std::string_view path);
 

@@ -171,7 +171,7 @@ int open_file(int base, const char* path, int flags, uint32_t mode) {
   if (inode == nullptr && !is_creating) return -ENOENT;
   // With these flags, the program could read the content of the real file.
   if (inode == nullptr && (flags & (O_TRUNC | O_EXCL | O_WRONLY)) == 0 &&
-      is_undeclared_entry(*resolved.directory, resolved.name)) {
+      is_undeclared_file(*resolved.directory, resolved.name)) {
     refuse_undeclared_path(path);
   }
   if (const int error =
