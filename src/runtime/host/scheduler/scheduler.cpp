@@ -150,7 +150,10 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
   }
 
   const bool is_changed = operation.state != old_state;
-  if ((is_changed || operation.access_kind == AccessKind::kAtomicWrite) &&
+  // On x86 a compare-exchange needs write permission even if it fails.
+  const bool needs_write_permission = is_changed || kind == OperationKind::kAtomicCompareExchange ||
+                                      operation.access_kind == AccessKind::kAtomicWrite;
+  if (needs_write_permission &&
       !sync_.machine.write_word({operation.state, request.object, size})) {
     end_schedule(thread, make_fault_request(request.object));
     return 0;

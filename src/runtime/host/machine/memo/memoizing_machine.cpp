@@ -180,8 +180,8 @@ bool MemoizingMachine::write_word(const WordWrite& write) {
   if (!has_snapshot_) return native_machine_.write_word(write);
   const Line bytes = Line::repeat_word(write.value, write.address);
   for (uint64_t begin = write.address, end = begin + write.size; begin < end;) {
-    if (!memory_.is_writable(begin / kPageSize)) return false;
     if (!permits_access(memory_.get_protections().get_value(begin / kPageSize), true)) return false;
+    if (!memory_.permits_host_write(begin / kPageSize)) return false;
     const uint64_t offset = begin % kLineSize;
     const uint64_t size = std::min(end - begin, kLineSize - offset);
     memory_.write_line(begin - offset, bytes, ~(kAllBits << size) << offset);

@@ -49,6 +49,12 @@ bool VersionedMemory::is_mapped(uint64_t page) {
   return false;
 }
 
+bool VersionedMemory::probe_write_permission(uint64_t page) {
+  uint8_t* byte = to_pointer(page * kPageSize);
+  return get_page(page).has_write_permission =
+             is_writable(page) && heddle_copy_or_fail(byte, byte, 1);
+}
+
 void VersionedMemory::write_image(const RegionImage& image) {
   Region& region = regions_[image.get_region()];
   if (region.log == nullptr) region.log = new std::vector<LoggedImage>;

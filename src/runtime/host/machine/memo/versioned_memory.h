@@ -38,6 +38,11 @@ class VersionedMemory {
     return is_mapped(page) && get_page(page).state >= State::kModified;
   }
 
+  // As is_writable, and the kernel's protection of `page` lets the host write to it.
+  bool permits_host_write(uint64_t page) {
+    return get_page(page).has_write_permission || probe_write_permission(page);
+  }
+
   // Returns whether memory has the values of `image`, whose pages must be writable.
   bool matches_image(const RegionImage& image) {
     const Region& region = regions_[image.get_region()];
@@ -139,6 +144,7 @@ class VersionedMemory {
     uint64_t directly_written_lines;
     uint64_t log_size;  // At `version`.
     CopyRecord* last_copy;
+    bool has_write_permission;  // False until a probe has succeeded.
 
     void set_resident_content(const PageContent* new_content) {
       content = new_content;
@@ -174,6 +180,7 @@ class VersionedMemory {
 
   void add_seen_page(uint64_t page);
   bool is_mapped(uint64_t page);
+  bool probe_write_permission(uint64_t page);
   void add_change(Change::Kind kind, uint64_t address) {
     changes_[change_count_].kind = kind;
     changes_[change_count_++].address = address;

@@ -94,6 +94,20 @@ bool makes_constants_writable(const SystemCall& call) {
   });
 }
 
+// Returns why guest memory cannot be restored byte by byte after the successful `call`, or null.
+const char* find_snapshot_obstacle(const SystemCall& call) {
+  const uint64_t flags = call.arguments[3];
+  if (call.number == SYS_mmap && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) {
+    return "a shared file mapping";
+  }
+  if (call.number == SYS_mmap && (flags & MAP_GROWSDOWN) != 0) return "a mapping that grows down";
+  // These forms keep the old mapping.
+  if (call.number == SYS_mremap && (call.arguments[1] == 0 || (flags & MREMAP_DONTUNMAP) != 0)) {
+    return "two mappings of the same pages";
+  }
+  return makes_constants_writable(call) ? "writable code or constants" : nullptr;
+}
+
 }  // namespace
 
 SystemCallResult execute_system_call(SystemCall call) {
@@ -105,12 +119,13 @@ SystemCallResult execute_system_call(SystemCall call) {
   if (is_lock_wait && (result.value == -EAGAIN || result.value == -EACCES)) {
     result.refusal = "blocking on a file lock (flock or fcntl)";
   }
-  if (call.number == SYS_mmap && result.value >= 0) {
-    if ((call.arguments[3] & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED)
-      result.snapshot_obstacle = "a shared file mapping";
-    if (!kGuestMemory.contains(result.value)) result.refusal = "mmap at a low address";
+  if (call.number == SYS_mmap && result.value >= 0 && !kGuestMemory.contains(result.value)) {
+    result.refusal = "mmap at a low address";
   }
-  if (makes_constants_writable(call)) result.snapshot_obstacle = "writable code or constants";
+  // A failed mprotect may have changed a part of its range.
+  if (result.value >= 0 || call.number == SYS_mprotect) {
+    result.snapshot_obstacle = find_snapshot_obstacle(call);
+  }
   return result;
 }
 
