@@ -17,9 +17,11 @@ enum Counter {
   kEvictionCount,
   kRunAheadCount,  // Schedules that were started ahead of their request.
   kRunAheadUseCount,
+  kPredictedCount,   // Schedules whose prediction was confirmed.
   kRootAccessCount,  // Of the process's first schedule, from the start of the program.
   kMissAccessCount,
   kTotalTicks,
+  kPredictionTicks,
   kRunTicks,
   kRecordTicks,
   kShareTicks,

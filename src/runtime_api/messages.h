@@ -80,8 +80,10 @@ struct Configuration {
   Mode mode = Mode::kReplay;
   ScheduleSettings settings;
   InputTree inputs;
+  // What a memoizing process may use beyond the program's own memory. No record depends on it.
+  uint64_t memory_budget_bytes = 0;
 
-  void visit_fields(auto& visit) { visit(mode, settings, inputs); }
+  void visit_fields(auto& visit) { visit(mode, settings, inputs, memory_budget_bytes); }
 };
 
 enum class TraceDetail : uint8_t { kNone, kSteps, kStepsAndStacks };

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "execution/executor/auto_executor.h"
+#include "execution/executor/memory_budget.h"
 #include "execution/executor/monitoring_executor.h"
 #include "execution/executor/replay_executor.h"
 #include "execution/executor/shrinking_executor.h"
@@ -103,6 +104,7 @@ void check_machine_support() {
                 "this CPU lacks AVX2, BMI2 or FMA, so glibc would run other code than on the other "
                 "workers; use an x86-64-v3 CPU");
   }
+  get_job_memory_budget_bytes();
   check_sandbox_support();
 }
 

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "execution/executor/memory_budget.h"
 #include "execution/executor/response_validation.h"
 #include "execution/sandbox/process_activity.h"
 #include "runtime_api/shared_cache_layout.h"
@@ -139,11 +140,11 @@ pid_t TestProcess::start_process() {
 
 bool TestProcess::send_configuration() const {
   const Manifest& manifest = image_.get_manifest();
-  if (!runtime_api::send_message(
-          socket_.get(),
-          runtime_api::Configuration{mode_, manifest.settings, describe_input_tree(manifest)})) {
-    return false;
-  }
+  const int memoizer_count = manifest.monitored_code.empty() ? 1 : 2;
+  const runtime_api::Configuration configuration{mode_, manifest.settings,
+                                                 describe_input_tree(manifest),
+                                                 get_job_memory_budget_bytes() / memoizer_count};
+  if (!runtime_api::send_message(socket_.get(), configuration)) return false;
   if (!runtime_api::is_monitor_mode(mode_)) return true;
   std::vector<runtime_api::MonitoredModule> modules;
   modules.reserve(manifest.monitored_code.size());

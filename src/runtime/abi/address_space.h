@@ -23,6 +23,7 @@ struct AddressRange {
 
   constexpr uint64_t size() const { return end - begin; }
   constexpr bool contains(uint64_t address) const { return address - begin < size(); }
+  bool operator==(const AddressRange&) const = default;
 };
 
 inline constexpr uint64_t kGuestBegin = 0x5000'0000'0000;

@@ -101,14 +101,14 @@ TEST_F(RaceFilterTest, BulkAccessesHaveTheSuspectsOfTheirPages) {
   for (int round = 0; round < 100; ++round) {
     std::vector<BulkAccesses> segments(6);
     std::ranges::generate(segments, [&] { return draw_segment(); });
-    std::vector<UndoLog::Position> positions{undo_log_.get_position()};
+    std::vector<UndoLog::Position> positions{undo_log_.mark_position()};
     for (int iteration = 0; iteration < 500; ++iteration) {
       execute_action(segments[random_.draw_below(segments.size())]);
       const std::set<uint64_t> expected = take_suspect_pages(reference_filter_);
       ASSERT_EQ(take_suspect_pages(filter_), expected)
           << "round " << round << ", iteration " << iteration;
       ++counts_by_emptiness[expected.empty()];
-      positions.push_back(undo_log_.get_position());
+      positions.push_back(undo_log_.mark_position());
       if (random_.draw_below(6) == 0) positions.resize(1 + random_.draw_below(positions.size()));
       undo_log_.roll_back(positions.back());
     }

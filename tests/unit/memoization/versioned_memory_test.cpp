@@ -87,7 +87,7 @@ TEST_P(VersionedMemoryTest, EqualsPlainCopies) {
     const uint64_t index = random_.draw_below(kPageCount);
     const uint64_t address = (first_page_ + index) * kPageSize;
     const uint64_t action = random_.draw_below(16);
-    if (action < 6) checkpoints.emplace_back(memory_.get_position(), expected_);
+    if (action < 6) checkpoints.emplace_back(memory_.mark_position(), expected_);
     if (action < 5) {
       memory_.write_image(image);
       expected_ = get_pages_with_image(image);
@@ -101,7 +101,7 @@ TEST_P(VersionedMemoryTest, EqualsPlainCopies) {
       checkpoints.resize(1 + random_.draw_below(checkpoints.size()));
       memory_.roll_back(checkpoints.back().first);
       expected_ = checkpoints.back().second;
-      if (memory_.get_position() == 0 && random_.draw_below(8) == 0) memory_.forget_images();
+      if (memory_.mark_position() == 0 && random_.draw_below(8) == 0) memory_.forget_images();
     } else if (action < 10) {
       ASSERT_EQ(std::memcmp(memory_.read_bytes(address), expected_[index].data(), kPageSize), 0)
           << "iteration " << iteration;

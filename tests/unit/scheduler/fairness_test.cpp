@@ -51,7 +51,7 @@ TEST(FairnessTest, EqualsThePublishedAlgorithmAcrossRollbacks) {
   undo_log.start_logging();
   Fairness fairness(undo_log);
   std::mt19937 random(1);
-  State state{undo_log.get_position(), {}, make_set({0}), 0};
+  State state{undo_log.mark_position(), {}, make_set({0}), 0};
   State checkpoint = state;
   int exclusion_count = 0;
   for (int step = 0; step < 20'000; ++step) {
@@ -69,7 +69,7 @@ TEST(FairnessTest, EqualsThePublishedAlgorithmAcrossRollbacks) {
     ThreadId next = expected.find_first(random() % kThreadCount);
     if (next == ThreadSet::kEnd) next = expected.find_first();
     if (next != state.thread) fairness.note_thread_switch(next);
-    state = {undo_log.get_position(), state.reference, enabled, next};
+    state = {undo_log.mark_position(), state.reference, enabled, next};
     if (random() % 20 == 0) checkpoint = state;
     if (random() % 20 == 0) undo_log.roll_back((state = checkpoint).position);
   }

@@ -23,7 +23,7 @@ TEST_F(DeadlinesTest, ThreadsBecomeDueInClockOrder) {
   deadlines_.start_wait(4, 0, false);
   EXPECT_EQ(deadlines_.get_due_threads(), make_set({4}));
   undo_log_.start_logging();
-  const UndoLog::Position position = undo_log_.get_position();
+  const UndoLog::Position position = undo_log_.mark_position();
   deadlines_.advance_time(deadlines_.find_earliest_wait(make_set({1, 2, 3})).deadline_ns);
   EXPECT_EQ(deadlines_.get_due_threads(), make_set({2, 3, 4}));
   undo_log_.roll_back(position);

@@ -50,11 +50,12 @@ void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess>
 void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, AddressRange range,
                                   const Context& context) {
   if (!watched_.intersects(range)) return;
-  load_stack_(accessor.thread, context);
-  const auto& [trace, stack_index, is_retained] = stacks_.intern_stack(context);
-  if (access_handler_) return access_handler_({kind, stack_index, range}, trace);
+  if (access_handler_) {
+    const auto& [trace, stack_index, is_retained] = stacks_.read_trace(accessor.thread, context);
+    return access_handler_({kind, stack_index, range}, trace);
+  }
   const size_t finding_count = get_findings().size();
-  report_access(accessor, {kind, stack_index, range});
+  report_access(accessor, {kind, stacks_.find_stack_index(accessor.thread, context), range});
   if (get_findings().size() != finding_count) notify_debugger(heddle_on_failure, context);
 }
 
@@ -80,7 +81,7 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
   for (uint64_t begin = range.begin, end = 0; begin < range.end; begin = end) {
     end = std::min(range.end, align_up(begin + 1, kLineSize));
     const PageAccess access = make_line_access(kind, {begin, end}, *undo_log_.allocate<uint64_t>());
-    filter_accesses(accessor, {&access, 1});
+    filter_host_access(accessor, access);
   }
   add_watched_access(accessor, kind, range, context);
 }
@@ -90,7 +91,7 @@ void Detector::add_kernel_access(const Accessor& accessor, bool is_write, Addres
   const AccessKind kind = is_write ? AccessKind::kAtomicWrite : AccessKind::kAtomicRead;
   for (AddressRange rest = range; rest.size() != 0;) {
     const PageAccess access = take_page_access(kind, rest, undo_log_);
-    filter_accesses(accessor, {&access, 1});
+    filter_host_access(accessor, access);
   }
   add_watched_access(accessor, kind, range, context);
 }
@@ -104,14 +105,19 @@ void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, Address
                           kind == AccessKind::kUseAfterFree ? kind : AccessKind::kWrite,
                           {kAllBits},
                           pages.size()};
-  filter_accesses(accessor, {&access, 1});
+  filter_host_access(accessor, access);
   if (kind == AccessKind::kFree) filter_.set_pages_freed(pages, true);
   add_watched_access(accessor, kind, range, context);
 }
 
+void Detector::filter_host_access(const Accessor& accessor, const PageAccess& access) {
+  memory_.note_checked_access(access);
+  filter_accesses(accessor, {&access, 1});
+}
+
 void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
   if (monitor_ != nullptr) monitor_->add_instrumented_accesses(accessor, accesses);
-  filter_.add_accesses(accessor, accesses);
+  if (!memory_.is_predicted()) filter_.add_accesses(accessor, accesses);
   for (const PageAccess& access : accesses) {
     if (const auto owner = find_other_owner(accessor.thread, access.page * kPageSize)) {
       filter_stack_access(*owner, access);
@@ -125,7 +131,6 @@ void Detector::collect_suspects() {
     for (uint64_t page = pages.begin; page < pages.end; ++page) {
       // The system libraries protect their own data by atomics that are not instrumented.
       if (is_in_system_library(page * kPageSize)) continue;
-      ++undo_log_.modify(suspect_access_count_);
       unwatched_suspects_.insert(page, granules & ~watched_.get_members(page));
     }
   }
@@ -139,11 +144,13 @@ void Detector::filter_stack_access(ThreadId owner, const PageAccess& access) {
                                  std::countr_zero(access.bytes.get_mask(first_line));
   ThreadArea& area = areas_[owner];
   if (context != nullptr && first_address < area.lowest_shared_address) {
-    undo_log_.modify(area.lowest_shared_address) = first_address;
-    if (area.frames == nullptr && has_shared_stack(owner)) store_frames(owner, *context);
+    undo_log_.modify(area).lowest_shared_address = first_address;
+    if (area.frames == nullptr && has_shared_stack(owner)) {
+      area.frames = stacks_.find_live_frames(owner, *context);
+    }
   }
   if (first_address < get_dead_range(owner, context).end ||
-      intersects_variables(access, area.ended_variables)) {
+      (area.frames != nullptr && intersects_variables(access, area.frames->ended_variables))) {
     filter_.get_suspects().push_back({access.get_pages(), get_granules(access.bytes)});
   }
 }
@@ -152,44 +159,29 @@ bool Detector::is_dead_address(ThreadId owner, uint64_t address) {
   const Context* context = find_context_(owner);
   const bool is_outside_frames = get_dead_range(owner, context).contains(address);
   if (context == nullptr) return is_outside_frames;
-  const StackTrace* frames = find_frames(owner, *context);
+  const LiveFrames* frames =
+      has_shared_stack(owner) ? areas_[owner].frames : stacks_.find_live_frames(owner, *context);
   const auto contains_address = [&](AddressRange variable) { return variable.contains(address); };
   return frames != nullptr &&
-         (is_outside_frames ||
-          std::ranges::any_of(ended_scopes_.list_variables(*frames), contains_address));
-}
-
-const StackTrace* Detector::find_frames(ThreadId thread, const Context& context) {
-  if (!get_stack_range(thread).contains(context.rsp - 1)) return nullptr;
-  load_stack_(thread, context);
-  const StackTable::KnownTrace& known = stacks_.intern_stack(context);
-  return known.is_retained && is_whole_trace(thread, known.trace) ? &known.trace : nullptr;
-}
-
-const StackTrace* Detector::store_frames(ThreadId thread, const Context& context) {
-  ThreadArea& area = undo_log_.modify(areas_[thread]);
-  area.frames = find_frames(thread, context);
-  area.ended_variables = {};
-  if (area.frames == nullptr) return nullptr;
-  const std::span<const AddressRange> variables = ended_scopes_.list_variables(*area.frames);
-  auto* copy = undo_log_.allocate<AddressRange>(variables.size());
-  area.ended_variables = {copy, std::ranges::copy(variables, copy).out};
-  return area.frames;
+         (is_outside_frames || std::ranges::any_of(frames->ended_variables, contains_address));
 }
 
 void Detector::update_frames(ThreadId thread, const Context& context) {
-  const StackTrace* previous = areas_[thread].frames;
-  const std::span<const AddressRange> checked_variables = areas_[thread].ended_variables;
-  const StackTrace* current = store_frames(thread, context);
-  for (const AddressRange& variable : areas_[thread].ended_variables) {
-    if (std::ranges::count(checked_variables, variable.begin, &AddressRange::begin) == 0) {
+  const LiveFrames* previous = areas_[thread].frames;
+  const LiveFrames* current = stacks_.find_live_frames(thread, context);
+  if (current == previous) return;
+  undo_log_.modify(areas_[thread].frames) = current;
+  if (current == nullptr) return;
+  for (const AddressRange& variable : current->ended_variables) {
+    if (previous == nullptr ||
+        std::ranges::count(previous->ended_variables, variable.begin, &AddressRange::begin) == 0) {
       check_lifetime_end(thread, variable, context);
     }
   }
-  if (previous == nullptr || current == nullptr) return;
+  if (previous == nullptr) return;
   check_lifetime_end(thread,
-                     {previous->stack_pointers.front(),
-                      find_common_frame(*previous, *current).lower_stack_pointer},
+                     {previous->trace->stack_pointers.front(),
+                      find_common_frame(*previous->trace, *current->trace).lower_stack_pointer},
                      context);
 }
 
@@ -199,10 +191,12 @@ void Detector::check_lifetime_end(ThreadId owner, AddressRange range, const Cont
   // The filter checks these writes without recording them.
   for (AddressRange rest = range; rest.size() != 0;) {
     const PageAccess access = take_page_access(AccessKind::kWrite, rest, undo_log_);
+    memory_.note_checked_access(access);
+    if (memory_.is_predicted()) continue;
     filter_.add_accesses({.thread = owner, .is_alone = true}, {&access, 1});
   }
-  if (filter_.get_suspects().empty()) return;
   collect_suspects();
+  if (watched_.empty()) return;
   const size_t finding_count = get_findings().size();
   reporter_.add_lifetime_end(owner, range, watched_);
   if (get_findings().size() != finding_count) notify_debugger(heddle_on_failure, context);

@@ -5,10 +5,10 @@
 #include <functional>
 #include <span>
 
-#include "runtime/host/detect/ended_scopes.h"
 #include "runtime/host/detect/race_filter.h"
 #include "runtime/host/detect/race_reporter.h"
 #include "runtime/host/detect/stack_lifetime.h"
+#include "runtime/host/detect/stack_reader.h"
 
 namespace heddle::runtime {
 
@@ -19,18 +19,17 @@ class Detector {
   using Accessor = RaceFilter::Accessor;
   // Returns where a thread is suspended, or null if it has ended.
   using ContextLookup = std::function<const Context*(ThreadId)>;
-  // Makes a thread's stack readable at its address.
-  using StackLoader = std::function<void(ThreadId, const Context&)>;
   using AccessHandler = std::function<void(const WatchedAccess&, const StackTrace&)>;
 
   Detector(UndoLog& undo_log, const HappensBefore& happens_before, ContextLookup find_context,
-           StackLoader load_stack, EndedScopes::MemoryLoader load_memory)
+           GuestMemory& memory)
       : undo_log_(undo_log),
         find_context_(std::move(find_context)),
-        load_stack_(std::move(load_stack)),
-        ended_scopes_(std::move(load_memory)),
+        memory_(memory),
         filter_(undo_log, happens_before),
-        reporter_(undo_log, happens_before, stacks_) {}
+        reporter_(undo_log, happens_before, stacks_.get_table()) {}
+
+  StackReader& get_stack_reader() { return stacks_; }
 
   // These two must precede all accesses to the watched memory by which a finding can come about.
   // The callbacks of native code report the accesses to a watched page. For other granules, the
@@ -72,8 +71,6 @@ class Detector {
   void check_ended_thread(ThreadId thread) {
     check_lifetime_end(thread, get_dead_range(thread, nullptr), *find_context_(thread));
   }
-  // Returns the whole trace of a suspended thread, which stays valid, or null if it has none.
-  const StackTrace* find_frames(ThreadId thread, const Context& context);
 
   // The program's ThreadSanitizer annotations. While a thread's depth is positive, its plain reads
   // and writes are not checked.
@@ -84,7 +81,6 @@ class Detector {
 
   // If there are any, the findings are incomplete: run the schedule again with them watched.
   const GranuleSet& get_unwatched_suspects() const { return unwatched_suspects_; }
-  bool has_suspect_access() const { return suspect_access_count_ != 0; }
   const std::vector<runtime_api::RawFinding>& get_findings() const {
     return reporter_.get_findings();
   }
@@ -93,36 +89,33 @@ class Detector {
   // A thread's stack and TLS.
   struct ThreadArea {
     uint64_t lowest_shared_address = UINT64_MAX;  // Of the other threads' accesses.
-    const StackTrace* frames = nullptr;           // From find_frames, while has_shared_stack holds.
-    std::span<const AddressRange> ended_variables;  // In `frames`.
+    const LiveFrames* frames = nullptr;           // Current while has_shared_stack holds.
   };
 
   bool has_shared_stack(ThreadId thread) const {
     return areas_[thread].lowest_shared_address < get_stack_range(thread).end;
   }
-  const StackTrace* store_frames(ThreadId thread, const Context& context);
   void update_frames(ThreadId thread, const Context& context);
   void check_lifetime_end(ThreadId owner, AddressRange range, const Context& context);
   void collect_suspects();
   void report_access(const Accessor& accessor, const WatchedAccess& watched_access);
   void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
+  void filter_host_access(const Accessor& accessor, const PageAccess& access);
   void filter_stack_access(ThreadId owner, const PageAccess& access);
   bool is_dead_address(ThreadId owner, uint64_t address);
 
   UndoLog& undo_log_;
   const ContextLookup find_context_;
-  const StackLoader load_stack_;
+  GuestMemory& memory_;
   AccessHandler access_handler_;
   ConflictMonitor* monitor_ = nullptr;
-  StackTable stacks_;
-  EndedScopes ended_scopes_;
+  StackReader stacks_{memory_};
   RaceFilter filter_;
   RaceReporter reporter_;
   std::array<int64_t, kMaxThreadCount> ignore_depths_{};
   std::array<ThreadArea, kMaxThreadCount> areas_;
   GranuleSet watched_;
   GranuleSet unwatched_suspects_;
-  uint64_t suspect_access_count_ = 0;
 };
 
 }  // namespace heddle::runtime

@@ -35,16 +35,18 @@ std::span<const AddressRange> EndedScopes::list_variables(const StackTrace& fram
 
 ScopeEntry EndedScopes::read_entry(uint64_t frame_address, uint64_t variable_number) {
   const ScopeEntry* entry = &get_scope_entry(frame_address, variable_number);
-  if (const uint64_t page = to_address(entry) / kPageSize; page != loaded_page_) {
-    load_memory_({to_address(entry), to_address(entry + 1)});
+  const AddressRange range{to_address(entry), to_address(entry + 1)};
+  if (const uint64_t page = range.begin / kPageSize; page != loaded_page_) {
+    memory_.load_memory(range);
     loaded_page_ = page;
   }
+  memory_.note_query_input(range);
   return *entry;
 }
 
 uint64_t EndedScopes::get_function_address(uint64_t code_address) {
   const auto [entry, is_new] = function_addresses_.try_emplace(code_address);
-  if (is_new) entry->second = find_function_address(code_address);
+  if (is_new) entry.value() = find_function_address(code_address);
   return entry->second;
 }
 

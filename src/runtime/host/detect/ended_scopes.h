@@ -1,23 +1,21 @@
 // Reads abi/scope_table.h: the parts of a thread's live frames that hold no live variable.
 #pragma once
 
-#include <functional>
+#include <tsl/robin_map.h>
+
 #include <span>
-#include <unordered_map>
 #include <vector>
 
 #include "runtime/abi/scope_table.h"
-#include "runtime/host/shadow/access_set.h"
+#include "runtime/host/detect/guest_memory.h"
+#include "runtime/host/support/hash.h"
 #include "runtime/host/support/unwinder.h"
 
 namespace heddle::runtime {
 
 class EndedScopes {
  public:
-  // Makes guest memory readable at its address.
-  using MemoryLoader = std::function<void(AddressRange)>;
-
-  explicit EndedScopes(MemoryLoader load_memory) : load_memory_(std::move(load_memory)) {}
+  explicit EndedScopes(GuestMemory& memory) : memory_(memory) {}
 
   // Returns the variables in `frames` whose scope has ended. `frames` is the whole trace of a
   // suspended thread. The result is valid until the next call.
@@ -27,9 +25,9 @@ class EndedScopes {
   ScopeEntry read_entry(uint64_t frame_address, uint64_t variable_number);
   uint64_t get_function_address(uint64_t code_address);
 
-  const MemoryLoader load_memory_;
+  GuestMemory& memory_;
   uint64_t loaded_page_ = 0;
-  std::unordered_map<uint64_t, uint64_t> function_addresses_;
+  tsl::robin_map<uint64_t, uint64_t, AddressHash> function_addresses_;
   std::vector<AddressRange> variables_;
 };
 

@@ -18,6 +18,9 @@ class StackTable {
     bool is_retained;  // False for a corrupt stack.
   };
 
+  // Index 0 is the empty stack.
+  StackTable() { number_stack({}); }
+
   // The stack of `context` must be current in memory. The result is valid until the next call, or
   // for the table's lifetime if it is retained.
   const KnownTrace& intern_stack(const Context& context);

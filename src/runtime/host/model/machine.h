@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <span>
 
-#include "runtime/abi/transitions.h"
-#include "runtime/host/shadow/access_set.h"
+#include "runtime/host/detect/guest_memory.h"
 #include "runtime/host/support/hash.h"
+#include "search/schedule/choice.h"
 
 namespace heddle::runtime {
 
@@ -36,9 +36,11 @@ struct WordWrite {
 // The spin detector hashes the rest of a larger stack only once this part repeats.
 inline constexpr uint64_t kStackTopBytes = 1024;
 
-class Machine {
+class Machine : public GuestMemory {
  public:
-  virtual ~Machine() = default;
+  // The calls from here to the next step are made on behalf of `thread`.
+  virtual void begin_step(ThreadId /*thread*/) {}
+  virtual void note_deviation(Choice /*choice*/) {}
 
   // The result is valid until the next call. Its request is never Service::kSystemCall.
   virtual const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) = 0;
@@ -46,17 +48,14 @@ class Machine {
   // These return false if the access faults. `size` is at most sizeof(Word).
   virtual bool read_word(uint64_t address, uint32_t size, Word& value) = 0;
   virtual bool write_word(const WordWrite& write) = 0;
-
-  // Lets the host read `range` directly, until the next call of another function.
-  virtual void load_memory(AddressRange range) = 0;
-
-  void load_stack(ThreadId thread, const Context& context) {
-    const AddressRange stack = get_stack_range(thread);
-    load_memory({context.rsp, stack.contains(context.rsp) ? stack.end : context.rsp + kMebibyte});
+  // As read_word, to decide whether an operation would block. Unlike the other calls, these differ
+  // between equivalent schedules.
+  virtual bool probe_word(uint64_t address, uint32_t size, Word& value) {
+    return read_word(address, size, value);
   }
 
   // `context` is where the thread's last segment ended. Returns 0 for a stack other than its own.
-  virtual uint64_t hash_stack_top(ThreadId thread, const Context& context) {
+  uint64_t hash_stack_top(ThreadId thread, const Context& context) {
     const AddressRange stack = get_stack_range(thread);
     if (!stack.contains(context.rsp)) return 0;
     return hash_memory({context.rsp, std::min(stack.end, context.rsp + kStackTopBytes)});
@@ -64,8 +63,12 @@ class Machine {
 
   // Never returns 0.
   uint64_t hash_memory(AddressRange range) {
-    load_memory(range);
-    return hash_bytes(to_pointer(range.begin), range.size()) | 1;
+    const auto compute_hash = [&] {
+      load_memory(range);
+      note_query_input(range);
+      return hash_bytes(to_pointer(range.begin), range.size());
+    };
+    return evaluate_query(combine_hashes(range.begin, range.end), compute_hash) | 1;
   }
 
   // Called before a thread's stack and TLS are first used.

@@ -24,7 +24,7 @@ std::string read_guest_string(Machine& machine, uint64_t address) {
 }
 
 FindingSite locate_thread(const Scheduler& scheduler, ThreadId thread) {
-  return {.thread = thread, .stack = get_thread_stack(scheduler, thread)};
+  return {.thread = thread, .stack = scheduler.get_thread_stack(thread)};
 }
 
 // Says what each unfinished thread waits for. Joins come last: they are rarely the cause.
@@ -208,12 +208,6 @@ ThreadId find_signal_poller(const Scheduler& scheduler) {
 }
 
 }  // namespace
-
-runtime_api::Stack get_thread_stack(const Scheduler& scheduler, ThreadId thread) {
-  const Context& context = scheduler.get_thread(thread).context;
-  scheduler.get_sync_state().machine.load_stack(thread, context);
-  return unwind_stack(context).addresses;
-}
 
 void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& result) {
   const auto add_finding = [&](Outcome kind, std::string message) {

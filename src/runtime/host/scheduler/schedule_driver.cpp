@@ -23,7 +23,7 @@ void execute_traced_step(Scheduler& scheduler, ThreadId thread, TraceDetail trac
   }
   bool needs_high_words = false;
   if (trace_detail == TraceDetail::kStepsAndStacks) {
-    result.step_stacks.push_back(get_thread_stack(scheduler, thread));
+    result.step_stacks.push_back(scheduler.get_thread_stack(thread));
     needs_high_words = scheduler.get_thread(thread).request.header.size == sizeof(Word);
   }
   const runtime_api::Step step = scheduler.execute_step(thread);

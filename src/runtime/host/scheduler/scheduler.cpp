@@ -55,6 +55,7 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
       !is_wakeup_choice && (thread == progress_.previous_thread || switch_threads(thread));
   Word reply = 0;
   if (does_run) {
+    sync_.machine.begin_step(thread);
     if (threads_[thread].request.header.wait_mode == WaitMode::kTimed) end_wait(thread);
     reply = execute_operation(thread, &step);
     step.value = static_cast<uint64_t>(reply);
@@ -80,6 +81,7 @@ uint64_t Scheduler::count_deviations() {
   for (const runtime_api::Deviation& deviation : sync_.deviations.get_taken_deviations()) {
     ++progress_.prefix_entry_count;
     ++progress_.preemption_count;
+    sync_.machine.note_deviation(deviation.choice);
     hash = combine_hashes(hash, deviation.choice.get_code());
   }
   return hash;

@@ -98,6 +98,9 @@ class Scheduler {
   const StepLimits& get_step_limits() const { return limits_; }
   const SyncState& get_sync_state() const { return sync_; }
   const SuspendedThread& get_thread(ThreadId thread) const { return threads_[thread]; }
+  const runtime_api::Stack& get_thread_stack(ThreadId thread) const {
+    return call_stacks_.get_stack(stacks_.find_stack_index(thread, threads_[thread].context));
+  }
   const SpinDetector& get_spin_detector() const { return spins_; }
   const PollingLoops& get_polling_loops() const { return polling_loops_; }
   DeviationOffers& get_deviations() { return sync_.deviations; }
@@ -172,9 +175,7 @@ class Scheduler {
   UndoLog& undo_log_;
   SyncState sync_;
   Detector detector_{undo_log_, sync_.happens_before,
-                     [this](ThreadId thread) { return find_context(thread); },
-                     std::bind_front(&Machine::load_stack, &sync_.machine),
-                     std::bind_front(&Machine::load_memory, &sync_.machine)};
+                     [this](ThreadId thread) { return find_context(thread); }, sync_.machine};
   HeapReuse heap_reuse_{sync_};
 
   Progress progress_{};
@@ -192,7 +193,8 @@ class Scheduler {
   IneffectiveYields ineffective_yields_{undo_log_, settings_.max_steps};
   RestrictedLoops restricted_loops_{undo_log_};
   StepSites step_sites_{settings_.max_loop_iterations};
-  StackTable call_stacks_;  // Its indexes are the LoopId values.
+  StackReader& stacks_ = detector_.get_stack_reader();  // Its indexes are the LoopId values.
+  const StackTable& call_stacks_ = stacks_.get_table();
   FirstCalls first_calls_{undo_log_};
 
   StepRange waiting_loop_steps_{};  // The latest steps in which threads only polled.

@@ -205,8 +205,7 @@ LoopId Scheduler::locate_loop() {
 }
 
 uint32_t Scheduler::intern_call_stack(const Context& context) {
-  sync_.machine.load_stack(progress_.previous_thread, context);
-  return call_stacks_.intern_stack(context).index;
+  return stacks_.find_stack_index(progress_.previous_thread, context);
 }
 
 void Scheduler::restrict_switch_points(runtime_api::ScheduleResult& result) const {

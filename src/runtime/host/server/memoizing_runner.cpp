@@ -1,16 +1,18 @@
 // Runs all schedules in one process. Each starts from the state that the previous schedule had at
-// the step where the two differ.
+// the step where the two differ. It is predicted if an equivalent schedule is known, and otherwise
+// executed from memoized segments.
 
 #include <algorithm>
 
 #include "runtime/guest/state.h"
-#include "runtime/host/machine/memo/memoizing_machine.h"
 #include "runtime/host/machine/native/helpers.h"
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/machine/native/timestamp_counter.h"
 #include "runtime/host/machine/native/watchdog.h"
+#include "runtime/host/machine/prediction/predicting_machine.h"
 #include "runtime/host/scheduler/schedule_driver.h"
 #include "runtime/host/server/guest_state.h"
+#include "runtime/host/server/prediction_policy.h"
 #include "runtime/host/server/run_ahead.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/shadow/monitored_code.h"
@@ -19,14 +21,20 @@ namespace heddle::runtime {
 namespace {
 
 class MemoizingRunner final : public ScheduleRunner, StepObserver {
+  using BatchRequest = runtime_api::BatchRequest;
+  using PhaseTimer = runtime_api::PhaseTimer;
+  using ScheduleResult = runtime_api::ScheduleResult;
+  using ScheduleStatus = runtime_api::ScheduleStatus;
+
  public:
-  explicit MemoizingRunner(const Context& start) {
+  MemoizingRunner(const Context& start, uint64_t memory_budget_bytes)
+      : machine_(native_machine_, counters_, memory_budget_bytes) {
     attach_helpers(scheduler_, discarded_output_);
     intercept_system_calls();
     start_watchdog();
     const TimestampCounterTrap trap;  // For the native code before the snapshot.
     scheduler_.start_main(start);
-    runtime_api::ScheduleResult unused;
+    ScheduleResult unused;
     if (!run_sequential_steps(scheduler_, runtime_api::TraceDetail::kNone, unused)) {
       obstacle_ = "a program with one thread";
     } else if (native_machine_.get_snapshot_obstacle() != nullptr) {
@@ -38,19 +46,19 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     first_step_ = scheduler_.get_progress().step_count;
     machine_.take_snapshot(scheduler_.get_detector());
     undo_log_.start_logging();
-    begin_step();
+    add_checkpoint();
   }
 
-  void run_schedule(const Prefix& prefix, const runtime_api::BatchRequest& request,
-                    runtime_api::ScheduleResult& result) override {
+  void run_schedule(const Prefix& prefix, const BatchRequest& request,
+                    ScheduleResult& result) override {
     if (obstacle_ != nullptr) return request_replay(obstacle_, result);
-    const runtime_api::PhaseTimer timer(counters_[runtime_api::kTotalTicks]);
+    const PhaseTimer timer(counters_[runtime_api::kTotalTicks]);
     const uint64_t miss_tick_count = machine_.get_miss_tick_count();
     if (request.trace_detail == runtime_api::TraceDetail::kNone &&
         run_ahead_.take_result(prefix, result)) {
       ++counters_[runtime_api::kRunAheadUseCount];
     } else {
-      complete_schedule(prefix, request, result);
+      compute_result(prefix, request, result);
       // Until the first eviction, the order of the schedules costs nothing.
       if (counters_[runtime_api::kEvictionCount] != 0) {
         run_ahead_.advance_partners(prefix, result.summary,
@@ -66,11 +74,13 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   void begin_step() override {
     // A schedule that shares a suspect access must execute it again, to be suspected too.
     // Nor can a schedule continue from the end of another.
-    if (has_unwatched_suspects() || scheduler_.has_ended() ||
-        first_step_ + checkpoints_.size() != scheduler_.get_progress().step_count) {
+    const uint32_t step = scheduler_.get_progress().step_count;
+    if (step > last_checkpoint_step_ || first_step_ + checkpoints_.size() != step ||
+        has_unwatched_suspects() || scheduler_.has_ended()) {
       return;
     }
-    checkpoints_.push_back({undo_log_.get_position(), machine_.get_memory().get_position()});
+    add_checkpoint();
+    predictor_.continue_from_checkpoint(predictor_.is_predicted());
   }
 
  private:
@@ -83,34 +93,73 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     uint64_t memory_position;
   };
 
-  static void request_replay(const char* reason, runtime_api::ScheduleResult& result) {
-    result = {{.status = runtime_api::ScheduleStatus::kNeedsReplay}, reason};
+  static void request_replay(const char* reason, ScheduleResult& result) {
+    result = {{.status = ScheduleStatus::kNeedsReplay}, reason};
   }
 
-  void complete_schedule(const Prefix& prefix, const runtime_api::BatchRequest& request,
-                         runtime_api::ScheduleResult& result) {
+  void compute_result(const Prefix& prefix, const BatchRequest& request, ScheduleResult& result) {
+    limit_memory();
+    const bool is_traced = request.trace_detail != runtime_api::TraceDetail::kNone;
+    const bool uses_prediction = policy_.is_enabled() && !is_traced && !request.is_sampled();
+    if (uses_prediction != predictor_.is_recording()) {
+      return_to_step(0);
+      predictor_.set_recording(uses_prediction);
+    }
+    const uint32_t step = is_traced ? 0 : find_first_new_step(prefix);
+    last_checkpoint_step_ = prefix.empty() ? 0 : prefix.back().step;
+    if (!uses_prediction || !predict_schedule(step, prefix, request, result)) {
+      execute_and_certify_schedule(step, prefix, request, result);
+    }
+    previous_prefix_ = prefix;
+  }
+
+  bool try_cheap_schedule(const Prefix& prefix, ScheduleResult& result) {
+    ++counters_[runtime_api::kRunAheadCount];
+    machine_.limit_misses(machine_.get_miss_tick_count() + RunAhead::kCostlyTickCount);
+    compute_result(prefix, {}, result);
+    machine_.limit_misses(UINT64_MAX);
+    return result.summary.status == ScheduleStatus::kExecuted;
+  }
+
+  void limit_memory() {
+    if (predictor_.get_size_bytes() > machine_.get_cache_limit_bytes() / 3) {
+      return_to_step(0);
+      predictor_.forget_schedules();
+    }
+    machine_.set_external_bytes(predictor_.get_arena_bytes());
     if (machine_.is_cache_full()) {
       return_to_step(0);
       machine_.shrink_cache();
     }
-    const bool needs_all_steps = request.trace_detail != runtime_api::TraceDetail::kNone;
-    execute_schedule(needs_all_steps ? 0 : find_first_new_step(prefix), prefix, request, result);
-    previous_prefix_ = request.sample.depth != 0 ? result.sampled_prefix : prefix;
-    if (!has_unwatched_suspects() ||
-        result.summary.status == runtime_api::ScheduleStatus::kNeedsReplay)
-      return;
-    if (!watch_suspects()) return request_replay(kSuspectedFinding, result);
-    execute_schedule(0, prefix, request, result = {});
-    if (has_unwatched_suspects()) request_replay(kSuspectedFinding, result);
   }
 
-  bool try_cheap_schedule(const Prefix& prefix, runtime_api::ScheduleResult& result) {
-    ++counters_[runtime_api::kRunAheadCount];
-    const uint64_t max_tick_count = machine_.get_miss_tick_count() + RunAhead::kCostlyTickCount;
-    machine_.limit_misses(max_tick_count);
-    complete_schedule(prefix, {}, result);
-    machine_.limit_misses(UINT64_MAX);
-    return result.summary.status == runtime_api::ScheduleStatus::kExecuted;
+  // Returns false, and leaves `result` in its default state, if no known schedule is equivalent.
+  bool predict_schedule(uint32_t step, const Prefix& prefix, const BatchRequest& request,
+                        ScheduleResult& result) {
+    const PhaseTimer timer(counters_[runtime_api::kPredictionTicks]);
+    const PredictionPolicy::Cost cost = run_steps(step, true, prefix, request, result);
+    const bool is_confirmed = result.summary.status == ScheduleStatus::kExecuted &&
+                              !has_unwatched_suspects() && predictor_.is_prediction_confirmed();
+    policy_.note_prediction(cost, is_confirmed);
+    if (!is_confirmed) result = {};
+    counters_[runtime_api::kPredictedCount] += is_confirmed ? 1 : 0;
+    return result.summary.is_reused = is_confirmed;
+  }
+
+  void execute_and_certify_schedule(uint32_t step, const Prefix& prefix,
+                                    const BatchRequest& request, ScheduleResult& result) {
+    execute_schedule(step, prefix, request, result);
+    // The cache can shrink only between schedules.
+    if (result.summary.status == ScheduleStatus::kNeedsReplay && machine_.is_cache_full()) {
+      limit_memory();
+      execute_schedule(0, prefix, request, result = {});
+    }
+    if (has_unwatched_suspects() && result.summary.status != ScheduleStatus::kNeedsReplay) {
+      if (!watch_suspects()) return request_replay(kSuspectedFinding, result);
+      execute_schedule(0, prefix, request, result = {});
+      if (has_unwatched_suspects()) request_replay(kSuspectedFinding, result);
+    }
+    if (result.summary.status == ScheduleStatus::kExecuted) predictor_.certify_schedule();
   }
 
   bool has_unwatched_suspects() const {
@@ -127,19 +176,37 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     if (detector.get_watched_granules().size() + suspects.size() > kMaxWatchedGranuleCount)
       return false;
     return_to_step(0);
+    // The stored answers lack the accesses to these granules.
+    predictor_.forget_schedules();
     return detector.watch_granules(suspects);
   }
 
-  void execute_schedule(uint32_t step, const Prefix& prefix,
-                        const runtime_api::BatchRequest& request,
-                        runtime_api::ScheduleResult& result) {
-    const uint64_t reuse_count = counters_[runtime_api::kHitCount];
+  void execute_schedule(uint32_t step, const Prefix& prefix, const BatchRequest& request,
+                        ScheduleResult& result) {
+    if (predictor_.needs_restart()) {
+      return_to_step(0);
+      predictor_.restart_analysis();
+    }
+    const uint64_t hit_count = counters_[runtime_api::kHitCount];
+    const uint64_t earlier_miss_tick_count = machine_.get_miss_tick_count();
+    const auto [tick_count, step_count] =
+        run_steps(std::min(step, last_executed_step_), false, prefix, request, result);
+    const uint64_t miss_tick_count = machine_.get_miss_tick_count() - earlier_miss_tick_count;
+    policy_.note_execution({tick_count - miss_tick_count, step_count}, miss_tick_count);
+    result.summary.is_reused = counters_[runtime_api::kHitCount] != hit_count;
+  }
+
+  PredictionPolicy::Cost run_steps(uint32_t step, bool is_predicted, const Prefix& prefix,
+                                   const BatchRequest& request, ScheduleResult& result) {
     return_to_step(step);
+    predictor_.continue_from_checkpoint(is_predicted);
     const uint32_t first_step = scheduler_.get_progress().step_count;
+    const uint64_t start_ticks = __builtin_ia32_rdtsc();
     finish_schedule(scheduler_, prefix, request, *this, result);
-    counters_[runtime_api::kStepCount] += scheduler_.get_progress().step_count - first_step;
     result.initial_state_hash = initial_state_hash_;
-    result.summary.is_reused = counters_[runtime_api::kHitCount] != reuse_count;
+    const uint32_t step_count = scheduler_.get_progress().step_count - first_step;
+    counters_[runtime_api::kStepCount] += step_count;
+    return {__builtin_ia32_rdtsc() - start_ticks, step_count};
   }
 
   // The result is at most the step of the last forced switch, from which the record starts.
@@ -150,6 +217,11 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     return previous == previous_prefix_.end() ? next->step : std::min(next->step, previous->step);
   }
 
+  void add_checkpoint() {
+    if (!predictor_.is_predicted()) last_executed_step_ = first_step_ + checkpoints_.size();
+    checkpoints_.push_back({undo_log_.mark_position(), machine_.get_memory().mark_position()});
+  }
+
   // Returns to the last checkpoint at or before `step`, or else to the first.
   void return_to_step(uint32_t step) {
     const size_t index =
@@ -157,6 +229,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     undo_log_.roll_back(checkpoints_[index].host_position);
     machine_.get_memory().roll_back(checkpoints_[index].memory_position);
     checkpoints_.resize(index + 1);
+    last_executed_step_ = std::min<uint32_t>(last_executed_step_, first_step_ + index);
     scheduler_.resume_after_rollback();
   }
 
@@ -164,21 +237,26 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   HappensBefore happens_before_{undo_log_};
   runtime_api::Counters counters_{};
   NativeMachine native_machine_;
-  MemoizingMachine machine_{native_machine_, counters_};
-  Scheduler scheduler_{machine_, undo_log_, happens_before_, guest_configuration.settings};
+  MemoizingMachine machine_;
+  PredictingMachine predictor_{machine_, undo_log_, happens_before_};
+  Scheduler scheduler_{predictor_, undo_log_, happens_before_, guest_configuration.settings};
+  PredictionPolicy policy_;
   std::string discarded_output_;
   const char* obstacle_ = nullptr;  // Why no schedule of the program can be memoized.
   uint32_t first_step_ = 0;
   uint64_t initial_state_hash_ = 0;
   std::vector<Checkpoint> checkpoints_;  // One per step from first_step_ on.
+  uint32_t last_checkpoint_step_ = 0;    // The current schedule takes no later checkpoint.
+  uint32_t last_executed_step_ = 0;      // The later checkpoints are from predictions.
   Prefix previous_prefix_;
   RunAhead run_ahead_{std::bind_front(&MemoizingRunner::try_cheap_schedule, this)};
 };
 
 }  // namespace
 
-std::unique_ptr<ScheduleRunner> create_memoizing_runner(const Context& start) {
-  return std::make_unique<MemoizingRunner>(start);
+std::unique_ptr<ScheduleRunner> create_memoizing_runner(const Context& start,
+                                                        uint64_t memory_budget_bytes) {
+  return std::make_unique<MemoizingRunner>(start, memory_budget_bytes);
 }
 
 }  // namespace heddle::runtime

@@ -22,7 +22,8 @@ class ScheduleRunner {
 
 // `start` is the context in which the program starts.
 std::unique_ptr<ScheduleRunner> create_replay_runner(const Context& start);
-std::unique_ptr<ScheduleRunner> create_memoizing_runner(const Context& start);
+std::unique_ptr<ScheduleRunner> create_memoizing_runner(const Context& start,
+                                                        uint64_t memory_budget_bytes);
 std::unique_ptr<ScheduleRunner> create_monitoring_replay_runner(const Context& start);
 // These two run one schedule only, in this process.
 std::unique_ptr<ScheduleRunner> create_native_runner(const Context& start);

@@ -72,9 +72,11 @@ uint64_t get_cpu_time_us() {
   exit_process(1);
 }
 
-std::unique_ptr<ScheduleRunner> create_runner(runtime_api::Mode mode, const Context& start) {
+std::unique_ptr<ScheduleRunner> create_runner(const runtime_api::Configuration& configuration,
+                                              const Context& start) {
+  const runtime_api::Mode mode = configuration.mode;
   if (mode == runtime_api::Mode::kMemoize || mode == runtime_api::Mode::kMonitorMemoize) {
-    return create_memoizing_runner(start);
+    return create_memoizing_runner(start, configuration.memory_budget_bytes);
   }
   if (mode == runtime_api::Mode::kMonitorReplay) return create_monitoring_replay_runner(start);
   return mode == runtime_api::Mode::kDebug ? create_debug_runner(start)
@@ -106,7 +108,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   remove_process_randomness();
   replace_machine_dependent_instructions();
   redirect_libc_imports();
-  const std::unique_ptr<ScheduleRunner> runner = create_runner(configuration.mode, start);
+  const std::unique_ptr<ScheduleRunner> runner = create_runner(configuration, start);
   runtime_api::BatchResponse response{.modules = list_modules()};
   for (runtime_api::BatchRequest request;
        runtime_api::receive_message(kControlDescriptor, request);) {

@@ -1,13 +1,11 @@
 // The host's operator new. It is private to the runtime and shares nothing with the guest's malloc.
 #pragma once
 
-#include <cstdint>
+#include "runtime/host/support/block_heap.h"
 
 namespace heddle::runtime {
 
-uint64_t get_host_allocated_bytes();
-// The size of the free blocks that stay resident.
-uint64_t get_host_free_bytes();
+BlockHeap& get_host_heap();
 
 // Like reserve_host_memory, for memory that is used from its start on. It has huge pages, except
 // for the part that a small program uses.

@@ -2,6 +2,7 @@
 // first, so returning to an earlier step costs as much as the changes since then.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <cstring>
 #include <type_traits>
@@ -24,8 +25,14 @@ class UndoLog {
   // Returns `value` for modification.
   template <typename Type>
   Type& modify(Type& value) {
-    static_assert(std::is_trivially_copyable_v<Type> && sizeof value % 8 == 0);
+    static_assert(std::is_trivially_copyable_v<Type> && sizeof value % 8 == 0 &&
+                  sizeof value / 8 < kTagCount);
     if (!is_logging_) return value;
+    // Values of different sizes at one address have different indexes.
+    const uint64_t address = runtime::to_address(&value);
+    uint64_t& tag = saved_tags_[((address >> 3 ^ address >> 13) + sizeof value / 8) % kTagCount];
+    if (tag == address + tag_offset_) return value;
+    tag = address + tag_offset_;
     const Trailer trailer{reinterpret_cast<uint8_t*>(&value), sizeof value};
     uint8_t* const top = position_.log_top;
     std::memcpy(top, &value, sizeof value);
@@ -52,7 +59,11 @@ class UndoLog {
     return memory;
   }
 
-  Position get_position() const { return position_; }
+  // Returns a target for roll_back.
+  Position mark_position() {
+    forget_saved_values();
+    return position_;
+  }
 
   void roll_back(Position target) {
     for (uint8_t* top = position_.log_top; top != target.log_top;) {
@@ -66,6 +77,7 @@ class UndoLog {
       }
     }
     position_ = target;
+    forget_saved_values();
   }
 
  private:
@@ -74,8 +86,20 @@ class UndoLog {
     uint64_t size;
   };
 
+  static constexpr uint64_t kTagCount = 1024;
+  static constexpr int kAddressBitCount = 47;
+
+  void forget_saved_values() {
+    tag_offset_ += uint64_t{1} << kAddressBitCount;
+    if (tag_offset_ == 0) saved_tags_ = {};
+  }
+
   Position position_{reserve_host_memory(64 * kGibibyte), reserve_host_memory(64 * kGibibyte)};
   bool is_logging_ = false;
+  // Some of the values that were saved since the last marked position, which need no second copy.
+  // A tag is the value's address plus tag_offset_.
+  uint64_t tag_offset_ = 0;
+  std::array<uint64_t, kTagCount> saved_tags_{};
 };
 
 }  // namespace heddle::runtime

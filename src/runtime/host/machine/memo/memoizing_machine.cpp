@@ -15,13 +15,6 @@ namespace {
 using enum runtime_api::Counter;
 using runtime_api::PhaseTimer;
 
-// With the marks and the initial content of the pages seen, the process stays within 1 GiB beyond
-// the program's own memory.
-constexpr uint64_t kMaxCacheBytes = 640 * kMebibyte;
-constexpr uint64_t kMinCacheBytes = 256 * kMebibyte;
-// What one schedule may add to a full cache.
-constexpr uint64_t kMaxOverflowBytes = 256 * kMebibyte;
-
 }  // namespace
 
 void MemoizingMachine::take_snapshot(Detector& detector) {
@@ -29,7 +22,7 @@ void MemoizingMachine::take_snapshot(Detector& detector) {
   watched_granules_ = &detector.get_watched_granules();
   has_snapshot_ = true;
   memory_.start_tracking(native_machine_.get_protections());
-  fixed_host_bytes_ = get_host_allocated_bytes();
+  fixed_host_bytes_ = get_host_heap().get_allocated_bytes();
   discard_memory(kShadow);
 }
 
@@ -47,7 +40,8 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   }
   const SegmentKey key{reply, context, thread};
   const PageRange exempt_pages = std::exchange(exempt_pages_, {});
-  const uint64_t position = memory_.get_position();
+  std::optional<uint64_t> position;  // Before the writes of a segment that has just run.
+  last_segment_ = {};
   SegmentEntry* entry = find_entry(key);
   const bool is_reused = entry != nullptr;
   if (is_reused) {
@@ -55,20 +49,20 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   } else if (get_miss_tick_count() + get_expected_tick_count(key) > max_miss_tick_count_) {
     return request_replay("a costly schedule", context);
   } else if (is_cache_overflowing()) {
-    // A free block serves only its own size class. The worker starts a new process.
-    if (get_free_bytes() > kMaxOverflowBytes / 2) exit_with_error("the cache is fragmented");
     return request_replay("a schedule that does not fit into the cache", context);
   } else {
+    position = memory_.mark_position();
     entry = &record_segment(key);
   }
-  if (counters_[kScheduleCount] == 0) counters_[kRootAccessCount] += entry->access_count;
+  last_segment_.entry = entry;
+  if (counters_[kScheduleCount] == 0) counters_[kRootAccessCount] += entry->result.access_count;
   const SegmentResult* result = &entry->result;
   if (is_fault(result->request)) {
-    memory_.roll_back(position);
+    if (position) memory_.roll_back(*position);
     result = &(edited_result_ =
                    rerun_native_code(*entry, *watched_granules_, memory_, segment_collector_));
   } else if (watched_accesses_->has_watched_access(*entry)) {
-    memory_.roll_back(position);
+    if (position) memory_.roll_back(*position);
     result = &apply_watched_entry(*entry);
   } else if (is_reused) {
     entry->outputs.write_to_memory(memory_);
@@ -85,8 +79,8 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   }
   exempt_pages_ = get_exempt_pages(result->request);
   if (result->request.header.service == Service::kProtectPages) {
-    memory_.protect_pages(get_requested_pages(result->request),
-                          static_cast<PageProtection>(result->request.operand));
+    protect_pages(get_requested_pages(result->request),
+                  static_cast<PageProtection>(result->request.operand));
   }
   return result->request.header.service == Service::kSystemCall ? simulate_system_call(*result)
                                                                 : *result;
@@ -126,8 +120,7 @@ SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   }
   SegmentEntry& entry =
       cache_.add_entry(recorder_.record_segment(key, result, segment_collector_.get_effects()));
-  entry.access_count = count_segment_accesses();
-  counters_[kMissAccessCount] += entry.access_count;
+  counters_[kMissAccessCount] += entry.result.access_count;
   ++counters_[kMissCount];
   const uint64_t tick_count = get_expected_tick_count(key) =
       run_tick_count + timer->get_elapsed_ticks();
@@ -143,6 +136,11 @@ uint64_t& MemoizingMachine::get_expected_tick_count(const SegmentKey& key) {
                            miss_tick_counts_.size()];
 }
 
+void MemoizingMachine::protect_pages(PageRange pages, PageProtection protection) {
+  memory_.protect_pages(pages, protection);
+  last_segment_.protection_change = {pages, protection};
+}
+
 // Only munmap can be simulated: the pages stay, and a later access to them needs a replay.
 const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult& result) {
   load_memory({result.request.object, result.request.object + sizeof(SystemCall)});
@@ -152,8 +150,8 @@ const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult&
       !kGuestMemory.contains(range.begin) || !kGuestMemory.contains(range.end)) {
     return request_replay("a change of memory mappings", result.context);
   }
-  memory_.protect_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize},
-                        PageProtection::kNoAccess);
+  protect_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize},
+                PageProtection::kNoAccess);
   NativeMachine::set_system_call_result(call, 0, edited_result_ = result);
   return edited_result_;
 }
@@ -210,6 +208,10 @@ void MemoizingMachine::shrink_cache() {
   PageStore& store = memory_.get_store();
   watched_accesses_->clear_lists();
   memory_.forget_images();
+  const uint64_t limit_bytes = get_cache_limit_bytes();
+  const auto has_excess_free_memory = [&] {
+    return get_cache_bytes() + get_free_bytes() > limit_bytes + limits_.get_overflow_bytes() / 2;
+  };
   do {
     cache_.evict_entries();
     parts_.access_sets.erase_unused_objects();
@@ -219,29 +221,35 @@ void MemoizingMachine::shrink_cache() {
     });
     memory_.mark_contents();
     store.sweep_contents();
-  } while (!cache_.is_empty() && get_cache_bytes() > get_cache_limit_bytes() * 3 / 4);
+    if (has_excess_free_memory()) {
+      get_host_heap().discard_free_memory();
+      store.discard_free_memory();
+    }
+  } while (!cache_.is_empty() &&
+           (get_cache_bytes() > limit_bytes / 8 * 7 || has_excess_free_memory()));
   // What remains of an empty cache is the translator's and the scheduler's.
-  if (cache_.is_empty()) fixed_host_bytes_ = get_host_allocated_bytes();
+  if (cache_.is_empty()) fixed_host_bytes_ = get_host_heap().get_allocated_bytes();
 }
 
 uint64_t MemoizingMachine::get_cache_bytes() {
-  return std::max(get_host_allocated_bytes(), fixed_host_bytes_) - fixed_host_bytes_ +
-         memory_.get_log_bytes() + memory_.get_store().get_size_bytes() -
+  return std::max(get_host_heap().get_allocated_bytes(), fixed_host_bytes_) - fixed_host_bytes_ +
+         external_bytes_ + memory_.get_log_bytes() + memory_.get_store().get_size_bytes() -
          memory_.get_initial_content_bytes();
 }
 
 uint64_t MemoizingMachine::get_free_bytes() {
-  return get_host_free_bytes() + memory_.get_store().get_free_bytes();
+  return get_host_heap().get_free_bytes() + memory_.get_store().get_free_bytes();
 }
 
 uint64_t MemoizingMachine::get_cache_limit_bytes() const {
   const uint64_t shared_bytes = shared_cache_.has_peers() ? runtime_api::get_lane_offset(1) : 0;
-  return kMaxCacheBytes -
-         std::min(2 * memory_.get_seen_bytes() + shared_bytes, kMaxCacheBytes - kMinCacheBytes);
+  return limits_.get_cache_bytes(2 * memory_.get_seen_bytes() + shared_bytes,
+                                 counters_[kTotalTicks]);
 }
 
 bool MemoizingMachine::is_cache_overflowing() {
-  return get_cache_bytes() + get_free_bytes() > get_cache_limit_bytes() + kMaxOverflowBytes;
+  return get_cache_bytes() + get_free_bytes() >
+         get_cache_limit_bytes() + limits_.get_overflow_bytes();
 }
 
 }  // namespace heddle::runtime

@@ -2,6 +2,7 @@
 // docs/contributors/executors.md has the argument that this is exact.
 #pragma once
 
+#include "runtime/host/machine/memo/cache_limits.h"
 #include "runtime/host/machine/memo/segment_cache.h"
 #include "runtime/host/machine/memo/segment_recorder.h"
 #include "runtime/host/machine/memo/shared_segment_cache.h"
@@ -14,8 +15,14 @@ namespace heddle::runtime {
 
 class MemoizingMachine final : public Machine {
  public:
-  MemoizingMachine(NativeMachine& native_machine, runtime_api::Counters& counters)
-      : native_machine_(native_machine), counters_(counters) {}
+  struct LastSegment {
+    SegmentEntry* entry;                 // Null if the segment did not run.
+    ProtectionChange protection_change;  // By its request.
+  };
+
+  MemoizingMachine(NativeMachine& native_machine, runtime_api::Counters& counters,
+                   uint64_t memory_budget_bytes)
+      : native_machine_(native_machine), counters_(counters), limits_(memory_budget_bytes) {}
 
   // Until this call all work goes to the native machine. The state at the call is position 0.
   void take_snapshot(Detector& detector);
@@ -28,6 +35,9 @@ class MemoizingMachine final : public Machine {
 
   VersionedMemory& get_memory() { return memory_; }
 
+  void for_each_entry(auto visit) { cache_.for_each_entry(visit); }
+  const LastSegment& get_last_segment() const { return last_segment_; }
+
   uint64_t get_miss_tick_count() const {
     return counters_[runtime_api::kRunTicks] + counters_[runtime_api::kRecordTicks];
   }
@@ -35,7 +45,12 @@ class MemoizingMachine final : public Machine {
   // with kNeedsReplay.
   void limit_misses(uint64_t tick_count) { max_miss_tick_count_ = tick_count; }
 
-  bool is_cache_full() { return get_cache_bytes() > get_cache_limit_bytes(); }
+  // The part of the cache's memory that other tables use, outside the host's heap.
+  void set_external_bytes(uint64_t size_bytes) { external_bytes_ = size_bytes; }
+  uint64_t get_cache_limit_bytes() const;
+  bool is_cache_full() {
+    return get_cache_bytes() > get_cache_limit_bytes() || is_cache_overflowing();
+  }
   // Requires position 0.
   void shrink_cache();
 
@@ -46,15 +61,16 @@ class MemoizingMachine final : public Machine {
   SegmentEntry& record_segment(const SegmentKey& key);
   const SegmentResult& apply_watched_entry(const SegmentEntry& entry);
   const SegmentResult& simulate_system_call(const SegmentResult& result);
+  void protect_pages(PageRange pages, PageProtection protection);
   uint64_t& get_expected_tick_count(const SegmentKey& key);
   uint64_t get_cache_bytes();
   // Resident memory that evicted entries have left.
   uint64_t get_free_bytes();
-  uint64_t get_cache_limit_bytes() const;
   bool is_cache_overflowing();
 
   NativeMachine& native_machine_;
   runtime_api::Counters& counters_;
+  const CacheLimits limits_;
   bool has_snapshot_ = false;
   const GranuleSet* watched_granules_ = nullptr;
   VersionedMemory memory_;
@@ -70,7 +86,9 @@ class MemoizingMachine final : public Machine {
   // The cost of the last miss, by a hash of its thread and position in the code.
   std::array<uint64_t, 4096> miss_tick_counts_{};
   uint64_t max_miss_tick_count_ = UINT64_MAX;
+  LastSegment last_segment_{};
   uint64_t fixed_host_bytes_ = 0;
+  uint64_t external_bytes_ = 0;
 };
 
 }  // namespace heddle::runtime

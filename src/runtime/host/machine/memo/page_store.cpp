@@ -1,6 +1,9 @@
 #include "runtime/host/machine/memo/page_store.h"
 
+#include <algorithm>
 #include <cstring>
+#include <span>
+#include <utility>
 
 #include "runtime/host/support/host_allocator.h"
 
@@ -15,12 +18,25 @@ PageStore::PageStore()
     : buffers_begin_(reinterpret_cast<PageContent*>(reserve_growing_memory(kPageStoreCapacity))),
       buffers_end_(buffers_begin_),
       hashes_(reinterpret_cast<ContentHash*>(
-          reserve_host_memory(kPageStoreCapacity / kPageSize * sizeof(ContentHash)))) {}
+          reserve_host_memory(kPageStoreCapacity / kPageSize * sizeof(ContentHash)))),
+      free_buffers_(reinterpret_cast<PageContent**>(
+          reserve_host_memory(kPageStoreCapacity / kPageSize * sizeof(PageContent*)))) {}
 
 void PageStore::release_buffer(PageContent* buffer) {
   --buffer_count_;
-  buffer->next_free = free_buffers_;
-  free_buffers_ = buffer;
+  free_buffers_[free_count_++] = buffer;
+}
+
+void PageStore::discard_free_memory() {
+  const std::span buffers(free_buffers_ + discarded_count_, free_buffers_ + free_count_);
+  std::ranges::sort(buffers);
+  AddressRange run;
+  for (const PageContent* buffer : buffers) {
+    if (to_address(buffer) != run.end) discard_memory(std::exchange(run, {to_address(buffer)}));
+    run.end = to_address(buffer + 1);
+  }
+  discard_memory(run);
+  discarded_count_ = free_count_;
 }
 
 const PageContent* PageStore::intern_buffer(PageContent* buffer) {

@@ -11,10 +11,7 @@
 namespace heddle::runtime {
 
 struct alignas(kPageSize) PageContent {
-  union {
-    uint8_t bytes[kPageSize];
-    PageContent* next_free;
-  };
+  uint8_t bytes[kPageSize];
 };
 
 class PageStore {
@@ -24,10 +21,9 @@ class PageStore {
   // A buffer is either released or interned. Uses no vector register.
   PageContent* allocate_buffer() {
     ++buffer_count_;
-    PageContent* buffer = free_buffers_;
-    if (buffer == nullptr) return buffers_end_++;
-    free_buffers_ = buffer->next_free;
-    return buffer;
+    if (free_count_ == 0) return buffers_end_++;
+    if (discarded_count_ == free_count_--) --discarded_count_;
+    return free_buffers_[free_count_];
   }
 
   void release_buffer(PageContent* buffer);
@@ -45,9 +41,9 @@ class PageStore {
   void sweep_contents();
 
   uint64_t get_size_bytes() const { return buffer_count_ * kPageSize; }
-  uint64_t get_free_bytes() const {
-    return (buffers_end_ - buffers_begin_ - buffer_count_) * kPageSize;
-  }
+  // Of the free buffers that are resident.
+  uint64_t get_free_bytes() const { return (free_count_ - discarded_count_) * kPageSize; }
+  void discard_free_memory();
 
  private:
   // Returns the slot for these bytes, which is null if they are new.
@@ -55,8 +51,10 @@ class PageStore {
 
   PageContent* const buffers_begin_;
   PageContent* buffers_end_;
-  ContentHash* const hashes_;  // One per buffer.
-  PageContent* free_buffers_ = nullptr;
+  ContentHash* const hashes_;         // One per buffer.
+  PageContent** const free_buffers_;  // A stack, whose first elements are not resident.
+  uint64_t free_count_ = 0;
+  uint64_t discarded_count_ = 0;
   uint64_t buffer_count_ = 0;
   tsl::robin_map<uint64_t, PageContent*> contents_by_hash_;
   std::vector<bool> is_marked_;

@@ -121,7 +121,7 @@ void VersionedMemory::undo_copies(uint64_t page_number, uint32_t kept_count) {
     }
     // No log has this version or size.
     page.version = {kAllBits, kAllBits};
-    page.log_size = SIZE_MAX;
+    page.log_size = UINT32_MAX;
     page.last_copy = record->previous;
     CopyRecord*& free_record = free_copy_records_[get_capacity_log(record->saved_lines)];
     record->previous = free_record;
@@ -163,6 +163,7 @@ void VersionedMemory::push_copy_record(Page& page, const LoggedImage& logged,
   *record = {page.last_copy, logged.image, logged.version, page.content, saved_lines};
   page.last_copy = record;
   ++page.copy_count;
+  page.saved_lines = 0;
   auto* saved = reinterpret_cast<uint8_t*>(record + 1);
   for_each_bit(saved_lines, [&](uint64_t line) {
     copy_line(saved, old_bytes + line * kLineSize);

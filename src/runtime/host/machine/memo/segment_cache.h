@@ -18,6 +18,9 @@ class SegmentCache {
 
   // Drops the less useful half of the entries. No schedule may be using an entry.
   void evict_entries();
+  void for_each_entry(auto visit) {
+    for (const std::unique_ptr<SegmentEntry>& entry : entries_) visit(*entry);
+  }
   bool is_empty() const { return entries_.empty(); }
 
  private:

@@ -12,6 +12,22 @@
 
 namespace heddle::runtime {
 
+struct SegmentEntry;
+struct SegmentSummary;
+struct TrackedWrite;
+
+// What the PredictingMachine knows of one SegmentEntry. It outlasts the entry's eviction.
+struct SegmentOutline {
+  const SegmentSummary* summary;
+  const TrackedWrite* writes;
+  uint32_t tracked_word_count;  // When `writes` was listed.
+  const SegmentEntry* entry;    // Null once it is evicted.
+
+  struct Unlinker {
+    void operator()(SegmentOutline* outline) const { outline->entry = nullptr; }
+  };
+};
+
 // The inputs of a segment other than memory.
 struct SegmentKey {
   Word reply;
@@ -107,11 +123,11 @@ struct SegmentEntry {
     SegmentEntry* successor = nullptr;
     bool has_stable_successor = false;
   } usage;
+  std::unique_ptr<SegmentOutline, SegmentOutline::Unlinker> outline;
   SegmentKey key;
   MemoryImage inputs;
   MemoryImage outputs;
   SegmentResult result;
-  uint64_t access_count = 0;  // Instrumented accesses.
   std::vector<PageAccess> accesses;
   std::vector<uint64_t> masks;  // Of `accesses`.
   BulkAccesses bulk_accesses;

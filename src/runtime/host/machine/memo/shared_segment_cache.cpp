@@ -30,8 +30,8 @@ WordSelector decode_selector(uint64_t value) {
 }
 
 void visit_entry_fields(auto& visit, SegmentEntry& entry, auto& hashes) {
-  visit(entry.key, entry.result, entry.access_count, entry.inputs.lines, entry.outputs.lines,
-        entry.accesses, entry.masks, hashes.inputs, hashes.outputs, hashes.access_sets);
+  visit(entry.key, entry.result, entry.inputs.lines, entry.outputs.lines, entry.accesses,
+        entry.masks, hashes.inputs, hashes.outputs, hashes.access_sets);
 }
 
 std::vector<ContentHash> list_hashes(const auto& parts) {

@@ -126,6 +126,7 @@ void VersionedMemory::release_saved_bytes(const Commit& commit) {
 }
 
 void VersionedMemory::roll_back(uint64_t position) {
+  ++mark_count_;
   while (change_count_ > position) {
     const Change& change = changes_[--change_count_];
     const uint64_t page_number = change.address / kPageSize;

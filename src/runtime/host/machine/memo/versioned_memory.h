@@ -98,7 +98,11 @@ class VersionedMemory {
   void commit_image(const Commit& commit, uint64_t lines);
   void revert_lines(const Commit& commit, uint64_t lines);
 
-  uint64_t get_position() const { return change_count_; }
+  // Returns a target for roll_back.
+  uint64_t mark_position() {
+    ++mark_count_;
+    return change_count_;
+  }
   void roll_back(uint64_t position);
 
   PageStore& get_store() { return store_; }
@@ -111,7 +115,7 @@ class VersionedMemory {
   uint64_t get_log_bytes() const { return change_count_ * sizeof(Change) + copy_records_.size(); }
 
  private:
-  enum class State : uint32_t {
+  enum class State : uint8_t {
     kUnseen,
     kUnmapped,
     kConstant,
@@ -139,12 +143,15 @@ class VersionedMemory {
   struct alignas(kLineSize) Page {
     ContentHash version;
     const PageContent* content;
-    State state;
-    uint32_t copy_count;
     uint64_t directly_written_lines;
-    uint64_t log_size;  // At `version`.
-    CopyRecord* last_copy;
+    // Those that have a Change since the last copy, and since mark_count_ became `mark_count`.
+    uint64_t saved_lines;
+    uint64_t mark_count : 48;
+    State state;
     bool has_write_permission;  // False until a probe has succeeded.
+    uint32_t copy_count;
+    uint32_t log_size;  // At `version`.
+    CopyRecord* last_copy;
 
     void set_resident_content(const PageContent* new_content) {
       content = new_content;
@@ -201,11 +208,19 @@ class VersionedMemory {
   void save_line(uint64_t address, const Line& old_bytes) {
     Region& region = regions_[get_region(address / kPageSize)];
     Page& page = region.pages[address / kPageSize % kPagesPerRegion];
+    const uint64_t line_bit = uint64_t{1} << address / kLineSize % kLinesPerPage;
+    if (page.mark_count != mark_count_) {
+      page.mark_count = mark_count_;
+      page.saved_lines = 0;
+    } else if ((page.saved_lines & line_bit) != 0 && page.content == nullptr) {
+      return;
+    }
+    page.saved_lines |= line_bit;
     changes_[change_count_++] = {
         address,  Change::kLine, page.copy_count, page.content, page.directly_written_lines,
         old_bytes};
     region.directly_written_pages |= get_page_bit(address / kPageSize);
-    page.directly_written_lines |= uint64_t{1} << address / kLineSize % kLinesPerPage;
+    page.directly_written_lines |= line_bit;
     page.set_resident_content(nullptr);
   }
 
@@ -234,6 +249,7 @@ class VersionedMemory {
   RegionTable<Region> regions_;
   Change* const changes_ = reinterpret_cast<Change*>(reserve_growing_memory(256 * kGibibyte));
   uint64_t change_count_ = 0;
+  uint64_t mark_count_ = 0;
   ResultTable matching_pages_;  // By a hash of written images, and an image.
   ResultTable overlaps_;        // By two images.
   // The memory of CopyRecords, and the free ones by the logarithm of their capacity in lines.

@@ -44,7 +44,7 @@ bool WatchedAccessCache::is_in_memory(
 }
 
 WatchedAccessCache::AccessList WatchedAccessCache::run_native_code(const SegmentEntry& entry) {
-  const uint64_t position = memory_.get_position();
+  const uint64_t position = memory_.mark_position();
   AccessList list;
   detector_.divert_watched_accesses(std::bind_front(&AccessList::add_access, &list));
   rerun_native_code(entry, detector_.get_watched_granules(), memory_, collector_);

@@ -12,6 +12,11 @@ namespace heddle::runtime {
 // By page number.
 using PageProtections = IntervalMap<PageProtection>;
 
+struct ProtectionChange {
+  PageRange pages;
+  PageProtection protection;
+};
+
 inline bool permits_access(PageProtection protection, bool is_write) {
   return protection <= (is_write ? PageProtection::kReadWrite : PageProtection::kReadOnly);
 }

@@ -1,0 +1,48 @@
+// The detector's view of the executor: reading guest memory, and reporting the host's own accesses.
+#pragma once
+
+#include "runtime/abi/transitions.h"
+#include "runtime/host/shadow/access_set.h"
+
+namespace heddle::runtime {
+
+class GuestMemory {
+ public:
+  virtual ~GuestMemory() = default;
+
+  // Whether the executor answers from an equivalent earlier schedule. Guest memory is then not
+  // current, and the race filter has already checked the accesses.
+  bool is_predicted() const { return is_predicted_; }
+
+  // Lets the host read `range` directly, until the next call of another function. Outside
+  // evaluate_query, this prevents the prediction of the schedule.
+  virtual void load_memory(AddressRange range) = 0;
+
+  static AddressRange get_used_stack(ThreadId thread, const Context& context) {
+    const AddressRange stack = get_stack_range(thread);
+    return {context.rsp, stack.contains(context.rsp) ? stack.end : context.rsp + kMebibyte};
+  }
+  void load_stack(ThreadId thread, const Context& context) {
+    load_memory(get_used_stack(thread, context));
+  }
+
+  // Returns compute(), which must depend only on what `query_hash` identifies and on the bytes that
+  // it passes to note_query_input. Returns 0 if a prediction has failed; the schedule then ends at
+  // its next segment, and its result is discarded.
+  uint64_t evaluate_query(uint64_t query_hash, auto compute) {
+    begin_query(query_hash);
+    return end_query(is_predicted_ ? 0 : compute());
+  }
+  virtual void note_query_input(AddressRange /*range*/) {}
+
+  // The race filter checks `access`, which is not one of a segment. Its masks outlive the schedule.
+  virtual void note_checked_access(const PageAccess& /*access*/) {}
+
+ protected:
+  virtual void begin_query(uint64_t /*query_hash*/) {}
+  virtual uint64_t end_query(uint64_t computed_result) { return computed_result; }
+
+  bool is_predicted_ = false;
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,50 @@
+#include "runtime/host/detect/stack_reader.h"
+
+#include "runtime/host/detect/stack_lifetime.h"
+#include "runtime/host/support/word_hash.h"
+
+namespace heddle::runtime {
+
+uint32_t StackReader::find_stack_index(ThreadId thread, const Context& context) {
+  return memory_.evaluate_query(hash_words(context),
+                                [&] { return read_trace(thread, context).index; });
+}
+
+const LiveFrames* StackReader::find_live_frames(ThreadId thread, const Context& context) {
+  if (!get_stack_range(thread).contains(context.rsp - 1)) return nullptr;
+  return to_pointer<const LiveFrames>(memory_.evaluate_query(
+      ~hash_words(context), [&] { return to_address(read_live_frames(thread, context)); }));
+}
+
+const StackTable::KnownTrace& StackReader::read_trace(ThreadId thread, const Context& context) {
+  memory_.load_stack(thread, context);
+  const StackTable::KnownTrace& known = table_.intern_stack(context);
+  if (!known.is_retained) {
+    memory_.note_query_input(GuestMemory::get_used_stack(thread, context));
+    return known;
+  }
+  const std::vector<uint64_t>& stack_pointers = known.trace.stack_pointers;
+  for (size_t frame = 1; frame < stack_pointers.size(); ++frame) {
+    memory_.note_query_input({stack_pointers[frame] - sizeof(uint64_t), stack_pointers[frame]});
+  }
+  return known;
+}
+
+const LiveFrames* StackReader::read_live_frames(ThreadId thread, const Context& context) {
+  const auto& [trace, index, is_retained] = read_trace(thread, context);
+  if (!is_retained || !is_whole_trace(thread, trace)) return nullptr;
+  const std::span<const AddressRange> variables = ended_scopes_.list_variables(trace);
+  for (uint64_t key = hash_bytes(variables.data(), variables.size_bytes(), to_address(&trace));;
+       ++key) {
+    std::unique_ptr<LiveFrames>& frames = frames_by_hash_[key];
+    if (frames == nullptr) {
+      frames = std::make_unique<LiveFrames>(
+          LiveFrames{&trace, std::vector(variables.begin(), variables.end())});
+    }
+    if (frames->trace == &trace && std::ranges::equal(frames->ended_variables, variables)) {
+      return frames.get();
+    }
+  }
+}
+
+}  // namespace heddle::runtime

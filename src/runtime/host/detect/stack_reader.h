@@ -1,0 +1,44 @@
+// Unwinds suspended threads through GuestMemory::evaluate_query, so that the results can be
+// predicted.
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <memory>
+
+#include "runtime/host/detect/ended_scopes.h"
+#include "runtime/host/detect/stack_table.h"
+
+namespace heddle::runtime {
+
+// The frames of a suspended thread, and their variables whose scope has ended.
+struct LiveFrames {
+  const StackTrace* trace;
+  std::vector<AddressRange> ended_variables;
+};
+
+class StackReader {
+ public:
+  explicit StackReader(GuestMemory& memory) : memory_(memory) {}
+
+  // Returns an index of get_table().
+  uint32_t find_stack_index(ThreadId thread, const Context& context);
+  // Returns null if the thread has no whole trace. Equal results have one address, which stays
+  // valid.
+  const LiveFrames* find_live_frames(ThreadId thread, const Context& context);
+
+  // Reads the stack directly. The result is valid until the next call.
+  const StackTable::KnownTrace& read_trace(ThreadId thread, const Context& context);
+
+  const StackTable& get_table() const { return table_; }
+
+ private:
+  const LiveFrames* read_live_frames(ThreadId thread, const Context& context);
+
+  GuestMemory& memory_;
+  StackTable table_;
+  EndedScopes ended_scopes_{memory_};
+  tsl::robin_map<uint64_t, std::unique_ptr<LiveFrames>> frames_by_hash_;
+};
+
+}  // namespace heddle::runtime

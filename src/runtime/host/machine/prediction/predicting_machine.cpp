@@ -1,0 +1,323 @@
+// The calls of the scheduler. certificates.cpp has the end of a schedule.
+
+#include "runtime/host/machine/prediction/predicting_machine.h"
+
+#include "runtime/host/detect/stack_lifetime.h"
+
+namespace heddle::runtime {
+namespace {
+
+// The highest byte of the first word that a call adds to the hash.
+enum CallTag : uint64_t {
+  kStepTag = uint64_t{1} << 56,
+  kTimeTag = uint64_t{2} << 56,
+  kClockTag = uint64_t{3} << 56,
+  kDeviationTag = uint64_t{4} << 56,
+  kReadTag = uint64_t{5} << 56,
+  kWriteTag = uint64_t{6} << 56,
+  kSegmentTag = uint64_t{7} << 56,
+  kGuardTag = uint64_t{8} << 56,
+};
+
+constexpr int kSizeShift = 48;
+
+const SegmentResult kFailedPrediction{.request = {{.service = Service::kNeedsReplay}}};
+
+}  // namespace
+
+void PredictingMachine::continue_from_checkpoint(bool is_predicted) {
+  is_predicted_ = is_predicted;
+  if (!is_recording_) return;
+  undo_log_.modify(schedule_);
+  undo_log_.modify(get_state());
+}
+
+void PredictingMachine::forget_schedules() {
+  real_machine_.for_each_entry([](SegmentEntry& entry) { entry.outline.reset(); });
+  certificates_ = decltype(certificates_)();
+  words_.clear();
+  answers_.clear();
+  arena_.clear();
+}
+
+void PredictingMachine::begin_step(ThreadId thread) {
+  if (!is_recording_) return;
+  if (thread != schedule_.thread) {
+    schedule_.thread = thread;
+    schedule_.thread_count = std::max(schedule_.thread_count, thread + 1);
+    undo_log_.modify(threads_[thread]);
+  }
+  ThreadState& state = threads_[thread];
+  const uint32_t number = state.accessor.step.number + 1;
+  state.accessor.step = {thread, number};
+  state.accessor.time = happens_before_.get_time(thread);
+  state.calls.add_word(kStepTag | uint64_t{thread} << 32 | state.accessor.time);
+  std::vector<uint32_t>& step_indexes = logs_[thread].step_indexes;
+  if (number == step_indexes.size()) step_indexes.resize(2 * size_t{number});
+  step_indexes[number] = ++schedule_.step_count;
+  if (!is_predicted_) schedule_.executed_step_count = schedule_.step_count;
+}
+
+// The race filter depends on which store a stale read returns. The highest index does not say.
+void PredictingMachine::note_deviation(Choice choice) {
+  if (!is_recording_) return;
+  get_state().calls.add_word(kDeviationTag | choice.get_code());
+  if (choice.get_index() + 1 == Choice::kIndexLimit) schedule_.is_unpredictable = 1;
+}
+
+inline void PredictingMachine::add_clock(ThreadState& state) {
+  if (state.time != happens_before_.get_time(schedule_.thread) ||
+      state.accessor.clock.values != happens_before_.get_clock(schedule_.thread).values) {
+    add_changed_clock(state);
+  }
+}
+
+// The other threads' histories are not needed for exactness. They make the hash differ wherever the
+// acquired data may, so that a lookup rarely returns a wrong answer.
+void PredictingMachine::add_changed_clock(ThreadState& state) {
+  const ThreadId thread = schedule_.thread;
+  if (const uint32_t time = happens_before_.get_time(thread); time != state.time) {
+    std::vector<uint64_t>& histories = logs_[thread].histories;
+    if (time > histories.size()) histories.resize(2 * size_t{time});
+    for (; state.time < time; ++state.time) histories[state.time] = state.calls.get_value().low;
+    state.calls.add_word(kTimeTag | time);
+  }
+  const VectorClock& clock = happens_before_.get_clock(thread);
+  if (clock.values == state.accessor.clock.values) return;
+  for (ThreadId other = 0; other < std::max(clock.size, state.accessor.clock.size); ++other) {
+    const uint32_t time = clock.get_time(other);
+    if (time == state.accessor.clock.get_time(other) || other == thread) continue;
+    state.calls.add_word(kClockTag | uint64_t{other} << 32 | time);
+    state.calls.add_word(time < threads_[other].time ? logs_[other].histories[time]
+                                                     : threads_[other].calls.get_value().low);
+  }
+  state.accessor.clock = clock;
+}
+
+inline Answer* PredictingMachine::find_answer(ThreadState& state) {
+  const uint64_t key = state.calls.get_value().low;
+  if (!is_predicted_)
+    return state.last_answer = &answers_.find_or_add_answer(state.last_answer, key);
+  if (schedule_.is_unpredictable != 0) return nullptr;
+  state.last_answer = answers_.find_answer(state.last_answer, key);
+  if (state.last_answer == nullptr) schedule_.is_unpredictable = 1;
+  return state.last_answer;
+}
+
+Answer* PredictingMachine::find_guarded_answer(ThreadState& state, auto read_value) {
+  Answer* answer = find_answer(state);
+  for (const AnswerGuard* guard = answer != nullptr ? answer->segment.guards : nullptr;
+       guard != nullptr;) {
+    const uint64_t value = read_value(*guard);
+    if (value == guard->value) {
+      guard = guard->next;
+      continue;
+    }
+    state.calls.add_word(kGuardTag | guard->word->address);
+    state.calls.add_word(value);
+    answer = find_answer(state);
+    guard = answer != nullptr ? answer->segment.guards : nullptr;
+  }
+  return answer;
+}
+
+const SegmentResult& PredictingMachine::run_segment(ThreadId thread, const Context& context,
+                                                    Word reply) {
+  if (!is_recording_) return real_machine_.run_segment(thread, context, reply);
+  ThreadState& state = get_state();
+  add_clock(state);
+  if (state.last_segment == nullptr || context != state.last_segment->result.context) {
+    state.calls.add_hash(hash_content(&context, sizeof context));
+  }
+  state.calls.add_value(reply ^ Word{kSegmentTag} << 64);
+  return is_predicted_ ? predict_segment(state) : execute_segment(state, context, reply);
+}
+
+inline const SegmentResult& PredictingMachine::predict_segment(ThreadState& state) {
+  const Answer* answer = find_guarded_answer(state, [&](const AnswerGuard& guard) {
+    return words_.predict_value(*guard.word, guard.bit_mask).value_or(guard.value);
+  });
+  if (answer == nullptr) return kFailedPrediction;
+  const SegmentOutline& outline = *answer->segment.outline;
+  prefetch_bytes(answer + 8, 2 * kLineSize);  // Successive answers are mostly adjacent.
+  if (outline.writes != nullptr) words_.apply_segment_writes(outline.writes, answer->key);
+  state.last_segment = outline.summary;
+  state.calls.add_hash(outline.summary->hash);
+  return outline.summary->result;
+}
+
+const SegmentResult& PredictingMachine::execute_segment(ThreadState& state, const Context& context,
+                                                        Word reply) {
+  is_in_segment_ = true;
+  const SegmentResult& result = real_machine_.run_segment(schedule_.thread, context, reply);
+  is_in_segment_ = false;
+  const auto [entry, protection_change] = real_machine_.get_last_segment();
+  if (entry == nullptr || is_fault(result.request) ||
+      result.request.header.service >= Service::kHang) {
+    schedule_.is_unpredictable = 1;
+    return result;
+  }
+  SegmentOutline& outline = get_outline(*entry, result);
+  list_tracked_writes(segments_[schedule_.segment_count++] = {state.accessor.step, entry,
+                                                              &store_answer(state, outline),
+                                                              &outline, protection_change});
+  state.last_segment = outline.summary;
+  state.calls.add_hash(outline.summary->hash);
+
+  conflicts_.add_image(state.accessor, entry->inputs, false);
+  conflicts_.add_image(state.accessor, entry->outputs, true);
+  for (const PageAccess& access : outline.summary->result.accesses) {
+    conflicts_.add_page_access(state.accessor, access);
+  }
+  const PageRange pages = protection_change.pages;
+  conflicts_.add_range(state.accessor, {pages.begin * kPageSize, pages.end * kPageSize}, true);
+  return result;
+}
+
+// A result that is not the entry's own has watched accesses, whose stacks may vary.
+SegmentOutline& PredictingMachine::get_outline(SegmentEntry& entry, const SegmentResult& result) {
+  if (entry.outline != nullptr && &result == &entry.result) return *entry.outline;
+  const SegmentSummary& summary = answers_.summarize_segment(schedule_.thread, result);
+  if (entry.outline == nullptr || entry.outline->summary != &summary) {
+    entry.outline.reset(&arena_.store_object(SegmentOutline{&summary, nullptr, 0, &entry}));
+  }
+  return *entry.outline;
+}
+
+Answer& PredictingMachine::store_answer(ThreadState& state, SegmentOutline& outline) {
+  const MemoryImage& inputs = outline.entry->inputs;
+  // The segment has run, so this is wrong for bits that it has written without reading them. That
+  // only makes a later prediction fail.
+  const auto read_value = [&](const AnswerGuard& guard) {
+    Word value = guard.value;
+    real_machine_.read_word(guard.word->address, TrackedWords::kWordSize, value);
+    return inputs.overwrite_word({guard.word->address, guard.bit_mask}, value & guard.bit_mask);
+  };
+  for (const ThreadState original_state = state;; state = original_state) {
+    Answer& answer = *find_guarded_answer(state, read_value);
+    const SegmentOutline* other = answer.segment.outline;
+    if (other == &outline) return answer;
+    const std::optional<MemoryImage::Difference> difference =
+        other != nullptr && other->entry != nullptr ? inputs.find_difference(other->entry->inputs)
+                                                    : std::nullopt;
+    if (!difference) {
+      answer.segment.outline = &outline;
+      return answer;
+    }
+    AnswerGuard** end = &answer.segment.guards;
+    while (*end != nullptr) end = &(*end)->next;
+    const auto [address, bit_mask] = difference->selector;
+    *end = &arena_.store_object(
+        AnswerGuard{&words_.track_word(address), bit_mask, difference->other_value});
+  }
+}
+
+void PredictingMachine::list_tracked_writes(ExecutedSegment& segment) {
+  SegmentOutline& outline = *segment.outline;
+  segment.tracked_word_count = words_.get_word_count();
+  if (outline.tracked_word_count != segment.tracked_word_count) {
+    outline.tracked_word_count = segment.tracked_word_count;
+    outline.writes = words_.list_writes(segment.entry->outputs, segment.protection_change);
+  }
+  segment.writes = outline.writes;
+}
+
+bool PredictingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
+  if (!is_active()) return real_machine_.read_word(address, size, value);
+  ThreadState& state = get_state();
+  state.calls.add_word(kReadTag ^ uint64_t{size} << kSizeShift ^ address);
+  if (state.last_segment != nullptr && address == state.last_segment->result.request.object) {
+    state.calls.add_word(*state.last_segment->last_written_value);
+  }
+  if (!kGuestMemory.contains(address) ||
+      (!is_predicted_ && !real_machine_.read_word(address, size, value))) {
+    schedule_.is_unpredictable = 1;
+    return false;
+  }
+  Answer* answer = find_answer(state);
+  if (answer == nullptr) return false;
+  if (is_predicted_) {
+    value = std::bit_cast<Word>(answer->value);
+  } else {
+    answer->value = std::bit_cast<decltype(answer->value)>(value);
+    conflicts_.add_range(state.accessor, {address, address + size}, false);
+  }
+  state.calls.add_value(value);
+  return true;
+}
+
+bool PredictingMachine::probe_word(uint64_t address, uint32_t size, Word& value) {
+  if (!is_recording_) return real_machine_.read_word(address, size, value);
+  const uint64_t shift = 8 * (address % TrackedWords::kWordSize);
+  TrackedWord* word = is_predicted_ ? words_.find_word(address) : &words_.track_word(address);
+  if (word != nullptr && shift + 8 * size <= 64) {
+    words_.mark_probed(*word);
+    if (!is_predicted_) return real_machine_.read_word(address, size, value);
+    if (const auto bits = words_.predict_value(*word, kAllBits >> (64 - 8 * size) << shift)) {
+      value = *bits >> shift;
+      return true;
+    }
+  }
+  schedule_.is_unpredictable = 1;
+  return !is_predicted_ && real_machine_.read_word(address, size, value);
+}
+
+bool PredictingMachine::write_word(const WordWrite& write) {
+  if (!is_active()) return real_machine_.write_word(write);
+  ThreadState& state = get_state();
+  state.calls.add_word(kWriteTag ^ uint64_t{write.size} << kSizeShift ^ write.address);
+  state.calls.add_value(write.value);
+  if (state.last_segment != nullptr && write.address == state.last_segment->result.request.object) {
+    undo_log_.modify(*state.last_segment->last_written_value) =
+        combine_hashes(write.value, write.value >> 64);
+  }
+  if (!kGuestMemory.contains(write.address) ||
+      (!is_predicted_ && !real_machine_.write_word(write))) {
+    schedule_.is_unpredictable = 1;
+    return false;
+  }
+  if (is_predicted_) {
+    words_.apply_host_write(write);
+  } else {
+    conflicts_.add_range(state.accessor, {write.address, write.address + write.size}, true);
+  }
+  return true;
+}
+
+void PredictingMachine::note_checked_access(const PageAccess& access) {
+  if (!is_active()) return;
+  ThreadState& state = get_state();
+  add_clock(state);
+  state.calls.add_access(access);
+  // The filter does not record the end of a frame, so it leaves later accesses unordered with it.
+  if (!is_predicted_ && kThreadAreas.get_range().contains(uint64_t{access.page} * kPageSize)) {
+    conflicts_.add_page_access(state.accessor, access);
+  }
+}
+
+void PredictingMachine::load_memory(AddressRange range) {
+  if (is_active() && !is_in_query_) schedule_.is_unpredictable = 1;
+  real_machine_.load_memory(range);
+}
+
+void PredictingMachine::begin_query(uint64_t query_hash) {
+  if (!is_active()) return;
+  get_state().calls.add_word(query_hash);
+  is_in_query_ = true;
+}
+
+void PredictingMachine::note_query_input(AddressRange range) {
+  if (is_in_query_) conflicts_.add_range(get_state().accessor, range, false);
+}
+
+uint64_t PredictingMachine::end_query(uint64_t computed_result) {
+  if (!std::exchange(is_in_query_, false)) return computed_result;
+  ThreadState& state = get_state();
+  Answer* answer = find_answer(state);
+  if (answer == nullptr) return 0;
+  if (!is_predicted_) answer->value[0] = computed_result;
+  state.calls.add_word(answer->value[0]);
+  return answer->value[0];
+}
+
+}  // namespace heddle::runtime
