@@ -43,6 +43,13 @@ struct HeapActivity {
   static constexpr uint32_t kMaxSingleBlockCount = 16;
 
   bool is_bulk() const { return std::max(allocation_count, free_count) > kMaxSingleBlockCount; }
+  void add_activity(const HeapActivity& other) {
+    allocation_count += other.allocation_count;
+    free_count += other.free_count;
+    allocated_classes |= other.allocated_classes;
+    reused_classes |= other.reused_classes;
+    freed_classes |= other.freed_classes;
+  }
 
   uint32_t allocation_count = 0;
   uint32_t free_count = 0;  // Of blocks from earlier segments.

@@ -19,6 +19,8 @@
 #define HEDDLE_CONTEXT_MXCSR 64
 #define HEDDLE_CONTEXT_X87_CONTROL 68
 
+#define HEDDLE_END_PART_SERVICE 1
+
 // An address and its shadow must differ in bits 6 to 27 as well. Otherwise they share a set of the
 // L1 cache and, on AMD processors, the tag of its way predictor, so each access evicts the other.
 #define HEDDLE_SHADOW_SKEW 0x2a00800

@@ -13,6 +13,7 @@ using Word = unsigned __int128;
 // Requests that are not visible operations. The host answers them within the current step.
 enum class Service : uint8_t {
   kNone,          // The request is the visible operation `operation`.
+  kEndPart,       // The segment goes on in another part, whose reply is `value`.
   kEndThread,     // Returns only if no other thread is left.
   kFence,         // With `order`.
   kAcquire,       // A happens-before edge from `object`. Returns `value`.

@@ -66,6 +66,44 @@ internal heddle_enter_guest
   movb $1, heddle_is_in_guest(%rip)
   jmp *HEDDLE_JUMP_TARGET
 
+// Calls `move` for each register that a Context lacks, except r10 and r11, with its offset from r10.
+.macro for_each_part_register move
+  .set .Loffset, 8
+  .irp register, rax, rcx, rdx, rsi, rdi, r8, r9
+    \move mov, \register, .Loffset
+    .set .Loffset, .Loffset + 8
+  .endr
+  .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+    \move movaps, xmm\index, (64+16*\index)
+  .endr
+.endm
+
+.macro save_part_register instruction, register, offset
+  \instruction %\register, \offset(%r10)
+.endm
+
+.macro restore_part_register instruction, register, offset
+  \instruction \offset(%r10), %\register
+.endm
+
+// Guest code that the translator enters before the access callback at r11, which clears r10 and r11.
+// r10 is SegmentPartState::register_area. Neither routine touches the stack.
+internal heddle_end_part
+  mov %r11, (%r10)
+  for_each_part_register save_part_register
+  mov $(HEDDLE_END_PART_SERVICE << 8), %edi
+  mov %r10, %rdx
+  .irp register, esi, ecx, r8d, r9d
+    xor %\register, %\register
+  .endr
+  lea heddle_begin_part(%rip), %r11
+  jmp heddle_leave_guest
+
+internal heddle_begin_part
+  mov %rax, %r10
+  for_each_part_register restore_part_register
+  jmp *(%r10)
+
 // Builds the frame that heddle_abandon_segment pops, with host_main as its return address.
 internal heddle_start_host
   mov %rdi, -16(%rsi)

@@ -22,6 +22,16 @@ struct Context {
   bool operator==(const Context&) const = default;
 };
 
+// See host/machine/native/segment_parts.h.
+struct SegmentPartState {
+  int64_t deferred_budget;  // The accesses that are allowed beyond ControlBlock::access_budget.
+  int64_t budget_at_allocator_call;
+  uint64_t register_area;  // Where heddle_end_part saves the registers.
+  bool is_divisible;
+  // Whether the previous part ended long after the last call of the allocator.
+  bool continues_computation;
+};
+
 struct ControlBlock {
   Context context;         // Loaded when a segment starts and stored when it ends.
   Context helper_context;  // The guest's, while a helper runs on kHelperStack.
@@ -32,8 +42,11 @@ struct ControlBlock {
   uint64_t helper_argument;
   uint64_t thread_pointer;     // The current %fs base.
   HeapActivity heap_activity;  // Of the running segment.
+  SegmentPartState parts;
 };
 
+static_assert(offsetof(RequestHeader, service) == 1 &&
+              Service::kEndPart == Service{HEDDLE_END_PART_SERVICE});
 static_assert(offsetof(Context, rsp) == HEDDLE_CONTEXT_RSP);
 static_assert(offsetof(Context, x87_control) == HEDDLE_CONTEXT_X87_CONTROL);
 static_assert(HEDDLE_CONTROL_BLOCK + offsetof(ControlBlock, request) == HEDDLE_REQUEST);
@@ -80,8 +93,9 @@ void heddle_check_write(const void* address, size_t size);
 void heddle_write_output(const void* address, size_t size);
 
 // Labels that the translator and the signal handlers refer to.
-extern const char heddle_leave_guest[], heddle_thread_entry[], heddle_system_call_entry[],
-    heddle_helper_entry[], heddle_helper_return[], heddle_run_helper[], heddle_run_touch_page[],
+extern const char heddle_leave_guest[], heddle_end_part[], heddle_begin_part[],
+    heddle_thread_entry[], heddle_system_call_entry[], heddle_helper_entry[],
+    heddle_helper_return[], heddle_run_helper[], heddle_run_touch_page[],
     heddle_run_translator_exit[], heddle_copy_instruction[], heddle_copy_failure[],
     heddle_signal_return[], heddle_exempt_begin[], heddle_exempt_end[], heddle_callbacks_begin[],
     heddle_callback_return[], heddle_read_range_callback[], heddle_write_range_callback[];

@@ -19,6 +19,7 @@ struct SegmentResult {
   Request request;
   std::span<const PageAccess> accesses;
   bool has_shared_write = false;  // An instrumented write outside the thread's own stack.
+  bool is_divisible = false;      // See host/machine/native/segment_parts.h.
   const BulkAccesses* bulk_accesses = nullptr;      // More accesses, if the segment is memoized.
   std::span<const WatchedAccess> watched_accesses;  // If the segment is memoized.
   HeapActivity heap_activity;

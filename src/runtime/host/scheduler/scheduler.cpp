@@ -240,7 +240,9 @@ void Scheduler::run_thread(ThreadId thread, Word reply) {
 bool Scheduler::run_segments(ThreadId thread, Word reply) {
   SuspendedThread& suspended = undo_log_.modify(threads_[thread]);
   for (uint64_t service_count = 0; !ending_;) {
-    const SegmentResult& segment = sync_.machine.run_segment(thread, suspended.context, reply);
+    const SegmentResult& first_part = sync_.machine.run_segment(thread, suspended.context, reply);
+    const SegmentResult& segment =
+        first_part.is_divisible ? join_parts(thread, first_part) : first_part;
     suspended.context = segment.context;
     suspended.request = segment.request;
     heap_reuse_.add_segment(thread, segment.heap_activity);
@@ -275,6 +277,27 @@ bool Scheduler::run_segments(ThreadId thread, Word reply) {
     reply = execute_operation(thread, nullptr);
   }
   return false;
+}
+
+// Runs the other parts of a divisible segment. Apart from the accesses, which are those of the last
+// part, the result does not depend on where the machine has divided the segment.
+const SegmentResult& Scheduler::join_parts(ThreadId thread, const SegmentResult& first_part) {
+  SegmentResult& joined = joined_segment_ = first_part;
+  while (joined.request.header.service == Service::kEndPart) {
+    const SegmentResult earlier = joined;
+    if (is_detecting_) {
+      detector_.add_segment(get_accessor(thread), earlier.accesses, earlier.bulk_accesses, {});
+    }
+    joined = sync_.machine.run_segment(thread, earlier.context, earlier.request.value);
+    joined.has_shared_write |= earlier.has_shared_write;
+    joined.heap_activity.add_activity(earlier.heap_activity);
+    joined.access_count += earlier.access_count;
+  }
+  // Within one part, a free erases the earlier writes to its block.
+  joined.has_shared_write |=
+      joined.heap_activity.allocation_count != 0 || joined.heap_activity.free_count != 0;
+  joined.access_hash = joined.access_count;
+  return joined;
 }
 
 // Ends the schedule if a step with very many services repeats a state or reaches the limit.

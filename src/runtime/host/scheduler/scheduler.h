@@ -125,6 +125,7 @@ class Scheduler {
   void add_thread(ThreadId parent, ThreadId child);
   void run_thread(ThreadId thread, Word reply);
   bool run_segments(ThreadId thread, Word reply);
+  const SegmentResult& join_parts(ThreadId thread, const SegmentResult& first_part);
   void check_service_loop(ThreadId thread, uint64_t service_count, bool has_shared_write);
   void end_schedule(ThreadId thread, const Request& request);
   Detector::Accessor get_accessor(ThreadId thread) const;
@@ -213,6 +214,7 @@ class Scheduler {
   bool has_read_clock_ = false;
   bool polls_clock_ = false;  // If so, the step yields.
   uint64_t service_loop_state_hash_ = 0;
+  SegmentResult joined_segment_;
   runtime_api::HighWords high_words_;
   std::optional<Ending> ending_;
 };

@@ -178,6 +178,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     return_to_step(0);
     // The stored answers lack the accesses to these granules.
     predictor_.forget_schedules();
+    machine_.forget_parts();
     return detector.watch_granules(suspects);
   }
 

@@ -46,7 +46,7 @@ uint64_t Translator::get_translation(uint64_t guest_address) {
   return translation = emit_block(cache_, code_, plan_block(code_, guest_address));
 }
 
-uint64_t Translator::handle_exit(uint64_t exit_index, const ScratchRegisters& registers) {
+uint64_t Translator::handle_exit(uint64_t exit_index, ScratchRegisters& registers) {
   const TranslatorExit exit = cache_.exits[exit_index];
   switch (exit.kind) {
     case TranslatorExit::Kind::kLink: {
@@ -60,7 +60,8 @@ uint64_t Translator::handle_exit(uint64_t exit_index, const ScratchRegisters& re
       mark_repeated_string(code_.get_instruction(exit.guest_address), registers);
       return exit.code_address;
     case TranslatorExit::Kind::kAccessLimit:
-      report_access_limit(exit);
+      if (get_total_access_budget() < 0) report_access_limit(exit);
+      return end_part(exit, registers);
     case TranslatorExit::Kind::kStop:
       break;
   }
@@ -87,8 +88,21 @@ uint64_t Translator::add_indirect_entry(uint64_t guest_address) {
   return first_entry = entry;
 }
 
+// Returns the code at which to continue. The callbacks of `exit` have not run.
+uint64_t Translator::end_part(const TranslatorExit& exit, ScratchRegisters& registers) {
+  ControlBlock& block = get_control_block();
+  block.access_budget += exit.callback_count;
+  if (!is_segment_divisible()) {
+    defer_access_budget(kDivisibleAccessCount);
+    return get_translation(exit.guest_address);
+  }
+  registers.r10 = block.parts.register_area;
+  registers.r11 = exit.guest_address;
+  return get_translation(to_address(heddle_end_part));
+}
+
 void Translator::report_access_limit(const TranslatorExit& exit) {
-  int64_t budget = get_control_block().access_budget + exit.callback_count;
+  int64_t budget = get_total_access_budget() + exit.callback_count;
   for (uint64_t address = exit.guest_address;;) {
     const Instruction& instruction = code_.get_instruction(address);
     if (instruction.flow == Flow::kCallback && --budget < 0) {
@@ -99,7 +113,7 @@ void Translator::report_access_limit(const TranslatorExit& exit) {
   }
 }
 
-extern "C" void heddle_on_translator_exit(const ScratchRegisters* registers) {
+extern "C" void heddle_on_translator_exit(ScratchRegisters* registers) {
   ControlBlock& block = get_control_block();
   block.jump_target = active_translator->handle_exit(block.helper_argument, *registers);
 }

@@ -16,10 +16,11 @@ class Translator {
   uint64_t get_translation(uint64_t guest_address);
 
   // Returns where translated code continues.
-  uint64_t handle_exit(uint64_t exit_index, const ScratchRegisters& registers);
+  uint64_t handle_exit(uint64_t exit_index, ScratchRegisters& registers);
 
  private:
   uint64_t add_indirect_entry(uint64_t guest_address);
+  uint64_t end_part(const TranslatorExit& exit, ScratchRegisters& registers);
   [[noreturn]] void report_access_limit(const TranslatorExit& exit);
 
   GuestCode code_;

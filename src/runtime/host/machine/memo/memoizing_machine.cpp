@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "runtime/guest/state.h"
 #include "runtime/host/machine/memo/native_rerun.h"
 #include "runtime/host/machine/native/segment.h"
 #include "runtime/host/shadow/monitored_code.h"
@@ -38,15 +39,40 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
     counters_[kRootAccessCount] += count_segment_accesses();
     return result;
   }
-  const SegmentKey key{reply, context, thread};
-  const PageRange exempt_pages = std::exchange(exempt_pages_, {});
+  const bool is_later_part = context.rip == to_address(heddle_begin_part);
+  if (!is_later_part) {
+    segment_ = {&sites_[combine_hashes(context.rip, context.rsp) % sites_.size()],
+                get_miss_tick_count(), 0, std::exchange(exempt_pages_, {})};
+  }
+  const SegmentResult& result = run_part({reply, context, thread});
+  if (!result.is_divisible) return result;
+
+  // Each part starts with the whole budget of accesses, so it would reach the limit too late.
+  segment_.access_count += result.access_count;
+  const Service service = result.request.header.service;
+  if (is_later_part && (service == Service::kHang ||
+                        segment_.access_count >= guest_configuration.settings.max_step_accesses)) {
+    last_segment_ = {};
+    return request_replay("a hang in a divided segment", context);
+  }
+  has_parts_ |= service == Service::kEndPart;
+  const uint64_t tick_count = get_miss_tick_count() - segment_.initial_miss_tick_count;
+  if (service != Service::kEndPart && tick_count != 0) {
+    segment_.site->division.note_miss(segment_.access_count, tick_count, counters_[kScheduleCount]);
+  }
+  return result;
+}
+
+const SegmentResult& MemoizingMachine::run_part(const SegmentKey& key) {
+  const Context& context = key.context;
+  const PageRange exempt_pages = segment_.exempt_pages;
   std::optional<uint64_t> position;  // Before the writes of a segment that has just run.
   last_segment_ = {};
   SegmentEntry* entry = find_entry(key);
   const bool is_reused = entry != nullptr;
   if (is_reused) {
     ++counters_[kHitCount];
-  } else if (get_miss_tick_count() + get_expected_tick_count(key) > max_miss_tick_count_) {
+  } else if (get_miss_tick_count() + segment_.site->miss_tick_count > max_miss_tick_count_) {
     return request_replay("a costly schedule", context);
   } else if (is_cache_overflowing()) {
     return request_replay("a schedule that does not fit into the cache", context);
@@ -101,16 +127,19 @@ SegmentEntry* MemoizingMachine::find_entry(const SegmentKey& key) {
   if (entry != nullptr || !shared_cache_.has_peers() || is_cache_overflowing()) return entry;
   const PhaseTimer timer(counters_[kShareTicks]);
   std::unique_ptr<SegmentEntry> imported = shared_cache_.import_entry(key);
-  if (imported == nullptr) return nullptr;
+  if (imported == nullptr || (imported->result.request.header.service == Service::kEndPart &&
+                              !watched_granules_->empty())) {
+    return nullptr;
+  }
   ++counters_[kImportCount];
   return &cache_.add_entry(std::move(imported));
 }
 
 SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   std::optional<PhaseTimer> timer(counters_[kRunTicks]);
-  SegmentResult result =
-      execute_segment(key.thread, key.context, key.reply,
-                      translator_.get_translation(key.context.rip), segment_collector_);
+  SegmentResult result = execute_segment(
+      key.thread, key.context, key.reply, translator_.get_translation(key.context.rip),
+      segment_collector_, segment_.site->division.divides_segments() && watched_granules_->empty());
   const uint64_t run_tick_count = timer->get_elapsed_ticks();
   timer.emplace(counters_[kRecordTicks]);
   Request& request = result.request;
@@ -122,18 +151,13 @@ SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
       cache_.add_entry(recorder_.record_segment(key, result, segment_collector_.get_effects()));
   counters_[kMissAccessCount] += entry.result.access_count;
   ++counters_[kMissCount];
-  const uint64_t tick_count = get_expected_tick_count(key) =
+  const uint64_t tick_count = segment_.site->miss_tick_count =
       run_tick_count + timer->get_elapsed_ticks();
   // A refusal may depend on this process's use of memory.
   if (request.header.service < Service::kRefuse) {
     entry.usage.unexported_tick_count = tick_count;
   }
   return entry;
-}
-
-uint64_t& MemoizingMachine::get_expected_tick_count(const SegmentKey& key) {
-  return miss_tick_counts_[combine_hashes(key.context.rip, key.context.rsp) %
-                           miss_tick_counts_.size()];
 }
 
 void MemoizingMachine::protect_pages(PageRange pages, PageProtection protection) {
@@ -200,6 +224,11 @@ void MemoizingMachine::load_memory(AddressRange range) {
        ++page) {
     memory_.load_page(page);
   }
+}
+
+void MemoizingMachine::forget_parts() {
+  if (!std::exchange(has_parts_, false)) return;
+  while (!cache_.is_empty()) shrink_cache();
 }
 
 void MemoizingMachine::shrink_cache() {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "runtime/host/machine/memo/cache_limits.h"
+#include "runtime/host/machine/memo/division_policy.h"
 #include "runtime/host/machine/memo/segment_cache.h"
 #include "runtime/host/machine/memo/segment_recorder.h"
 #include "runtime/host/machine/memo/shared_segment_cache.h"
@@ -53,8 +54,26 @@ class MemoizingMachine final : public Machine {
   }
   // Requires position 0.
   void shrink_cache();
+  // Call at position 0 before granules are watched. Native code, which lists the watched accesses,
+  // cannot stop at the end of a part.
+  void forget_parts();
 
  private:
+  // The segments that start at one position in one thread's code.
+  struct Site {
+    uint64_t miss_tick_count = 0;  // Of the last miss.
+    DivisionPolicy division;
+  };
+
+  struct CurrentSegment {
+    Site* site;
+    uint64_t initial_miss_tick_count;
+    uint64_t access_count;   // Of its parts so far.
+    PageRange exempt_pages;  // It ignores their protection.
+  };
+
+  // A segment that is not divided has one part.
+  const SegmentResult& run_part(const SegmentKey& key);
   // Returns a result that ends the schedule at `context`.
   const SegmentResult& request_replay(const char* reason, const Context& context);
   SegmentEntry* find_entry(const SegmentKey& key);
@@ -62,7 +81,6 @@ class MemoizingMachine final : public Machine {
   const SegmentResult& apply_watched_entry(const SegmentEntry& entry);
   const SegmentResult& simulate_system_call(const SegmentResult& result);
   void protect_pages(PageRange pages, PageProtection protection);
-  uint64_t& get_expected_tick_count(const SegmentKey& key);
   uint64_t get_cache_bytes();
   // Resident memory that evicted entries have left.
   uint64_t get_free_bytes();
@@ -82,9 +100,10 @@ class MemoizingMachine final : public Machine {
   Translator translator_;
   AccessCollector segment_collector_;
   SegmentResult edited_result_;
-  PageRange exempt_pages_;  // The next segment ignores their protection.
-  // The cost of the last miss, by a hash of its thread and position in the code.
-  std::array<uint64_t, 4096> miss_tick_counts_{};
+  bool has_parts_ = false;        // Whether a cached entry may end with Service::kEndPart.
+  PageRange exempt_pages_;        // The next segment ignores their protection.
+  std::array<Site, 4096> sites_;  // By a hash of the position.
+  CurrentSegment segment_{};
   uint64_t max_miss_tick_count_ = UINT64_MAX;
   LastSegment last_segment_{};
   uint64_t fixed_host_bytes_ = 0;

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <span>
 
+#include "runtime/host/machine/native/segment_parts.h"
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/support/hash.h"
 #include "runtime/host/support/system.h"
@@ -152,7 +153,7 @@ void start_cycle_probe(ucontext_t& context, uint64_t instruction_limit) {
   cycle_probe.remaining_instruction_count = instruction_limit;
   cycle_probe.first_instruction = registers.gregs[REG_RIP];
   cycle_probe.register_hash = hash_registers(registers);
-  cycle_probe.access_budget = get_control_block().access_budget;
+  cycle_probe.access_budget = get_total_access_budget();
   cycle_probe.saved_line_count = 0;
   request_single_step(registers);
 }
@@ -165,8 +166,7 @@ std::optional<int64_t> advance_cycle_probe(ucontext_t& context) {
       kHostMemory.contains(registers.gregs[REG_RSP])) {
     return std::nullopt;
   }
-  if (has_first_state(registers))
-    return cycle_probe.access_budget - get_control_block().access_budget;
+  if (has_first_state(registers)) return cycle_probe.access_budget - get_total_access_budget();
   --cycle_probe.remaining_instruction_count;
   request_single_step(registers);
   return std::nullopt;

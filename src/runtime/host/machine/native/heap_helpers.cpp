@@ -26,6 +26,7 @@ uint64_t get_class_bit(BlockDescriptor descriptor) {
 }
 
 void count_allocation(BlockDescriptor descriptor) {
+  note_allocator_call();
   HeapActivity& activity = get_control_block().heap_activity;
   ++activity.allocation_count;
   activity.allocated_classes |= get_class_bit(descriptor);
@@ -64,8 +65,11 @@ uint64_t heddle_on_mark_reused_block(uint64_t pointer, BlockDescriptor descripto
 }
 
 uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
-  const bool is_new = (*get_shadow(pointer) & kAllocated) != 0 ||
-                      (*get_shadow(pointer + descriptor.size) & kFreed) != 0;
+  note_allocator_call();
+  // A divided segment has lost the marks of its earlier parts.
+  const bool is_new =
+      !is_segment_divisible() && ((*get_shadow(pointer) & kAllocated) != 0 ||
+                                  (*get_shadow(pointer + descriptor.size) & kFreed) != 0);
   HeapActivity& activity = get_control_block().heap_activity;
   if (!is_new) {
     ++activity.free_count;
@@ -84,6 +88,7 @@ uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor
 
 uint64_t heddle_on_mark_resized_block(uint64_t pointer, BlockDescriptor descriptor,
                                       uint64_t new_size) {
+  ++get_control_block().heap_activity.allocation_count;
   const AddressRange old_zone = get_inner_red_zone(pointer, descriptor, pointer);
   descriptor.size = new_size;
   const AddressRange new_zone = get_inner_red_zone(pointer, descriptor, pointer);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "runtime/host/machine/native/segment.h"
+#include "runtime/host/machine/native/segment_parts.h"
 #include "runtime/host/scheduler/scheduler.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/shadow/range_marks.h"
@@ -30,7 +31,8 @@ void track_any_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_
 
 // Counts an access of `size` bytes toward max_step_accesses.
 inline void count_accesses(uint64_t size) {
-  if ((get_control_block().access_budget -= static_cast<int64_t>(8 + size / 16)) < 0) {
+  if ((get_control_block().access_budget -= static_cast<int64_t>(8 + size / 16)) < 0 &&
+      get_total_access_budget() < 0) {
     heddle_on_access_limit(get_helper_caller().rip);
   }
 }

@@ -2,11 +2,18 @@
 
 #include <algorithm>
 
+#include "runtime/abi/scope_table.h"
 #include "runtime/guest/state.h"
+#include "runtime/host/machine/native/segment_parts.h"
 #include "runtime/host/machine/native/watchdog.h"
 
 namespace heddle::runtime {
 namespace {
+
+// In the page before the thread's scope table.
+constexpr uint64_t kRegisterAreaSize = 512;
+// In the value of Service::kEndPart, for SegmentPartState::continues_computation.
+constexpr Word kContinuedComputationFlag = Word{1} << 64;
 
 int64_t get_access_limit() {
   return static_cast<int64_t>(
@@ -31,15 +38,26 @@ uint64_t hash_accesses(std::span<const PageAccess> accesses) {
 }  // namespace
 
 SegmentResult execute_segment(ThreadId thread, const Context& context, Word reply, uint64_t code,
-                              AccessCollector& collector) {
+                              AccessCollector& collector, bool is_divided) {
   ControlBlock& block = get_control_block();
   block.context = context;
   block.access_budget = get_access_limit();
+  const bool is_later_part = context.rip == to_address(heddle_begin_part);
+  block.parts = {.budget_at_allocator_call = block.access_budget,
+                 .register_area = get_scope_table(thread).begin - kRegisterAreaSize,
+                 .is_divisible = is_later_part,
+                 .continues_computation = is_later_part && reply >= kContinuedComputationFlag};
+  if (is_divided) defer_access_budget(kPartAccessCount);
   block.thread_pointer = thread == 0 ? guest_configuration.main_thread : get_thread_pointer(thread);
   asm volatile("wrfsbase %0" : : "r"(block.thread_pointer));
   block.heap_activity = {};
   reset_watchdog();
   heddle_enter_guest(code, reply);
+  defer_access_budget(INT64_MAX);
+  if (block.request.header.service == Service::kEndPart &&
+      (block.parts.continues_computation || has_run_long_without_allocator())) {
+    block.request.value |= kContinuedComputationFlag;
+  }
   note_segment_end();
   // libc's functions need a thread descriptor, and a rollback may erase any but main's.
   if (thread != 0) asm volatile("wrfsbase %0" : : "r"(guest_configuration.main_thread));
@@ -48,6 +66,7 @@ SegmentResult execute_segment(ThreadId thread, const Context& context, Word repl
           .request = block.request,
           .accesses = collector.get_accesses(),
           .has_shared_write = collector.has_shared_write(),
+          .is_divisible = is_segment_divisible(),
           .heap_activity = block.heap_activity,
           .access_count = count_segment_accesses(),
           .access_hash = hash_accesses(collector.get_accesses())};

@@ -7,8 +7,9 @@
 namespace heddle::runtime {
 
 // `code` is context.rip or its translation. The result's accesses belong to `collector`.
+// If `is_divided`, which needs translated code, it may stop at the end of a part.
 SegmentResult execute_segment(ThreadId thread, const Context& context, Word reply, uint64_t code,
-                              AccessCollector& collector);
+                              AccessCollector& collector, bool is_divided = false);
 
 // Returns the number of instrumented accesses of the last segment.
 uint64_t count_segment_accesses();

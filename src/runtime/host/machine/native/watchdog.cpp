@@ -8,6 +8,7 @@
 
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/native/cycle_probe.h"
+#include "runtime/host/machine/native/segment_parts.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/support/system.h"
 #include "runtime_api/messages.h"
@@ -131,6 +132,7 @@ void check_single_step(ucontext_t& context) {
   if (!period) return;
   has_found_cycle = true;
   if (*period == 0) report_cpu_limit(kCodeCache.contains(context.uc_mcontext.gregs[REG_RIP]));
+  defer_access_budget(INT64_MAX);
   get_control_block().access_budget %= *period;
 }
 

@@ -16,15 +16,15 @@ void add_struct(CallHash& hash, const Type& value) {
 
 ContentHash hash_result(const SegmentResult& result) {
   // The binding fails to compile if a new member is missing here.
-  const auto& [context, request, accesses, has_shared_write, bulk_accesses, watched_accesses,
-               heap_activity, access_count, access_hash] = result;
+  const auto& [context, request, accesses, has_shared_write, is_divisible, bulk_accesses,
+               watched_accesses, heap_activity, access_count, access_hash] = result;
   CallHash hash;
   add_struct(hash, context);
   add_struct(hash, request);
   add_struct(hash, heap_activity);
   hash.add_word(access_count);
   hash.add_word(access_hash);
-  hash.add_word(accesses.size() * 2 + (has_shared_write ? 1 : 0));
+  hash.add_word(accesses.size() * 4 + (is_divisible ? 2 : 0) + (has_shared_write ? 1 : 0));
   for (const PageAccess& access : accesses) hash.add_access(access);
   for (const auto& [kind, stack_index, range] : watched_accesses) {
     hash.add_word(uint64_t{stack_index} << 8 | static_cast<uint8_t>(kind));
