@@ -68,19 +68,25 @@ void RunAhead::enter_subtree(Prefix parent) {
   spent_tick_count_ /= 2;
 }
 
-// The candidates are the parent's next siblings in key order: any thread, or the same deviation.
+// The candidates are the parent's next siblings in key order. Those with the same choice are the
+// likeliest partners, so they come before the switches to other threads.
 void RunAhead::find_partners(ThreadId thread_count) {
   const PrefixEntry own = parent_.back();
-  const bool is_switch = own.choice.get_kind() == ChoiceKind::kThread;
-  const uint32_t choice_count = is_switch ? thread_count : 1;
-  while (partners_.size() < kMaxPartnerCount && is_within_budget(kSearchPercent)) {
-    const auto distance = static_cast<uint32_t>(tried_candidate_count_ / choice_count);
-    if (distance > std::min(kMaxPartnerDistance, own.step)) return;
-    const auto thread = static_cast<ThreadId>(tried_candidate_count_++ % choice_count);
-    const PrefixEntry candidate{own.step - distance, is_switch ? Choice(thread) : own.choice};
-    if (parent_.size() > 1 && candidate.step <= parent_.rbegin()[1].step) return;
+  const uint32_t first_step = parent_.size() > 1 ? parent_.rbegin()[1].step + 1 : 0;
+  const uint32_t max_distance =
+      std::min(kMaxPartnerDistance, own.step - std::min(own.step, first_step));
+  const uint32_t other_count = own.choice.is_deviation() ? 0 : thread_count * (max_distance + 1);
+  while (partners_.size() < kMaxPartnerCount && is_within_budget(kSearchPercent) &&
+         tried_candidate_count_ < max_distance + other_count) {
     const runtime_api::PhaseTimer timer(spent_tick_count_);
-    if (candidate > own) try_partner(candidate);
+    const uint32_t index = tried_candidate_count_++;
+    if (index < max_distance) {
+      try_partner({own.step - index - 1, own.choice});
+      continue;
+    }
+    const PrefixEntry candidate{own.step - (index - max_distance) / thread_count,
+                                (index - max_distance) % thread_count};
+    if (candidate.choice != own.choice && candidate > own) try_partner(candidate);
   }
 }
 

@@ -73,7 +73,7 @@ class RunAhead {
   // Of the current subtree, which is the children of parent_.
   Prefix parent_;
   std::list<Partner> partners_;
-  uint64_t tried_candidate_count_ = 0;
+  uint32_t tried_candidate_count_ = 0;
   // These two are halved for each new subtree.
   uint64_t miss_tick_count_ = 0;
   uint64_t spent_tick_count_ = 0;
