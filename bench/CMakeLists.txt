@@ -5,7 +5,8 @@ target_link_libraries(load_generator PRIVATE
 add_executable(codec_benchmark EXCLUDE_FROM_ALL codec_benchmark.cpp)
 target_link_libraries(codec_benchmark PRIVATE heddle_explorer heddle_test_support heddle_audit)
 
-add_executable(profile_executor EXCLUDE_FROM_ALL profile_executor.cpp)
+# The tests read its counters.
+add_executable(profile_executor profile_executor.cpp)
 target_link_libraries(profile_executor PRIVATE heddle_executor heddle_suite)
 
 add_subdirectory(holdout)

@@ -18,6 +18,7 @@ enum Counter {
   kRunAheadCount,  // Schedules that were started ahead of their request.
   kRunAheadUseCount,
   kPredictedCount,   // Schedules whose prediction was confirmed.
+  kPartCount,        // Of divided segments, without each one's first part.
   kRootAccessCount,  // Of the process's first schedule, from the start of the program.
   kMissAccessCount,
   kTotalTicks,

@@ -6,7 +6,6 @@
 
 #include "runtime/host/detect/guest_memory.h"
 #include "runtime/host/support/hash.h"
-#include "search/schedule/choice.h"
 
 namespace heddle::runtime {
 
@@ -41,7 +40,8 @@ class Machine : public GuestMemory {
  public:
   // The calls from here to the next step are made on behalf of `thread`.
   virtual void begin_step(ThreadId /*thread*/) {}
-  virtual void note_deviation(Choice /*choice*/) {}
+  // The step's stale read or delayed store precedes the `store_count` newest stores of its object.
+  virtual void note_skipped_stores(uint32_t /*store_count*/) {}
 
   // The result is valid until the next call. Its request is never Service::kSystemCall.
   virtual const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) = 0;

@@ -81,7 +81,6 @@ uint64_t Scheduler::count_deviations() {
   for (const runtime_api::Deviation& deviation : sync_.deviations.get_taken_deviations()) {
     ++progress_.prefix_entry_count;
     ++progress_.preemption_count;
-    sync_.machine.note_deviation(deviation.choice);
     hash = combine_hashes(hash, deviation.choice.get_code());
   }
   return hash;
@@ -283,7 +282,14 @@ bool Scheduler::run_segments(ThreadId thread, Word reply) {
 // part, the result does not depend on where the machine has divided the segment.
 const SegmentResult& Scheduler::join_parts(ThreadId thread, const SegmentResult& first_part) {
   SegmentResult& joined = joined_segment_ = first_part;
-  while (joined.request.header.service == Service::kEndPart) {
+  const auto add_to_union = [&](const PageAccess& access) { joined_accesses_.add_access(access); };
+  const bool needs_access_hash = polling_loops_.is_repeating_without_progress();
+  while (true) {
+    if (needs_access_hash && !sync_.machine.is_predicted()) {
+      std::ranges::for_each(joined.accesses, add_to_union);
+      if (joined.bulk_accesses != nullptr) joined.bulk_accesses->for_each_access(add_to_union);
+    }
+    if (joined.request.header.service != Service::kEndPart) break;
     const SegmentResult earlier = joined;
     if (is_detecting_) {
       detector_.add_segment(get_accessor(thread), earlier.accesses, earlier.bulk_accesses, {});
@@ -296,7 +302,10 @@ const SegmentResult& Scheduler::join_parts(ThreadId thread, const SegmentResult&
   // Within one part, a free erases the earlier writes to its block.
   joined.has_shared_write |=
       joined.heap_activity.allocation_count != 0 || joined.heap_activity.free_count != 0;
-  joined.access_hash = joined.access_count;
+  // A predicted part lacks its accesses, so their hash is a query.
+  const auto take_hash = [&] { return joined_accesses_.take_hash(); };
+  joined.access_hash =
+      needs_access_hash ? sync_.machine.evaluate_query(joined.access_count, take_hash) : 0;
   return joined;
 }
 

@@ -24,6 +24,7 @@
 #include "runtime/host/scheduler/step_limits.h"
 #include "runtime/host/scheduler/time_jumps.h"
 #include "runtime/host/scheduler/time_slices.h"
+#include "runtime/host/shadow/access_union.h"
 #include "runtime_api/messages.h"
 
 namespace heddle::runtime {
@@ -215,6 +216,7 @@ class Scheduler {
   bool polls_clock_ = false;  // If so, the step yields.
   uint64_t service_loop_state_hash_ = 0;
   SegmentResult joined_segment_;
+  AccessUnion joined_accesses_;
   runtime_api::HighWords high_words_;
   std::optional<Ending> ending_;
 };

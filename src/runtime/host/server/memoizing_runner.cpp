@@ -31,7 +31,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       : machine_(native_machine_, counters_, memory_budget_bytes) {
     attach_helpers(scheduler_, discarded_output_);
     intercept_system_calls();
-    start_watchdog();
+    start_watchdog(memory_budget_bytes);
     const TimestampCounterTrap trap;  // For the native code before the snapshot.
     scheduler_.start_main(start);
     ScheduleResult unused;

@@ -7,6 +7,8 @@
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/x86/block_emitter.h"
 
+extern "C" const char __ehdr_start[], __etext[];  // The bounds of the runtime's code.
+
 namespace heddle::runtime {
 namespace {
 
@@ -18,6 +20,17 @@ void mark_repeated_string(const Instruction& instruction, const ScratchRegisters
   if (read_marks == 0) return;
   if (instruction.operand_count == 2) mark_guest_range(registers.rsi, size, read_marks | kInput);
   mark_guest_range(registers.rdi, size, get_write_marks(instruction.address));
+}
+
+// Whether heddle_end_part preserves all live state at the callback at `guest_address`. The runtime
+// calls callbacks for inline assembly, whose x87, MMX and AVX-512 registers may be live. The end of
+// a part also moves the x87 exception flags to MXCSR, where the guest could see them.
+bool can_save_guest_state(uint64_t guest_address) {
+  constexpr uint16_t kX87ExceptionFlags = 0x3f;
+  uint16_t x87_status = 0;
+  asm volatile("fnstsw %0" : "=a"(x87_status));
+  const AddressRange runtime_code{to_address(__ehdr_start), to_address(__etext)};
+  return !runtime_code.contains(guest_address) && (x87_status & kX87ExceptionFlags) == 0;
 }
 
 }  // namespace
@@ -92,7 +105,7 @@ uint64_t Translator::add_indirect_entry(uint64_t guest_address) {
 uint64_t Translator::end_part(const TranslatorExit& exit, ScratchRegisters& registers) {
   ControlBlock& block = get_control_block();
   block.access_budget += exit.callback_count;
-  if (!is_segment_divisible()) {
+  if (!is_segment_divisible() || !can_save_guest_state(exit.guest_address)) {
     defer_access_budget(kDivisibleAccessCount);
     return get_translation(exit.guest_address);
   }

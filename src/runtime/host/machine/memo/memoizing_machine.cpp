@@ -16,6 +16,9 @@ namespace {
 using enum runtime_api::Counter;
 using runtime_api::PhaseTimer;
 
+// The parts of an infinite loop are hits, which the watchdog does not probe for a cycle.
+constexpr uint64_t kMaxDividedAccessCount = uint64_t{1} << 32;
+
 }  // namespace
 
 void MemoizingMachine::take_snapshot(Detector& detector) {
@@ -50,12 +53,13 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   // Each part starts with the whole budget of accesses, so it would reach the limit too late.
   segment_.access_count += result.access_count;
   const Service service = result.request.header.service;
-  if (is_later_part && (service == Service::kHang ||
-                        segment_.access_count >= guest_configuration.settings.max_step_accesses)) {
+  const uint64_t max_access_count =
+      std::min<uint64_t>(guest_configuration.settings.max_step_accesses, kMaxDividedAccessCount);
+  if (is_later_part && (service == Service::kHang || segment_.access_count >= max_access_count)) {
     last_segment_ = {};
     return request_replay("a hang in a divided segment", context);
   }
-  has_parts_ |= service == Service::kEndPart;
+  counters_[kPartCount] += is_later_part ? 1 : 0;
   const uint64_t tick_count = get_miss_tick_count() - segment_.initial_miss_tick_count;
   if (service != Service::kEndPart && tick_count != 0) {
     segment_.site->division.note_miss(segment_.access_count, tick_count, counters_[kScheduleCount]);
@@ -81,6 +85,7 @@ const SegmentResult& MemoizingMachine::run_part(const SegmentKey& key) {
     entry = &record_segment(key);
   }
   last_segment_.entry = entry;
+  has_parts_ |= entry->result.request.header.service == Service::kEndPart;
   if (counters_[kScheduleCount] == 0) counters_[kRootAccessCount] += entry->result.access_count;
   const SegmentResult* result = &entry->result;
   if (is_fault(result->request)) {

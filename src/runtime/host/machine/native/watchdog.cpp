@@ -32,6 +32,7 @@ volatile uint64_t next_probe_time_ms = 0;
 volatile bool has_found_cycle = false;
 int64_t previous_access_budget = 0;
 uint8_t approached_limits = 0;
+uint64_t cache_budget_mib = 0;
 
 // The allocator applies the limit to each thread. This is the backstop for the whole process, which
 // also holds marks, a snapshot and caches.
@@ -39,7 +40,8 @@ bool is_memory_exhausted() {
   rusage usage{};
   call_kernel(SYS_getrusage, RUSAGE_SELF, &usage);
   const uint64_t used_mib = usage.ru_maxrss / 1024;
-  return used_mib > uint64_t{2} * guest_configuration.settings.memory_limit_mib + 1024;
+  return used_mib >
+         uint64_t{2} * guest_configuration.settings.memory_limit_mib + 1024 + cache_budget_mib;
 }
 
 [[noreturn]] void report_cpu_limit(bool is_translated) {
@@ -63,7 +65,8 @@ void create_watchdog() {
   confirmed_hang_locations = to_pointer<HangLocations>(address);
 }
 
-void start_watchdog() {
+void start_watchdog(uint64_t cache_budget_bytes) {
+  cache_budget_mib = cache_budget_bytes / kMebibyte;
   const timeval tick{0, kTickMs * 1000};
   const itimerval timer{tick, tick};
   call_kernel(SYS_setitimer, ITIMER_PROF, &timer, 0);

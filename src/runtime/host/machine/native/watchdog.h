@@ -9,8 +9,9 @@ namespace heddle::runtime {
 
 // Call once, before any fork: the processes share the confirmed locations of hangs.
 void create_watchdog();
-// Starts the CPU timer of this process, which raises SIGPROF.
-void start_watchdog();
+// Starts the CPU timer of this process, which raises SIGPROF. The process's caches may use
+// `cache_budget_bytes` beyond what memory_limit_mib allows.
+void start_watchdog(uint64_t cache_budget_bytes = 0);
 // Called when a segment starts.
 void reset_watchdog();
 void note_segment_end();

@@ -12,7 +12,7 @@ enum CallTag : uint64_t {
   kStepTag = uint64_t{1} << 56,
   kTimeTag = uint64_t{2} << 56,
   kClockTag = uint64_t{3} << 56,
-  kDeviationTag = uint64_t{4} << 56,
+  kSkippedStoresTag = uint64_t{4} << 56,
   kReadTag = uint64_t{5} << 56,
   kWriteTag = uint64_t{6} << 56,
   kSegmentTag = uint64_t{7} << 56,
@@ -58,11 +58,10 @@ void PredictingMachine::begin_step(ThreadId thread) {
   if (!is_predicted_) schedule_.executed_step_count = schedule_.step_count;
 }
 
-// The race filter depends on which store a stale read returns. The highest index does not say.
-void PredictingMachine::note_deviation(Choice choice) {
-  if (!is_recording_) return;
-  get_state().calls.add_word(kDeviationTag | choice.get_code());
-  if (choice.get_index() + 1 == Choice::kIndexLimit) schedule_.is_unpredictable = 1;
+// The race filter depends on which fenced write a stale read observes. The deviation's index does
+// not identify the store, since the candidates depend on the order of independent steps.
+void PredictingMachine::note_skipped_stores(uint32_t store_count) {
+  if (is_recording_) get_state().calls.add_word(kSkippedStoresTag | store_count);
 }
 
 inline void PredictingMachine::add_clock(ThreadState& state) {

@@ -42,7 +42,7 @@ class PredictingMachine final : public Machine {
   bool has_prediction_failed() const { return is_predicted_ && schedule_.is_unpredictable != 0; }
 
   void begin_step(ThreadId thread) override;
-  void note_deviation(Choice choice) override;
+  void note_skipped_stores(uint32_t store_count) override;
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
   bool read_word(uint64_t address, uint32_t size, Word& value) override;
   bool probe_word(uint64_t address, uint32_t size, Word& value) override;
