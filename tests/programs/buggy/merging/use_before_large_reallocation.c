@@ -1,5 +1,6 @@
-// outcomes: pass use_after_free
+// outcomes: data_race use_after_free
 // The read is a use after free only if it precedes the second malloc, which writes no user byte.
+// Otherwise it races with that allocation.
 #include "test_threads.h"
 
 enum { kBlockSize = 1 << 16 };
@@ -12,7 +13,7 @@ static void allocate_again(void) {
   static atomic_int step_count;
   atomic_fetch_add(&step_count, 1);
   atomic_fetch_add(&step_count, 1);
-  second_block = malloc(kBlockSize);
+  second_block = malloc(kBlockSize);  // finding
 }
 
 static void read_first_block(void) {

@@ -1,5 +1,6 @@
-// A signal that follows the unlock races with the waiter's pthread_cond_destroy.
-// outcomes: data_race
+// A signal that follows the unlock races with the waiter's pthread_cond_destroy. If it also follows
+// that call, it uses a destroyed object, which is a crash.
+// outcomes: data_race crash
 #include "test_threads.h"
 
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
