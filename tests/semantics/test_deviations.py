@@ -1,4 +1,4 @@
-"""Stale reads and delayed stores in each command."""
+"""Stale reads and delayed stores in each command, and where other deviations are offered."""
 
 import json
 import re
@@ -105,3 +105,62 @@ def test_block_of_a_cleared_container_reaches_another_thread(client):
           RUN_THREADS(free_blocks, allocate_block);
         }""")
     assert client.explore_program(binary, options=["--bound", 1]).exit_code == 1
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "RUN_THREADS(do_nothing);",
+        pytest.param(
+            "", marks=pytest.mark.xfail(strict=True, reason="`short` needs a second thread")
+        ),
+    ],
+    ids=["after_first_thread", "before_first_thread"],
+)
+def test_short_transfer_of_main_is_explored(client, statement):
+    binary = compile_text(f"""#include <sys/socket.h>
+        #include "test_threads.h"
+        void do_nothing(void) {{}}
+        int main(void) {{
+          {statement}
+          static char message[2000];
+          int sockets[2];
+          socketpair(AF_UNIX, SOCK_STREAM, 0, sockets);
+          send(sockets[0], message, sizeof message, 0);
+          return recv(sockets[1], message, sizeof message, 0) == 1448;
+        }}""")
+    assert client.explore_program(binary, options=["--bound", 1]).exit_code == 1
+
+
+needs_other_order = pytest.mark.xfail(
+    strict=True, reason="the kinds of the deviations of one step must increase"
+)
+
+
+@pytest.mark.parametrize(
+    ("first_kind", "second_kind"),
+    [
+        ("late", "equal"),
+        pytest.param("equal", "late", marks=needs_other_order),
+        pytest.param("equal", "equal", marks=needs_other_order),
+    ],
+)
+def test_two_deviations_of_one_step_are_explored(client, first_kind, second_kind):
+    binary = compile_text(f"""#include <time.h>
+        #include "test_threads.h"
+        void do_nothing(void) {{}}
+        bool is_late(long interval_ns) {{ return interval_ns >= 500000000; }}
+        bool is_equal(long interval_ns) {{ return interval_ns == 1; }}
+        long read_clock_ns(void) {{
+          struct timespec now;
+          clock_gettime(CLOCK_MONOTONIC, &now);
+          return now.tv_sec * 1000000000 + now.tv_nsec;
+        }}
+        int main(void) {{
+          RUN_THREADS(do_nothing);
+          const long first = read_clock_ns();
+          const long second = read_clock_ns();
+          const long third = read_clock_ns();
+          return is_{first_kind}(second - first) && is_{second_kind}(third - second);
+        }}""")
+    assert client.explore_program(binary, options=["--bound", 2]).exit_code == 1

@@ -81,6 +81,7 @@ def test_file_details(client, check_name):
         ("unmapped_load", "SIGSEGV"),
         ("protected_load", "SIGSEGV"),
         ("load_beyond_file", "SIGBUS"),
+        ("atomic_beyond_file", "SIGBUS"),
         ("private_store_beyond_file", "SIGBUS"),
     ],
 )
@@ -112,6 +113,27 @@ def test_full_udp_buffer_drops_datagrams(client):
           for (int index = 0; index < 300; ++index) send(udp, "x", 1, 0);
           for (char byte; read(udp, &byte, 1) == 1;) ++count;
           return count != 256;
+        }
+    """)
+    assert client.explore_program(binary).exit_code == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the capacity of TCP ignores the cost of each packet")
+def test_smallest_tcp_buffers_take_no_more_than_on_linux(client):
+    """Linux 7.3 accepts 4,032 bytes at once, and up to 5,184 after its acknowledgements."""
+    binary = compile_text("""
+        #include <netinet/in.h>
+        int main(void) {
+          const int listener = socket(AF_INET, SOCK_STREAM, 0);
+          const int sender = socket(AF_INET, SOCK_STREAM, 0);
+          setsockopt(listener, SOL_SOCKET, SO_RCVBUF, &(int){1}, sizeof(int));
+          setsockopt(sender, SOL_SOCKET, SO_SNDBUF, &(int){1}, sizeof(int));
+          const struct sockaddr_in address = {AF_INET, htons(5000), {htonl(INADDR_LOOPBACK)}};
+          bind(listener, &address, sizeof address);
+          listen(listener, 1);
+          connect(sender, &address, sizeof address);
+          static char message[8192];
+          return send(sender, message, sizeof message, MSG_DONTWAIT) > 5184;
         }
     """)
     assert client.explore_program(binary).exit_code == 0

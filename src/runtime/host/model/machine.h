@@ -55,6 +55,12 @@ class Machine : public GuestMemory {
     return read_word(address, size, value);
   }
 
+  // Returns the protection that the kernel model has given to `page`. Call this only after a fault,
+  // since it is not predicted.
+  virtual PageProtection get_protection(uint64_t /*page*/) const {
+    return PageProtection::kReadWrite;
+  }
+
   // `context` is where the thread's last segment ended. Returns 0 for a stack other than its own.
   uint64_t hash_stack_top(ThreadId thread, const Context& context) {
     const AddressRange stack = get_stack_range(thread);

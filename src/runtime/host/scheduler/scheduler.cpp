@@ -16,8 +16,13 @@ namespace {
 constexpr uint64_t kServiceLoopDivisor = 8;
 constexpr uint64_t kMaxServiceLoopLength = 256;
 
-Request make_fault_request(uint64_t address) {
-  return {{.service = Service::kCrash}, 0, SIGSEGV, address};
+Request make_fault_request(const Machine& machine, uint64_t address) {
+  const bool is_beyond_file =
+      machine.get_protection(address / kPageSize) == PageProtection::kBeyondFile;
+  return {{.service = Service::kCrash},
+          0,
+          static_cast<Word>(is_beyond_file ? SIGBUS : SIGSEGV),
+          address};
 }
 
 }  // namespace
@@ -131,7 +136,7 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
   }
   Operation operation{sync_, thread, request, *suspended.object};
   if (size != 0 && !sync_.machine.read_word(request.object, size, operation.state)) {
-    end_schedule(thread, make_fault_request(request.object));
+    end_schedule(thread, make_fault_request(sync_.machine, request.object));
     return 0;
   }
 
@@ -156,7 +161,7 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
                                       operation.access_kind == AccessKind::kAtomicWrite;
   if (needs_write_permission &&
       !sync_.machine.write_word({operation.state, request.object, size})) {
-    end_schedule(thread, make_fault_request(request.object));
+    end_schedule(thread, make_fault_request(sync_.machine, request.object));
     return 0;
   }
   blocked_.note_operation(kind, operation.object, operation.state, is_changed);

@@ -12,6 +12,9 @@ class NativeMachine : public Machine {
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
   bool read_word(uint64_t address, uint32_t size, Word& value) override;
   bool write_word(const WordWrite& write) override;
+  PageProtection get_protection(uint64_t page) const override {
+    return protections_.get_value(page);
+  }
   void load_memory(AddressRange /*range*/) override {}
   void prepare_thread(ThreadId thread) override;
 

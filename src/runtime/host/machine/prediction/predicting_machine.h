@@ -48,6 +48,9 @@ class PredictingMachine final : public Machine {
   bool probe_word(uint64_t address, uint32_t size, Word& value) override;
   bool write_word(const WordWrite& write) override;
   void prepare_thread(ThreadId thread) override { real_machine_.prepare_thread(thread); }
+  PageProtection get_protection(uint64_t page) const override {
+    return real_machine_.get_protection(page);
+  }
   void load_memory(AddressRange range) override;
   void note_query_input(AddressRange range) override;
   void note_checked_access(const PageAccess& access) override;
