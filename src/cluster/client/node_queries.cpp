@@ -10,6 +10,8 @@ namespace {
 
 constexpr int64_t kNodeQueryTimeoutMs = 3'000;
 constexpr int64_t kDrainPollIntervalMs = 200;
+// A coordinator may learn of a drain late, so only this many consecutive polls show that it ended.
+constexpr int kMaxInServicePollCount = 25;
 
 struct NodeSurvey {
   ClusterStatus status;
@@ -27,7 +29,7 @@ struct NodeSurvey {
 };
 
 void wait_until_drained(Client& client, const TaskScope& scope, const std::string& worker_name,
-                        const Callback<>& on_done) {
+                        const Callback<>& on_done, int in_service_poll_count = 0) {
   client.get_cluster_status([=, &client, &scope](Result<ClusterStatus> status) {
     const std::vector<WorkerStatus>& workers = status.get_value().workers;
     const auto worker = std::ranges::find(workers, worker_name, &WorkerStatus::node_name);
@@ -38,8 +40,15 @@ void wait_until_drained(Client& client, const TaskScope& scope, const std::strin
               " will get no more work, but it is unreachable and may hold unacknowledged results"));
     }
     if (worker->health == WorkerHealth::kDrained) return on_done(std::monostate{});
+    const int poll_count =
+        worker->health == WorkerHealth::kDraining ? 0 : in_service_poll_count + 1;
+    if (poll_count == kMaxInServicePollCount) {
+      return on_done(Error(ErrorCode::kUnavailable,
+                           worker_name + " is in service again, probably by `heddle drain --undo`; "
+                                         "repeat the command to drain it"));
+    }
     scope.post_task(kDrainPollIntervalMs, [=, &client, &scope] {
-      wait_until_drained(client, scope, worker_name, on_done);
+      wait_until_drained(client, scope, worker_name, on_done, poll_count);
     });
   });
 }

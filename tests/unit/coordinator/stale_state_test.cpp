@@ -97,6 +97,21 @@ TEST_F(StaleStateTest, ARefusedDeletionDoesNotRemoveTheRunLater) {
   EXPECT_EQ(list_run_ids(cluster), std::vector{run_id});
 }
 
+TEST_F(StaleStateTest, ADrainFailsIfItIsUndoneWhileItWaits) {
+  // The worker stays in the draining state until this executor call returns.
+  cluster.submit_run({{kSmallProgram.model, {2}, 10'000, 60'000'000}});
+  cluster.simulation.run_for(1'000);
+  std::optional<Result<>> result;
+  cluster.get_client().drain_worker("worker-0", true,
+                                    [&](Result<> done) { result = std::move(done); });
+  cluster.simulation.run_for(7'000);
+  ASSERT_FALSE(result);
+  drain_worker("worker-0", false);
+  cluster.simulation.run_for(7'000);
+  ASSERT_TRUE(result);
+  EXPECT_EQ(get_error_code([&] { result->get_value(); }), ErrorCode::kUnavailable);
+}
+
 TEST_F(StaleStateTest, ADelayedUndoWithoutEffectDoesNotEndALaterDrain) {
   copy_next_request(kDrainWorkerMethod.path);
   drain_worker("worker-0", false);
