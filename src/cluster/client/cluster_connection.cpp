@@ -11,6 +11,7 @@ namespace {
 
 constexpr int64_t kMinCallBackoffMs = 5;
 constexpr int64_t kMaxCallBackoffMs = 500;
+constexpr int64_t kCallHedgeDelayMs = 500;
 
 RunReport decode_run_response(const v1::GetRunResponse& response) {
   RunReport report{decode_run(response.run())};
@@ -26,10 +27,13 @@ RunReport decode_run_response(const v1::GetRunResponse& response) {
 }  // namespace
 
 void ClusterConnection::send_attempt(const std::shared_ptr<Call>& call) {
+  if (call->is_finished) return;
   const size_t index = coordinator_index_;
   const size_t coordinator_count = options.coordinator_names.size();
   const auto on_response = [this, call, index, coordinator_count](Result<std::string> response) {
+    if (call->is_finished) return;
     if (response.is_ok() || response.get_error().get_code() != ErrorCode::kUnavailable) {
+      call->is_finished = true;
       return call->on_response(std::move(response));
     }
     // The first cause is kept, because the last attempt is usually cut short by the deadline.
@@ -46,6 +50,7 @@ void ClusterConnection::send_attempt(const std::shared_ptr<Call>& call) {
     for (const auto& [name, cause] : call->causes_by_coordinator) {
       message += "; " + (cause.find(name) == std::string::npos ? name + ": " : "") + cause;
     }
+    call->is_finished = true;
     call->on_response(Error(ErrorCode::kUnavailable, message));
   };
   // With several coordinators, one that hangs must leave time for another.
@@ -56,17 +61,36 @@ void ClusterConnection::send_attempt(const std::shared_ptr<Call>& call) {
                          scope.bind_callback(on_response));
 }
 
+void ClusterConnection::schedule_hedged_attempt(const std::weak_ptr<Call>& weak_call,
+                                                int64_t max_wait_ms) {
+  if (options.coordinator_names.size() < 2) return;
+  const size_t index = (coordinator_index_ + 1) % options.coordinator_names.size();
+  scope.post_task(max_wait_ms + kCallHedgeDelayMs, [this, weak_call, index] {
+    const std::shared_ptr<Call> call = weak_call.lock();
+    if (!call || call->is_finished || call->attempt_count > 0) return;
+    const auto on_response = [this, call, index](Result<std::string> response) {
+      if (!response.is_ok() || std::exchange(call->is_finished, true)) return;
+      coordinator_index_ = index;
+      call->on_response(std::move(response));
+    };
+    transport.send_request(options.coordinator_names[index], call->path, call->request,
+                           options.timeout_ms / 2, scope.bind_callback(on_response));
+  });
+}
+
 void ClusterConnection::query_run(const std::string& run_id, int64_t max_wait_ms,
                                   bool include_live_result, Callback<RunReport> on_report) {
   v1::GetRunRequest request;
   request.set_run_id(run_id);
   request.set_max_wait_ms(max_wait_ms);
   request.set_include_live_result(include_live_result);
-  call_coordinator(kGetRunMethod, request,
-                   [on_report = std::move(on_report)](Result<v1::GetRunResponse> response) {
-                     on_report(capture_result<RunReport>(
-                         [&] { return decode_run_response(response.get_value()); }));
-                   });
+  call_coordinator(
+      kGetRunMethod, request,
+      [on_report = std::move(on_report)](Result<v1::GetRunResponse> response) {
+        on_report(
+            capture_result<RunReport>([&] { return decode_run_response(response.get_value()); }));
+      },
+      max_wait_ms);
 }
 
 v1::ChangeId ClusterConnection::make_change_id(uint64_t earlier_change_count) const {

@@ -24,16 +24,20 @@ class ClusterConnection {
         program_copies(loop, kMaxConcurrentProgramCopies),
         scope(loop) {}
 
-  // Retries kUnavailable on the next coordinator until options.timeout_ms has passed.
+  // Retries kUnavailable on the next coordinator until options.timeout_ms has passed. The
+  // coordinator may hold the request for `max_wait_ms`.
   template <typename MethodType>
   void call_coordinator(const MethodType& method, typename MethodType::Request request,
-                        Callback<typename MethodType::Response> on_response) {
+                        Callback<typename MethodType::Response> on_response,
+                        int64_t max_wait_ms = 0) {
     request.set_protocol_version(kControlProtocolVersion);
-    send_attempt(std::make_shared<Call>(
+    const auto call = std::make_shared<Call>(
         Call{method.path, request.SerializeAsString(), scope.get_time_ms() + options.timeout_ms,
              chain_callback<std::string>(on_response, [on_response](const std::string& bytes) {
                on_response(parse_message<typename MethodType::Response>(bytes));
-             })}));
+             })});
+    send_attempt(call);
+    schedule_hedged_attempt(call, max_wait_ms);
   }
 
   // Sends `request` with a new ChangeId, for the existing run or worker that `subject` names.
@@ -73,9 +77,12 @@ class ClusterConnection {
     Callback<std::string> on_response;
     size_t attempt_count = 0;
     std::map<std::string, std::string> causes_by_coordinator;
+    bool is_finished = false;
   };
 
   void send_attempt(const std::shared_ptr<Call>& call);
+  // Asks the next coordinator too if the current one is slow, as a paused or lost host is.
+  void schedule_hedged_attempt(const std::weak_ptr<Call>& weak_call, int64_t max_wait_ms);
 
   size_t coordinator_index_ = 0;
 };
