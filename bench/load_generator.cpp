@@ -39,6 +39,7 @@ class SyntheticEnvironment final : public WorkerEnvironment {
 
   FileStore& get_spool_store() override { return system_->get_spool_store(); }
   FileStore& get_artifact_store() override { return artifacts_; }
+  uint64_t get_available_memory_bytes() override { return UINT64_MAX; }
   uint64_t get_thread_cpu_time_us() override { return system_->get_thread_cpu_time_us(); }
   int64_t get_monotonic_time_us() override { return system_->get_monotonic_time_us(); }
 

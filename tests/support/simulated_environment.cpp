@@ -20,15 +20,19 @@ void MemoryFileStore::write_file(const std::string& name, std::string_view bytes
 
 std::unique_ptr<Executor> SimulatedEnvironment::create_executor(const Manifest& manifest,
                                                                 bool /*use_replay_executor*/) {
-  SimulatedProgram program = programs_.at(std::stoul(manifest.arguments.at(0)));
+  const size_t program_index = std::stoul(manifest.arguments.at(0));
+  SimulatedProgram program = programs_.at(program_index);
   program.model.fingerprint_salt ^= fingerprint_salt;
-  const auto on_schedule = [this, program, is_started = false](const Prefix& prefix) mutable {
+  const auto on_schedule = [this, program, &usage = usage_by_program[program_index],
+                            is_started = false](const Prefix& prefix) mutable {
     int64_t time_us =
         program.schedule_time_us / 2 + simulation_.draw_integer(0, program.schedule_time_us);
     if (!std::exchange(is_started, true)) {
       time_us += program.startup_time_us;
       ++started_executor_count;
+      ++usage.started_executor_count;
     }
+    usage.busy_time_us += time_us;
     simulation_.consume_time(static_cast<int64_t>(static_cast<double>(time_us) * slowdown));
     if (is_out_of_memory || (is_unrunnable && is_unrunnable(prefix))) {
       throw Error(ErrorCode::kUnavailable, "out of memory");

@@ -15,6 +15,11 @@ struct SimulatedProgram {
   int64_t startup_time_us = 20'000;  // Added to an executor's first schedule.
 };
 
+struct ProgramUsage {
+  uint64_t started_executor_count = 0;
+  int64_t busy_time_us = 0;
+};
+
 class MemoryFileStore final : public FileStore {
  public:
   std::map<std::string, uint64_t> list_file_sizes() override;
@@ -36,18 +41,21 @@ class SimulatedEnvironment final : public WorkerEnvironment {
   FileStore& get_artifact_store() override { return artifacts; }
   std::unique_ptr<Executor> create_executor(const Manifest& manifest,
                                             bool use_replay_executor) override;
+  uint64_t get_available_memory_bytes() override { return available_memory_bytes; }
   uint64_t get_thread_cpu_time_us() override { return simulation_.get_time_us(); }
   int64_t get_monotonic_time_us() override { return simulation_.get_time_us(); }
 
   MemoryFileStore spool;
   MemoryFileStore artifacts;
   double slowdown = 1;
+  uint64_t available_memory_bytes = UINT64_MAX;
   uint64_t fingerprint_salt = 0;  // If nonzero, its records conflict with those of other workers.
   // Selects the schedules that fail with an infrastructure error.
   std::function<bool(const Prefix&)> is_unrunnable;
   bool is_out_of_memory = false;  // If set, all schedules fail.
 
   uint64_t executed_count = 0;
+  std::map<size_t, ProgramUsage> usage_by_program;  // By the index into `programs`.
   uint64_t started_executor_count = 0;
 
  private:

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 namespace heddle {
@@ -17,6 +18,13 @@ constexpr double kMinRebalancedWorkMs = 10'000;
 constexpr double kMaxRebalancedServiceMs = 15'000;
 // A program whose slots finish it within this many executor starts is the last to get more.
 constexpr double kNearlyFinishedStartupCount = 20;
+// Beside other runs, a run gets a slot for each kWorkPerSlotMs of its remaining work. Estimates
+// from cold executors can be 20 times too high, so the core time that the run has used bounds the
+// count.
+constexpr double kWorkPerSlotMs = 1'000;
+constexpr double kMaxInitialSlotCount = 16;
+constexpr double kMinServicePerAddedSlotMs = 2'500;
+constexpr double kMaxServicePerAddedSlotMs = 4'000;
 
 // Returns the accepted index below `count` with the lowest key.
 std::optional<size_t> find_best_index(size_t count, auto is_accepted, auto get_key) {
@@ -36,6 +44,7 @@ class SlotPlacer {
         run_shares_(runs_.size()),
         program_shares_(programs_.size()) {
     compute_weights();
+    compute_justified_slot_counts();
     for (const PlacementSlot& slot : slots_) count_slot(slot, 1);
   }
 
@@ -45,7 +54,7 @@ class SlotPlacer {
         if (slot.is_warm != is_warm || !is_available(slot)) continue;
         const auto target = find_neediest_program(
             [&](size_t index) { return has_deficit(index) && !is_excluded(slot, index); });
-        if (target) move_slot(slot, *target);
+        if (target) move_slot(slot, prefer_primary_program(slot, *target));
       }
     }
     // Spare slots download a program now, in case its demand grows.
@@ -104,6 +113,38 @@ class SlotPlacer {
     }
   }
 
+  void compute_justified_slot_counts() {
+    std::vector<double> remaining_ms(runs_.size());
+    std::vector<double> service_ms(runs_.size());
+    for (const PlacementProgram& program : programs_) {
+      remaining_ms[program.run_index] += program.remaining_core_ms.value_or(INFINITY);
+      service_ms[program.run_index] += static_cast<double>(program.service_core_ms);
+    }
+    for (size_t index = 0; index < runs_.size(); ++index) {
+      const double used_ms = service_ms[index] + static_cast<double>(runs_[index].finished_core_ms);
+      justified_slot_counts_.push_back(
+          std::clamp(remaining_ms[index] / kWorkPerSlotMs, 1 + used_ms / kMaxServicePerAddedSlotMs,
+                     kMaxInitialSlotCount + used_ms / kMinServicePerAddedSlotMs));
+    }
+  }
+
+  // Such a run gets only the slots that no other run can use.
+  bool is_saturated(size_t run_index) const {
+    return run_shares_[run_index].slot_count >= justified_slot_counts_[run_index];
+  }
+
+  // Returns the program whose executor `slot` retains, if that has the run and the rank of
+  // `target_index` and can use the slot, and otherwise `target_index`.
+  size_t prefer_primary_program(const PlacementSlot& slot, size_t target_index) const {
+    const size_t index = slot.primary_program_index.value_or(target_index);
+    if (index == slot.program_index) return target_index;
+    const bool is_equivalent = programs_[index].run_index == programs_[target_index].run_index &&
+                               programs_[index].rank <= programs_[target_index].rank;
+    // The demand of a long program is low while the size of a new range is unknown.
+    const bool has_work = has_deficit(index) || is_long(index);
+    return is_equivalent && has_work && !is_excluded(slot, index) ? index : target_index;
+  }
+
   bool is_excluded(const PlacementSlot& slot, size_t program_index) const {
     const std::set<std::string>& excluded = programs_[program_index].excluded_workers;
     return !excluded.empty() && excluded.contains(std::string(slot.worker_name));
@@ -124,6 +165,12 @@ class SlotPlacer {
 
   bool has_deficit(size_t index) const {
     return program_shares_[index].slot_count < static_cast<double>(programs_[index].demand);
+  }
+
+  bool is_long(size_t index) const {
+    return programs_[index].demand > 0 &&
+           programs_[index].remaining_core_ms >
+               kMinRebalancedWorkMs * program_shares_[index].slot_count;
   }
 
   bool is_nearly_finished(size_t index) const {
@@ -167,8 +214,8 @@ class SlotPlacer {
         },
         [&](size_t index) {
           const size_t run_index = programs_[index].run_index;
-          return std::tuple(run_shares_[run_index].get_need_key(), run_index,
-                            get_program_need_key(index));
+          return std::tuple(is_saturated(run_index), run_shares_[run_index].get_need_key(),
+                            run_index, get_program_need_key(index));
         });
   }
 
@@ -183,18 +230,34 @@ class SlotPlacer {
         });
   }
 
-  // Moves the slot that loses least. Returns false if none can move.
+  // Moves the slot that loses least. Returns false if none can move. Successive short runs get the
+  // same slots, whose workers may have their files, from any program of the donor's run and rank.
   bool transfer_slot(size_t donor_index, size_t target_index) {
+    const PlacementProgram& donor = programs_[donor_index];
+    const auto is_preferred = [&](const PlacementSlot& slot) {
+      const PlacementProgram& program = programs_[*slot.program_index];
+      return slot.has_served_other_run && donor.run_index != programs_[target_index].run_index &&
+             program.run_index == donor.run_index && program.rank == donor.rank &&
+             program_shares_[*slot.program_index].slot_count > 1;
+    };
     const auto slot_index = find_best_index(
         slots_.size(),
         [&](size_t index) {
           const PlacementSlot& slot = slots_[index];
-          return slot.is_movable && slot.program_index == donor_index &&
+          return slot.is_movable && slot.program_index &&
+                 (slot.program_index == donor_index || is_preferred(slot)) &&
                  !is_excluded(slot, target_index);
         },
-        [&](size_t index) { return std::pair(!slots_[index].is_idle, slots_[index].is_warm); });
-    if (slot_index) move_slot(slots_[*slot_index], target_index);
-    return slot_index.has_value();
+        [&](size_t index) {
+          // A program's first slot runs its estimates, which would delay the move.
+          const PlacementSlot& slot = slots_[index];
+          return std::tuple(!slot.is_idle, slot.is_warm, !is_preferred(slot),
+                            slots_.size() - index);
+        });
+    if (!slot_index) return false;
+    PlacementSlot& slot = slots_[*slot_index];
+    move_slot(slot, prefer_primary_program(slot, target_index));
+    return true;
   }
 
   static bool is_starved(const Share& target, const Share& donor, int64_t time_slice_ms) {
@@ -211,6 +274,7 @@ class SlotPlacer {
     const auto target = find_neediest_program([&](size_t index) { return has_deficit(index); });
     if (!target) return false;
     const size_t run_index = programs_[*target].run_index;
+    if (is_saturated(run_index)) return false;
     const auto donor_run = find_best_index(
         runs_.size(),
         [&](size_t index) { return index != run_index && run_shares_[index].slot_count > 0; },
@@ -236,12 +300,11 @@ class SlotPlacer {
     }
     const Share& share = program_shares_[*target];
     const Share& donor_share = program_shares_[*donor];
-    const bool is_long =
-        programs_[*target].remaining_core_ms > kMinRebalancedWorkMs * share.slot_count;
     const bool is_donor_new =
         donor_share.service_ms < kMaxRebalancedServiceMs * donor_share.slot_count;
     return (is_starved(share, donor_share, runs_[run_index].time_slice_ms) ||
-            (is_long && is_donor_new && is_imbalanced(share, donor_share, kImbalanceRatio))) &&
+            (is_long(*target) && is_donor_new &&
+             is_imbalanced(share, donor_share, kImbalanceRatio))) &&
            transfer_slot(*donor, *target);
   }
 
@@ -250,6 +313,7 @@ class SlotPlacer {
   std::vector<PlacementSlot>& slots_;
   std::vector<Share> run_shares_;
   std::vector<Share> program_shares_;
+  std::vector<double> justified_slot_counts_;  // By run.
 };
 
 }  // namespace

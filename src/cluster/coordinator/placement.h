@@ -1,6 +1,7 @@
 // Decides which program each slot works on. It is a pure function.
 //
-// Runs share the slots in proportion to their priorities. Within a run, lower ranks come first.
+// Runs share the slots in proportion to their priorities, but a run takes only as many busy slots
+// as its size justifies. Within a run, lower ranks come first.
 // Within a rank, every program gets one slot, and the rest follow the remaining work, so that
 // programs finish together and few executors start. A busy slot moves only to a lower rank or to
 // correct a large imbalance, because that discards a warm executor.
@@ -20,6 +21,7 @@ struct PlacementRun {
   // With fewer slots than programs, a program yields its only slot after this much service more
   // than twice a waiting one's. The doubling makes the number of cold starts logarithmic.
   int64_t time_slice_ms = 30'000;
+  int64_t finished_core_ms = 0;  // The service of its finished programs.
 };
 
 struct PlacementProgram {
@@ -38,6 +40,9 @@ struct PlacementSlot {
   bool is_idle = false;
   bool is_warm = false;
   bool is_movable = true;
+  // As in SlotHistory.
+  std::optional<size_t> primary_program_index;
+  bool has_served_other_run = false;
 };
 
 struct PlacementProblem {

@@ -135,6 +135,7 @@ void ProgramState::record_acknowledged_lease(const std::string& worker_name,
   PassState& pass = passes[get_pass_id(lease)];
   const KeyRange range = decode_range(lease.range());
   pass.claimed.insert(range);
+  if (lease.blocked_count() == 0) pass.workers_by_end_key[range.end] = worker_name;
   has_executed_schedule_ |= lease.executed_count() > 0;
   if (lease.blocked_count() == 0) return;
 
@@ -181,8 +182,9 @@ void ProgramState::finish_refresh() {
   for (auto& [id, pass] : passes) {
     pass.claimed_before_refresh = {};
     const RangeSet& covered = get_coverage(id).covered;
-    std::erase_if(pass.piece_durations_ms,
-                  [&](const auto& entry) { return covered.contains(entry.first); });
+    const auto is_covered = [&](const auto& entry) { return covered.contains(entry.first); };
+    std::erase_if(pass.piece_durations_ms, is_covered);
+    std::erase_if(pass.workers_by_end_key, is_covered);
   }
   work_.swept_count =
       static_cast<double>(count_covered_schedules(planned_passes_.back().max_length));

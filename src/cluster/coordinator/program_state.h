@@ -22,6 +22,7 @@ struct PassState {
   RangeSet claimed;
   RangeSet claimed_before_refresh;
   std::map<Prefix, int64_t> piece_durations_ms;        // By the first key of each released piece.
+  std::map<Prefix, std::string> workers_by_end_key;    // Of acknowledged leases.
   std::map<std::string, RangeSet> attempts_by_worker;  // The leases that had a blocked schedule.
   RangeSet abandoned;                                  // Blocked on enough workers.
   int64_t transient_failure_count = 0;                 // Among the leases of attempts_by_worker.

@@ -90,9 +90,32 @@ class GrantPlanner {
     for (const PassSurvey& pass : passes) plan_splits(pass, context_.min_piece_ms);
   }
 
-  void grant_free_ranges(const PassSurvey& pass) {
-    const PassState& state = survey_.program->passes[pass.pass];
+  // Gives each free range to the worker that ran the keys before it, because adjacent subtrees
+  // reuse the most segments. Returns the ranges whose worker has no warm idle slot.
+  std::vector<FreeRange> grant_adjacent_ranges(const PassSurvey& pass, const PassState& state) {
+    std::vector<FreeRange> other_ranges;
     for (const FreeRange& free : pass.free_ranges) {
+      const auto previous = state.workers_by_end_key.find(free.range.begin);
+      const auto slot = free.is_retry || previous == state.workers_by_end_key.end()
+                            ? idle_slots_.end()
+                            : std::ranges::find_if(idle_slots_, [&](const SlotHandle& candidate) {
+                                return candidate.get_report().is_warm() &&
+                                       candidate.worker->get_name() == previous->second;
+                              });
+      if (slot == idle_slots_.end()) {
+        other_ranges.push_back(free);
+        continue;
+      }
+      if (owns_key(survey_, context_, free.range.begin)) grant_range(*slot, pass.pass, free);
+      idle_slots_.erase(slot);
+    }
+    return other_ranges;
+  }
+
+  void grant_free_ranges(const PassSurvey& pass) {
+    if (idle_slots_.empty()) return;
+    const PassState& state = survey_.program->passes[pass.pass];
+    for (const FreeRange& free : grant_adjacent_ranges(pass, state)) {
       const auto slot = std::ranges::find_if(idle_slots_, [&](const SlotHandle& candidate) {
         return !free.is_retry ||
                !has_attempted_range(state, candidate.worker->get_name(), free.range);

@@ -354,14 +354,22 @@ void Scheduler::assign_programs(const RunSurveyMap& surveys, const RoundContext&
   std::map<const ProgramState*, size_t> program_indexes;
   for (const auto& [run_id, run_survey] : surveys) {
     if (!is_exploring(*run_survey.run)) continue;
+    PlacementRun run = describe_run(run_survey.run->get_info(), slot_count_);
     for (const ProgramSurvey& survey : run_survey.programs) {
-      if (survey.program->is_finished) continue;
+      if (survey.program->is_finished) {
+        run.finished_core_ms += survey.program->service_core_ms;
+        continue;
+      }
       program_indexes[survey.program] = programs.size();
       programs.push_back(survey.program);
       problem.programs.push_back(describe_program(survey, problem.runs.size(), context));
     }
-    problem.runs.push_back(describe_run(run_survey.run->get_info(), slot_count_));
+    problem.runs.push_back(run);
   }
+  const auto find_program_index = [&](const v1::ProgramReference& reference) {
+    const auto entry = program_indexes.find(find_program(runs_, reference));
+    return entry == program_indexes.end() ? std::nullopt : std::optional(entry->second);
+  };
 
   const v1::AssignCommand no_assignment;
   std::vector<SlotHandle> slots;
@@ -369,14 +377,15 @@ void Scheduler::assign_programs(const RunSurveyMap& surveys, const RoundContext&
     for (int index = 0; index < worker.get_heartbeat().slots_size(); ++index) {
       const SlotHandle slot{&worker, static_cast<uint32_t>(index)};
       const v1::SlotReport& report = slot.get_report();
-      const auto current = program_indexes.find(find_program(runs_, report.program()));
-      const bool is_assigned = current != program_indexes.end();
+      const std::optional<size_t> program_index = find_program_index(report.program());
+      const bool is_assigned = program_index.has_value();
       if (worker.accepts_work()) {
+        const SlotHistory& history = worker.get_slot_history(index);
         slots.push_back(slot);
         problem.slots.push_back(
-            {name, is_assigned ? std::optional(current->second) : std::nullopt, report.is_idle(),
-             is_assigned && report.is_warm(),
-             worker.accepts_commands() && !(is_assigned && report.is_seeking())});
+            {name, program_index, report.is_idle(), is_assigned && report.is_warm(),
+             worker.accepts_commands() && !(is_assigned && report.is_seeking()),
+             find_program_index(history.primary_program), history.has_served_other_run});
       } else if (worker.is_drained || !is_assigned) {
         assign_slot(slot, no_assignment, context.now_ms);
       }

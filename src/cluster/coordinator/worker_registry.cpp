@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "cluster/run/executor_retention.h"
 
 namespace heddle {
 namespace {
@@ -20,6 +21,23 @@ Lease decode_lease(v1::LeaseReport report, int64_t start_time_ms) {
 }
 
 }  // namespace
+
+void SlotHistory::record_program(const v1::ProgramReference& program, int64_t elapsed_ms) {
+  current_time_ms += elapsed_ms;
+  if (!is_same_program(program, current_program)) {
+    if (is_same_program(current_program, primary_program)) primary_time_ms = current_time_ms;
+    current_program = program;
+    current_time_ms = is_same_program(program, primary_program) ? primary_time_ms : 0;
+  }
+  if (is_same_program(program, primary_program)) return;
+  if (program.run_id().empty() || primary_program.run_id().empty() ||
+      program.run_id() == primary_program.run_id() ||
+      current_time_ms >= get_retention_timeout_ms(primary_time_ms)) {
+    primary_program = program;
+  } else {
+    has_served_other_run = true;
+  }
+}
 
 WorkerStatus WorkerState::build_status(int64_t now_ms) const {
   WorkerHealth health = heartbeat_.fault().empty() ? WorkerHealth::kHealthy : WorkerHealth::kFaulty;
@@ -51,6 +69,11 @@ void WorkerState::store_heartbeat(v1::HeartbeatRequest request, int64_t now_ms) 
   }
   leases_ = std::move(leases);
   heartbeat_ = std::move(request);
+  slot_histories_.resize(heartbeat_.slots_size());
+  for (int index = 0; index < heartbeat_.slots_size(); ++index) {
+    slot_histories_[index].record_program(heartbeat_.slots(index).program(),
+                                          get_silence_ms(now_ms));
+  }
   heartbeat_time_ms_ = now_ms;
 
   std::erase_if(unconfirmed_commands_, [&](const auto& entry) {

@@ -20,12 +20,28 @@ struct Lease {
   bool is_running() const { return cursor < range.end; }
 };
 
+// The programs that one slot has reported over time.
+struct SlotHistory {
+  // `elapsed_ms` is the time since the previous report.
+  void record_program(const v1::ProgramReference& program, int64_t elapsed_ms);
+
+  // The program with the slot's most valuable executor, which is either in use or retained.
+  v1::ProgramReference primary_program;
+  int64_t primary_time_ms = 0;
+  v1::ProgramReference current_program;
+  int64_t current_time_ms = 0;
+  bool has_served_other_run = false;  // It has had a program besides its primary one.
+};
+
 class WorkerState {
  public:
   const std::string& get_name() const { return heartbeat_.worker_name(); }
   // Its `slots` include the commands in flight; its `leases` are replaced by get_leases().
   const v1::HeartbeatRequest& get_heartbeat() const { return heartbeat_; }
   const std::map<uint64_t, Lease>& get_leases() const { return leases_; }
+  const SlotHistory& get_slot_history(size_t slot_index) const {
+    return slot_histories_[slot_index];
+  }
   int64_t get_silence_ms(int64_t now_ms) const { return now_ms - heartbeat_time_ms_; }
   WorkerStatus build_status(int64_t now_ms) const;
 
@@ -49,6 +65,7 @@ class WorkerState {
 
   v1::HeartbeatRequest heartbeat_;
   std::map<uint64_t, Lease> leases_;
+  std::vector<SlotHistory> slot_histories_;
   int64_t heartbeat_time_ms_ = 0;
   uint64_t last_event_number_ = 0;
 

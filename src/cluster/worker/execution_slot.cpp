@@ -1,5 +1,7 @@
 #include "cluster/worker/execution_slot.h"
 
+#include "base/log.h"
+#include "cluster/run/executor_retention.h"
 #include "search/explorer/estimator.h"
 
 namespace heddle {
@@ -10,6 +12,11 @@ constexpr int64_t kPreparationRetryDelayMs = 2'000;
 // A slot that gets no range this soon starts its executor anyway, so that all executors of a new
 // program start in parallel with the first. A tiny program is finished before that.
 constexpr int64_t kWarmUpDelayMs = 30;
+constexpr int64_t kRetentionCheckIntervalMs = 100;
+// An executor is cancelled instead of retained if its call delays the next program this long.
+constexpr int64_t kLastCallTimeoutMs = 2'000;
+// Per slot; about what a test process can allocate between two checks.
+constexpr uint64_t kMinAvailableMemoryBytes = uint64_t{192} << 20;
 
 }  // namespace
 
@@ -24,12 +31,59 @@ void ExecutionSlot::cancel_executor() {
 void ExecutionSlot::assign_program(const v1::AssignCommand& assignment) {
   assignment_.set_deepening_limit(assignment.deepening_limit());
   if (is_same_program(assignment.program(), assignment_.program())) return;
+  update_retained_session(assignment.program());
   assignment_ = assignment;
+  assignment_time_ms_ = scope_.get_time_ms();
   is_session_stale_ = true;
   is_warm_ = is_warm_up_due_ = false;
   estimate_budget_ms_.reset();
-  cancel_executor();
+  if (range_) range_->truncate_range({});
+  if (!retained_ || retained_->session != session_) cancel_executor();
   start_next_step();
+}
+
+void ExecutionSlot::update_retained_session(const v1::ProgramReference& next_program) {
+  const auto is_of_other_run = [&](const v1::ProgramReference& program) {
+    return !next_program.run_id().empty() && program.run_id() != next_program.run_id();
+  };
+  if (retained_ && is_same_program(retained_->program, next_program)) return;
+  if (retained_ && !is_of_other_run(retained_->program)) release_retained_session();
+
+  const int64_t use_time_ms = earlier_use_time_ms_ + scope_.get_time_ms() - assignment_time_ms_;
+  if (!is_prepared() || !is_warm_ || !session_->executor ||
+      !is_of_other_run(assignment_.program()) ||
+      (retained_ && retained_->use_time_ms >= use_time_ms)) {
+    return;
+  }
+  if (retained_) release_retained_session();
+  retained_ = RetainedSession{assignment_.program(), manifest_, session_, use_time_ms};
+  if (!std::exchange(is_retention_check_scheduled_, true)) {
+    scope_.post_task(0, [this] { check_retained_session(); });
+  }
+}
+
+void ExecutionSlot::release_retained_session() {
+  RetainedSession retained = *std::exchange(retained_, std::nullopt);
+  if (retained.session == session_) return cancel_executor();  // leave_session releases it.
+  release_session(std::move(retained.session), std::move(retained.manifest));
+}
+
+void ExecutionSlot::check_retained_session() {
+  if (retained_) {
+    const int64_t timeout_ms = retained_->session == session_
+                                   ? kLastCallTimeoutMs
+                                   : get_retention_timeout_ms(retained_->use_time_ms);
+    if (scope_.get_time_ms() - assignment_time_ms_ >= timeout_ms) {
+      release_retained_session();
+    } else if (context_.environment->get_available_memory_bytes() <
+               kMinAvailableMemoryBytes * context_.options.slot_count) {
+      log_info("releasing a retained executor for lack of memory",
+               {{"run", retained_->program.run_id()}});
+      release_retained_session();
+    }
+  }
+  is_retention_check_scheduled_ = retained_.has_value();
+  if (retained_) scope_.post_task(kRetentionCheckIntervalMs, [this] { check_retained_session(); });
 }
 
 std::shared_ptr<RangeExecution> ExecutionSlot::start_range(const v1::LeaseReport& lease) {
@@ -61,7 +115,7 @@ v1::SlotReport ExecutionSlot::build_report() const {
 
 void ExecutionSlot::start_next_step() {
   if (is_step_running_) return;
-  if (session_ && is_session_stale_ && !range_ && !estimate_budget_ms_) release_session();
+  if (session_ && is_session_stale_ && !range_ && !estimate_budget_ms_) leave_session();
   is_step_running_ = true;
   if (estimate_budget_ms_) {
     run_estimate();
@@ -83,13 +137,31 @@ void ExecutionSlot::finish_step() {
 
 // The next program does not wait for this. Slots that leave a shared cache together take turns to
 // free its memory, for up to 200 ms.
-void ExecutionSlot::release_session() {
-  scope_.run_blocking_task([session = std::move(session_)] { session->executor.reset(); },
-                           [pinned_manifest = std::move(manifest_)](const Result<>&) {});
+void ExecutionSlot::release_session(std::shared_ptr<ExecutorSession> session,
+                                    PinnedManifest manifest) {
+  if (session->executor) session->executor->cancel_execution();
+  scope_.run_blocking_task([session = std::move(session)] { session->executor.reset(); },
+                           [pinned_manifest = std::move(manifest)](const Result<>&) {});
+}
+
+void ExecutionSlot::leave_session() {
+  if (!retained_ || retained_->session != session_) release_session(session_, manifest_);
+  session_.reset();
+  manifest_.reset();
 }
 
 void ExecutionSlot::prepare_session() {
   is_session_stale_ = false;
+  earlier_use_time_ms_ = 0;
+  if (retained_ && is_same_program(retained_->program, assignment_.program())) {
+    RetainedSession retained = *std::exchange(retained_, std::nullopt);
+    manifest_ = std::move(retained.manifest);
+    session_ = std::move(retained.session);
+    earlier_use_time_ms_ = retained.use_time_ms;
+    is_warm_ = true;
+    context_.observer.handle_preparation(std::monostate{});
+    return finish_step();
+  }
   const auto on_manifest = [this](Result<PinnedManifest> manifest) {
     if (is_session_stale_) return finish_step();
     if (manifest.is_ok()) {

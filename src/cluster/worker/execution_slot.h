@@ -1,5 +1,6 @@
 // One worker core. It keeps the executor of its assigned program across ranges and passes, and
-// runs one asynchronous step at a time: prepare, warm up, estimate, or a slice.
+// runs one asynchronous step at a time: prepare, warm up, estimate, or a slice. While it works
+// for another run, it also retains one earlier executor; see cluster/run/executor_retention.h.
 #pragma once
 
 #include "cluster/worker/artifact_cache.h"
@@ -45,10 +46,22 @@ class ExecutionSlot {
   v1::SlotReport build_report() const;
 
  private:
+  struct RetainedSession {
+    v1::ProgramReference program;
+    PinnedManifest manifest;
+    std::shared_ptr<ExecutorSession> session;  // Equals session_ until its last step has ended.
+    int64_t use_time_ms = 0;
+  };
+
   bool is_prepared() const { return session_ && !is_session_stale_; }
   void finish_step();
   void cancel_executor();
-  void release_session();
+  void release_session(std::shared_ptr<ExecutorSession> session, PinnedManifest manifest);
+  void leave_session();
+  // Decides which executor is retained when the slot moves to `next_program`.
+  void update_retained_session(const v1::ProgramReference& next_program);
+  void release_retained_session();
+  void check_retained_session();
   void prepare_session();
   void warm_up_executor();
   void run_estimate();
@@ -58,7 +71,11 @@ class ExecutionSlot {
   v1::AssignCommand assignment_;
   PinnedManifest manifest_;
   std::shared_ptr<ExecutorSession> session_;
-  bool is_session_stale_ = false;  // It, or the one being prepared, is of an earlier assignment.
+  std::optional<RetainedSession> retained_;
+  bool is_retention_check_scheduled_ = false;
+  int64_t assignment_time_ms_ = 0;
+  int64_t earlier_use_time_ms_ = 0;  // Of session_, before the current assignment.
+  bool is_session_stale_ = false;    // It, or the one being prepared, is of an earlier assignment.
   bool is_warm_ = false;
   bool is_warm_up_due_ = false;
   bool is_step_running_ = false;

@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "base/clock.h"
+#include "base/control_group.h"
 #include "base/directory_tree.h"
 #include "base/error.h"
 #include "base/file.h"
@@ -71,6 +72,7 @@ class SystemEnvironment final : public WorkerEnvironment {
         shared_cache_directory_);
   }
 
+  uint64_t get_available_memory_bytes() override { return read_available_memory_bytes(); }
   uint64_t get_thread_cpu_time_us() override { return heddle::get_thread_cpu_time_us(); }
   int64_t get_monotonic_time_us() override { return get_steady_time_us(); }
 

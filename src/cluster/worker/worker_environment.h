@@ -36,6 +36,9 @@ class WorkerEnvironment {
   // The CPU time of the calling thread.
   virtual uint64_t get_thread_cpu_time_us() = 0;
   virtual int64_t get_monotonic_time_us() = 0;
+
+  // What can still be allocated before the machine or a control group runs out. It does not block.
+  virtual uint64_t get_available_memory_bytes() = 0;
 };
 
 }  // namespace heddle

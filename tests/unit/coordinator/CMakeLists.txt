@@ -5,3 +5,4 @@ heddle_add_unit_test(coordinator
 set_target_properties(coordinator_test PROPERTIES UNITY_BUILD ON)
 
 heddle_add_unit_test(deepening SOURCES deepening_test.cpp LIBRARIES heddle_simulated_cluster)
+heddle_add_unit_test(peak_load SOURCES peak_load_test.cpp LIBRARIES heddle_simulated_cluster)
