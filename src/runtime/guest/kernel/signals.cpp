@@ -12,7 +12,6 @@
 #include "runtime/guest/kernel/machine_identity.h"
 #include "runtime/guest/kernel/modelled_calls.h"
 #include "runtime/guest/sync/threads.h"
-#include "runtime/host/machine/native/watchdog.h"
 
 namespace heddle::runtime {
 namespace {
@@ -277,13 +276,11 @@ bool deliver_signals(int64_t result) {
   return (has_deliverable_signal() && run_handlers(result)) || is_restarted;
 }
 
-// The access callback that returns to `return_address` has reached max_step_accesses. Returns false
-// if no handler can end the loop, and otherwise true once one has run.
-extern "C" bool heddle_await_signal(uint64_t return_address) {
+bool await_signal(const char* hang_message, uint64_t instruction, uint8_t limit) {
   for (uint32_t signal = 1; signal <= kMaxSignal; ++signal) {
     if (!has_program_handler(signal) || !accepts_signal(current_thread_id, signal)) continue;
-    heddle_call_host({.operation = OperationKind::kSleep}, to_address(kAccessLimitMessage),
-                     return_address - 1, get_exceeded_access_limit());
+    heddle_call_host({.operation = OperationKind::kSleep}, to_address(hang_message), instruction,
+                     limit);
     return true;
   }
   return false;

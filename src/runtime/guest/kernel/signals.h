@@ -17,4 +17,9 @@ int set_call_signal_mask(const uint64_t* mask);
 // Runs the handlers that are due when a call ends with `result`. Returns whether the call restarts.
 bool deliver_signals(int64_t result);
 
+// For a loop that may poll a flag of a signal handler. Returns false if the thread accepts no
+// signal that has a handler, and otherwise true once one has run. If none arrives, the schedule
+// ends as a Service::kHang with these arguments.
+bool await_signal(const char* hang_message, uint64_t instruction, uint8_t limit);
+
 }  // namespace heddle::runtime

@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/native/cycle_probe.h"
 #include "runtime/host/machine/native/segment_parts.h"
@@ -16,6 +17,7 @@
 namespace heddle::runtime {
 namespace {
 
+constexpr const char* kAccessLimitMessage = "a step exceeds max_step_accesses";
 constexpr uint64_t kTickMs = 4;
 constexpr uint64_t kConfirmationFactor = 10;
 constexpr uint64_t kFirstProbeTimeMs = 8 * kTickMs;
@@ -42,6 +44,11 @@ bool is_memory_exhausted() {
   const uint64_t used_mib = usage.ru_maxrss / 1024;
   return used_mib >
          uint64_t{2} * guest_configuration.settings.memory_limit_mib + 1024 + cache_budget_mib;
+}
+
+// The runtime_api::Limit of a segment that reaches max_step_accesses: none if its state repeats.
+uint8_t get_exceeded_access_limit() {
+  return has_found_cycle ? runtime_api::kNoLimit : runtime_api::kAccessLimit;
 }
 
 [[noreturn]] void report_cpu_limit(bool is_translated) {
@@ -90,8 +97,10 @@ void note_segment_end() {
 
 uint8_t list_approached_segment_limits() { return approached_limits; }
 
-uint8_t get_exceeded_access_limit() {
-  return has_found_cycle ? runtime_api::kNoLimit : runtime_api::kAccessLimit;
+// The access callback that returns to `return_address` has reached max_step_accesses. This runs on
+// the guest's stack, since the thread may continue.
+extern "C" bool heddle_await_signal(uint64_t return_address) {
+  return await_signal(kAccessLimitMessage, return_address - 1, get_exceeded_access_limit());
 }
 
 void report_access_limit(uint64_t instruction) {

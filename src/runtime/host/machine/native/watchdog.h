@@ -17,9 +17,6 @@ void reset_watchdog();
 void note_segment_end();
 // A mask of the runtime_api::Limit values that a segment of this process has approached.
 uint8_t list_approached_segment_limits();
-inline constexpr const char* kAccessLimitMessage = "a step exceeds max_step_accesses";
-// The runtime_api::Limit of a segment that reaches max_step_accesses: none if its state repeats.
-uint8_t get_exceeded_access_limit();
 [[noreturn]] void report_access_limit(uint64_t instruction);
 // Called for SIGPROF while guest code runs. May abandon the segment.
 void check_watchdog(ucontext_t& context);
