@@ -1,13 +1,14 @@
 #!/usr/bin/python3
-"""Shows that the simulation detects each defect in tests/simulation/defects.toml.
+"""Shows that the tests detect each defect in tests/*/defects.toml.
 
-It changes no source file and no build output. Build the target `simulate` first.
+It changes no source file and no build output. Build the targets `all` and `simulate` first.
 Arguments select defects by name.
 """
 
 import json
 import os
 import shlex
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -34,41 +35,63 @@ def find_compile_command(source_path: Path) -> list[str]:
     raise LookupError(f"{source_path} is not part of the build")
 
 
-def build_mutant(defect: dict[str, str], directory: Path) -> Path:
+def build_mutant(defect: dict[str, str], target: str, output_path: Path) -> None:
     source_path = SOURCE_DIRECTORY / defect["file"]
     before, after = source_path.read_text().split(defect["original"])
-    mutant_path = directory / "mutant.cpp"
+    mutant_path = output_path.with_name("mutant" + source_path.suffix)
+    object_path = mutant_path.with_suffix(".o")
     mutant_path.write_text(before + defect["mutated"] + after)
 
-    run_compiler([*find_compile_command(source_path), str(mutant_path)], directory / "mutant.o")
+    run_compiler([*find_compile_command(source_path), str(mutant_path)], object_path)
 
-    commands = subprocess.check_output(["ninja", "-t", "commands", "simulate"], cwd=BUILD_DIRECTORY)
+    commands = subprocess.check_output(["ninja", "-t", "commands", target], cwd=BUILD_DIRECTORY)
     linker, *arguments = shlex.split(commands.decode().splitlines()[-1].split("&&")[1])
     arguments.append("-Wl,--allow-multiple-definition")  # The first definition is the mutant's.
-    run_compiler([linker, str(directory / "mutant.o"), *arguments], directory / "simulate")
-    return directory / "simulate"
+    run_compiler([linker, str(object_path), *arguments], output_path)
+
+
+def find_violation(defect: dict[str, str], directory: Path) -> str | None:
+    """Returns the output for a seed that violates the promise that `defect` should break."""
+    build_mutant(defect, "simulate", directory / "simulate")
+    for seed in map(str, range(1, LAST_SEED + 1)):
+        output = subprocess.run(
+            [directory / "simulate", seed, seed],
+            env=os.environ | {"TMPDIR": str(directory)},
+            stdout=subprocess.PIPE,
+            text=True,
+        ).stdout
+        if f"violation of {defect['promise']}:" in output:
+            return output.rstrip()
+    return None
+
+
+def find_failing_test(defect: dict[str, str], directory: Path) -> str | None:
+    """Returns the summary of a test that fails with `defect` in the runtime library."""
+    for name in ("bin", "lib"):
+        shutil.copytree(BUILD_DIRECTORY / name, directory / name, symlinks=True)
+    build_mutant(defect, "heddle_runtime", directory / "lib/libheddle_runtime.so")
+    options = ["--exitfirst", "-k", defect["tests"], f"--basetemp={directory}/tests"]
+    output = subprocess.run(
+        [sys.executable, "-m", "pytest", *options, "tests/semantics/test_equivalent_schedules.py"],
+        cwd=SOURCE_DIRECTORY,
+        env=os.environ | {"HEDDLE_BUILD_DIRECTORY": str(directory), "COLUMNS": "200"},
+        stdout=subprocess.PIPE,
+        text=True,
+    ).stdout
+    return next((line for line in output.splitlines() if line.startswith("FAILED")), None)
 
 
 def check_defect(name: str, defect: dict[str, str]) -> bool:
-    """Returns whether some seed violates the promise that the defect is expected to break."""
+    find_failure = find_violation if "promise" in defect else find_failing_test
     with tempfile.TemporaryDirectory() as directory:
-        simulator = build_mutant(defect, Path(directory))
-        for seed in map(str, range(1, LAST_SEED + 1)):
-            output = subprocess.run(
-                [simulator, seed, seed],
-                env=os.environ | {"TMPDIR": directory},
-                stdout=subprocess.PIPE,
-                text=True,
-            ).stdout
-            if f"violation of {defect['promise']}:" in output:
-                print(f"{name}: detected by {output}", end="")
-                return True
-    print(f"{name}: NOT DETECTED")
-    return False
+        failure = find_failure(defect, Path(directory))
+    print(f"{name}: detected by {failure}" if failure else f"{name}: NOT DETECTED", flush=True)
+    return failure is not None
 
 
 def main() -> int:
-    defects = tomllib.loads((SOURCE_DIRECTORY / "tests/simulation/defects.toml").read_text())
+    paths = sorted(SOURCE_DIRECTORY.glob("tests/*/defects.toml"))
+    defects = tomllib.loads("".join(path.read_text() for path in paths))
     defects = {name: defects[name] for name in sys.argv[1:] or defects}
     with ThreadPoolExecutor(os.cpu_count()) as executor:
         detections = list(executor.map(check_defect, defects.keys(), defects.values()))

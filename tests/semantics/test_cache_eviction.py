@@ -5,9 +5,12 @@ import resource
 from concurrent.futures import ProcessPoolExecutor
 
 from support.compiler import compile_program
+from support.executors import explore_with_both_executors
 
 PROGRAM_MEMORY_MIB = 8
-CACHE_LIMIT_MIB = 640 - 2 * PROGRAM_MEMORY_MIB
+JOB_MEMORY_MIB = 1024
+# The budget also covers 128 MiB of tables, and a quarter of it is for one schedule's overflow.
+CACHE_LIMIT_MIB = JOB_MEMORY_MIB * 3 // 4 - 128 - 2 * PROGRAM_MEMORY_MIB
 
 
 def measure_exploration(client, executor, setup_count):
@@ -19,7 +22,8 @@ def measure_exploration(client, executor, setup_count):
     return run, resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss / 1024
 
 
-def test_eviction_keeps_records_and_memory_limit(client):
+def test_eviction_keeps_records_and_memory_limit(client, monkeypatch):
+    monkeypatch.setenv("HEDDLE_JOB_MEMORY_MIB", str(JOB_MEMORY_MIB))
     # A new process excludes the descendants of earlier tests from ru_maxrss. The long setup keeps
     # the default executor from switching to replay.
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
@@ -30,7 +34,16 @@ def test_eviction_keeps_records_and_memory_limit(client):
     assert (program["status"], program["bugs"]) == ("complete", [])
     assert run.list_records() == reference_run.list_records()
     assert program["statistics"]["reused_count"] > 0.9 * program["schedule_count"]
-    assert CACHE_LIMIT_MIB < peak_mib <= 1024 + 2 * PROGRAM_MEMORY_MIB
+    assert CACHE_LIMIT_MIB < peak_mib <= JOB_MEMORY_MIB + 2 * PROGRAM_MEMORY_MIB
+
+
+def test_schedule_larger_than_cache_ends_no_process(client, tmp_path, monkeypatch):
+    monkeypatch.setenv("HEDDLE_JOB_MEMORY_MIB", "8")
+    entry = {"command": [compile_program("fixtures/cache_overflow.c"), 0], "bound": 1}
+    statistics = explore_with_both_executors(client, tmp_path, entry).get_program()["statistics"]
+    # The end of a process would be a further cause.
+    causes = {reason["cause"] for reason in statistics["fallback_reasons"]}
+    assert causes - {"replay is faster"} == {"a schedule that does not fit into the cache"}
 
 
 def test_finished_initializations_do_not_overflow_the_cache(client):

@@ -2,11 +2,13 @@ set(host_sources
   detect/happens_before.cpp detect/race_filter.cpp detect/race_filter_bulk.cpp
   machine/memo/image_matching.cpp machine/memo/page_store.cpp machine/memo/page_update.cpp
   machine/memo/region_image.cpp machine/memo/shared_store.cpp machine/memo/versioned_memory.cpp
-  server/run_ahead.cpp shadow/bulk_accesses.cpp shadow/touch_page.cpp
-  support/hash.cpp support/system.cpp)
+  machine/prediction/conflict_finder.cpp server/run_ahead.cpp shadow/bulk_accesses.cpp
+  shadow/access_union.cpp shadow/touch_page.cpp support/block_heap.cpp support/hash.cpp
+  support/system.cpp)
 list(TRANSFORM host_sources PREPEND ${PROJECT_SOURCE_DIR}/src/runtime/host/)
 heddle_add_unit_test(memoization SOURCES ${host_sources}
-  race_filter_test.cpp run_ahead_test.cpp runtime_environment.cpp shared_store_test.cpp
+  access_union_test.cpp block_heap_test.cpp conflict_finder_test.cpp race_filter_test.cpp
+  run_ahead_test.cpp runtime_environment.cpp shared_store_test.cpp undo_log_test.cpp
   versioned_memory_test.cpp
   LIBRARIES heddle_schedule)
 target_compile_options(memoization_test PRIVATE -march=x86-64-v3 -Wno-psabi)

@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "runtime/host/machine/native/page_protections.h"
 #include "runtime/host/shadow/marks.h"
 #include "runtime/host/support/host_allocator.h"
 #include "runtime/host/support/modules.h"
@@ -25,6 +26,9 @@ extern "C" bool heddle_copy_or_fail(void* destination, const void* source, size_
 uint8_t* reserve_growing_memory(uint64_t size) { return reserve_host_memory(size); }
 
 std::vector<AddressRange> list_constant_ranges() { return {}; }
+
+void enforce_protections(const PageProtections& /*protections*/, PageRange /*pages*/,
+                         bool /*is_enforced*/) {}
 
 namespace {
 

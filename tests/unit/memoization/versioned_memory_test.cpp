@@ -31,7 +31,7 @@ class VersionedMemoryTest : public testing::TestWithParam<int> {
 
   static VersionedMemory& get_memory() {
     static VersionedMemory memory;
-    if (page_tracker->prepare_page == nullptr) memory.start_tracking();
+    if (page_tracker->prepare_page == nullptr) memory.start_tracking({});
     return memory;
   }
 
@@ -87,11 +87,16 @@ TEST_P(VersionedMemoryTest, EqualsPlainCopies) {
     const uint64_t index = random_.draw_below(kPageCount);
     const uint64_t address = (first_page_ + index) * kPageSize;
     const uint64_t action = random_.draw_below(16);
-    if (action < 6) checkpoints.emplace_back(memory_.mark_position(), expected_);
-    if (action < 5) {
+    // With an odd seed, a line is often written several times between two checkpoints.
+    const bool has_rare_checkpoints = GetParam() % 2 != 0;
+    if (action < 6 &&
+        (!has_rare_checkpoints || checkpoints.empty() || random_.draw_below(6) == 0)) {
+      checkpoints.emplace_back(memory_.mark_position(), expected_);
+    }
+    if (action < (has_rare_checkpoints ? 2 : 5)) {
       memory_.write_image(image);
       expected_ = get_pages_with_image(image);
-    } else if (action == 5) {
+    } else if (action < 6) {
       const uint64_t offset = random_.draw_below(kUsedLineCount) * kLineSize;
       const uint64_t mask = random_.draw_below(kAllBits);
       const uint8_t* values = draw_content()->bytes;

@@ -1,6 +1,6 @@
 set(scheduler_sources deadlines.cpp fairness.cpp ineffective_yields.cpp polling_loops.cpp
   repeated_steps.cpp spin_detector.cpp time_slices.cpp ../detect/happens_before.cpp
-  ../model/store_visibility.cpp ../support/hash.cpp)
+  ../model/store_visibility.cpp ../model/virtual_clock.cpp ../support/hash.cpp)
 list(TRANSFORM scheduler_sources PREPEND ${PROJECT_SOURCE_DIR}/src/runtime/host/scheduler/)
 heddle_add_unit_test(scheduler
   SOURCES fairness_test.cpp fingerprint_test.cpp host_memory.cpp loops_test.cpp

@@ -91,11 +91,14 @@ TEST(StarvationCheckTest, FindsThreadsThatHaveNotRunForAPeriod) {
   constexpr uint32_t kPeriod = StarvationCheck::kPeriodStepCount;
   UndoLog undo_log;
   StarvationCheck check(undo_log);
-  EXPECT_FALSE(check.is_due(kPeriod - 2));
+  EXPECT_FALSE(check.is_due(kPeriod - 2, false));
   EXPECT_EQ(check.find_starved_threads(kPeriod, 0, make_set({0, 1, 2})), ThreadSet{});
-  check.note_thread_switch(1);
-  EXPECT_FALSE(check.is_due(2 * kPeriod - 1));
-  EXPECT_TRUE(check.is_due(2 * kPeriod));
+  check.note_thread_switch(kPeriod + 1, 1);
+  EXPECT_FALSE(check.is_due(2 * kPeriod - 1, false));
+  EXPECT_TRUE(check.is_due(2 * kPeriod, false));
+  // A thread that can run on keeps a whole period.
+  EXPECT_FALSE(check.is_due(2 * kPeriod, true));
+  EXPECT_TRUE(check.is_due(2 * kPeriod + 1, true));
   EXPECT_EQ(check.find_starved_threads(2 * kPeriod, 1, make_set({0, 1, 2, 3})), make_set({2}));
 }
 

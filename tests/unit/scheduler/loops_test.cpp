@@ -27,7 +27,8 @@ TEST(RepeatedStepsTest, ExcludedRangesMayOverlapOrBeEmpty) {
 }
 
 TEST(RepeatedStepsTest, KeepsFirstVisitsAndOtherThreads) {
-  StepSites sites;
+  constexpr uint32_t kMaxLoopIterations = 3;
+  StepSites sites(kMaxLoopIterations);
   for (uint32_t step = 0; step < 300; step += 3) {
     sites.record_step(step, 1, 100, 0);
     sites.record_step(step + 1, 1, 200, step);
@@ -37,7 +38,7 @@ TEST(RepeatedStepsTest, KeepsFirstVisitsAndOtherThreads) {
   std::vector<ExcludedSteps> excluded;
   sites.list_repeated_steps(loops, excluded);
   EXPECT_EQ(count_switch_points(300, excluded),
-            StepSites::kKeptObjectVisitCount + StepSites::kKeptSiteVisitCount + 100);
+            kMaxLoopIterations + StepSites::kMinKeptSiteVisitCount + 100);
 }
 
 class PollingLoopsTest : public testing::Test {
@@ -55,7 +56,7 @@ class PollingLoopsTest : public testing::Test {
   }
 
   UndoLog undo_log_;
-  PollingLoops loops_{undo_log_, kMaxSteps, [] { return kLoop; }};
+  PollingLoops loops_{undo_log_, {.max_steps = kMaxSteps}, [] { return kLoop; }};
   UseCounts use_counts_{};
   uint32_t step_count_ = 0;
 };

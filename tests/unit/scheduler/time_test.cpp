@@ -11,16 +11,18 @@ constexpr uint64_t kSecondNs = 1'000'000'000;
 
 class DeadlinesTest : public testing::Test {
  protected:
+  DeadlinesTest() { clock_.apply_settings({}); }
+
   UndoLog undo_log_;
   VirtualClock clock_{undo_log_};
   Deadlines deadlines_{undo_log_, clock_};
 };
 
 TEST_F(DeadlinesTest, ThreadsBecomeDueInClockOrder) {
-  deadlines_.start_wait(1, 30, true);
-  deadlines_.start_wait(2, 10, false);
-  deadlines_.start_wait(3, 10, false);
-  deadlines_.start_wait(4, 0, false);
+  deadlines_.start_wait(1, 30, 0, true);
+  deadlines_.start_wait(2, 10, 0, false);
+  deadlines_.start_wait(3, 10, 0, false);
+  deadlines_.start_wait(4, 0, 0, false);
   EXPECT_EQ(deadlines_.get_due_threads(), make_set({4}));
   undo_log_.start_logging();
   const UndoLog::Position position = undo_log_.mark_position();
@@ -44,15 +46,15 @@ TEST_F(DeadlinesTest, StallsAreSummedUntilTheThreadRuns) {
 }
 
 TEST_F(DeadlinesTest, WaiterIsStalledFromItsDeadline) {
-  deadlines_.start_wait(1, 90, true);
-  deadlines_.start_wait(2, 100, true);
-  deadlines_.start_wait(3, 500, true);
+  deadlines_.start_wait(1, 90, 0, true);
+  deadlines_.start_wait(2, 100, 0, true);
+  deadlines_.start_wait(3, 500, 0, true);
   deadlines_.advance_time(100);
   EXPECT_EQ(deadlines_.add_stall(0, 2, {}, make_set({1, 2, 3})), 10U);
 }
 
 TEST_F(DeadlinesTest, RepeatedSleepKeepsItsPhase) {
-  deadlines_.start_wait(1, 10, true);
+  deadlines_.start_wait(1, 10, 0, true);
   deadlines_.repeat_sleep(1);
   deadlines_.advance_time(95);
   deadlines_.end_repetitions({});
@@ -61,24 +63,28 @@ TEST_F(DeadlinesTest, RepeatedSleepKeepsItsPhase) {
 }
 
 TEST_F(DeadlinesTest, PolledClockStopsAtADeadline) {
-  deadlines_.start_wait(1, 5 * kSecondNs, true);
+  deadlines_.start_wait(1, 5 * kSecondNs, 0, true);
   uint32_t step = 0;
-  while (deadlines_.get_due_threads().empty()) deadlines_.add_reading(0, ++step, make_set({1}));
+  for (; deadlines_.get_due_threads().empty(); ++step) {
+    deadlines_.add_reading({.thread = 0}, false, make_set({1}));
+  }
   EXPECT_LT(step, 200U);
   EXPECT_LT(clock_.get_time_ns(), 5 * kSecondNs + 1000);
 }
 
 TEST_F(DeadlinesTest, PolledClockReachesAnHourWithLittleOvershoot) {
   uint32_t step = 0;
-  while (clock_.get_time_ns() < 3600 * kSecondNs) deadlines_.add_reading(0, ++step, {});
+  for (; clock_.get_time_ns() < 3600 * kSecondNs; ++step) {
+    deadlines_.add_reading({.thread = 0}, false, {});
+  }
   EXPECT_LT(step, 400U);
   EXPECT_LT(clock_.get_time_ns(), 3700 * kSecondNs);
 }
 
 TEST_F(DeadlinesTest, CpuTimeCountsOnlyReadings) {
-  deadlines_.add_reading(1, 0, {});
+  deadlines_.add_reading({.thread = 1}, false, {});
   deadlines_.advance_time(kSecondNs);
-  deadlines_.add_reading(2, 1, {});
+  deadlines_.add_reading({.thread = 2}, false, {});
   EXPECT_EQ(clock_.get_process_cpu_time_ns(), 2000U);
   EXPECT_EQ(clock_.get_thread_cpu_time_ns(1), 1000U);
 }
@@ -111,7 +117,7 @@ class TimeSlicesTest : public testing::Test {
   }
 
   UndoLog undo_log_;
-  TimeSlices slices_{undo_log_, kMaxSteps, [] { return LoopId{7}; }};
+  TimeSlices slices_{undo_log_, {.max_steps = kMaxSteps}, [] { return LoopId{7}; }};
   TimeSlices::EarliestDeadline deadline_{kSecondNs / 10, true, true};
   uint32_t step_count_ = 0;
 };

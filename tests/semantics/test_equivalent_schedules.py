@@ -1,0 +1,98 @@
+"""Predicted schedules and divided segments occur, and change no record."""
+
+import re
+import subprocess
+import tomllib
+
+import pytest
+
+from semantics.batches import list_batch_indexes, list_batch_seeds, make_compile_options
+from support.client import COMMAND_TIMEOUT_SECONDS
+from support.compiler import compile_program
+from support.executors import compare_executors
+from support.paths import BINARY_DIRECTORY, SOURCE_DIRECTORY
+
+TINY_JOB_MEMORY_MIB = 8  # The cache has 1 MiB, and one schedule may add 2 MiB.
+SCENARIO_COUNT = 23  # Of random_conflicts.c.
+DEVIATIONS = {"stall", "yields", "stale", "delay", "spurious", "reuse", "short", "late", "equal"}
+OUTCOMES = {"pass", "data_race", "use_after_free", "crash", "assertion"}
+# An unexpected cause, such as the end of the memoizing process, would hide a defect behind a replay.
+COMMON_FALLBACK_CAUSES = {"a schedule that does not fit into the cache", "replay is faster"}
+# The checks of divided_segment.c that have a defect are named after its outcome.
+FALLBACK_CAUSES_BY_OUTCOME = {
+    "crash": [],
+    "hang": ["a hang in a divided segment"],
+    # The parts make one granule suspect, and the rerun of the whole segment its page.
+    "use_after_free": ["a possible data race or use after free"],
+}
+
+
+@pytest.fixture(params=[1024, TINY_JOB_MEMORY_MIB], ids=["large_cache", "tiny_cache"])
+def job_memory_mib(request, monkeypatch):
+    monkeypatch.setenv("HEDDLE_JOB_MEMORY_MIB", str(request.param))
+    return request.param
+
+
+def compare_records(client, directory, entries, *fallback_causes):
+    """Asserts that the executors agree on the programs `entries`, and returns all records."""
+    comparison = compare_executors(client, directory, entries)
+    records = []
+    for name in (entry["name"] for entry in entries):
+        records += comparison.check_program(name)
+        assert comparison.run.get_program(name)["status"] == "complete", name
+        causes = set(comparison.list_fallback_causes(name))
+        assert causes <= COMMON_FALLBACK_CAUSES.union(fallback_causes), name
+    return records
+
+
+def read_profile_column(directory, column):
+    """Returns `column` of profile_executor for each program of the suite in `directory`."""
+    command = [BINARY_DIRECTORY / "profile_executor", directory / "suite.toml", "*", "1"]
+    output = subprocess.check_output([*command, str(COMMAND_TIMEOUT_SECONDS)], text=True)
+    return [float(value) for value in re.findall(rf" {column}=([\d.]+)", output)]
+
+
+@pytest.mark.parametrize("batch_index", list_batch_indexes(2))
+def test_predictions_change_no_record(client, tmp_path, job_memory_mib, batch_index):
+    binary = compile_program("fixtures/random_conflicts.c", **make_compile_options(batch_index))
+    thread_count = 2 + batch_index.bit_count() % 2
+    filled_page_count = 300 if job_memory_mib == TINY_JOB_MEMORY_MIB else 0
+    entries = [
+        {
+            "name": f"seed_{seed}",
+            "command": [binary, seed, thread_count, filled_page_count],
+            "max_switches": 5 - thread_count,
+            "allow_uninstrumented": ["copy_hidden"],
+        }
+        for seed in list_batch_seeds(batch_index, SCENARIO_COUNT)
+    ]
+    records = compare_records(
+        client, tmp_path, entries, "an access to unmapped or protected memory"
+    )
+    prefixes = " ".join(record["prefix"] for record in records)
+    assert set(re.findall(":([a-z]+)", prefixes)) == DEVIATIONS
+    assert {record["outcome"] for record in records} >= OUTCOMES
+    # Measured costs cannot turn prediction off during a process's first 32 executed schedules.
+    predicted_percentages = read_profile_column(tmp_path, "predicted")
+    assert sum(percentage > 0 for percentage in predicted_percentages) > SCENARIO_COUNT / 2
+    assert any(read_profile_column(tmp_path, "evictions")) == (filled_page_count != 0)
+
+
+@pytest.mark.usefixtures("job_memory_mib")
+@pytest.mark.parametrize(
+    "check", ["structures", "heap", "x87_stack", "x87_flags", *FALLBACK_CAUSES_BY_OUTCOME]
+)
+def test_division_changes_no_record(client, tmp_path, check):
+    command = [compile_program("fixtures/divided_segment.c"), check]
+    # Only the proof of a cycle ends a hang before this limit.
+    entry = {"name": check, "command": command, "bound": 3, "max_step_accesses": 10**15}
+    records = compare_records(client, tmp_path, [entry], *FALLBACK_CAUSES_BY_OUTCOME.get(check, []))
+    outcome = check if check in FALLBACK_CAUSES_BY_OUTCOME else "pass"
+    assert {record["outcome"] for record in records} == {"pass", outcome}
+    assert read_profile_column(tmp_path, "parts")[0] > 0
+
+
+def test_injected_defects_match_the_sources():
+    defects = tomllib.loads((SOURCE_DIRECTORY / "tests/semantics/defects.toml").read_text())
+    for name, defect in defects.items():
+        assert (SOURCE_DIRECTORY / defect["file"]).read_text().count(defect["original"]) == 1, name
