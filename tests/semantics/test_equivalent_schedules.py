@@ -16,9 +16,10 @@ TINY_JOB_MEMORY_MIB = 8  # The cache has 1 MiB, and one schedule may add 2 MiB.
 SCENARIO_COUNT = 23  # Of random_conflicts.c.
 DEVIATIONS = {"stall", "yields", "stale", "delay", "spurious", "reuse", "short", "late", "equal"}
 OUTCOMES = {"pass", "data_race", "use_after_free", "crash", "assertion"}
-# An unexpected cause, such as the end of the memoizing process, would hide a defect behind a replay.
+# Another cause, such as the end of the memoizing process, could hide a defect behind a replay.
 COMMON_FALLBACK_CAUSES = {"a schedule that does not fit into the cache", "replay is faster"}
-# The checks of divided_segment.c that have a defect are named after its outcome.
+# The checks of divided_segment.c that have a defect are named after its outcome. Their fallback
+# causes show that the defect was in a divided segment.
 FALLBACK_CAUSES_BY_OUTCOME = {
     "crash": [],
     "hang": ["a hang in a divided segment"],
@@ -33,16 +34,18 @@ def job_memory_mib(request, monkeypatch):
     return request.param
 
 
-def compare_records(client, directory, entries, *fallback_causes):
-    """Asserts that the executors agree on the programs `entries`, and returns all records."""
+def compare_records(client, directory, entries):
+    """Asserts that the executors agree on the programs `entries`.
+
+    Returns all records, and the fallback causes other than COMMON_FALLBACK_CAUSES.
+    """
     comparison = compare_executors(client, directory, entries)
-    records = []
+    records, causes = [], set()
     for name in (entry["name"] for entry in entries):
         records += comparison.check_program(name)
         assert comparison.run.get_program(name)["status"] == "complete", name
-        causes = set(comparison.list_fallback_causes(name))
-        assert causes <= COMMON_FALLBACK_CAUSES.union(fallback_causes), name
-    return records
+        causes.update(comparison.list_fallback_causes(name))
+    return records, causes - COMMON_FALLBACK_CAUSES
 
 
 def read_profile_column(directory, column):
@@ -61,14 +64,14 @@ def test_predictions_change_no_record(client, tmp_path, job_memory_mib, batch_in
         {
             "name": f"seed_{seed}",
             "command": [binary, seed, thread_count, filled_page_count],
+            "bound": 3,
             "max_switches": 5 - thread_count,
             "allow_uninstrumented": ["copy_hidden"],
         }
         for seed in list_batch_seeds(batch_index, SCENARIO_COUNT)
     ]
-    records = compare_records(
-        client, tmp_path, entries, "an access to unmapped or protected memory"
-    )
+    records, causes = compare_records(client, tmp_path, entries)
+    assert causes <= {"an access to unmapped or protected memory"}
     prefixes = " ".join(record["prefix"] for record in records)
     assert set(re.findall(":([a-z]+)", prefixes)) == DEVIATIONS
     assert {record["outcome"] for record in records} >= OUTCOMES
@@ -86,7 +89,8 @@ def test_division_changes_no_record(client, tmp_path, check):
     command = [compile_program("fixtures/divided_segment.c"), check]
     # Only the proof of a cycle ends a hang before this limit.
     entry = {"name": check, "command": command, "bound": 3, "max_step_accesses": 10**15}
-    records = compare_records(client, tmp_path, [entry], *FALLBACK_CAUSES_BY_OUTCOME.get(check, []))
+    records, causes = compare_records(client, tmp_path, [entry])
+    assert causes == set(FALLBACK_CAUSES_BY_OUTCOME.get(check, []))
     outcome = check if check in FALLBACK_CAUSES_BY_OUTCOME else "pass"
     assert {record["outcome"] for record in records} == {"pass", outcome}
     assert read_profile_column(tmp_path, "parts")[0] > 0
