@@ -10,6 +10,12 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kFaultDurationMs = 5'000;
+constexpr int64_t kMemoryCheckIntervalMs = 100;
+// Per enabled slot. It is lower than the limit at which slots release their retained executors.
+constexpr uint64_t kReservedMemoryBytes = uint64_t{128} << 20;
+// A disabled slot is enabled after this delay, if this much memory is available beyond the reserve.
+constexpr int64_t kSlotEnablingDelayMs = 10'000;
+constexpr uint64_t kSlotEnablingMemoryBytes = uint64_t{1} << 30;
 
 // Whether coordinators that know only `previous` would miss an opportunity to split.
 bool has_estimate_grown(const v1::LeaseReport& previous, const v1::LeaseReport& current) {
@@ -25,12 +31,14 @@ class Worker::Service final : public SlotObserver {
   Service(EventLoop& loop, Transport& transport,
           const std::shared_ptr<WorkerEnvironment>& environment, WorkerOptions options)
       : options_(std::move(options)),
+        environment_(environment),
         incarnation_(loop.generate_random_number()),
         start_time_ms_(loop.get_monotonic_time_ms()),
         ledger_(loop, transport, {options_.storage_node_names}),
         artifacts_(ledger_, environment, options_.max_artifact_cache_bytes),
         spool_(ledger_, environment, options_,
-               std::bind_front(&Service::handle_chunk_removal, this)) {
+               std::bind_front(&Service::handle_chunk_removal, this)),
+        scope_(loop) {
     for (uint32_t index = 0; index < options_.slot_count; ++index) {
       slots_.emplace_back(SlotContext{loop, options_, environment, artifacts_, spool_, *this});
     }
@@ -40,6 +48,7 @@ class Worker::Service final : public SlotObserver {
           CoordinatorLink::Handlers{std::bind_front(&Service::build_heartbeat, this),
                                     std::bind_front(&Service::apply_commands, this)});
     }
+    if (slots_.size() > 1) check_memory_periodically();
   }
 
   bool is_connected() const { return std::ranges::any_of(links_, &CoordinatorLink::is_connected); }
@@ -70,12 +79,35 @@ class Worker::Service final : public SlotObserver {
     request_heartbeats();
   }
 
+  // Tests may need more memory than their caches' budgets leave. The worker then runs fewer of
+  // them, because Kubernetes ends a whole container that exceeds its limit.
+  void check_memory_periodically() {
+    scope_.post_task(kMemoryCheckIntervalMs, [this] { check_memory_periodically(); });
+    const uint64_t available_bytes = environment_->get_available_memory_bytes();
+    const uint64_t reserved_bytes = kReservedMemoryBytes * enabled_slot_count_;
+    if (available_bytes < reserved_bytes && enabled_slot_count_ > 1) {
+      slots_[--enabled_slot_count_].assign_program({});
+    } else if (enabled_slot_count_ < slots_.size() &&
+               available_bytes >= reserved_bytes + kSlotEnablingMemoryBytes &&
+               get_time_ms() >= slot_count_change_time_ms_ + kSlotEnablingDelayMs) {
+      ++enabled_slot_count_;
+    } else {
+      return;
+    }
+    slot_count_change_time_ms_ = get_time_ms();
+    log_warning("adapting the job count to the available memory",
+                {{"job_count", enabled_slot_count_}, {"available_bytes", available_bytes}});
+    request_heartbeats();
+  }
+
   v1::HeartbeatRequest build_heartbeat() {
     v1::HeartbeatRequest request;
     request.set_protocol_version(kControlProtocolVersion);
     request.set_worker_name(options_.node_name);
     request.set_incarnation(incarnation_);
-    for (const ExecutionSlot& slot : slots_) *request.add_slots() = slot.build_report();
+    for (size_t index = 0; index < enabled_slot_count_; ++index) {
+      *request.add_slots() = slots_[index].build_report();
+    }
     for (auto& [lease_id, lease] : leases_) {
       v1::LeaseReport& report = *request.add_leases();
       report = lease.execution ? lease.execution->build_report() : lease.report;
@@ -99,7 +131,9 @@ class Worker::Service final : public SlotObserver {
 
   void apply_commands(const v1::HeartbeatResponse& commands) {
     for (const v1::AssignCommand& assignment : commands.assignments()) {
-      slots_.at(assignment.slot_index()).assign_program(assignment);
+      if (assignment.slot_index() < enabled_slot_count_) {
+        slots_[assignment.slot_index()].assign_program(assignment);
+      }
       request_heartbeats();
     }
     for (const v1::GrantCommand& grant : commands.grants()) {
@@ -198,12 +232,15 @@ class Worker::Service final : public SlotObserver {
   }
 
   const WorkerOptions options_;
+  const std::shared_ptr<WorkerEnvironment> environment_;
   const uint64_t incarnation_;
   const int64_t start_time_ms_;
   LedgerClient ledger_;
   ArtifactCache artifacts_;
   Spool spool_;
   std::deque<ExecutionSlot> slots_;
+  size_t enabled_slot_count_ = options_.slot_count;  // Heartbeats omit the other slots.
+  int64_t slot_count_change_time_ms_ = 0;
   std::deque<CoordinatorLink> links_;
   std::map<uint64_t, HeldLease> leases_;
 
@@ -213,6 +250,7 @@ class Worker::Service final : public SlotObserver {
   Counter busy_time_counter_{"heddle_worker_busy_seconds_total", "Slot time spent executing."};
   Counter executed_counter_{"heddle_worker_schedules_total",
                             "Schedules executed, ancestor replays included."};
+  TaskScope scope_;
 };
 
 Worker::Worker(EventLoop& loop, Transport& transport,

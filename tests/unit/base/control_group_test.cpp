@@ -9,8 +9,10 @@
 namespace heddle {
 namespace {
 
-// `files` are relative to /sys/fs/cgroup.
-unsigned count_jobs(const std::string& groups, const std::map<std::string, std::string>& files) {
+using FileMap = std::map<std::string, std::string>;
+
+// Calls `read_value` with a root directory. `files` are relative to its sys/fs/cgroup.
+auto read_groups(const std::string& groups, const FileMap& files, auto read_value) {
   const TemporaryDirectory root;
   const auto write_file = [&](const std::filesystem::path& path, const std::string& text) {
     std::filesystem::create_directories(root.get_path() / path.parent_path());
@@ -18,7 +20,32 @@ unsigned count_jobs(const std::string& groups, const std::map<std::string, std::
   };
   write_file("proc/self/cgroup", groups);
   for (const auto& [name, text] : files) write_file("sys/fs/cgroup/" + name, text);
-  return limit_job_count(64, read_control_group_limits(root.get_path()));
+  write_file("proc/meminfo", "MemFree:   1 kB\nMemAvailable:   8 kB");
+  return read_value(root.get_path());
+}
+
+unsigned count_jobs(const std::string& groups, const FileMap& files) {
+  return limit_job_count(64, read_groups(groups, files, read_control_group_limits));
+}
+
+TEST(ControlGroup, AvailableMemoryIsTheLowestOfAllGroupsAndIncludesThePageCache) {
+  const auto read_bytes = [](const std::string& groups, const FileMap& files) {
+    return read_groups(groups, files, read_available_memory_bytes);
+  };
+  FileMap files{{"a/b/memory.max", "max"},
+                {"a/memory.current", "900"},
+                {"a/memory.stat", "file 500\nshmem 470\nactive_file 10\ninactive_file 20"}};
+  EXPECT_EQ(read_bytes("0::/a/b", files), 8192U);
+  files["a/memory.max"] = "1000";
+  EXPECT_EQ(read_bytes("0::/a/b", files), 130U);
+  files["a/memory.high"] = "800";
+  EXPECT_EQ(read_bytes("0::/a/b", files), 0U);
+  EXPECT_EQ(read_bytes("4:memory:/docker/1f",
+                       {{"memory/memory.limit_in_bytes", "1000"},
+                        {"memory/memory.usage_in_bytes", "900"},
+                        {"memory/memory.stat",
+                         "active_file 1\ntotal_active_file 5\ntotal_inactive_file 0"}}),
+            105U);
 }
 
 TEST(ControlGroup, UnlimitedGroupKeepsTheJobCount) {

@@ -100,6 +100,25 @@ TEST(PausedLeaderTest, StatusAnswersWithinASecond) {
   EXPECT_LT(cluster.simulation.get_time_us() - start_time_us, 1'000'000);
 }
 
+TEST(WorkerMemoryTest, TheJobCountFollowsTheAvailableMemory) {
+  SimulatedCluster cluster({.worker_count = 1, .worker = {.slot_count = 4}});
+  const std::string run_id = cluster.submit_run({{kSmallProgram.model, {2}, 100'000}});
+  const auto count_busy_slots = [&](uint64_t available_mib, int64_t delay_ms) {
+    cluster.get_environment("worker-0").available_memory_bytes = available_mib << 20;
+    cluster.simulation.run_for(delay_ms);
+    return cluster.get_cluster_status().workers.at(0).busy_slot_count;
+  };
+  EXPECT_EQ(count_busy_slots(600, 5'000), 4);
+  EXPECT_EQ(count_busy_slots(300, 1'000), 2);
+  EXPECT_EQ(count_busy_slots(0, 1'000), 1);
+  EXPECT_EQ(count_busy_slots(600, 12'000), 1);
+  EXPECT_EQ(count_busy_slots(2'000, 25'000), 4);
+
+  const RunReport report = cluster.wait_for_run(run_id);
+  expect_complete(report, kSmallCount);
+  EXPECT_EQ(report.result.programs[0].statistics.repeated_count, 0);
+}
+
 class RetentionTest : public testing::Test {
  protected:
   RetentionTest() { cluster_.simulation.run_for(100'000); }
