@@ -1,6 +1,7 @@
 #include "cluster/worker/system_environment.h"
 
 #include <link.h>
+#include <malloc.h>
 
 #include <ctime>
 
@@ -49,6 +50,14 @@ class DirectoryStore final : public FileStore {
   mode_t file_mode_;
 };
 
+// By default, malloc returns the buffers of each batch of results to the kernel, and the next batch
+// faults their pages in again. That was half the cost of receiving them.
+void keep_freed_buffers() {
+  constexpr int kMaxReusedBufferBytes = 16 << 20;
+  mallopt(M_MMAP_THRESHOLD, kMaxReusedBufferBytes);
+  mallopt(M_TRIM_THRESHOLD, 2 * kMaxReusedBufferBytes);
+}
+
 class SystemEnvironment final : public WorkerEnvironment {
  public:
   SystemEnvironment(const std::filesystem::path& data_directory,
@@ -88,6 +97,7 @@ class SystemEnvironment final : public WorkerEnvironment {
 std::shared_ptr<WorkerEnvironment> make_system_environment(
     const std::filesystem::path& data_directory,
     const std::filesystem::path& shared_cache_directory) {
+  keep_freed_buffers();
   return std::make_shared<SystemEnvironment>(std::filesystem::absolute(data_directory),
                                              shared_cache_directory);
 }
