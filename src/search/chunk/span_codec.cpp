@@ -85,7 +85,7 @@ class SpanDecoder {
       : reader_(bytes), deviation_order_(prefix), next_step_(get_first_unforced_step(prefix)) {}
 
   // Returns false at the end of the input.
-  [[gnu::always_inline]] bool read_span() {
+  bool read_span() {
     if (reader_.empty()) return false;
     const uint64_t head = reader_.read_varint();
     if (head >> kStepCountShift == 0) {
@@ -108,7 +108,7 @@ class SpanDecoder {
     int alternative_count = 0;
   };
 
-  [[gnu::always_inline]] void read_thread_span(uint64_t head) {
+  void read_thread_span(uint64_t head) {
     current_ = &threads_;
     const uint64_t gap = (head & kGapBit) != 0 ? reader_.read_varint() : 0;
     const uint64_t first_step = next_step_ + gap;
@@ -124,7 +124,7 @@ class SpanDecoder {
       read_intervals();
     } else {
       for (uint64_t count = change; count > 0; --count)
-        toggle_alternative(reader_.read_varint() - 1);
+        toggle_alternatives(reader_.read_varint() - 1, 1);
     }
     require_valid(threads_.alternative_count > 0, "a span has no alternatives");
   }
@@ -138,10 +138,12 @@ class SpanDecoder {
     }
     if ((head & kDeviationOffsetBit) != 0) next_step_ += reader_.read_varint() - 2;
     current_ = &deviations_;
-    deviations_ = {{static_cast<uint32_t>(next_step_), 1, {}, true, static_cast<ChoiceKind>(kind)}};
+    deviations_.span.first_step = next_step_;
+    deviations_.span.kind = static_cast<ChoiceKind>(kind);
+    deviations_.span.alternatives = {};
+    deviations_.alternative_count = 0;
     const uint64_t index_count = reader_.read_varint() - 1;
-    if (index_count == 0) read_intervals();
-    for (uint64_t index = 0; index < index_count; ++index) toggle_alternative(index);
+    index_count == 0 ? read_intervals() : toggle_alternatives(0, index_count);
     require_valid(next_step_ < UINT32_MAX &&
                       next_step_ >= threads_.span.first_step + threads_.span.step_count &&
                       deviation_order_.add_span(deviations_.span),
@@ -150,17 +152,24 @@ class SpanDecoder {
 
   void read_intervals() {
     for (uint64_t count = reader_.read_varint(); count > 0; --count) {
-      uint64_t index = reader_.read_varint() - 1;
-      for (uint64_t length = reader_.read_varint(); length > 0; --length)
-        toggle_alternative(index++);
+      const uint64_t first_index = reader_.read_varint() - 1;
+      toggle_alternatives(first_index, reader_.read_varint());
     }
   }
 
-  void toggle_alternative(uint64_t index) {
-    require_valid(index < ThreadSet::kEnd, "a span names an invalid alternative");
-    ThreadSet& alternatives = current_->span.alternatives;
-    current_->alternative_count += alternatives.contains(index) ? -1 : 1;
-    alternatives.words[index / 64] ^= uint64_t{1} << (index % 64);
+  void toggle_alternatives(uint64_t index, uint64_t count) {
+    require_valid(index < ThreadSet::kEnd && count <= ThreadSet::kEnd - index,
+                  "a span names an invalid alternative");
+    for (uint64_t bit_count = 0; count > 0; index += bit_count, count -= bit_count) {
+      bit_count = std::min(count, 64 - index % 64);
+      const uint64_t mask = ~uint64_t{0} >> (64 - bit_count) << (index % 64);
+      uint64_t& word = current_->span.alternatives.words[index / 64];
+      current_->alternative_count += static_cast<int>(bit_count);
+      for (uint64_t removed = word & mask; removed != 0; removed &= removed - 1) {
+        current_->alternative_count -= 2;
+      }
+      word ^= mask;
+    }
   }
 
   BinaryReader reader_;
@@ -168,7 +177,7 @@ class SpanDecoder {
   uint64_t next_step_;  // The step of the last deviation span, or the end of a later thread span.
   const uint64_t min_thread_step_ = next_step_;
   CountedSpan threads_;
-  CountedSpan deviations_;
+  CountedSpan deviations_{{.step_count = 1, .is_preemption = true}};
   CountedSpan* current_ = &threads_;
 };
 
@@ -205,8 +214,8 @@ std::string_view encode_spans(std::span<const SwitchPointSpan> spans, const Pref
   return {buffer.data(), size};
 }
 
-void decode_spans(std::string_view bytes, const Prefix& prefix, ChildFilter filter,
-                  std::vector<SwitchPointSpan>& spans) {
+[[gnu::flatten]] void decode_spans(std::string_view bytes, const Prefix& prefix, ChildFilter filter,
+                                   std::vector<SwitchPointSpan>& spans) {
   spans.clear();
   if (filter.empty()) return;
   for (SpanDecoder decoder(bytes, prefix); decoder.read_span();) {
@@ -216,7 +225,8 @@ void decode_spans(std::string_view bytes, const Prefix& prefix, ChildFilter filt
   }
 }
 
-ChildCounts count_encoded_children(std::string_view bytes, const Prefix& prefix) {
+// Storage nodes call this for every record.
+[[gnu::flatten]] ChildCounts count_encoded_children(std::string_view bytes, const Prefix& prefix) {
   ChildCounts counts;
   for (SpanDecoder decoder(bytes, prefix); decoder.read_span();) {
     (decoder.is_preemption() ? counts.preemption_count : counts.free_switch_count) +=

@@ -6,6 +6,7 @@
 #include "search/chunk/chunk_builder.h"
 #include "search/chunk/chunk_layout.h"
 #include "search/chunk/chunk_summary.h"
+#include "search/chunk/span_codec.h"
 #include "support/chunk_fixtures.h"
 #include "support/synthetic_executor.h"
 
@@ -105,6 +106,24 @@ TEST(ChunkTest, DetectsEveryTruncationAndFlippedByte) {
     EXPECT_THROW(read_chunk_header(damaged), Error) << offset;
     EXPECT_THROW(read_chunk_header(bytes.substr(0, offset)), Error) << offset;
   }
+}
+
+TEST(ChunkTest, DecodesEveryIntervalOfDeviations) {
+  std::string buffer;
+  std::vector<SwitchPointSpan> decoded;
+  for (ThreadId begin = 0; begin < ThreadSet::kEnd; ++begin) {
+    std::vector<SwitchPointSpan> spans{{3, 1, {}, true, ChoiceKind::kStaleRead},
+                                       {4, 1, {}, true, ChoiceKind::kStaleRead}};
+    for (ThreadId index = begin; index < ThreadSet::kEnd; ++index) {
+      for (SwitchPointSpan& span : spans) span.alternatives.insert(index);
+      const std::string_view bytes = encode_spans(spans, {}, buffer);
+      decode_spans(bytes, {}, {true, true}, decoded);
+      ASSERT_EQ(decoded, spans);
+      ASSERT_EQ(count_encoded_children(bytes, {}).preemption_count, 2 * (index + 1 - begin));
+    }
+  }
+  // A span of stale reads with 257 indexes.
+  EXPECT_THROW(count_encoded_children("\x03\x82\x02", {}), Error);
 }
 
 TEST(ChunkTest, LimitsTheDecompressedSize) {
