@@ -1,0 +1,41 @@
+# Divided segments
+
+## Problem
+
+With [predictions](predicted-schedules.md), ten configurations of `lease_table` and `log_append` were still most of the
+night. Their final checks replay a whole journal in one segment. A schedule that changes the last entry ran all of it
+again: `lease_table_1` executed 56% of its accesses in every schedule.
+
+## Design
+
+Such a segment is cached in parts, each an ordinary memoized segment, so the parts before the first changed input are hits.
+[The executors page](../docs/contributors/executors.md#divided-segments) has the argument. The scheduler still sees one
+step, so no record changes.
+
+Parts of a fixed length are not enough: a computation that starts a few accesses later is divided at other points, and shares
+no part with its earlier runs. So a part also ends at the first allocation after a long computation. Each part costs a lookup,
+so a policy divides a position in the code only while that is measured to be cheaper.
+
+Ordering the keys by thread first would put schedules with the same final order next to each other. It was rejected without
+a prototype, because the key order is a part of the stored format.
+
+## Measurements
+
+Core-ms per schedule from `profile_executor`, single runs. This change alone, for 12 s on a loaded 2-core machine:
+`lease_table_1` went from 10.0 to 6.2, and `lease_table_3` from 15.8 to 5.8.
+
+For about two minutes on a 32-core VM, with one process before and two after, at different positions of the tree:
+
+| Program | Before | Executed | After | Executed |
+|---|---|---|---|---|
+| `lease_table_1` | 27.1 | 56% | 14.8 | 17.6% |
+| `lease_table_3` | 27.1 | 34% | 8.7 | 4.7% |
+| `lease_table_5` | 18.1 | 9.4% | 2.4 | 0.5% |
+| `log_append_1` | 8.8 | | 4.8 | |
+| `log_append_3` | 6.9 | | 2.8 | |
+| `log_append_5` | 18.0 | | 14.5 | |
+
+The replication tests gained nothing. Six stayed within 30%, and the two slowest went from 28.9 to 34 and from 23.0 to 31.7;
+the positions differ, so that does not separate a cost of the parts from the variation within the tree.
+
+The [review](prediction-review.md) found wrong results in the first version.
