@@ -12,20 +12,30 @@ add_custom_command(OUTPUT host_unwinder.o
           libgcc_unwinder.o host_unwinder.o
   VERBATIM)
 
-file(GLOB_RECURSE runtime_sources CONFIGURE_DEPENDS *.cpp *.S)
+file(GLOB_RECURSE host_sources CONFIGURE_DEPENDS host/*.cpp)
+file(GLOB_RECURSE guest_sources CONFIGURE_DEPENDS guest/*.cpp abi/*.S)
+add_library(heddle_runtime_host OBJECT ${host_sources})
 add_library(heddle_runtime SHARED ${PROJECT_SOURCE_DIR}/src/search/schedule/tree.cpp
-  ${runtime_sources} host_unwinder.o)
+  ${guest_sources} $<TARGET_OBJECTS:heddle_runtime_host> host_unwinder.o)
+foreach(target heddle_runtime heddle_runtime_host)
+  set_target_properties(${target} PROPERTIES
+    UNITY_BUILD ON
+    UNITY_BUILD_MODE GROUP
+    POSITION_INDEPENDENT_CODE ON
+    CXX_VISIBILITY_PRESET hidden
+    VISIBILITY_INLINES_HIDDEN ON)
+  target_compile_options(${target} PRIVATE
+    -march=x86-64-v3 -mtune=generic -fno-stack-protector -fcf-protection=none -fno-plt
+    $<$<COMPILE_LANGUAGE:CXX>:-fno-threadsafe-statics -fno-rtti --param=inline-unit-growth=200>)
+  target_compile_definitions(${target} PRIVATE NDEBUG)
+  target_link_libraries(${target} PRIVATE heddle_runtime_api Zydis)
+endforeach()
+# By default GCC copies a ThreadSet in 16-byte halves and then loads all 32 bytes, which defeats
+# store forwarding, and it clears small structs with `rep stos`.
+target_compile_options(heddle_runtime_host PRIVATE -mmove-max=256 -mstore-max=256 -fpeel-loops
+  -mmemset-strategy=vector_loop:256:noalign,libcall:-1:noalign)
 set_target_properties(heddle_runtime PROPERTIES
-  UNITY_BUILD ON
-  UNITY_BUILD_MODE GROUP
-  CXX_VISIBILITY_PRESET hidden
-  VISIBILITY_INLINES_HIDDEN ON
   LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-target_compile_options(heddle_runtime PRIVATE
-  -march=x86-64-v3 -mtune=generic -fno-stack-protector -fcf-protection=none -fno-plt
-  $<$<COMPILE_LANGUAGE:CXX>:-fno-threadsafe-statics -fno-rtti --param=inline-unit-growth=200>)
-target_compile_definitions(heddle_runtime PRIVATE NDEBUG)
-target_link_libraries(heddle_runtime PRIVATE heddle_runtime_api Zydis)
 target_link_options(heddle_runtime PRIVATE
   -static-libstdc++
   # At exit the guest would run crtbegin's destructor, which writes to a page of the host.
@@ -36,7 +46,7 @@ target_link_options(heddle_runtime PRIVATE
   LINKER:--allow-multiple-definition,--gc-sections)
 
 # Each directory of the host and of the kernel model is one translation unit.
-foreach(source IN LISTS runtime_sources)
+foreach(source IN LISTS host_sources guest_sources)
   if(source MATCHES "/runtime/host/(.*/)?([^/]+)/[^/]+$")
     set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${CMAKE_MATCH_2})
   elseif(source MATCHES "/runtime/guest/kernel/([^/]+)/")
