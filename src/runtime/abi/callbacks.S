@@ -156,18 +156,39 @@ internal heddle_run_touch_page
   pop_scratch_registers
   ret
 
-// Calls function(ScratchRegisters*) and preserves the flags and all registers.
-.macro call_preserving_all function
+// As push_vector_state and pop_vector_state, which take several times as long, but without the state
+// of AVX-512. That is dead at a call of a callback.
+.macro push_avx_state
+  mov %rsp, %rbx
+  sub $(16 * 32 + 4), %rsp
+  and $-64, %rsp
+  .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+    vmovdqa %ymm\index, 32 * \index(%rsp)
+  .endr
+  vstmxcsr 16 * 32(%rsp)
+  vzeroupper
+.endm
+
+.macro pop_avx_state
+  .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+    vmovdqa 32 * \index(%rsp), %ymm\index
+  .endr
+  vldmxcsr 16 * 32(%rsp)
+  mov %rbx, %rsp
+.endm
+
+// Calls function(ScratchRegisters*) and preserves the flags, the general registers and `state`.
+.macro call_preserving_all function, state
   pushfq
   push_scratch_registers
   store_callee_saved HEDDLE_HELPER_CONTEXT
-  push_vector_state
+  push_\state
   cld
   movb $0, heddle_is_in_guest(%rip)
   mov %rbx, %rdi
   call \function
   movb $1, heddle_is_in_guest(%rip)
-  pop_vector_state
+  pop_\state
   mov HEDDLE_HELPER_CONTEXT, %rbx
   pop_scratch_registers
   popfq
@@ -175,10 +196,10 @@ internal heddle_run_touch_page
 .endm
 
 .Lrun_watched_access:
-  call_preserving_all heddle_on_watched_access
+  call_preserving_all heddle_on_watched_access, avx_state
 
 internal heddle_run_translator_exit
-  call_preserving_all heddle_on_translator_exit
+  call_preserving_all heddle_on_translator_exit, vector_state
 
 // Calls the helper in rax with the guest's arguments.
 internal heddle_helper_entry

@@ -45,25 +45,30 @@ RaceReporter::RaceReporter(UndoLog& undo_log, const HappensBefore& happens_befor
 }
 
 void RaceReporter::resume_after_rollback() {
-  for (; word_changes_.size() > word_change_count_; word_changes_.pop_back()) {
-    const auto first_saved = saved_accesses_.end() - word_changes_.back().access_count;
-    word_changes_.back().accesses->assign(first_saved, saved_accesses_.end());
-    saved_accesses_.erase(first_saved, saved_accesses_.end());
-  }
   for (; findings_.size() > finding_count_; findings_.pop_back()) {
-    reported_stack_pairs_.erase(stack_pairs_of_findings_.back());
-    stack_pairs_of_findings_.pop_back();
+    reported_keys_.erase(keys_of_findings_.back());
+    keys_of_findings_.pop_back();
   }
 }
 
-std::vector<RaceReporter::WordAccess>& RaceReporter::modify_word(uint64_t word_address) {
-  std::vector<WordAccess>& accesses = words_[word_address];
-  if (undo_log_.is_logging()) {
-    word_changes_.push_back({&accesses, std::ssize(accesses)});
-    saved_accesses_.insert(saved_accesses_.end(), accesses.begin(), accesses.end());
-    ++undo_log_.modify(word_change_count_);
+inline RaceReporter::WordHistory& RaceReporter::get_history(uint64_t word_address) {
+  const uint64_t word_number = word_address / sizeof(uint64_t);
+  return blocks_by_number_[word_number / kWordsPerBlock][word_number % kWordsPerBlock];
+}
+
+void RaceReporter::update_accesses(WordHistory& history, uint8_t byte_mask, auto update) {
+  const std::span<const WordAccess> accesses = history.get_accesses();
+  if (history.size == history.capacity || !undo_log_.is_new_allocation(history.elements)) {
+    undo_log_.modify(history).capacity = history.size + history.size / 2 + 2;
+    history.elements = undo_log_.allocate<WordAccess>(history.capacity);
   }
-  return accesses;
+  WordAccess* end = history.elements;
+  for (const WordAccess& access : accesses) {
+    if (end != &access) *end = access;
+    if ((end->byte_mask & byte_mask) != 0) update(*end);
+    if (end->byte_mask != 0) ++end;
+  }
+  history.size = end - history.elements;
 }
 
 void RaceReporter::ignore_range(AddressRange range) {
@@ -80,18 +85,22 @@ bool RaceReporter::is_ignored(uint64_t address) const {
 }
 
 RaceReporter::WordAccess RaceReporter::make_word_access(const Access& access) {
-  return {access.thread, access.time, access.fenced_write, access.stack_index,
-          access.kind,   0,           access.range.size()};
+  return {.time = access.time,
+          .fenced_write = access.fenced_write,
+          .stack_index = access.stack_index,
+          .thread = static_cast<uint16_t>(access.thread),
+          .kind = access.kind,
+          .access_size = access.range.size()};
 }
 
 // The caller must add a finding if the result is true.
 bool RaceReporter::is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index) {
   if (findings_.size() == kMaxFindingCount) return false;
-  const auto [stack_pair, is_new] = reported_stack_pairs_.insert(
-      {stacks_.get_group(stack_index),
-       earlier_stack_index == UINT32_MAX ? UINT32_MAX : stacks_.get_group(earlier_stack_index)});
-  if (!is_new) return false;
-  stack_pairs_of_findings_.push_back(stack_pair);
+  const uint64_t key =
+      uint64_t{stacks_.get_group(stack_index)} << 32 |
+      (earlier_stack_index == UINT32_MAX ? UINT32_MAX : stacks_.get_group(earlier_stack_index));
+  if (!reported_keys_.insert(key).second) return false;
+  keys_of_findings_.push_back(key);
   ++undo_log_.modify(finding_count_);
   return true;
 }
@@ -102,7 +111,7 @@ void RaceReporter::add_use_after_return(const Access& access, ThreadId owner) {
 
 void RaceReporter::add_lifetime_end(ThreadId owner, AddressRange range, const GranuleSet& watched) {
   for_each_watched_word(range, watched, [&](uint64_t word_address, uint8_t byte_mask) {
-    const std::span<const WordAccess> accesses = words_[word_address];
+    const std::span<const WordAccess> accesses = get_history(word_address).get_accesses();
     for (size_t index = 0; index < accesses.size(); ++index) {
       const uint8_t common_bytes = accesses[index].byte_mask & byte_mask;
       const uint64_t address = word_address + std::countr_zero(common_bytes);
@@ -147,27 +156,30 @@ void RaceReporter::add_access(const Access& access, const GranuleSet& watched) {
                           !is_called_by_system_library(current.stack_index, is_allocation ? 2 : 1);
   for_each_watched_word(access.range, watched, [&](uint64_t word_address, uint8_t byte_mask) {
     current.byte_mask = byte_mask;
-    if (is_allocation) return record_allocation(word_address, current, is_checked);
-    if (is_checked && access.kind != AccessKind::kRedZone) check_word(word_address, current);
-    record_word(word_address, current);
+    WordHistory& history = get_history(word_address);
+    if (is_allocation) return record_allocation(history, current, is_checked);
+    if (is_checked && access.kind != AccessKind::kRedZone)
+      check_word(word_address, history, current);
+    record_word(history, current);
   });
 }
 
-bool RaceReporter::is_unordered(const WordAccess& earlier, ThreadId thread) const {
+inline bool RaceReporter::is_unordered(const WordAccess& earlier, ThreadId thread) const {
   return !happens_before_.is_ordered(earlier.thread, earlier.time, thread) &&
          !happens_before_.has_observed(thread, earlier.fenced_write);
 }
 
-void RaceReporter::check_word(uint64_t word_address, const WordAccess& current) {
+inline void RaceReporter::check_word(uint64_t word_address, const WordHistory& history,
+                                     const WordAccess& current) {
   bool has_conflict = false;
-  for (const WordAccess& earlier : words_[word_address]) {
-    // The race with the preceding free is the same bug.
-    if (has_conflict && earlier.kind == AccessKind::kAllocate) continue;
+  for (const WordAccess& earlier : history.get_accesses()) {
     const uint8_t common_bytes = earlier.byte_mask & current.byte_mask;
+    // The race with the preceding free is the same bug.
+    if (common_bytes == 0 || (has_conflict && earlier.kind == AccessKind::kAllocate)) continue;
     const bool is_race =
         are_conflicting(earlier.kind, current.kind) && is_unordered(earlier, current.thread);
     const uint64_t address = word_address + std::countr_zero(common_bytes);
-    if (common_bytes != 0 && (is_invalidation(earlier.kind) || (is_race && !is_ignored(address)))) {
+    if (is_invalidation(earlier.kind) || (is_race && !is_ignored(address))) {
       report_conflict(current, earlier, address);
       has_conflict = true;
     }
@@ -194,34 +206,31 @@ void RaceReporter::report_conflict(const WordAccess& current, const WordAccess& 
 
 // A later access races with the allocation unless that happens before it. If it uses a pointer to
 // the previous block, it may also race with the free.
-void RaceReporter::record_allocation(uint64_t word_address, const WordAccess& allocation,
+void RaceReporter::record_allocation(WordHistory& history, const WordAccess& allocation,
                                      bool is_checked) {
-  std::vector<WordAccess>& accesses = modify_word(word_address);
-  for (WordAccess& earlier : accesses) {
+  update_accesses(history, UINT8_MAX, [&](WordAccess& earlier) {
     if (is_checked && earlier.kind == AccessKind::kFree) {
       earlier.kind = kEarlierFree;
     } else {
       earlier.byte_mask &= ~allocation.byte_mask;
     }
-  }
-  if (is_checked) accesses.push_back(allocation);
-  std::erase_if(accesses, [](const WordAccess& earlier) { return earlier.byte_mask == 0; });
+  });
+  if (is_checked) history.elements[history.size++] = allocation;
 }
 
-void RaceReporter::record_word(uint64_t word_address, WordAccess current) {
+inline void RaceReporter::record_word(WordHistory& history, const WordAccess& current) {
   if (current.kind == AccessKind::kUseAfterFree) return;
-  std::vector<WordAccess>& accesses = modify_word(word_address);
-  for (WordAccess& earlier : accesses) {
+  uint8_t byte_mask = current.byte_mask;
+  update_accesses(history, byte_mask, [&](WordAccess& earlier) {
     if (is_invalidation(earlier.kind) && !is_invalidation(current.kind)) {
-      current.byte_mask &= ~earlier.byte_mask;
+      byte_mask &= ~earlier.byte_mask;
     } else if (is_invalidation(current.kind) ||
                ((current.kind == earlier.kind || current.kind == AccessKind::kWrite) &&
                 happens_before_.is_ordered(earlier.thread, earlier.time, current.thread))) {
-      earlier.byte_mask &= ~current.byte_mask;
+      earlier.byte_mask &= ~byte_mask;
     }
-  }
-  accesses.push_back(current);
-  std::erase_if(accesses, [](const WordAccess& access) { return access.byte_mask == 0; });
+  });
+  if (byte_mask != 0) (history.elements[history.size++] = current).byte_mask = byte_mask;
 }
 
 runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,

@@ -3,14 +3,15 @@
 // that the RaceFilter suspects.
 #pragma once
 
-#include <set>
+#include <tsl/robin_set.h>
+
 #include <span>
-#include <unordered_map>
 #include <vector>
 
 #include "runtime/host/detect/granule_set.h"
 #include "runtime/host/detect/happens_before.h"
 #include "runtime/host/detect/stack_table.h"
+#include "runtime/host/support/stable_map.h"
 
 namespace heddle::runtime {
 
@@ -27,7 +28,7 @@ class RaceReporter {
 
   RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before, const StackTable& stacks);
 
-  // Forgets the accesses and findings that the undo log has rolled back.
+  // Forgets the findings that the undo log has rolled back.
   void resume_after_rollback();
 
   // Later races that start in `range` are not reported.
@@ -44,10 +45,10 @@ class RaceReporter {
  private:
   // An access to some bytes of one aligned 8-byte word.
   struct WordAccess {
-    ThreadId thread;
     uint32_t time;
     FencedWriteId fenced_write;
     uint32_t stack_index;
+    uint16_t thread;
     AccessKind kind;
     uint8_t byte_mask;
     uint64_t access_size;
@@ -58,16 +59,24 @@ class RaceReporter {
     const IgnoredRange* next;
   };
 
-  using StackPairs = std::set<std::pair<uint32_t, uint32_t>>;
+  // The accesses to one word that can still be part of a finding, oldest first, in the arena of the
+  // undo log.
+  struct WordHistory {
+    WordAccess* elements;
+    uint32_t size;
+    uint32_t capacity;
 
-  // A word's accesses before a change are the last `access_count` of saved_accesses_.
-  struct WordChange {
-    std::vector<WordAccess>* accesses;
-    int64_t access_count;
+    std::span<const WordAccess> get_accesses() const { return {elements, size}; }
   };
 
+  static constexpr uint64_t kWordsPerBlock = 32;
+  using HistoryBlock = std::array<WordHistory, kWordsPerBlock>;
+
   static WordAccess make_word_access(const Access& access);
-  std::vector<WordAccess>& modify_word(uint64_t word_address);
+  WordHistory& get_history(uint64_t word_address);
+  // Passes each access that shares a byte with `byte_mask` to `update`, and removes those that then
+  // have no byte. Afterwards `history` may be modified, and has the capacity for another access.
+  void update_accesses(WordHistory& history, uint8_t byte_mask, auto update);
   bool is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index);
   bool is_ignored(uint64_t address) const;
   bool is_unordered(const WordAccess& earlier, ThreadId thread) const;
@@ -77,9 +86,9 @@ class RaceReporter {
   void report_lifetime_error(const WordAccess& access, uint64_t address, ThreadId owner,
                              const char* relation);
   void report_conflict(const WordAccess& current, const WordAccess& earlier, uint64_t address);
-  void check_word(uint64_t word_address, const WordAccess& current);
-  void record_allocation(uint64_t word_address, const WordAccess& allocation, bool is_checked);
-  void record_word(uint64_t word_address, WordAccess current);
+  void check_word(uint64_t word_address, const WordHistory& history, const WordAccess& current);
+  void record_allocation(WordHistory& history, const WordAccess& allocation, bool is_checked);
+  void record_word(WordHistory& history, const WordAccess& current);
   runtime_api::FindingSite describe_access(const WordAccess& access, uint64_t address) const;
   // Returns whether the first `frame_count` frames outside the runtime are in system libraries.
   bool is_called_by_system_library(uint32_t stack_index, int frame_count) const;
@@ -88,16 +97,13 @@ class RaceReporter {
   const HappensBefore& happens_before_;
   const IgnoredRange* ignored_ranges_ = nullptr;
   const StackTable& stacks_;
-  std::unordered_map<uint64_t, std::vector<WordAccess>> words_;
-  StackPairs reported_stack_pairs_;
+  StableMap<HistoryBlock> blocks_by_number_;
   std::vector<runtime_api::RawFinding> findings_;
-  std::vector<StackPairs::iterator> stack_pairs_of_findings_;
-
-  // The undo log restores the counts, and resume_after_rollback the containers.
+  // A key has the groups of a finding's two stacks.
+  std::vector<uint64_t> keys_of_findings_;
+  tsl::robin_set<uint64_t, AddressHash> reported_keys_;
+  // The undo log restores this, and resume_after_rollback the three containers above.
   uint64_t finding_count_ = 0;
-  uint64_t word_change_count_ = 0;
-  std::vector<WordChange> word_changes_;
-  std::vector<WordAccess> saved_accesses_;
 };
 
 }  // namespace heddle::runtime

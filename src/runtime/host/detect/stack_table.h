@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/host/support/stable_map.h"
 #include "runtime/host/support/unwinder.h"
 
 namespace heddle::runtime {
@@ -41,7 +42,7 @@ class StackTable {
 
   KnownTrace last_trace_;
   const StackTrace* last_retained_trace_ = nullptr;
-  std::map<std::pair<uint64_t, uint64_t>, RecentTraces> traces_by_rip_and_rsp_;
+  StableMap<RecentTraces, AddressPair, AddressPairHash> traces_by_rip_and_rsp_;
   std::multimap<std::pair<uint32_t, uint64_t>, KnownTrace> traces_by_index_and_rsp_;
   std::map<runtime_api::Stack, uint32_t> indexes_;
   std::map<runtime_api::Stack, uint32_t> groups_;

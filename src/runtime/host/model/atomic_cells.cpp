@@ -4,9 +4,7 @@ namespace heddle::runtime {
 namespace {
 
 uint64_t& get_cell_mask(SyncState& sync, uint64_t address) {
-  std::unique_ptr<uint64_t>& mask = sync.cell_masks[address / kLineSize];
-  if (mask == nullptr) mask = std::make_unique<uint64_t>(0);
-  return *mask;
+  return sync.cell_masks[address / kLineSize];
 }
 
 // Reduces the cell at `address` to `size` bytes. The remainder becomes a cell with the same

@@ -2,9 +2,6 @@
 // through the undo log.
 #pragma once
 
-#include <tsl/robin_map.h>
-
-#include <memory>
 #include <unordered_map>
 
 #include "runtime/host/detect/happens_before.h"
@@ -13,7 +10,7 @@
 #include "runtime/host/model/machine.h"
 #include "runtime/host/model/store_visibility.h"
 #include "runtime/host/model/virtual_clock.h"
-#include "runtime/host/support/hash.h"
+#include "runtime/host/support/stable_map.h"
 
 namespace heddle::runtime {
 
@@ -57,11 +54,7 @@ struct SyncState {
       : machine(machine), undo_log(undo_log), happens_before(happens_before) {}
 
   // `address` is a guest address, or a thread number for the object that a join acquires.
-  SyncObject& get_object(uint64_t address) {
-    SyncObject*& object = objects[address];
-    if (object == nullptr) object = new SyncObject{};
-    return *object;
-  }
+  SyncObject& get_object(uint64_t address) { return objects[address]; }
 
   // For synchronization by anything but an atomic operation or a fence.
   void acquire_clock(ThreadId thread, const VectorClock& source) {
@@ -80,9 +73,9 @@ struct SyncState {
   FileHistories file_histories{undo_log, happens_before};
   // The write that restores an object, and the stale value that it holds for one segment.
   std::optional<std::pair<WordWrite, Word>> displaced_value;
-  tsl::robin_map<uint64_t, SyncObject*, AddressHash> objects;
+  StableMap<SyncObject> objects;
   // By line number, the mask of the bytes that belong to an AtomicCell.
-  tsl::robin_map<uint64_t, std::unique_ptr<uint64_t>, AddressHash> cell_masks;
+  StableMap<uint64_t> cell_masks;
 
   uint64_t thread_count = 1;
   uint64_t ended_wait_count = 0;  // Of sleeps and timeouts.

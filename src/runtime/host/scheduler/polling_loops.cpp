@@ -54,12 +54,11 @@ void PollingLoops::note_wait() {
 
 PollingLoops::Verdict PollingLoops::note_step(const Step& step) {
   if (is_extended()) ++undo_log_.modify(extended_step_count_);
-  std::unique_ptr<UseCounts>& visits = visits_by_site_[step.site];
-  if (visits == nullptr) visits = std::make_unique<UseCounts>();
+  UseCounts& visits = visits_by_site_[step.site];
   for (size_t index = 0; index < loops_.size(); ++index) {
     const Loop& loop = loops_[index];
     if (!loop.is_repeating) continue;
-    UseCount& visit = (*visits)[index];
+    UseCount& visit = visits[index];
     const uint32_t visit_count = visit.series == series_[index].number ? visit.count : 0;
     const bool is_kept_visit =
         visit_count == 0 || visit_count + kInitialIterationCount < max_loop_iterations_;

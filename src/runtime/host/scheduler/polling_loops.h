@@ -9,10 +9,7 @@
 // switch points if the loop ends by itself, and does not count toward the limit of polls.
 #pragma once
 
-#include <tsl/robin_map.h>
-
 #include <array>
-#include <memory>
 #include <vector>
 
 #include "runtime/host/model/sync_state.h"
@@ -120,7 +117,7 @@ class PollingLoops {
   std::array<PollSeries, 2> series_{};
   std::array<Loop, 2> loops_{};
   // By the hash of a site, the steps that each loop has had there, as long as they are kept.
-  tsl::robin_map<uint64_t, std::unique_ptr<UseCounts>> visits_by_site_;
+  StableMap<UseCounts> visits_by_site_;
   // A direct-mapped set. After a collision a key counts as new, which keeps more switch points.
   uint64_t* const segment_keys_ =
       reinterpret_cast<uint64_t*>(reserve_host_memory(kSegmentKeyCount * sizeof(uint64_t)));

@@ -183,10 +183,9 @@ void SpinDetector::drop_other_observers(ThreadId thread, uint64_t address, SyncO
 
 void SpinDetector::note_overlapping_change(ThreadId thread, AddressRange range) {
   for (uint64_t address = range.begin - sizeof(Word) + 1; address < range.end; ++address) {
-    const auto entry = sync_.objects.find(address);
-    if (entry != sync_.objects.end() &&
-        address + entry->second->cell.max_access_size > range.begin) {
-      note_change(thread, address, *entry->second);
+    SyncObject* object = sync_.objects.find_value(address);
+    if (object != nullptr && address + object->cell.max_access_size > range.begin) {
+      note_change(thread, address, *object);
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 
 namespace heddle::runtime {
 
@@ -17,6 +18,14 @@ inline uint64_t combine_hashes(uint64_t left, uint64_t right) {
 
 struct AddressHash {
   size_t operator()(uint64_t address) const { return combine_hashes(address, 0); }
+};
+
+using AddressPair = std::pair<uint64_t, uint64_t>;
+
+struct AddressPairHash {
+  size_t operator()(const AddressPair& addresses) const {
+    return combine_hashes(addresses.first, addresses.second);
+  }
 };
 
 }  // namespace heddle::runtime

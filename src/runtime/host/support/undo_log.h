@@ -59,6 +59,9 @@ class UndoLog {
     return memory;
   }
 
+  // Whether every rollback frees `memory`, a result of allocate, so that its changes need no entry.
+  bool is_new_allocation(const void* memory) const { return memory >= marked_arena_top_; }
+
   // Returns a target for roll_back.
   Position mark_position() {
     forget_saved_values();
@@ -90,11 +93,13 @@ class UndoLog {
   static constexpr int kAddressBitCount = 47;
 
   void forget_saved_values() {
+    marked_arena_top_ = position_.arena_top;
     tag_offset_ += uint64_t{1} << kAddressBitCount;
     if (tag_offset_ == 0) saved_tags_ = {};
   }
 
   Position position_{reserve_host_memory(64 * kGibibyte), reserve_host_memory(64 * kGibibyte)};
+  const void* marked_arena_top_ = position_.arena_top;
   bool is_logging_ = false;
   // Some of the values that were saved since the last marked position, which need no second copy.
   // A tag is the value's address plus tag_offset_.
