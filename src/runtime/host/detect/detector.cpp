@@ -172,17 +172,9 @@ void Detector::update_frames(ThreadId thread, const Context& context) {
   if (current == previous) return;
   undo_log_.modify(areas_[thread].frames) = current;
   if (current == nullptr) return;
-  for (const AddressRange& variable : current->ended_variables) {
-    if (previous == nullptr ||
-        std::ranges::count(previous->ended_variables, variable.begin, &AddressRange::begin) == 0) {
-      check_lifetime_end(thread, variable, context);
-    }
+  for (const AddressRange& range : stacks_.list_ended_ranges(previous, *current)) {
+    check_lifetime_end(thread, range, context);
   }
-  if (previous == nullptr) return;
-  check_lifetime_end(thread,
-                     {previous->trace->stack_pointers.front(),
-                      find_common_frame(*previous->trace, *current->trace).lower_stack_pointer},
-                     context);
 }
 
 void Detector::check_lifetime_end(ThreadId owner, AddressRange range, const Context& context) {

@@ -51,10 +51,10 @@ uint64_t EndedScopes::get_function_address(uint64_t code_address) {
 }
 
 bool intersects_variables(const PageAccess& access, std::span<const AddressRange> variables) {
-  const PageRange pages = access.get_pages();
+  const AddressRange bounds = access.get_line_bounds();
   for (const AddressRange& variable : variables) {
-    const uint64_t end = std::min(variable.end, pages.end * kPageSize);
-    for (uint64_t begin = std::max(variable.begin, pages.begin * kPageSize); begin < end;) {
+    const uint64_t end = std::min(variable.end, bounds.end);
+    for (uint64_t begin = std::max(variable.begin, bounds.begin); begin < end;) {
       const AddressRange part{begin, std::min(end, align_up(begin + 1, kLineSize))};
       const uint64_t mask = kAllBits >> (kLineSize - part.size()) << begin % kLineSize;
       if (access.bytes.intersects({uint64_t{1} << begin % kPageSize / kLineSize, &mask})) {

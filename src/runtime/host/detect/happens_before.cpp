@@ -1,5 +1,7 @@
 #include "runtime/host/detect/happens_before.h"
 
+#include <immintrin.h>
+
 #include <algorithm>
 
 namespace heddle::runtime {
@@ -7,7 +9,6 @@ namespace {
 
 constexpr uint64_t kTimesPerVector = 8;
 using TimeVector [[gnu::vector_size(32), gnu::aligned(8), gnu::may_alias]] = uint32_t;
-using TimeWords [[gnu::vector_size(32)]] = uint64_t;
 
 TimeVector get_time_vector(const VectorClock& clock, uint64_t index) {
   return index < clock.size ? *reinterpret_cast<const TimeVector*>(clock.values + index)
@@ -18,12 +19,12 @@ uint32_t* allocate_times(UndoLog& undo_log, uint64_t count) {
   return reinterpret_cast<uint32_t*>(undo_log.allocate<uint64_t>(count / 2));
 }
 
-bool is_covered_by(const VectorClock& clock, const VectorClock& other) {
-  TimeWords is_later{};
+inline bool is_covered_by(const VectorClock& clock, const VectorClock& other) {
+  __m256i is_later{};
   for (uint64_t index = 0; index < clock.size; index += kTimesPerVector) {
-    is_later |= TimeWords(get_time_vector(clock, index) > get_time_vector(other, index));
+    is_later |= __m256i(get_time_vector(clock, index) > get_time_vector(other, index));
   }
-  return (is_later[0] | is_later[1] | is_later[2] | is_later[3]) == 0;
+  return _mm256_testz_si256(is_later, is_later) != 0;
 }
 
 }  // namespace
@@ -124,10 +125,13 @@ VectorClock HappensBefore::publish_clock(ThreadId thread) {
   ThreadClocks& clocks = threads_[thread];
   const uint64_t size = std::max(clocks.clock.size, align_up(thread + 1, kTimesPerVector));
   uint32_t* values = allocate_times(undo_log_, size);
-  for (uint64_t index = 0; index < size; index += kTimesPerVector) {
-    *reinterpret_cast<TimeVector*>(values + index) = get_time_vector(clocks.clock, index);
+  const uint32_t time = undo_log_.modify(clocks.time)++;
+  // A separate store of `time` would stall the caller's load of the vector.
+  for (uint32_t index = 0; index < size; index += kTimesPerVector) {
+    *reinterpret_cast<TimeVector*>(values + index) =
+        TimeVector{0, 1, 2, 3, 4, 5, 6, 7} + index == thread ? TimeVector{} + time
+                                                             : get_time_vector(clocks.clock, index);
   }
-  values[thread] = undo_log_.modify(clocks.time)++;
   return {values, size};
 }
 

@@ -4,6 +4,27 @@
 #include "runtime/host/support/word_hash.h"
 
 namespace heddle::runtime {
+namespace {
+
+constexpr size_t kMaxFramePairCount = 1 << 16;
+
+std::vector<AddressRange> compute_ended_ranges(const LiveFrames* previous,
+                                               const LiveFrames& current) {
+  if (previous == nullptr) return current.ended_variables;
+  std::vector<AddressRange> ranges;
+  for (const AddressRange& variable : current.ended_variables) {
+    if (std::ranges::count(previous->ended_variables, variable.begin, &AddressRange::begin) == 0) {
+      ranges.push_back(variable);
+    }
+  }
+  const AddressRange frames{
+      previous->trace->stack_pointers.front(),
+      find_common_frame(*previous->trace, *current.trace).lower_stack_pointer};
+  if (frames.begin < frames.end) ranges.push_back(frames);
+  return ranges;
+}
+
+}  // namespace
 
 uint32_t StackReader::find_stack_index(ThreadId thread, const Context& context) {
   return memory_.evaluate_query(hash_words(context),
@@ -14,6 +35,15 @@ const LiveFrames* StackReader::find_live_frames(ThreadId thread, const Context& 
   if (!get_stack_range(thread).contains(context.rsp - 1)) return nullptr;
   return to_pointer<const LiveFrames>(memory_.evaluate_query(
       ~hash_words(context), [&] { return to_address(read_live_frames(thread, context)); }));
+}
+
+std::span<const AddressRange> StackReader::list_ended_ranges(const LiveFrames* previous,
+                                                             const LiveFrames& current) {
+  const AddressPair key{to_address(previous), to_address(&current)};
+  const auto entry = ended_ranges_by_frames_.find(key);
+  if (entry != ended_ranges_by_frames_.end()) return entry->second;
+  if (ended_ranges_by_frames_.size() == kMaxFramePairCount) ended_ranges_by_frames_.clear();
+  return ended_ranges_by_frames_[key] = compute_ended_ranges(previous, current);
 }
 
 const StackTable::KnownTrace& StackReader::read_trace(ThreadId thread, const Context& context) {

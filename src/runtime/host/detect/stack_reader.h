@@ -26,6 +26,10 @@ class StackReader {
   // Returns null if the thread has no whole trace. Equal results have one address, which stays
   // valid.
   const LiveFrames* find_live_frames(ThreadId thread, const Context& context);
+  // Returns the variables and frames that have ended between two results of find_live_frames for
+  // one thread. `previous` may be null. The result is valid until the next call.
+  std::span<const AddressRange> list_ended_ranges(const LiveFrames* previous,
+                                                  const LiveFrames& current);
 
   // Reads the stack directly. The result is valid until the next call.
   const StackTable::KnownTrace& read_trace(ThreadId thread, const Context& context);
@@ -39,6 +43,7 @@ class StackReader {
   StackTable table_;
   EndedScopes ended_scopes_{memory_};
   tsl::robin_map<uint64_t, std::unique_ptr<LiveFrames>> frames_by_hash_;
+  tsl::robin_map<AddressPair, std::vector<AddressRange>, AddressPairHash> ended_ranges_by_frames_;
 };
 
 }  // namespace heddle::runtime

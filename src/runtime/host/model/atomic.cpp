@@ -67,7 +67,7 @@ Store* find_newest_store(const Operation& operation, const auto& cells,
     return cell->history.range_key == range_key;
   };
   if (std::ranges::all_of(cells, has_range)) [[likely]] {
-    if (newest == nullptr || newest->value.halves == operands.current.halves) return newest;
+    if (newest == nullptr || newest->value.get_word() == operands.current.get_word()) return newest;
     newest = nullptr;
   } else {
     newest = operands.current.large_bytes == nullptr
@@ -184,19 +184,11 @@ Word write_newest_store(Operation& operation, const auto& cells, const AtomicOpe
   return value.get_word();
 }
 
-AtomicResult execute_on_cells(Operation& operation, const auto& cells,
-                              const AtomicOperands& operands) {
+// With one return statement, the result is built in place.
+AtomicResult execute_at_newest_position(Operation& operation, const auto& cells,
+                                        const AtomicOperands& operands, Store* newest) {
   SyncState& sync = operation.sync;
   const RequestHeader& header = operation.request.header;
-  sync.visibility.order_deferred_fences(operation.thread, sync.deviations.get_step());
-  Store* newest = find_newest_store(operation, cells, operands);
-  if (newest != nullptr && !header.is_silent &&
-      !sync.visibility.is_known(*newest, operation.thread)) {
-    if (const auto position = offer_older_positions(operation, *newest, operands.expected)) {
-      return execute_at_older_position(operation, operands, *position);
-    }
-  }
-
   AtomicResult result{operands.current};
   const bool is_load = header.operation == OperationKind::kAtomicLoad ||
                        (header.operation == OperationKind::kAtomicCompareExchange &&
@@ -210,6 +202,20 @@ AtomicResult execute_on_cells(Operation& operation, const auto& cells,
     result.newest_value = write_newest_store(operation, cells, operands, newest);
   }
   return result;
+}
+
+AtomicResult execute_on_cells(Operation& operation, const auto& cells,
+                              const AtomicOperands& operands) {
+  SyncState& sync = operation.sync;
+  sync.visibility.order_deferred_fences(operation.thread, sync.deviations.get_step());
+  Store* newest = find_newest_store(operation, cells, operands);
+  if (newest != nullptr && !operation.request.header.is_silent &&
+      !sync.visibility.is_known(*newest, operation.thread)) {
+    if (const auto position = offer_older_positions(operation, *newest, operands.expected)) {
+      return execute_at_older_position(operation, operands, *position);
+    }
+  }
+  return execute_at_newest_position(operation, cells, operands, newest);
 }
 
 void add_fence_to_total_order(SyncState& sync, ThreadId thread) {

@@ -87,10 +87,10 @@ void DeviationOffers::set_store_steps(uint32_t older_store_step, uint32_t newer_
 }
 
 void DeviationOffers::append_spans(std::vector<SwitchPointSpan>& spans) const {
-  for (size_t number = child_indexes_.size(); number-- > 0;) {
-    const auto kind = static_cast<ChoiceKind>(number);
-    if ((child_kinds_ & get_kind_bit(kind)) == 0) continue;
-    spans.push_back({step_, 1, child_indexes_[number], true, kind});
+  for (uint32_t kinds = child_kinds_; kinds != 0; kinds -= std::bit_floor(kinds)) {
+    const size_t number = std::bit_width(kinds) - 1;
+    spans.emplace_back() = {step_, 1, child_indexes_[number], true,
+                            static_cast<ChoiceKind>(number)};
   }
 }
 

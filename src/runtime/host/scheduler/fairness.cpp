@@ -1,5 +1,7 @@
 #include "runtime/host/scheduler/fairness.h"
 
+#include "runtime/host/support/thread_sets.h"
+
 namespace heddle::runtime {
 
 ThreadSet Fairness::update_priorities(ThreadId previous_thread, const ThreadSet& enabled) {
@@ -17,8 +19,10 @@ ThreadSet Fairness::update_priorities(ThreadId previous_thread, const ThreadSet&
 
   if (has_pending_yield()) {
     const ThreadSet higher_priority = list_higher_priority_threads(previous_thread, enabled);
-    undo_log_.modify(window) = {enabled, {}, higher_priority, ++undo_log_.modify(yield_count_)};
-    window.unscheduled.erase(previous_thread);
+    undo_log_.modify(window) = {enabled - make_singleton(previous_thread),
+                                {},
+                                higher_priority,
+                                ++undo_log_.modify(yield_count_)};
     undo_log_.modify(sets_);
     if (!window.unscheduled.empty()) sets_.with_unscheduled.insert(previous_thread);
     if (!higher_priority.empty()) sets_.with_lower_priority.insert(previous_thread);
@@ -48,8 +52,7 @@ void Fairness::note_scheduled_thread(ThreadId thread) {
   // Only a yield adds a thread to a window.
   if (yield_counts_at_switch_[thread] == yield_count_) return;
   undo_log_.modify(yield_counts_at_switch_[thread]) = yield_count_;
-  ThreadSet scheduled;
-  scheduled.insert(thread);
+  const ThreadSet scheduled = make_singleton(thread);
   remove_from_windows(sets_.with_unscheduled, &Window::unscheduled, scheduled);
   remove_from_windows(sets_.with_lower_priority, &Window::higher_priority, scheduled);
 }

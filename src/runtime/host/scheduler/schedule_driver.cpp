@@ -5,6 +5,7 @@
 #include "runtime/host/scheduler/ending.h"
 #include "runtime/host/scheduler/guided_sampler.h"
 #include "runtime/host/scheduler/pct_sampler.h"
+#include "runtime/host/support/thread_sets.h"
 
 namespace heddle::runtime {
 namespace {
@@ -39,8 +40,7 @@ void execute_traced_step(Scheduler& scheduler, ThreadId thread, TraceDetail trac
 
 void add_switch_point(std::vector<SwitchPointSpan>& spans, uint32_t step,
                       const StepOptions& options) {
-  ThreadSet alternatives = options.enabled;
-  alternatives.erase(options.default_thread);
+  const ThreadSet alternatives = options.enabled - make_singleton(options.default_thread);
   if (alternatives.empty()) return;
   if (!spans.empty()) {
     SwitchPointSpan& last = spans.back();

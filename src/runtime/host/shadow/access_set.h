@@ -91,6 +91,11 @@ struct PageAccess {
   uint64_t page_count = 1;  // More only for whole pages.
 
   PageRange get_pages() const { return {page, page + page_count}; }
+  // From the first accessed line to the last. `end` is below `begin` if there is none.
+  AddressRange get_line_bounds() const {
+    return {uint64_t{page} * kPageSize + std::countr_zero(bytes.lines) * kLineSize,
+            get_pages().end * kPageSize - std::countl_zero(bytes.lines) * kLineSize};
+  }
 };
 
 // A single access to watched memory.
