@@ -24,13 +24,20 @@ std::unique_ptr<Executor> SimulatedEnvironment::create_executor(const Manifest& 
   SimulatedProgram program = programs_.at(program_index);
   program.model.fingerprint_salt ^= fingerprint_salt;
   const auto on_schedule = [this, program, &usage = usage_by_program[program_index],
-                            is_started = false](const Prefix& prefix) mutable {
+                            is_started = false, subtree = PrefixEntry(),
+                            previous_subtree = PrefixEntry()](const Prefix& prefix) mutable {
     int64_t time_us =
         program.schedule_time_us / 2 + simulation_.draw_integer(0, program.schedule_time_us);
     if (!std::exchange(is_started, true)) {
       time_us += program.startup_time_us;
       ++started_executor_count;
       ++usage.started_executor_count;
+    }
+    if (!prefix.empty()) {
+      if (prefix.front() != subtree) previous_subtree = std::exchange(subtree, prefix.front());
+      if (previous_subtree != PrefixEntry{subtree.step + 1, subtree.choice}) {
+        time_us += program.cache_miss_time_us;
+      }
     }
     usage.busy_time_us += time_us;
     simulation_.consume_time(static_cast<int64_t>(static_cast<double>(time_us) * slowdown));

@@ -13,6 +13,8 @@ struct SimulatedProgram {
   TreeLimits limits;
   int64_t schedule_time_us = 1'000;  // The mean; each schedule takes from 0.5 to 1.5 times this.
   int64_t startup_time_us = 20'000;  // Added to an executor's first schedule.
+  // Added unless the executor's previous subtree of the root had the same choice at the next step.
+  int64_t cache_miss_time_us = 0;
 };
 
 struct ProgramUsage {

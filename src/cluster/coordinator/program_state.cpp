@@ -8,6 +8,7 @@
 namespace heddle {
 namespace {
 
+constexpr int64_t kWarmUpTimeMs = 10'000;
 // A sweep that ends this soon is not interrupted for deepening passes.
 constexpr double kMinInterruptedSweepMs = 500;
 constexpr int64_t kWorkerExclusionMs = 60'000;
@@ -130,12 +131,22 @@ uint64_t ProgramState::get_partition_number(const Prefix& key) const {
          (std::ranges::upper_bound(partition_keys_, key) - partition_keys_.begin());
 }
 
+void PassState::record_next_subtree(const std::string& worker_name, const v1::LeaseReport& lease) {
+  const Prefix end = decode_key(lease.range().end());
+  // A lease without a subtree has run only the root.
+  if (lease.executed_count() < 2 || end.size() != 1) return;
+  const auto [step, choice] = end.front();
+  if (step == 0 || choice.is_deviation() || choice.get_index() == 0) return;
+  workers_by_next_subtree[{{step - 1, Choice::from_code(choice.get_code() - 1)}}] = worker_name;
+}
+
 void ProgramState::record_acknowledged_lease(const std::string& worker_name,
                                              const v1::LeaseReport& lease, int64_t now_ms) {
   PassState& pass = passes[get_pass_id(lease)];
   const KeyRange range = decode_range(lease.range());
   pass.claimed.insert(range);
   if (lease.blocked_count() == 0) pass.workers_by_end_key[range.end] = worker_name;
+  pass.record_next_subtree(worker_name, lease);
   has_executed_schedule_ |= lease.executed_count() > 0;
   if (lease.blocked_count() == 0) return;
 
@@ -185,7 +196,9 @@ void ProgramState::finish_refresh() {
     const auto is_covered = [&](const auto& entry) { return covered.contains(entry.first); };
     std::erase_if(pass.piece_durations_ms, is_covered);
     std::erase_if(pass.workers_by_end_key, is_covered);
+    std::erase_if(pass.workers_by_next_subtree, is_covered);
   }
+  if (service_core_ms == 0) initial_stored_count_ = get_stored_count();
   work_.swept_count =
       static_cast<double>(count_covered_schedules(planned_passes_.back().max_length));
   const LengthProgress& progress =
@@ -270,6 +283,17 @@ std::optional<WorkEstimate> ProgramState::estimate_remaining_work() const {
                                           : work_.estimate_remaining_count();
   if (!count || schedule_time_ms == 0) return std::nullopt;
   return WorkEstimate{work_.swept_count + *count, *count * schedule_time_ms};
+}
+
+double ProgramState::estimate_subtree_time_ms(PassId pass) const {
+  if (sample_ || !work_.tree || pass.max_length < 2 || active_time_ms < kWarmUpTimeMs) return 0;
+  const uint64_t stored_count = get_stored_count();
+  if (stored_count <= initial_stored_count_) return 0;
+  const double subtree_size =
+      work_.tree->get_schedule_count({pass.preemption_count, pass.get_max_switches()}) /
+      work_.tree->get_schedule_count({pass.preemption_count, 1});
+  return subtree_size * static_cast<double>(service_core_ms) /
+         static_cast<double>(stored_count - initial_stored_count_);
 }
 
 double ProgramState::estimate_next_length_core_ms() const {

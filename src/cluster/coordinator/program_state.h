@@ -26,6 +26,13 @@ struct PassState {
   std::map<std::string, RangeSet> attempts_by_worker;  // The leases that had a blocked schedule.
   RangeSet abandoned;                                  // Blocked on enough workers.
   int64_t transient_failure_count = 0;                 // Among the leases of attempts_by_worker.
+
+  // Notes the subtree that continues the chain of a finished lease; see subtree_selector.h.
+  void record_next_subtree(const std::string& worker_name, const v1::LeaseReport& lease);
+  std::map<Prefix, std::string> workers_by_next_subtree;
+  // The first key of a chain's grant that was left to another coordinator, and since when.
+  std::optional<Prefix> deferred_key;
+  int64_t deferral_time_ms = 0;
 };
 
 // The workers that may yet retry a blocked schedule.
@@ -94,6 +101,8 @@ class ProgramState {
   const std::optional<TreeEstimate>& get_tree_estimate() const { return work_.tree; }
   std::optional<WorkEstimate> estimate_remaining_work() const;
   double estimate_next_length_core_ms() const;
+  // The mean time of one subtree of the root in `pass`; 0 until the executors are warm.
+  double estimate_subtree_time_ms(PassId pass) const;
 
   std::map<PassId, PassState> passes;
   ProgramPlan plan;
@@ -127,6 +136,7 @@ class ProgramState {
   std::vector<Prefix> partition_keys_;
   std::map<std::string, int64_t> failure_times_ms_;
   bool has_executed_schedule_ = false;
+  uint64_t initial_stored_count_ = 0;  // When service_core_ms was 0.
   std::optional<RetryPeriod> retry_period_;
 };
 

@@ -7,6 +7,9 @@ namespace {
 
 constexpr int kMaxOpenPassCount = 3;
 constexpr int64_t kEstimateTimeoutMs = 2'000;
+// Chains need about two grants per subtree, so they are used for subtrees of this mean duration.
+constexpr int64_t kMinChainedSubtreeMs = 500;
+constexpr int64_t kMinPiecesPerChainedSubtree = 3;
 
 // Returns the parts of `key_space` outside all of `taken_ranges`.
 std::vector<KeyRange> subtract_ranges(const KeyRange& key_space,
@@ -60,6 +63,10 @@ class PassSurveyor {
     std::ranges::stable_sort(result_.free_ranges, std::greater(), [](const FreeRange& free) {
       return free.duration_ms.value_or(INT64_MAX);
     });
+    result_.uses_chains =
+        survey_.program->estimate_subtree_time_ms(result_.pass) >=
+        static_cast<double>(
+            std::max(kMinChainedSubtreeMs, kMinPiecesPerChainedSubtree * context_.min_piece_ms));
     survey_.open_passes.push_back(std::move(result_));
   }
 

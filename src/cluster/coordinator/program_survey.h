@@ -49,6 +49,7 @@ struct PassSurvey {
   PassId pass;
   std::vector<FreeRange> free_ranges;  // Longest first; an unknown duration counts as longest.
   std::vector<LeaseHandle> running_leases;
+  bool uses_chains = false;  // See subtree_selector.h.
 
   // The number of further slots that could each get `piece_ms` of work, or a free range.
   uint64_t count_spare_pieces(int64_t piece_ms) const;

@@ -4,6 +4,8 @@
 #include <deque>
 #include <span>
 
+#include "cluster/coordinator/subtree_selector.h"
+
 namespace heddle {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr int64_t kPreemptionPieceMs = 2'000;
 // A pass preempts one of a higher prefix length for less, since each length is a result by itself.
 constexpr int64_t kLengthPreemptionPieceMs = 250;
 constexpr int64_t kMinStartupsPerColdPiece = 4;
+// Another coordinator that has not sent a planned grant after this time has a different plan.
+constexpr int64_t kDeferralTimeoutMs = 1'000;
 
 bool owns_key(const ProgramSurvey& survey, const RoundContext& context, const Prefix& key) {
   return context.membership.owns_partition(survey.program->get_partition_number(key));
@@ -90,18 +94,22 @@ class GrantPlanner {
     for (const PassSurvey& pass : passes) plan_splits(pass, context_.min_piece_ms);
   }
 
+  std::deque<SlotHandle>::iterator find_warm_slot(const std::string& worker_name) {
+    return std::ranges::find_if(idle_slots_, [&](const SlotHandle& slot) {
+      return slot.get_report().is_warm() && slot.worker->get_name() == worker_name;
+    });
+  }
+
   // Gives each free range to the worker that ran the keys before it, because adjacent subtrees
   // reuse the most segments. Returns the ranges whose worker has no warm idle slot.
   std::vector<FreeRange> grant_adjacent_ranges(const PassSurvey& pass, const PassState& state) {
     std::vector<FreeRange> other_ranges;
     for (const FreeRange& free : pass.free_ranges) {
       const auto previous = state.workers_by_end_key.find(free.range.begin);
-      const auto slot = free.is_retry || previous == state.workers_by_end_key.end()
+      const bool starts_chain = pass.uses_chains && free.range.begin.size() < 2;
+      const auto slot = free.is_retry || starts_chain || previous == state.workers_by_end_key.end()
                             ? idle_slots_.end()
-                            : std::ranges::find_if(idle_slots_, [&](const SlotHandle& candidate) {
-                                return candidate.get_report().is_warm() &&
-                                       candidate.worker->get_name() == previous->second;
-                              });
+                            : find_warm_slot(previous->second);
       if (slot == idle_slots_.end()) {
         other_ranges.push_back(free);
         continue;
@@ -114,8 +122,19 @@ class GrantPlanner {
 
   void grant_free_ranges(const PassSurvey& pass) {
     if (idle_slots_.empty()) return;
-    const PassState& state = survey_.program->passes[pass.pass];
+    PassState& state = survey_.program->passes[pass.pass];
+    const bool plans_alone = state.deferred_key &&
+                             context_.now_ms - state.deferral_time_ms > kDeferralTimeoutMs &&
+                             std::ranges::any_of(pass.free_ranges, [&](const FreeRange& free) {
+                               return free.range.contains(*state.deferred_key);
+                             });
+    RangeSet chain_keys;
     for (const FreeRange& free : grant_adjacent_ranges(pass, state)) {
+      if (pass.uses_chains && !free.is_retry) {
+        if (!plans_alone || owns_key(survey_, context_, free.range.begin))
+          chain_keys.insert(free.range);
+        continue;
+      }
       const auto slot = std::ranges::find_if(idle_slots_, [&](const SlotHandle& candidate) {
         return !free.is_retry ||
                !has_attempted_range(state, candidate.worker->get_name(), free.range);
@@ -133,6 +152,37 @@ class GrantPlanner {
       }
       idle_slots_.erase(slot);
     }
+    if (pass.uses_chains)
+      grant_chains(pass, state, {*survey_.program, pass, std::move(chain_keys)});
+  }
+
+  void grant_chains(const PassSurvey& pass, PassState& state, SubtreeSelector selector) {
+    for (const LeaseHandle& handle : survey_.leases) {
+      if (handle.get_pass() != pass.pass || handle.lease->is_running()) continue;
+      state.record_next_subtree(handle.worker->get_name(), handle.lease->report);
+    }
+    std::optional<Prefix> deferred_key;
+    const auto plan_grant = [&](auto slot, const KeyRange& range) {
+      if (owns_key(survey_, context_, range.begin)) {
+        grant_range(*slot, pass.pass, {range});
+      } else if (!deferred_key) {
+        deferred_key = range.begin;
+      }
+      idle_slots_.erase(slot);
+    };
+    for (const auto& [subtree, worker_name] : state.workers_by_next_subtree) {
+      const auto slot = find_warm_slot(worker_name);
+      if (slot == idle_slots_.end()) continue;
+      if (const auto range = selector.take_keys(get_subtree_range(subtree)))
+        plan_grant(slot, *range);
+    }
+    while (!idle_slots_.empty()) {
+      const std::optional<KeyRange> range = selector.take_chain_start(idle_slots_.size() > 1);
+      if (!range) break;
+      plan_grant(idle_slots_.begin(), *range);
+    }
+    if (deferred_key != state.deferred_key) state.deferral_time_ms = context_.now_ms;
+    state.deferred_key = std::move(deferred_key);
   }
 
   void grant_range(const SlotHandle& slot, PassId pass, const FreeRange& free) {
@@ -250,6 +300,17 @@ void truncate_unplanned_leases(const ProgramSurvey& survey, const RoundContext& 
   }
 }
 
+void truncate_at_subtree_ends(const ProgramSurvey& survey, const RoundContext& context) {
+  for (const PassSurvey& pass : survey.open_passes) {
+    if (!pass.uses_chains) continue;
+    for (const LeaseHandle& handle : pass.running_leases) {
+      const std::optional<Prefix> end = find_current_subtree_end(*handle.lease);
+      if (!end || *end >= handle.lease->range.end) continue;
+      truncate_lease(survey, context, handle, {*end, handle.lease->range.end});
+    }
+  }
+}
+
 void preempt_higher_passes(const ProgramSurvey& survey, const RoundContext& context) {
   if (survey.program->busy_slot_count < survey.slots.size()) return;
   const int64_t length_piece_ms = std::max(kLengthPreemptionPieceMs, 2 * context.min_piece_ms);
@@ -284,6 +345,7 @@ size_t plan_grants_and_splits(const ProgramSurvey& survey, const RoundContext& c
 void plan_truncations(const ProgramSurvey& survey, const RoundContext& context) {
   truncate_overlaps(survey, context);
   truncate_unplanned_leases(survey, context);
+  truncate_at_subtree_ends(survey, context);
   preempt_higher_passes(survey, context);
 }
 

@@ -9,8 +9,8 @@ namespace heddle {
 // Gives each idle slot a free range, or requests a split for it. Returns the number of grants.
 size_t plan_grants_and_splits(const ProgramSurvey& survey, const RoundContext& context);
 
-// Ends leases that run into covered or leased keys, leases of a pass that is not open, and leases
-// of a higher pass whose slots a lower pass could use.
+// Ends leases that run into covered or leased keys or past the subtree of a chain, leases of a pass
+// that is not open, and leases of a higher pass whose slots a lower pass could use.
 void plan_truncations(const ProgramSurvey& survey, const RoundContext& context);
 
 }  // namespace heddle

@@ -16,6 +16,7 @@ constexpr int64_t kPeriodicRoundIntervalMs = 250;
 constexpr int64_t kMaxAbsentRoundCount = 600'000 / kPeriodicRoundIntervalMs;
 // A round costs about 3 us per slot and program, so this spacing limits rounds to 12% of a core.
 constexpr int64_t kRoundItemsPerMs = 40;
+constexpr int64_t kFreeRangesPerItem = 4;
 // The shortest piece grows with the number of busy slots, which bounds the rate of grants, and so
 // that of urgent heartbeats and of chunks, whatever the size of the cluster.
 constexpr int64_t kMinPieceMs = 5;
@@ -224,7 +225,7 @@ void Scheduler::run_round(bool is_periodic) {
     ActiveRun& run = *run_survey.run;
     for (const ProgramSurvey& survey : run_survey.programs) {
       if (survey.open_passes.empty()) continue;
-      ++item_count;
+      item_count += 1 + std::ssize(survey.open_passes.back().free_ranges) / kFreeRangesPerItem;
       const size_t grant_count = plan_grants_and_splits(survey, context);
       grant_count_ += grant_count;
       grant_counter_.add_value(static_cast<double>(grant_count));

@@ -1,0 +1,36 @@
+// The order of work for programs whose subtrees of the root take long.
+//
+// Switches to one thread at consecutive steps mostly lead to the same orders of the dependent
+// operations, so an executor that has run one such subtree gets the next ones cheaply. In key order
+// the subtrees of all other threads lie between them. So a lease ends with its subtree, and its
+// worker continues with the same thread at the previous step. Such a sequence is a chain.
+#pragma once
+
+#include "cluster/coordinator/program_survey.h"
+
+namespace heddle {
+
+// Returns the end of the subtree that `lease` is running, if that may belong to a chain.
+std::optional<Prefix> find_current_subtree_end(const Lease& lease);
+
+// Hands out the free keys of one pass during one round.
+class SubtreeSelector {
+ public:
+  SubtreeSelector(const ProgramState& program, const PassSurvey& pass, RangeSet free_keys);
+
+  // Takes the first free keys of `range` that lie in one partition.
+  std::optional<KeyRange> take_keys(const KeyRange& range);
+
+  // Takes keys for a new chain, far from the starts of the others. Only workers know which
+  // subtrees exist, so the range may have none, or several unless `has_further_slots`.
+  std::optional<KeyRange> take_chain_start(bool has_further_slots);
+
+ private:
+  const std::vector<Prefix>& partition_keys_;
+  RangeSet free_keys_;
+  // The highest values in the cursors of the running leases.
+  uint32_t max_step_ = 0;
+  uint32_t max_thread_ = 0;
+};
+
+}  // namespace heddle
