@@ -56,8 +56,9 @@ void LocalReplica::write_objects(std::vector<StoreWrite> writes, Callback<WriteS
                            queued_bytes_ -= byte_count;
                            on_status(std::move(status));
                          }};
+  const std::string run_id = writes.empty() ? "" : writes.front().run_id;
   auto batch = std::make_shared<std::vector<StoreWrite>>(std::move(writes));
-  validations_.add_operation([this, batch, group](const EventLoop::Task& release) {
+  add_validation(run_id, [this, batch, group](const EventLoop::Task& release) {
     scope_.run_blocking_task<std::monostate>(
         [batch] {
           for (StoreWrite& write : *batch) validate_write(write);
@@ -71,6 +72,26 @@ void LocalReplica::write_objects(std::vector<StoreWrite> writes, Callback<WriteS
           start_commit();
         });
   });
+}
+
+LocalReplica::RunValidations::RunValidations(EventLoop& loop)
+    : queue(loop, kMaxConcurrentValidations) {}
+
+// Each run has only a few entries in validations_, so its backlog does not delay the other runs.
+void LocalReplica::add_validation(const std::string& run_id, OperationQueue::Operation validation) {
+  const auto run = validations_by_run_.try_emplace(run_id, scope_.get_loop()).first;
+  ++run->second.unfinished_count;
+  run->second.queue.add_operation(
+      [this, run, validation = std::move(validation)](const EventLoop::Task& release_run) {
+        validations_.add_operation(
+            [this, run, validation, release_run](const EventLoop::Task& release) {
+              validation([this, run, release, release_run] {
+                release();
+                release_run();
+                if (--run->second.unfinished_count == 0) validations_by_run_.erase(run);
+              });
+            });
+      });
 }
 
 void LocalReplica::start_commit() {

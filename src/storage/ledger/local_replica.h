@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -53,6 +54,14 @@ class LocalReplica {
     Callback<WriteStatus> on_status;
   };
 
+  struct RunValidations {
+    explicit RunValidations(EventLoop& loop);
+
+    OperationQueue queue;
+    size_t unfinished_count = 0;
+  };
+
+  void add_validation(const std::string& run_id, OperationQueue::Operation validation);
   void run_read(std::function<void(const ObjectStore&)> read, Callback<> on_done);
   void start_commit();
   void finish_commit(const std::vector<WriteGroup>& groups, Result<CommitResult> result);
@@ -74,6 +83,7 @@ class LocalReplica {
   std::optional<Error> failure_;
 
   OperationQueue validations_;
+  std::map<std::string, RunValidations> validations_by_run_;  // The catalog has the empty run ID.
   OperationQueue reads_;
   OperationQueue compactions_;
   Counter write_counter_{"heddle_storage_writes_total", "Object writes committed."};

@@ -242,6 +242,22 @@ TEST(StorageTest, OverloadedNodeRefusesWritesAndClientRetries) {
   EXPECT_GT(refusal_count, 0);
 }
 
+TEST(StorageTest, BacklogOfOneRunDoesNotDelayAnotherRun) {
+  constexpr int kBacklogSize = 200;
+  StorageCluster cluster(1);
+  cluster.get_process(0).max_blocking_delay_us = 50'000;
+  int stored_count = 0;
+  for (int number = 0; number < kBacklogSize; ++number) {
+    cluster.ledger.put_chunk(make_numbered_chunk(number), [&](const Result<>& result) {
+      stored_count += result.is_ok() ? 1 : 0;
+    });
+  }
+  cluster.simulation.run_for(20);
+  EXPECT_TRUE(cluster.put_chunk(build_chunk({Record()}, {"other_run"}, {})).is_ok());
+  EXPECT_LT(stored_count, kBacklogSize / 4);
+  EXPECT_TRUE(cluster.simulation.run_until([&] { return stored_count == kBacklogSize; }, 10'000));
+}
+
 TEST(StorageTest, SharesArtifactsUntilTheirLastRunIsDeleted) {
   StorageCluster cluster(3);
   Simulation& simulation = cluster.simulation;
