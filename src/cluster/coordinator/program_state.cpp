@@ -286,7 +286,7 @@ std::optional<WorkEstimate> ProgramState::estimate_remaining_work() const {
 }
 
 double ProgramState::estimate_subtree_time_ms(PassId pass) const {
-  if (sample_ || !work_.tree || pass.max_length < 2 || active_time_ms < kWarmUpTimeMs) return 0;
+  if (sample_ || !work_.tree || active_time_ms < kWarmUpTimeMs) return 0;
   const uint64_t stored_count = get_stored_count();
   if (stored_count <= initial_stored_count_) return 0;
   const double subtree_size =

@@ -63,10 +63,12 @@ class PassSurveyor {
     std::ranges::stable_sort(result_.free_ranges, std::greater(), [](const FreeRange& free) {
       return free.duration_ms.value_or(INT64_MAX);
     });
+    // With longer prefixes, the subtrees that share their orders lie in one subtree of the root.
     result_.uses_chains =
+        result_.pass.max_length == 2 &&
         survey_.program->estimate_subtree_time_ms(result_.pass) >=
-        static_cast<double>(
-            std::max(kMinChainedSubtreeMs, kMinPiecesPerChainedSubtree * context_.min_piece_ms));
+            static_cast<double>(std::max(kMinChainedSubtreeMs,
+                                         kMinPiecesPerChainedSubtree * context_.min_piece_ms));
     survey_.open_passes.push_back(std::move(result_));
   }
 
