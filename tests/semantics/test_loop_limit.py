@@ -59,6 +59,49 @@ def test_max_loop_iterations_reaches_a_later_iteration(client, pause):
     assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["assertion"]
 
 
+def compile_finite_loop_beside_sleep(iteration, iteration_count):
+    """A check fails only near the end of a loop that outlasts its time slice."""
+    return compile_text(f"""
+        #include <unistd.h>
+        #include "test_threads.h"
+        pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+        static atomic_int count;
+        static void run_sleeper(void) {{ usleep(1000); }}
+        static void check_count(void) {{ assert(count != {iteration_count - 50}); }}
+        int main(void) {{
+          const pthread_t sleeper = start_thread(run_sleeper);
+          usleep(1);
+          const pthread_t checker = start_thread(check_count);
+          for (int index = 0; index < {iteration_count}; ++index) {{ {iteration} }}
+          join_thread(checker);
+          join_thread(sleeper);
+        }}""")
+
+
+@pytest.mark.parametrize(
+    ("iteration", "iteration_count"),
+    [
+        ("++count;", 300),
+        ("pthread_mutex_lock(&mutex); ++count; pthread_mutex_unlock(&mutex);", 150),
+    ],
+    ids=["atomic", "mutex"],
+)
+def test_time_slice_in_a_finite_loop_is_a_named_limit(client, iteration, iteration_count):
+    binary = compile_finite_loop_beside_sleep(iteration, iteration_count)
+    options = ["--bound", 1, "--max-steps", 100_000]
+    assert client.explore_program(binary, options=options).get_program()["reached_loop_limit"]
+    run = client.explore_program(binary, options=[*options, "--max-loop-iterations", 400])
+    assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["assertion"]
+    assert not run.get_program()["reached_loop_limit"]
+
+
+@pytest.mark.xfail(strict=True, reason="a thread that has used its time slice is no choice")
+def test_finite_loop_keeps_its_switch_points_after_a_time_slice(client):
+    binary = compile_finite_loop_beside_sleep("++count;", 300)
+    options = ["--bound", 1, "--max-steps", 100_000]
+    assert client.explore_program(binary, options=options).exit_code == 1
+
+
 @pytest.mark.parametrize(
     "iteration", ["++count;", "sem_wait(&turns[index]); sem_post(&turns[1 - index]); ++count;"]
 )

@@ -50,6 +50,7 @@ class Scheduler {
     bool wrote_since_lock;  // Whether a shared write followed the last lock operation.
     // Whether only one thread has run since its deadline ended while other threads were working.
     bool has_interrupted_work;
+    bool has_excluded_exhausted_thread;
 
     StepLimits::Counts get_step_counts() const {
       return {step_count - sequential_step_count, sequential_step_count};

@@ -49,7 +49,10 @@ const StepOptions* Scheduler::prepare_step() {
   // The switches that time slices cause add no free choice, since those multiply.
   ThreadSet schedulable = select_fair_threads();
   options_.is_preemptive = schedulable.contains(previous) || !woken.empty();
-  if (slices_.has_exhausted_thread()) schedulable = slices_.select_preferred(schedulable);
+  if (slices_.has_exhausted_thread()) {
+    const ThreadSet preferred = slices_.select_preferred(schedulable);
+    progress_.has_excluded_exhausted_thread |= std::exchange(schedulable, preferred) != preferred;
+  }
   options_.excluded = enabled_ - schedulable;
   if (!options_.excluded.empty()) restricted_loops_.note_excluded_threads(options_.excluded);
   if (woken = woken & schedulable; !woken.empty()) {

@@ -218,7 +218,8 @@ void Scheduler::restrict_switch_points(runtime_api::ScheduleResult& result) cons
 
   std::vector<LoopId> loops;
   for (LoopId loop : restricted_loops_.get_loops()) loops.push_back(loop);
-  result.summary.reached_loop_limit = remove_switch_points(result.switch_points, excluded, loops);
+  result.summary.reached_loop_limit = remove_switch_points(result.switch_points, excluded, loops) ||
+                                      progress_.has_excluded_exhausted_thread;
   for (LoopId loop : loops) result.restricted_loops.push_back(call_stacks_.get_stack(loop));
   result.summary.fairness_excluded_choice = !loops.empty();
 }

@@ -179,8 +179,9 @@ uint64_t TimeSlices::compute_slice_size(ThreadId thread,
   const Slice& slice = slices_[thread];
   const bool polls_flag = slice.flag_poll_count >= kMinLoopPollCount;
   const bool polls_lock = slice.lock_count >= kMinLoopPollCount;
-  const uint32_t iteration_count = polls_flag ? slice.flag_poll_count : slice.lock_count;
-  if ((polls_flag || polls_lock) && iteration_count < max_loop_iterations_) return UINT64_MAX;
+  const uint32_t poll_count = polls_flag ? slice.flag_poll_count : slice.lock_count;
+  const uint32_t iteration_count = polls_flag || polls_lock ? poll_count : slice.step_count;
+  if (iteration_count < max_loop_iterations_) return UINT64_MAX;
   const uint32_t halving_count = std::min(period_.exhausted_period_count / kPeriodsPerHalving, 31U);
   const uint64_t min_step_count = max_steps_ / kMinSliceDivisor >> halving_count;
   if (!deadline) return polls_flag || polls_lock ? min_step_count : UINT64_MAX;
