@@ -98,6 +98,8 @@ class ProgramState {
   // `leased_ms` is the known work in the open passes, of which `first_open_pass` is the first.
   // `is_all_work`: the size of every remaining range is known.
   void record_open_passes(PassId first_open_pass, double leased_ms, bool is_all_work);
+  // Leaves the remaining work to the probes, while the leases hold only a part of it.
+  void discard_lease_estimate() { work_.unswept_count.reset(); }
   const std::optional<TreeEstimate>& get_tree_estimate() const { return work_.tree; }
   std::optional<WorkEstimate> estimate_remaining_work() const;
   double estimate_next_length_core_ms() const;

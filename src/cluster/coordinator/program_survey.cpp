@@ -168,6 +168,7 @@ void summarize_leases(ProgramSurvey& survey) {
   std::vector<int64_t> startup_times_ms;
   for (const PassSurvey& pass : survey.open_passes) {
     program.busy_slot_count += pass.running_leases.size();
+    if (pass.uses_chains) program.discard_lease_estimate();
     for (const FreeRange& free : pass.free_ranges) {
       total_ms += static_cast<double>(free.duration_ms.value_or(0));
       is_size_known &= free.duration_ms.has_value();
