@@ -133,7 +133,7 @@ def test_damaged_metadata_is_refused_and_kept(tmp_path):
     assert (tmp_path / "metadata").read_bytes() == content
 
 
-@pytest.mark.parametrize("release", RELEASES[1:])
+@pytest.mark.parametrize("release", RELEASES)
 def test_cluster_gives_the_same_answers_and_then_needs_no_etcd_data(release, tmp_path):
     fixture = load_fixture(f"{release}_cluster")
     with start_cluster(tmp_path, "--workers=0") as cluster:
