@@ -55,3 +55,9 @@ the other 23 programs have the same numbers.
 
 The waiting model still lets a short clock poll expire without a stall. A 20 ms poll beside a thread that yields 40 times expires
 in the root, and the rules allow that, since both threads only poll.
+
+## Time slices in finite loops
+
+A test of spdlog led to a false "complete": beside a 5 ms sleep, main's slice ended in iteration 500 of a loop of 600, and a
+checker could not be delayed until iteration 550. Such a result now names `max_loop_iterations`, which lengthens every kind of slice.
+Offering the exhausted thread as a choice was not built: the bug would still need a second preemption, and a sampler could renew the slice without end.

@@ -1,0 +1,44 @@
+# Chains of subtrees
+
+## Problem
+
+During [the night](whole-night.md), workers of `log_append_5` spent 86% of their time in translated code, with half-empty caches.
+The switches to one thread at about five consecutive steps lead to the same orders, and [running ahead](running-ahead.md) computes
+those subtrees together. In key order they are 38 subtrees apart, or hours of one worker's time. With 50 workers or more, another worker
+owned them, so the results were never used and the same segments ran on several machines.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Order the keys by thread first | It changes every stored format. Not built. |
+| A worker runs its own range by thread, and stores the results | Its share of the tree spans only one or two steps. Not built. |
+| Leases that are sets of ranges | A change of the protocol and of splitting. Not built. |
+| One lease per subtree, chosen by the coordinator | Chosen. Workers and the verifier are unchanged. |
+
+## Measurements
+
+The coordinators were replaced during the night. Busy core-ms per schedule, before that and over the rest of each tree:
+
+| Threads | `log_append` | `lease_table` |
+|---|---|---|
+| 8 | 7.4, then 9.8 | 19.0, then 22.4 |
+| 16 | 6.6, then 6.0 | 18.7, then 19.5 |
+| 24 | 13.9, then 6.7 | 14.2, then 11.2 |
+| 32 | 14.9, then 10.5 | 6.4, then 6.5 |
+| 39 | 65.0, then 19.7 | 5.1, then 8.0 |
+
+The rest took 376 core-hours, where the costs just before the change gave 536. The parts of the trees differ, and 394 cold workers
+joined at the same time, so this does not show whether chains caused the increases. With 8 threads, a range already contains the related subtrees.
+
+In a simulation with 230 subtrees and an unlimited cache, 27% of the schedules missed the cache with 4 workers, and 61% with 24: chains get
+short when few subtrees are left per worker. With 4 workers, key order was as good, at 26%. Eight trees of 2M to 6M schedules on
+992 workers cost several times their profiles, probably for that reason.
+
+## Failures
+
+- The first version applied to passes of any length. Three simulated tests failed: a cut-off worker stopped after one subtree, a skewed tree
+  left workers idle, and the estimated finish was wrong. With longer prefixes the related subtrees lie inside one subtree of the root, so chains
+  are now limited to length 2. There, a cut-off worker still stops early.
+- The first unit test passed without chains, because its simulated cache was unlimited.
+- The coordinator does not know which subtrees exist, so some grants are empty, and a chain ends at the first missing subtree.
