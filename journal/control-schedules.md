@@ -24,9 +24,18 @@ Failures on the way:
   control passed, and the flusher's bug stayed hidden. It also ignored an entry at the first step, and entries in long loops.
 - The new kinds of deviation needed a longer span head. The first encoding began with a zero byte, which ends the spans of a record.
 
-Workers that loop until a sleeper stops them take the third control to `max_steps`. Only the root's control runs that far;
-its result stands for all schedules. Finite work of more than `max_steps` steps looks the same, so a watchdog that cancels it
-gives a false bug, whose message names the setting. Calling such a root `blocked` would block every stress test whose root has a real bug.
+Workers that loop until a sleeper stops them take the third control to its step limit. Only the root's control runs that far;
+its result stands for all schedules. With `max_steps` as that limit, a watchdog that cancelled longer finite work gave a false bug.
+The steps of that control have no alternatives, so they now count as sequential ones, of which there may be 16 times as many.
+
+No limit tells still longer work from an endless loop. The options for a root that fails then:
+
+| Option | Assessment |
+|---|---|
+| Always a bug | Reports a limit of Heddle as the program's bug. |
+| Always `blocked` | Blocks every stress test whose root has a real bug. |
+| `blocked` if the same check fails when the timer fires at once | Still blocks a stress test that always fails. |
+| The same, unless the timer is a sleep of main or of a joined thread | Chosen. A test that always waits for a sleep uses it as its duration. |
 
 A control with longer slices, instead of unlimited ones, would always end. It was rejected: a bug that depends on the
 iteration at which a worker stops would pass in that control by chance.
@@ -59,5 +68,20 @@ in the root, and the rules allow that, since both threads only poll.
 ## Time slices in finite loops
 
 A test of spdlog led to a false "complete": beside a 5 ms sleep, main's slice ended in iteration 500 of a loop of 600, and a
-checker could not be delayed until iteration 550. Such a result now names `max_loop_iterations`, which lengthens every kind of slice.
-Offering the exhausted thread as a choice was not built: the bug would still need a second preemption, and a sampler could renew the slice without end.
+checker could not be delayed until iteration 550. Three more cases have the same cause:
+
+- The starvation check interrupts a loop after 16,381 steps, with no timer at all.
+- A loop that ends within 64 steps after its slice counts as stopped by another thread, and loses its earlier switch points too.
+- So does a finite scan that the other thread really stops, because the slice has let that thread run.
+
+| Option | Assessment |
+|---|---|
+| Run every loop for `max_steps` / 16 steps before its slice ends | Each schedule of a stress test has up to 62 times the steps. Not built. |
+| The exhausted thread stays a choice | The bug needs two preemptions, PCT renews the slice without end, and the last two cases remain. Not built. |
+| The same as a free choice | Doubles the schedules of a stress test, and the new ones are long. Not built. |
+| A deviation at the schedule's first switch point that pays for the thread's next preemption | Chosen: `SliceExtensions`. |
+
+Only the finished schedule shows that a thread was interrupted, so the child is added afterwards, and other programs keep their trees.
+A schedule's children follow its last entry, which is why the deviation must precede the loop. An endless loop costs one long schedule
+per parent and thread: `lost_update_until_wakeup.c` has 227 schedules at bound 1 instead of 223. A finite loop has the
+preemptions of its first slice twice, with and without the deviation. `sample` does not take the deviation.

@@ -164,12 +164,12 @@ struct TimeJump {
     kStall,      // A ChoiceKind::kStall has ended the wait of `thread`.
     kLoopStall,  // `thread` has polled the clock, or slept with ineffective yields.
     kDelay,      // A ChoiceKind::kLateReading of `thread`.
-    kWork,       // The sum of the time at no cost. It has only `duration_ns`.
+    kWork,       // The sum of the time at no cost. Its wait is a watchdog, if any.
   };
 
   Cause cause = Cause::kStall;
   ThreadId thread = 0;
-  // The first step at which a kStall was possible, or the step after a kLoopStall.
+  // The first step at which a kStall was possible, or the step after a kLoopStall, or 0.
   uint32_t control_step = 0;
   uint64_t duration_ns = 0;
   Stack stack;

@@ -93,7 +93,7 @@ def parametrize_programs(directory_name):
     """Passes `case` for each program below tests/programs/`directory_name` and each compiler.
 
     The program's name selects one of -O0 to -O3, and one compiler for the C++ directories.
-    HEDDLE_ALL_OPTIMIZATION_LEVELS selects all combinations, and the fixed C++ public reports.
+    HEDDLE_ALL_OPTIMIZATION_LEVELS selects all combinations.
     """
     directory = PROGRAMS_DIRECTORY / directory_name
     parameters = []
@@ -104,8 +104,6 @@ def parametrize_programs(directory_name):
                 continue
             levels = [(zlib.crc32(source.name.encode()) + 2 * index) % 4]
             if has_one_compiler(source) and levels[0] % 2 != index and not SELECTED_TOOLCHAINS:
-                levels = []
-            if source.match("correct/public_reports/*.cpp"):
                 levels = []
             for level in range(4) if "HEDDLE_ALL_OPTIMIZATION_LEVELS" in os.environ else levels:
                 case = ProgramCase(source, compiler, level)

@@ -51,11 +51,10 @@ def check_schedule_count(case, schedule_count):
 
 
 def list_unpinned_sources():
-    """Leaves out the fixed C++ public reports, which do not run by default."""
     pinned = {PROGRAMS_DIRECTORY / key[0] for key in parse_counts(COUNTS_PATH.read_text())}
     return [
         source.name
         for directory in ("correct", "buggy")
         for source in sorted((PROGRAMS_DIRECTORY / directory).rglob("*.c*"))
-        if source not in pinned and not source.match("correct/public_reports/*.cpp")
+        if source not in pinned
     ]

@@ -1,8 +1,11 @@
 """Which iterations of a long loop have switch points, and how loops share the steps."""
 
+import json
+
 import pytest
 
-from support.compiler import compile_text
+from support.compiler import compile_program, compile_text
+from support.executors import collect_exit_codes
 
 
 def compile_loop(loop):
@@ -95,11 +98,71 @@ def test_time_slice_in_a_finite_loop_is_a_named_limit(client, iteration, iterati
     assert not run.get_program()["reached_loop_limit"]
 
 
-@pytest.mark.xfail(strict=True, reason="a thread that has used its time slice is no choice")
 def test_finite_loop_keeps_its_switch_points_after_a_time_slice(client):
     binary = compile_finite_loop_beside_sleep("++count;", 300)
     options = ["--bound", 1, "--max-steps", 100_000]
     assert client.explore_program(binary, options=options).exit_code == 1
+
+
+@pytest.mark.parametrize(
+    ("iteration", "iteration_count"),
+    [
+        ("++count;", 130),
+        ("if (should_stop) break; ++count;", 200),
+        ("pthread_mutex_lock(&mutex); ++count; pthread_mutex_unlock(&mutex);", 100),
+    ],
+    ids=["ends_soon_after_slice", "stopped_by_observer", "mutex"],
+)
+def test_one_preemption_reaches_each_iteration_beside_a_heartbeat(
+    client, iteration, iteration_count
+):
+    binary = compile_text(f"""
+        #include <unistd.h>
+        #include "test_threads.h"
+        pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+        atomic_int should_stop, count, observed_count, tick_count;
+        static void send_heartbeats(void) {{ for (;; ++tick_count) usleep(100); }}
+        static void observe_count(void) {{ observed_count = count; should_stop = 1; }}
+        int main(void) {{
+          start_thread(send_heartbeats);
+          usleep(1);
+          const pthread_t observer = start_thread(observe_count);
+          for (int index = 0; index < {iteration_count}; ++index) {{ {iteration} }}
+          join_thread(observer);
+          return observed_count;
+        }}""")
+    options = ["--bound", 1, "--max-steps", 100_000]
+    records = client.explore_program(binary, options=options).list_records()
+    assert collect_exit_codes(records) == set(range(iteration_count + 1))
+    replayed = client.explore_program(binary, options=[*options, "--executor", "replay"])
+    assert replayed.list_records() == records
+
+
+def test_finite_loop_keeps_its_switch_points_after_a_starvation_check(client):
+    binary = compile_text("""
+        #include "test_threads.h"
+        static atomic_int count;
+        static void check_count(void) { assert(count != 16990); }
+        int main(void) {
+          const pthread_t checker = start_thread(check_count);
+          for (int index = 0; index < 17000; ++index) ++count;
+          join_thread(checker);
+        }""")
+    # Bound 1 has 33,000 long schedules, so only the failing one runs.
+    run = client.explore_program(binary, options=["--bound", 0])
+    (root,) = run.list_records()
+    assert root["deviation_points"] == ["1:yields1"]
+    arguments = ("--format", "json", "--prefix", "1:yields1,16991:1", run.run_id)
+    trace = json.loads(client.run_command("replay", *arguments, exit_codes=(1,)).stdout)
+    assert (trace["outcome"], trace["preemption_count"]) == ("assertion", 1)
+
+
+def test_extended_slice_of_an_endless_loop_has_no_children(client):
+    binary = compile_program("buggy/time/lost_update_until_wakeup.c")
+    options = ["--bound", 1, "--max-switches", 1, "--max-steps", 100_000]
+    records = client.explore_program(binary, options=options).list_records()
+    extended = [record for record in records if "yields" in record["prefix"]]
+    assert [record["switch_points"] + record["deviation_points"] for record in extended] == [[], []]
 
 
 @pytest.mark.parametrize(

@@ -138,17 +138,53 @@ def test_root_is_blocked_if_it_passes_once_its_threads_work_on(client, condition
     assert client.explore_program(binary, options=options).exit_code == 0
 
 
-@pytest.mark.xfail(strict=True, reason="work beyond max_steps counts as endless")
-def test_cancelled_work_beyond_max_steps_is_no_bug(client):
-    binary = compile_text("""
+WATCHDOG_MAIN = "start_thread(cancel_later); RUN_THREADS(process_items, process_items);"
+JOINED_SLEEPER_MAIN = "RUN_THREADS(cancel_later, process_items, process_items);"
+SLEEPING_MAIN = "pthread_t id = start_thread(process_items); cancel_later(); join_thread(id);"
+
+
+def explore_cancelled_work(client, statements, item_limit, condition):
+    """Runs the root with a max_steps of 50,000, so its control schedule has 800,000 steps."""
+    binary = compile_text(f"""
         #include <unistd.h>
         #include "test_threads.h"
         static atomic_int is_cancelled, item_count;
-        static void cancel_later(void) { sleep(4); is_cancelled = 1; }
-        int main(void) {
-          start_thread(cancel_later);
-          while (!is_cancelled && ++item_count < 50000) {}
-          assert(item_count == 50000);
-        }""")
-    run = client.explore_program(binary, options=["--max-switches", 0, "--max-steps", 50_000])
-    assert run.get_program()["bugs"] == []
+        static void cancel_later(void) {{ sleep(4); is_cancelled = 1; }}
+        static void process_items(void) {{
+          while (!is_cancelled && ++item_count < {item_limit}) {{}}
+        }}
+        int main(void) {{
+          {statements}
+          assert({condition});
+        }}""")
+    return client.explore_program(binary, options=["--max-switches", 0, "--max-steps", 50_000])
+
+
+@pytest.mark.parametrize(
+    ("statements", "item_limit"),
+    [
+        ("start_thread(cancel_later); process_items();", 50_000),
+        (JOINED_SLEEPER_MAIN, 50_000),
+        (SLEEPING_MAIN, 50_000),
+        (WATCHDOG_MAIN, 1_000_000_000),
+    ],
+    ids=["watchdog", "joined_sleeper", "sleeping_main", "beyond_control_schedule"],
+)
+def test_cancelled_work_beyond_max_steps_is_no_bug(client, statements, item_limit):
+    run = explore_cancelled_work(client, statements, item_limit, f"item_count >= {item_limit}")
+    assert (run.get_program()["bugs"], run.list_unexplored()) == ([], [("root", "blocked")])
+    assert "raise max_steps" in run.get_program()["blocked"][0]["cause"]
+
+
+@pytest.mark.parametrize(
+    ("statements", "condition"),
+    [
+        (WATCHDOG_MAIN, "item_count < 10"),
+        (JOINED_SLEEPER_MAIN, "item_count < 0"),
+        (SLEEPING_MAIN, "item_count < 0"),
+    ],
+    ids=["needs_iterations", "joined_sleeper", "sleeping_main"],
+)
+def test_failing_root_of_a_stress_test_is_a_bug(client, statements, condition):
+    program = explore_cancelled_work(client, statements, 1_000_000_000, condition).get_program()
+    assert ([bug["kind"] for bug in program["bugs"]], program["blocked"]) == (["assertion"], [])

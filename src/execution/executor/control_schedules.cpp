@@ -24,8 +24,9 @@ bool has_exited_successfully(const runtime_api::ScheduleResult& result) {
 
 }  // namespace
 
-ControlSchedules::Verdict ControlSchedules::classify_failure(const Prefix& prefix,
-                                                             const std::vector<TimeJump>& jumps) {
+ControlSchedules::Verdict ControlSchedules::classify_failure(
+    const Prefix& prefix, const runtime_api::ScheduleResult& result) {
+  const std::vector<TimeJump>& jumps = result.time_jumps;
   for (const TimeJump& jump : jumps) {
     const bool is_stall =
         jump.cause == TimeJump::Cause::kStall || jump.cause == TimeJump::Cause::kLoopStall;
@@ -41,11 +42,25 @@ ControlSchedules::Verdict ControlSchedules::classify_failure(const Prefix& prefi
   if (jumps.front().cause != TimeJump::Cause::kWork && passes_with(TimeControl::kHideStalls)) {
     return Verdict::kTimingAssumption;
   }
-  if (jumps.back().cause == TimeJump::Cause::kWork && can_root_finish_work() &&
-      passes_with(TimeControl::kFinishWork)) {
-    return Verdict::kUnfinishedWork;
-  }
-  return Verdict::kBug;
+  if (jumps.back().cause != TimeJump::Cause::kWork) return Verdict::kBug;
+  const bool is_unfinished = can_root_finish_work()
+                                 ? passes_with(TimeControl::kFinishWork)
+                                 : prefix.empty() && is_root_cancelled_by_watchdog(result);
+  return is_unfinished ? Verdict::kUnfinishedWork : Verdict::kBug;
+}
+
+// Work beyond the step limit of a control schedule may be finite. If a watchdog cancels such work,
+// the same check fails when the watchdog fires at once. A bug in the workers' loops needs them to
+// run.
+bool ControlSchedules::is_root_cancelled_by_watchdog(const runtime_api::ScheduleResult& root) {
+  const TimeJump& work = root.time_jumps.back();
+  if (work.control_step == 0) return false;
+  const PrefixEntry stall{work.control_step, {ChoiceKind::kStall, work.thread}};
+  const runtime_api::ScheduleResult control = replay_schedule({.prefixes = {Prefix{stall}}});
+  return control.summary.has_failed_check && !control.findings.empty() &&
+         control.summary.status == runtime_api::ScheduleStatus::kExecuted &&
+         control.findings.front().kind == root.findings.front().kind &&
+         control.findings.front().location == root.findings.front().location;
 }
 
 bool ControlSchedules::fails_after_earliest_stall(const Prefix& prefix, const TimeJump& stall) {
@@ -70,8 +85,8 @@ bool ControlSchedules::fails_after_earliest_stall(const Prefix& prefix, const Ti
   return has_failed_check_by_prefix_[control] = result->summary.has_failed_check;
 }
 
-// Workers that loop until a sleeper stops them take a control schedule to max_steps. The root shows
-// that once for all schedules.
+// Workers that loop until a sleeper stops them take a control schedule to its step limit. The root
+// shows that once for all schedules.
 bool ControlSchedules::can_root_finish_work() {
   if (!can_root_finish_work_) {
     can_root_finish_work_ =

@@ -16,7 +16,7 @@ class ControlSchedules {
   enum class Verdict {
     kBug,
     kTimingAssumption,
-    kUnfinishedWork,  // The check passes if the threads work on. A timing assumption too.
+    kUnfinishedWork,  // The check needs the threads to work on. A timing assumption too.
   };
 
   using ScheduleRunner = std::function<runtime_api::ScheduleResult(const Prefix&)>;
@@ -27,13 +27,14 @@ class ControlSchedules {
   // Control schedules without a TimeControl then use `runner`, unless it does not execute them.
   void set_memoizing_runner(ScheduleRunner runner) { memoizing_runner_ = std::move(runner); }
 
-  // `jumps` are the time_jumps of the schedule `prefix`. Throws kUnavailable if a control schedule
-  // cannot run.
-  Verdict classify_failure(const Prefix& prefix, const std::vector<runtime_api::TimeJump>& jumps);
+  // `result` is that of the schedule `prefix`, and has time_jumps. Throws kUnavailable if a control
+  // schedule cannot run.
+  Verdict classify_failure(const Prefix& prefix, const runtime_api::ScheduleResult& result);
 
  private:
   bool fails_after_earliest_stall(const Prefix& prefix, const runtime_api::TimeJump& stall);
   bool can_root_finish_work();
+  bool is_root_cancelled_by_watchdog(const runtime_api::ScheduleResult& root);
   runtime_api::BatchRequest make_guided_request(const Prefix& prefix);
   runtime_api::ScheduleResult replay_schedule(const runtime_api::BatchRequest& request);
 

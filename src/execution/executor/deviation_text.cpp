@@ -61,6 +61,10 @@ std::string describe_effect(const runtime_api::ScheduleResult& result,
       return "reaches its deadline while another thread could still run, or ahead of an earlier "
              "deadline";
     case ChoiceKind::kIneffectiveYields:
+      if (const uint32_t index = deviation.choice.get_index(); index != 0) {
+        return fmt::format("precedes a long loop of thread {} that no time slice interrupts",
+                           index - 1);
+      }
       return "lets no other thread run, and neither does the rest of its loop";
     default:
       return "is followed by an allocation or a thread creation that gets another address, or by a "

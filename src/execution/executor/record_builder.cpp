@@ -170,7 +170,7 @@ std::string RecordBuilder::classify_timing(const Prefix& prefix,
                                            runtime_api::ScheduleResult& result) {
   if (result.time_jumps.empty() || result.findings.empty()) return "";
   if (std::string rule = find_timing_suppression(result); !rule.empty()) return rule;
-  const auto verdict = control_schedules_.classify_failure(prefix, result.time_jumps);
+  const auto verdict = control_schedules_.classify_failure(prefix, result);
   if (verdict == ControlSchedules::Verdict::kUnfinishedWork && prefix.empty()) {
     result.summary.exceeded_limit = runtime_api::kTimeSliceLimit;
   } else if (verdict == ControlSchedules::Verdict::kBug) {

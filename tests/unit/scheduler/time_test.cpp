@@ -97,8 +97,9 @@ class TimeSlicesTest : public testing::Test {
 
   void run_steps(const TimeSlices::Step& step, uint32_t count) {
     for (step_count_ += count; count > 0; --count) {
-      if (slices_.is_tracked(step.thread) && slices_.note_step(step)) {
-        slices_.check_slice(step.thread, deadline_, kMaxSteps);
+      if (slices_.is_tracked(step.thread) && slices_.note_step(step) &&
+          slices_.check_slice(step.thread, deadline_, kMaxSteps)) {
+        slices_.end_slice(step.thread, deadline_);
       }
     }
   }

@@ -217,6 +217,14 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
     describe_final_request(scheduler, result);
   } else if (scheduler.get_ending() == Scheduler::Ending::kStepLimit) {
     add_finding(Outcome::kHang, describe_step_limit(scheduler, result.summary));
+    // An extended producer may leave more work for its consumer than the root shows.
+    if (scheduler.has_slice_extension() && result.summary.exceeded_limit != runtime_api::kNoLimit &&
+        scheduler.get_step_limits().find_reached_limits(
+            scheduler.get_progress().get_step_counts()) != 0) {
+      result.summary.status = ScheduleStatus::kRefused;
+      result.detail = result.findings.back().message +
+                      " after an extended time slice; if the test ends by itself, raise max_steps";
+    }
   } else if (scheduler.get_ending() == Scheduler::Ending::kTooLongForUndoLog) {
     result.summary.status = ScheduleStatus::kNeedsReplay;
     result.detail = "a very long series of steps with one enabled thread";
@@ -238,7 +246,7 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
       has_ending_finding && (has_ended_at_check(scheduler) || time_jumps.has_failed_check());
   if (result.summary.has_failed_check)
     time_jumps.describe_jumps(scheduler.get_call_stacks(), result);
-  // A watchdog has fired at no cost. The work may end beyond the max_steps of a control schedule.
+  // A watchdog has fired at no cost. The work may end beyond the step limit of a control schedule.
   if (scheduler.get_progress().has_interrupted_work && !result.time_jumps.empty() &&
       result.time_jumps.front().cause == TimeJumps::Cause::kWork) {
     result.summary.exceeded_limit = runtime_api::kTimeSliceLimit;

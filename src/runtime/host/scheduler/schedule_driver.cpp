@@ -83,6 +83,7 @@ std::string run_forced_step(Scheduler& scheduler, const StepOptions& options,
     if (std::string cause = check_forced_thread(options, thread); !cause.empty()) return cause;
   }
   observer.force_switch(thread);
+  scheduler.take_slice_extension(forced_deviations);
   execute_traced_step(scheduler, thread, trace_detail, result);
   const size_t taken_count = scheduler.get_deviations().get_taken_deviations().size();
   if (taken_count == forced_deviations.size()) return "";
@@ -119,12 +120,14 @@ void run_guided_step(Scheduler& scheduler, const StepOptions& options, GuidedSam
   DeviationOffers& deviations = scheduler.get_deviations();
   const uint32_t step = deviations.get_step();
   ThreadId thread = sampler.choose_thread(options);
-  deviations.begin_step(step, sampler.prepare_deviations(thread, step));
+  const std::span<const PrefixEntry> forced_deviations = sampler.prepare_deviations(thread, step);
+  deviations.begin_step(step, forced_deviations);
   if (thread != options.default_thread && options.enabled.contains(thread)) {
     result.sampled_prefix.push_back({step, thread});
   } else {
     thread = offer_stalls(scheduler, options);
   }
+  scheduler.take_slice_extension(forced_deviations);
   execute_traced_step(scheduler, thread, TraceDetail::kSteps, result);
   if (step < result.steps.size()) sampler.note_step(result.steps.back());
   for (const runtime_api::Deviation& deviation : deviations.get_taken_deviations()) {
@@ -183,7 +186,8 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
                           result);
     }
 
-    if (next_entry != prefix.end()) continue;
+    // A control schedule has no children, and may have millions of steps.
+    if (next_entry != prefix.end() || scheduler.is_control_schedule()) continue;
     const bool has_entry = progress.prefix_entry_count != earlier_entry_count;
     if (has_entry) result.switch_points.clear();
     if (deviations.has_children()) deviations.append_spans(result.switch_points);

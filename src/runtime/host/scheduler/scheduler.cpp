@@ -49,6 +49,9 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
   step.is_forced =
       thread != options_.default_thread && !sync_.deviations.is_taken(ChoiceKind::kStall);
   step.is_preemption = step.is_forced && options_.is_preemptive;
+  if (step.is_forced && options_.enabled.contains(progress_.previous_thread)) {
+    extensions_.note_preemption(progress_.previous_thread);
+  }
   progress_.prefix_entry_count += step.is_forced ? 1 : 0;
   progress_.preemption_count += step.is_preemption ? 1 : 0;
   progress_.sequential_step_count += is_sequential_step_ ? 1 : 0;

@@ -19,6 +19,7 @@
 #include "runtime/host/scheduler/ineffective_yields.h"
 #include "runtime/host/scheduler/polling_loops.h"
 #include "runtime/host/scheduler/restricted_loops.h"
+#include "runtime/host/scheduler/slice_extensions.h"
 #include "runtime/host/scheduler/spin_detector.h"
 #include "runtime/host/scheduler/starvation_check.h"
 #include "runtime/host/scheduler/step_limits.h"
@@ -69,12 +70,16 @@ class Scheduler {
 
   // Makes this a control schedule. Call it before start_main.
   void set_time_control(runtime_api::TimeControl control);
+  bool is_control_schedule() const { return time_control_ != runtime_api::TimeControl::kNone; }
   // Runs main from `context` to its first visible operation.
   void start_main(const Context& context);
 
   // Call these two alternately, until prepare_step returns null.
   const StepOptions* prepare_step();
   runtime_api::Step execute_step(ThreadId thread);
+  // Call this before execute_step, and after the offer of stalls, if the step has forced
+  // `deviations`. No step offers SliceExtensions by itself: restrict_switch_points adds them.
+  void take_slice_extension(std::span<const PrefixEntry> deviations);
   // Of the last step on a 16-byte object, without its step_index.
   const runtime_api::HighWords& get_high_words() const { return high_words_; }
 
@@ -86,11 +91,12 @@ class Scheduler {
   // The running segment reads the virtual time at `context`.
   uint64_t read_timestamp_counter_ns(const Context& context);
 
-  // Removes from `result` the switch points that the heuristics exclude, and lists the loops at
-  // which they have removed choices.
+  // Removes from `result` the switch points that the heuristics exclude, lists the loops at
+  // which they have removed choices, and adds the children of SliceExtensions.
   void restrict_switch_points(runtime_api::ScheduleResult& result) const;
 
   const TimeJumps& get_time_jumps() const { return time_jumps_; }
+  bool has_slice_extension() const { return extensions_.has_extension(); }
   const StackTable& get_call_stacks() const { return call_stacks_; }
   bool has_ended() const { return ending_.has_value(); }
   Ending get_ending() const { return *ending_; }
@@ -193,6 +199,7 @@ class Scheduler {
   StarvationCheck starvation_check_{undo_log_};
   PollingLoops polling_loops_{undo_log_, settings_, [this] { return locate_loop(); }};
   TimeSlices slices_{undo_log_, settings_, [this] { return locate_loop(); }};
+  SliceExtensions extensions_{undo_log_, settings_.max_steps};
   IneffectiveYields ineffective_yields_{undo_log_, settings_.max_steps};
   RestrictedLoops restricted_loops_{undo_log_};
   StepSites step_sites_{settings_.max_loop_iterations};

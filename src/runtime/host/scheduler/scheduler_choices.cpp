@@ -44,7 +44,9 @@ const StepOptions* Scheduler::prepare_step() {
     woken = update_period();
     deadlines_.note_possible_stalls(progress_.step_count, waiting_);
   }
-  is_sequential_step_ = enabled_.size() == 1 && !slices_.has_period();
+  is_sequential_step_ = slices_.has_period()
+                            ? time_control_ == runtime_api::TimeControl::kFinishWork
+                            : enabled_.size() == 1;
 
   // The switches that time slices cause add no free choice, since those multiply.
   ThreadSet schedulable = select_fair_threads();
@@ -52,6 +54,9 @@ const StepOptions* Scheduler::prepare_step() {
   if (slices_.has_exhausted_thread()) {
     const ThreadSet preferred = slices_.select_preferred(schedulable);
     progress_.has_excluded_exhausted_thread |= std::exchange(schedulable, preferred) != preferred;
+  }
+  if (extensions_.is_preemption_free(previous) && schedulable.contains(previous)) {
+    options_.is_preemptive = false;
   }
   options_.excluded = enabled_ - schedulable;
   if (!options_.excluded.empty()) restricted_loops_.note_excluded_threads(options_.excluded);
@@ -124,6 +129,14 @@ ThreadSet Scheduler::select_fair_threads() {
   const ThreadSet starved =
       starvation_check_.find_starved_threads(progress_.step_count, previous, enabled_);
   if (starved.empty()) return schedulable;
+  // A postponed thread may be blocked only briefly, by a thread with which it takes turns.
+  const ThreadSet interrupted =
+      (schedulable | (extensions_.get_postponed_threads() & sync_.unfinished_threads)) - starved;
+  bool is_postponed = false;
+  for (ThreadId thread : interrupted) {
+    is_postponed |= extensions_.postpone_interruption(thread, progress_.step_count);
+  }
+  if (is_postponed) return schedulable;
   if (starved != enabled_) restricted_loops_.add_loop(locate_loop());
   return starved;
 }

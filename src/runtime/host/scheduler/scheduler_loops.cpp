@@ -1,8 +1,10 @@
 // Passes the events of a step to the heuristics for loops, and offers ineffective yields.
 
+#include <algorithm>
 #include <utility>
 
 #include "runtime/host/scheduler/scheduler.h"
+#include "runtime/host/support/thread_sets.h"
 
 namespace heddle::runtime {
 namespace {
@@ -43,6 +45,8 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
     } else if (kind == OperationKind::kThreadCancel) {
       spins_.interrupt_spin(operation.request.value);
       blocked_.invalidate_threads(blocked_.get_threads());
+    } else if (kind == OperationKind::kThreadJoin && reply == 0) {
+      time_jumps_.note_join(operation.request.object);
     }
   }
 
@@ -72,6 +76,8 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
   if (verdict == PollingLoops::Verdict::kWaiting) {
     slices_.note_waiting_loop(thread);
     limit_waiting_loop();
+  } else {
+    extensions_.note_endless_loops(make_singleton(thread));
   }
   if (ineffective_yields_.is_active()) ineffective_yields_.end_unbounded_loop(progress_.step_count);
 }
@@ -190,7 +196,17 @@ void Scheduler::offer_ineffective_loop(LoopId loop, bool includes_sleeps) {
   fairness_.restore_priority(thread);
 }
 
+void Scheduler::take_slice_extension(std::span<const PrefixEntry> deviations) {
+  for (const auto& [step, choice] : deviations) {
+    const std::optional<ThreadId> thread = SliceExtensions::find_extended_thread(choice);
+    if (thread && sync_.deviations.offer(choice.get_kind(), make_singleton(choice.get_index()))) {
+      extensions_.start_extension(*thread, progress_.prefix_entry_count + 1);
+    }
+  }
+}
+
 void Scheduler::record_step_site(ThreadId thread) {
+  if (is_control_schedule()) return;
   const SuspendedThread& suspended = threads_[thread];
   step_sites_.record_step(progress_.step_count - 1, thread,
                           combine_hashes(suspended.context.rip, suspended.context.rsp),
@@ -209,7 +225,14 @@ uint32_t Scheduler::intern_call_stack(const Context& context) {
 }
 
 void Scheduler::restrict_switch_points(runtime_api::ScheduleResult& result) const {
-  if (!restricted_loops_.has_located_loop()) return;
+  std::vector<SwitchPointSpan>& spans = result.switch_points;
+  if (extensions_.is_last_entry_unused(progress_.prefix_entry_count)) spans.clear();
+  if (!restricted_loops_.has_located_loop() || is_control_schedule()) return;
+  // The step of the last prefix entry has no span of threads or stalls.
+  const auto first_span = std::ranges::find_if(
+      spans, [](const SwitchPointSpan& span) { return span.kind <= ChoiceKind::kStall; });
+  const uint32_t extension_step = first_span != spans.end() ? first_span->first_step : UINT32_MAX;
+
   std::vector<LoopSteps> loop_steps;
   slices_.list_loop_steps(progress_.step_count, loop_steps);
   ineffective_yields_.list_loop_steps(loop_steps);
@@ -218,10 +241,14 @@ void Scheduler::restrict_switch_points(runtime_api::ScheduleResult& result) cons
 
   std::vector<LoopId> loops;
   for (LoopId loop : restricted_loops_.get_loops()) loops.push_back(loop);
-  result.summary.reached_loop_limit = remove_switch_points(result.switch_points, excluded, loops) ||
-                                      progress_.has_excluded_exhausted_thread;
+  result.summary.reached_loop_limit =
+      remove_switch_points(spans, excluded, loops) || progress_.has_excluded_exhausted_thread;
   for (LoopId loop : loops) result.restricted_loops.push_back(call_stacks_.get_stack(loop));
   result.summary.fairness_excluded_choice = !loops.empty();
+  if (polling_loops_.has_spare_steps(
+          limits_.get_remaining_step_count(progress_.get_step_counts()))) {
+    extensions_.insert_children(extension_step, spans);
+  }
 }
 
 }  // namespace heddle::runtime

@@ -87,7 +87,13 @@ void Scheduler::end_wait(ThreadId thread) {
   } else if (is_timeout) {
     note_yield(Fairness::Yield::kToStarved);
   }
-  if (is_timeout && deadlines_.get_wait(thread).duration_ns != 0) slices_.note_wakeup(thread);
+  if (is_timeout && deadlines_.get_wait(thread).duration_ns != 0) {
+    slices_.note_wakeup(thread);
+    // If other threads still work, `thread` may be the one that ends their loops.
+    if (!(enabled_ - deadlines_.get_due_threads()).empty()) {
+      extensions_.note_endless_loops(sync_.unfinished_threads - deadlines_.get_due_threads());
+    }
+  }
   deadlines_.end_wait(thread);
 }
 
@@ -140,7 +146,12 @@ ThreadSet Scheduler::update_period() {
   const ThreadSet running = enabled_;
   deadlines_.advance_time(deadline_ns);
   update_candidates();
-  return enabled_ - running;
+  const ThreadSet due = enabled_ - running;
+  for (ThreadId thread : due) {
+    time_jumps_.note_wait_ended_by_work(thread, deadlines_.get_wait(thread),
+                                        deadlines_.get_first_stall_step(thread));
+  }
+  return due;
 }
 
 // `is_repeated_use` holds if no other thread has changed the object since this one last used it.
@@ -167,8 +178,12 @@ void Scheduler::note_sliced_step(const Operation& operation, bool is_repeated_us
   }
   const uint32_t remaining_step_count =
       limits_.get_remaining_step_count(progress_.get_step_counts());
-  slices_.check_slice(operation.thread, deadline,
-                      remaining_step_count / kPeriodDivisor / std::max(enabled_.size(), 1U));
+  const uint32_t max_step_count =
+      remaining_step_count / kPeriodDivisor / std::max(enabled_.size(), 1U);
+  if (slices_.check_slice(operation.thread, deadline, max_step_count) &&
+      !extensions_.postpone_interruption(operation.thread, progress_.step_count)) {
+    slices_.end_slice(operation.thread, deadline);
+  }
 }
 
 }  // namespace heddle::runtime

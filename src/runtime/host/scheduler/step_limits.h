@@ -10,7 +10,8 @@ namespace heddle::runtime {
 class StepLimits {
  public:
   // A step is sequential if it has one enabled thread and no deadline is pending. It has no other
-  // thread as an alternative, so many more of them are allowed.
+  // thread as an alternative, so many more of them are allowed. A step during which
+  // TimeControl::kFinishWork postpones a deadline has no alternative either, and counts as one.
   static constexpr uint64_t kSequentialStepFactor = 16;
 
   struct Counts {

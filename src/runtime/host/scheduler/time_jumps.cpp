@@ -20,6 +20,18 @@ void TimeJumps::add_work_time(uint64_t duration_ns) {
   if (has_long_work_time(account_)) note_passed_limit();
 }
 
+void TimeJumps::note_wait_ended_by_work(ThreadId thread, const Deadlines::Wait& wait,
+                                        uint32_t first_stall_step) {
+  if (wait.duration_ns <= account_.longest_wait.duration_ns) return;
+  const uint32_t control_step = wait.is_sleep && thread == 0 ? 0 : first_stall_step;
+  undo_log_.modify(account_.longest_wait) = {wait.duration_ns, control_step, thread, wait.is_sleep};
+}
+
+void TimeJumps::note_join(ThreadId thread) {
+  LongestWait& wait = account_.longest_wait;
+  if (wait.is_sleep && wait.thread == thread) undo_log_.modify(wait).control_step = 0;
+}
+
 void TimeJumps::note_failed_check() {
   undo_log_.modify(failed_check_) = FailedCheck{account_, detector_.get_findings().size()};
 }
@@ -45,7 +57,10 @@ void TimeJumps::describe_jumps(const StackTable& stacks,
   }
   std::ranges::reverse(result.time_jumps);
   if (has_long_work_time(account)) {
-    result.time_jumps.push_back({.cause = Cause::kWork, .duration_ns = account.work_time_ns});
+    result.time_jumps.push_back({.cause = Cause::kWork,
+                                 .thread = account.longest_wait.thread,
+                                 .control_step = account.longest_wait.control_step,
+                                 .duration_ns = account.work_time_ns});
   }
 
   result.findings.front().is_timing_assumption = true;

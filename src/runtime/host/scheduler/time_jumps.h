@@ -7,6 +7,7 @@
 
 #include "runtime/host/detect/detector.h"
 #include "runtime/host/detect/stack_table.h"
+#include "runtime/host/scheduler/deadlines.h"
 #include "runtime/host/support/undo_list.h"
 
 namespace heddle::runtime {
@@ -33,6 +34,11 @@ class TimeJumps {
   bool add_jump(const Jump& jump);
   void add_work_time(uint64_t duration_ns);
   uint64_t get_work_time_ns() const { return account_.work_time_ns; }
+  // The longest wait that ends at no cost while threads work may be a watchdog. A sleep of main or
+  // of a thread that is then joined is none: the test always waits for it.
+  void note_wait_ended_by_work(ThreadId thread, const Deadlines::Wait& wait,
+                               uint32_t first_stall_step);
+  void note_join(ThreadId thread);
 
   // A test framework has printed its first failed check. Later jumps cannot have caused it.
   void note_failed_check();
@@ -43,8 +49,16 @@ class TimeJumps {
   void describe_jumps(const StackTable& stacks, runtime_api::ScheduleResult& result) const;
 
  private:
+  struct LongestWait {
+    uint64_t duration_ns;
+    uint32_t control_step;  // 0 if the wait is no watchdog.
+    ThreadId thread;
+    bool is_sleep;
+  };
+
   struct Account {
     UndoList<Jump> jumps;
+    LongestWait longest_wait{};
     uint64_t delay_ns = 0;
     uint64_t work_time_ns = 0;
     uint64_t long_jump_count = 0;  // The jumps that have passed max_stall.

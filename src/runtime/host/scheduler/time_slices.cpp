@@ -106,17 +106,22 @@ void TimeSlices::note_final_step(ThreadId thread) {
   }
 }
 
-void TimeSlices::check_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline,
+bool TimeSlices::check_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline,
                              uint32_t max_step_count) {
   const Slice& slice = slices_[thread];
-  if (slice.idle_step_count >= get_max_idle_step_count()) return note_waiting_loop(thread);
-  const bool may_be_bounded_spin = slice.idle_step_count >= kMinIdleStepCount;
-  if ((deadline && slice.step_count >= max_step_count) ||
-      (!may_be_bounded_spin && slice.step_count >= compute_slice_size(thread, deadline))) {
-    exhaust_thread(thread);
-    undo_log_.modify(period_.used_time_ns) =
-        std::min(period_.used_time_ns, deadline ? deadline->remaining_ns : 0);
+  if (slice.idle_step_count >= get_max_idle_step_count()) {
+    note_waiting_loop(thread);
+    return false;
   }
+  const bool may_be_bounded_spin = slice.idle_step_count >= kMinIdleStepCount;
+  return (deadline && slice.step_count >= max_step_count) ||
+         (!may_be_bounded_spin && slice.step_count >= compute_slice_size(thread, deadline));
+}
+
+void TimeSlices::end_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline) {
+  exhaust_thread(thread);
+  undo_log_.modify(period_.used_time_ns) =
+      std::min(period_.used_time_ns, deadline ? deadline->remaining_ns : 0);
 }
 
 void TimeSlices::note_waiting_loop(ThreadId thread) {

@@ -57,9 +57,11 @@ class TimeSlices {
   bool is_tracked(ThreadId thread) const { return period_.is_open || tracked_.contains(thread); }
   // Returns whether check_slice must be called.
   bool note_step(const Step& step);
-  // `max_step_count` limits the slice, so that the schedule stays within max_steps.
-  void check_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline,
+  // Returns whether `thread` has used its slice for work. `max_step_count` limits the slice, so
+  // that the schedule stays within max_steps.
+  bool check_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline,
                    uint32_t max_step_count);
+  void end_slice(ThreadId thread, const std::optional<EarliestDeadline>& deadline);
   // PollingLoops has found that `thread` polls without end.
   void note_waiting_loop(ThreadId thread);
   // `thread` changes an atomic that `readers` have used since its last change.
