@@ -58,3 +58,14 @@ The first run blocked every test that creates a loop, because libuv probes `/pro
 also gave false bugs that no test of the project had shown: barrier waits returned spuriously, because they
 shared their code with condition waits; affinities and nice values were accepted but not read back; and the
 virtual date, in 2023, was earlier than a test's lower bound.
+
+## The capacity of a TCP connection
+
+The model took the send buffer plus half of the receive buffer. Linux 7.3 on loopback takes far less if the receive buffer is
+small, since each packet holds a quarter of it and costs 832 more bytes. The model now charges that cost.
+
+| Send buffer | Receive buffer | Linux at once | Linux after 0.7 s | Model before | Model now |
+|---|---|---|---|---|---|
+| 4,608 | 2,304 | 4,032 | 5,184 | 5,760 | 3,456 |
+| 131,072 | 2,304 | 55,872 | 57,024 | 132,224 | 55,296 |
+| 32,768 | 8,192 | 28,672 | 30,720 | 36,864 | 28,672 |

@@ -118,25 +118,29 @@ def test_full_udp_buffer_drops_datagrams(client):
     assert client.explore_program(binary).exit_code == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the capacity of TCP ignores the cost of each packet")
-def test_smallest_tcp_buffers_take_no_more_than_on_linux(client):
-    """Linux 7.3 accepts 4,032 bytes at once, and up to 5,184 after its acknowledgements."""
-    binary = compile_text("""
+@pytest.mark.parametrize(
+    ("send_size", "receive_size", "linux_capacity"),
+    [(1, 1, 5184), (65536, 1, 57024), (16384, 4096, 30720), (212992, 16384, 417792)],
+)
+def test_tcp_buffers_take_no_more_than_on_linux(client, send_size, receive_size, linux_capacity):
+    """`linux_capacity` is what Linux 7.3 accepts once its acknowledgements have arrived."""
+    binary = compile_text(f"""
         #include <netinet/in.h>
-        int main(void) {
+        int main(void) {{
           const int listener = socket(AF_INET, SOCK_STREAM, 0);
           const int sender = socket(AF_INET, SOCK_STREAM, 0);
-          setsockopt(listener, SOL_SOCKET, SO_RCVBUF, &(int){1}, sizeof(int));
-          setsockopt(sender, SOL_SOCKET, SO_SNDBUF, &(int){1}, sizeof(int));
-          const struct sockaddr_in address = {AF_INET, htons(5000), {htonl(INADDR_LOOPBACK)}};
+          setsockopt(listener, SOL_SOCKET, SO_RCVBUF, &(int){{{receive_size}}}, sizeof(int));
+          setsockopt(sender, SOL_SOCKET, SO_SNDBUF, &(int){{{send_size}}}, sizeof(int));
+          const struct sockaddr_in address = {{AF_INET, htons(5000), {{htonl(INADDR_LOOPBACK)}}}};
           bind(listener, &address, sizeof address);
           listen(listener, 1);
           connect(sender, &address, sizeof address);
-          static char message[8192];
-          return send(sender, message, sizeof message, MSG_DONTWAIT) > 5184;
-        }
+          static char message[1 << 20];
+          const long size = send(sender, message, sizeof message, MSG_DONTWAIT);
+          return size > {linux_capacity} || size < {linux_capacity * 2 // 3};
+        }}
     """)
-    assert client.explore_program(binary).exit_code == 0
+    assert client.explore_program(binary, options=["--bound", 0]).exit_code == 0
 
 
 @pytest.mark.parametrize(("function_name", "exit_code"), [("uv_loop_init", 0), ("create_ring", 3)])

@@ -10,10 +10,10 @@ struct WaitingSender {
 namespace {
 
 // Linux keeps a packet in a header, a block whose size is a power of 2, and whole pages.
-constexpr uint64_t kHeaderSize = 256;       // Of struct sk_buff.
-constexpr uint64_t kBlockOverhead = 320;    // Of struct skb_shared_info.
-constexpr uint64_t kUdpHeaderSize = 59;     // With the lower protocols' headers and padding.
-constexpr uint64_t kMinUdpBlockSize = 576;  // These blocks have a cache of their own.
+constexpr uint64_t kHeaderSize = 256;     // Of struct sk_buff.
+constexpr uint64_t kBlockOverhead = 320;  // Of struct skb_shared_info.
+constexpr uint64_t kUdpHeaderSize = 59;   // With the lower protocols' headers and padding.
+constexpr uint64_t kMinBlockSize = 576;   // These blocks have a cache of their own.
 constexpr uint64_t kMaxStreamBlockSize = kPageSize;
 constexpr uint64_t kMaxDatagramBlockSize = 4 * kPageSize;
 constexpr uint64_t kMaxStreamPacketSize = kMaxStreamBlockSize - kBlockOverhead + 8 * kPageSize;
@@ -37,25 +37,32 @@ uint64_t compute_unix_charge(uint64_t size, uint64_t max_block_size) {
 
 uint64_t compute_udp_charge(uint64_t size) {
   const uint64_t block_size = size + kUdpHeaderSize + kBlockOverhead;
-  if (block_size > kMaxDatagramBlockSize) return kHeaderSize + kMinUdpBlockSize + size;
-  return kHeaderSize +
-         (block_size > kMinUdpBlockSize ? std::bit_ceil(block_size) : kMinUdpBlockSize);
+  if (block_size > kMaxDatagramBlockSize) return kHeaderSize + kMinBlockSize + size;
+  return kHeaderSize + (block_size > kMinBlockSize ? std::bit_ceil(block_size) : kMinBlockSize);
 }
 
 uint64_t get_send_buffer_size(const Socket& socket) {
   return socket.get_option(SOL_SOCKET, SO_SNDBUF);
 }
 
-// The charge from which a send blocks. TCP joins small writes, so its charge is the number of
-// bytes, and about half of the peer's receive buffer holds data.
+// The bytes that fill the send buffer of a TCP socket. TCP joins small writes into packets of half
+// the peer's window, and the window is half of the peer's receive buffer.
+uint64_t compute_tcp_queue_size(const Socket& sender) {
+  const uint64_t buffer_size = get_send_buffer_size(sender);
+  const uint64_t packet_size = sender.peer->get_option(SOL_SOCKET, SO_RCVBUF) / 4;
+  const uint64_t charge = kHeaderSize + kMinBlockSize + packet_size;
+  return std::min(buffer_size, (buffer_size + charge - 1) / charge * packet_size);
+}
+
+// The charge from which a send blocks. The charge of a TCP stream is its number of bytes.
 uint64_t get_send_capacity(const Socket& sender) {
-  return get_send_buffer_size(sender) +
-         (sender.is_tcp() ? sender.peer->get_option(SOL_SOCKET, SO_RCVBUF) / 2 : 0);
+  if (!sender.is_tcp()) return get_send_buffer_size(sender);
+  return compute_tcp_queue_size(sender) + sender.peer->get_option(SOL_SOCKET, SO_RCVBUF) / 2;
 }
 
 // The highest charge at which poll reports `sender` as writable, and a blocked send resumes.
 uint64_t get_writable_limit(const Socket& sender) {
-  return sender.is_tcp() ? get_send_capacity(sender) - get_send_buffer_size(sender) / 3
+  return sender.is_tcp() ? get_send_capacity(sender) - compute_tcp_queue_size(sender) / 3
                          : get_send_buffer_size(sender) / 4 - 1;
 }
 
