@@ -56,6 +56,28 @@ def test_returns_from_main_are_grouped_by_their_message(client, tmp_path):
     ]
 
 
+@pytest.mark.parametrize("stream", ["stdout", "stderr"])
+def test_returns_from_main_are_grouped_by_their_first_failed_check(client, tmp_path, stream):
+    source = """#include <stdio.h>
+        #include "test_threads.h"
+        atomic_int votes, entries;
+        static void update(void) { votes = votes + 1; entries = entries + 1; }
+        int main(void) {
+          RUN_THREADS(update, update);
+          fputs("net.c:7: connect failed\\nhealth check failed\\n", STREAM);
+          if (entries != 2) fputs("log.c:20: Check failed\\n", STREAM);
+          if (votes != 2) fputs("log.c(30): ", STREAM), fputs("check failed\\n", STREAM);
+          const int error_count = (entries != 2) + (votes != 2);
+          fprintf(STREAM, "%d error%s detected\\n", error_count, error_count == 1 ? "" : "s");
+          return error_count != 0;
+        }"""
+    binary = compile_text(source, flags=[f"-DSTREAM={stream}"])
+    assert list_locations(client, tmp_path, binary, bound=1) == [
+        "exit code 1 after: log.c(30): check failed",
+        "exit code 1 after: log.c:20: Check failed",
+    ]
+
+
 def test_each_of_100_races_in_one_schedule_is_reported(client, tmp_path):
     writes = "".join(f"  slots[{index}] = 1;\n" for index in range(100))
     binary = compile_text(f"""#include "test_threads.h"

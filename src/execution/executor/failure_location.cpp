@@ -75,9 +75,10 @@ FindingLocation parse_location(const std::string& text, std::span<const Frame> s
   return locate_user_frame({&frame, 1});
 }
 
-// Replaces each word that has a digit by "#", except for source lines such as "log2.c:40".
+// Replaces each word that has a digit by "#", except for source lines such as "log2.c:40" or
+// "log2.c(40)".
 std::string remove_numbers(const std::string& line) {
-  static const std::regex kNumber(R"((\w+\.[ch]\w*:\d+)|-?\w*\d\w*)");
+  static const std::regex kNumber(R"((\w+\.[ch]\w*[:(]\d+)|-?\w*\d\w*)");
   std::string text;
   auto rest = line.begin();
   for (std::sregex_iterator match(line.begin(), line.end(), kNumber), end; match != end; ++match) {

@@ -22,7 +22,8 @@ bool is_grouping_site(const runtime_api::RawFinding& raw, size_t index);
 // The text is:
 // - for a deadlock or a hang, each thread's line and its callers: "port.h:9 from log.c:40";
 // - for abort, exit or an assertion in a helper, the line and two callers: "check.h:9, log.c:40";
-// - for a return from main, the exit code and main's last line of output without its numbers;
+// - for a return from main, the exit code and the first failed check or else main's last line of
+//   output, without its numbers;
 // - otherwise the lines of the accesses, the assertion, the framework's failed check or the fault.
 FindingLocation locate_finding(const runtime_api::RawFinding& raw, Symbolizer& symbolizer);
 

@@ -150,7 +150,8 @@ struct alignas(kPageSize) GuestProcess {
   void* loader_finalizer;
 
   FailedCheck failed_check;
-  uint8_t last_cpu_number;  // 1 + the last result of sched_getcpu in any thread, or 0.
+  OutputLine first_failure_line;  // The first line of any thread that reports a failed check.
+  uint8_t last_cpu_number;        // 1 + the last result of sched_getcpu in any thread, or 0.
 };
 
 extern GuestConfiguration guest_configuration;

@@ -11,8 +11,8 @@
 namespace heddle::runtime {
 namespace {
 
-// Whether `text` ends like "log.cpp:40".
-bool ends_with_source_line(std::string_view text) {
+// Whether `text` ends like "log.cpp:40", with `separator` as the colon.
+bool ends_with_source_line(std::string_view text, char separator = ':') {
   const auto remove_suffix = [&](char mark, char lowest, char highest) {
     const size_t old_size = text.size();
     while (!text.empty() && text.back() >= lowest && text.back() <= highest) text.remove_suffix(1);
@@ -20,7 +20,7 @@ bool ends_with_source_line(std::string_view text) {
     text.remove_suffix(1);
     return true;
   };
-  return remove_suffix(':', '0', '9') && remove_suffix('.', 'A', 'z');
+  return remove_suffix(separator, '0', '9') && remove_suffix('.', 'A', 'z');
 }
 
 // A separator within a line also occurs in log messages, as in "raft: ERROR: timeout".
@@ -64,6 +64,44 @@ void record_last_line(std::string_view output, OutputLine& line) {
   line.unfinished_length = is_finished ? 0 : offset + size;
 }
 
+// Whether `line` contains the lower-case `word`, in any case, with no letter directly after it.
+bool has_word(const OutputLine& line, std::string_view word) {
+  const auto to_lower = [](char character) { return static_cast<char>(character | 0x20); };
+  for (const char* text = line.text.data(); *text != 0; ++text) {
+    size_t size = 0;
+    while (size < word.size() && to_lower(text[size]) == word[size]) ++size;
+    if (size == word.size() && (to_lower(text[size]) < 'a' || to_lower(text[size]) > 'z')) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Whether `line` is like "log.cpp(40): check 'size == 2' failed" or "log.c:40: Assertion failed".
+bool is_failure_line(const OutputLine& line) {
+  if (!has_word(line, "failed") || !(has_word(line, "check") || has_word(line, "assertion"))) {
+    return false;
+  }
+  for (size_t size = 1; line.text[size - 1] != 0; ++size) {
+    const std::string_view text(line.text.data(), size);
+    if (ends_with_source_line(text) || ends_with_source_line(text, '(')) return true;
+  }
+  return false;
+}
+
+void record_lines(std::string_view output, OutputLine& line) {
+  size_t line_start = 0;
+  for (size_t index = 0; index < output.size(); ++index) {
+    if (output[index] != '\n') continue;
+    record_last_line(output.substr(line_start, index + 1 - line_start), line);
+    line_start = index + 1;
+    if (is_failure_line(line) && guest_process.first_failure_line.text[0] == 0) {
+      copy_unchecked(&guest_process.first_failure_line, &line, sizeof line);
+    }
+  }
+  record_last_line(output.substr(line_start), line);
+}
+
 }  // namespace
 
 uint8_t detect_failure_formats() {
@@ -84,7 +122,7 @@ uint8_t detect_failure_formats() {
 }
 
 void observe_output(int descriptor, std::string_view output) {
-  record_last_line(output, get_guest_thread().last_output_lines[descriptor - 1]);
+  record_lines(output, get_guest_thread().last_output_lines[descriptor - 1]);
   if (guest_configuration.failure_formats != 0 && guest_process.failed_check[0] == 0) {
     record_failed_check(output, guest_process.failed_check);
   }

@@ -89,7 +89,7 @@ bool has_any_signal_handler(Machine& machine) {
   return false;
 }
 
-// Adds a test framework's first failed check, or else the last line that the thread has printed.
+// Adds the first failed check in the output, or else the last line that the thread has printed.
 void add_cause_of_exit(Machine& machine, RawFinding& finding) {
   const std::string check =
       read_guest_string(machine, to_address(guest_process.failed_check.data()));
@@ -104,8 +104,10 @@ void add_cause_of_exit(Machine& machine, RawFinding& finding) {
     return;
   }
   FindingSite& site = finding.sites.front();
-  for (const OutputLine& line : get_guest_thread(site.thread).last_output_lines) {
-    std::string text = read_guest_string(machine, to_address(line.text.data()));
+  const auto& [output_line, error_line] = get_guest_thread(site.thread).last_output_lines;
+  for (const OutputLine* line : std::array<const OutputLine*, 3>{
+           &output_line, &error_line, &guest_process.first_failure_line}) {
+    std::string text = read_guest_string(machine, to_address(line->text.data()));
     if (!text.empty()) site.description = std::move(text);
   }
 }
