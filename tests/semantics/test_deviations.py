@@ -109,12 +109,7 @@ def test_block_of_a_cleared_container_reaches_another_thread(client):
 
 @pytest.mark.parametrize(
     "statement",
-    [
-        "RUN_THREADS(do_nothing);",
-        pytest.param(
-            "", marks=pytest.mark.xfail(strict=True, reason="`short` needs a second thread")
-        ),
-    ],
+    ["RUN_THREADS(do_nothing);", ""],
     ids=["after_first_thread", "before_first_thread"],
 )
 def test_short_transfer_of_main_is_explored(client, statement):
@@ -132,20 +127,70 @@ def test_short_transfer_of_main_is_explored(client, statement):
     assert client.explore_program(binary, options=["--bound", 1]).exit_code == 1
 
 
-needs_other_order = pytest.mark.xfail(
-    strict=True, reason="the kinds of the deviations of one step must increase"
-)
-
-
+@pytest.mark.parametrize("executor", ["auto", "replay"])
 @pytest.mark.parametrize(
-    ("first_kind", "second_kind"),
+    ("kind", "expression"),
     [
-        ("late", "equal"),
-        pytest.param("equal", "late", marks=needs_other_order),
-        pytest.param("equal", "equal", marks=needs_other_order),
+        ("short", "write(sockets[0], data, 2000), read(sockets[1], data, 2000) == 1448"),
+        ("spurious", "pthread_cond_timedwait(&condition, &mutex, &deadline) == 0"),
+        ("late", "measure_interval_ns() > 500000000"),
+        ("equal", "measure_interval_ns() == 1"),
     ],
 )
-def test_two_deviations_of_one_step_are_explored(client, first_kind, second_kind):
+def test_deviation_before_the_first_thread_has_a_subtree(client, executor, kind, expression):
+    binary = compile_text(f"""#include <sys/socket.h>
+        #include "test_threads.h"
+        pthread_mutex_t mutex;
+        pthread_cond_t condition;
+        struct timespec deadline = {{1900000000}}, begin, end;
+        char data[2000];
+        int sockets[2];
+        atomic_int count;
+        long measure_interval_ns(void) {{
+          clock_gettime(CLOCK_MONOTONIC, &begin);
+          clock_gettime(CLOCK_MONOTONIC, &end);
+          return (end.tv_sec - begin.tv_sec) * 1000000000 + end.tv_nsec - begin.tv_nsec;
+        }}
+        void increment_count(void) {{ count = count + 1; }}
+        int main(void) {{
+          socketpair(AF_UNIX, SOCK_STREAM, 0, sockets);
+          pthread_mutex_lock(&mutex);
+          const bool has_deviated = ({expression});
+          RUN_THREADS(increment_count, increment_count);
+          assert(!has_deviated || count == 2);
+        }}""")
+    run = client.explore_program(binary, options=["--bound", 2, "--executor", executor])
+    (bug,) = run.get_program()["bugs"]
+    assert re.match(rf"\d+:{kind}0,", bug["prefix"])
+    assert run.get_program()["unexplored_prefix_count"] == 0
+
+
+@pytest.mark.parametrize("condition", ["is_late() && is_reused()", "is_reused() && is_late()"])
+def test_deviation_that_depends_on_another_of_its_step_is_explored(client, condition):
+    binary = compile_text(f"""#include <time.h>
+        #include "test_threads.h"
+        void *volatile freed_block, *volatile new_block;
+        bool is_late(void) {{
+          const time_t begin = time(NULL);
+          return time(NULL) != begin;
+        }}
+        bool is_reused(void) {{ return new_block = malloc(8), new_block == freed_block; }}
+        void free_block(void) {{ free(freed_block); }}
+        void check_condition(void) {{ assert(!({condition})); }}
+        int main(void) {{
+          freed_block = malloc(8);
+          RUN_THREADS(free_block, check_condition);
+        }}""")
+    program = client.explore_program(binary, options=["--bound", 3]).get_program()
+    assert [bug["deviation_count"] for bug in program["bugs"]] == [2]
+    assert (program["divergence_count"], program["unexplored_prefix_count"]) == (0, 0)
+
+
+@pytest.mark.parametrize("statement", ["RUN_THREADS(do_nothing);", ""], ids=["threads", "start"])
+@pytest.mark.parametrize(
+    ("first_kind", "second_kind"), [("late", "equal"), ("equal", "late"), ("equal", "equal")]
+)
+def test_two_deviations_of_one_step_are_explored(client, statement, first_kind, second_kind):
     binary = compile_text(f"""#include <time.h>
         #include "test_threads.h"
         void do_nothing(void) {{}}
@@ -157,7 +202,7 @@ def test_two_deviations_of_one_step_are_explored(client, first_kind, second_kind
           return now.tv_sec * 1000000000 + now.tv_nsec;
         }}
         int main(void) {{
-          RUN_THREADS(do_nothing);
+          {statement}
           const long first = read_clock_ns();
           const long second = read_clock_ns();
           const long third = read_clock_ns();

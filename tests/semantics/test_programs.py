@@ -19,7 +19,8 @@ def check_coverage(case, program):
 
 def check_fallbacks(case, comparison):
     """A replayed schedule does not test memoization. Measured costs may always select replay."""
-    expected = re.compile("replay is faster|" + case.values.get("fallback", "^$"))
+    general_causes = "replay is faster|a deviation before the first thread creation|"
+    expected = re.compile(general_causes + case.values.get("fallback", "^$"))
     causes = comparison.list_fallback_causes(case.name)
     assert [cause for cause in causes if not expected.search(cause)] == []
 

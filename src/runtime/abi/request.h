@@ -59,7 +59,8 @@ enum class PageProtection : uint8_t {
   kBeyondFile,  // As kNoAccess, but an access raises SIGBUS.
 };
 
-// The current step cannot have deviations. The guest must make a step, and repeat its request.
+// The current step cannot have deviations. The guest must make a kFileOperation with this `value`,
+// which counts as no system call, and repeat its request.
 inline constexpr Word kNeedsStepReply = Word{1} << 64;
 
 enum class Interruption : uint8_t {

@@ -3,10 +3,21 @@
 #include <algorithm>
 #include <tuple>
 
+#include "search/chunk/span_codec.h"
 #include "search/schedule/binary_codec.h"
 
 namespace heddle {
 namespace {
+
+// Whether a record has taken or offers a choice of another thread. Other deviations do not count.
+bool has_thread_choice(const Prefix& prefix, std::string_view encoded_spans) {
+  const auto selects_thread = [](ChoiceKind kind) { return kind <= ChoiceKind::kStall; };
+  std::vector<SwitchPointSpan> spans;
+  decode_spans(encoded_spans, prefix, {true, true}, spans);
+  return std::ranges::any_of(spans, selects_thread, &SwitchPointSpan::kind) ||
+         std::ranges::any_of(prefix, selects_thread,
+                             [](const PrefixEntry& entry) { return entry.choice.get_kind(); });
+}
 
 BugGroup& get_bug_group(Tally& tally, Outcome kind, const std::string& location) {
   // Any real example is better than the initial one.
@@ -93,7 +104,8 @@ void TallyBuilder::count_record(const EncodedRecord& record) {
   tally_.reused_count += record.has_flag(kReusedFlag) ? 1 : 0;
   tally_.fairness_excluded_choice |= record.has_flag(kFairnessFlag);
   tally_.reached_loop_limit |= record.has_flag(kLoopLimitFlag);
-  tally_.has_switch_points |= !record.spans.empty() || !record.prefix.empty();
+  tally_.has_switch_points =
+      tally_.has_switch_points || has_thread_choice(record.prefix, record.spans);
   if (record.details.empty()) return;
   offer_example(record);
   for (const auto& [group, finding] : groups_) ++group->schedule_count;

@@ -10,8 +10,7 @@
 
 namespace heddle {
 
-// A step takes at most one choice of each kind, and a prefix lists them in this order. The values
-// are stored.
+// The values are stored.
 enum class ChoiceKind : uint8_t {
   kThread = 0,
   kStall = 1,  // The index is the thread whose sleep or timeout ends.

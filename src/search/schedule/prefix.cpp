@@ -91,8 +91,8 @@ Prefix parse_prefix(std::string_view text) {
     const std::string_view pair = text.substr(offset, text.find(',', offset) - offset);
     const PrefixEntry entry = parse_prefix_entry(text, pair);
     if (!prefix.empty() && !entry.can_follow(prefix.back())) {
-      reject_prefix(text, fmt::format("steps must be increasing, and so must the kinds of choice "
-                                      "at one step, but {} follows {}",
+      reject_prefix(text, fmt::format("steps must be increasing, and only a new deviation "
+                                      "other than a stall may repeat a step, but {} follows {}",
                                       format_prefix({entry}), format_prefix({prefix.back()})));
     }
     prefix.push_back(entry);

@@ -17,10 +17,12 @@ struct PrefixEntry {
   uint32_t step = 0;
   Choice choice;
 
-  // Whether a schedule can have this entry after `previous`.
+  // Whether a schedule can have this entry after `previous`. The choice of a step's thread, which
+  // may be a stall, precedes its other deviations.
   bool can_follow(const PrefixEntry& previous) const {
-    return step != previous.step ? step > previous.step
-                                 : choice.get_kind() > previous.choice.get_kind();
+    return step != previous.step
+               ? step > previous.step
+               : choice.get_kind() > ChoiceKind::kStall && choice != previous.choice;
   }
 
   bool operator==(const PrefixEntry&) const = default;

@@ -10,7 +10,7 @@ bool SpanOrderChecker::add_span(const SwitchPointSpan& span) {
   if (kind >= kKindCount || span.step_count == 0 || span.alternatives.empty()) return false;
   if (span.kind != ChoiceKind::kThread && (span.step_count != 1 || !span.is_preemption))
     return false;
-  const PrefixEntry first_child{span.first_step, {span.kind, 0}};
+  const PrefixEntry first_child{span.first_step, span.get_first_choice()};
   if (!prefix_.empty() && !first_child.can_follow(prefix_.back())) return false;
   const uint64_t position = (uint64_t{span.first_step} + 1) * kKindCount - kind;
   if (position <= last_position_) return false;

@@ -12,24 +12,28 @@ namespace {
 
 TEST(PrefixTest, ParsesWhatItFormats) {
   for (const char* text : {"root", "0:0", "7:2,11:1", "4294967295:255",
-                           "3:stall2,3:yields0,7:2,7:stale1,7:reuse0,8:delay255,9:spurious0"}) {
+                           "3:stall2,3:yields0,7:2,7:stale1,7:reuse0,8:delay255,9:spurious0",
+                           "4:equal0,4:equal1,4:late2,4:reuse1"}) {
     EXPECT_EQ(format_prefix(parse_prefix(text)), text);
   }
 }
 
 TEST(PrefixTest, NamesTheCauseOfInvalidText) {
-  const std::vector<std::pair<const char*, const char*>> cases = {{"", "is empty"},
-                                                                  {"7", "no colon"},
-                                                                  {"7:2,", "no colon"},
-                                                                  {"x:1", "step \"x\""},
-                                                                  {"1:-1", "thread \"-1\""},
-                                                                  {"1:2:3", "thread \"2:3\""},
-                                                                  {"1:256", "exceeds 255"},
-                                                                  {"4294967296:1", "32-bit"},
-                                                                  {"5:1,5:2", "increasing"},
-                                                                  {"root,1:1", "no colon"},
-                                                                  {"5:stale0,5:2", "increasing"},
-                                                                  {"5:stale", "deviation index"}};
+  const std::vector<std::pair<const char*, const char*>> cases = {
+      {"", "is empty"},
+      {"7", "no colon"},
+      {"7:2,", "no colon"},
+      {"x:1", "step \"x\""},
+      {"1:-1", "thread \"-1\""},
+      {"1:2:3", "thread \"2:3\""},
+      {"1:256", "exceeds 255"},
+      {"4294967296:1", "32-bit"},
+      {"5:1,5:2", "increasing"},
+      {"root,1:1", "no colon"},
+      {"5:stale0,5:2", "increasing"},
+      {"5:late0,5:late0", "increasing"},
+      {"5:late0,5:stall1", "increasing"},
+      {"5:stale", "deviation index"}};
   for (const auto& [text, expected_cause] : cases) {
     try {
       parse_prefix(text);

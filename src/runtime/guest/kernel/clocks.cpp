@@ -67,7 +67,7 @@ timespec read_clock(clockid_t clock) {
   while (true) {
     const Word reply = call_service(Service::kReadClock, nullptr, 1);
     if (reply != kNeedsStepReply) return to_clock_time(clock, reply);
-    begin_step(nullptr);
+    call_operation(OperationKind::kFileOperation, nullptr, 0, kNeedsStepReply, kNoWait);
   }
 }
 

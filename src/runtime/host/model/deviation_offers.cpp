@@ -1,6 +1,7 @@
 #include "runtime/host/model/deviation_offers.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace heddle::runtime {
 namespace {
@@ -26,39 +27,41 @@ std::optional<uint32_t> DeviationOffers::append_offer(ChoiceKind kind, uint32_t 
 }
 
 std::optional<uint32_t> DeviationOffers::offer(ChoiceKind kind, const ThreadSet& indexes) {
-  const uint32_t kind_bit = get_kind_bit(kind);
-  // No prefix has a deviation after one of the same or a higher kind at the same step.
-  if (taken_kinds_ >= kind_bit || (kind < ChoiceKind::kOtherReuse && is_offered(kind))) {
-    return std::nullopt;
-  }
   const ThreadSet earlier_indexes = get_offered_indexes(kind);
   const ThreadSet new_indexes = indexes - earlier_indexes;
   if (new_indexes.empty()) return std::nullopt;
   offered_indexes_[static_cast<size_t>(kind)] = earlier_indexes | new_indexes;
-  offered_kinds_ |= kind_bit;
+  offered_kinds_ |= get_kind_bit(kind);
   const std::optional<uint32_t> index = choose_index(kind, new_indexes);
-  if (!index) {
-    ThreadSet& children = child_indexes_[static_cast<size_t>(kind)];
-    children = (child_kinds_ & kind_bit) != 0 ? children | new_indexes : new_indexes;
-    child_kinds_ |= kind_bit;
-    return std::nullopt;
-  }
-  taken_[std::popcount(taken_kinds_)] = {step_, {kind, *index}};
-  taken_kinds_ |= kind_bit;
-  child_kinds_ = 0;  // The earlier offers are children of an ancestor.
+  index ? add_deviation({kind, *index}) : add_children(kind, new_indexes);
   return index;
 }
 
-std::optional<uint32_t> DeviationOffers::predict_index(ChoiceKind kind,
-                                                       const ThreadSet& sampled_indexes) {
-  if (forced_.empty() && !sampled_indexes.empty()) {
-    if (const std::optional<uint32_t> index = choose_index(kind, sampled_indexes)) {
-      predicted_entry_ = {step_, {kind, *index}};
-      forced_ = {&predicted_entry_, 1};
-    }
-  }
-  if (forced_.empty() || forced_.back().choice.get_kind() != kind) return std::nullopt;
-  return forced_.back().choice.get_index();
+void DeviationOffers::add_children(ChoiceKind kind, const ThreadSet& indexes) {
+  if (indexes.empty()) return;
+  ThreadSet& children = child_indexes_[static_cast<size_t>(kind)];
+  children = (child_kinds_ & get_kind_bit(kind)) != 0 ? children | indexes : indexes;
+  child_kinds_ |= get_kind_bit(kind);
+}
+
+void DeviationOffers::add_deviation(Choice choice) {
+  taken_.push_back({step_, choice});
+  // The earlier offers are children of an ancestor.
+  parent_child_kinds_ = std::exchange(child_kinds_, 0);
+}
+
+std::optional<uint32_t> DeviationOffers::take_tentatively(ChoiceKind kind, const ThreadSet& indexes,
+                                                          const ThreadSet& sampled_indexes) {
+  const ThreadSet& candidates = forced_.empty() ? sampled_indexes : indexes;
+  if (candidates.empty()) return std::nullopt;
+  const std::optional<uint32_t> index = choose_index(kind, candidates);
+  if (index) add_deviation({kind, *index});
+  return index;
+}
+
+void DeviationOffers::revoke_last_deviation() {
+  taken_.pop_back();
+  child_kinds_ |= parent_child_kinds_;
 }
 
 std::optional<uint32_t> DeviationOffers::choose_index(ChoiceKind kind, const ThreadSet& indexes) {
@@ -81,7 +84,7 @@ std::optional<uint32_t> DeviationOffers::choose_index(ChoiceKind kind, const Thr
 }
 
 void DeviationOffers::set_store_steps(uint32_t older_store_step, uint32_t newer_store_step) {
-  runtime_api::Deviation& deviation = taken_[std::popcount(taken_kinds_) - 1];
+  runtime_api::Deviation& deviation = taken_.back();
   deviation.older_store_step = older_store_step;
   deviation.newer_store_step = newer_store_step;
 }

@@ -7,16 +7,27 @@
 
 namespace heddle::runtime {
 
-void HeapReuse::apply_predicted_deviation(ThreadId thread, OperationKind operation) {
+void HeapReuse::resume_step(ThreadId thread) {
+  const size_t count = sync_.deviations.get_taken_deviations().size();
+  if (applied_index_ != 0 || std::exchange(deviation_count_, count) == count) return;
+  // The offers for the earlier allocations are children of an ancestor.
+  offered_indexes_ = {};
+  has_reused_block_ = false;
+  if (sync_.deviations.may_deviate()) apply_next_deviation(thread);
+}
+
+void HeapReuse::apply_next_deviation(ThreadId thread) {
+  ThreadSet indexes;
   ThreadSet sampled_indexes;
-  // The offer of pthread_create would replace this one.
-  for (ThreadId donor = 0; donor < sync_.thread_count && operation != OperationKind::kThreadCreate;
-       ++donor) {
+  for (ThreadId donor = 0; donor < sync_.thread_count; ++donor) {
+    indexes.insert(donor + 1);
     if (threads_[donor].freed_classes != 0) sampled_indexes.insert(donor + 1);
   }
-  const uint32_t index =
-      sync_.deviations.predict_index(ChoiceKind::kOtherReuse, sampled_indexes).value_or(0);
-  if (index != 0 && index <= sync_.thread_count) apply_index(thread, index);
+  const std::optional<uint32_t> index =
+      sync_.deviations.take_tentatively(ChoiceKind::kOtherReuse, indexes, sampled_indexes);
+  if (!index) return;
+  ++deviation_count_;
+  apply_index(thread, *index);
 }
 
 void HeapReuse::apply_index(ThreadId thread, uint32_t index) {
@@ -68,17 +79,20 @@ void HeapReuse::finish_relevant_step(ThreadId thread) {
   is_step_relevant_ = false;
   DeviationOffers& deviations = sync_.deviations;
   const uint32_t applied_index = std::exchange(applied_index_, 0);
-  // If another deviation of the step excludes the offer, the next step with a reuse makes it.
-  const bool offers_suspension = std::exchange(has_reused_block_, false) && applied_index == 0 &&
-                                 deviations.can_append_offer(ChoiceKind::kOtherReuse, 1);
-  if (offers_suspension) offered_indexes_.insert(thread + 1);
-  count_offers(thread, std::exchange(foreign_block_classes_, 0));
-  const bool has_allocated = std::exchange(has_allocated_, false);
-  if (has_allocated) offered_indexes_.insert(applied_index);
+  const bool has_later_deviation = deviations.get_taken_deviations().size() != deviation_count_;
+  const bool is_taken = std::exchange(has_allocated_, false) || has_later_deviation;
+  const bool has_deviated = applied_index != 0 && !is_first_creation_;
+  if (has_deviated && !is_taken) deviations.revoke_last_deviation();
   if (applied_index != 0) write_donor_number(thread, 0);
-  deviations.choose_randomly(0);  // It is too late for a deviation that was not predicted.
-  const bool is_suspended =
-      deviations.offer(ChoiceKind::kOtherReuse, std::exchange(offered_indexes_, {})) == thread + 1;
+
+  // If another deviation of the step excludes the suspension, the next step with a reuse offers it.
+  const bool can_offer = applied_index == 0 && !has_later_deviation;
+  const bool offers_suspension = std::exchange(has_reused_block_, false) && can_offer;
+  if (offers_suspension) offered_indexes_.insert(thread + 1);
+  if (can_offer) deviations.add_children(ChoiceKind::kOtherReuse, offered_indexes_);
+  offered_indexes_ = {};
+  count_offers(thread, std::exchange(foreign_block_classes_, 0));
+  const bool is_suspended = has_deviated && is_taken && applied_index == thread + 1;
   if (is_suspended) {
     sync_.machine.write_word({.value = 1,
                               .address = to_address(&guest_process.is_reuse_suspended),

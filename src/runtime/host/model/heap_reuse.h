@@ -24,15 +24,18 @@ class HeapReuse {
  public:
   explicit HeapReuse(SyncState& sync) : sync_(sync) {}
 
-  // Call these two around the segments of a step. Whether a step allocates is known only after it
-  // has run, so a deviation takes effect before the step and is offered after it.
+  // Call begin_step and end_step around the segments of a step, and resume_step after each of its
+  // deviations. Whether the rest of a step allocates is known only after it has run, so a reuse
+  // takes effect in begin_step or resume_step, and is offered in end_step.
   void begin_step(ThreadId thread, OperationKind operation) {
-    if (sync_.deviations.may_deviate()) apply_predicted_deviation(thread, operation);
+    deviation_count_ = sync_.deviations.get_taken_deviations().size();
     // All schedules share this step. No thread has read an address yet, so reuse could only hide a
     // bug.
     is_first_creation_ = operation == OperationKind::kThreadCreate && sync_.thread_count == 2;
-    if (is_first_creation_) apply_index(thread, thread + 1);
+    if (is_first_creation_) return apply_index(thread, thread + 1);
+    if (sync_.deviations.may_deviate()) apply_next_deviation(thread);
   }
+  void resume_step(ThreadId thread);
   void end_step(ThreadId thread) {
     if (is_step_relevant_) finish_relevant_step(thread);
   }
@@ -57,7 +60,7 @@ class HeapReuse {
   // The last two threads that freed a block of one size class, the last one first.
   using RecentDonors = std::array<uint32_t, 2>;
 
-  void apply_predicted_deviation(ThreadId thread, OperationKind operation);
+  void apply_next_deviation(ThreadId thread);
   void apply_index(ThreadId thread, uint32_t index);
   void add_activity(ThreadId thread, const HeapActivity& activity);
   void collect_offers(ThreadId thread, const HeapActivity& activity);
@@ -72,6 +75,8 @@ class HeapReuse {
   std::array<RecentDonors, 64> donors_by_class_{};
   uint64_t all_freed_classes_ = 0;
   uint64_t has_offered_suspension_ = 0;
+
+  size_t deviation_count_ = 0;  // Of the step, at the end of begin_step or resume_step.
 
   // These describe the current step, and are in their default state between steps.
   bool is_step_relevant_ = false;

@@ -137,14 +137,19 @@ void run_guided_step(Scheduler& scheduler, const StepOptions& options, GuidedSam
 
 }  // namespace
 
-bool run_sequential_steps(Scheduler& scheduler, TraceDetail trace_detail, ScheduleResult& result) {
+bool run_sequential_steps(Scheduler& scheduler, TraceDetail trace_detail, ScheduleResult& result,
+                          const Prefix& prefix) {
+  const Scheduler::Progress& progress = scheduler.get_progress();
   const auto is_sequential = [&] {
     return scheduler.get_sync_state().thread_count == 1 &&
+           (prefix.empty() || progress.step_count < prefix.front().step) &&
            (scheduler.get_thread(0).request.header.atomic_flags & kWeakExchangeFlag) == 0;
   };
+  DeviationOffers& deviations = scheduler.get_deviations();
   while (is_sequential() && scheduler.prepare_step() != nullptr) {
-    scheduler.get_deviations().begin_step(scheduler.get_progress().step_count);
+    deviations.begin_step(progress.step_count);
     execute_traced_step(scheduler, 0, trace_detail, result);
+    deviations.append_spans(scheduler.get_sequential_spans());
   }
   return !scheduler.has_ended();
 }
@@ -162,6 +167,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
     guided_sampler = std::make_unique<GuidedSampler>(request.guide, progress.step_count);
   }
   auto next_entry = prefix.begin() + progress.prefix_entry_count;
+  if (prefix.empty()) result.switch_points = scheduler.get_sequential_spans();
 
   while (true) {
     observer.begin_step();

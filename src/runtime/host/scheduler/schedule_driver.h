@@ -14,10 +14,10 @@ class StepObserver {
   virtual void force_switch(ThreadId /*thread*/) {}
 };
 
-// Runs the steps before the first switch point, which all schedules share. Returns false if the
-// schedule has ended.
+// Runs the steps up to the first thread creation, which most schedules share, but none from the
+// first entry of `prefix` on. Returns false if the schedule has ended.
 bool run_sequential_steps(Scheduler& scheduler, runtime_api::TraceDetail trace_detail,
-                          runtime_api::ScheduleResult& result);
+                          runtime_api::ScheduleResult& result, const Prefix& prefix = {});
 
 // Runs the schedule from the scheduler's current step to its end. The entries of `prefix`
 // before that step must have been taken already, and its last one must not.

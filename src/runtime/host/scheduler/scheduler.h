@@ -112,6 +112,8 @@ class Scheduler {
   const SpinDetector& get_spin_detector() const { return spins_; }
   const PollingLoops& get_polling_loops() const { return polling_loops_; }
   DeviationOffers& get_deviations() { return sync_.deviations; }
+  // The deviations that run_sequential_steps has found. They are children of the root.
+  std::vector<SwitchPointSpan>& get_sequential_spans() { return sequential_spans_; }
   Detector& get_detector() { return detector_; }
   const Detector& get_detector() const { return detector_; }
   const ScheduleSettings& get_settings() const { return settings_; }
@@ -159,7 +161,7 @@ class Scheduler {
   void start_wait(ThreadId thread);
   void end_wait(ThreadId thread);
   // These five apply to the running thread.
-  Word read_program_clock(const Context& context);
+  Word read_program_clock(const Context& context, bool can_begin_step = true);
   uint64_t read_clock_ns(bool is_equal = false);
   void stall_until_deadline(TimeJumps::Cause cause);
   void add_stall(TimeJumps::Cause cause, uint64_t begin_ns, uint64_t work_time_ns = 0);
@@ -173,8 +175,7 @@ class Scheduler {
   // In scheduler_services.cpp. Returns nothing if the thread does not continue.
   std::optional<Word> execute_service(ThreadId thread);
   // As DeviationOffers::append_offer, under the rule of FirstCalls, for the running thread's call
-  // at `context`. All schedules share the steps up to the first thread creation, so those offer
-  // nothing.
+  // at `context`. Before step 0, it offers nothing.
   std::optional<uint32_t> offer_at_first_call(ChoiceKind kind, const Context& context,
                                               uint32_t count = 1);
 
@@ -219,6 +220,7 @@ class Scheduler {
   ThreadSet waiting_;  // Blocked, with a deadline in the future.
   StepOptions options_;
   bool is_sequential_step_ = false;
+  std::vector<SwitchPointSpan> sequential_spans_;
   bool is_first_creation_ = false;  // Whether the step creates thread 1.
   bool has_read_clock_ = false;
   bool polls_clock_ = false;  // If so, the step yields.

@@ -34,8 +34,10 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
     note_sliced_step(operation, operation.object.observers.contains(thread), is_changed);
   }
 
-  if (sync_.clock.has_recent_reading() && !can_avoid_kernel(kind, reply))
+  if (sync_.clock.has_recent_reading() && !can_avoid_kernel(kind, reply) &&
+      operation.request.value != kNeedsStepReply) {
     sync_.clock.note_system_call();
+  }
 
   spins_.note_step(operation, old_state);
   if (!can_be_part_of_spin(kind, reply)) {

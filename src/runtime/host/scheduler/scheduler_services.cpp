@@ -48,6 +48,7 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
           kind < FirstCalls::kFirstKind
               ? sync_.deviations.offer(kind, count)
               : offer_at_first_call(kind, threads_[thread].context, count);
+      if (index) heap_reuse_.resume_step(thread);
       return index ? *index + 1 : 0;
     }
     case Service::kHasFailedSpuriously:
@@ -115,8 +116,7 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
 
 std::optional<uint32_t> Scheduler::offer_at_first_call(ChoiceKind kind, const Context& context,
                                                        uint32_t count) {
-  if (sync_.thread_count == 1 || is_first_creation_ ||
-      !sync_.deviations.can_append_offer(kind, count)) {
+  if (progress_.step_count == 0 || !sync_.deviations.can_append_offer(kind, count)) {
     return std::nullopt;
   }
   const uint32_t stack_group = call_stacks_.get_group(intern_call_stack(context));

@@ -22,8 +22,10 @@ Interruption Scheduler::interrupt_thread(ThreadId thread, uint64_t request_addre
   const bool is_interruptible =
       header.operation == OperationKind::kSemaphoreWait ||
       (header.operation == OperationKind::kSleep && !is_signal_poll(request));
-  const bool is_before_call = is_interruptible && is_recent &&
-                              sync_.deviations.offer(ChoiceKind::kSpuriousEvent).has_value();
+  const bool is_before_call =
+      is_interruptible && is_recent &&
+      sync_.deviations.append_offer(ChoiceKind::kSpuriousEvent, 1).has_value();
+  if (is_before_call) heap_reuse_.resume_step(progress_.previous_thread);
 
   blocked_.cancel_operation(thread);
   spins_.interrupt_spin(thread);

@@ -17,23 +17,26 @@ constexpr uint64_t kMaxReadingDelayNs = 1'000'000'000;
 
 }  // namespace
 
-Word Scheduler::read_program_clock(const Context& context) {
+Word Scheduler::read_program_clock(const Context& context, bool can_begin_step) {
   // Without an earlier reading or a deadline, a delay would only shift all times.
   if (sync_.clock.get_time_ns() == 0 && deadlines_.get_timed_threads().empty())
     return read_clock_ns();
-  if (is_first_creation_) return kNeedsStepReply;
+  // Main's start is no step, and a schedule that deviates in the first creation is not memoized.
+  if (can_begin_step && (progress_.step_count == 0 || is_first_creation_)) return kNeedsStepReply;
   if (offer_at_first_call(ChoiceKind::kLateReading, context)) {
     const uint64_t delay_ns = std::min(settings_.get_max_stall_ns(), kMaxReadingDelayNs);
     if (!add_time_jump(TimeJumps::Cause::kDelay, delay_ns, context)) {
       deadlines_.advance_time(sync_.clock.get_time_ns() + delay_ns);
     }
   }
-  return read_clock_ns(sync_.clock.has_recent_reading() &&
-                       offer_at_first_call(ChoiceKind::kEqualReading, context).has_value());
+  const bool is_equal =
+      sync_.clock.has_recent_reading() && offer_at_first_call(ChoiceKind::kEqualReading, context);
+  heap_reuse_.resume_step(progress_.previous_thread);
+  return read_clock_ns(is_equal);
 }
 
 uint64_t Scheduler::read_timestamp_counter_ns(const Context& context) {
-  return is_first_creation_ ? read_clock_ns() : static_cast<uint64_t>(read_program_clock(context));
+  return static_cast<uint64_t>(read_program_clock(context, false));
 }
 
 uint64_t Scheduler::read_clock_ns(bool is_equal) {

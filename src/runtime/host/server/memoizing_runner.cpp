@@ -52,6 +52,9 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   void run_schedule(const Prefix& prefix, const BatchRequest& request,
                     ScheduleResult& result) override {
     if (obstacle_ != nullptr) return request_replay(obstacle_, result);
+    if (!prefix.empty() && prefix.front().step < first_step_) {
+      return request_replay("a deviation before the first thread creation", result);
+    }
     const PhaseTimer timer(counters_[runtime_api::kTotalTicks]);
     const uint64_t miss_tick_count = machine_.get_miss_tick_count();
     if (request.trace_detail == runtime_api::TraceDetail::kNone &&
