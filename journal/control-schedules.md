@@ -62,8 +62,9 @@ the other 23 programs have the same numbers.
 - A loop that polls a `sig_atomic_t` waits for its signal at `max_step_accesses`. Splitting all long segments earlier would be
   faster for loops that also count, but would change the segments of every program.
 
-The waiting model still lets a short clock poll expire without a stall. A 20 ms poll beside a thread that yields 40 times expires
-in the root, and the rules allow that, since both threads only poll.
+The waiting model used to let a short clock poll expire at any time. That hid a fault in 4 of 155 programs: a 20 ms poll expired in the
+root while another thread had work to do. Readings grew to 1 ms within the step before the poller yielded, and then stayed long for all
+threads. A poller now yields as soon as its readings grow, and each thread has its own count.
 
 ## Time slices in finite loops
 

@@ -48,9 +48,7 @@ def list_checks(name, command, model, program):
     ]
 
 
-@pytest.mark.parametrize("batch_index", list_batch_indexes(1))
-def test_random_programs(client, tmp_path, batch_index):
-    seeds = list_batch_seeds(batch_index, BATCH_SIZE)
+def compile_checks(seeds, batch_index):
     models = [make_waiting_program(seed) for seed in seeds]
     programs = [
         OutcomeProgram(*format_c_threads(model.threads), make_value_table(model.all_outcomes))
@@ -58,9 +56,20 @@ def test_random_programs(client, tmp_path, batch_index):
     ]
     source = format_batch_source(C_DECLARATIONS, programs)
     binary = compile_text(source, **make_compile_options(batch_index))
-    checks = [
+    return [
         check
         for index, seed in enumerate(seeds)
         for check in list_checks(f"seed_{seed}", [binary, index], models[index], programs[index])
     ]
+
+
+@pytest.mark.parametrize("batch_index", list_batch_indexes(1))
+def test_random_programs(client, tmp_path, batch_index):
+    checks = compile_checks(list_batch_seeds(batch_index, BATCH_SIZE), batch_index)
     run_checks(client, tmp_path, checks, BOUNDS)
+
+
+@pytest.mark.parametrize("seed", [53, 55])
+def test_short_clock_poll_does_not_expire_while_another_thread_works(client, tmp_path, seed):
+    check_without_stall, *_ = compile_checks([seed], seed // BATCH_SIZE)
+    run_checks(client, tmp_path, [check_without_stall], BOUNDS)

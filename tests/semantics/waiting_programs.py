@@ -122,11 +122,7 @@ def make_bounded_poll(location, value, pause, iteration_count):
 def make_deadline_poll(location, value, pause, duration_ms):
     text = f"while (!(flag = {location} == {value}) && is_before_deadline()) "
     loop = Statement(text + pause.c_text, [("timed_spin", location, value)])
-    deadline = make_deadline(duration_ms)
-    if duration_ms in SHORT_DURATIONS_MS:
-        # The loop's own clock readings may use up a short duration, which needs no stall.
-        deadline = deadline._replace(instructions=[("set_timer", *range(0, duration_ms + 1, 10))])
-    return join_statements(deadline, loop, RECORD)
+    return join_statements(make_deadline(duration_ms), loop, RECORD)
 
 
 def make_condition_wait(location, value, duration_ms, is_loop):

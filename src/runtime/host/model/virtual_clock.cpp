@@ -34,9 +34,10 @@ void VirtualClock::add_reading(const Reading& reading, uint64_t max_duration_ns)
   }
   // A loop that waits within one step ends by doubling, and leaves later readings short.
   if (repeated_reading_count_ < kReadingsPerDoubling) {
-    state.reading_weight += reading.is_only_thread && has_recent_reading() ? 1 : kReadingWeight;
+    undo_log_.modify(reading_weights_[reading.thread]) +=
+        reading.is_only_thread && has_recent_reading() ? 1 : kReadingWeight;
   }
-  const uint64_t duration_ns = std::min(get_reading_duration_ns(), max_duration_ns);
+  const uint64_t duration_ns = std::min(get_reading_duration_ns(reading.thread), max_duration_ns);
   state.time_ns += duration_ns;
   state.cpu_time_ns += duration_ns;
   state.recent_access_budget = kRecentAccessLimit;
@@ -51,14 +52,14 @@ void VirtualClock::advance_to(uint64_t time_ns) {
   if (++state.idle_sleep_count <= kMaxExactSleepCount) state.idle_step_count = 0;
 }
 
-uint64_t VirtualClock::get_reading_duration_ns() const {
+uint64_t VirtualClock::get_reading_duration_ns(ThreadId thread) const {
   if (keeps_readings_short_ &&
       state_.idle_step_count + repeated_reading_count_ <= max_steps_ / kShortIdleReadingDivisor) {
     return kMinReadingDurationNs;
   }
   const int64_t exact_weight = max_steps_ / kExactReadingDivisor * kReadingWeight;
   const int64_t busy_exponent =
-      std::clamp<int64_t>((state_.reading_weight - exact_weight) / kWeightPerDoubling, 0, 10);
+      std::clamp<int64_t>((reading_weights_[thread] - exact_weight) / kWeightPerDoubling, 0, 10);
   const int64_t idle_exponent = std::min<int64_t>(
       state_.idle_step_count + repeated_reading_count_ / kReadingsPerDoubling - idle_threshold_,
       26);

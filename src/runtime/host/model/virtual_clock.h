@@ -1,7 +1,7 @@
 // Virtual time advances by the ends of sleeps and timeouts, and by readings. A reading takes 1 us
 // at first. So that loops that wait for a deadline end, it grows to 1 ms after max_steps / 1,000
-// readings, and it doubles while nothing else changes: with each step that reads it, and with each
-// 64 readings of that step. CPU time advances by readings only.
+// readings of its thread, and it doubles while nothing else changes: with each step that reads it,
+// and with each 64 readings of that step. CPU time advances by readings only.
 #pragma once
 
 #include <algorithm>
@@ -67,13 +67,12 @@ class VirtualClock {
   struct State {
     uint64_t time_ns;
     uint64_t cpu_time_ns;
-    int64_t reading_weight;    // Of all readings.
     int64_t idle_sleep_count;  // The sleeps and timeouts since the last change.
     int64_t idle_step_count;   // The steps with a reading since the last change or sleep.
     uint64_t recent_access_budget;
   };
 
-  uint64_t get_reading_duration_ns() const;
+  uint64_t get_reading_duration_ns(ThreadId thread) const;
 
   UndoLog& undo_log_;
   int64_t max_steps_ = 0;
@@ -81,6 +80,7 @@ class VirtualClock {
   bool keeps_readings_short_ = false;
   State state_{};
   std::array<uint64_t, kMaxThreadCount> thread_cpu_times_ns_{};
+  std::array<int64_t, kMaxThreadCount> reading_weights_{};  // Of all readings of each thread.
 
   // These last for one step.
   int64_t repeated_reading_count_ = 0;

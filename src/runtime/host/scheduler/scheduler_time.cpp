@@ -11,8 +11,6 @@ namespace {
 // The slices of a period take at most this fraction of the steps that remain until max_steps.
 constexpr uint32_t kPeriodDivisor = 4;
 
-constexpr uint64_t kLongReadingNs = 64'000;
-
 constexpr uint64_t kMaxReadingDelayNs = 1'000'000'000;
 
 }  // namespace
@@ -51,7 +49,8 @@ uint64_t Scheduler::read_clock_ns(bool is_equal) {
   const uint64_t duration_ns = sync_.clock.get_time_ns() - begin_ns;
   if (duration_ns > VirtualClock::kMinReadingDurationNs) time_jumps_.add_work_time(duration_ns);
   // A polling loop that writes, such as one with a counter, must not stall the others for seconds.
-  polls_clock_ |= polling_loops_.is_repeating_without_progress() && duration_ns >= kLongReadingNs;
+  polls_clock_ |= polling_loops_.is_repeating_without_progress() &&
+                  duration_ns > VirtualClock::kMinReadingDurationNs;
   if (ineffective_yields_.is_active()) {
     add_stall(TimeJumps::Cause::kLoopStall, begin_ns);
   } else if (!(waiting_ & deadlines_.get_due_threads()).empty()) {
