@@ -105,3 +105,15 @@ def test_standard_template_of_uninstrumented_object_is_monitored(client):
     run = client.explore_program(compile_text(main_source, "main.cpp", flags=(plain_object,)))
     (blocked,) = run.get_program()["blocked"]
     assert CONFLICT_CAUSE in blocked["cause"]
+
+
+@pytest.mark.xfail(strict=True, reason="the plain load of a static's guard counts as a conflict")
+def test_local_static_of_uninstrumented_code_is_synchronized(client):
+    library_source = """#include <unistd.h>
+        extern "C" void read_size() { static volatile long size = sysconf(_SC_PAGESIZE); +size; }"""
+    library = compile_text(library_source, "library.cpp", flags=["-c"], instrument=False)
+    source = """#include <thread>
+        extern "C" void read_size();
+        int main() { std::thread thread(read_size); read_size(); thread.join(); }"""
+    binary = compile_text(source, "program.cpp", flags=[str(library)])
+    assert client.explore_program(binary).exit_code == 0

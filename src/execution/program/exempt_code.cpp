@@ -85,11 +85,12 @@ bool ExemptCode::is_test_framework_code(std::string_view name) const {
          (is_in_framework_namespace(name) || name == "main" || name == "DeleteThreadLocalValue");
 }
 
-// The only atomic instructions of GoogleTest and Catch2 count references and assertions. A
-// shared_ptr function that the test also uses is linked from the test's instrumented object.
+// The only atomic instructions of GoogleTest and Catch2 count references and assertions. A function
+// of shared_ptr or regex that the test also uses is linked from the test's instrumented object.
 bool ExemptCode::may_have_atomic_instructions(std::string_view name) const {
   return has_test_framework() &&
-         (is_in_framework_namespace(name) || name.starts_with("_ZNSt16_Sp_counted_base"));
+         (is_in_framework_namespace(name) || name.starts_with("_ZNSt16_Sp_counted_base") ||
+          name.starts_with("_ZNSt7__cxx1111basic_regex"));
 }
 
 }  // namespace heddle
