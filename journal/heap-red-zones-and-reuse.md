@@ -38,6 +38,12 @@ and one more in `snapshot_isolation`.
 
 The offer of another thread's block keeps its limits. It cannot last, because each such allocation needs a happens-before edge.
 
+## Blocks of cleared containers
+
+A segment that freed more than 16 blocks was no donor, so an address comparison after `clear()` passed. Treating it like any
+other donor would displace the donors of single blocks and use up their three offers. Such segments have a table of
+their own instead, with one offer per receiving thread and size class.
+
 ## Uninitialized locks
 
 A new block was all zeros, which is a valid mutex. A tag written by `pthread_mutex_init` cannot be required, since static initializers and

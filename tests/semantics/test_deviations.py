@@ -91,7 +91,6 @@ def test_sync_builtins_compile_without_warnings(compiler, file_name, qualifier):
     assert b"__heddle_announce_sync_builtin" in object_file.read_bytes()
 
 
-@pytest.mark.xfail(strict=True, reason="a segment that frees over 16 blocks is no donor")
 def test_block_of_a_cleared_container_reaches_another_thread(client):
     binary = compile_text("""#include "test_threads.h"
         void* volatile blocks[20];

@@ -21,7 +21,9 @@ void HeapReuse::apply_next_deviation(ThreadId thread) {
   ThreadSet sampled_indexes;
   for (ThreadId donor = 0; donor < sync_.thread_count; ++donor) {
     indexes.insert(donor + 1);
-    if (threads_[donor].freed_classes != 0) sampled_indexes.insert(donor + 1);
+    const uint64_t freed_classes =
+        single_frees_.threads[donor].freed_classes | bulk_frees_.threads[donor].freed_classes;
+    if (freed_classes != 0) sampled_indexes.insert(donor + 1);
   }
   const std::optional<uint32_t> index =
       sync_.deviations.take_tentatively(ChoiceKind::kOtherReuse, indexes, sampled_indexes);
@@ -44,33 +46,49 @@ void HeapReuse::apply_index(ThreadId thread, uint32_t index) {
 }
 
 void HeapReuse::collect_offers(ThreadId thread, const HeapActivity& activity) {
-  const ThreadState& state = threads_[thread];
   has_reused_block_ |= activity.reused_classes != 0 && has_offered_suspension_ == 0;
   is_step_relevant_ |= has_reused_block_;
   if (activity.is_bulk()) return;
-  for_each_bit(
-      activity.allocated_classes & all_freed_classes_ & ~state.classes_by_offer_count.back(),
-      [&](uint64_t size_class) {
-        const std::optional<ThreadId> donor = find_donor(thread, size_class);
-        if (!donor) return;
-        offered_indexes_.insert(*donor + 1);
-        foreign_block_classes_ |= uint64_t{1} << size_class;
-      });
-  is_step_relevant_ |= foreign_block_classes_ != 0;
+  const auto get_open_classes = [&](const DonorTable& table, size_t max_offer_count) {
+    return activity.allocated_classes &
+           ~table.threads[thread].classes_by_offer_count[max_offer_count - 1];
+  };
+  offered_single_classes_ |=
+      offer_donors(single_frees_, thread, get_open_classes(single_frees_, kMaxOfferCount));
+  offered_bulk_classes_ |= offer_donors(bulk_frees_, thread, get_open_classes(bulk_frees_, 1));
+  is_step_relevant_ |= (offered_single_classes_ | offered_bulk_classes_) != 0;
+}
+
+uint64_t HeapReuse::offer_donors(const DonorTable& table, ThreadId thread, uint64_t classes) {
+  uint64_t offered_classes = 0;
+  for_each_bit(classes & table.all_freed_classes, [&](uint64_t size_class) {
+    const std::optional<ThreadId> donor = table.find_donor(thread, size_class);
+    if (!donor) return;
+    offered_indexes_.insert(*donor + 1);
+    offered_classes |= uint64_t{1} << size_class;
+  });
+  return offered_classes;
 }
 
 void HeapReuse::add_activity(ThreadId thread, const HeapActivity& activity) {
   has_allocated_ |= applied_index_ != 0 && !is_first_creation_ && activity.allocation_count != 0;
   collect_offers(thread, activity);
-  ThreadState& state = threads_[thread];
-  const uint64_t added_classes = activity.is_bulk() ? 0 : activity.freed_classes;
-  const uint64_t freed_classes = (state.freed_classes & ~activity.reused_classes) | added_classes;
+  const uint64_t bulk_classes = activity.is_bulk() ? activity.freed_classes : 0;
+  update_donor(single_frees_, thread, activity.reused_classes,
+               activity.freed_classes & ~bulk_classes);
+  update_donor(bulk_frees_, thread, activity.reused_classes, bulk_classes);
+}
+
+void HeapReuse::update_donor(DonorTable& table, ThreadId thread, uint64_t reused_classes,
+                             uint64_t added_classes) {
+  ThreadState& state = table.threads[thread];
+  const uint64_t freed_classes = (state.freed_classes & ~reused_classes) | added_classes;
   if (freed_classes != state.freed_classes) {
     sync_.undo_log.modify(state.freed_classes) = freed_classes;
-    sync_.undo_log.modify(all_freed_classes_) |= freed_classes;
+    sync_.undo_log.modify(table.all_freed_classes) |= freed_classes;
   }
   for_each_bit(added_classes, [&](uint64_t size_class) {
-    RecentDonors& donors = donors_by_class_[size_class];
+    RecentDonors& donors = table.donors_by_class[size_class];
     if (donors[0] != thread) sync_.undo_log.modify(donors) = {thread, donors[0]};
   });
 }
@@ -91,7 +109,8 @@ void HeapReuse::finish_relevant_step(ThreadId thread) {
   if (offers_suspension) offered_indexes_.insert(thread + 1);
   if (can_offer) deviations.add_children(ChoiceKind::kOtherReuse, offered_indexes_);
   offered_indexes_ = {};
-  count_offers(thread, std::exchange(foreign_block_classes_, 0));
+  count_offers(single_frees_, thread, std::exchange(offered_single_classes_, 0));
+  count_offers(bulk_frees_, thread, std::exchange(offered_bulk_classes_, 0));
   const bool is_suspended = has_deviated && is_taken && applied_index == thread + 1;
   if (is_suspended) {
     sync_.machine.write_word({.value = 1,
@@ -101,16 +120,17 @@ void HeapReuse::finish_relevant_step(ThreadId thread) {
   if (is_suspended || offers_suspension) sync_.undo_log.modify(has_offered_suspension_) = 1;
 }
 
-std::optional<ThreadId> HeapReuse::find_donor(ThreadId thread, uint64_t size_class) const {
-  for (const ThreadId donor : donors_by_class_[size_class]) {
-    if (donor != thread && (threads_[donor].freed_classes >> size_class & 1) != 0) return donor;
+std::optional<ThreadId> HeapReuse::DonorTable::find_donor(ThreadId thread,
+                                                          uint64_t size_class) const {
+  for (const ThreadId donor : donors_by_class[size_class]) {
+    if (donor != thread && (threads[donor].freed_classes >> size_class & 1) != 0) return donor;
   }
   return std::nullopt;
 }
 
-void HeapReuse::count_offers(ThreadId thread, uint64_t classes) {
+void HeapReuse::count_offers(DonorTable& table, ThreadId thread, uint64_t classes) {
   if (classes == 0) return;
-  for (uint64_t& counted : sync_.undo_log.modify(threads_[thread].classes_by_offer_count)) {
+  for (uint64_t& counted : sync_.undo_log.modify(table.threads[thread].classes_by_offer_count)) {
     classes &= std::exchange(counted, counted | classes);
   }
 }

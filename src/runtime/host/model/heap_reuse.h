@@ -8,8 +8,8 @@
 //   blocks instead of their own. One such offer per schedule thus exposes every later stale
 //   pointer.
 // - If it is another thread, the step's allocations take the blocks that the donor freed last. That
-//   changes all later addresses, so little of the schedule is memoized. Segments that allocate or
-//   free many blocks therefore cause no such offer.
+//   changes all later addresses, so little of the schedule is memoized. A segment that allocates or
+//   frees many blocks therefore gets no such offer, and its own blocks are offered less often.
 #pragma once
 
 #include <array>
@@ -60,20 +60,31 @@ class HeapReuse {
   // The last two threads that freed a block of one size class, the last one first.
   using RecentDonors = std::array<uint32_t, 2>;
 
+  // The threads that have freed blocks in one kind of segment, and the offers of those blocks.
+  struct DonorTable {
+    std::array<ThreadState, kMaxThreadCount> threads;
+    std::array<RecentDonors, 64> donors_by_class;
+    uint64_t all_freed_classes;
+
+    std::optional<ThreadId> find_donor(ThreadId thread, uint64_t size_class) const;
+  };
+
   void apply_next_deviation(ThreadId thread);
   void apply_index(ThreadId thread, uint32_t index);
   void add_activity(ThreadId thread, const HeapActivity& activity);
   void collect_offers(ThreadId thread, const HeapActivity& activity);
   void finish_relevant_step(ThreadId thread);
-  std::optional<ThreadId> find_donor(ThreadId thread, uint64_t size_class) const;
-  void count_offers(ThreadId thread, uint64_t classes);
+  // Offers the donors of `classes` to `thread`, and returns the classes that have one.
+  uint64_t offer_donors(const DonorTable& table, ThreadId thread, uint64_t classes);
+  void update_donor(DonorTable& table, ThreadId thread, uint64_t reused_classes,
+                    uint64_t added_classes);
+  void count_offers(DonorTable& table, ThreadId thread, uint64_t classes);
   // `value` is as in ThreadHeap::donor_number.
   void write_donor_number(ThreadId thread, uint64_t value) const;
 
   SyncState& sync_;
-  std::array<ThreadState, kMaxThreadCount> threads_{};
-  std::array<RecentDonors, 64> donors_by_class_{};
-  uint64_t all_freed_classes_ = 0;
+  DonorTable single_frees_{};
+  DonorTable bulk_frees_{};  // Of segments with HeapActivity::is_bulk.
   uint64_t has_offered_suspension_ = 0;
 
   size_t deviation_count_ = 0;  // Of the step, at the end of begin_step or resume_step.
@@ -85,7 +96,8 @@ class HeapReuse {
   bool has_allocated_ = false;      // Only if applied_index_ is not 0.
   ThreadSet offered_indexes_;
   bool has_reused_block_ = false;
-  uint64_t foreign_block_classes_ = 0;
+  uint64_t offered_single_classes_ = 0;
+  uint64_t offered_bulk_classes_ = 0;
 };
 
 }  // namespace heddle::runtime
