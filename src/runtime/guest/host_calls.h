@@ -51,6 +51,7 @@ inline bool is_valid_deadline(clockid_t clock, const timespec* deadline) {
 
 inline Wait wait_until(clockid_t clock, const timespec* deadline) {
   if (deadline == nullptr) return {};
+  heddle_check_read(deadline, sizeof *deadline);
   const uint64_t deadline_ns = to_virtual_time(clock, *deadline);
   return deadline_ns >= kNeverNs ? Wait{} : Wait{WaitMode::kTimed, deadline_ns};
 }

@@ -110,7 +110,7 @@ struct LibcFunctions {
   void (*pthread_exit)(void*);
   int (*start_main)(int (*)(int, char**, char**), int, char**, void*, void*, void*, void*);
   void* (*dlopen)(const char*, int);
-  std::array<void*, 192> wrapped_functions;  // See libc_wrapper.h.
+  std::array<void*, 256> wrapped_functions;  // See libc_wrapper.h.
   // These are null in a program without libstdc++.
   void (*end_catch)();
   void (*get_current_exception)(void**);

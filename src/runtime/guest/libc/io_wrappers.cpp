@@ -1,5 +1,7 @@
 // The caller's buffers in unformatted input and output. The kernel model checks those of its calls.
 
+#include <cstdio>
+
 #include "runtime/guest/libc/libc_wrapper.h"
 
 namespace heddle::runtime {
@@ -11,63 +13,118 @@ ssize_t check_filled_buffer(char* buffer, ssize_t size) {
   return size;
 }
 
+// Two calls that take no lock race with each other. The checked byte is the padding after
+// FILE::_flags. The other calls do not read it, since their lock adds no happens-before edge.
+void* check_unlocked_stream(void* stream) {
+  if (stream != nullptr) check_array_write(static_cast<char*>(stream) + sizeof(FILE::_flags));
+  return check_stream(stream);
+}
+
+void* check_unlocked_input_stream(void* stream) {
+  note_hidden_change();
+  return check_unlocked_stream(stream);
+}
+
 }  // namespace
 
-#define HEDDLE_STREAM_FUNCTIONS(suffix)                                                          \
+// NOLINTBEGIN(bugprone-macro-parentheses): the parameters include type names.
+
+#define HEDDLE_STREAM_OPERATION(Result, name, check_use) \
+  HEDDLE_WRAPPER(Result, name, void* stream) { return HEDDLE_LIBC(name)(check_use(stream)); }
+#define HEDDLE_CHARACTER_OPERATION(name, check_use)         \
+  HEDDLE_WRAPPER(int, name, int character, void* stream) {  \
+    return HEDDLE_LIBC(name)(character, check_use(stream)); \
+  }
+#define HEDDLE_LINE_FUNCTIONS(Character, input_name, output_name, check_input, check_use)      \
+  HEDDLE_WRAPPER(Character*, input_name, Character* buffer, int capacity, void* stream) {      \
+    return check_string_write(HEDDLE_LIBC(input_name)(buffer, capacity, check_input(stream))); \
+  }                                                                                            \
+  HEDDLE_WRAPPER(int, output_name, const Character* text, void* stream) {                      \
+    return HEDDLE_LIBC(output_name)(check_string_read(text), check_use(stream));               \
+  }
+
+// The functions that also have a form without the stream's lock.
+#define HEDDLE_STREAM_FUNCTIONS(suffix, check_input, check_use)                                  \
   HEDDLE_WRAPPER(size_t, fread##suffix, char* buffer, size_t size, size_t count, void* stream) { \
     const size_t read_count =                                                                    \
-        HEDDLE_LIBC(fread##suffix)(buffer, size, count, check_input_stream(stream));             \
+        HEDDLE_LIBC(fread##suffix)(buffer, size, count, check_input(stream));                    \
     check_array_write(buffer, (read_count * size));                                              \
     return read_count;                                                                           \
   }                                                                                              \
   HEDDLE_WRAPPER(size_t, fwrite##suffix, const char* buffer, size_t size, size_t count,          \
                  void* stream) {                                                                 \
     check_array_read(buffer, (count * size));                                                    \
-    return HEDDLE_LIBC(fwrite##suffix)(buffer, size, count, check_stream(stream));               \
+    return HEDDLE_LIBC(fwrite##suffix)(buffer, size, count, check_use(stream));                  \
   }                                                                                              \
-  HEDDLE_WRAPPER(char*, fgets##suffix, char* buffer, int capacity, void* stream) {               \
-    return check_string_write(                                                                   \
-        HEDDLE_LIBC(fgets##suffix)(buffer, capacity, check_input_stream(stream)));               \
-  }                                                                                              \
-  HEDDLE_WRAPPER(int, fputs##suffix, const char* text, void* stream) {                           \
-    return HEDDLE_LIBC(fputs##suffix)(check_string_read(text), check_stream(stream));            \
-  }
+  HEDDLE_LINE_FUNCTIONS(char, fgets##suffix, fputs##suffix, check_input, check_use)              \
+  HEDDLE_LINE_FUNCTIONS(wchar_t, fgetws##suffix, fputws##suffix, check_input, check_use)         \
+  HEDDLE_STREAM_OPERATION(int, fgetc##suffix, check_input)                                       \
+  HEDDLE_STREAM_OPERATION(int, getc##suffix, check_input)                                        \
+  HEDDLE_STREAM_OPERATION(int, fgetwc##suffix, check_input)                                      \
+  HEDDLE_STREAM_OPERATION(int, getwc##suffix, check_input)                                       \
+  HEDDLE_STREAM_OPERATION(int, fflush##suffix, check_use)                                        \
+  HEDDLE_STREAM_OPERATION(void, clearerr##suffix, check_use)                                     \
+  HEDDLE_STREAM_OPERATION(int, feof##suffix, check_stream)                                       \
+  HEDDLE_STREAM_OPERATION(int, ferror##suffix, check_stream)                                     \
+  HEDDLE_STREAM_OPERATION(int, fileno##suffix, check_stream)                                     \
+  HEDDLE_CHARACTER_OPERATION(fputc##suffix, check_use)                                           \
+  HEDDLE_CHARACTER_OPERATION(putc##suffix, check_use)                                            \
+  HEDDLE_CHARACTER_OPERATION(fputwc##suffix, check_use)                                          \
+  HEDDLE_CHARACTER_OPERATION(putwc##suffix, check_use)
 
-HEDDLE_STREAM_FUNCTIONS()
-HEDDLE_STREAM_FUNCTIONS(_unlocked)
+// The functions that _FILE_OFFSET_BITS renames. A narrow stream uses only the offset of an fpos_t.
+#define HEDDLE_OFFSET_FUNCTIONS(suffix)                                                      \
+  HEDDLE_WRAPPER(int, fseeko##suffix, void* stream, off_t offset, int origin) {              \
+    return HEDDLE_LIBC(fseeko##suffix)(check_stream(stream), offset, origin);                \
+  }                                                                                          \
+  HEDDLE_WRAPPER(int, fgetpos##suffix, void* stream, off_t* position) {                      \
+    return HEDDLE_LIBC(fgetpos##suffix)(check_stream(stream), check_array_write(position));  \
+  }                                                                                          \
+  HEDDLE_WRAPPER(int, fsetpos##suffix, void* stream, const off_t* position) {                \
+    return HEDDLE_LIBC(fsetpos##suffix)(check_stream(stream), check_array_read(position));   \
+  }                                                                                          \
+  HEDDLE_WRAPPER(void*, freopen##suffix, const char* path, const char* mode, void* stream) { \
+    return HEDDLE_LIBC(freopen##suffix)(check_string_read(path), check_string_read(mode),    \
+                                        check_stream(stream));                               \
+  }                                                                                          \
+  HEDDLE_STREAM_OPERATION(off_t, ftello##suffix, check_stream)
 
-#define HEDDLE_STREAM_OPERATION(Result, name, check_use) \
-  HEDDLE_WRAPPER(Result, name, void* stream) { return HEDDLE_LIBC(name)(check_use(stream)); }
-#define HEDDLE_CHARACTER_OUTPUT(name)                          \
-  HEDDLE_WRAPPER(int, name, int character, void* stream) {     \
-    return HEDDLE_LIBC(name)(character, check_stream(stream)); \
-  }
+// NOLINTEND(bugprone-macro-parentheses)
 
-HEDDLE_STREAM_OPERATION(int, fgetc, check_input_stream)
-HEDDLE_STREAM_OPERATION(int, getc, check_input_stream)
-HEDDLE_STREAM_OPERATION(int, fgetc_unlocked, check_input_stream)
-HEDDLE_STREAM_OPERATION(int, getc_unlocked, check_input_stream)
-HEDDLE_STREAM_OPERATION(int, fgetwc, check_input_stream)
-HEDDLE_STREAM_OPERATION(int, getwc, check_input_stream)
+HEDDLE_STREAM_FUNCTIONS(, check_input_stream, check_stream)
+HEDDLE_STREAM_FUNCTIONS(_unlocked, check_unlocked_input_stream, check_unlocked_stream)
+HEDDLE_OFFSET_FUNCTIONS()
+HEDDLE_OFFSET_FUNCTIONS(64)
+HEDDLE_STREAM_OPERATION(int, getw, check_input_stream)
 HEDDLE_STREAM_OPERATION(void*, readdir, check_input_stream)
 HEDDLE_STREAM_OPERATION(void*, readdir64, check_input_stream)
-HEDDLE_STREAM_OPERATION(int, fflush, check_stream)
-HEDDLE_CHARACTER_OUTPUT(fputc)
-HEDDLE_CHARACTER_OUTPUT(putc)
+HEDDLE_STREAM_OPERATION(long, ftell, check_stream)
+HEDDLE_STREAM_OPERATION(void, rewind, check_stream)
+HEDDLE_CHARACTER_OPERATION(putw, check_stream)
+HEDDLE_CHARACTER_OPERATION(ungetc, check_input_stream)
+HEDDLE_CHARACTER_OPERATION(ungetwc, check_input_stream)
+
+HEDDLE_REPLACEMENT(int, fseek, void* stream, long offset, int origin) {
+  return wrap_fseeko(stream, offset, origin);
+}
+
+HEDDLE_WRAPPER(int, setvbuf, void* stream, char* buffer, int mode, size_t size) {
+  return HEDDLE_LIBC(setvbuf)(check_stream(stream), buffer, mode, size);
+}
+
+HEDDLE_WRAPPER(void, setbuffer, void* stream, char* buffer, size_t size) {
+  HEDDLE_LIBC(setbuffer)(check_stream(stream), buffer, size);
+}
+
+HEDDLE_REPLACEMENT(void, setbuf, void* stream, char* buffer) {
+  wrap_setbuffer(stream, buffer, BUFSIZ);
+}
 
 HEDDLE_WRAPPER(int, fclose, char* stream) { return HEDDLE_LIBC(fclose)(check_array_write(stream)); }
 
 HEDDLE_WRAPPER(int, puts, const char* text) { return HEDDLE_LIBC(puts)(check_string_read(text)); }
 
 HEDDLE_WRAPPER(void, perror, const char* text) { HEDDLE_LIBC(perror)(check_string_read(text)); }
-
-HEDDLE_WRAPPER(int, fputws, const wchar_t* text, void* stream) {
-  return HEDDLE_LIBC(fputws)(check_string_read(text), check_stream(stream));
-}
-
-HEDDLE_WRAPPER(wchar_t*, fgetws, wchar_t* buffer, int capacity, void* stream) {
-  return check_string_write(HEDDLE_LIBC(fgetws)(buffer, capacity, check_input_stream(stream)));
-}
 
 // Optimized code calls this instead of getline.
 HEDDLE_WRAPPER(ssize_t, __getdelim, char** line, size_t* capacity, int delimiter, void* stream) {

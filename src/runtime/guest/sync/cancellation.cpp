@@ -1,5 +1,6 @@
 #include "runtime/guest/sync/cancellation.h"
 
+#include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/sync/threads.h"
 
 namespace heddle::runtime {
@@ -16,7 +17,7 @@ void refuse_asynchronous_cancellation(const GuestThread& thread) {
 int exchange_cancellation_setting(bool& setting, int value, int* old_value) {
   static_assert(PTHREAD_CANCEL_DISABLE == 1 && PTHREAD_CANCEL_ASYNCHRONOUS == 1);
   if (value != 0 && value != 1) return EINVAL;
-  if (old_value != nullptr) *old_value = setting ? 1 : 0;
+  if (old_value != nullptr) *check_array_write(old_value) = setting ? 1 : 0;
   setting = value == 1;
   refuse_asynchronous_cancellation(get_guest_thread());
   return 0;

@@ -1,5 +1,6 @@
 // Condition variables.
 
+#include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/sync/cancellation.h"
 #include "runtime/guest/sync/locks.h"
 
@@ -70,7 +71,7 @@ HEDDLE_EXPORT int pthread_cond_broadcast(pthread_cond_t* condition) noexcept {
 HEDDLE_EXPORT int pthread_cond_init(pthread_cond_t* condition,
                                     const pthread_condattr_t* attributes) noexcept {
   clockid_t clock = CLOCK_REALTIME;
-  if (attributes != nullptr) pthread_condattr_getclock(attributes, &clock);
+  if (attributes != nullptr) pthread_condattr_getclock(check_array_read(attributes), &clock);
   condition->__data = {.__wrefs = clock == CLOCK_MONOTONIC ? kMonotonicConditionFlag : 0};
   return check_exclusive_use(condition);
 }

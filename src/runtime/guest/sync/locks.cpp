@@ -2,7 +2,7 @@
 
 #include "runtime/guest/sync/locks.h"
 
-#include "runtime/guest/host_calls.h"
+#include "runtime/guest/libc/libc_wrapper.h"
 
 namespace heddle::runtime {
 namespace {
@@ -71,7 +71,7 @@ HEDDLE_EXPORT int pthread_mutex_init(pthread_mutex_t* mutex,
   int type = PTHREAD_MUTEX_NORMAL;
   int robustness = PTHREAD_MUTEX_STALLED;
   if (attributes != nullptr) {
-    pthread_mutexattr_gettype(attributes, &type);
+    pthread_mutexattr_gettype(check_array_read(attributes), &type);
     pthread_mutexattr_getrobust(attributes, &robustness);
   }
   mutex->__data = {.__kind = type | (robustness == PTHREAD_MUTEX_ROBUST ? kRobustMutexFlag : 0)};
@@ -95,7 +95,7 @@ HEDDLE_EXPORT int pthread_mutex_consistent(pthread_mutex_t* mutex) noexcept {
 HEDDLE_EXPORT int pthread_rwlock_init(pthread_rwlock_t* lock,
                                       const pthread_rwlockattr_t* attributes) noexcept {
   int kind = PTHREAD_RWLOCK_DEFAULT_NP;
-  if (attributes != nullptr) pthread_rwlockattr_getkind_np(attributes, &kind);
+  if (attributes != nullptr) pthread_rwlockattr_getkind_np(check_array_read(attributes), &kind);
   lock->__data = {.__flags = static_cast<unsigned>(kind)};
   return check_exclusive_use(lock);
 }

@@ -195,7 +195,7 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   int detach_state = PTHREAD_CREATE_JOINABLE;
   size_t stack_size = 0;
   if (attributes != nullptr) {
-    pthread_attr_getdetachstate(attributes, &detach_state);
+    pthread_attr_getdetachstate(check_array_read(attributes), &detach_state);
     pthread_attr_getstacksize(attributes, &stack_size);
   }
   const AddressRange supplied_stack = get_supplied_stack(attributes);
@@ -270,7 +270,8 @@ HEDDLE_EXPORT int pthread_setname_np(pthread_t handle, const char* name) noexcep
 HEDDLE_EXPORT int pthread_getname_np(pthread_t handle, char* name, size_t size) noexcept {
   const GuestThread& thread = resolve_handle(handle);
   if (size < thread.name.size()) return ERANGE;
-  copy_unchecked(name, thread.name.data(), thread.name.size());
+  copy_unchecked(check_array_write(name, thread.name.size()), thread.name.data(),
+                 thread.name.size());
   return 0;
 }
 
@@ -278,7 +279,7 @@ HEDDLE_EXPORT int pthread_getattr_np(pthread_t handle, pthread_attr_t* attribute
   const GuestThread& thread = resolve_handle(handle);
   const AddressRange stack =
       thread.supplied_stack.size() != 0 ? thread.supplied_stack : get_stack_range(thread.id);
-  pthread_attr_init(attributes);
+  pthread_attr_init(check_array_write(attributes));
   if (thread.is_detached) pthread_attr_setdetachstate(attributes, PTHREAD_CREATE_DETACHED);
   return pthread_attr_setstack(attributes, to_pointer(stack.begin), stack.size());
 }

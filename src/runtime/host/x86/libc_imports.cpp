@@ -20,14 +20,13 @@ namespace {
 constexpr auto kDirectNameParts = std::to_array<std::string_view>(
     {// They switch stacks, unwind or do not return.
      "jmp", "context", "fork", "clone", "exit", "abort", "raise", "__assert", "_chk_fail", "__cxa_",
-     "backtrace",
-     // They take a lock of libc and then use a thread descriptor, a link map or a stream's buffer,
-     // which is_libc_data does not recognize.
-     "pthread", "dlsym", "dlvsym", "dladdr", "dlinfo", "dlclose", "dl_", "_IO_", "printf", "putc",
-     "getc", "putw", "getw", "seek", "ftell", "etpos", "rewind", "flow", "flush", "freopen",
-     "fclose", "setvbuf", "setbuf", "warn", "psig",
+     "backtrace", "_pthread_",
+     // They take a lock of libc and then use a link map or a stream's buffer, which is_libc_data
+     // does not recognize.
+     "dlsym", "dlvsym", "dlclose", "dl_", "_IO_", "printf", "putchar", "getchar", "putwchar",
+     "getwchar", "flow", "flush", "fclose", "psig",
      // They are frequent, and access none of the program's memory.
-     "__errno_location", "__ctype_", "tolower", "toupper", "syscall"});
+     "__errno_location", "__ctype_", "tolower", "toupper", "syscall", "lseek", "pthread_equal"});
 
 // The functions of libm that return a result through a pointer.
 constexpr auto kInterpretedMathPrefixes =
@@ -54,6 +53,13 @@ uint64_t select_target(std::string_view name, uint64_t address) {
                  std::ranges::none_of(kDirectNameParts, is_part)
              ? address
              : 0;
+}
+
+bool is_in_thread_descriptor(uint64_t address) {
+  const uint64_t descriptor = kThreadAreas.get_range().contains(address)
+                                  ? get_thread_pointer(kThreadAreas.get_slot_index(address))
+                                  : guest_configuration.main_thread;
+  return address - descriptor < kThreadDescriptorSize;
 }
 
 // All pointers to one function stay equal.
@@ -100,10 +106,8 @@ bool is_interpreted_code(uint64_t address) {
 bool is_libc_data(uint64_t address) {
   // Each cancellation point writes the thread descriptor. As a checked write, that would keep a
   // loop that sleeps from being a spin.
-  const uint64_t descriptor = get_control_block().thread_pointer;
-  return AddressRange{descriptor, descriptor + kThreadDescriptorSize}.contains(address) ||
-         kLibcHeaps.get_range().contains(address) || is_in_system_library(address) ||
-         libm_range.contains(address) ||
+  return is_in_thread_descriptor(address) || kLibcHeaps.get_range().contains(address) ||
+         is_in_system_library(address) || libm_range.contains(address) ||
          std::ranges::any_of(*copied_variables,
                              [&](AddressRange range) { return range.contains(address); });
 }
