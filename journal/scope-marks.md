@@ -30,3 +30,12 @@ A variable gets marks only if its address escapes and a call or atomic operation
   `(long)&variable` once, before the loop. So uses of values derived from the address start the scope too.
 - Two variables that share a stack slot would make a stale entry cover a live one. Marked variables get their own slots.
 - Clang emits no lifetime markers at `-O0` unless it gets AddressSanitizer's option for scopes.
+- `longjmp` can enter a scope without passing its start, so each return of `setjmp` starts all scopes of its function.
+- Reports keep 48 frames. A deeper stack that another thread has accessed is unwound again, into a table of up to 1,024 frames.
+
+## What is not found
+
+The owner's own accesses are known only as a set per segment, in which a scope may start and end many times. Heap marks at each
+scope would order them, but cost two helper calls and erase the history that the check of other threads needs.
+A coroutine's stack has no owner by address, and predicted schedules keep only the accesses to thread areas.
+Both are expected failures in `test_variable_lifetimes.py`.

@@ -17,11 +17,13 @@ endfunction()
 heddle_add_support_files(heddle_compiler_headers ${CMAKE_CURRENT_SOURCE_DIR} .
   instrument.specs heddle_builtins.h include/*)
 heddle_add_support_files(heddle_plugin_sources ${PROJECT_SOURCE_DIR}/src plugin_sources
-  compiler/assembly_* compiler/source_* compiler/vector_* compiler/gcc/* compiler/clang/*
+  compiler/array_* compiler/assembly_* compiler/source_* compiler/vector_*
+  compiler/gcc/* compiler/clang/*
   runtime_api/lane_layout.h runtime_api/line_hashes.h runtime_api/markers.h)
 
 heddle_add_component(plugin_support
-  SOURCES assembly_lexer.cpp assembly_rewriter.cpp source_section.cpp vector_intrinsics.cpp)
+  SOURCES array_indexes.cpp assembly_lexer.cpp assembly_rewriter.cpp source_section.cpp
+    vector_intrinsics.cpp)
 set_target_properties(heddle_plugin_support PROPERTIES POSITION_INDEPENDENT_CODE ON)
 
 # The compiler that loads a plugin defines its undefined symbols.
@@ -40,13 +42,14 @@ endfunction()
 execute_process(COMMAND gcc -print-file-name=plugin
   OUTPUT_VARIABLE gcc_plugin_directory OUTPUT_STRIP_TRAILING_WHITESPACE)
 heddle_add_compiler_plugin(gcc gcc ${gcc_plugin_directory}/include
-  gcc/plugin.cpp gcc/scope_marks.cpp gcc/statement_checks.cpp)
+  gcc/plugin.cpp gcc/index_checks.cpp gcc/scope_marks.cpp gcc/statement_checks.cpp)
 
 execute_process(COMMAND clang -print-resource-dir COMMAND_ERROR_IS_FATAL ANY
   OUTPUT_VARIABLE clang_resource_directory OUTPUT_STRIP_TRAILING_WHITESPACE)
 cmake_path(SET llvm_include_directory NORMALIZE ${clang_resource_directory}/../../../include)
 heddle_add_compiler_plugin(clang clang ${llvm_include_directory}
-  clang/plugin.cpp clang/access_rewriter.cpp clang/instruction_checks.cpp clang/scope_marks.cpp)
+  clang/plugin.cpp clang/access_rewriter.cpp clang/index_checks.cpp clang/instruction_checks.cpp
+  clang/scope_marks.cpp)
 
 heddle_add_component(plugin_cache SOURCES wrapper/plugin_cache.cpp LIBRARIES heddle_base)
 

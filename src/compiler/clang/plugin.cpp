@@ -14,6 +14,7 @@
 #endif
 
 #include "compiler/clang/access_rewriter.h"
+#include "compiler/clang/index_checks.h"
 #include "compiler/clang/instruction_checks.h"
 #include "compiler/clang/scope_marks.h"
 #include "compiler/source_section.h"
@@ -80,6 +81,17 @@ struct DistinctCallsPass : llvm::PassInfoMixin<DistinctCallsPass> {
   }
 };
 
+struct IndexCheckPass : llvm::PassInfoMixin<IndexCheckPass> {
+  static bool isRequired() { return true; }
+
+  static llvm::PreservedAnalyses run(llvm::Module& unit, llvm::ModuleAnalysisManager& /*manager*/) {
+    for (llvm::Function& function : unit) {
+      if (!function.isDeclaration()) heddle::compiler::check_array_indexes(function);
+    }
+    return llvm::PreservedAnalyses::none();
+  }
+};
+
 void set_llvm_option(llvm::StringRef name, llvm::StringRef value) {
   llvm::cl::Option* option = llvm::cl::getRegisteredOptions().lookup(name);
   if (option == nullptr) llvm::report_fatal_error("Heddle needs the LLVM option " + name, false);
@@ -101,6 +113,7 @@ void register_pass(llvm::PassBuilder& builder) {
       });
   builder.registerPipelineStartEPCallback(
       [](llvm::ModulePassManager& manager, llvm::OptimizationLevel /*level*/) {
+        manager.addPass(IndexCheckPass());
         manager.addPass(DistinctCallsPass());
       });
   // Clang adds the sanitizer passes at the same extension point, after those of plugins.

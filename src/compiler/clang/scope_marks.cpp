@@ -4,6 +4,7 @@
 #include <llvm/ADT/MapVector.h>
 #include <llvm/IR/CFG.h>
 #include <llvm/IR/IRBuilder.h>
+#include <llvm/IR/InstIterator.h>
 #include <llvm/IR/IntrinsicInst.h>
 #include <llvm/IR/Module.h>
 
@@ -72,17 +73,16 @@ llvm::MapVector<llvm::AllocaInst*, VariableScope> find_scopes(llvm::Function& fu
   return scopes;
 }
 
-void replace_marker(llvm::IntrinsicInst& marker, llvm::AllocaInst& variable, unsigned number,
-                    unsigned variable_count) {
-  llvm::IRBuilder<> builder(&marker);
-  llvm::Module& unit = *marker.getModule();
+void insert_mark(llvm::Instruction& next, bool is_end, llvm::AllocaInst& variable, unsigned number,
+                 unsigned variable_count) {
+  llvm::IRBuilder<> builder(&next);
+  llvm::Module& unit = *next.getModule();
   llvm::Type* pointer_type = builder.getInt8Ty()->getPointerTo();
   llvm::Value* return_slot = builder.CreateIntrinsic(
       llvm::Intrinsic::addressofreturnaddress, {pointer_type}, llvm::ArrayRef<llvm::Value*>());
   std::vector<llvm::Value*> arguments = {
       builder.CreateConstGEP1_64(builder.getInt8Ty(), return_slot, sizeof(uint64_t)),
       builder.getInt32(number)};
-  const bool is_end = marker.getIntrinsicID() == llvm::Intrinsic::lifetime_end;
   if (is_end) {
     const uint64_t size = unit.getDataLayout().getTypeAllocSize(variable.getAllocatedType());
     arguments.insert(arguments.end(),
@@ -97,21 +97,40 @@ void replace_marker(llvm::IntrinsicInst& marker, llvm::AllocaInst& variable, uns
                                    llvm::FunctionType::get(builder.getVoidTy(), types, false)),
           arguments)
       ->setDoesNotThrow();
-  marker.eraseFromParent();
+}
+
+// longjmp can return to these instructions without passing the start of a scope.
+std::vector<llvm::Instruction*> list_longjmp_targets(llvm::Function& function) {
+  std::vector<llvm::Instruction*> targets;
+  for (llvm::Instruction& instruction : instructions(function)) {
+    auto* call = llvm::dyn_cast<llvm::CallBase>(&instruction);
+    if (call == nullptr || !call->hasFnAttr(llvm::Attribute::ReturnsTwice)) continue;
+    auto* invoke = llvm::dyn_cast<llvm::InvokeInst>(call);
+    targets.push_back(invoke != nullptr ? &*invoke->getNormalDest()->getFirstInsertionPt()
+                                        : call->getNextNode());
+  }
+  return targets;
 }
 
 }  // namespace
 
 void mark_variable_scopes(llvm::Function& function) {
-  // longjmp can return into a scope without passing its start.
-  if (function.callsFunctionThatReturnsTwice()) return;
+  const std::vector<llvm::Instruction*> longjmp_targets = list_longjmp_targets(function);
   const auto scopes = find_scopes(function);
   unsigned number = 0;
   for (const auto& [variable, scope] : scopes) {
     ++number;
-    for (llvm::IntrinsicInst* marker : scope.markers) {
-      replace_marker(*marker, *variable, number, scopes.size());
+    for (llvm::Instruction* target : longjmp_targets) {
+      insert_mark(*target, false, *variable, number, scopes.size());
     }
+    for (llvm::IntrinsicInst* marker : scope.markers) {
+      const bool is_end = marker->getIntrinsicID() == llvm::Intrinsic::lifetime_end;
+      insert_mark(*marker, is_end, *variable, number, scopes.size());
+    }
+  }
+  // A marker may be one of `longjmp_targets`, so none is erased earlier.
+  for (const auto& [variable, scope] : scopes) {
+    for (llvm::IntrinsicInst* marker : scope.markers) marker->eraseFromParent();
   }
 }
 

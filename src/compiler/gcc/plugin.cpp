@@ -1,6 +1,7 @@
 // A GCC plugin that completes the instrumentation of GCC's ThreadSanitizer pass.
 
 #include "compiler/assembly_rewriter.h"
+#include "compiler/gcc/index_checks.h"
 #include "compiler/gcc/scope_marks.h"
 #include "compiler/gcc/statement_checks.h"
 #include "compiler/source_section.h"
@@ -67,6 +68,24 @@ class InstrumentationPass final : public gimple_opt_pass {
   bool is_for_optimized_code_;
 };
 
+constexpr pass_data kIndexPassData = {.type = GIMPLE_PASS,
+                                      .name = "heddle_indexes",
+                                      .tv_id = TV_NONE,
+                                      .properties_required = PROP_ssa | PROP_cfg,
+                                      .todo_flags_finish = TODO_update_ssa};
+
+class IndexCheckPass final : public gimple_opt_pass {
+ public:
+  IndexCheckPass() : gimple_opt_pass(kIndexPassData, g) {}
+
+  bool gate(function* /*body*/) override { return sanitize_flags_p(SANITIZE_THREAD); }
+
+  unsigned execute(function* body) override {
+    heddle::compiler::check_array_indexes(body);
+    return 0;
+  }
+};
+
 void (*write_target_epilogue)(FILE*) = nullptr;
 
 // The marker follows the function's last instruction, so it never runs.
@@ -106,6 +125,8 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
                                is_optimized ? "tsan" : "tsan0", 0, PASS_POS_INSERT_AFTER};
     register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
   }
+  register_pass_info index_pass = {new IndexCheckPass, "ssa", 1, PASS_POS_INSERT_AFTER};
+  register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &index_pass);
   if (GCCPLUGIN_VERSION_MAJOR >= 15) {
     register_callback(plugin_info->base_name, PLUGIN_OVERRIDE_GATE, disable_load_merging, nullptr);
   }

@@ -3,7 +3,7 @@
 
 #include "compiler/gcc/scope_marks.h"
 
-#include "compiler/gcc/gcc_headers.h"
+#include "compiler/gcc/insertion.h"
 
 namespace heddle::compiler {
 namespace {
@@ -15,6 +15,11 @@ bool may_suspend_thread(const gimple* statement) {
   if (callee == NULL_TREE || !fndecl_built_in_p(callee, BUILT_IN_NORMAL)) return true;
   const std::string_view name = IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee));
   return !name.starts_with("__tsan_") || name.starts_with("__tsan_atomic");
+}
+
+bool is_target_of_longjmp(const gimple* statement) {
+  return is_gimple_call(statement) && ((gimple_call_flags(statement) & ECF_RETURNS_TWICE) != 0 ||
+                                       gimple_call_builtin_p(statement, BUILT_IN_SETJMP_RECEIVER));
 }
 
 // Other clobbers start constructors and end destructors.
@@ -172,15 +177,19 @@ class ScopeMarker {
 
   void insert_marks(basic_block block, Numbers& live) const {
     for (gimple* statement : list_statements(block)) {
-      for (const unsigned number : apply_statement(statement, live)) {
-        insert_mark(statement, "__heddle_begin_scope", {size_int(number)});
+      const Numbers started = apply_statement(statement, live);
+      if (is_target_of_longjmp(statement)) {
+        begin_all_scopes_after(statement);
+        continue;
       }
+      for (const unsigned number : started) insert_mark(statement, build_begin_mark(number));
       tree variable = gimple_clobber_p(statement) ? gimple_assign_lhs(statement) : NULL_TREE;
       if (get_number(variable) == 0) continue;
       if (is_scope_end(statement)) {
-        insert_mark(statement, "__heddle_end_scope",
-                    {size_int(get_number(variable)), size_int(variables_.size()),
-                     build_fold_addr_expr(variable), DECL_SIZE_UNIT(variable)});
+        insert_mark(statement,
+                    build_mark("__heddle_end_scope",
+                               {size_int(get_number(variable)), size_int(variables_.size()),
+                                build_fold_addr_expr(variable), DECL_SIZE_UNIT(variable)}));
       }
       gimple_stmt_iterator iterator = gsi_for_stmt(statement);
       unlink_stmt_vdef(statement);
@@ -189,8 +198,27 @@ class ScopeMarker {
     }
   }
 
-  // Calls `name` before `statement`, with the canonical frame address and `arguments`.
-  static void insert_mark(gimple* statement, const char* name, std::vector<tree> arguments) {
+  // longjmp can return into a scope without passing its start.
+  void begin_all_scopes_after(gimple* statement) const {
+    gimple_seq marks = nullptr;
+    for (unsigned number = 1; number <= variables_.size(); ++number) {
+      gimple_seq_add_seq_without_update(&marks, build_begin_mark(number));
+    }
+    gimple_stmt_iterator iterator = gsi_for_stmt(statement);
+    insert_after(iterator, marks);
+  }
+
+  static void insert_mark(gimple* statement, gimple_seq mark) {
+    gimple_stmt_iterator iterator = gsi_for_stmt(statement);
+    insert_before(iterator, mark);
+  }
+
+  static gimple_seq build_begin_mark(unsigned number) {
+    return build_mark("__heddle_begin_scope", {size_int(number)});
+  }
+
+  // Calls `name` with the canonical frame address and `arguments`.
+  static gimple_seq build_mark(const char* name, std::vector<tree> arguments) {
     gcall* frame_query = gimple_build_call(builtin_decl_explicit(BUILT_IN_DWARF_CFA), 0);
     arguments.insert(arguments.begin(), make_ssa_name(ptr_type_node));
     gimple_call_set_lhs(frame_query, arguments.front());
@@ -202,11 +230,14 @@ class ScopeMarker {
     }
     tree type = build_function_type_array(void_type_node, static_cast<int>(types.length()),
                                           types.address());
-    gimple_stmt_iterator iterator = gsi_for_stmt(statement);
-    for (gcall* call : {frame_query, gimple_build_call_vec(build_fn_decl(name, type), values)}) {
-      gimple_set_location(call, gimple_location(statement));
-      gsi_insert_before(&iterator, call, GSI_SAME_STMT);
+    tree callee = build_fn_decl(name, type);
+    // In a function with setjmp, any other call would have to end its basic block.
+    set_call_expr_flags(callee, ECF_LEAF);
+    gimple_seq mark = nullptr;
+    for (gcall* call : {frame_query, gimple_build_call_vec(callee, values)}) {
+      gimple_seq_add_stmt_without_update(&mark, call);
     }
+    return mark;
   }
 
   // A variable that is mentioned on entry and has no clobber shares its slot with no other.
@@ -228,9 +259,9 @@ class ScopeMarker {
 
 }  // namespace
 
-// After setjmp, any call would have to end its basic block.
+// The goto of a nested function can enter a scope without passing its start.
 void mark_variable_scopes(function* body) {
-  if (!body->calls_setjmp && !body->has_nonlocal_label) ScopeMarker(body).mark_scopes();
+  if (!body->has_nonlocal_label) ScopeMarker(body).mark_scopes();
 }
 
 }  // namespace heddle::compiler

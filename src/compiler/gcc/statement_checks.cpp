@@ -4,7 +4,7 @@
 #include "compiler/vector_intrinsics.h"
 #include "runtime_api/lane_layout.h"
 // Must be last.
-#include "compiler/gcc/gcc_headers.h"
+#include "compiler/gcc/insertion.h"
 
 namespace heddle::compiler {
 namespace {
@@ -26,21 +26,6 @@ bool is_shared_object(tree operand) {
 bool is_shared_structure(tree operand) {
   return is_shared_object(operand) && AGGREGATE_TYPE_P(TREE_TYPE(operand)) &&
          !TREE_ADDRESSABLE(TREE_TYPE(operand));
-}
-
-void insert_before(gimple_stmt_iterator& iterator, gimple_seq statements) {
-  gimple_seq_set_location(statements, gimple_location(gsi_stmt(iterator)));
-  gsi_insert_seq_before(&iterator, statements, GSI_SAME_STMT);
-}
-
-void insert_after(gimple_stmt_iterator& iterator, gimple_seq statements) {
-  gimple* statement = gsi_stmt(iterator);
-  gimple_seq_set_location(statements, gimple_location(statement));
-  if (!stmt_ends_bb_p(statement)) {
-    gsi_insert_seq_after(&iterator, statements, GSI_SAME_STMT);
-  } else if (edge return_edge = find_fallthru_edge(gimple_bb(statement)->succs)) {
-    gsi_insert_seq_on_edge(return_edge, statements);
-  }
 }
 
 gimple_seq build_range_check(bool is_write, tree pointer, tree type) {

@@ -33,6 +33,7 @@ enum class Service : uint8_t {
   // This races only with plain accesses. After a write, the next segment ignores their protection.
   kAccessMapping,
   kDoubleFree,      // Of `object`.
+  kInvalidIndex,    // The thread accesses element `value` of an array of length `operand`.
   kIgnoreAccesses,  // Adds `value` to the thread's count of open regions without race checks.
   kIgnoreRange,     // Races on the `value` bytes at `object` are intended.
   // Moves the pending Request of the thread `value` to `object`. At its next step, that thread runs

@@ -110,6 +110,13 @@ void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, Address
   add_watched_access(accessor, kind, range, context);
 }
 
+void Detector::add_invalid_index(ThreadId thread, int64_t index, uint64_t length,
+                                 const Context& context) {
+  const size_t finding_count = get_findings().size();
+  reporter_.add_invalid_index(thread, index, length, stacks_.find_stack_index(thread, context));
+  if (get_findings().size() != finding_count) notify_debugger(heddle_on_failure, context);
+}
+
 void Detector::filter_host_access(const Accessor& accessor, const PageAccess& access) {
   memory_.note_checked_access(access);
   filter_accesses(accessor, {&access, 1});

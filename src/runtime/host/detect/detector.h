@@ -63,6 +63,7 @@ class Detector {
   // `kind` is kAllocate, kWrite or kFree for whole pages, or kUseAfterFree for a double free.
   void add_heap_event(const Accessor& accessor, AccessKind kind, AddressRange range,
                       const Context& context);
+  void add_invalid_index(ThreadId thread, int64_t index, uint64_t length, const Context& context);
 
   // Call after add_segment, with the context in which the segment has ended.
   void check_returned_frames(ThreadId thread, const Context& context) {

@@ -109,6 +109,15 @@ void RaceReporter::add_use_after_return(const Access& access, ThreadId owner) {
   report_lifetime_error(make_word_access(access), access.range.begin, owner, " after");
 }
 
+void RaceReporter::add_invalid_index(ThreadId thread, int64_t index, uint64_t length,
+                                     uint32_t stack_index) {
+  if (!is_new_finding(stack_index, UINT32_MAX)) return;
+  findings_.push_back({.kind = Outcome::kBufferOverflow,
+                       .message = "index " + std::to_string(index) +
+                                  " is outside an array of length " + std::to_string(length),
+                       .sites = {{thread, "array access", 0, stacks_.get_stack(stack_index)}}});
+}
+
 void RaceReporter::add_lifetime_end(ThreadId owner, AddressRange range, const GranuleSet& watched) {
   for_each_watched_word(range, watched, [&](uint64_t word_address, uint8_t byte_mask) {
     const std::span<const WordAccess> accesses = get_history(word_address).get_accesses();

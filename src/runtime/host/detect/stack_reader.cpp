@@ -46,9 +46,10 @@ std::span<const AddressRange> StackReader::list_ended_ranges(const LiveFrames* p
   return ended_ranges_by_frames_[key] = compute_ended_ranges(previous, current);
 }
 
-const StackTable::KnownTrace& StackReader::read_trace(ThreadId thread, const Context& context) {
+const StackTable::KnownTrace& StackReader::read_trace(StackTable& table, ThreadId thread,
+                                                      const Context& context) {
   memory_.load_stack(thread, context);
-  const StackTable::KnownTrace& known = table_.intern_stack(context);
+  const StackTable::KnownTrace& known = table.intern_stack(context);
   if (!known.is_retained) {
     memory_.note_query_input(GuestMemory::get_used_stack(thread, context));
     return known;
@@ -61,7 +62,10 @@ const StackTable::KnownTrace& StackReader::read_trace(ThreadId thread, const Con
 }
 
 const LiveFrames* StackReader::read_live_frames(ThreadId thread, const Context& context) {
-  const auto& [trace, index, is_retained] = read_trace(thread, context);
+  const StackTable::KnownTrace& innermost = read_trace(thread, context);
+  const bool is_truncated = innermost.trace.addresses.size() == kMaxFrameCount;
+  const auto& [trace, index, is_retained] =
+      is_truncated ? read_trace(deep_table_, thread, context) : innermost;
   if (!is_retained || !is_whole_trace(thread, trace)) return nullptr;
   const std::span<const AddressRange> variables = ended_scopes_.list_variables(trace);
   for (uint64_t key = hash_bytes(variables.data(), variables.size_bytes(), to_address(&trace));;

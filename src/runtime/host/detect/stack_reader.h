@@ -32,15 +32,23 @@ class StackReader {
                                                   const LiveFrames& current);
 
   // Reads the stack directly. The result is valid until the next call.
-  const StackTable::KnownTrace& read_trace(ThreadId thread, const Context& context);
+  const StackTable::KnownTrace& read_trace(ThreadId thread, const Context& context) {
+    return read_trace(table_, thread, context);
+  }
 
   const StackTable& get_table() const { return table_; }
 
  private:
+  // A recursion retains a trace per depth, so the memory is quadratic in this limit.
+  static constexpr size_t kMaxLiveFrameCount = 1024;
+
+  const StackTable::KnownTrace& read_trace(StackTable& table, ThreadId thread,
+                                           const Context& context);
   const LiveFrames* read_live_frames(ThreadId thread, const Context& context);
 
   GuestMemory& memory_;
   StackTable table_;
+  StackTable deep_table_{kMaxLiveFrameCount};  // For the live frames that table_ truncates.
   EndedScopes ended_scopes_{memory_};
   tsl::robin_map<uint64_t, std::unique_ptr<LiveFrames>> frames_by_hash_;
   tsl::robin_map<AddressPair, std::vector<AddressRange>, AddressPairHash> ended_ranges_by_frames_;

@@ -32,11 +32,12 @@ bool is_trace_on_stack(const StackTrace& trace) {
 }
 
 // Unwinds only up to the outer frames of `previous` that are still on the stack.
-StackTrace unwind_new_frames(const Context& context, const StackTrace* previous) {
+StackTrace unwind_new_frames(const Context& context, const StackTrace* previous,
+                             size_t max_frame_count) {
   const uint64_t thread = kThreadAreas.get_slot_index(context.rsp);
   if (previous == nullptr || previous->addresses.empty() || thread >= kMaxThreadCount ||
       !is_whole_trace(thread, *previous)) {
-    return unwind_stack(context);
+    return unwind_stack(context, max_frame_count);
   }
   const auto& [addresses, stack_pointers] = *previous;
   size_t frame = addresses.size();
@@ -44,11 +45,11 @@ StackTrace unwind_new_frames(const Context& context, const StackTrace* previous)
          to_pointer<uint64_t>(stack_pointers[frame - 1])[-1] == addresses[frame - 1] + 1) {
     --frame;
   }
-  if (frame == addresses.size()) return unwind_stack(context);
-  StackTrace trace = unwind_stack(context, stack_pointers[frame]);
+  if (frame == addresses.size()) return unwind_stack(context, max_frame_count);
+  StackTrace trace = unwind_stack(context, max_frame_count, stack_pointers[frame]);
   if (trace.addresses.empty() || trace.stack_pointers.back() != stack_pointers[frame]) return trace;
-  if (trace.addresses.back() != addresses[frame]) return unwind_stack(context);
-  while (++frame < addresses.size() && trace.addresses.size() < kMaxFrameCount) {
+  if (trace.addresses.back() != addresses[frame]) return unwind_stack(context, max_frame_count);
+  while (++frame < addresses.size() && trace.addresses.size() < max_frame_count) {
     trace.addresses.push_back(addresses[frame]);
     trace.stack_pointers.push_back(stack_pointers[frame]);
   }
@@ -77,7 +78,10 @@ const StackTable::KnownTrace& StackTable::intern_stack(const Context& context) {
   for (const KnownTrace* candidate : candidates) {
     if (candidate != nullptr && is_trace_on_stack(candidate->trace)) return *candidate;
   }
-  StackTrace trace = unwind_new_frames(context, last_retained_trace_);
+  StackTrace trace = unwind_new_frames(context, last_retained_trace_, max_frame_count_);
+  if (max_frame_count_ > kMaxFrameCount && trace.addresses.size() == max_frame_count_) {
+    return last_trace_ = {std::move(trace), 0, false};
+  }
   const uint32_t index = number_stack(trace.addresses);
   include_red_zones(trace);
   if (!is_trace_on_stack(trace)) return last_trace_ = {std::move(trace), index, false};

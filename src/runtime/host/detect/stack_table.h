@@ -16,11 +16,13 @@ class StackTable {
   struct KnownTrace {
     StackTrace trace;
     uint32_t index;
-    bool is_retained;  // False for a corrupt stack.
+    bool is_retained;  // False for a corrupt stack, or one truncated beyond kMaxFrameCount.
   };
 
   // Index 0 is the empty stack.
-  StackTable() { number_stack({}); }
+  explicit StackTable(size_t max_frame_count = kMaxFrameCount) : max_frame_count_(max_frame_count) {
+    number_stack({});
+  }
 
   // The stack of `context` must be current in memory. The result is valid until the next call, or
   // for the table's lifetime if it is retained.
@@ -40,6 +42,7 @@ class StackTable {
 
   uint32_t number_stack(const runtime_api::Stack& addresses);
 
+  size_t max_frame_count_;
   KnownTrace last_trace_;
   const StackTrace* last_retained_trace_ = nullptr;
   StableMap<RecentTraces, AddressPair, AddressPairHash> traces_by_rip_and_rsp_;

@@ -101,6 +101,12 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     case Service::kDoubleFree:
       add_heap_event(AccessKind::kUseAfterFree, 1);
       return 0;
+    case Service::kInvalidIndex:
+      if (is_detecting_) {
+        detector_.add_invalid_index(thread, static_cast<int64_t>(request.value), request.operand,
+                                    threads_[thread].context);
+      }
+      return 0;
     case Service::kIgnoreAccesses:
       detector_.change_ignore_depth(thread, static_cast<int64_t>(request.value));
       return 0;

@@ -13,6 +13,7 @@ namespace heddle::runtime {
 namespace {
 
 std::jmp_buf* unwind_recovery_point = nullptr;
+size_t unwind_max_frame_count = 0;
 uint64_t unwind_last_stack_pointer = 0;
 
 _Unwind_Reason_Code append_frame(_Unwind_Context* frame, void* argument) {
@@ -25,7 +26,7 @@ _Unwind_Reason_Code append_frame(_Unwind_Context* frame, void* argument) {
     trace.stack_pointers.push_back(_Unwind_GetCFA(frame));
     if (trace.stack_pointers.back() == unwind_last_stack_pointer) return _URC_END_OF_STACK;
   }
-  return trace.addresses.size() < kMaxFrameCount ? _URC_NO_REASON : _URC_END_OF_STACK;
+  return trace.addresses.size() < unwind_max_frame_count ? _URC_NO_REASON : _URC_END_OF_STACK;
 }
 
 void append_frames(void* trace) {
@@ -37,7 +38,9 @@ void append_frames(void* trace) {
 
 }  // namespace
 
-StackTrace unwind_stack(const Context& context, uint64_t last_stack_pointer) {
+StackTrace unwind_stack(const Context& context, size_t max_frame_count,
+                        uint64_t last_stack_pointer) {
+  unwind_max_frame_count = max_frame_count;
   unwind_last_stack_pointer = last_stack_pointer;
   StackTrace trace;
   heddle_call_below_context(&trace, append_frames, &context);

@@ -16,7 +16,8 @@ struct StackTrace {
 };
 
 // A corrupt stack gives a shorter trace. So does a frame with `last_stack_pointer`, which ends it.
-StackTrace unwind_stack(const Context& context, uint64_t last_stack_pointer = 0);
+StackTrace unwind_stack(const Context& context, size_t max_frame_count = kMaxFrameCount,
+                        uint64_t last_stack_pointer = 0);
 
 // Returns the start of the function that contains `code_address`, or 0.
 uint64_t find_function_address(uint64_t code_address);

@@ -1,0 +1,110 @@
+"""An access outside an array is a buffer overflow. Valid uses of the end of an array are not."""
+
+import re
+
+import pytest
+
+from support.compiler import COMPILERS, compile_text
+from support.executors import explore_with_both_executors
+
+C_SOURCE = """#include <string.h>
+#include "test_threads.h"
+struct Pair { int first, second; };
+struct Ring { int slots[4]; struct Pair pairs[4]; int padding[8]; } ring;
+struct Flexible { int length; int items[]; };
+struct Trailing { int length; int items[1]; };
+struct Nested { int tag; struct Trailing trailing; };
+struct __attribute__((aligned(16))) Aligned { int length; char items[2]; };
+struct Variant { int tag; union { char items[1]; long words[1]; }; };
+union { char items[1]; long word; } overlay;
+int values[4], sparse_values[64] = {1}, matrix[4][4];
+volatile int four = 4, result;
+void* volatile address;
+static void access_valid_elements(void) {
+  void* block = address = calloc(1, 256);
+  ((struct Flexible*)block)->items[four] = 1;
+  ((struct Trailing*)block)->items[four] = 1;
+  ((struct Nested*)block)->trailing.items[four] = 1;
+  ((struct Aligned*)block)->items[four] = 1;
+  ((struct Variant*)block)->items[four] = 1;
+  overlay.items[four] = 1;
+  int* end = &values[four];
+  end[-1] = 1;
+  memcpy(&values[four], block, four - 4);
+  address = &matrix[four][0];
+  address = &ring.pairs[four].first;
+  int* cells = &matrix[0][0];
+  result = cells[four] + cells[5] + ((char*)&ring)[8 * four];
+}
+static void access_invalid_elements(void) {
+  int local_values[4] = {four};
+  struct Ring* volatile pointer = &ring;
+  result = values[four];  // finding
+  result = values[3 - four];  // finding
+  result = sparse_values[16 * four];  // finding
+  result = local_values[four];  // finding
+  matrix[0][four] = 1;  // finding
+  pointer->slots[four] = 1;  // finding
+  pointer->pairs[four].second = 1;  // finding
+  pointer->pairs[four] = ring.pairs[0];  // finding
+  __atomic_fetch_add(&pointer->slots[four], 1, __ATOMIC_SEQ_CST);  // finding
+  struct Pair* pair = &pointer->pairs[four];
+  pair->second = 1;  // finding
+}
+int main(void) {
+  RUN_THREADS(access_valid_elements);
+  RUN_THREADS(access_invalid_elements);
+}
+"""
+CPP_SOURCE = """#include <array>
+#include <atomic>
+#include <memory>
+#include "test_threads.h"
+struct Ring {
+  std::array<int, 4> values;
+  std::atomic<int> flags[4];
+  int slots[4];
+  int padding[4];
+} ring;
+volatile int four = 4;
+void* volatile address;
+static void access_elements() {
+  address = &ring.values[four];
+  address = std::addressof(ring.slots[four]);
+  for (int& slot : ring.slots) slot = 1;
+  ring.values[four] = 1;  // finding
+  ring.flags[four].store(1);  // finding
+  int& slot = ring.slots[four];
+  slot = 1;  // finding
+}
+int main() { RUN_THREADS(access_elements); }
+"""
+RING_SOURCE = """#include "test_threads.h"
+struct { int slots[1]; int padding; atomic_int count; } ring;
+static void push_value(void) {
+  if (ring.count < 1) ring.slots[ring.count++] = 1;
+}
+int main(void) { RUN_THREADS(push_value, push_value); }
+"""
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+@pytest.mark.parametrize("level", ["-O0", "-O2"])
+@pytest.mark.parametrize("file_name", ["indexes.c", "indexes.cpp"])
+def test_exactly_the_invalid_indexes_are_reported(client, tmp_path, compiler, level, file_name):
+    source = C_SOURCE if file_name.endswith(".c") else CPP_SOURCE
+    binary = compile_text(source, file_name, compiler=compiler, flags=[level, "-Wall", "-Werror"])
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary], "bound": 0})
+    bugs = run.get_program()["bugs"]
+    expected_lines = [n for n, line in enumerate(source.splitlines(), 1) if "// finding" in line]
+    assert sorted(int(re.search(r":(\d+)", bug["location"])[1]) for bug in bugs) == expected_lines
+    assert {bug["kind"] for bug in bugs} == {"buffer_overflow"}
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_preemption_moves_an_index_past_the_end(client, tmp_path, compiler):
+    binary = compile_text(RING_SOURCE, compiler=compiler)
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary], "bound": 2})
+    (bug,) = run.get_program()["bugs"]
+    assert (bug["kind"], bug["preemption_count"]) == ("buffer_overflow", 1)
+    assert "index 1 is outside an array of length 1" in bug["message"]

@@ -1,0 +1,72 @@
+"""Uses of a local variable after the end of its scope, by the kind of the variable's frame."""
+
+import pytest
+
+from support.compiler import COMPILERS, compile_text
+from support.executors import explore_with_both_executors
+
+DECLARATIONS = """#include <setjmp.h>
+#include <ucontext.h>
+#include "test_threads.h"
+#define PUBLISH_VARIABLE() { int variable = 1; pointer = &variable; }
+int* volatile pointer;
+volatile int result;
+jmp_buf jump_buffer;
+void read_variable(void) { result = *pointer; }
+void use_after_scope(void) {
+  PUBLISH_VARIABLE();
+  RUN_THREADS(read_variable);
+}
+__attribute__((noinline)) void call_at_depth(int depth, ThreadFunction function) {
+  depth == 0 ? function() : call_at_depth(depth - 1, function);
+  result = depth;
+}
+void call_as_coroutine(ThreadFunction function) {
+  ucontext_t caller, coroutine;
+  getcontext(&coroutine);
+  coroutine.uc_stack = (stack_t){.ss_sp = malloc(1 << 16), .ss_size = 1 << 16};
+  coroutine.uc_link = &caller;
+  makecontext(&coroutine, function, 0);
+  swapcontext(&caller, &coroutine);
+}
+"""
+REENTER_SCOPE = """{
+    int variable = 1;
+    pointer = &variable;
+    if (setjmp(jump_buffer) != 0) { RUN_THREADS(read_variable); return 0; }
+  }
+  longjmp(jump_buffer, 1);"""
+USE_AFTER_SCOPE = ["use_after_free"]
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+@pytest.mark.parametrize("level", ["-O0", "-O2"])
+@pytest.mark.parametrize(
+    ("statements", "expected_kinds"),
+    [
+        pytest.param(
+            "setjmp(jump_buffer); PUBLISH_VARIABLE(); RUN_THREADS(read_variable);",
+            USE_AFTER_SCOPE,
+            id="setjmp",
+        ),
+        pytest.param(REENTER_SCOPE, [], id="longjmp_into_scope"),
+        pytest.param("call_at_depth(1000, use_after_scope);", USE_AFTER_SCOPE, id="deep_stack"),
+        pytest.param(
+            "call_as_coroutine(use_after_scope);",
+            USE_AFTER_SCOPE,
+            id="coroutine",
+            marks=pytest.mark.xfail(strict=True, reason="only a thread's own stack has an owner"),
+        ),
+        pytest.param(
+            "PUBLISH_VARIABLE(); read_variable();",
+            USE_AFTER_SCOPE,
+            id="same_thread",
+            marks=pytest.mark.xfail(strict=True, reason="the owner's accesses are not checked"),
+        ),
+    ],
+)
+def test_use_of_a_variable(client, tmp_path, compiler, level, statements, expected_kinds):
+    source = f"{DECLARATIONS}int main(void) {{ {statements} }}"
+    binary = compile_text(source, compiler=compiler, flags=[level])
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary], "bound": 1})
+    assert [bug["kind"] for bug in run.get_program()["bugs"]] == expected_kinds
