@@ -42,7 +42,8 @@ The offer of another thread's block keeps its limits. It cannot last, because ea
 
 A segment that freed more than 16 blocks was no donor, so an address comparison after `clear()` passed. Treating it like any
 other donor would displace the donors of single blocks and use up their three offers. Such segments have a table of
-their own instead, with one offer per receiving thread and size class.
+their own instead, with one offer per receiving thread and size class. The schedules with at most one forced switch
+stay the same in `bench.toml`, and grow from 8,761 to 8,774 in `storage.toml`, by at most 1% per program.
 
 ## Uninitialized locks
 
