@@ -1,11 +1,14 @@
-// Compares the constraints of ConflictFinder with the conflicts between all pairs of random steps.
+// Compares ConflictFinder with the conflicts between all pairs of steps that a random order swaps.
 
 #include "runtime/host/machine/prediction/conflict_finder.h"
 
 #include <gtest/gtest.h>
 
 #include <bitset>
+#include <deque>
+#include <numeric>
 
+#include "runtime/host/machine/prediction/answer_table.h"
 #include "unit/memoization/random_sets.h"
 
 namespace heddle::runtime {
@@ -21,8 +24,14 @@ class ConflictFinderTest : public testing::TestWithParam<int> {
   static constexpr uint64_t kFirstPage =
       kHeaps.begin / kPageSize + kPagesPerRegion - kPageCount / 2;
 
+  struct Segment {
+    SegmentEntry entry;
+    PageAccess stack_access{};
+    SegmentSummary summary{};
+    SegmentOutline outline{.summary = &summary, .entry = &entry};
+  };
+
   struct Step {
-    ConflictFinder::Accessor accessor;
     UndoLog::Position position;                                // Before the step.
     std::array<std::bitset<kPageCount * kPageSize>, 2> bytes;  // By whether they are written.
 
@@ -38,111 +47,128 @@ class ConflictFinderTest : public testing::TestWithParam<int> {
     }
   };
 
-  ConflictFinderTest() {
-    for (ThreadId child = 1; child < kThreadCount; ++child) happens_before_.create_thread(0, child);
-    undo_log_.start_logging();
-  }
+  ConflictFinderTest() { undo_log_.start_logging(); }
 
   void add_random_access(Step& step) {
     const bool is_write = random_.draw_below(2) == 0;
     const uint64_t page = kFirstPage + random_.draw_below(kPageCount);
-    const uint64_t form = random_.draw_below(3);
+    const uint64_t form = random_.draw_below(5);
     if (form == 0) {
       const uint64_t begin = (page - kFirstPage) * kPageSize + random_.draw_below(4) * 50;
       const uint64_t size = random_.draw_below(random_.draw_below(6) == 0 ? 3 * kPageSize : 80);
       const uint64_t end = std::min(begin + size, kPageCount * kPageSize);
       for (uint64_t offset = begin; offset < end; ++offset) step.bytes[is_write].set(offset);
       const uint64_t base = kFirstPage * kPageSize;
-      return finder_.add_range(step.accessor, {base + begin, base + end}, is_write);
+      return log_.add_range({base + begin, base + end}, is_write);
     }
+    if (form == 1) return add_return_address(step, page);
     const ByteSet bytes = random_.draw_bytes(kUsedLineCount);
     step.add_bytes(page, bytes, is_write);
-    if (form == 1) {
-      const AccessKind kind = is_write ? AccessKind::kWrite : AccessKind::kRead;
-      return finder_.add_page_access(step.accessor, {page, kind, bytes});
+    Segment& segment = segments_.emplace_back();
+    MemoryImage& image = is_write ? segment.entry.outputs : segment.entry.inputs;
+    if (form == 2) {
+      segment.stack_access = {page, is_write ? AccessKind::kWrite : AccessKind::kRead, bytes};
+      segment.summary.result.accesses = {&segment.stack_access, 1};
+    } else if (form == 3) {
+      bytes.for_each_line([&](uint64_t line, uint64_t mask) {
+        image.lines.push_back({page * kPageSize + line * kLineSize, mask});
+      });
+    } else {
+      builder_.start_image(get_region(page), get_page_bit(page));
+      builder_.add_lines(bytes, std::array<uint8_t, kPageSize>{}.data());
+      image.regions.push_back(builder_.finish_image(images_));
     }
-    builder_.start_image(get_region(page), get_page_bit(page));
-    builder_.add_lines(bytes, std::array<uint8_t, kPageSize>{}.data());
-    finder_.add_image(step.accessor, {.regions = {builder_.finish_image(images_)}}, is_write);
+    log_.add_access({{.outline = &segment.outline}, 0, LoggedAccess::Kind::kSegment});
   }
 
-  void add_random_step() {
-    const auto thread = static_cast<ThreadId>(random_.draw_below(kThreadCount));
-    uint32_t number = 1;
-    for (const Step& step : steps_) number += step.accessor.step.thread == thread ? 1 : 0;
-    Step& step = steps_.emplace_back();
-    step.position = undo_log_.mark_position();
-    if (random_.draw_below(5) == 0) happens_before_.acquire_clock(thread, object_clock_);
-    step.accessor = {
-        {thread, number}, happens_before_.get_time(thread), happens_before_.get_clock(thread)};
-    for (uint64_t count = 1 + random_.draw_below(2); count != 0; --count) add_random_access(step);
-    if (random_.draw_below(5) == 0) happens_before_.release_clock(thread, object_clock_);
+  void add_return_address(Step& step, uint64_t page) {
+    const uint64_t offset = 8 * random_.draw_below(kLineSize / 8);
+    const uint64_t mask = uint64_t{UINT8_MAX} << offset;
+    step.add_bytes(page, {1, &mask}, false);
+    log_.add_access(
+        {{.stack_pointers = &stack_pointers_.emplace_back(page * kPageSize + offset + 8)},
+         1,
+         LoggedAccess::Kind::kReturnAddresses});
   }
 
-  void roll_back(size_t step_count) {
-    undo_log_.roll_back(steps_[step_count].position);
-    steps_.resize(step_count);
-  }
-
-  size_t find_step_index(ThreadStep name) const {
-    const auto has_name = [&](const Step& step) {
-      return step.accessor.step.thread == name.thread && step.accessor.step.number == name.number;
-    };
-    return std::ranges::find_if(steps_, has_name) - steps_.begin();
-  }
-
-  void check_constraints() {
-    std::array<std::bitset<kMaxStepCount>, kMaxStepCount> predecessors;
-    for (const OrderConstraint& constraint : finder_.get_constraints()) {
-      const size_t earlier = find_step_index(constraint.earlier);
-      const size_t later = find_step_index(constraint.later);
-      ASSERT_TRUE(earlier < later && later < steps_.size());
-      ASSERT_TRUE(steps_[earlier].conflicts_with(steps_[later]));
-      predecessors[later].set(earlier);
-      ++constraint_count_;
+  // Replaces the steps from `first_index` on. The number of a step is its index.
+  const StepLog::Part& save_random_schedule(size_t first_index) {
+    if (first_index < steps_.size()) {
+      undo_log_.roll_back(steps_[first_index].position);
+      steps_.resize(first_index);
     }
+    for (uint32_t index = steps_.size(); index < kMaxStepCount; ++index) {
+      Step& step = steps_.emplace_back();
+      step.position = undo_log_.mark_position();
+      log_.continue_from_checkpoint();
+      log_.add_step({0, index});
+      for (uint64_t count = 1 + random_.draw_below(2); count != 0; --count) add_random_access(step);
+    }
+    return log_.save_steps(arena_);
+  }
+
+  // Exchanges two adjacent runs of steps, twice.
+  std::vector<uint32_t> draw_new_indexes() {
+    std::vector<uint32_t> indexes(kMaxStepCount);
+    std::iota(indexes.begin(), indexes.end(), 0);
+    for (int count = 0; count < 2; ++count) {
+      const size_t size = 2 + random_.draw_below(4);
+      const auto run =
+          std::span(indexes).subspan(random_.draw_below(kMaxStepCount - size + 1), size);
+      std::ranges::rotate(run, run.subspan(random_.draw_below(size)).begin());
+    }
+    return indexes;
+  }
+
+  bool has_swapped_conflict(std::span<const uint32_t> new_indexes) const {
     for (size_t later = 0; later < steps_.size(); ++later) {
-      const ConflictFinder::Accessor& accessor = steps_[later].accessor;
-      for (size_t earlier = later; earlier-- != 0;) {
-        const auto& [step, time, clock] = steps_[earlier].accessor;
-        if (step.thread == accessor.step.thread || time <= accessor.clock.get_time(step.thread)) {
-          predecessors[later].set(earlier);
+      for (size_t earlier = 0; earlier < later; ++earlier) {
+        if (new_indexes[earlier] > new_indexes[later] &&
+            steps_[earlier].conflicts_with(steps_[later])) {
+          return true;
         }
-        if (predecessors[later][earlier]) predecessors[later] |= predecessors[earlier];
-        ASSERT_TRUE(predecessors[later][earlier] || !steps_[earlier].conflicts_with(steps_[later]))
-            << "steps " << earlier << " and " << later << " conflict and are not ordered";
       }
     }
+    return false;
   }
 
   RandomSets random_{static_cast<uint64_t>(GetParam())};
   UndoLog undo_log_;
-  HappensBefore happens_before_{undo_log_};
-  VectorClock object_clock_;
+  Arena arena_;
   InternTable<RegionImage> images_;
   RegionImageBuilder builder_;
-  ConflictFinder finder_{undo_log_};
+  std::deque<Segment> segments_;
+  std::deque<uint64_t> stack_pointers_;
+  StepLog log_{undo_log_};
+  ConflictFinder finder_;
   std::vector<Step> steps_;
-  int constraint_count_ = 0;
 };
 
-TEST_P(ConflictFinderTest, OrdersExactlyTheConflictingSteps) {
-  uint64_t restart_count = 0;
-  for (int iteration = 0; iteration < 4000 && !HasFailure(); ++iteration) {
-    add_random_step();
-    if (finder_.has_skipped_shared_page()) {
-      roll_back(0);
-      finder_.restart_analysis();
-      ++restart_count;
-    } else if (steps_.size() == kMaxStepCount) {
-      check_constraints();
-      roll_back(random_.draw_below(kMaxStepCount));
-    } else if (iteration < 100) {  // Some pages still have only one thread.
-      check_constraints();
-    }
+TEST_P(ConflictFinderTest, FindsExactlyTheSwappedConflicts) {
+  std::array<int, 2> counts_by_result{};
+  for (int iteration = 0; iteration < 1000; ++iteration) {
+    const StepLog::Part& schedule = save_random_schedule(random_.draw_below(kMaxStepCount));
+    const std::vector<uint32_t> new_indexes = draw_new_indexes();
+    const bool expected = has_swapped_conflict(new_indexes);
+    const auto get_new_index = [&](ThreadStep step) { return new_indexes[step.number]; };
+    ASSERT_EQ(finder_.may_swap_conflict(schedule, get_new_index), expected) << iteration;
+    ++counts_by_result[expected ? 1 : 0];
   }
-  EXPECT_LE(restart_count, kPageCount);
-  EXPECT_GT(constraint_count_, 1000);
+  EXPECT_GT(std::ranges::min(counts_by_result), 100);
+}
+
+TEST_P(ConflictFinderTest, RejectsTheSwapOfAnEvictedSegment) {
+  const SegmentOutline evicted{};
+  const uint32_t evicted_index = GetParam();
+  for (uint32_t index = 0; index < 4; ++index) {
+    log_.add_step({0, index});
+    if (index == evicted_index)
+      log_.add_access({{.outline = &evicted}, 0, LoggedAccess::Kind::kSegment});
+  }
+  const auto swap_first_two = [](ThreadStep step) {
+    return step.number ^ (step.number < 2 ? 1 : 0);
+  };
+  EXPECT_EQ(finder_.may_swap_conflict(log_.save_steps(arena_), swap_first_two), evicted_index < 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ConflictFinderTest, testing::Range(0, 4));

@@ -34,6 +34,8 @@ class GuestMemory {
     return end_query(is_predicted_ ? 0 : compute());
   }
   virtual void note_query_input(AddressRange /*range*/) {}
+  // The word below each of `stack_pointers`, which are never freed, is such an input.
+  virtual void note_return_addresses(std::span<const uint64_t> /*stack_pointers*/) {}
 
   // The race filter checks `access`, which is not one of a segment. Its masks outlive the schedule.
   virtual void note_checked_access(const PageAccess& /*access*/) {}

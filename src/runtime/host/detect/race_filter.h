@@ -97,9 +97,14 @@ class RaceFilter {
 
   struct BulkEntry {
     const BulkAccesses* accesses;
-    ContentHash hash;
-    const BulkEntry* older;  // Of the same thread.
+    ContentHash hash_sum;  // Of these accesses and the thread's earlier ones.
     uint64_t time;
+  };
+
+  // The BulkAccesses of one thread, oldest first, after an entry without accesses.
+  struct BulkHistory {
+    std::vector<BulkEntry> entries{BulkEntry{}};  // Those after `newest_index` are undone.
+    uint64_t newest_index = 0;
   };
 
   struct LoggedAccesses {
@@ -162,7 +167,7 @@ class RaceFilter {
   std::vector<PageGranules> suspects_;
 
   RegionTable<RegionRecord> regions_;
-  std::array<const BulkEntry*, kMaxThreadCount> newest_bulk_entries_{};
+  std::array<BulkHistory, kMaxThreadCount> bulk_histories_;
   ThreadId bulk_thread_limit_ = 0;  // Of all schedules so far.
   ResultTable bulk_results_;        // By two BulkAccesses, or by one and a set of others.
   ResultTable heap_checks_;         // The passed pages, by a heap version and a RegionAccesses.

@@ -35,15 +35,16 @@ void RaceFilter::add_bulk_accesses(const Accessor& accessor, const BulkAccesses&
   bulk_thread_limit_ = std::max(bulk_thread_limit_, accessor.thread + 1);
   uint64_t pair_budget = 2 * accesses.weight;
   for (ThreadId other = 0; other < bulk_thread_limit_; ++other) {
-    if (check_bulk_history(accessor.thread, accesses, other, pair_budget)) continue;
+    if (other == accessor.thread ||
+        check_bulk_history(accessor.thread, accesses, other, pair_budget))
+      continue;
     return accesses.for_each_access([&](const PageAccess& access) {
       add_accesses(accessor, {&access, 1});
     });
   }
-  const BulkEntry* older = newest_bulk_entries_[accessor.thread];
-  BulkEntry* entry = undo_log_.allocate<BulkEntry>();
-  *entry = {&accesses, accesses.hash, older, accessor.time};
-  undo_log_.modify(newest_bulk_entries_[accessor.thread]) = entry;
+  auto& [entries, newest_index] = bulk_histories_[accessor.thread];
+  entries.resize(++undo_log_.modify(newest_index));
+  entries.push_back({&accesses, entries.back().hash_sum + accesses.hash, accessor.time});
 
   for (const auto& region : accesses.regions) {
     check_individual_accesses(accessor.thread, *region);
@@ -55,20 +56,19 @@ void RaceFilter::add_bulk_accesses(const Accessor& accessor, const BulkAccesses&
 // Returns false if `other` has more unordered entries than `pair_budget`.
 bool RaceFilter::check_bulk_history(ThreadId thread, const BulkAccesses& accesses, ThreadId other,
                                     uint64_t& pair_budget) {
-  const BulkEntry* const newest = newest_bulk_entries_[other];
-  const BulkEntry* ordered = newest;
-  ContentHash unordered_sum{};
-  for (; ordered != nullptr && !happens_before_.is_ordered(other, ordered->time, thread);
-       ordered = ordered->older) {
-    if (pair_budget-- == 0) return false;
-    unordered_sum = unordered_sum + ordered->hash;
-  }
-  const ContentHash history_key = chain_hashes(accesses.hash, unordered_sum);
-  if (ordered == newest || bulk_results_[history_key] != 0) return true;
+  const auto& [entries, newest_index] = bulk_histories_[other];
+  const BulkEntry* const newest = &entries[newest_index];
+  const uint64_t ordered_time = happens_before_.get_clock(thread).get_time(other);
+  if (newest->time <= ordered_time) return true;
+  const BulkEntry* const ordered =
+      std::ranges::upper_bound(entries.data(), newest, ordered_time, {}, &BulkEntry::time) - 1;
+  const ContentHash history_key = chain_hashes(accesses.hash, newest->hash_sum - ordered->hash_sum);
+  if (bulk_results_[history_key] != 0) return true;
+  if (__builtin_sub_overflow(pair_budget, newest - ordered, &pair_budget)) return false;
 
   const size_t suspect_count = suspects_.size();
-  for (const BulkEntry* entry = newest; entry != ordered; entry = entry->older) {
-    uint64_t& regions = bulk_results_[accesses.hash + entry->hash];
+  for (const BulkEntry* entry = newest; entry != ordered; --entry) {
+    uint64_t& regions = bulk_results_[accesses.hash + entry[0].hash_sum - entry[-1].hash_sum];
     if (regions == kKnownPairFlag) continue;
     regions =
         kKnownPairFlag | check_pair(accesses, *entry->accesses, regions != 0 ? regions : kAllBits);

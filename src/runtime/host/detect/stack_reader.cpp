@@ -54,10 +54,8 @@ const StackTable::KnownTrace& StackReader::read_trace(StackTable& table, ThreadI
     memory_.note_query_input(GuestMemory::get_used_stack(thread, context));
     return known;
   }
-  const std::vector<uint64_t>& stack_pointers = known.trace.stack_pointers;
-  for (size_t frame = 1; frame < stack_pointers.size(); ++frame) {
-    memory_.note_query_input({stack_pointers[frame] - sizeof(uint64_t), stack_pointers[frame]});
-  }
+  const std::span stack_pointers(known.trace.stack_pointers);
+  if (!stack_pointers.empty()) memory_.note_return_addresses(stack_pointers.subspan(1));
   return known;
 }
 

@@ -187,10 +187,6 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   void execute_schedule(uint32_t step, const Prefix& prefix, const BatchRequest& request,
                         ScheduleResult& result) {
-    if (predictor_.needs_restart()) {
-      return_to_step(0);
-      predictor_.restart_analysis();
-    }
     const uint64_t hit_count = counters_[runtime_api::kHitCount];
     const uint64_t earlier_miss_tick_count = machine_.get_miss_tick_count();
     const auto [tick_count, step_count] =

@@ -96,6 +96,13 @@ struct PageAccess {
     return {uint64_t{page} * kPageSize + std::countr_zero(bytes.lines) * kLineSize,
             get_pages().end * kPageSize - std::countl_zero(bytes.lines) * kLineSize};
   }
+  // From the first accessed byte to the last, of which there must be one.
+  AddressRange get_bounds() const {
+    const auto [begin, end] = get_line_bounds();
+    if (bytes.masks == nullptr) return {begin, end};
+    return {begin + std::countr_zero(bytes.masks[0]),
+            end - std::countl_zero(bytes.masks[bytes.count_masks() - 1])};
+  }
 };
 
 // A single access to watched memory.

@@ -27,9 +27,11 @@ class Arena {
 
   uint64_t get_size_bytes() const { return used_.size(); }
 
+  // These two free all objects. The first keeps the pages for the next ones.
+  void reuse_memory() { used_.end = used_.begin; }
   void clear() {
     discard_memory(used_);
-    used_.end = used_.begin;
+    reuse_memory();
   }
 
  private:

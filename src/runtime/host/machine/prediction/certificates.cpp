@@ -18,7 +18,7 @@ ContentHash PredictingMachine::compute_certificate_key() const {
 }
 
 void PredictingMachine::certify_schedule() {
-  if (!is_recording_ || schedule_.is_unpredictable != 0 || needs_restart()) return;
+  if (!is_recording_ || schedule_.is_unpredictable != 0) return;
   std::vector<Certificate::ProbedWrite> probed_writes;
   for (ExecutedSegment& segment : std::span(segments_, schedule_.segment_count)) {
     if (segment.tracked_word_count != words_.get_word_count()) list_tracked_writes(segment);
@@ -27,18 +27,16 @@ void PredictingMachine::certify_schedule() {
       probed_writes.push_back({segment.step, write->hash_in_call(segment.answer->key)});
     }
   }
-  std::vector<OrderConstraint> constraints;
-  for (const auto& constraint : conflicts_.get_constraints()) constraints.push_back(constraint);
   const ContentHash key = compute_certificate_key();
   const Certificate*& first = certificates_[key.low];
   first = &arena_.store_object(
-      Certificate{key, arena_.store_array<OrderConstraint>(constraints),
+      Certificate{key, &step_log_.save_steps(arena_),
                   arena_.store_array<Certificate::ProbedWrite>(probed_writes), first});
 }
 
-bool PredictingMachine::is_prediction_confirmed() const {
+bool PredictingMachine::is_prediction_confirmed() {
   // Schedules with one key differ in an order that changes no answer.
-  constexpr int kMaxCertificatesPerKey = 64;
+  constexpr int kMaxCertificatesPerKey = 16;
   if (schedule_.is_unpredictable != 0) return false;
   const ContentHash key = compute_certificate_key();
   const auto entry = certificates_.find(key.low);
@@ -50,18 +48,17 @@ bool PredictingMachine::is_prediction_confirmed() const {
   return false;
 }
 
-bool PredictingMachine::matches_certificate(const Certificate& certificate) const {
-  for (const auto& [earlier, later] : certificate.constraints) {
-    if (get_step_index(earlier) > get_step_index(later)) return false;
-  }
+bool PredictingMachine::matches_certificate(const Certificate& certificate) {
   uint64_t difference = 0;
   for (const auto& [step, hash] : certificate.probed_writes) {
-    if (get_step_index(step) > schedule_.executed_step_count) difference += hash;
+    if (get_step_index(step) >= step_log_.get_step_count()) difference += hash;
   }
   for (const TrackedWord* word : words_.get_probed_words()) {
     difference -= word->overlay.write_hash_sum;
   }
-  return difference == 0;
+  if (difference != 0) return false;
+  const auto get_index = [this](ThreadStep step) { return get_step_index(step); };
+  return !conflicts_.may_swap_conflict(*certificate.steps, get_index);
 }
 
 }  // namespace heddle::runtime

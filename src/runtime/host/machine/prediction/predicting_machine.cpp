@@ -30,11 +30,13 @@ void PredictingMachine::continue_from_checkpoint(bool is_predicted) {
   if (!is_recording_) return;
   undo_log_.modify(schedule_);
   undo_log_.modify(get_state());
+  step_log_.continue_from_checkpoint();
 }
 
 void PredictingMachine::forget_schedules() {
   real_machine_.for_each_entry([](SegmentEntry& entry) { entry.outline.reset(); });
   certificates_ = decltype(certificates_)();
+  step_log_.forget_saved_steps();
   words_.clear();
   answers_.clear();
   arena_.clear();
@@ -48,14 +50,12 @@ void PredictingMachine::begin_step(ThreadId thread) {
     undo_log_.modify(threads_[thread]);
   }
   ThreadState& state = threads_[thread];
-  const uint32_t number = state.accessor.step.number + 1;
-  state.accessor.step = {thread, number};
-  state.accessor.time = happens_before_.get_time(thread);
-  state.calls.add_word(kStepTag | uint64_t{thread} << 32 | state.accessor.time);
+  const uint32_t number = ++state.step_count;
+  state.calls.add_word(kStepTag | uint64_t{thread} << 32 | happens_before_.get_time(thread));
   std::vector<uint32_t>& step_indexes = logs_[thread].step_indexes;
   if (number == step_indexes.size()) step_indexes.resize(2 * size_t{number});
-  step_indexes[number] = ++schedule_.step_count;
-  if (!is_predicted_) schedule_.executed_step_count = schedule_.step_count;
+  step_indexes[number] = schedule_.step_count++;
+  if (!is_predicted_) step_log_.add_step({thread, number});
 }
 
 // The race filter depends on which fenced write a stale read observes. The deviation's index does
@@ -66,7 +66,7 @@ void PredictingMachine::note_skipped_stores(uint32_t store_count) {
 
 inline void PredictingMachine::add_clock(ThreadState& state) {
   if (state.time != happens_before_.get_time(schedule_.thread) ||
-      state.accessor.clock.values != happens_before_.get_clock(schedule_.thread).values) {
+      state.clock.values != happens_before_.get_clock(schedule_.thread).values) {
     add_changed_clock(state);
   }
 }
@@ -82,15 +82,15 @@ void PredictingMachine::add_changed_clock(ThreadState& state) {
     state.calls.add_word(kTimeTag | time);
   }
   const VectorClock& clock = happens_before_.get_clock(thread);
-  if (clock.values == state.accessor.clock.values) return;
-  for (ThreadId other = 0; other < std::max(clock.size, state.accessor.clock.size); ++other) {
+  if (clock.values == state.clock.values) return;
+  for (ThreadId other = 0; other < std::max(clock.size, state.clock.size); ++other) {
     const uint32_t time = clock.get_time(other);
-    if (time == state.accessor.clock.get_time(other) || other == thread) continue;
+    if (time == state.clock.get_time(other) || other == thread) continue;
     state.calls.add_word(kClockTag | uint64_t{other} << 32 | time);
     state.calls.add_word(time < threads_[other].time ? logs_[other].histories[time]
                                                      : threads_[other].calls.get_value().low);
   }
-  state.accessor.clock = clock;
+  state.clock = clock;
 }
 
 inline Answer* PredictingMachine::find_answer(ThreadState& state) {
@@ -157,19 +157,18 @@ const SegmentResult& PredictingMachine::execute_segment(ThreadState& state, cons
     return result;
   }
   SegmentOutline& outline = get_outline(*entry, result);
-  list_tracked_writes(segments_[schedule_.segment_count++] = {state.accessor.step, entry,
+  list_tracked_writes(segments_[schedule_.segment_count++] = {{schedule_.thread, state.step_count},
+                                                              entry,
                                                               &store_answer(state, outline),
-                                                              &outline, protection_change});
+                                                              &outline,
+                                                              protection_change});
   state.last_segment = outline.summary;
   state.calls.add_hash(outline.summary->hash);
 
-  conflicts_.add_image(state.accessor, entry->inputs, false);
-  conflicts_.add_image(state.accessor, entry->outputs, true);
-  for (const PageAccess& access : outline.summary->result.accesses) {
-    conflicts_.add_page_access(state.accessor, access);
+  step_log_.add_access({{.outline = &outline}, 0, LoggedAccess::Kind::kSegment});
+  if (const PageRange pages = protection_change.pages; pages.size() != 0) {
+    step_log_.add_range({pages.begin * kPageSize, pages.end * kPageSize}, true);
   }
-  const PageRange pages = protection_change.pages;
-  conflicts_.add_range(state.accessor, {pages.begin * kPageSize, pages.end * kPageSize}, true);
   return result;
 }
 
@@ -215,8 +214,9 @@ void PredictingMachine::list_tracked_writes(ExecutedSegment& segment) {
   SegmentOutline& outline = *segment.outline;
   segment.tracked_word_count = words_.get_word_count();
   if (outline.tracked_word_count != segment.tracked_word_count) {
+    outline.writes = words_.list_writes(segment.entry->outputs, segment.protection_change,
+                                        outline.writes, outline.tracked_word_count);
     outline.tracked_word_count = segment.tracked_word_count;
-    outline.writes = words_.list_writes(segment.entry->outputs, segment.protection_change);
   }
   segment.writes = outline.writes;
 }
@@ -239,7 +239,7 @@ bool PredictingMachine::read_word(uint64_t address, uint32_t size, Word& value) 
     value = std::bit_cast<Word>(answer->value);
   } else {
     answer->value = std::bit_cast<decltype(answer->value)>(value);
-    conflicts_.add_range(state.accessor, {address, address + size}, false);
+    step_log_.add_range({address, address + size}, false);
   }
   state.calls.add_value(value);
   return true;
@@ -278,7 +278,7 @@ bool PredictingMachine::write_word(const WordWrite& write) {
   if (is_predicted_) {
     words_.apply_host_write(write);
   } else {
-    conflicts_.add_range(state.accessor, {write.address, write.address + write.size}, true);
+    step_log_.add_range({write.address, write.address + write.size}, true);
   }
   return true;
 }
@@ -290,7 +290,7 @@ void PredictingMachine::note_checked_access(const PageAccess& access) {
   state.calls.add_access(access);
   // The filter does not record the end of a frame, so it leaves later accesses unordered with it.
   if (!is_predicted_ && kThreadAreas.get_range().contains(uint64_t{access.page} * kPageSize)) {
-    conflicts_.add_page_access(state.accessor, access);
+    step_log_.add_range(access.get_bounds(), are_conflicting(access.kind, AccessKind::kRead));
   }
 }
 
@@ -306,7 +306,14 @@ void PredictingMachine::begin_query(uint64_t query_hash) {
 }
 
 void PredictingMachine::note_query_input(AddressRange range) {
-  if (is_in_query_) conflicts_.add_range(get_state().accessor, range, false);
+  if (is_in_query_) step_log_.add_range(range, false);
+}
+
+void PredictingMachine::note_return_addresses(std::span<const uint64_t> stack_pointers) {
+  if (!is_in_query_) return;
+  step_log_.add_access({{.stack_pointers = stack_pointers.data()},
+                        stack_pointers.size(),
+                        LoggedAccess::Kind::kReturnAddresses});
 }
 
 uint64_t PredictingMachine::end_query(uint64_t computed_result) {

@@ -7,6 +7,7 @@
 // and keeps that schedule's order of conflicting calls.
 #pragma once
 
+#include "runtime/host/detect/happens_before.h"
 #include "runtime/host/machine/memo/memoizing_machine.h"
 #include "runtime/host/machine/prediction/answer_table.h"
 #include "runtime/host/machine/prediction/call_hash.h"
@@ -20,13 +21,10 @@ class PredictingMachine final : public Machine {
                     const HappensBefore& happens_before)
       : real_machine_(real_machine), undo_log_(undo_log), happens_before_(happens_before) {}
 
-  // These three require position 0 of the undo log. While the machine is not recording, it only
+  // These two require position 0 of the undo log. While the machine is not recording, it only
   // passes the calls on.
   void set_recording(bool is_recording) { is_recording_ = is_recording; }
   void forget_schedules();
-  void restart_analysis() { conflicts_.restart_analysis(); }
-  // Whether no schedule can be certified before a call of restart_analysis.
-  bool needs_restart() const { return conflicts_.has_skipped_shared_page(); }
   bool is_recording() const { return is_recording_; }
   uint64_t get_arena_bytes() const { return arena_.get_size_bytes(); }
   uint64_t get_size_bytes() const { return arena_.get_size_bytes() + answers_.get_size_bytes(); }
@@ -38,7 +36,7 @@ class PredictingMachine final : public Machine {
   // Call one of these two at the end of a schedule. The first requires that the schedule was
   // executed, and that the race filter suspects only watched granules.
   void certify_schedule();
-  bool is_prediction_confirmed() const;
+  bool is_prediction_confirmed();
   bool has_prediction_failed() const { return is_predicted_ && schedule_.is_unpredictable != 0; }
 
   void begin_step(ThreadId thread) override;
@@ -53,6 +51,7 @@ class PredictingMachine final : public Machine {
   }
   void load_memory(AddressRange range) override;
   void note_query_input(AddressRange range) override;
+  void note_return_addresses(std::span<const uint64_t> stack_pointers) override;
   void note_checked_access(const PageAccess& access) override;
 
  private:
@@ -60,9 +59,10 @@ class PredictingMachine final : public Machine {
     CallHash calls;
     Answer* last_answer;
     const SegmentSummary* last_segment;
+    uint32_t step_count;
     // `calls` includes these two.
-    ConflictFinder::Accessor accessor;
-    uint64_t time;
+    uint32_t time;
+    VectorClock clock;
   };
 
   struct ExecutedSegment {
@@ -78,16 +78,15 @@ class PredictingMachine final : public Machine {
 
   // The elements beyond those that ThreadState counts are left from undone steps.
   struct ThreadLog {
-    std::vector<uint32_t> step_indexes{0};  // By ThreadStep::number, the order in the schedule.
+    std::vector<uint32_t> step_indexes{0};  // By ThreadStep::number, the index in the schedule.
     std::vector<uint64_t> histories;        // By time, the hash of the calls when it ended.
   };
 
   struct ScheduleState {
     ThreadId thread;  // Of the current step.
     ThreadId thread_count;
-    uint32_t step_count;
-    uint32_t executed_step_count;  // Those before the prediction.
-    uint64_t segment_count;        // The valid elements of segments_.
+    uint64_t step_count;
+    uint64_t segment_count;  // The valid elements of segments_.
     // An executed schedule gets no certificate, and a prediction has failed.
     uint64_t is_unpredictable;
   };
@@ -99,7 +98,7 @@ class PredictingMachine final : public Machine {
     };
 
     ContentHash key;
-    std::span<const OrderConstraint> constraints;
+    const StepLog::Part* steps;
     std::span<const ProbedWrite> probed_writes;
     const Certificate* next;
   };
@@ -124,7 +123,7 @@ class PredictingMachine final : public Machine {
   Answer& store_answer(ThreadState& state, SegmentOutline& outline);
   void list_tracked_writes(ExecutedSegment& segment);
   ContentHash compute_certificate_key() const;
-  bool matches_certificate(const Certificate& certificate) const;
+  bool matches_certificate(const Certificate& certificate);
 
   MemoizingMachine& real_machine_;
   UndoLog& undo_log_;
@@ -142,7 +141,8 @@ class PredictingMachine final : public Machine {
   Arena arena_;
   AnswerTable answers_{arena_};
   TrackedWords words_{real_machine_, undo_log_, arena_};
-  ConflictFinder conflicts_{undo_log_};
+  StepLog step_log_{undo_log_};  // Of the executed steps.
+  ConflictFinder conflicts_;
   tsl::robin_map<uint64_t, const Certificate*> certificates_;
 };
 

@@ -6,6 +6,7 @@ TrackedWord& TrackedWords::track_word(uint64_t address) {
   if (TrackedWord* word = find_word(address)) return *word;
   TrackedWord& word = arena_.store_object(TrackedWord{address - address % kWordSize});
   words_[word.address] = sorted_words_[word.address] = &word;
+  words_by_age_.push_back(&word);
   lines_by_page_[address / kPageSize] |= uint64_t{1} << address / kLineSize % kLinesPerPage;
   return word;
 }
@@ -56,18 +57,18 @@ void TrackedWords::for_each_word(AddressRange range, auto visit) const {
   }
 }
 
-// The protection changes after the segment's writes, so it is at the end of the list.
+// The protection changes after the segment's writes, so it follows them in the list.
 const TrackedWrite* TrackedWords::list_writes(const MemoryImage& outputs,
-                                              const ProtectionChange& change) {
-  const TrackedWrite* writes = nullptr;
+                                              const ProtectionChange& change,
+                                              const TrackedWrite* writes,
+                                              uint32_t listed_word_count) {
+  // With more new words, it is faster to search the tracked words for each written line.
+  constexpr size_t kMaxSearchedWordCount = 4;
   const auto add_readability = [&](TrackedWord* word) {
     const bool is_readable = permits_access(change.protection, false);
     writes = store_write(
         {word, 0, is_readable ? TrackedWord::kReadable : TrackedWord::kUnreadable, 0, writes});
   };
-  if (change.pages.size() != 0) {
-    for_each_word({change.pages.begin * kPageSize, change.pages.end * kPageSize}, add_readability);
-  }
   const auto add_write = [&](TrackedWord* word) {
     const WordSelector selector{word->address, kAllBits};
     const uint64_t value = outputs.overwrite_word(selector, 0);
@@ -75,6 +76,17 @@ const TrackedWrite* TrackedWords::list_writes(const MemoryImage& outputs,
       writes = store_write({word, bit_mask, value, 0, writes});
     }
   };
+  const AddressRange protected_range{change.pages.begin * kPageSize, change.pages.end * kPageSize};
+  if (const auto new_words = std::span(words_by_age_).subspan(listed_word_count);
+      new_words.size() <= kMaxSearchedWordCount) {
+    for (TrackedWord* word : new_words) {
+      if (protected_range.contains(word->address)) add_readability(word);
+      add_write(word);
+    }
+    return writes;
+  }
+  writes = nullptr;
+  if (protected_range.size() != 0) for_each_word(protected_range, add_readability);
   outputs.for_each_page([&](uint64_t page, uint64_t lines) {
     const auto entry = lines_by_page_.find(page);
     for_each_bit(entry != lines_by_page_.end() ? entry->second & lines : 0, [&](uint64_t line) {
@@ -98,6 +110,7 @@ const TrackedWrite* TrackedWords::store_write(TrackedWrite write) {
 
 void TrackedWords::clear() {
   words_.clear();
+  words_by_age_.clear();
   sorted_words_.clear();
   lines_by_page_.clear();
   writes_ = decltype(writes_)();

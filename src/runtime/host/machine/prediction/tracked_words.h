@@ -68,8 +68,10 @@ class TrackedWords {
   void apply_host_write(const WordWrite& write);
   void apply_segment_writes(const TrackedWrite* writes, uint64_t call_key);
 
-  // The list is complete for the words that are tracked now.
-  const TrackedWrite* list_writes(const MemoryImage& outputs, const ProtectionChange& change);
+  // Returns a segment's writes to all tracked words. `writes` has those to the first
+  // `listed_word_count` words.
+  const TrackedWrite* list_writes(const MemoryImage& outputs, const ProtectionChange& change,
+                                  const TrackedWrite* writes, uint32_t listed_word_count);
 
   // Requires position 0 of the undo log.
   void clear();
@@ -85,6 +87,7 @@ class TrackedWords {
   UndoLog& undo_log_;
   Arena& arena_;
   tsl::robin_map<uint64_t, TrackedWord*, AddressHash> words_;
+  std::vector<TrackedWord*> words_by_age_;  // The oldest first.
   std::map<uint64_t, TrackedWord*> sorted_words_;
   tsl::robin_map<uint64_t, uint64_t, AddressHash> lines_by_page_;
   tsl::robin_map<uint64_t, const TrackedWrite*> writes_;
