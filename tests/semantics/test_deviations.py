@@ -164,6 +164,30 @@ def test_deviation_before_the_first_thread_has_a_subtree(client, executor, kind,
     assert run.get_program()["unexplored_prefix_count"] == 0
 
 
+def test_subtrees_of_deviations_before_the_first_thread_are_memoized(client):
+    binary = compile_text("""#include <time.h>
+        #include "test_threads.h"
+        atomic_long sum;
+        long interval_seconds;
+        void add_intervals(void) { for (int i = 0; i < 8; ++i) sum += interval_seconds + 1; }
+        int main(void) {
+          const time_t begin = time(NULL);
+          interval_seconds = time(NULL) - begin;
+          if (interval_seconds != 0) sum = 1;
+          RUN_THREADS(add_intervals, add_intervals, add_intervals);
+        }""")
+    memoized, replayed = (
+        client.explore_program(
+            binary, options=["--max-switches", 2, "--executor", executor, "--jobs", 1]
+        ).get_program()
+        for executor in ("auto", "replay")
+    )
+    assert (memoized["status"], memoized["divergence_count"]) == ("complete", 0)
+    assert memoized["schedule_count"] == replayed["schedule_count"]
+    causes = [reason["cause"] for reason in memoized["statistics"]["fallback_reasons"]]
+    assert causes == ["a prefix that ends before the first thread creation"]
+
+
 @pytest.mark.parametrize("condition", ["is_late() && is_reused()", "is_reused() && is_late()"])
 def test_deviation_that_depends_on_another_of_its_step_is_explored(client, condition):
     binary = compile_text(f"""#include <time.h>

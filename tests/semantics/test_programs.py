@@ -19,7 +19,7 @@ def check_coverage(case, program):
 
 def check_fallbacks(case, comparison):
     """A replayed schedule does not test memoization. Measured costs may always select replay."""
-    general_causes = "replay is faster|a deviation before the first thread creation|"
+    general_causes = "replay is faster|a prefix that ends before the first thread creation|"
     expected = re.compile(general_causes + case.values.get("fallback", "^$"))
     causes = comparison.list_fallback_causes(case.name)
     assert [cause for cause in causes if not expected.search(cause)] == []

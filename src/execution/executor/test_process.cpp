@@ -11,6 +11,7 @@
 #include "execution/executor/response_validation.h"
 #include "execution/sandbox/process_activity.h"
 #include "runtime_api/shared_cache_layout.h"
+#include "runtime_api/snapshot_mismatch.h"
 #include "runtime_api/wire.h"
 
 namespace heddle {
@@ -155,6 +156,17 @@ bool TestProcess::send_configuration() const {
 }
 
 std::vector<runtime_api::ScheduleResult> TestProcess::run_batch(
+    const runtime_api::BatchRequest& request) {
+  std::vector<runtime_api::ScheduleResult> results = exchange_batch(request);
+  if (runtime_api::is_snapshot_mismatch(results.front())) {
+    stop_process();
+    results = exchange_batch(request);
+  }
+  if (results.size() > 1 && runtime_api::is_snapshot_mismatch(results.back())) results.pop_back();
+  return results;
+}
+
+std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
     const runtime_api::BatchRequest& request) {
   const ScheduleSettings& settings = image_.get_manifest().settings;
   if (!process_) start_process();

@@ -26,7 +26,8 @@ class TestProcess {
   // Lets the process exit by itself. No request may follow.
   void close_connection() { socket_.reset(); }
 
-  // Returns validated results for a leading part of `request.prefixes`; never empty.
+  // Returns validated results for a leading part of `request.prefixes`; never empty. Restarts a
+  // memoizing process whose snapshot does not fit the first prefix.
   std::vector<runtime_api::ScheduleResult> run_batch(const runtime_api::BatchRequest& request);
   runtime_api::ScheduleResult run_schedule(const Prefix& prefix,
                                            runtime_api::TraceDetail trace_detail);
@@ -43,6 +44,7 @@ class TestProcess {
  private:
   SandboxOptions make_sandbox_options() const;
   bool send_configuration() const;
+  std::vector<runtime_api::ScheduleResult> exchange_batch(const runtime_api::BatchRequest& request);
   void receive_or_fail(auto& message);
   ProcessExit reap_process();
   [[noreturn]] void fail_process(std::string_view cause);

@@ -135,15 +135,19 @@ void run_guided_step(Scheduler& scheduler, const StepOptions& options, GuidedSam
   }
 }
 
+bool is_next_step_sequential(Scheduler& scheduler) {
+  return scheduler.get_sync_state().thread_count == 1 &&
+         (scheduler.get_thread(0).request.header.atomic_flags & kWeakExchangeFlag) == 0;
+}
+
 }  // namespace
 
 bool run_sequential_steps(Scheduler& scheduler, TraceDetail trace_detail, ScheduleResult& result,
                           const Prefix& prefix) {
   const Scheduler::Progress& progress = scheduler.get_progress();
   const auto is_sequential = [&] {
-    return scheduler.get_sync_state().thread_count == 1 &&
-           (prefix.empty() || progress.step_count < prefix.front().step) &&
-           (scheduler.get_thread(0).request.header.atomic_flags & kWeakExchangeFlag) == 0;
+    return is_next_step_sequential(scheduler) &&
+           (prefix.empty() || progress.step_count < prefix.front().step);
   };
   DeviationOffers& deviations = scheduler.get_deviations();
   while (is_sequential() && scheduler.prepare_step() != nullptr) {
@@ -152,6 +156,25 @@ bool run_sequential_steps(Scheduler& scheduler, TraceDetail trace_detail, Schedu
     deviations.append_spans(scheduler.get_sequential_spans());
   }
   return !scheduler.has_ended();
+}
+
+bool force_sequential_steps(Scheduler& scheduler, const Prefix& prefix) {
+  StepObserver observer;
+  ScheduleResult unused;
+  for (auto entry = prefix.begin();
+       run_sequential_steps(scheduler, TraceDetail::kNone, unused, Prefix(entry, prefix.end()));) {
+    if (entry == prefix.end() || !is_next_step_sequential(scheduler)) return true;
+    const auto end = std::find_if(
+        entry, prefix.end(), [&](const PrefixEntry& later) { return later.step != entry->step; });
+    const StepOptions* options = scheduler.prepare_step();
+    if (options == nullptr ||
+        !run_forced_step(scheduler, *options, {entry, end}, TraceDetail::kNone, observer, unused)
+             .empty()) {
+      return false;
+    }
+    entry = end;
+  }
+  return false;
 }
 
 void finish_schedule(Scheduler& scheduler, const Prefix& prefix,

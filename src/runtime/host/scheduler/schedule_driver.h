@@ -19,6 +19,10 @@ class StepObserver {
 bool run_sequential_steps(Scheduler& scheduler, runtime_api::TraceDetail trace_detail,
                           runtime_api::ScheduleResult& result, const Prefix& prefix = {});
 
+// As run_sequential_steps, but takes the entries that `prefix` has in those steps. Also returns
+// false if one of them is impossible.
+bool force_sequential_steps(Scheduler& scheduler, const Prefix& prefix);
+
 // Runs the schedule from the scheduler's current step to its end. The entries of `prefix`
 // before that step must have been taken already, and its last one must not.
 void finish_schedule(Scheduler& scheduler, const Prefix& prefix,

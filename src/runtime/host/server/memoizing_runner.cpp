@@ -16,6 +16,7 @@
 #include "runtime/host/server/run_ahead.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/shadow/monitored_code.h"
+#include "runtime_api/snapshot_mismatch.h"
 
 namespace heddle::runtime {
 namespace {
@@ -27,15 +28,15 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   using ScheduleStatus = runtime_api::ScheduleStatus;
 
  public:
-  MemoizingRunner(const Context& start, uint64_t memory_budget_bytes)
+  MemoizingRunner(const Context& start, uint64_t memory_budget_bytes, const Prefix& first_prefix)
       : machine_(native_machine_, counters_, memory_budget_bytes) {
     attach_helpers(scheduler_, discarded_output_);
     intercept_system_calls();
     start_watchdog(memory_budget_bytes);
     const TimestampCounterTrap trap;  // For the native code before the snapshot.
     scheduler_.start_main(start);
-    ScheduleResult unused;
-    if (!run_sequential_steps(scheduler_, runtime_api::TraceDetail::kNone, unused)) {
+    const bool can_continue = force_sequential_steps(scheduler_, first_prefix);
+    if (!can_continue) {
       obstacle_ = "a program with one thread";
     } else if (native_machine_.get_snapshot_obstacle() != nullptr) {
       obstacle_ = native_machine_.get_snapshot_obstacle();
@@ -44,6 +45,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     }
     initial_state_hash_ = hash_guest_state();
     first_step_ = scheduler_.get_progress().step_count;
+    snapshot_prefix_ = Prefix(first_prefix.begin(),
+                              can_continue ? skip_early_entries(first_prefix) : first_prefix.end());
     machine_.take_snapshot(scheduler_.get_detector());
     undo_log_.start_logging();
     add_checkpoint();
@@ -51,10 +54,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   void run_schedule(const Prefix& prefix, const BatchRequest& request,
                     ScheduleResult& result) override {
-    if (obstacle_ != nullptr) return request_replay(obstacle_, result);
-    if (!prefix.empty() && prefix.front().step < first_step_) {
-      return request_replay("a deviation before the first thread creation", result);
-    }
+    if (const char* obstacle = find_obstacle(prefix)) return request_replay(obstacle, result);
     const PhaseTimer timer(counters_[runtime_api::kTotalTicks]);
     const uint64_t miss_tick_count = machine_.get_miss_tick_count();
     if (request.trace_detail == runtime_api::TraceDetail::kNone &&
@@ -98,6 +98,27 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   static void request_replay(const char* reason, ScheduleResult& result) {
     result = {{.status = ScheduleStatus::kNeedsReplay}, reason};
+  }
+
+  // Returns the first entry of `prefix` that follows the snapshot.
+  Prefix::const_iterator skip_early_entries(const Prefix& prefix) const {
+    return std::ranges::find_if(
+        prefix, [&](const PrefixEntry& entry) { return entry.step >= first_step_; });
+  }
+
+  // Returns why the schedule cannot start from the snapshot, or nullptr.
+  const char* find_obstacle(const Prefix& prefix) const {
+    // Another snapshot would most likely have the root's obstacle too.
+    if (obstacle_ != nullptr && snapshot_prefix_.empty()) return obstacle_;
+    // The record starts at the last entry, so that step must run. Other deviations may create the
+    // first thread before first_step_, which a thread switch shows.
+    if (!prefix.empty() && prefix.back().step < first_step_ &&
+        std::ranges::all_of(prefix, &Choice::is_deviation, &PrefixEntry::choice)) {
+      return "a prefix that ends before the first thread creation";
+    }
+    const bool has_same_entries = std::equal(prefix.begin(), skip_early_entries(prefix),
+                                             snapshot_prefix_.begin(), snapshot_prefix_.end());
+    return has_same_entries ? obstacle_ : runtime_api::kSnapshotMismatch;
   }
 
   void compute_result(const Prefix& prefix, const BatchRequest& request, ScheduleResult& result) {
@@ -242,7 +263,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   Scheduler scheduler_{predictor_, undo_log_, happens_before_, guest_configuration.settings};
   PredictionPolicy policy_;
   std::string discarded_output_;
-  const char* obstacle_ = nullptr;  // Why no schedule of the program can be memoized.
+  const char* obstacle_ = nullptr;  // Why no schedule can start from the snapshot.
+  Prefix snapshot_prefix_;          // The entries that were forced before the snapshot.
   uint32_t first_step_ = 0;
   uint64_t initial_state_hash_ = 0;
   std::vector<Checkpoint> checkpoints_;  // One per step from first_step_ on.
@@ -255,8 +277,9 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 }  // namespace
 
 std::unique_ptr<ScheduleRunner> create_memoizing_runner(const Context& start,
-                                                        uint64_t memory_budget_bytes) {
-  return std::make_unique<MemoizingRunner>(start, memory_budget_bytes);
+                                                        uint64_t memory_budget_bytes,
+                                                        const Prefix& first_prefix) {
+  return std::make_unique<MemoizingRunner>(start, memory_budget_bytes, first_prefix);
 }
 
 }  // namespace heddle::runtime

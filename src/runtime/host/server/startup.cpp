@@ -17,6 +17,7 @@
 #include "runtime/host/support/modules.h"
 #include "runtime/host/support/unwinder.h"
 #include "runtime/host/x86/libc_imports.h"
+#include "runtime_api/snapshot_mismatch.h"
 #include "runtime_api/wire.h"
 
 namespace heddle::runtime {
@@ -73,10 +74,10 @@ uint64_t get_cpu_time_us() {
 }
 
 std::unique_ptr<ScheduleRunner> create_runner(const runtime_api::Configuration& configuration,
-                                              const Context& start) {
+                                              const Context& start, const Prefix& first_prefix) {
   const runtime_api::Mode mode = configuration.mode;
   if (mode == runtime_api::Mode::kMemoize || mode == runtime_api::Mode::kMonitorMemoize) {
-    return create_memoizing_runner(start, configuration.memory_budget_bytes);
+    return create_memoizing_runner(start, configuration.memory_budget_bytes, first_prefix);
   }
   if (mode == runtime_api::Mode::kMonitorReplay) return create_monitoring_replay_runner(start);
   return mode == runtime_api::Mode::kDebug ? create_debug_runner(start)
@@ -108,22 +109,25 @@ void receive_monitored_code(runtime_api::Mode mode) {
   remove_process_randomness();
   replace_machine_dependent_instructions();
   redirect_libc_imports();
-  const std::unique_ptr<ScheduleRunner> runner = create_runner(configuration, start);
+  runtime_api::BatchRequest request;
+  if (!runtime_api::receive_message(kControlDescriptor, request)) exit_process(0);
+  const std::unique_ptr<ScheduleRunner> runner =
+      create_runner(configuration, start, request.prefixes.front());
   runtime_api::BatchResponse response{.modules = list_modules()};
-  for (runtime_api::BatchRequest request;
-       runtime_api::receive_message(kControlDescriptor, request);) {
+  do {
     const uint64_t deadline_us = get_monotonic_time_us() + uint64_t{1000} * request.time_budget_ms;
     for (const Prefix& prefix : request.prefixes) {
       runtime_api::ScheduleResult& result = response.results.emplace_back();
       runner->run_schedule(prefix, request, result);
-      if (get_monotonic_time_us() >= deadline_us) break;
+      if (get_monotonic_time_us() >= deadline_us || runtime_api::is_snapshot_mismatch(result))
+        break;
     }
     response.counters.assign(runner->get_counters().begin(), runner->get_counters().end());
     response.cpu_time_us = get_cpu_time_us();
     if (!runtime_api::send_message(kControlDescriptor, response)) break;
     response.modules.clear();
     response.results.clear();
-  }
+  } while (runtime_api::receive_message(kControlDescriptor, request));
   exit_process(0);
 }
 
