@@ -20,8 +20,9 @@ struct TrackedWrite;
 struct SegmentOutline {
   const SegmentSummary* summary;
   const TrackedWrite* writes;
-  uint32_t tracked_word_count;  // When `writes` was listed.
-  const SegmentEntry* entry;    // Null once it is evicted.
+  uint32_t tracked_word_count;      // When `writes` was listed.
+  const SegmentEntry* entry;        // Null once it is evicted.
+  const SegmentOutline* successor;  // Of the segment that followed this one last, or null.
 
   struct Unlinker {
     void operator()(SegmentOutline* outline) const { outline->entry = nullptr; }

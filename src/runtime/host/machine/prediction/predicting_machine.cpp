@@ -36,6 +36,7 @@ void PredictingMachine::continue_from_checkpoint(bool is_predicted) {
 void PredictingMachine::forget_schedules() {
   real_machine_.for_each_entry([](SegmentEntry& entry) { entry.outline.reset(); });
   certificates_ = decltype(certificates_)();
+  last_outline_ = nullptr;
   step_log_.forget_saved_steps();
   words_.clear();
   answers_.clear();
@@ -132,12 +133,22 @@ const SegmentResult& PredictingMachine::run_segment(ThreadId thread, const Conte
   return is_predicted_ ? predict_segment(state) : execute_segment(state, context, reply);
 }
 
+// A prediction mostly waits for memory, so the next two segments are fetched during this step.
+inline void PredictingMachine::note_outline(SegmentOutline& outline) {
+  if (last_outline_ != nullptr) last_outline_->successor = &outline;
+  last_outline_ = &outline;
+  if (outline.successor == nullptr) return;
+  prefetch_bytes(outline.successor->summary, sizeof(SegmentSummary));
+  __builtin_prefetch(outline.successor->successor);
+}
+
 inline const SegmentResult& PredictingMachine::predict_segment(ThreadState& state) {
   const Answer* answer = find_guarded_answer(state, [&](const AnswerGuard& guard) {
     return words_.predict_value(*guard.word, guard.bit_mask).value_or(guard.value);
   });
   if (answer == nullptr) return kFailedPrediction;
-  const SegmentOutline& outline = *answer->segment.outline;
+  SegmentOutline& outline = *answer->segment.outline;
+  note_outline(outline);
   prefetch_bytes(answer + 8, 2 * kLineSize);  // Successive answers are mostly adjacent.
   if (outline.writes != nullptr) words_.apply_segment_writes(outline.writes, answer->key);
   state.last_segment = outline.summary;
@@ -157,6 +168,7 @@ const SegmentResult& PredictingMachine::execute_segment(ThreadState& state, cons
     return result;
   }
   SegmentOutline& outline = get_outline(*entry, result);
+  note_outline(outline);
   list_tracked_writes(segments_[schedule_.segment_count++] = {{schedule_.thread, state.step_count},
                                                               entry,
                                                               &store_answer(state, outline),

@@ -119,6 +119,7 @@ class PredictingMachine final : public Machine {
   Answer* find_guarded_answer(ThreadState& state, auto read_value);
   const SegmentResult& predict_segment(ThreadState& state);
   const SegmentResult& execute_segment(ThreadState& state, const Context& context, Word reply);
+  void note_outline(SegmentOutline& outline);
   SegmentOutline& get_outline(SegmentEntry& entry, const SegmentResult& result);
   Answer& store_answer(ThreadState& state, SegmentOutline& outline);
   void list_tracked_writes(ExecutedSegment& segment);
@@ -131,6 +132,7 @@ class PredictingMachine final : public Machine {
   bool is_recording_ = false;
   bool is_in_segment_ = false;
   bool is_in_query_ = false;
+  SegmentOutline* last_outline_ = nullptr;
 
   ScheduleState schedule_{.thread_count = 1};
   std::array<ThreadState, kMaxThreadCount> threads_{};
