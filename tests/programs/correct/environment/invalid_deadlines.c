@@ -13,7 +13,9 @@ int main(void) {
   assert(pthread_mutex_timedlock(&mutex, &invalid) == 0);
   assert(pthread_mutex_timedlock(&mutex, &invalid) == EINVAL);
   assert(pthread_cond_timedwait(&condition, &mutex, &invalid) == EINVAL);
-  assert(pthread_cond_timedwait(&condition, &mutex, &valid) == ETIMEDOUT);
+  int error = 0;  // Stays 0 after a spurious wakeup.
+  while (error == 0) error = pthread_cond_timedwait(&condition, &mutex, &valid);
+  assert(error == ETIMEDOUT);
   assert(pthread_cond_clockwait(&condition, &mutex, CLOCK_BOOTTIME, &valid) == EINVAL);
 
   sem_t semaphore;
