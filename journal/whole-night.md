@@ -35,10 +35,24 @@ bit at a time, and cleared a whole structure for each span of deviations. In a m
 The slow daytime runs coincided with such periods. Catalog records and all runs' chunks waited in one queue for validation. With a queue
 per run, a simulated write behind 200 chunks of another run waits for fewer than 50 instead of all.
 
+One run's overload reached the others in three more ways:
+
+| Shared resource | Change | Simulated, before and after |
+|---|---|---|
+| A node's limit on queued bytes | A run may queue only as much as remains free | Another run's write was refused 9 times, then never |
+| A refresh wrote partly stored chunks back through the full queue. `status` waited for it, and a failure made the coordinator ineligible | It lists the third node, and skips what a majority lacks | Up to 8.4 s, then under 0.5 s |
+| A worker's concurrent uploads | A limit per run | Not measured |
+
+Ignoring a refused write-back was rejected: the chunk may be on the node that was not listed, and an earlier answer may have counted it.
+
+## Memory
+
+One worker had 242 MiB available while its test process had a resident size of 2.3 GiB, within its budget of two thirds of the machine.
+A retained executor and its successor each have that whole budget, and the retained one was released only below 192 MiB. That fits
+the figure, but the case was not reproduced. The limit is now at least 512 MiB, and the spool holds 64 MiB in memory instead of 256.
+
 ## Open
 
-- The limit on queued bytes is still common to all runs and the catalog.
-- A refresh of the coverage fails if a write-back is refused. During the overload after the night, one run showed no progress
-  for about four minutes, although its chunks were acknowledged in the last of them. The cause was not isolated.
-- One worker had 242 MiB available while its test process had a resident size of 2.3 GiB. Partly released huge pages are a guess. Two of the
-  1,000 machines were lost at about minute 36, for an unknown cause.
+- With one storage node down and the others overloaded, a refresh of the overloading run still waits for its write-backs.
+- A worker with no acknowledged chunk for 10 s reports a fault and gets no work, also if the cause is one run's overload.
+- Two of the 1,000 machines were lost at about minute 36, for an unknown cause.

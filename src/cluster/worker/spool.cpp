@@ -11,7 +11,7 @@ namespace {
 constexpr int64_t kSpoolWriteDelayMs = 200;
 constexpr int64_t kUploadRetryDelayMs = 500;
 constexpr int64_t kUploadStallTimeoutMs = 10'000;
-constexpr uint64_t kMaxSpoolMemoryBytes = uint64_t{256} << 20;  // Reached if the disk fails too.
+constexpr uint64_t kMaxSpoolMemoryBytes = uint64_t{64} << 20;  // Reached if the disk fails too.
 
 }  // namespace
 
@@ -40,7 +40,8 @@ bool Spool::is_full() const {
 }
 
 bool Spool::is_stalled() const {
-  return upload_count_ > 0 && scope_.get_time_ms() - last_progress_time_ms_ > kUploadStallTimeoutMs;
+  return !uploads_by_run_.empty() &&
+         scope_.get_time_ms() - last_progress_time_ms_ > kUploadStallTimeoutMs;
 }
 
 void Spool::add_chunk(uint64_t lease_id, std::string bytes) {
@@ -48,6 +49,7 @@ void Spool::add_chunk(uint64_t lease_id, std::string bytes) {
   const auto entry = std::make_shared<Entry>(
       Entry{fmt::format("{}-{:016x}.chunk", loop.get_unix_time_ms(), loop.generate_random_number()),
             bytes.size(), lease_id});
+  entry->run_id = read_chunk_header(bytes).scope.run_id;
   entry->bytes = std::make_shared<const std::string>(std::move(bytes));
   memory_bytes_ += entry->size_bytes;
   scope_.post_task(kSpoolWriteDelayMs, [this, entry] { write_entry(entry); });
@@ -55,11 +57,11 @@ void Spool::add_chunk(uint64_t lease_id, std::string bytes) {
 }
 
 void Spool::enqueue_entry(const EntryPointer& entry) {
-  if (upload_count_ == 0) last_progress_time_ms_ = scope_.get_time_ms();
+  if (uploads_by_run_.empty()) last_progress_time_ms_ = scope_.get_time_ms();
   size_bytes_ += entry->size_bytes;
   size_gauge_.set_value(static_cast<double>(size_bytes_));
-  waiting_entries_.push_back(entry);
-  start_uploads();
+  uploads_by_run_[entry->run_id].waiting_entries.push_back(entry);
+  start_uploads(entry->run_id);
 }
 
 void Spool::write_entry(const EntryPointer& entry) {
@@ -78,11 +80,13 @@ void Spool::write_entry(const EntryPointer& entry) {
       });
 }
 
-void Spool::start_uploads() {
-  while (!waiting_entries_.empty() && upload_count_ < options_.slot_count + 3) {
-    const EntryPointer entry = waiting_entries_.front();
-    waiting_entries_.pop_front();
-    ++upload_count_;
+// Each run has its own limit, so a run whose chunks storage refuses does not delay the others.
+void Spool::start_uploads(const std::string& run_id) {
+  RunUploads& uploads = uploads_by_run_.at(run_id);
+  while (!uploads.waiting_entries.empty() && uploads.active_count < options_.slot_count + 3) {
+    const EntryPointer entry = uploads.waiting_entries.front();
+    uploads.waiting_entries.pop_front();
+    ++uploads.active_count;
     if (entry->bytes) {
       upload_entry(entry, entry->bytes);
       continue;
@@ -96,6 +100,7 @@ void Spool::start_uploads() {
           upload_entry(entry, std::make_shared<const std::string>(std::move(bytes.get_value())));
         });
   }
+  if (uploads.active_count == 0) uploads_by_run_.erase(run_id);
 }
 
 void Spool::upload_entry(const EntryPointer& entry,
@@ -123,8 +128,8 @@ void Spool::remove_entry(const EntryPointer& entry, Result<std::string> run_id) 
   size_bytes_ -= entry->size_bytes;
   size_gauge_.set_value(static_cast<double>(size_bytes_));
   last_progress_time_ms_ = scope_.get_time_ms();
-  --upload_count_;
-  start_uploads();
+  --uploads_by_run_.at(entry->run_id).active_count;
+  start_uploads(entry->run_id);
   on_removal_(entry->lease_id, std::move(run_id));
 }
 

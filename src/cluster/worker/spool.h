@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/metrics.h"
 #include "base/task_scope.h"
@@ -35,12 +36,18 @@ class Spool {
     uint64_t lease_id = 0;                     // 0 for a chunk from before the restart.
     std::shared_ptr<const std::string> bytes;  // Null once the file is written.
     bool is_removed = false;
+    std::string run_id;  // Empty for a file of an earlier process.
   };
   using EntryPointer = std::shared_ptr<Entry>;
 
+  struct RunUploads {
+    std::deque<EntryPointer> waiting_entries;
+    size_t active_count = 0;
+  };
+
   void enqueue_entry(const EntryPointer& entry);
   void write_entry(const EntryPointer& entry);
-  void start_uploads();
+  void start_uploads(const std::string& run_id);
   void upload_entry(const EntryPointer& entry, const std::shared_ptr<const std::string>& bytes);
   void remove_entry(const EntryPointer& entry, Result<std::string> run_id);
   void remove_file(const std::string& file_name);
@@ -50,8 +57,7 @@ class Spool {
   const WorkerOptions& options_;
   RemovalHandler on_removal_;
 
-  std::deque<EntryPointer> waiting_entries_;
-  size_t upload_count_ = 0;
+  std::map<std::string, RunUploads> uploads_by_run_;  // Only runs with an active upload.
   uint64_t size_bytes_ = 0;
   uint64_t memory_bytes_ = 0;
   int64_t last_progress_time_ms_ = 0;

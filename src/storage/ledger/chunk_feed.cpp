@@ -8,7 +8,8 @@ namespace heddle {
 namespace {
 
 constexpr size_t kMaxConcurrentWriteBacks = 32;
-constexpr size_t kMaxImmediateWriteBacks = 2;
+// A node beyond the majority is awaited until its request has this age.
+constexpr int64_t kSlowNodeTimeoutMs = 500;
 constexpr size_t kPrefetchDistance = 8;
 
 }  // namespace
@@ -69,23 +70,25 @@ ChunkFeed::Page ChunkFeed::parse_page(const std::string& response_bytes) {
 }
 
 void ChunkFeed::refresh_entries(const Callback<bool>& on_done) {
-  list_majority(chain_callback<bool>(on_done, [this, on_done](bool is_caught_up) {
+  const auto on_majority = [this, on_done](bool is_caught_up) {
     const auto ids = std::make_shared<std::vector<ObjectId>>(list_minority_chunks());
-    const auto write_back = [=, this](const Result<bool>&) {
+    if (ids->empty()) return on_done(is_caught_up);
+    // Overloaded nodes delay or refuse write-backs. A listing of all nodes makes those unnecessary,
+    // because a majority then either has or lacks each chunk.
+    list_nodes(/*awaits_all_nodes=*/true, [=, this](const Result<bool>&) {
       run_operations(
           write_backs_, ids->size(),
           [=, this](size_t index, const Callback<>& on_chunk) {
             write_back_chunk((*ids)[index], on_chunk);
           },
           chain_callback(on_done, [=](std::monostate) { on_done(is_caught_up); }));
-    };
-    // Under load, most of these chunks were in flight, and a second listing finds them on a
-    // majority.
-    ids->size() > kMaxImmediateWriteBacks ? list_majority(write_back) : write_back(true);
-  }));
+    });
+  };
+  list_nodes(/*awaits_all_nodes=*/false, chain_callback<bool>(on_done, on_majority));
 }
 
-void ChunkFeed::list_majority(Callback<bool> on_done) {
+void ChunkFeed::list_nodes(bool awaits_all_nodes, Callback<bool> on_done) {
+  awaits_all_nodes_ = awaits_all_nodes;
   on_listed_ = std::move(on_done);
   retry_count_ = 0;
   deadline_ms_ = replicas_.get_time_ms() + replicas_.timeout_ms;
@@ -106,6 +109,7 @@ void ChunkFeed::request_page(size_t node) {
   request.set_incarnation(epochs_[node][node]);
   request.set_after_sequence(listings_[node].cursor);
   listings_[node].has_pending_request = true;
+  listings_[node].request_time_ms = replicas_.get_time_ms();
   const auto on_response = [this, node, round_number = round_number_](Result<std::string> bytes) {
     scope_.run_blocking_task<Page>(
         [bytes = std::move(bytes)]() mutable { return parse_page(bytes.get_value()); },
@@ -180,12 +184,36 @@ void ChunkFeed::evaluate_round() {
   const size_t caught_up_count = count_nodes(ListingState::kFinishedCaughtUp);
   if (caught_up_count < majority_count && count_nodes(ListingState::kRunning) > 0) return;
   if (caught_up_count + count_nodes(ListingState::kFinished) >= majority_count) {
+    if (const int64_t wait_ms = get_remaining_wait_ms(); wait_ms > 0) {
+      return scope_.post_task(wait_ms, [this, round_number = round_number_] {
+        if (on_listed_ && round_number == round_number_) evaluate_round();
+      });
+    }
     return std::exchange(on_listed_, nullptr)(caught_up_count >= majority_count);
   }
   if (replicas_.get_time_ms() >= deadline_ms_) {
     return std::exchange(on_listed_, nullptr)(replicas_.make_quorum_error("read from", errors_));
   }
   scope_.post_task(replicas_.choose_retry_delay_ms(retry_count_++), [this] { start_round(); });
+}
+
+int64_t ChunkFeed::get_remaining_wait_ms() const {
+  int64_t wait_ms = 0;
+  for (size_t node = 0; awaits_all_nodes_ && node < listings_.size(); ++node) {
+    if (listings_[node].state != ListingState::kRunning || !errors_[node].empty()) continue;
+    wait_ms = std::max(
+        wait_ms, listings_[node].request_time_ms + kSlowNodeTimeoutMs - replicas_.get_time_ms());
+  }
+  return wait_ms;
+}
+
+bool ChunkFeed::is_absent_from_majority(const MinorityChunk& chunk) const {
+  size_t lacking_count = 0;
+  for (size_t node = 0; node < listings_.size(); ++node) {
+    lacking_count += (chunk.holders >> node & 1) == 0 &&
+                     listings_[node].state == ListingState::kFinishedCaughtUp;
+  }
+  return lacking_count >= get_majority_count(listings_.size());
 }
 
 std::vector<ObjectId> ChunkFeed::list_minority_chunks() const {
@@ -202,7 +230,10 @@ std::vector<ObjectId> ChunkFeed::list_minority_chunks() const {
 }
 
 void ChunkFeed::write_back_chunk(const ObjectId& id, const Callback<>& on_done) {
-  if (delivered_keys_.contains(parse_chunk_key(id))) return on_done(std::monostate());
+  const auto chunk = minority_chunks_.find(parse_chunk_key(id));
+  if (chunk == minority_chunks_.end() || is_absent_from_majority(chunk->second)) {
+    return on_done(std::monostate());
+  }
   const auto on_written = [this, id, on_done](const Result<>& result) {
     if (result.is_ok()) deliver_chunk(parse_chunk_key(id));
     on_done(result);

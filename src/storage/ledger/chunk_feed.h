@@ -28,8 +28,9 @@ class ChunkFeed {
   // in flight.
   ChunkFeed(LedgerClient& ledger, std::string run_id, EventLoop::Task on_page);
 
-  // Lists a majority of the nodes to their end, and writes the chunks that only some of them have
-  // back to a majority. The value tells whether that majority was caught up. One call at a time.
+  // Lists a majority of the nodes to their end. A chunk that only some of them have is written back
+  // to a majority, unless a caught-up majority lacks it. The value tells whether the listed
+  // majority was caught up. One call at a time.
   void refresh_entries(const Callback<bool>& on_done);
 
   // The chunks that are on a majority and that the caller has not yet removed.
@@ -41,6 +42,7 @@ class ChunkFeed {
   struct NodeListing {
     uint64_t cursor = 0;
     bool has_pending_request = false;
+    int64_t request_time_ms = 0;
     ListingState state = ListingState::kRunning;  // In the current round.
   };
 
@@ -57,13 +59,18 @@ class ChunkFeed {
   static ChunkKey parse_chunk_key(std::string_view id);
   static Page parse_page(const std::string& response_bytes);
 
-  void list_majority(Callback<bool> on_done);
+  // Lists a majority, and with `awaits_all_nodes` every other node that responds in time.
+  void list_nodes(bool awaits_all_nodes, Callback<bool> on_done);
   void start_round();
   void request_page(size_t node);
   void handle_page(size_t node, uint64_t round_number, Result<Page> page);
   void advance_cursor(size_t node, const v1::ListChunksResponse& page);
   void add_entries(size_t node, const Page& page);
   void evaluate_round();
+  // The time for which the current round still waits for nodes beyond a majority.
+  int64_t get_remaining_wait_ms() const;
+  // Whether a caught-up majority lacks `chunk`, so that it was not acknowledged before the round.
+  bool is_absent_from_majority(const MinorityChunk& chunk) const;
   // Those that a node of the listed majority has, sorted.
   std::vector<ObjectId> list_minority_chunks() const;
   void write_back_chunk(const ObjectId& id, const Callback<>& on_done);
@@ -82,6 +89,7 @@ class ChunkFeed {
   std::deque<ChunkEntry> new_entries_;
 
   Callback<bool> on_listed_;  // Set while a refresh is listing.
+  bool awaits_all_nodes_ = false;
   uint64_t round_number_ = 0;
   uint32_t retry_count_ = 0;
   int64_t deadline_ms_ = 0;

@@ -41,22 +41,30 @@ const v1::StoredRunState& LocalReplica::get_run(const std::string& run_id) const
 }
 
 void LocalReplica::write_objects(std::vector<StoreWrite> writes, Callback<WriteStatus> on_status) {
-  if (queued_bytes_ >= options_.max_queued_bytes) {
+  const std::string run_id = writes.empty() ? "" : writes.front().run_id;
+  // A run may queue as many bytes as remain free, so N overloading runs leave 1 / (N + 1) of the
+  // limit to the others. A run with no queued write is never refused.
+  const auto [run, is_first_write] = queued_bytes_by_run_.try_emplace(run_id, 0);
+  if (!is_first_write && run->second + queued_bytes_ >= options_.max_queued_bytes) {
     return on_status(
         Error(ErrorCode::kUnavailable,
-              fmt::format("overloaded: {} bytes of writes are queued", queued_bytes_)));
+              fmt::format("overloaded: {} bytes of writes are queued, {} of them for this run",
+                          queued_bytes_, run->second)));
   }
   uint64_t byte_count = 0;
   for (const StoreWrite& write : writes) {
     byte_count += kWriteOverheadBytes + (write.object ? write.object->content().size() : 0);
   }
   queued_bytes_ += byte_count;
-  const WriteGroup group{writes.size(), [this, byte_count, on_status = std::move(on_status)](
-                                            Result<WriteStatus> status) {
-                           queued_bytes_ -= byte_count;
-                           on_status(std::move(status));
-                         }};
-  const std::string run_id = writes.empty() ? "" : writes.front().run_id;
+  run->second += byte_count;
+  const WriteGroup group{
+      writes.size(),
+      [this, run_id, byte_count, on_status = std::move(on_status)](Result<WriteStatus> status) {
+        queued_bytes_ -= byte_count;
+        queued_bytes_by_run_[run_id] -= byte_count;
+        if (queued_bytes_by_run_[run_id] == 0) queued_bytes_by_run_.erase(run_id);
+        on_status(std::move(status));
+      }};
   auto batch = std::make_shared<std::vector<StoreWrite>>(std::move(writes));
   add_validation(run_id, [this, batch, group](const EventLoop::Task& release) {
     scope_.run_blocking_task<std::monostate>(

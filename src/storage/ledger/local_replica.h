@@ -79,6 +79,7 @@ class LocalReplica {
   std::vector<StoreWrite> queued_writes_;
   std::vector<WriteGroup> queued_groups_;
   uint64_t queued_bytes_ = 0;  // Of the writes that are being validated, queued or committed.
+  std::map<std::string, uint64_t> queued_bytes_by_run_;
   bool is_committing_ = false;
   std::optional<Error> failure_;
 

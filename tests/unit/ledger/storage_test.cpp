@@ -258,6 +258,54 @@ TEST(StorageTest, BacklogOfOneRunDoesNotDelayAnotherRun) {
   EXPECT_TRUE(cluster.simulation.run_until([&] { return stored_count == kBacklogSize; }, 10'000));
 }
 
+TEST(StorageTest, RunWithRefusedWritesLeavesQueueSpaceForAnotherRun) {
+  StorageCluster cluster(1);
+  cluster.node_options.max_queued_bytes = 100'000;
+  cluster.start_node(0);
+  cluster.simulation.run_for(500);
+  cluster.get_process(0).max_blocking_delay_us = 500'000;
+  std::map<bool, int> refusal_counts;  // By whether the write is of the other run.
+  cluster.simulation.observe_call = [&](const ObservedCall& call) {
+    if (call.response.is_ok()) return;
+    ++refusal_counts[call.request.find("other_run") != std::string::npos];
+  };
+  for (int number = 0; number < 500; ++number) {
+    cluster.ledger.put_chunk(make_numbered_chunk(number), [](const Result<>&) {});
+  }
+  cluster.simulation.run_for(20);
+  EXPECT_TRUE(cluster.put_chunk(build_chunk({Record()}, {"other_run"}, {})).is_ok());
+  EXPECT_GT(refusal_counts[false], 0);
+  EXPECT_EQ(refusal_counts[true], 0);
+}
+
+TEST(StorageTest, RefreshOfAnOverloadedRunIsPromptAndIncludesAcknowledgedChunks) {
+  StorageCluster cluster(3);
+  cluster.node_options.max_queued_bytes = 10'000;
+  for (size_t index = 0; index < 3; ++index) cluster.start_node(index);
+  cluster.simulation.run_for(5'000);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.get_process(index).max_blocking_delay_us = 50'000;
+  }
+  size_t acknowledged_count = 0;
+  for (int number = 0; number < 1'000; ++number) {
+    cluster.ledger.put_chunk(make_numbered_chunk(number), [&](const Result<>& result) {
+      acknowledged_count += result.is_ok() ? 1 : 0;
+    });
+  }
+  ChunkFeed feed(cluster.ledger, "run", [] {});
+  for (int refresh_index = 0; refresh_index < 5; ++refresh_index) {
+    cluster.simulation.run_for(500);
+    const size_t min_entry_count = acknowledged_count;
+    const int64_t start_time_us = cluster.simulation.get_time_us();
+    const Result<bool> refreshed =
+        cluster.simulation.await_result<bool>([&](auto on_done) { feed.refresh_entries(on_done); });
+    ASSERT_TRUE(refreshed.is_ok());
+    EXPECT_LT(cluster.simulation.get_time_us() - start_time_us, 500'000);
+    EXPECT_GE(feed.get_new_entries().size(), min_entry_count);
+  }
+  EXPECT_GT(acknowledged_count, 0U);
+}
+
 TEST(StorageTest, SharesArtifactsUntilTheirLastRunIsDeleted) {
   StorageCluster cluster(3);
   Simulation& simulation = cluster.simulation;
