@@ -16,7 +16,10 @@ constexpr int64_t kRetentionCheckIntervalMs = 100;
 // An executor is cancelled instead of retained if its call delays the next program this long.
 constexpr int64_t kLastCallTimeoutMs = 2'000;
 // Per slot; about what a test process can allocate between two checks.
-constexpr uint64_t kMinAvailableMemoryBytes = uint64_t{192} << 20;
+constexpr uint64_t kMinAvailableBytesPerSlot = uint64_t{192} << 20;
+// A retained executor and its successor each have a whole job's budget, so together they can use
+// all memory down to this limit. It leaves room for the worker, its spool and replay processes.
+constexpr uint64_t kMinAvailableBytes = uint64_t{512} << 20;
 
 }  // namespace
 
@@ -76,7 +79,8 @@ void ExecutionSlot::check_retained_session() {
     if (scope_.get_time_ms() - assignment_time_ms_ >= timeout_ms) {
       release_retained_session();
     } else if (context_.environment->get_available_memory_bytes() <
-               kMinAvailableMemoryBytes * context_.options.slot_count) {
+               std::max(kMinAvailableBytes,
+                        kMinAvailableBytesPerSlot * context_.options.slot_count)) {
       log_info("releasing a retained executor for lack of memory",
                {{"run", retained_->program.run_id()}});
       release_retained_session();

@@ -154,7 +154,7 @@ TEST_F(RetentionTest, AnExecutorIsReleasedAfterTheRetentionTimeout) {
 }
 
 TEST_F(RetentionTest, AnExecutorIsReleasedWhenMemoryIsLow) {
-  cluster_.get_environment("worker-0").available_memory_bytes = 150 << 20;
+  cluster_.get_environment("worker-0").available_memory_bytes = 400 << 20;
   run_other_program(1'000);
   EXPECT_EQ(finish_long_run(), 2);
 }
