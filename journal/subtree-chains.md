@@ -35,6 +35,17 @@ In a simulation with 230 subtrees and an unlimited cache, 27% of the schedules m
 short when few subtrees are left per worker. With 4 workers, key order was as good, at 26%. Eight trees of 2M to 6M schedules on
 992 workers cost several times their profiles, probably for that reason.
 
+## A chain stays on one slot
+
+Only the process that ran the adjacent subtree can predict a schedule, but the coordinator knew only a lease's worker. A lease now
+names its slot, and one table of continuations, with one timeout, serves chains and adjacent ranges. Simulated shares of cache misses, with
+one and with two coordinators:
+
+| Cluster | By worker | By slot |
+|---|---|---|
+| 4 workers of 1 slot | 35%, 36% | 35%, 35% |
+| 1 worker of 4 slots | 43%, 42% | 38%, 38% |
+
 ## Failures
 
 - The first version applied to passes of any length. Three simulated tests failed: a cut-off worker stopped after one subtree, a skewed tree

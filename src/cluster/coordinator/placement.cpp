@@ -62,7 +62,7 @@ class SlotPlacer {
       if (!slot.is_movable || slot.program_index) continue;
       const auto target = find_neediest_program(
           [&](size_t index) { return programs_[index].demand > 0 && !is_excluded(slot, index); });
-      if (target) move_slot(slot, *target);
+      if (target) move_slot(slot, prefer_primary_program(slot, *target));
     }
   }
 

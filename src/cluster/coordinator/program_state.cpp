@@ -131,13 +131,17 @@ uint64_t ProgramState::get_partition_number(const Prefix& key) const {
          (std::ranges::upper_bound(partition_keys_, key) - partition_keys_.begin());
 }
 
-void PassState::record_next_subtree(const std::string& worker_name, const v1::LeaseReport& lease) {
-  const Prefix end = decode_key(lease.range().end());
-  // A lease without a subtree has run only the root.
-  if (lease.executed_count() < 2 || end.size() != 1) return;
-  const auto [step, choice] = end.front();
-  if (step == 0 || choice.is_deviation() || choice.get_index() == 0) return;
-  workers_by_next_subtree[{{step - 1, Choice::from_code(choice.get_code() - 1)}}] = worker_name;
+void PassState::record_continuation(const std::string& worker_name, const v1::LeaseReport& lease) {
+  if (lease.blocked_count() > 0) return;
+  Prefix key = decode_key(lease.range().end());
+  if (uses_chains && key.size() == 1) {
+    const auto [step, choice] = key.front();
+    // A lease without a subtree has run only the root.
+    if (lease.executed_count() < 2) return;
+    if (step == 0 || choice.is_deviation() || choice.get_index() == 0) return;
+    key = {{step - 1, Choice::from_code(choice.get_code() - 1)}};
+  }
+  slots_by_continuation[key] = {worker_name, lease.slot_index()};
 }
 
 void ProgramState::record_acknowledged_lease(const std::string& worker_name,
@@ -145,8 +149,7 @@ void ProgramState::record_acknowledged_lease(const std::string& worker_name,
   PassState& pass = passes[get_pass_id(lease)];
   const KeyRange range = decode_range(lease.range());
   pass.claimed.insert(range);
-  if (lease.blocked_count() == 0) pass.workers_by_end_key[range.end] = worker_name;
-  pass.record_next_subtree(worker_name, lease);
+  pass.record_continuation(worker_name, lease);
   has_executed_schedule_ |= lease.executed_count() > 0;
   if (lease.blocked_count() == 0) return;
 
@@ -195,8 +198,7 @@ void ProgramState::finish_refresh() {
     const RangeSet& covered = get_coverage(id).covered;
     const auto is_covered = [&](const auto& entry) { return covered.contains(entry.first); };
     std::erase_if(pass.piece_durations_ms, is_covered);
-    std::erase_if(pass.workers_by_end_key, is_covered);
-    std::erase_if(pass.workers_by_next_subtree, is_covered);
+    std::erase_if(pass.slots_by_continuation, is_covered);
   }
   if (service_core_ms == 0) initial_stored_count_ = get_stored_count();
   work_.swept_count =

@@ -17,20 +17,26 @@ namespace heddle {
 inline constexpr size_t kMaxWorkersPerBlockedSchedule = 3;
 inline constexpr int64_t kRetryPeriodMs = 60'000;
 
+struct SlotId {
+  std::string worker_name;
+  uint32_t slot_index = 0;
+};
+
 struct PassState {
   // Ranges that workers report as stored. The next refresh confirms them, or makes them free again.
   RangeSet claimed;
   RangeSet claimed_before_refresh;
   std::map<Prefix, int64_t> piece_durations_ms;        // By the first key of each released piece.
-  std::map<Prefix, std::string> workers_by_end_key;    // Of acknowledged leases.
   std::map<std::string, RangeSet> attempts_by_worker;  // The leases that had a blocked schedule.
   RangeSet abandoned;                                  // Blocked on enough workers.
   int64_t transient_failure_count = 0;                 // Among the leases of attempts_by_worker.
 
-  // Notes the subtree that continues the chain of a finished lease; see subtree_selector.h.
-  void record_next_subtree(const std::string& worker_name, const v1::LeaseReport& lease);
-  std::map<Prefix, std::string> workers_by_next_subtree;
-  // The first key of a chain's grant that was left to another coordinator, and since when.
+  // Notes the key at which the slot of a finished lease reuses the most: the next subtree of its
+  // chain (see subtree_selector.h), or else the end of its range.
+  void record_continuation(const std::string& worker_name, const v1::LeaseReport& lease);
+  std::map<Prefix, SlotId> slots_by_continuation;
+  bool uses_chains = false;  // As of the last survey.
+  // The first key of a grant that was left to another coordinator, and since when.
   std::optional<Prefix> deferred_key;
   int64_t deferral_time_ms = 0;
 };

@@ -69,6 +69,7 @@ class PassSurveyor {
         survey_.program->estimate_subtree_time_ms(result_.pass) >=
             static_cast<double>(std::max(kMinChainedSubtreeMs,
                                          kMinPiecesPerChainedSubtree * context_.min_piece_ms));
+    state_.uses_chains = result_.uses_chains;
     survey_.open_passes.push_back(std::move(result_));
   }
 

@@ -23,6 +23,12 @@ bool owns_key(const ProgramSurvey& survey, const RoundContext& context, const Pr
   return context.membership.owns_partition(survey.program->get_partition_number(key));
 }
 
+std::optional<FreeRange> find_free_range(const PassSurvey& pass, const Prefix& begin_key) {
+  const auto free = std::ranges::find_if(
+      pass.free_ranges, [&](const FreeRange& other) { return other.range.begin == begin_key; });
+  return free == pass.free_ranges.end() ? std::nullopt : std::optional(*free);
+}
+
 class GrantPlanner {
  public:
   GrantPlanner(const ProgramSurvey& survey, const RoundContext& context)
@@ -94,47 +100,75 @@ class GrantPlanner {
     for (const PassSurvey& pass : passes) plan_splits(pass, context_.min_piece_ms);
   }
 
-  std::deque<SlotHandle>::iterator find_warm_slot(const std::string& worker_name) {
-    return std::ranges::find_if(idle_slots_, [&](const SlotHandle& slot) {
-      return slot.get_report().is_warm() && slot.worker->get_name() == worker_name;
-    });
-  }
-
-  // Gives each free range to the worker that ran the keys before it, because adjacent subtrees
-  // reuse the most segments. Returns the ranges whose worker has no warm idle slot.
-  std::vector<FreeRange> grant_adjacent_ranges(const PassSurvey& pass, const PassState& state) {
-    std::vector<FreeRange> other_ranges;
-    for (const FreeRange& free : pass.free_ranges) {
-      const auto previous = state.workers_by_end_key.find(free.range.begin);
-      const bool starts_chain = pass.uses_chains && free.range.begin.size() < 2;
-      const auto slot = free.is_retry || starts_chain || previous == state.workers_by_end_key.end()
-                            ? idle_slots_.end()
-                            : find_warm_slot(previous->second);
-      if (slot == idle_slots_.end()) {
-        other_ranges.push_back(free);
-        continue;
-      }
-      if (owns_key(survey_, context_, free.range.begin)) grant_range(*slot, pass.pass, free);
-      idle_slots_.erase(slot);
-    }
-    return other_ranges;
-  }
-
   void grant_free_ranges(const PassSurvey& pass) {
     if (idle_slots_.empty()) return;
     PassState& state = survey_.program->passes[pass.pass];
+    for (const LeaseHandle& handle : survey_.leases) {
+      if (handle.get_pass() != pass.pass || handle.lease->is_running()) continue;
+      state.record_continuation(handle.worker->get_name(), handle.lease->report);
+    }
+    SubtreeSelector selector(*survey_.program, pass, collect_plannable_keys(pass, state));
+    deferred_key_.reset();
+    grant_continuations(pass, state, selector);
+    grant_whole_ranges(pass, state, selector);
+    while (pass.uses_chains && !idle_slots_.empty()) {
+      const std::optional<KeyRange> range = selector.take_chain_start(idle_slots_.size() > 1);
+      if (!range) break;
+      plan_grant(idle_slots_.begin(), pass.pass, {*range});
+    }
+    if (deferred_key_ != state.deferred_key) state.deferral_time_ms = context_.now_ms;
+    state.deferred_key = deferred_key_;
+  }
+
+  // Returns the free keys without retries. After a deferral timeout, it omits the partitions of the
+  // other coordinators.
+  RangeSet collect_plannable_keys(const PassSurvey& pass, const PassState& state) const {
     const bool plans_alone = state.deferred_key &&
                              context_.now_ms - state.deferral_time_ms > kDeferralTimeoutMs &&
                              std::ranges::any_of(pass.free_ranges, [&](const FreeRange& free) {
                                return free.range.contains(*state.deferred_key);
                              });
-    RangeSet chain_keys;
-    for (const FreeRange& free : grant_adjacent_ranges(pass, state)) {
-      if (pass.uses_chains && !free.is_retry) {
-        if (!plans_alone || owns_key(survey_, context_, free.range.begin))
-          chain_keys.insert(free.range);
-        continue;
+    RangeSet keys;
+    for (const FreeRange& free : pass.free_ranges) {
+      if (!free.is_retry && (!plans_alone || owns_key(survey_, context_, free.range.begin))) {
+        keys.insert(free.range);
       }
+    }
+    return keys;
+  }
+
+  // Gives each continuation to its slot, whose process can predict those schedules. The remaining
+  // ones go to another slot of the same worker, which shares the cached segments.
+  void grant_continuations(const PassSurvey& pass, const PassState& state,
+                           SubtreeSelector& selector) {
+    for (const bool requires_same_slot : {true, false}) {
+      for (const auto& [key, slot_id] : state.slots_by_continuation) {
+        const bool is_subtree = pass.uses_chains && key.size() == 1;
+        if (!is_subtree && !selector.is_free(key)) continue;
+        const auto slot = find_warm_slot(slot_id, requires_same_slot);
+        if (slot == idle_slots_.end()) continue;
+        std::optional<FreeRange> free =
+            is_subtree ? FreeRange{get_subtree_range(key)} : find_free_range(pass, key);
+        if (!free) continue;
+        if (const auto range = selector.take_keys(free->range)) {
+          plan_grant(slot, pass.pass, {*range, free->duration_ms});
+        }
+      }
+    }
+  }
+
+  std::deque<SlotHandle>::iterator find_warm_slot(const SlotId& id, bool requires_same_slot) {
+    return std::ranges::find_if(idle_slots_, [&](const SlotHandle& slot) {
+      return slot.get_report().is_warm() && slot.worker->get_name() == id.worker_name &&
+             (!requires_same_slot || slot.slot_index == id.slot_index);
+    });
+  }
+
+  // Grants the retries, and the free ranges of a pass without chains.
+  void grant_whole_ranges(const PassSurvey& pass, const PassState& state,
+                          const SubtreeSelector& selector) {
+    for (const FreeRange& free : pass.free_ranges) {
+      if (!free.is_retry && (pass.uses_chains || !selector.is_free(free.range.begin))) continue;
       const auto slot = std::ranges::find_if(idle_slots_, [&](const SlotHandle& candidate) {
         return !free.is_retry ||
                !has_attempted_range(state, candidate.worker->get_name(), free.range);
@@ -147,42 +181,19 @@ class GrantPlanner {
         --finishing_slot_count_;
         continue;
       }
-      if (free.is_retry || owns_key(survey_, context_, free.range.begin)) {
-        grant_range(*slot, pass.pass, free);
-      }
-      idle_slots_.erase(slot);
+      plan_grant(slot, pass.pass, free);
     }
-    if (pass.uses_chains)
-      grant_chains(pass, state, {*survey_.program, pass, std::move(chain_keys)});
   }
 
-  void grant_chains(const PassSurvey& pass, PassState& state, SubtreeSelector selector) {
-    for (const LeaseHandle& handle : survey_.leases) {
-      if (handle.get_pass() != pass.pass || handle.lease->is_running()) continue;
-      state.record_next_subtree(handle.worker->get_name(), handle.lease->report);
+  // Reserves `slot` for `free`. The owner of the range's partition sends the grant.
+  void plan_grant(const std::deque<SlotHandle>::iterator& slot, PassId pass,
+                  const FreeRange& free) {
+    if (free.is_retry || owns_key(survey_, context_, free.range.begin)) {
+      grant_range(*slot, pass, free);
+    } else if (!deferred_key_) {
+      deferred_key_ = free.range.begin;
     }
-    std::optional<Prefix> deferred_key;
-    const auto plan_grant = [&](auto slot, const KeyRange& range) {
-      if (owns_key(survey_, context_, range.begin)) {
-        grant_range(*slot, pass.pass, {range});
-      } else if (!deferred_key) {
-        deferred_key = range.begin;
-      }
-      idle_slots_.erase(slot);
-    };
-    for (const auto& [subtree, worker_name] : state.workers_by_next_subtree) {
-      const auto slot = find_warm_slot(worker_name);
-      if (slot == idle_slots_.end()) continue;
-      if (const auto range = selector.take_keys(get_subtree_range(subtree)))
-        plan_grant(slot, *range);
-    }
-    while (!idle_slots_.empty()) {
-      const std::optional<KeyRange> range = selector.take_chain_start(idle_slots_.size() > 1);
-      if (!range) break;
-      plan_grant(idle_slots_.begin(), *range);
-    }
-    if (deferred_key != state.deferred_key) state.deferral_time_ms = context_.now_ms;
-    state.deferred_key = std::move(deferred_key);
+    idle_slots_.erase(slot);
   }
 
   void grant_range(const SlotHandle& slot, PassId pass, const FreeRange& free) {
@@ -192,6 +203,7 @@ class GrantPlanner {
     v1::LeaseReport& lease = *grant.mutable_lease();
     lease.set_lease_id(context_.loop.generate_random_number());
     *lease.mutable_program() = survey_.program->get_assignment().program();
+    lease.set_slot_index(slot.slot_index);
     set_pass_id(lease, pass);
     lease.set_min_length(survey_.program->get_min_length(pass));
     *lease.mutable_range() = encode_range(free.range);
@@ -247,6 +259,7 @@ class GrantPlanner {
   std::map<uint64_t, Split> splits_;   // By lease ID.
   // The warm slots with short leases that will end sooner than a cold executor can start.
   int64_t finishing_slot_count_ = 0;
+  std::optional<Prefix> deferred_key_;  // As in PassState, for the pass that is being planned.
   size_t grant_count_ = 0;
 };
 

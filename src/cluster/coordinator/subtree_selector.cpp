@@ -55,26 +55,34 @@ std::optional<KeyRange> SubtreeSelector::take_keys(const KeyRange& range) {
   return taken;
 }
 
+void SubtreeSelector::add_start_steps(const KeyRange& range) {
+  for (KeyRange& free : free_keys_.get_ranges(range)) {
+    const uint32_t step = find_most_aligned_step(free);
+    start_steps_.emplace(std::pair(step == 0 ? -1 : std::countr_zero(step), step), std::move(free));
+  }
+}
+
 // Chains start at the multiples of a power of two, which halves when none of those is free.
 std::optional<KeyRange> SubtreeSelector::take_chain_start(bool has_further_slots) {
-  std::optional<uint32_t> best_step;
-  for (const KeyRange& range : free_keys_.get_ranges()) {
-    if (range.begin.empty() || range.begin.front().step > max_step_) {
-      // No running chain will reach these keys.
-      return take_keys({range.begin, get_step_range(max_step_).begin});
+  // No running chain will reach the keys before max_step_.
+  if (auto range = take_keys({{}, get_step_range(max_step_).begin})) return range;
+  if (start_steps_.empty()) add_start_steps({});
+  while (!start_steps_.empty()) {
+    const auto best = start_steps_.begin();
+    std::vector<KeyRange> ranges = free_keys_.get_ranges(get_step_range(best->first.second));
+    if (ranges.empty()) {
+      add_start_steps(start_steps_.extract(best).mapped());
+      continue;
     }
-    const uint32_t step = find_most_aligned_step(range);
-    if (!best_step || (step != 0 && std::countr_zero(step) > std::countr_zero(*best_step))) {
-      best_step = step;
+    KeyRange& range = ranges.front();
+    const PrefixEntry first = range.begin.front();
+    if (has_further_slots && !first.choice.is_deviation() &&
+        first.choice.get_index() < max_thread_) {
+      range.end = get_subtree_end_key({first});
     }
+    return take_keys(range);
   }
-  if (!best_step) return std::nullopt;
-  KeyRange range = free_keys_.get_ranges(get_step_range(*best_step)).front();
-  const PrefixEntry first = range.begin.front();
-  if (has_further_slots && !first.choice.is_deviation() && first.choice.get_index() < max_thread_) {
-    range.end = get_subtree_end_key({first});
-  }
-  return take_keys(range);
+  return std::nullopt;
 }
 
 }  // namespace heddle

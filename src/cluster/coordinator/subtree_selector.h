@@ -3,7 +3,7 @@
 // Switches to one thread at consecutive steps mostly lead to the same orders of the dependent
 // operations, so an executor that has run one such subtree gets the next ones cheaply. In key order
 // the subtrees of all other threads lie between them. So a lease ends with its subtree, and its
-// worker continues with the same thread at the previous step. Such a sequence is a chain.
+// slot continues with the same thread at the previous step. Such a sequence is a chain.
 #pragma once
 
 #include "cluster/coordinator/program_survey.h"
@@ -18,6 +18,8 @@ class SubtreeSelector {
  public:
   SubtreeSelector(const ProgramState& program, const PassSurvey& pass, RangeSet free_keys);
 
+  bool is_free(const Prefix& key) const { return free_keys_.contains(key); }
+
   // Takes the first free keys of `range` that lie in one partition.
   std::optional<KeyRange> take_keys(const KeyRange& range);
 
@@ -26,11 +28,16 @@ class SubtreeSelector {
   std::optional<KeyRange> take_chain_start(bool has_further_slots);
 
  private:
+  // Adds the best step of each free range within `range` to start_steps_.
+  void add_start_steps(const KeyRange& range);
+
   const std::vector<Prefix>& partition_keys_;
   RangeSet free_keys_;
   // The highest values in the cursors of the running leases.
   uint32_t max_step_ = 0;
   uint32_t max_thread_ = 0;
+  // The number of trailing zero bits and the step of each candidate, with its free range.
+  std::multimap<std::pair<int, uint32_t>, KeyRange, std::greater<>> start_steps_;
 };
 
 }  // namespace heddle
