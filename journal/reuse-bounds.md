@@ -71,6 +71,7 @@ incremental lists of tracked writes. Both builds ran at once on one core, over t
 | `snapshot_transfer` | 3.99 | 3.28 |
 | `async_logger` | 29.7 | 26.8 |
 
-The cost is that a prediction fails if a swapped segment has been evicted.
+The first version rejected a prediction if a swapped segment had been evicted. With a tiny cache, only 3 of 46 generated programs
+then had any prediction, so an evicted segment now leaves its footprint.
 
 Prefetching the outlines and summaries of the next two segments, measured alone in the same way, saved 3% on LevelDB, 7% on NuRaft and 6% on the queue.

@@ -78,6 +78,11 @@ class ConflictFinderTest : public testing::TestWithParam<int> {
       builder_.add_lines(bytes, std::array<uint8_t, kPageSize>{}.data());
       image.regions.push_back(builder_.finish_image(images_));
     }
+    if (form != 2 && random_.draw_below(4) == 0) {
+      segment.outline = {.summary = &segment.summary,
+                         .footprint = save_footprint(segment.entry, arena_)};
+      if (!image.regions.empty()) step.add_bytes(page, {kAllBits}, is_write);
+    }
     log_.add_access({{.outline = &segment.outline}, 0, LoggedAccess::Kind::kSegment});
   }
 
@@ -115,7 +120,7 @@ class ConflictFinderTest : public testing::TestWithParam<int> {
       const size_t size = 2 + random_.draw_below(4);
       const auto run =
           std::span(indexes).subspan(random_.draw_below(kMaxStepCount - size + 1), size);
-      std::ranges::rotate(run, run.subspan(random_.draw_below(size)).begin());
+      std::rotate(run.begin(), run.subspan(random_.draw_below(size)).begin(), run.end());
     }
     return indexes;
   }
@@ -157,7 +162,7 @@ TEST_P(ConflictFinderTest, FindsExactlyTheSwappedConflicts) {
   EXPECT_GT(std::ranges::min(counts_by_result), 100);
 }
 
-TEST_P(ConflictFinderTest, RejectsTheSwapOfAnEvictedSegment) {
+TEST_P(ConflictFinderTest, RejectsTheSwapOfASegmentWithoutFootprint) {
   const SegmentOutline evicted{};
   const uint32_t evicted_index = GetParam();
   for (uint32_t index = 0; index < 4; ++index) {

@@ -153,7 +153,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     machine_.set_external_bytes(predictor_.get_arena_bytes());
     if (machine_.is_cache_full()) {
       return_to_step(0);
-      machine_.shrink_cache();
+      machine_.shrink_cache(std::bind_front(&PredictingMachine::note_eviction, &predictor_));
     }
   }
 

@@ -233,10 +233,10 @@ void MemoizingMachine::load_memory(AddressRange range) {
 
 void MemoizingMachine::forget_parts() {
   if (!std::exchange(has_parts_, false)) return;
-  while (!cache_.is_empty()) shrink_cache();
+  while (!cache_.is_empty()) shrink_cache([](const SegmentEntry& /*entry*/) {});
 }
 
-void MemoizingMachine::shrink_cache() {
+void MemoizingMachine::shrink_cache(const SegmentCache::EvictionHandler& handle_eviction) {
   const PhaseTimer timer(counters_[kEvictionTicks]);
   ++counters_[kEvictionCount];
   PageStore& store = memory_.get_store();
@@ -247,7 +247,7 @@ void MemoizingMachine::shrink_cache() {
     return get_cache_bytes() + get_free_bytes() > limit_bytes + limits_.get_overflow_bytes() / 2;
   };
   do {
-    cache_.evict_entries();
+    cache_.evict_entries(handle_eviction);
     parts_.access_sets.erase_unused_objects();
     parts_.images.erase_unused_objects();
     parts_.images.for_each_object([&](const RegionImage& image) {

@@ -57,7 +57,7 @@ class MemoizingMachine final : public Machine {
     return get_cache_bytes() > get_cache_limit_bytes() || is_cache_overflowing();
   }
   // Requires position 0.
-  void shrink_cache();
+  void shrink_cache(const SegmentCache::EvictionHandler& handle_eviction);
   // Call at position 0 before granules are watched. Native code, which lists the watched accesses,
   // cannot stop at the end of a part.
   void forget_parts();

@@ -65,7 +65,7 @@ void SegmentCache::insert_entry(uint64_t path_hash, SegmentEntry* entry) {
   nodes_[path_hash] = {entry};
 }
 
-void SegmentCache::evict_entries() {
+void SegmentCache::evict_entries(const EvictionHandler& handle_eviction) {
   // An entry that was used again ages more slowly.
   const auto get_age = [&](const std::unique_ptr<SegmentEntry>& entry) {
     return (use_count_ - entry->usage.last_use) / (1 + std::bit_width(entry->usage.hit_count));
@@ -73,6 +73,7 @@ void SegmentCache::evict_entries() {
   const auto middle = entries_.begin() + std::ssize(entries_) / 2;
   std::ranges::nth_element(entries_, middle, {}, get_age);
   for (const std::unique_ptr<SegmentEntry>& entry : std::span(middle, entries_.end())) {
+    handle_eviction(*entry);
     const auto node = nodes_.find(entry->usage.path_hash);
     if (node != nodes_.end() && node->second.entry == entry.get())
       nodes_.erase(entry->usage.path_hash);

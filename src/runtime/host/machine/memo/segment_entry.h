@@ -12,6 +12,7 @@
 
 namespace heddle::runtime {
 
+struct FootprintPart;
 struct SegmentEntry;
 struct SegmentSummary;
 struct TrackedWrite;
@@ -20,9 +21,10 @@ struct TrackedWrite;
 struct SegmentOutline {
   const SegmentSummary* summary;
   const TrackedWrite* writes;
-  uint32_t tracked_word_count;      // When `writes` was listed.
-  const SegmentEntry* entry;        // Null once it is evicted.
-  const SegmentOutline* successor;  // Of the segment that followed this one last, or null.
+  uint32_t tracked_word_count;               // When `writes` was listed.
+  const SegmentEntry* entry;                 // Null once it is evicted.
+  const SegmentOutline* successor;           // Of the segment that followed this one last, or null.
+  std::span<const FootprintPart> footprint;  // Empty unless it was saved at the eviction.
 
   struct Unlinker {
     void operator()(SegmentOutline* outline) const { outline->entry = nullptr; }

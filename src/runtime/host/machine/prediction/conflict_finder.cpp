@@ -10,6 +10,54 @@ constexpr int64_t kBudgetPerStep = 256;
 
 }  // namespace
 
+std::span<const FootprintPart> save_footprint(const SegmentEntry& entry, Arena& arena) {
+  std::vector<FootprintPart> parts;
+  for (const uint64_t is_write : {0, 1}) {
+    const MemoryImage& image = is_write != 0 ? entry.outputs : entry.inputs;
+    for (const LineImage& line : image.lines)
+      parts.push_back({line.address, 0, is_write, line.mask});
+    for (const RegionImagePointer& region : image.regions) {
+      parts.push_back(
+          {region->get_region() * kPagesPerRegion * kPageSize, 1, is_write, region->get_pages()});
+    }
+  }
+  return arena.store_array<FootprintPart>(parts);
+}
+
+void ConflictFinder::for_each_region_access(const SegmentOutline& outline, auto visit) {
+  const auto visit_line = [&](uint64_t address, const uint64_t* mask, bool is_write) {
+    const uint64_t page = address / kPageSize;
+    visit(get_region(page), get_page_bit(page), is_write, [&](uint64_t /*page*/) {
+      return ByteSet{uint64_t{1} << address / kLineSize % kLinesPerPage, mask};
+    });
+  };
+  const auto visit_image = [&](const MemoryImage& image, bool is_write) {
+    for (const LineImage& line : image.lines) visit_line(line.address, &line.mask, is_write);
+    for (const RegionImagePointer& region : image.regions) {
+      visit(region->get_region(), region->get_pages(), is_write,
+            [&](uint64_t page) { return region->get_bytes(page); });
+    }
+  };
+  if (outline.entry != nullptr) {
+    visit_image(outline.entry->inputs, false);
+    visit_image(outline.entry->outputs, true);
+  }
+  for (const FootprintPart& part : outline.footprint) {
+    if (part.is_region == 0) {
+      visit_line(part.address, &part.mask, part.is_write != 0);
+    } else {
+      visit(get_region(uint64_t{part.address} / kPageSize), part.mask, part.is_write != 0,
+            [](uint64_t /*page*/) { return ByteSet{kAllBits}; });
+    }
+  }
+  for (const PageAccess& stack_access : outline.summary->result.accesses) {
+    for_each_region(stack_access.get_pages(), [&](uint64_t region, uint64_t pages) {
+      visit(region, pages, are_conflicting(stack_access.kind, AccessKind::kRead),
+            [&](uint64_t /*page*/) { return stack_access.bytes; });
+    });
+  }
+}
+
 void ConflictFinder::for_each_region_access(AddressRange range, bool is_write, auto visit) {
   const uint64_t end = std::min(range.end, kGuestMemory.end);
   for (uint64_t begin = std::max(range.begin, kGuestMemory.begin); begin < end;) {
@@ -43,29 +91,10 @@ void ConflictFinder::for_each_region_access(const LoggedAccess& access, auto vis
     }
     return;
   }
-  const SegmentEntry* entry = access.outline->entry;
-  if (entry == nullptr) {
+  if (access.outline->entry == nullptr && access.outline->footprint.empty()) {
     budget_ = -1;
-    return;
-  }
-  for (const bool is_write : {false, true}) {
-    const MemoryImage& image = is_write ? entry->outputs : entry->inputs;
-    for (const LineImage& line : image.lines) {
-      const uint64_t page = line.address / kPageSize;
-      visit(get_region(page), get_page_bit(page), is_write, [&](uint64_t /*page*/) {
-        return ByteSet{uint64_t{1} << line.address / kLineSize % kLinesPerPage, &line.mask};
-      });
-    }
-    for (const RegionImagePointer& region : image.regions) {
-      visit(region->get_region(), region->get_pages(), is_write,
-            [&](uint64_t page) { return region->get_bytes(page); });
-    }
-  }
-  for (const PageAccess& stack_access : access.outline->summary->result.accesses) {
-    for_each_region(stack_access.get_pages(), [&](uint64_t region, uint64_t pages) {
-      visit(region, pages, are_conflicting(stack_access.kind, AccessKind::kRead),
-            [&](uint64_t /*page*/) { return stack_access.bytes; });
-    });
+  } else {
+    for_each_region_access(*access.outline, visit);
   }
 }
 

@@ -10,10 +10,21 @@
 
 namespace heddle::runtime {
 
+// Some bytes of a line, or some whole pages of a region, that a segment reads or writes.
+struct FootprintPart {
+  uint64_t address : 62;
+  uint64_t is_region : 1;
+  uint64_t is_write : 1;
+  uint64_t mask;
+};
+
+// Returns a superset of the bytes that `entry` reads and writes, which outlasts the entry.
+std::span<const FootprintPart> save_footprint(const SegmentEntry& entry, Arena& arena);
+
 class ConflictFinder {
  public:
   // `last_part` ends the executed schedule. get_new_index(ThreadStep) must be a permutation of its
-  // step indexes. The result is also true if a swapped segment has been evicted, or if the
+  // step indexes. The result is also true if a swapped segment has no entry or footprint, or if the
   // comparison would cost more than executing the window.
   bool may_swap_conflict(const StepLog::Part& last_part, auto get_new_index) {
     window_.clear();
@@ -69,6 +80,7 @@ class ConflictFinder {
   // Calls visit(region, pages, is_write, get_bytes), where get_bytes(page) returns a ByteSet.
   void for_each_region_access(const LoggedAccess& access, auto visit);
   void for_each_region_access(AddressRange range, bool is_write, auto visit);
+  static void for_each_region_access(const SegmentOutline& outline, auto visit);
   void store_accesses(const WindowStep& step);
   void compare_accesses(const WindowStep& step);
   void compare_bytes(const AccessList& list, const ByteSet& bytes, uint32_t rank);

@@ -25,6 +25,9 @@ class PredictingMachine final : public Machine {
   // passes the calls on.
   void set_recording(bool is_recording) { is_recording_ = is_recording; }
   void forget_schedules();
+  void note_eviction(const SegmentEntry& entry) {
+    if (entry.outline != nullptr) entry.outline->footprint = save_footprint(entry, arena_);
+  }
   bool is_recording() const { return is_recording_; }
   uint64_t get_arena_bytes() const { return arena_.get_size_bytes(); }
   uint64_t get_size_bytes() const { return arena_.get_size_bytes() + answers_.get_size_bytes(); }
