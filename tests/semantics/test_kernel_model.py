@@ -31,7 +31,8 @@ def compare_with_kernel(client, working_directory, first_seed, seed_count):
     assert transcript.count(b"\n") > 400 * seed_count
     (working_directory / "transcript").write_bytes(transcript)
     command = [compile_program(SOURCE), *seeds, "transcript"]
-    options = ["--executor", "replay", "--file", "transcript"]
+    # A deviation, such as a short transfer, departs from the transcript by design.
+    options = ["--executor", "replay", "--bound", 0, "--file", "transcript"]
     client.run_command("run", *options, "--", *command, cwd=working_directory, exit_codes=(0,))
 
 

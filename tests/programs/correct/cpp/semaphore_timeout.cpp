@@ -1,4 +1,5 @@
 // try_acquire_for times out when no thread releases the semaphore.
+// fallback: a program with one thread
 #include <cassert>
 #include <chrono>
 #include <semaphore>

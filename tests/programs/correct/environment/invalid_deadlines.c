@@ -1,4 +1,5 @@
 // Timed waits reject an unnormalized deadline and an unsupported clock, as glibc's do.
+// fallback: a program with one thread
 #include <errno.h>
 #include <semaphore.h>
 

@@ -1,4 +1,5 @@
 // A loop that waits for the clock ends.
+// fallback: a program with one thread
 #include <time.h>
 
 #include "test_threads.h"

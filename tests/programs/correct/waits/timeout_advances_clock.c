@@ -1,4 +1,5 @@
 // A timed wait without a signal times out, and its clock has then reached the deadline.
+// fallback: a program with one thread
 #include <errno.h>
 #include <time.h>
 
