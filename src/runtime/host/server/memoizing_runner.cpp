@@ -161,10 +161,12 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   bool predict_schedule(uint32_t step, const Prefix& prefix, const BatchRequest& request,
                         ScheduleResult& result) {
     const PhaseTimer timer(counters_[runtime_api::kPredictionTicks]);
-    const PredictionPolicy::Cost cost = run_steps(step, true, prefix, request, result);
+    const auto [tick_count, step_count] = run_steps(step, true, prefix, request, result);
+    const uint64_t start_ticks = __builtin_ia32_rdtsc();
     const bool is_confirmed = result.summary.status == ScheduleStatus::kExecuted &&
                               !has_unwatched_suspects() && predictor_.is_prediction_confirmed();
-    policy_.note_prediction(cost, is_confirmed);
+    policy_.note_prediction({tick_count + __builtin_ia32_rdtsc() - start_ticks, step_count},
+                            is_confirmed);
     if (!is_confirmed) result = {};
     counters_[runtime_api::kPredictedCount] += is_confirmed ? 1 : 0;
     return result.summary.is_reused = is_confirmed;
@@ -183,7 +185,10 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       execute_schedule(0, prefix, request, result = {});
       if (has_unwatched_suspects()) request_replay(kSuspectedFinding, result);
     }
-    if (result.summary.status == ScheduleStatus::kExecuted) predictor_.certify_schedule();
+    if (result.summary.status != ScheduleStatus::kExecuted || !predictor_.is_recording()) return;
+    const uint64_t start_ticks = __builtin_ia32_rdtsc();
+    predictor_.certify_schedule();
+    policy_.note_certification(__builtin_ia32_rdtsc() - start_ticks);
   }
 
   bool has_unwatched_suspects() const {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 namespace heddle::runtime {
@@ -16,7 +17,11 @@ class PredictionPolicy {
     uint64_t step_count;
   };
 
-  bool is_enabled() const { return is_enabled_; }
+  // Even a program with credit has a few unrecorded walks, which show the cost of recording.
+  bool is_enabled() const {
+    return is_enabled_ &&
+           (execution_count_ - kFirstCalibrationIndex) % kCalibrationPeriod >= kAveragedCount;
+  }
 
   void note_prediction(Cost cost, bool is_confirmed) {
     const double saved_tick_count =
@@ -25,10 +30,15 @@ class PredictionPolicy {
     credit_tick_count_ += saved_tick_count - static_cast<double>(cost.tick_count);
   }
 
+  void note_certification(uint64_t tick_count) {
+    credit_tick_count_ -= static_cast<double>(tick_count);
+  }
+
   // `walk` is the cost of an executed schedule without its misses.
   void note_execution(Cost walk, uint64_t miss_tick_count) {
     const auto tick_count = static_cast<double>(walk.tick_count);
-    const double recording_tick_count = is_enabled_ ? kRecordingShare * tick_count : 0;
+    update_recording_share(walk);
+    const double recording_tick_count = is_enabled() ? recording_share_ * tick_count : 0;
     walk_tick_count_ += (tick_count - recording_tick_count - walk_tick_count_) / kAveragedCount;
     walk_step_count_ +=
         (static_cast<double>(walk.step_count + 1) - walk_step_count_) / kAveragedCount;
@@ -42,12 +52,42 @@ class PredictionPolicy {
   }
 
  private:
-  static constexpr double kRecordingShare = 0.25;  // Of a recorded walk.
-  static constexpr double kTrialShare = 0.02;      // Of all executed schedules.
+  static constexpr double kMinRecordingShare = 0.25;  // Of a recorded walk.
+  static constexpr double kTrialShare = 0.02;         // Of all executed schedules.
   static constexpr double kTrialWalkCount = 64;
   static constexpr double kMaxCreditWalkCount = 2048;
   static constexpr uint64_t kAveragedCount = 32;
+  // Both count executed schedules.
+  static constexpr uint64_t kFirstCalibrationIndex = 256;
+  static constexpr uint64_t kCalibrationPeriod = 2048;
 
+  // Compares the first unrecorded walks with the recorded walks before them. Medians ignore the
+  // walks during which the process was descheduled.
+  void update_recording_share(Cost walk) {
+    const double step_cost =
+        static_cast<double>(walk.tick_count + 1) / static_cast<double>(walk.step_count + 1);
+    if (is_enabled()) {
+      recorded_step_costs_[execution_count_ % kAveragedCount] = step_cost;
+      unrecorded_count_ = 0;
+    } else if (unrecorded_count_ < kAveragedCount) {
+      unrecorded_step_costs_[unrecorded_count_++] = step_cost;
+      if (unrecorded_count_ < kAveragedCount) return;
+      recording_share_ = std::max(kMinRecordingShare, 1 - find_median(unrecorded_step_costs_) /
+                                                              find_median(recorded_step_costs_));
+    }
+  }
+
+  using StepCosts = std::array<double, kAveragedCount>;  // Ticks per step, of one walk each.
+
+  static double find_median(StepCosts costs) {
+    std::ranges::nth_element(costs, costs.begin() + kAveragedCount / 2);
+    return costs[kAveragedCount / 2];
+  }
+
+  double recording_share_ = kMinRecordingShare;
+  StepCosts recorded_step_costs_{};
+  StepCosts unrecorded_step_costs_{};
+  uint64_t unrecorded_count_ = 0;  // Since the last recorded walk, up to kAveragedCount.
   bool is_enabled_ = true;
   uint64_t execution_count_ = 0;
   double credit_tick_count_ = 0;
