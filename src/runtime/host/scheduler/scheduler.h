@@ -180,7 +180,7 @@ class Scheduler {
                                               uint32_t count = 1);
 
   const ScheduleSettings settings_;
-  const bool is_detecting_ = settings_.race_check;
+  bool is_detecting_ = settings_.race_check;
   const StepLimits limits_{settings_};
   UndoLog& undo_log_;
   SyncState sync_;

@@ -62,6 +62,8 @@ uint64_t Scheduler::read_clock_ns(bool is_equal) {
 
 void Scheduler::set_time_control(runtime_api::TimeControl control) {
   time_control_ = control;
+  // Only the ending of a control schedule counts, and no finding of the detector ends a schedule.
+  if (is_control_schedule()) is_detecting_ = false;
   if (control == runtime_api::TimeControl::kFinishWork) sync_.clock.keep_readings_short();
 }
 
