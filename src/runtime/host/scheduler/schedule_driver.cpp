@@ -224,7 +224,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   }
 
   runtime_api::ScheduleSummary& summary = result.summary;
-  summary.fingerprint = progress.fingerprint.get_value();
+  summary.fingerprint = progress.get_fingerprint();
   summary.step_count = progress.step_count;
   summary.preemption_count = progress.preemption_count;
   scheduler.restrict_switch_points(result);

@@ -25,6 +25,17 @@ Request make_fault_request(const Machine& machine, uint64_t address) {
           address};
 }
 
+// Hashes all fields except `enabled`.
+uint64_t hash_step(const runtime_api::Step& step) {
+  static_assert(std::has_unique_object_representations_v<runtime_api::Step> &&
+                offsetof(runtime_api::Step, enabled) == 0);
+  struct Parts {
+    ThreadSet enabled;
+    std::array<uint64_t, 4> other_words;
+  };
+  return hash_words(std::bit_cast<Parts>(step).other_words);
+}
+
 }  // namespace
 
 Scheduler::Scheduler(Machine& machine, UndoLog& undo_log, HappensBefore& happens_before,
@@ -56,6 +67,11 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
   progress_.preemption_count += step.is_preemption ? 1 : 0;
   progress_.sequential_step_count += is_sequential_step_ ? 1 : 0;
   ++progress_.step_count;
+  if (options_.enabled != progress_.last_enabled) {
+    progress_.last_enabled = options_.enabled;
+    progress_.enabled_sets_hash +=
+        hash_words(std::array<uint64_t, 2>{hash_words(options_.enabled), progress_.step_count});
+  }
 
   const bool is_wakeup_choice = sync_.pending_wakeup.count != 0;
   if (slices_.has_period() || ineffective_yields_.is_active()) record_step_site(thread);
@@ -77,9 +93,8 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
   } else {
     step.operation = OperationKind::kYield;
   }
-  static_assert(std::has_unique_object_representations_v<runtime_api::Step>);
-  progress_.fingerprint.append_step(hash_words(step) + static_cast<uint64_t>(reply >> 64) +
-                                    count_deviations());
+  progress_.steps_fingerprint.append_step(hash_step(step) + static_cast<uint64_t>(reply >> 64) +
+                                          count_deviations());
   return step;
 }
 

@@ -42,7 +42,9 @@ struct StepOptions {
 class Scheduler {
  public:
   struct Progress {
-    Fingerprint fingerprint;
+    Fingerprint steps_fingerprint;  // Without the enabled sets.
+    ThreadSet last_enabled;
+    uint64_t enabled_sets_hash;  // The sum over the steps at which last_enabled has changed.
     uint32_t step_count;
     uint32_t sequential_step_count;  // As defined by StepLimits.
     uint32_t prefix_entry_count;
@@ -53,6 +55,11 @@ class Scheduler {
     bool has_interrupted_work;
     bool has_excluded_exhausted_thread;
 
+    uint64_t get_fingerprint() const {
+      Fingerprint fingerprint = steps_fingerprint;
+      fingerprint.append_step(enabled_sets_hash);
+      return fingerprint.get_value();
+    }
     StepLimits::Counts get_step_counts() const {
       return {step_count - sequential_step_count, sequential_step_count};
     }
