@@ -70,5 +70,51 @@ nuraft has 51,621 steps. Its largest costs were the kernel (19%), the race filte
 | Scalar `ThreadSet` operations (`-fno-tree-vectorize`) | 0.86 to 0.92, against 0.80 to 0.88 for 32-byte copies in the same run. |
 | Huge pages for the undo arena and the retained masks | `replay` costs 1.16 to 1.69 times as much as at a94512c. |
 
-Not tried: a separate short path for the common step, and hashing the enabled set only when it changes. After the
-first change, `prepare_step` and `execute_step` together had under 7% of the time.
+Not tried: a separate short path for the common step, keeping `StepOptions` between steps, narrower thread sets and
+devirtualized `Machine` calls. After the first change, `prepare_step` and `execute_step` together had under 7% of the time.
+
+## Short schedules were slower with prediction
+
+`counter_benchmark` and `epoch_reclamation` had become slower than in earlier releases. The guess that the pipe, the
+executor or the explorer was the cause was wrong: the server's own code had 3 to 6% of the time. A build that never
+predicts showed the cause. `PredictionPolicy` charged a fixed quarter of a walk for recording, and nothing for storing
+and matching certificates. It now times those two, and measures the share from 32 unrecorded walks in every 2,048.
+
+CPU microseconds per schedule of all processes of a complete `heddle run --jobs 1`, with their start-up, by
+`perf stat -e task-clock`, in alternating runs under load:
+
+| Program and limits | 4ea869a | Measured share | Reference |
+|---|---|---|---|
+| `4 12 0 thread`, `--max-switches 3` | 58, 78, 57 | 53, 53, 52 | |
+| `8 20 0 thread`, `--bound 1 --max-switches 2` | 217, 162 | 144, 95 | Without prediction: 87, 75 |
+| `epoch_reclamation` | 123, 94 | 95, 93 | f811b3c: 87, 89 |
+| `seqlock` | 93, 54 | 83, 39 | |
+| `failover`, first 10 s | 735 | 648 | |
+| leveldb, first 10 s | 11,811, 10,552 | 9,457, 13,998 | |
+
+Builds that run at the same time on one core share the load, and so compare better. In one such round the two counter
+tests cost 0.75 and 0.73 times as much as at 4ea869a, the same as without prediction. `epoch_reclamation` cost 0.82
+times as much, which is still 1.18 times the cost at f811b3c; without prediction it was 1.15 times.
+
+## The root's control schedule
+
+CPU time of the control schedule of `lost_update_until_wakeup.c` at `--max-steps 150000`, relative to the build
+without the change, in three rounds on one shared core:
+
+| Change | Ratio |
+|---|---|
+| No race detector in a control schedule | 0.76, 0.75, 0.80 |
+| Enabled sets hashed apart, when they change | 0.97, 0.96, 0.96 |
+| 16-bit tags in the spin detector; rejected, `experiments/spin-visit-tags.patch` | 1.03, 0.99, 1.00 |
+
+The control still takes about four fifths of the time to the bug. A limit of `max_steps` after a sleep of main would
+remove most of that, but finite work of up to 16 times `max_steps` would then be a false bug.
+
+## Findings and `sample`
+
+In lmdb's first 8 s under `auto`, the kernel's clearing of new pages had 30% of the time, `RaceReporter::add_access` 6%
+and the server's own code, which symbolizes, 1.2%. No function that builds or encodes a finding reached 0.6%.
+
+`sample --executor replay` cost 112 ms per schedule on leveldb, against 126 to 142 ms for ThreadSanitizer. With `auto`,
+its first 14 samples cost 518 ms each, because the memoizer may spend 50 replays before it gives up. NuRaft's first 10
+samples took about 1.5 s of CPU time each. They include a timing assumption, and the profile shows many further replays.
