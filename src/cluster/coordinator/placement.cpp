@@ -54,7 +54,8 @@ class SlotPlacer {
         if (slot.is_warm != is_warm || !is_available(slot)) continue;
         const auto target = find_neediest_program(
             [&](size_t index) { return has_deficit(index) && !is_excluded(slot, index); });
-        if (target) move_slot(slot, prefer_primary_program(slot, *target));
+        if (!target || is_needed_soon(slot, *target)) continue;
+        move_slot(slot, prefer_primary_program(slot, *target));
       }
     }
     // Spare slots download a program now, in case its demand grows.
@@ -143,6 +144,16 @@ class SlotPlacer {
     // The demand of a long program is low while the size of a new range is unknown.
     const bool has_work = has_deficit(index) || is_long(index);
     return is_equivalent && has_work && !is_excluded(slot, index) ? index : target_index;
+  }
+
+  // Whether `slot` should wait for a range of its long program, whose demand is low only while
+  // the size of a range is unknown, instead of starting an executor for an equivalent program.
+  bool is_needed_soon(const PlacementSlot& slot, size_t target_index) const {
+    if (!is_counted(slot) || !slot.is_warm || !is_long(*slot.program_index)) return false;
+    const PlacementProgram& program = programs_[*slot.program_index];
+    const PlacementProgram& target = programs_[target_index];
+    return program.run_index == target.run_index && program.rank <= target.rank &&
+           program_shares_[target_index].slot_count > 0;
   }
 
   bool is_excluded(const PlacementSlot& slot, size_t program_index) const {

@@ -31,8 +31,8 @@ std::optional<FreeRange> find_free_range(const PassSurvey& pass, const Prefix& b
 
 class GrantPlanner {
  public:
-  GrantPlanner(const ProgramSurvey& survey, const RoundContext& context)
-      : survey_(survey), context_(context) {
+  GrantPlanner(const ProgramSurvey& survey, const RoundContext& context, int64_t min_piece_ms)
+      : survey_(survey), context_(context), min_piece_ms_(min_piece_ms) {
     for (const SlotHandle& slot : survey.slots) {
       if (!slot.get_report().is_idle() || !slot.worker->accepts_commands() ||
           survey.failing_workers.contains(slot.worker->get_name())) {
@@ -69,7 +69,7 @@ class GrantPlanner {
       v1::SplitCommand& command = *commands.add_splits();
       command.set_lease_id(lease_id);
       command.set_piece_count(split.piece_count);
-      command.set_min_piece_ms(context_.min_piece_ms);
+      command.set_min_piece_ms(min_piece_ms_);
       split.handle.worker->add_commands(commands, context_.now_ms);
     }
     return grant_count_;
@@ -95,9 +95,9 @@ class GrantPlanner {
     for (const PassSurvey& pass : passes) {
       grant_free_ranges(pass);
       reserve_slots_for_pending_splits(pass);
-      plan_splits(pass, std::max(kCoarsePieceMs, context_.min_piece_ms));
+      plan_splits(pass, std::max(kCoarsePieceMs, min_piece_ms_));
     }
-    for (const PassSurvey& pass : passes) plan_splits(pass, context_.min_piece_ms);
+    for (const PassSurvey& pass : passes) plan_splits(pass, min_piece_ms_);
   }
 
   void grant_free_ranges(const PassSurvey& pass) {
@@ -255,6 +255,7 @@ class GrantPlanner {
 
   const ProgramSurvey& survey_;
   const RoundContext& context_;
+  const int64_t min_piece_ms_;
   std::deque<SlotHandle> idle_slots_;  // Those without a plan, warm ones first.
   std::map<uint64_t, Split> splits_;   // By lease ID.
   // The warm slots with short leases that will end sooner than a cold executor can start.
@@ -351,8 +352,9 @@ void preempt_higher_passes(const ProgramSurvey& survey, const RoundContext& cont
 
 }  // namespace
 
-size_t plan_grants_and_splits(const ProgramSurvey& survey, const RoundContext& context) {
-  return survey.slots.empty() ? 0 : GrantPlanner(survey, context).plan_commands();
+size_t plan_grants_and_splits(const ProgramSurvey& survey, const RoundContext& context,
+                              int64_t min_piece_ms) {
+  return survey.slots.empty() ? 0 : GrantPlanner(survey, context, min_piece_ms).plan_commands();
 }
 
 void plan_truncations(const ProgramSurvey& survey, const RoundContext& context) {

@@ -223,10 +223,17 @@ void Scheduler::run_round(bool is_periodic) {
   int64_t item_count = slot_count_;
   for (const auto& [run_id, run_survey] : surveys) {
     ActiveRun& run = *run_survey.run;
+    // Each run may also use an equal share of the grant rate, which shortens a small run's tail.
+    int64_t run_slot_count = 0;
+    for (const ProgramSurvey& survey : run_survey.programs) {
+      run_slot_count += std::ssize(survey.slots);
+    }
+    const int64_t min_piece_ms = std::clamp(run_slot_count * std::ssize(surveys) / kMaxGrantsPerMs,
+                                            kMinPieceMs, context.min_piece_ms);
     for (const ProgramSurvey& survey : run_survey.programs) {
       if (survey.open_passes.empty()) continue;
       item_count += 1 + std::ssize(survey.open_passes.back().free_ranges) / kFreeRangesPerItem;
-      const size_t grant_count = plan_grants_and_splits(survey, context);
+      const size_t grant_count = plan_grants_and_splits(survey, context, min_piece_ms);
       grant_count_ += grant_count;
       grant_counter_.add_value(static_cast<double>(grant_count));
       if (run_survey.has_new_plan) plan_truncations(survey, context);

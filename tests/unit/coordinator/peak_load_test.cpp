@@ -26,8 +26,8 @@ ProgramUsage sum_usage(SimulatedCluster& cluster, size_t program_count) {
 // The parameter is the number of workers.
 class PeakLoadTest : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Workers, PeakLoadTest, testing::Values(60));
-// These take minutes to simulate. With 600 workers, the first test fails on its executor counts:
-// the night starts 4 more.
+// These take minutes to simulate. The night of unequal programs fails on its executor count, which
+// is about 3 per worker.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Workers, PeakLoadTest, testing::Values(600, 1'000));
 
 TEST_P(PeakLoadTest, ShortRunsEndSoonAndCostTheNightNoExecutor) {
