@@ -107,13 +107,29 @@ def test_standard_template_of_uninstrumented_object_is_monitored(client):
     assert CONFLICT_CAUSE in blocked["cause"]
 
 
-@pytest.mark.xfail(strict=True, reason="the plain load of a static's guard counts as a conflict")
-def test_local_static_of_uninstrumented_code_is_synchronized(client):
-    library_source = """#include <unistd.h>
-        extern "C" void read_size() { static volatile long size = sysconf(_SC_PAGESIZE); +size; }"""
+def compile_with_local_static(statement):
+    """Two threads run `statement` in uninstrumented code, and then use a local static."""
+    library_source = f"""#include <unistd.h>
+        volatile int call_count;
+        extern "C" void read_size() {{
+          {statement}
+          static volatile long size = sysconf(_SC_PAGESIZE);
+          +size;
+        }}"""
     library = compile_text(library_source, "library.cpp", flags=["-c"], instrument=False)
     source = """#include <thread>
         extern "C" void read_size();
-        int main() { std::thread thread(read_size); read_size(); thread.join(); }"""
-    binary = compile_text(source, "program.cpp", flags=[str(library)])
-    assert client.explore_program(binary).exit_code == 0
+        int main() { std::thread thread(read_size); read_size(); thread.join(); read_size(); }"""
+    return compile_text(source, "program.cpp", flags=[str(library)])
+
+
+def test_local_static_of_uninstrumented_code_is_synchronized(client):
+    run = client.explore_program(compile_with_local_static(""))
+    assert (run.exit_code, run.get_program()["status"]) == (0, "complete")
+
+
+def test_local_static_does_not_order_earlier_accesses_of_its_segment(client):
+    run = client.explore_program(compile_with_local_static("call_count = call_count + 1;"))
+    (blocked,) = run.get_program()["blocked"]
+    assert "root" in blocked.values()
+    assert CONFLICT_CAUSE in blocked["cause"]

@@ -1,5 +1,6 @@
 // pthread_once and the guards of static initializers. Those of the system libraries add no step.
 
+#include "runtime/abi/static_guard.h"
 #include "runtime/guest/host_calls.h"
 
 namespace heddle::runtime {
@@ -11,7 +12,8 @@ size_t get_once_slot(const void* state) { return to_address(state) / kStateSize 
 // step. Reading it again is not even a request, which would end the segment: libstdc++ does that
 // for each floating-point number that it formats, and libgcc for each exception.
 bool enter_once(const void* state) {
-  const bool is_done = *static_cast<const uint32_t*>(state) == kOnceDone;
+  const uint32_t value = *static_cast<const uint32_t*>(state);
+  const bool is_done = value == kOnceDone || value == kOnceDoneWithoutFlag;
   AcquiredOnce& acquired = get_guest_thread().acquired_onces[get_once_slot(state)];
   const uint64_t& completion_count = guest_process.once_completion_counts[get_once_slot(state)];
   if (is_done && acquired.state == state && acquired.completion_count == completion_count) {

@@ -197,11 +197,13 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
     Detector::Accessor accessor = get_accessor(thread);
     accessor.time = time;
     accessor.fenced_write = operation.fenced_write;
+    AddressRange range{request.object, request.object + operation.access_size};
+    // Monitored code loads the first byte of a guard, which is no conflict while it stays 0.
+    const bool is_once = kind == OperationKind::kOnceEnter || kind == OperationKind::kOnceLeave;
+    if (is_once && static_cast<uint8_t>(old_state | operation.state) == 0) ++range.begin;
     // What the operation acquires does not order its own access.
     sync_.happens_before.call_with_clock(thread, clock, [&] {
-      detector_.add_atomic_access(accessor, operation.access_kind,
-                                  {request.object, request.object + operation.access_size},
-                                  suspended.context);
+      detector_.add_atomic_access(accessor, operation.access_kind, range, suspended.context);
     });
   }
   if (step == nullptr) return reply;
