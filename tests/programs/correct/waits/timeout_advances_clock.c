@@ -17,7 +17,9 @@ int main(void) {
   pthread_cond_init(&condition, &attributes);
   const struct timespec* deadline = get_deadline(CLOCK_MONOTONIC);
   pthread_mutex_lock(&mutex);
-  assert(pthread_cond_timedwait(&condition, &mutex, deadline) == ETIMEDOUT);
+  int error = 0;  // Stays 0 after a spurious wakeup.
+  while (error == 0) error = pthread_cond_timedwait(&condition, &mutex, deadline);
+  assert(error == ETIMEDOUT);
   clock_gettime(CLOCK_MONOTONIC, &now);
   assert(now.tv_sec >= deadline->tv_sec && now.tv_sec < deadline->tv_sec + 60);
 }
