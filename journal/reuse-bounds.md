@@ -75,3 +75,9 @@ The first version rejected a prediction if a swapped segment had been evicted. W
 then had any prediction, so an evicted segment now leaves its footprint.
 
 Prefetching the outlines and summaries of the next two segments, measured alone in the same way, saved 3% on LevelDB, 7% on NuRaft and 6% on the queue.
+
+## Real runs
+
+Runs of 40 s on 32 cores cost far more than one process's profile: `raft_log` 17.7 ms against 3, and `group_commit` 57 against 10 to 18.
+Their cause was not profiled. These trees do not fit the deadline, so they start with the passes of one switch and of few preemptions, whose
+schedules are probably the least alike. `snapshot_transfer` and `hinted_handoff` got further, and the latter's rate rose from 7,000 to 26,000 per second.
