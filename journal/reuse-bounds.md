@@ -31,7 +31,7 @@ The last column leaves out schedules that have only the parent's segments, since
 
 | Option | Result |
 |---|---|
-| Stop once the rest equals the parent's | The last column is its upper bound: two thirds of `chain_replication`, at most 30% of the others, and 10% or less of the four slowest replication tests. Not built. |
+| Stop once the rest equals the parent's | The last column is its upper bound: two thirds of `chain_replication`, at most 30% of the others, and 10% or less of the four replication tests that misses dominate. Not built. |
 | Skip each of the parent's segments whose inputs are unchanged | The first column is its upper bound. It needs a second race check, over the parent's dependencies, and does nothing for misses. Estimated at 1.5 to 2.3 times for the first three rows. Not built. |
 | Merge bursts into one cache entry | Merged images would differ after each perturbation, so matching by writers would fail on the large tables. It suits only small steps, as in `async_logger`, where lookups, comparisons and writes are 29% of the time. Not built. |
 | Store all of a thread's own heap lines as lazy images | Built: 0.92 to 1.06 of the cost on four programs. Rejected. |
@@ -52,7 +52,7 @@ forever. These are the executed shares of the program, in percent, over the same
 | The same, reusing only temporary blocks | 0.05 | 0.15 | 3.91 | 1.96 | 2.03 |
 
 The guess that addresses explain the slowest programs was wrong: their containers really are filled in another order. The gain is in two programs
-that are fast already, and the price is that a block that one thread allocates and another frees no longer returns by default, which hides ABA bugs.
+that are fast already, and the price is that a block that one thread allocates and another frees no longer returns by default, which would hide ABA bugs. That loss was reasoned, not tested.
 
 A schedule of `crdt_merge` or `shard_rebalancing` executes 2 to 3% of the program anew. A ratio of 30 would need that work at native speed.
 
