@@ -33,7 +33,10 @@ enum MarkerKind : uint8_t {
   kBegin = 16,
   kEnd = 32,
   kFence = 64,  // With kHooked: the next instruction is a memory fence.
-  kFunction = 128,
+  // kFunction of the releases whose GCC plugin miscompiled memcpy. It starts a function that Clang
+  // has compiled, and ends one of GCC.
+  kEarlierFunction = 128,
+  kFunction = 136,
 };
 
 inline std::string encode_marker(int kind) {

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -101,3 +102,42 @@ def test_instruction_that_cpu_lacks_is_not_a_crash(client, executor):
     # No CPU with AVX2 has 3DNow!.
     assert "CPU lacks an instruction" in run_instruction("femms", exit_code=3)
     assert "crash" in run_instruction("ud2", exit_code=1)
+
+
+def copy_with_earlier_markers(path, directory):
+    """Returns a copy of the binary `path` with the function markers of the earlier releases."""
+    marker_prefix = b"\x0f\x1f\x80HDL"
+    copy = Path(shutil.copy(path, directory))
+    copy.write_bytes(path.read_bytes().replace(marker_prefix + b"\x88", marker_prefix + b"\x80"))
+    assert marker_prefix + b"\x80" in copy.read_bytes()
+    return copy
+
+
+def link_with_earlier_code(directory, compiler, library_name, link_flags=()):
+    flags = ("-c",) if library_name.endswith(".o") else ("-shared", "-fPIC")
+    source = "int value; int get_value(void) { return value; }"
+    library = compile_text(source, compiler=compiler, flags=flags, output_name=library_name)
+    main_source = "int get_value(void); int main(void) { return get_value(); }"
+    library = copy_with_earlier_markers(library, directory)
+    return compile_text(main_source, flags=(library, *link_flags))
+
+
+@pytest.mark.parametrize(
+    ("library_name", "link_flags", "code_name"),
+    [
+        ("value.o", (), "get_value"),
+        ("libvalue.so", (), "get_value"),
+        ("value.o", ("-Wl,--strip-all",), "functions without symbols"),
+    ],
+)
+def test_code_of_the_faulty_gcc_plugin(client, tmp_path, library_name, link_flags, code_name):
+    binary = link_with_earlier_code(tmp_path, "gcc", library_name, link_flags)
+    message = get_load_error(client, "--allow-uninstrumented", "*", "--", binary)
+    assert code_name in message
+    assert "rebuild" in message
+
+
+def test_code_of_the_earlier_clang_plugin_counts_as_instrumented(client, tmp_path):
+    binary = link_with_earlier_code(tmp_path, "clang", "value.o")
+    run = client.explore_program(binary, options=("--allow-uninstrumented", "get_value"))
+    assert (run.exit_code, run.get_program()["uninstrumented_functions"]) == (0, [])

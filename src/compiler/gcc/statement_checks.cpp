@@ -63,7 +63,12 @@ void keep_library_call(gcall* call) {
   const char* name = DECL_FUNCTION_CODE(callee) == BUILT_IN_MEMCMP_EQ
                          ? "memcmp"
                          : IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee));
-  gimple_call_set_fndecl(call, build_fn_decl(name, TREE_TYPE(callee)));
+  tree library_function = build_fn_decl(name, TREE_TYPE(callee));
+  // In a function with setjmp, any other call would have to end its basic block.
+  set_call_expr_flags(library_function, ECF_LEAF);
+  gimple_call_set_fndecl(call, library_function);
+  // The points-to analysis has left the operands out of the sets that a builtin uses and clobbers.
+  gimple_call_reset_alias_info(call);
   update_stmt(call);
 }
 

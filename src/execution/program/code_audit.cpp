@@ -38,6 +38,18 @@ std::vector<uint64_t> complement_ranges(const std::multimap<uint64_t, uint64_t>&
   return boundaries;
 }
 
+// allow_uninstrumented does not apply, since the code may not do what its source says.
+void refuse_outdated_code(const NamedBinary& binary) {
+  const std::vector<std::string> functions = list_outdated_functions(binary.file);
+  if (functions.empty()) return;
+  throw Error(ErrorCode::kInvalidInput,
+              fmt::format("{} has code that was compiled by an earlier release of Heddle, whose "
+                          "GCC plugin could change a program's behaviour: {}; rebuild it from its "
+                          "sources, with all objects and libraries, using this release's "
+                          "heddle-cc or heddle-c++",
+                          binary.name, join_functions(functions)));
+}
+
 class CodeAudit {
  public:
   CodeAudit(const std::vector<NamedBinary>& binaries, const std::vector<std::string>& patterns)
@@ -165,6 +177,7 @@ class CodeAudit {
 
 void audit_program_code(const std::vector<NamedBinary>& binaries, const ElfFile& runtime,
                         const std::vector<std::string>& allowed_patterns, Manifest& manifest) {
+  std::ranges::for_each(binaries, refuse_outdated_code);
   CodeAudit audit(binaries, allowed_patterns);
   for (const NamedBinary& binary : binaries) audit.check_synchronization(binary, runtime);
   for (const NamedBinary& binary : binaries) audit.check_instrumentation(binary);

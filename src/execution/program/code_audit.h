@@ -16,7 +16,8 @@ struct NamedBinary {
 
 // `binaries` are the executable and then its libraries, without the system libraries. Sets
 // `uninstrumented_functions` and `monitored_code` of `manifest`. Throws kInvalidInput for an
-// invisible atomic operation in code that none of `allowed_patterns` matches.
+// invisible atomic operation in code that none of `allowed_patterns` matches, and for code that an
+// earlier release's GCC plugin has compiled.
 void audit_program_code(const std::vector<NamedBinary>& binaries, const ElfFile& runtime,
                         const std::vector<std::string>& allowed_patterns, Manifest& manifest);
 

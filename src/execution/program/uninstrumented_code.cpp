@@ -73,8 +73,19 @@ bool may_access_shared_memory(std::string_view code) {
   return !accesses.empty() && accesses.front().offset < padding_offset;
 }
 
+std::string_view get_symbol_name(const CodePart& part) {
+  return part.names.empty() ? "{functions without symbols}" : part.names[0];
+}
+
+bool is_instrumented_function(const CodePart& part) {
+  using namespace instrumentation;
+  return part.has_declared_size &&
+         (part.bytes.find(encode_marker(kFunction)) != std::string_view::npos ||
+          part.bytes.starts_with(encode_marker(kEarlierFunction)));
+}
+
 UninstrumentedFunction describe_code_part(const CodePart& part, const DebugInfo& debug_info) {
-  const std::string_view name = part.names.empty() ? "{functions without symbols}" : part.names[0];
+  const std::string_view name = get_symbol_name(part);
   return {demangle_name(name.substr(0, name.find('.'))), debug_info.find_source_name(part.address),
           part.address, part.address + part.bytes.size(), is_standard_library_name(name)};
 }
@@ -85,13 +96,22 @@ bool has_instrumentation(const ElfFile& binary) {
   return std::ranges::count(binary.get_imported_names(), "__tsan_init") > 0;
 }
 
+std::vector<std::string> list_outdated_functions(const ElfFile& binary) {
+  const std::string marker = instrumentation::encode_marker(instrumentation::kEarlierFunction);
+  std::vector<std::string> names;
+  for (const CodePart& part : list_code_parts(binary)) {
+    if (part.bytes.find(marker, 1) == std::string_view::npos) continue;
+    names.push_back(demangle_name(get_symbol_name(part)));
+  }
+  return names;
+}
+
 CodeClassification classify_code(const ElfFile& binary) {
   const ExemptCode exempt_code(binary);
   const auto is_test_framework = [&](auto name) {
     return exempt_code.is_test_framework_code(name);
   };
   const auto is_exempt = [&](auto name) { return exempt_code.may_lack_instrumentation(name); };
-  const std::string marker = instrumentation::encode_marker(instrumentation::kFunction);
   std::optional<DebugInfo> debug_info;
   CodeClassification result;
   for (const CodePart& part : list_code_parts(binary)) {
@@ -99,8 +119,7 @@ CodeClassification classify_code(const ElfFile& binary) {
       const uint64_t address = part.address + (code.data() - part.bytes.data());
       result.unmonitored_ranges.emplace(address, address + code.size());
     };
-    if (std::ranges::any_of(part.names, is_test_framework) ||
-        (part.has_declared_size && part.bytes.find(marker) != std::string_view::npos)) {
+    if (std::ranges::any_of(part.names, is_test_framework) || is_instrumented_function(part)) {
       exclude_code(part.bytes);
       continue;
     }
