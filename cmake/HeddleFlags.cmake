@@ -1,4 +1,4 @@
-# The options that instrument a program for Heddle. heddle-cc and the CMake package both use them.
+# The options with which heddle-cc and heddle-c++ instrument a program.
 # {lib} stands for the directory of libheddle_runtime.so, and {plugin} for the compiler's plugin.
 # They follow the user's own options.
 
@@ -9,7 +9,7 @@ set(HEDDLE_COMMON_COMPILE_OPTIONS -fno-optimize-sibling-calls -g -fno-lto -Wp,-U
 
 # The specs file passes -fsanitize=thread to the compiler proper only, so libtsan is not linked.
 # GCC expands string functions after instrumenting, so several options keep them as calls.
-# Three optimizations would execute conditional loads unconditionally, which gives false races.
+# Four optimizations would execute conditional accesses unconditionally, which gives false races.
 # With -fipa-ra, a caller would keep AVX-512 values in registers that a callee's hook does not save.
 # The cold part of a partitioned function would lack the marker of instrumented code.
 # Failures are grouped by their call sites, so equal calls and functions must not be merged.
@@ -20,8 +20,8 @@ set(HEDDLE_GNU_COMPILE_OPTIONS
   -fno-builtin-stpcpy -fno-builtin-strncpy -fno-builtin-strcat -fno-builtin-strncat
   -fno-builtin-bcmp -fno-builtin-bcopy -fno-builtin-sprintf -fno-builtin-snprintf
   -fno-optimize-strlen --param=builtin-string-cmp-inline-length=0 -mstringop-strategy=libcall
-  -fno-tree-loop-im -fno-hoist-adjacent-loads -fno-ipa-sra -fno-ipa-ra -fno-reorder-blocks-and-partition
-  -fno-crossjumping -fno-tree-tail-merge -fno-ipa-icf)
+  -fno-tree-loop-im -fno-hoist-adjacent-loads -fno-ipa-sra -fno-allow-store-data-races
+  -fno-ipa-ra -fno-reorder-blocks-and-partition -fno-crossjumping -fno-tree-tail-merge -fno-ipa-icf)
 
 # Vectorization would give several accesses one source location. With -mcx16, Clang 14 leaves a
 # locked instruction behind each 16-byte load; without it, the operations call the runtime.
@@ -29,7 +29,6 @@ set(HEDDLE_GNU_COMPILE_OPTIONS
 # The macro of libc++ 14 has the effect that include/__string has on later versions.
 set(HEDDLE_Clang_COMPILE_OPTIONS
   -fsanitize=thread -fno-sanitize-link-runtime -fno-sanitize-thread-func-entry-exit
-  -fsanitize-thread-atomics -fsanitize-thread-memory-access
   -fno-vectorize -fno-slp-vectorize -Qunused-arguments
   -mno-cx16 -D__GCC_HAVE_SYNC_COMPARE_AND_SWAP_16 -Wno-atomic-alignment
   -D_LIBCPP_DISABLE_EXTERN_TEMPLATE

@@ -4,7 +4,8 @@ include(CMakePackageConfigHelpers)
 set(package_directory ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/cmake/Heddle)
 write_basic_package_version_file(${package_directory}/HeddleConfigVersion.cmake
   COMPATIBILITY SameMinorVersion)
-foreach(module IN ITEMS cmake/HeddleConfig.cmake cmake/HeddleAddTest.cmake
-                        cmake/HeddleInstrument.cmake ../cmake/HeddleFlags.cmake)
-  configure_file(${module} ${package_directory} COPYONLY)
+foreach(module IN ITEMS HeddleConfig.cmake HeddleAddTest.cmake HeddleInstrument.cmake
+                        HeddleCopyTarget.cmake HeddleCopyLinkItems.cmake
+                        HeddleWriteCorrections.cmake CopyDirectory/CMakeLists.txt)
+  configure_file(cmake/${module} ${package_directory}/${module} COPYONLY)
 endforeach()

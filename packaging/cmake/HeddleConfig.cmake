@@ -16,9 +16,11 @@ if(NOT TARGET Heddle::heddle)
   add_executable(Heddle::heddle IMPORTED GLOBAL)
   set_target_properties(Heddle::heddle PROPERTIES
     IMPORTED_LOCATION "${_heddle_prefix}/bin/heddle"
-    HEDDLE_LIBRARY_DIRECTORY "${_heddle_prefix}/lib")
+    HEDDLE_COMPILER_WRAPPER "${_heddle_prefix}/bin/heddle-cc")
   unset(_heddle_prefix)
 endif()
 
 include("${CMAKE_CURRENT_LIST_DIR}/HeddleInstrument.cmake")
+include("${CMAKE_CURRENT_LIST_DIR}/HeddleCopyLinkItems.cmake")
+include("${CMAKE_CURRENT_LIST_DIR}/HeddleCopyTarget.cmake")
 include("${CMAKE_CURRENT_LIST_DIR}/HeddleAddTest.cmake")

@@ -1,154 +1,17 @@
-# Builds targets with Heddle's instrumentation, in place or as copies.
-
-# Sets `output` to the plugin for the compiler of `language`. The first use of a compiler builds it.
-function(_heddle_find_plugin language output)
-  get_property(plugin GLOBAL PROPERTY HEDDLE_${language}_PLUGIN)
-  if(NOT plugin)
-    get_target_property(library_directory Heddle::heddle HEDDLE_LIBRARY_DIRECTORY)
-    execute_process(
-      COMMAND "${CMAKE_COMMAND}" -E env "HEDDLE_CC=${CMAKE_${language}_COMPILER}"
-              "${library_directory}/../bin/heddle-cc" --print-heddle-plugin
-      OUTPUT_VARIABLE plugin OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
-    set_property(GLOBAL PROPERTY HEDDLE_${language}_PLUGIN "${plugin}")
-    set_property(DIRECTORY APPEND PROPERTY
-      CMAKE_CONFIGURE_DEPENDS "${plugin}" "${CMAKE_${language}_COMPILER}")
-  endif()
-  set(${output} "${plugin}" PARENT_SCOPE)
-endfunction()
-
-# heddle_instrument_target(TARGET) compiles and links TARGET as heddle-cc and heddle-c++ would.
+# heddle_instrument_target(TARGET) passes each command that compiles or links TARGET to heddle-cc.
 function(heddle_instrument_target target)
-  include("${CMAKE_CURRENT_FUNCTION_LIST_DIR}/HeddleFlags.cmake")
-  get_target_property(library_directory Heddle::heddle HEDDLE_LIBRARY_DIRECTORY)
-  foreach(language IN ITEMS C CXX)
-    if(CMAKE_${language}_COMPILER_LOADED)
-      _heddle_find_plugin(${language} plugin)
-      set(options ${HEDDLE_COMMON_COMPILE_OPTIONS}
-                  ${HEDDLE_${CMAKE_${language}_COMPILER_ID}_COMPILE_OPTIONS})
-      string(REPLACE "{lib}" "${library_directory}" options "${options}")
-      string(REPLACE "{plugin}" "${plugin}" options "${options}")
-      string(REPLACE "-Xclang;" "SHELL:-Xclang " options "${options}")
-      target_compile_options(${target} PRIVATE "$<$<COMPILE_LANGUAGE:${language}>:${options}>")
-    endif()
-  endforeach()
-  string(REPLACE "{lib}" "${library_directory}" options "${HEDDLE_LINK_OPTIONS}")
-  target_link_options(${target} PRIVATE ${options}
-    "$<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:-pie>")
-  set_property(TARGET ${target} APPEND PROPERTY BUILD_RPATH "${library_directory}")
-  set_property(TARGET ${target} PROPERTY INTERPROCEDURAL_OPTIMIZATION OFF)
-endfunction()
-
-# Sets `output` to the link item or source `item` of the target `copy`, with a library of the
-# project replaced by its instrumented copy. Marks `copy` with the suite key of the test framework
-# that `item` brings in. GoogleTest and Catch2 are not copied: they are not under test, and their
-# atomics would only add steps.
-function(_heddle_map_item copy item output)
-  if(item MATCHES "^(\\$<[A-Z_]+:|\\$<\\$<.*>:)(.*)>$")
-    set(expression_start "${CMAKE_MATCH_1}")
-    _heddle_map_item(${copy} "${CMAKE_MATCH_2}" item)
-    set(item "${expression_start}${item}>")
-  elseif(item MATCHES "^GTest::|(^|^-l|/lib)g(test|mock)(_main)?(\\.a|\\.so)?$")
-    set_property(TARGET ${copy} PROPERTY HEDDLE_TEST_FRAMEWORK gtest)
-  elseif(item MATCHES "^Catch2::|(^|^-l|/lib)Catch2(Main|WithMain)?(\\.a|\\.so)?$")
-    set_property(TARGET ${copy} PROPERTY HEDDLE_TEST_FRAMEWORK catch2)
-  elseif(TARGET "${item}")
-    if(item MATCHES "^doctest(::doctest)?(_with_main)?$")
-      set_property(TARGET ${copy} PROPERTY HEDDLE_TEST_FRAMEWORK doctest)
-    endif()
-    get_target_property(is_imported ${item} IMPORTED)
-    if(NOT is_imported)
-      get_target_property(item ${item} NAME)  # Resolves an alias.
-      _heddle_copy_target(${item} item)
-    endif()
-    get_target_property(framework ${item} HEDDLE_TEST_FRAMEWORK)
-    if(framework)
-      set_property(TARGET ${copy} PROPERTY HEDDLE_TEST_FRAMEWORK ${framework})
-    endif()
+  get_target_property(wrapper Heddle::heddle HEDDLE_COMPILER_WRAPPER)
+  set_target_properties(${target} PROPERTIES
+    C_COMPILER_LAUNCHER "${wrapper};--heddle-launch"
+    CXX_COMPILER_LAUNCHER "${wrapper};--heddle-launch"
+    INTERPROCEDURAL_OPTIMIZATION OFF
+    LINK_WHAT_YOU_USE OFF)
+  get_target_property(type ${target} TYPE)
+  if(type MATCHES "EXECUTABLE|SHARED|MODULE")
+    set_property(TARGET ${target} PROPERTY RULE_LAUNCH_LINK "\"${wrapper}\" --heddle-launch")
   endif()
-  set(${output} "${item}" PARENT_SCOPE)
-endfunction()
-
-function(_heddle_copy_link_items target copy)
-  foreach(property IN ITEMS LINK_LIBRARIES INTERFACE_LINK_LIBRARIES INTERFACE_SOURCES)
-    get_property(items TARGET ${target} PROPERTY ${property})
-    set(mapped_items "")
-    foreach(item IN LISTS items)
-      _heddle_map_item(${copy} "${item}" item)
-      list(APPEND mapped_items "${item}")
-    endforeach()
-    set_property(TARGET ${copy} PROPERTY ${property} "${mapped_items}")
-  endforeach()
-endfunction()
-
-function(_heddle_copy_sources target copy)
-  get_target_property(source_directory ${target} SOURCE_DIR)
-  get_target_property(binary_directory ${target} BINARY_DIR)
-  get_property(sources TARGET ${target} PROPERTY SOURCES)
-  set(copied_sources "")
-  foreach(source IN LISTS sources)
-    if(source MATCHES "^(\\$<\\$<.*>:)([^/$].*)$")
-      set(source "${CMAKE_MATCH_1}${source_directory}/${CMAKE_MATCH_2}")
-    elseif(source MATCHES "^\\$<")
-      _heddle_map_item(${copy} "${source}" source)
-    elseif(source MATCHES ">$")
-      cmake_path(ABSOLUTE_PATH source BASE_DIRECTORY "${source_directory}")
-    else()
-      cmake_path(ABSOLUTE_PATH source BASE_DIRECTORY "${binary_directory}" OUTPUT_VARIABLE output)
-      cmake_path(ABSOLUTE_PATH source BASE_DIRECTORY "${source_directory}")
-      if(NOT EXISTS "${source}")
-        set(source "${output}")
-      endif()
-      get_property(is_generated SOURCE "${source}" TARGET_DIRECTORY ${target} PROPERTY GENERATED)
-      if(is_generated)
-        set_property(SOURCE "${source}" PROPERTY GENERATED ON)
-        add_dependencies(${copy} ${target})
-      endif()
-      foreach(property IN ITEMS COMPILE_DEFINITIONS COMPILE_FLAGS COMPILE_OPTIONS HEADER_FILE_ONLY
-                                INCLUDE_DIRECTORIES)
-        get_property(value SOURCE "${source}" TARGET_DIRECTORY ${target} PROPERTY ${property})
-        set_property(SOURCE "${source}" PROPERTY ${property} ${value})
-      endforeach()
-    endif()
-    list(APPEND copied_sources "${source}")
-  endforeach()
-  set_property(TARGET ${copy} PROPERTY SOURCES "${copied_sources}")
-endfunction()
-
-function(_heddle_copy_properties target copy)
-  set(requirements COMPILE_DEFINITIONS COMPILE_FEATURES COMPILE_OPTIONS INCLUDE_DIRECTORIES
-                   LINK_DIRECTORIES LINK_OPTIONS PRECOMPILE_HEADERS)
-  list(TRANSFORM requirements PREPEND INTERFACE_ OUTPUT_VARIABLE usage_requirements)
-  foreach(property IN LISTS requirements usage_requirements
-          ITEMS C_EXTENSIONS C_STANDARD C_VISIBILITY_PRESET COMPILE_FLAGS CXX_EXTENSIONS
-                CXX_STANDARD CXX_VISIBILITY_PRESET DEFINE_SYMBOL ENABLE_EXPORTS
-                INTERFACE_SYSTEM_INCLUDE_DIRECTORIES LINK_FLAGS LINKER_LANGUAGE
-                POSITION_INDEPENDENT_CODE VISIBILITY_INLINES_HIDDEN)
-    get_property(value TARGET ${target} PROPERTY ${property})
-    if(property STREQUAL "DEFINE_SYMBOL" AND NOT value)
-      string(MAKE_C_IDENTIFIER "${target}_EXPORTS" value)
-    endif()
-    set_property(TARGET ${copy} PROPERTY ${property} ${value})
-  endforeach()
-endfunction()
-
-# Sets `output` to an instrumented copy of `target`, which links copies of the project's libraries.
-# The original stays as it is, for the project's other targets and for its native tests.
-function(_heddle_copy_target target output)
-  set(copy ${target}_heddle)
-  set(${output} ${copy} PARENT_SCOPE)
-  if(NOT TARGET ${copy})
-    get_target_property(type ${target} TYPE)
-    string(REPLACE _LIBRARY "" type ${type})
-    if(type STREQUAL "EXECUTABLE")
-      add_executable(${copy})
-    else()
-      add_library(${copy} ${type})
-    endif()
-    _heddle_copy_properties(${target} ${copy})
-    _heddle_copy_link_items(${target} ${copy})
-    if(NOT type STREQUAL "INTERFACE")
-      _heddle_copy_sources(${target} ${copy})
-      heddle_instrument_target(${copy})
-    endif()
-  endif()
+  # heddle-cc would include this file after a precompiled header. The option also makes a Makefile
+  # recompile an existing target, which a new launcher does not.
+  target_compile_options(${target} PRIVATE
+    "$<$<COMPILE_LANGUAGE:C,CXX>:-includeheddle_builtins.h>")
 endfunction()

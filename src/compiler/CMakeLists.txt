@@ -52,13 +52,14 @@ heddle_add_compiler_plugin(clang clang ${llvm_include_directory}
   clang/scope_marks.cpp)
 
 heddle_add_component(plugin_cache SOURCES wrapper/plugin_cache.cpp LIBRARIES heddle_base)
+heddle_add_component(compiler_arguments SOURCES wrapper/arguments.cpp LIBRARIES heddle_base)
 
 function(heddle_add_compiler_wrapper name variable default_compiler)
   add_executable(${name} wrapper/main.cpp)
   target_compile_definitions(${name} PRIVATE
     COMPILER_VARIABLE="${variable}" DEFAULT_COMPILER="${default_compiler}")
   target_include_directories(${name} PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-  target_link_libraries(${name} PRIVATE heddle_plugin_cache)
+  target_link_libraries(${name} PRIVATE heddle_compiler_arguments heddle_plugin_cache)
   target_link_options(${name} PRIVATE LINKER:--as-needed)
   add_dependencies(${name} heddle_gcc_plugin heddle_clang_plugin heddle_runtime
     heddle_compiler_headers heddle_plugin_sources)

@@ -1,13 +1,12 @@
 """heddle_add_test, with the build directory as the installation."""
 
-import os
 import subprocess
 import tomllib
 
 import pytest
 
+from installation.cmake_projects import configure_project
 from support.compiler import COMPILERS
-from support.paths import BUILD_DIRECTORY
 
 PROJECT_HEADER = """
 cmake_minimum_required(VERSION 3.14)
@@ -68,15 +67,6 @@ LAYERED_PROJECT = {
 }
 
 
-def configure_project(directory, files, compiler="gcc"):
-    for name, text in files.items():
-        (directory / name).parent.mkdir(exist_ok=True)
-        (directory / name).write_text(text)
-    command = ["cmake", "-GNinja", "-Bbuild", f"-DCMAKE_PREFIX_PATH={BUILD_DIRECTORY}"]
-    environment = os.environ | {"CC": compiler}
-    return subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True)
-
-
 @pytest.mark.parametrize("compiler", COMPILERS)
 def test_all_library_kinds_and_options(tmp_path, compiler):
     result = configure_project(tmp_path, LAYERED_PROJECT, compiler)
@@ -105,3 +95,21 @@ def test_invalid_arguments(tmp_path, arguments, cause):
     result = configure_project(tmp_path, {"CMakeLists.txt": text, "main.c": ""})
     assert result.returncode != 0
     assert cause in result.stderr
+
+
+def test_arguments_and_environment_keep_their_text(tmp_path):
+    argument_lists = [[""], ["", "a;b", "[", "c;;", "\\", "]", 'd"\t\x1b', "é", "OFF", ""]]
+    text = f"{PROJECT_HEADER}add_executable(program main.c)\n"
+    for index, arguments in enumerate(argument_lists):
+        words = " ".join(f"[=[{argument}]=]" for argument in arguments)
+        text += f"heddle_add_test(program NAME {index} ARGS {words} BOUND 1\n"
+        text += '  ENVIRONMENT "PEERS=a;b" "EMPTY=" "BRACKET=[" "LAST=1" FILES "a.txt;b.txt")\n'
+    result = configure_project(tmp_path, {"CMakeLists.txt": text, "main.c": ""})
+    assert (result.returncode, result.stderr) == (0, "")
+    programs = tomllib.loads((tmp_path / "build/heddle.toml").read_text())["program"]
+    assert [program["command"][1:] for program in programs] == argument_lists
+    for program in programs:
+        assert program["env"] == {"PEERS": "a;b", "EMPTY": "", "BRACKET": "[", "LAST": "1"}
+        assert program["files"] == ["a.txt", "b.txt"]
+        test_suite = tmp_path / f"build/heddle-tests/{program['name']}.toml"
+        assert tomllib.loads(test_suite.read_text())["program"] == [program]

@@ -7,6 +7,7 @@ import pytest
 
 from support.compiler import COMPILERS
 from support.paths import BINARY_DIRECTORY
+from support.toolchains import get_compiler_variables
 
 
 def run_wrapper(compiler, source, *options, **variables):
@@ -51,3 +52,22 @@ def test_compiler_without_a_plugin_is_refused(tmp_path, version, remedy):
     result = run_wrapper(script, "int value;", "-S", HEDDLE_PLUGIN_CACHE=str(tmp_path))
     assert result.returncode == 2
     assert remedy in result.stderr
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+@pytest.mark.parametrize("options", [[], ["-I", ".", "-o", "header.pch"]])
+def test_header_is_precompiled(tmp_path, compiler, options):
+    (tmp_path / "header.hpp").write_text("struct Queue {};\n")
+    command = [BINARY_DIRECTORY / "heddle-c++", "header.hpp", *options]
+    environment = os.environ | get_compiler_variables(compiler)
+    subprocess.run(command, cwd=tmp_path, env=environment, check=True)
+    (output,) = (path for path in tmp_path.iterdir() if path.name != "header.hpp")
+    assert output.suffix in (".gch", ".pch")
+
+
+def test_response_file_that_includes_itself(tmp_path):
+    path = tmp_path / "options.rsp"
+    path.write_text(f"@{path}")
+    result = run_wrapper("gcc", "", f"@{path}")
+    assert result.returncode == 2
+    assert "too many response files" in result.stderr

@@ -1,0 +1,33 @@
+# Defines `copy` with the settings of the directory of `target`, instead of the caller's.
+cmake_policy(VERSION 3.20)
+
+get_target_property(original_directory ${target} BINARY_DIR)
+get_directory_property(original_names DIRECTORY "${original_directory}" VARIABLES)
+get_directory_property(names VARIABLES)
+list(APPEND names ${original_names})
+list(REMOVE_DUPLICATES names)
+list(FILTER names INCLUDE REGEX "^CMAKE_")
+list(FILTER names EXCLUDE REGEX "^CMAKE_(CURRENT|MATCH|PARENT)_|_OUTPUT_DIRECTORY")
+foreach(name IN LISTS names)
+  get_directory_property(${name} DIRECTORY "${original_directory}" DEFINITION ${name})
+endforeach()
+list(REMOVE_ITEM names ${original_names})
+foreach(name IN LISTS names)
+  unset(${name})
+endforeach()
+
+foreach(kind IN ITEMS ARCHIVE LIBRARY RUNTIME)
+  if(NOT CMAKE_${kind}_OUTPUT_DIRECTORY)
+    set(CMAKE_${kind}_OUTPUT_DIRECTORY "${caller_directory}")
+  endif()
+endforeach()
+
+# The copy gets the definitions of the original's directory from the original.
+set_property(DIRECTORY PROPERTY COMPILE_DEFINITIONS "")
+set(includes_own_directories "${CMAKE_INCLUDE_CURRENT_DIR}")
+set(CMAKE_INCLUDE_CURRENT_DIR OFF)
+_heddle_define_copy(${target} ${copy})
+if(includes_own_directories AND NOT type STREQUAL "INTERFACE_LIBRARY")
+  get_target_property(source_directory ${target} SOURCE_DIR)
+  target_include_directories(${copy} BEFORE PRIVATE "${original_directory}" "${source_directory}")
+endif()
