@@ -1,6 +1,7 @@
 #include "cluster/node/credentials.h"
 
 #include "base/address.h"
+#include "cluster/node/cluster_id.h"
 #include "rpc/handler_table.h"
 
 namespace heddle {
@@ -31,6 +32,7 @@ void issue_missing_certificates(const ClusterConfig& config) {
   const CertificateAuthority cluster_authority = get_cluster_authority(config);
   const CertificateAuthority etcd_authority = get_etcd_authority(config);
   cluster_authority.issue_certificate(kClientCertificateName, get_role_name(kClientRole), {});
+  create_cluster_id(config);
   for (const NodeConfig& node : config.nodes) {
     const std::string_view role_name = get_node_role_name(node.role);
     if (node.role == NodeRole::kEtcd) {
@@ -55,6 +57,7 @@ void export_bundles(const ClusterConfig& config, const std::filesystem::path& di
     if (node.role != NodeRole::kEtcd) {
       get_cluster_authority(config).export_identity(node.name, get_cluster_authority(bundle));
     }
+    if (node.role == NodeRole::kStorage) export_cluster_id(config, bundle);
     if (node.role == NodeRole::kEtcd || node.role == NodeRole::kCoordinator) {
       get_etcd_authority(config).export_identity(node.name, get_etcd_authority(bundle));
     }

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/system_event_loop.h"
 #include "cluster/coordinator/coordinator.h"
+#include "cluster/node/cluster_id.h"
 #include "cluster/node/credentials.h"
 #include "cluster/node/etcd_health.h"
 #include "cluster/node/etcd_supervisor.h"
@@ -44,6 +45,7 @@ class NodeProcess {
   }
 
   void run_storage_node() {
+    claim_data_directory(config_, node_.directory / "data");
     const std::vector<std::string> names = config_.list_node_names(NodeRole::kStorage);
     const auto disk = make_rocksdb_disk(node_.directory / "data", names.size() == 1);
     const StorageNode storage(loop_, transport_, disk, {node_.name, names});

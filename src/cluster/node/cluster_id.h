@@ -1,0 +1,18 @@
+// A cluster's ID keeps its storage nodes from merging the runs of another cluster. It is a file of
+// the certificate directory that a rotation keeps. A cluster whose bundles lack it has no ID.
+#pragma once
+
+#include "cluster/node/cluster_config.h"
+
+namespace heddle {
+
+// Derives the ID from the current authority, unless the cluster has one.
+void create_cluster_id(const ClusterConfig& config);
+
+void export_cluster_id(const ClusterConfig& config, const ClusterConfig& bundle);
+
+// Marks a storage node's `data_directory` as this cluster's. Throws kInvalidInput if it has the
+// mark of another.
+void claim_data_directory(const ClusterConfig& config, const std::filesystem::path& data_directory);
+
+}  // namespace heddle

@@ -1,0 +1,30 @@
+"""A storage node refuses the directory of another cluster, and only that."""
+
+import shutil
+
+from support.client import run_heddle
+from support.local_cluster import start_cluster
+
+CLUSTER_OPTIONS = ("--workers=0", "--coordinators=1", "--storage=1")
+
+
+def test_directory_of_another_cluster_is_refused(tmp_path):
+    with start_cluster(tmp_path / "other", *CLUSTER_OPTIONS):
+        pass
+    with start_cluster(tmp_path / "own", *CLUSTER_OPTIONS) as cluster:
+        cluster.stop_nodes()
+        run_heddle("cluster", "rotate", cluster.directory, exit_codes=(0,))
+        cluster.start_nodes()
+        cluster.stop_nodes()
+        data_directory = cluster.directory / "storage-0/data"
+        shutil.rmtree(data_directory)
+        shutil.copytree(tmp_path / "other/storage-0/data", data_directory)
+        result = run_heddle("cluster", "up", cluster.directory, exit_codes=(4,))
+        assert "belongs to another cluster" in result.stderr
+
+
+def test_bundles_of_storage_nodes_have_the_cluster_id(tmp_path):
+    run_heddle("cluster", "init", tmp_path, "db1", "db2", "db3", exit_codes=(0,))
+    cluster_id = (tmp_path / "certificates/cluster_id").read_text()
+    paths = tmp_path.glob("hosts/*/certificates/cluster_id")
+    assert [path.read_text() for path in paths] == [cluster_id] * 3
