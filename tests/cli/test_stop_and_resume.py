@@ -3,9 +3,7 @@
 import json
 import os
 import signal
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 from support.background_run import (
     ENDLESS_BOUND,
@@ -13,6 +11,7 @@ from support.background_run import (
     list_counter_schedules,
     make_counter_run_arguments,
     make_endless_run_arguments,
+    start_foreground_run,
     start_run,
     wait_for_schedules,
     wait_until,
@@ -48,20 +47,6 @@ def check_stopped_endless_run(client, run_id):
     resumed = client.read_report("cancel", run_id)
     check_partition(resumed, ENDLESS_BOUND)
     assert stopped_schedules < set(resumed.list_schedules())
-
-
-@contextmanager
-def start_foreground_run(client, arguments):
-    """Yields the process and the run ID once the run has stored a schedule."""
-    command = client.make_command("run", "--jobs", 1, "--format", "json", *arguments)
-    pipe = subprocess.PIPE
-    with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True, process_group=0) as process:
-        try:
-            run_id = process.stderr.readline().split()[-1]
-            wait_for_schedules(client, run_id)
-            yield process, run_id
-        finally:
-            process.kill()
 
 
 def test_interrupt_prints_an_exact_report(client, counter_program):

@@ -105,6 +105,18 @@ def test_run_of_other_rules_is_neither_resumed_nor_replayed(release, tmp_path):
         assert "heddle export" in message
 
 
+@pytest.mark.parametrize("release", RELEASES)
+def test_refused_resume_leaves_the_record_for_its_release(release, tmp_path):
+    fixture = load_fixture(release)
+    client = restore_data_directory(fixture, tmp_path)
+    run_id = fixture["answers"]["list"]["runs"][0]["run_id"]
+    client.run_command("list", exit_codes=(0,))
+    command = ["ldb", f"--db={tmp_path}/storage/store", "get", "--value_hex", f"kruns/{run_id}"]
+    record = subprocess.check_output(command)
+    client.run_command("resume", run_id, exit_codes=(2,))
+    assert subprocess.check_output(command) == record
+
+
 def test_migration_may_be_killed(tmp_path):
     """Kills the server at its first write. CatalogTest has a crash after every call."""
     fixture = load_fixture(LAST_RELEASE_WITH_METADATA_FILE)

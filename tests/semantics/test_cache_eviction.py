@@ -1,24 +1,34 @@
 """The cache of segments keeps its memory limit, and library calls do not fill it."""
 
+import ctypes
 import multiprocessing
+import os
 import resource
 from concurrent.futures import ProcessPoolExecutor
 
 from support.compiler import compile_program
 from support.executors import explore_with_both_executors
 
+PR_SET_CHILD_SUBREAPER = 36
 PROGRAM_MEMORY_MIB = 8
 JOB_MEMORY_MIB = 1024
 # The budget also covers 128 MiB of tables, and a quarter of it is for one schedule's overflow.
 CACHE_LIMIT_MIB = JOB_MEMORY_MIB * 3 // 4 - 128 - 2 * PROGRAM_MEMORY_MIB
 
 
-def measure_exploration(client, executor, setup_count):
-    """Returns the Run and the peak resident memory of any descendant process in MiB."""
+def explore_program(client, executor, setup_count):
     # Arguments of equal length give equal addresses.
     command = (compile_program("fixtures/cache_overflow.c"), f"{setup_count:010}")
     options = ["--jobs", 1, "--bound", 3, "--executor", executor]
-    run = client.explore_program(*command, options=options)
+    return client.explore_program(*command, options=options)
+
+
+def measure_exploration(client, executor, setup_count):
+    """Returns the Run and the peak resident memory of any descendant process in MiB."""
+    # The server is an orphan, whose usage counts only if this process adopts and reaps it.
+    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+    run = explore_program(client, executor, setup_count)
+    os.wait()
     return run, resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss / 1024
 
 
@@ -28,7 +38,7 @@ def test_eviction_keeps_records_and_memory_limit(client, monkeypatch):
     # the default executor from switching to replay.
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
         run, peak_mib = pool.submit(measure_exploration, client, "auto", 150_000_000).result()
-    reference_run, _ = measure_exploration(client, "replay", 0)
+    reference_run = explore_program(client, "replay", 0)
 
     program = run.get_program()
     assert (program["status"], program["bugs"]) == ("complete", [])

@@ -1,6 +1,8 @@
 """Runs that a test observes or disturbs while they are going."""
 
+import subprocess
 import time
+from contextlib import contextmanager
 
 from support.client import COMMAND_TIMEOUT_SECONDS
 from support.enumerator import generate_schedules, make_counter_program
@@ -49,3 +51,17 @@ def wait_for_schedules(client, run_id, min_count=1):
         return run if run.get_program()["schedule_count"] >= min_count else None
 
     return wait_until(get_started_status)
+
+
+@contextmanager
+def start_foreground_run(client, arguments):
+    """Yields the process and the run ID once the run has stored a schedule."""
+    command = client.make_command("run", "--jobs", 1, "--format", "json", *arguments)
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True, process_group=0) as process:
+        try:
+            run_id = process.stderr.readline().split()[-1]
+            wait_for_schedules(client, run_id)
+            yield process, run_id
+        finally:
+            process.kill()

@@ -37,7 +37,7 @@ void MemoryDisk::reset_store() {
   restore_contents({});
 }
 
-void MemoryDisk::salvage_damaged_stores(const std::function<void(Disk&)>& salvage) {
+void MemoryDisk::salvage_damaged_stores(const std::function<void(DiskReader&)>& salvage) {
   auto lock = begin_access();
   if (damaged_contents_.empty()) return;
   MemoryDisk damaged;
@@ -74,6 +74,10 @@ void MemoryDisk::sync_writes() {
   apply_mutations(std::exchange(unsynced_mutations_, {}), synced_contents_);
 }
 
+void MemoryDisk::discard_range(const std::string& begin_key, const std::string& end_key) {
+  write_batch({{DiskMutation::Kind::kDeleteRange, begin_key, end_key}});
+}
+
 void MemoryDisk::compact_range(const std::string&, const std::string&) {}
 
 uint64_t MemoryDisk::get_used_bytes() {
@@ -83,12 +87,15 @@ uint64_t MemoryDisk::get_used_bytes() {
   return byte_count;
 }
 
-uint64_t MemoryDisk::get_available_bytes() {
+FreeSpace MemoryDisk::get_free_space() {
   auto lock = begin_access();
-  if (!capacity_bytes_) return uint64_t{1} << 40;
+  if (!capacity_bytes_) return {uint64_t{1} << 40};
   const uint64_t capacity_bytes = *capacity_bytes_;
+  const uint64_t total_bytes = capacity_bytes + reserve_bytes_;
   lock.unlock();
-  return capacity_bytes - std::min(capacity_bytes, get_used_bytes());
+  const uint64_t used_bytes = get_used_bytes();
+  return {capacity_bytes - std::min(capacity_bytes, used_bytes),
+          total_bytes - std::clamp(used_bytes, capacity_bytes, total_bytes)};
 }
 
 void MemoryDisk::drop_unsynced_writes() {
@@ -109,9 +116,10 @@ void MemoryDisk::restore_contents(Contents contents) {
   is_corrupt_ = false;
 }
 
-void MemoryDisk::set_capacity(uint64_t capacity_bytes) {
+void MemoryDisk::set_capacity(uint64_t capacity_bytes, uint64_t reserve_bytes) {
   const std::lock_guard lock(mutex_);
   capacity_bytes_ = capacity_bytes;
+  reserve_bytes_ = reserve_bytes;
 }
 
 void MemoryDisk::corrupt_store() {

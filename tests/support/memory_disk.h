@@ -14,22 +14,25 @@ class MemoryDisk : public Disk {
 
   void open_store() override;
   void reset_store() override;
-  void salvage_damaged_stores(const std::function<void(Disk&)>& salvage) override;
+  void salvage_damaged_stores(const std::function<void(DiskReader&)>& salvage) override;
   std::optional<std::string> read_value(const std::string& key) override;
   void scan_range(const std::string& begin_key, const std::string& end_key,
                   const ScanVisitor& visit) override;
   void write_batch(const std::vector<DiskMutation>& mutations) override;
   void sync_writes() override;
+  void discard_range(const std::string& begin_key, const std::string& end_key) override;
   void compact_range(const std::string& begin_key, const std::string& end_key) override;
   uint64_t get_used_bytes() override;
-  uint64_t get_available_bytes() override;
+  uint64_t get_live_bytes() override { return get_used_bytes(); }
+  FreeSpace get_free_space() override;
 
   // A power loss.
   void drop_unsynced_writes();
   Contents get_synced_contents();
   // Rolls the disk back to `contents`, or wipes it if `contents` is empty.
   void restore_contents(Contents contents);
-  void set_capacity(uint64_t capacity_bytes);
+  // The reserve is in addition to `capacity_bytes`.
+  void set_capacity(uint64_t capacity_bytes, uint64_t reserve_bytes = 0);
   // Makes every access throw kCorruptData until reset_store. Nothing can be salvaged.
   void corrupt_store();
   // Makes every access throw kUnavailable.
@@ -45,6 +48,7 @@ class MemoryDisk : public Disk {
   Contents damaged_contents_;
   std::vector<DiskMutation> unsynced_mutations_;
   std::optional<uint64_t> capacity_bytes_;
+  uint64_t reserve_bytes_ = 0;
   bool is_corrupt_ = false;
   bool is_failing_ = false;
 };

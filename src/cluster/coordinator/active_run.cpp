@@ -11,6 +11,8 @@ constexpr int64_t kRefreshIntervalMs = 1'000;
 constexpr int64_t kRecoveryTimeMs = 2'500;  // Longer than the workers' reconnection backoff.
 constexpr int64_t kFlushTimeoutMs = 3'000;
 constexpr int64_t kTransitionRetryDelayMs = 500;
+constexpr int64_t kFailureMemoryMs = 10'000;       // Longer than one attempt to stop or seal a run.
+constexpr int64_t kMaxObservationDelayMs = 2'000;  // Longer than the catalog's refresh interval.
 constexpr size_t kMaxThroughputSamples = 120;
 
 RunSeal summarize_result(const SealedResult& sealed) {
@@ -24,6 +26,14 @@ RunSeal summarize_result(const SealedResult& sealed) {
     seal.reached_loop_limit |= program.reached_loop_limit;
   }
   return seal;
+}
+
+// A run that explores outlasts an outage, so only a permanent error of a refresh counts for it.
+std::optional<Error> find_seal_error(Result<bool> is_current, bool is_stopping) {
+  if (is_current.is_ok() && is_current.get_value()) return std::nullopt;
+  Error error = is_current.is_ok() ? make_catch_up_error() : is_current.get_error();
+  if (!is_stopping && error.get_code() != ErrorCode::kCorruptData) return std::nullopt;
+  return error;
 }
 
 }  // namespace
@@ -44,13 +54,23 @@ ActiveRun::ActiveRun(ActiveRunContext context, const RunInfo& info, bool is_inhe
   }
   if (is_inherited) recovery_end_time_ms_ = scope_.get_time_ms() + kRecoveryTimeMs;
   if (info.options.deadline_ms) {
-    // The wall clock is used only if the start was not observed, since clocks differ and jump.
-    const int64_t age_ms = scope_.get_loop().get_unix_time_ms() - info.start_unix_time_ms;
-    deadline_time_ms_ = scope_.get_time_ms() + *info.options.deadline_ms -
-                        (is_inherited ? std::max<int64_t>(age_ms, 0) : 0);
+    deadline_time_ms_ =
+        scope_.get_time_ms() + *info.options.deadline_ms - estimate_age_ms(is_inherited);
   }
   update_info(info);
   refresh_periodically();
+}
+
+ActiveRun::~ActiveRun() { context_.ledger.set_reserve_access(info_.run_id, false); }
+
+// The wall clock is used only if the start was not observed, since clocks differ and jump. A run
+// that is new to the catalog's copy has started since the last refresh, which bounds its age.
+int64_t ActiveRun::estimate_age_ms(bool is_inherited) const {
+  const int64_t max_age_ms =
+      is_inherited ? INT64_MAX : scope_.get_time_ms() - context_.catalog.get_refresh_time_ms();
+  if (max_age_ms <= kMaxObservationDelayMs) return 0;
+  return std::clamp<int64_t>(scope_.get_loop().get_unix_time_ms() - info_.start_unix_time_ms, 0,
+                             max_age_ms);
 }
 
 void ActiveRun::update_info(const RunInfo& info) {
@@ -58,6 +78,21 @@ void ActiveRun::update_info(const RunInfo& info) {
   info_.stop_reason = info.stop_reason;
   info_.seal = info.seal;
   if (info.phase == RunPhase::kStopping && !stop_time_ms_) stop_time_ms_ = scope_.get_time_ms();
+  if (stop_time_ms_) context_.ledger.set_reserve_access(info_.run_id, true);
+}
+
+void ActiveRun::record_attempt(FailureHistory& history, std::optional<Error> error) const {
+  const bool is_repeated = error && history.error;
+  history = {std::move(error), scope_.get_time_ms(), is_repeated};
+}
+
+std::optional<Error> ActiveRun::get_seal_error() const {
+  for (const FailureHistory* history : {&refresh_failures_, &transition_failures_}) {
+    // A former leader makes no further attempt.
+    if (history->is_repeated && scope_.get_time_ms() - history->time_ms < kFailureMemoryMs)
+      return history->error;
+  }
+  return std::nullopt;
 }
 
 std::optional<int64_t> ActiveRun::get_time_left_ms() const {
@@ -93,32 +128,33 @@ void ActiveRun::start_refresh() {
   if (is_refreshing_ || next_refresh_callbacks_.empty()) return;
   is_refreshing_ = true;
   for (ProgramState& program : programs_) program.begin_refresh();
-  verifier_.refresh_chunks([this, callbacks = std::exchange(next_refresh_callbacks_, {})](
-                               const Result<bool>& is_current) {
-    if (is_refresh_failing_) refresh_failure_time_ms_ = scope_.get_time_ms();
-    is_refresh_failing_ = !is_current.is_ok();
-    if (is_current.is_ok()) {
-      if (recovery_end_time_ms_ && !has_refreshed_) {
-        log_info(
-            "coverage rebuilt",
-            {{"run", info_.run_id},
-             {"chunk_count", verifier_.get_chunk_count()},
-             {"duration_ms", scope_.get_time_ms() - *recovery_end_time_ms_ + kRecoveryTimeMs}});
-      }
-      has_refreshed_ = true;
-      for (ProgramState& program : programs_) program.finish_refresh();
-      record_throughput();
-      context_.on_refresh();
-    } else {
-      log_warning("cannot read the ledger",
-                  {{"run", info_.run_id}, {"cause", is_current.get_error().what()}});
-    }
-    for (const Callback<bool>& callback : callbacks) callback(is_current);
-    scope_.post_task(is_refresh_failing_ ? kTransitionRetryDelayMs : 0, [this] {
-      is_refreshing_ = false;
-      start_refresh();
-    });
-  });
+  verifier_.refresh_chunks(
+      [this, callbacks = std::exchange(next_refresh_callbacks_, {})](Result<bool> is_current) {
+        record_attempt(refresh_failures_, find_seal_error(is_current, stop_time_ms_.has_value()));
+        if (is_refresh_failing_) refresh_failure_time_ms_ = scope_.get_time_ms();
+        is_refresh_failing_ = !is_current.is_ok();
+        if (is_current.is_ok()) {
+          if (recovery_end_time_ms_ && !has_refreshed_) {
+            log_info(
+                "coverage rebuilt",
+                {{"run", info_.run_id},
+                 {"chunk_count", verifier_.get_chunk_count()},
+                 {"duration_ms", scope_.get_time_ms() - *recovery_end_time_ms_ + kRecoveryTimeMs}});
+          }
+          has_refreshed_ = true;
+          for (ProgramState& program : programs_) program.finish_refresh();
+          record_throughput();
+          context_.on_refresh();
+        } else {
+          log_warning("cannot read the ledger",
+                      {{"run", info_.run_id}, {"cause", is_current.get_error().what()}});
+        }
+        for (const Callback<bool>& callback : callbacks) callback(is_current);
+        scope_.post_task(is_refresh_failing_ ? kTransitionRetryDelayMs : 0, [this] {
+          is_refreshing_ = false;
+          start_refresh();
+        });
+      });
 }
 
 void ActiveRun::record_throughput() {
@@ -188,6 +224,7 @@ void ActiveRun::seal_run() {
   context_.on_seal_start(info_.run_id);
   const Callback<> on_error = std::bind_front(&ActiveRun::finish_transition, this);
   const bool was_stopping = stop_time_ms_.has_value();
+  context_.ledger.set_reserve_access(info_.run_id, true);
   refresh_ledger(chain_callback<bool>(on_error, [=, this](bool is_current) {
     // A complete report, too, depends on an absence: that of a conflicting record.
     if (!is_current) return on_error(make_catch_up_error());
@@ -226,6 +263,8 @@ void ActiveRun::change_run(const std::function<void(RunInfo&)>& change) {
 }
 
 void ActiveRun::finish_transition(const Result<>& result) {
+  record_attempt(transition_failures_,
+                 result.is_ok() ? std::nullopt : std::optional(result.get_error()));
   if (result.is_ok()) {
     is_transitioning_ = false;
     return context_.on_refresh();

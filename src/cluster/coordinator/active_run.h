@@ -22,6 +22,7 @@ class ActiveRun {
  public:
   // `is_inherited`: the run is older than this coordinator, so workers may hold unreported leases.
   ActiveRun(ActiveRunContext context, const RunInfo& info, bool is_inherited);
+  ~ActiveRun();
 
   const RunInfo& get_info() const { return info_; }
   // `info` is of the same generation.
@@ -44,6 +45,9 @@ class ActiveRun {
   // The time since the last failed refresh.
   int64_t get_storage_uptime_ms() const;
 
+  // Why the run cannot end, if repeated attempts have failed.
+  std::optional<Error> get_seal_error() const;
+
   void request_refresh();
   // Yields a result that includes every chunk acknowledged before the call. If this object is
   // destroyed first, `on_result` never runs.
@@ -53,6 +57,14 @@ class ActiveRun {
   void advance_lifecycle(bool has_live_lease);
 
  private:
+  struct FailureHistory {
+    std::optional<Error> error;  // Of the last attempt.
+    int64_t time_ms = 0;
+    bool is_repeated = false;
+  };
+
+  void record_attempt(FailureHistory& history, std::optional<Error> error) const;
+  int64_t estimate_age_ms(bool is_inherited) const;
   void refresh_periodically();
   // `on_done` receives the value of RunVerifier::refresh_chunks.
   void refresh_ledger(Callback<bool> on_done);
@@ -74,6 +86,8 @@ class ActiveRun {
   std::optional<int64_t> deadline_time_ms_;
   std::optional<int64_t> stop_time_ms_;
   std::optional<int64_t> refresh_failure_time_ms_;
+  FailureHistory refresh_failures_;
+  FailureHistory transition_failures_;
   bool has_refreshed_ = false;
   bool is_refresh_failing_ = false;
   bool is_refreshing_ = false;

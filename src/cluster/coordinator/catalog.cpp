@@ -19,6 +19,7 @@ Catalog::Catalog(LedgerClient& ledger, MetadataStore& metadata, CatalogHandlers 
       metadata_(metadata),
       on_change_(std::move(handlers.on_change)),
       client_(ledger, std::bind_front(&Catalog::apply_values, this), std::move(handlers.on_write)),
+      refresh_time_ms_(ledger.get_loop().get_monotonic_time_ms()),
       scope_(ledger.get_loop()) {
   refresh_periodically();
 }
@@ -76,8 +77,13 @@ void Catalog::refresh_periodically() {
 }
 
 void Catalog::refresh_copy(const Callback<>& on_done) {
+  const Callback<> on_read = chain_callback(
+      on_done, [this, on_done, start_time_ms = scope_.get_time_ms()](std::monostate) {
+        refresh_time_ms_ = std::max(refresh_time_ms_, start_time_ms);
+        on_done(std::monostate());
+      });
   rebuild_copy(chain_callback(
-      on_done, [this, on_done](std::monostate) { client_.read_values("", on_done); }));
+      on_done, [this, on_read](std::monostate) { client_.read_values("", on_read); }));
 }
 
 void Catalog::rebuild_copy(Callback<> on_done) {

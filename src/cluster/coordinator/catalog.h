@@ -37,6 +37,8 @@ class Catalog {
   bool is_rebuilt() const { return is_rebuilt_; }
   // Whether the last attempt at that succeeded.
   bool is_readable() const { return is_readable_; }
+  // The copy has every change from before this monotonic time, if it has been rebuilt.
+  int64_t get_refresh_time_ms() const { return refresh_time_ms_; }
   const std::map<std::string, RunInfo>& get_runs() const { return runs_; }
   const RunInfo* find_run(const std::string& run_id) const;
   bool is_revoked(const std::string& run_id) const { return revoked_run_ids_.contains(run_id); }
@@ -92,6 +94,7 @@ class Catalog {
   std::set<std::string> drained_workers_;
   std::set<std::string> keys_;
   std::vector<Callback<>> rebuild_callbacks_;
+  int64_t refresh_time_ms_;
   bool is_rebuilt_ = false;
   bool is_readable_ = false;
   TaskScope scope_;

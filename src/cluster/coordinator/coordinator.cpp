@@ -28,7 +28,8 @@ class Coordinator::Service {
         workers_(loop, std::bind_front(&Service::handle_worker_event, this)),
         housekeeper_(ledger_, catalog_, membership_, options_.retention),
         scheduler_(loop, options_, catalog_, membership_, workers_, runs_),
-        run_service_(loop, transport, {catalog_, runs_, scheduler_, housekeeper_}) {
+        run_service_(loop, transport,
+                     {catalog_, runs_, scheduler_, housekeeper_, options_.check_storage}) {
     serve_control_method(transport, kHeartbeatMethod,
                          std::bind_front(&Service::handle_heartbeat, this));
     serve_control_method(transport, kGetNodesMethod, std::bind_front(&Service::get_nodes, this));
@@ -58,7 +59,10 @@ class Coordinator::Service {
     return status;
   }
 
-  size_t get_active_run_count() const { return runs_.size(); }
+  size_t get_active_run_count() const {
+    return std::ranges::count_if(runs_,
+                                 [](const auto& entry) { return !entry.second->get_seal_error(); });
+  }
 
  private:
   void handle_catalog_change() {

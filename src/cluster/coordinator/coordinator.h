@@ -27,6 +27,8 @@ struct CoordinatorOptions {
   RetentionPolicy retention;
   int64_t membership_ttl_ms = 3'000;  // Of the metadata lease; it bounds the failover time.
   int64_t lease_timeout_ms = 5'000;   // The ranges of a worker that is silent this long expire.
+  // Optional. An Error that it throws is the answer to the clients that wait for an exploring run.
+  EventLoop::Task check_storage;
 };
 
 // The constructor registers the handlers and starts the node. Destroying it is a crash.
@@ -37,7 +39,7 @@ class Coordinator {
   ~Coordinator();
 
   CoordinatorStatus get_status() const;
-  // The number of runs that are not sealed.
+  // The number of runs that are not sealed, except those whose seal keeps failing.
   size_t get_active_run_count() const;
 
  private:

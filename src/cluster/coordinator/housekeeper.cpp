@@ -12,6 +12,7 @@ constexpr int64_t kAuditIntervalMs = 1'000;
 constexpr int64_t kUploadMemoryMs = 600'000;
 constexpr int64_t kRetentionIntervalMs = 60'000;
 constexpr int64_t kFirstRetentionDelayMs = 1'000;
+constexpr int64_t kDiskCheckIntervalMs = 500;
 constexpr size_t kMaxRetainedRunCount = 5'000;  // Bounds the size of the catalog.
 
 }  // namespace
@@ -28,6 +29,8 @@ Housekeeper::Housekeeper(LedgerClient& ledger, Catalog& catalog, const Membershi
       scope_(ledger.get_loop()) {
   scope_.post_task(kAuditIntervalMs, [this] { start_next_audit(); });
   scope_.post_task(kFirstRetentionDelayMs, [this] { apply_retention(); });
+  disk_check_end_time_ms_ = scope_.get_time_ms() + kRetentionIntervalMs;
+  if (retention_.max_stored_bytes > 0) enforce_disk_limit();
 }
 
 void Housekeeper::record_upload(const std::string& run_id) {
@@ -125,7 +128,8 @@ void Housekeeper::apply_retention() {
     upload_collector_.collect_uploads(
         storage_nodes.get_value(),
         retention_.max_age_ms > 0 ? get_retention_time_ms() - retention_.max_age_ms : 0);
-    for (const std::string& run_id : list_expired_runs(storage_nodes.get_value())) {
+    record_disk_usage(storage_nodes.get_value());
+    for (const std::string& run_id : list_expired_runs()) {
       delete_expired_run(catalog_.get_runs().at(run_id));
     }
   };
@@ -140,36 +144,58 @@ int64_t Housekeeper::get_retention_time_ms() const {
                   scope_.get_time_ms() + initial_clock_offset_ms_);
 }
 
-std::vector<std::string> Housekeeper::list_expired_runs(
-    const std::vector<StorageStatus>& storage_nodes) const {
-  std::map<std::string, uint64_t> bytes_by_run;
-  for (const StorageStatus& node : storage_nodes) {
-    for (const auto& [run_id, bytes] : node.bytes_by_run) {
-      bytes_by_run[run_id] = std::max(bytes_by_run[run_id], bytes);
-    }
+std::vector<const RunInfo*> Housekeeper::list_sealed_runs() const {
+  std::vector<const RunInfo*> runs;
+  for (const auto& [run_id, run] : catalog_.get_runs()) {
+    if (run.is_sealed()) runs.push_back(&run);
   }
+  std::ranges::stable_sort(runs, std::greater(),
+                           [](const RunInfo* run) { return run->seal.finish_unix_time_ms; });
+  return runs;
+}
+
+std::vector<std::string> Housekeeper::list_expired_runs() const {
   const int64_t unix_time_ms = get_retention_time_ms();
   std::vector<std::string> expired_ids;
-  std::multimap<int64_t, std::string> sealed_ids_by_age;
-  uint64_t total_bytes = 0;
-  for (const auto& [run_id, run] : catalog_.get_runs()) {
-    if (run.is_sealed()) {
-      sealed_ids_by_age.emplace(unix_time_ms - run.seal.finish_unix_time_ms, run_id);
-    } else {
-      total_bytes += bytes_by_run[run_id];
-    }
-  }
-  size_t newer_count = 0;
-  for (const auto& [age_ms, run_id] : sealed_ids_by_age) {
-    total_bytes += bytes_by_run[run_id];
+  for (size_t newer_count = 0; const RunInfo* run : list_sealed_runs()) {
+    const int64_t age_ms = unix_time_ms - run->seal.finish_unix_time_ms;
     const bool is_too_old = retention_.max_age_ms > 0 && age_ms > retention_.max_age_ms;
-    const bool is_over_budget = retention_.max_stored_bytes > 0 && newer_count > 0 &&
-                                total_bytes > retention_.max_stored_bytes;
-    if (is_too_old || is_over_budget || newer_count >= kMaxRetainedRunCount)
-      expired_ids.push_back(run_id);
+    if (is_too_old || newer_count >= kMaxRetainedRunCount) expired_ids.push_back(run->run_id);
     ++newer_count;
   }
   return expired_ids;
+}
+
+// A node that has not yet received a deletion holds more than it will keep.
+bool Housekeeper::exceeds_disk_limit(const StorageStatus& node) const {
+  return retention_.max_stored_bytes > 0 && node.retained_bytes > retention_.max_stored_bytes &&
+         std::ranges::none_of(node.bytes_by_run, [this](const auto& entry) {
+           return catalog_.is_revoked(entry.first);
+         });
+}
+
+// Runs share blocks, and blocks are compressed, so only a measurement tells what a deletion has
+// freed. Each check therefore deletes at most one run.
+void Housekeeper::enforce_disk_limit() {
+  scope_.post_task(kDiskCheckIntervalMs, [this] { enforce_disk_limit(); });
+  if (scope_.get_time_ms() >= disk_check_end_time_ms_ || !membership_.is_leader() ||
+      !membership_.is_member())
+    return;
+  ledger_.get_storage_status([this](Result<std::vector<StorageStatus>> status) {
+    // The catalog is read last, so that it has every deletion from before the measurement.
+    catalog_.refresh_copy([this, nodes = std::move(status.get_value())](const Result<>& refreshed) {
+      if (!refreshed.is_ok() || !record_disk_usage(nodes) || !list_expired_runs().empty()) return;
+      const std::vector<const RunInfo*> runs = list_sealed_runs();
+      if (runs.size() > 1) delete_expired_run(*runs.back());
+    });
+  });
+}
+
+bool Housekeeper::record_disk_usage(const std::vector<StorageStatus>& storage_nodes) {
+  const bool is_exceeded =
+      std::ranges::any_of(storage_nodes, std::bind_front(&Housekeeper::exceeds_disk_limit, this));
+  if (is_exceeded) disk_check_end_time_ms_ = scope_.get_time_ms() + kRetentionIntervalMs;
+  return is_exceeded;
 }
 
 }  // namespace heddle

@@ -28,9 +28,15 @@ class Housekeeper {
   void audit_run(const RunInfo& run, const Callback<>& on_done);
   void find_unreported_uploads(const std::vector<StorageStatus>& storage_nodes);
   void apply_retention();
+  void enforce_disk_limit();
+  // Returns whether a node exceeds the disk limit.
+  bool record_disk_usage(const std::vector<StorageStatus>& storage_nodes);
+  bool exceeds_disk_limit(const StorageStatus& node) const;
   void delete_expired_run(const RunInfo& expired_run);
   int64_t get_retention_time_ms() const;
-  std::vector<std::string> list_expired_runs(const std::vector<StorageStatus>& storage_nodes) const;
+  std::vector<std::string> list_expired_runs() const;
+  // Newest first.
+  std::vector<const RunInfo*> list_sealed_runs() const;
 
   LedgerClient& ledger_;
   Catalog& catalog_;
@@ -40,6 +46,7 @@ class Housekeeper {
   std::map<std::string, int64_t> upload_times_ms_;
   // For each run with a chunk outside its seal, the number of its chunks on all storage nodes.
   std::map<std::string, uint64_t> late_copy_counts_;
+  int64_t disk_check_end_time_ms_ = 0;  // Until then, the disk limit is checked frequently.
   std::unique_ptr<RunVerifier> audit_verifier_;
   UploadCollector upload_collector_;
   TaskScope scope_;

@@ -122,6 +122,28 @@ void RunService::submit_run(const v1::SubmitRunRequest& request,
   context_.catalog.create_run(request.change_id(), run, check_submission, respond);
 }
 
+// The leader cancels such a run itself, and none is resumed, so every attempt has the same outcome.
+// Storing that could make the record unreadable for the release that executes the run.
+void RunService::change_executable_run(const v1::ChangeRunRequest& request,
+                                       const Catalog::RunMutator& mutate,
+                                       void (*check_other_run)(const RunInfo&),
+                                       const Callback<v1::ChangeOutcome>& respond) {
+  const auto on_run = [=, this](Result<RunInfo> run) {
+    if (!run.is_ok() && run.get_error().get_code() != ErrorCode::kNotFound)
+      return respond(run.get_error());
+    if (!run.is_ok() || run.get_value().semantics_version == kSemanticsVersion) {
+      return context_.catalog.change_run(request, mutate, respond);
+    }
+    v1::CatalogEntry entry;
+    add_change_outcome(entry, request.change_id(),
+                       capture_result([&] { check_other_run(run.get_value()); }));
+    respond(entry.outcomes(0));
+  };
+  // The rules of a run never change, so an old copy of it suffices.
+  const RunInfo* run = context_.catalog.find_run(request.run_id());
+  run != nullptr ? on_run(*run) : context_.catalog.read_run(request.run_id(), on_run);
+}
+
 void RunService::cancel_run(const v1::ChangeRunRequest& request,
                             const Callback<v1::ChangeOutcome>& respond) {
   const auto cancel = [](RunInfo& run) {
@@ -129,13 +151,13 @@ void RunService::cancel_run(const v1::ChangeRunRequest& request,
     begin_stopping(run, StopReason::kCancelled);
     return true;
   };
-  context_.catalog.change_run(request, cancel, respond);
+  change_executable_run(
+      request, cancel, [](const RunInfo&) {}, respond);
 }
 
 void RunService::resume_run(const v1::ChangeRunRequest& request,
                             const Callback<v1::ChangeOutcome>& respond) {
   const auto resume = [this, request, now_ms = scope_.get_loop().get_unix_time_ms()](RunInfo& run) {
-    check_semantics_version(run);
     check_active_run_limit(run.run_id);
     ++run.generation;
     run.phase = RunPhase::kExploring;
@@ -149,13 +171,18 @@ void RunService::resume_run(const v1::ChangeRunRequest& request,
     validate_run(run);
     return true;
   };
-  context_.catalog.change_run(request, resume, respond);
+  change_executable_run(request, resume, check_semantics_version, respond);
+}
+
+// On full or damaged storage, deleting a stopped run may be the only way to end it.
+bool RunService::is_unsealable(const RunInfo& run) const {
+  return run.phase == RunPhase::kStopping && context_.runs.at(run.run_id)->get_seal_error();
 }
 
 void RunService::remove_run(const v1::ChangeRunRequest& request,
                             const Callback<v1::ChangeOutcome>& respond) {
-  const auto remove = [](RunInfo& run) {
-    if (!run.is_sealed()) {
+  const auto remove = [this](RunInfo& run) {
+    if (!run.is_sealed() && !is_unsealable(run)) {
       throw Error(ErrorCode::kInvalidInput,
                   "run " + run.run_id + " is running; stop it with `heddle cancel` first");
     }
@@ -208,10 +235,23 @@ void RunService::answer_finished_queries() {
   }
 }
 
+void RunService::check_progress(const ActiveRun& run) const {
+  if (const std::optional<Error> error = run.get_seal_error()) {
+    throw Error(error->get_code(),
+                fmt::format("run {} cannot be sealed: {}", run.get_info().run_id, error->what()));
+  }
+  if (context_.check_storage && run.get_info().phase == RunPhase::kExploring)
+    context_.check_storage();
+}
+
 void RunService::answer_running_query(uint64_t query_id) {
   const auto query = queries_.find(query_id);
   if (query == queries_.end()) return;
   ActiveRun& run = *context_.runs.at(query->second.request.run_id());
+  if (query->second.request.max_wait_ms() > 0) {
+    const Result<> progress = capture_result([&] { check_progress(run); });
+    if (!progress.is_ok()) return finish_query(query_id, progress.get_error());
+  }
   if (!query->second.request.include_live_result() ||
       run.get_info().phase != RunPhase::kExploring) {
     return finish_query(query_id, make_run_response(run.get_info()));

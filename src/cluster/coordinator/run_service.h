@@ -11,6 +11,7 @@ struct RunServiceContext {
   const ActiveRunMap& runs;
   const Scheduler& scheduler;
   Housekeeper& housekeeper;
+  EventLoop::Task check_storage;  // As in CoordinatorOptions.
 };
 
 // Throws kPermissionDenied unless `version` is kControlProtocolVersion.
@@ -48,6 +49,14 @@ class RunService {
   void list_runs(const v1::ListRunsRequest& request, const Callback<v1::ListRunsResponse>& respond);
   void get_run(const v1::GetRunRequest& request, const Callback<v1::GetRunResponse>& respond);
 
+  // As Catalog::change_run. For a run of other scheduling rules, it writes nothing, and the outcome
+  // is that of `check_other_run`.
+  void change_executable_run(const v1::ChangeRunRequest& request, const Catalog::RunMutator& mutate,
+                             void (*check_other_run)(const RunInfo&),
+                             const Callback<v1::ChangeOutcome>& respond);
+  bool is_unsealable(const RunInfo& run) const;
+  // Throws the reason why `run` makes no progress, if one is known.
+  void check_progress(const ActiveRun& run) const;
   void check_active_run_limit(const std::string& run_id) const;
   void add_query(RunQuery query);
   void answer_running_query(uint64_t query_id);

@@ -47,12 +47,17 @@ class EmbeddedServer {
         database_(loop_, read_metadata_file(metadata_path_)),
         storage_(loop_, transport_,
                  make_rocksdb_disk(data_directory / kStorageDirectoryName, /*is_only_copy=*/true),
-                 {kEmbeddedStorageName, {kEmbeddedStorageName}}) {}
+                 {.node_name = kEmbeddedStorageName,
+                  .storage_node_names = {kEmbeddedStorageName},
+                  .on_store_failure = [this](const Error& error) { abort_server(error.what()); }}) {
+  }
 
   // Returns the last session to end, whose client waits for this process to exit.
   Session serve_sessions(const Session& first_session,
                          const std::filesystem::path& worker_directory, uint32_t slot_count) {
-    wait_for_store();
+    sessions_.insert(first_session);
+    loop_.run_until([this] { return storage_.get_status().is_serving; });
+    watch_data_directory();
     stop_interrupted_runs();
     // The coordinator has listed the runs, so it has migrated them.
     if (std::filesystem::exists(metadata_path_)) {
@@ -74,13 +79,21 @@ class EmbeddedServer {
   }
 
  private:
-  void wait_for_store() {
-    StorageStatus status;
-    loop_.run_until([&] {
-      status = storage_.get_status();
-      return status.is_serving || !status.error.empty();
-    });
-    if (!status.is_serving) throw Error(ErrorCode::kUnavailable, status.error);
+  // Ends every connected command with `cause`.
+  [[noreturn]] void abort_server(const std::string& cause) const {
+    log_error("embedded server failed", {{"cause", cause}});
+    for (const Session& session : sessions_) send_session_message(session->get(), cause);
+    _exit(EXIT_FAILURE);
+  }
+
+  // Without its data directory, the server can be neither reached nor useful.
+  void watch_data_directory() {
+    if (!std::filesystem::exists(kSessionSocketName)) {
+      abort_server("the data directory " + metadata_path_.parent_path().string() +
+                   " was removed while it was in use; start the run again, with a --data-dir that "
+                   "nothing removes");
+    }
+    loop_.post_task(kIdleCheckIntervalMs, [this] { watch_data_directory(); });
   }
 
   // A run that is active at the start lost its server to a kill or a power loss.
@@ -92,7 +105,8 @@ class EmbeddedServer {
     }
   }
 
-  void stop_run(const std::string& run_id) {
+  // With a `generation`, leaves the run alone if another command has resumed it since.
+  void stop_run(const std::string& run_id, std::optional<uint32_t> generation = std::nullopt) {
     ++stopping_run_count_;
     const auto finish_stop = [this, run_id](const auto& result) {
       if (!result.is_ok()) {
@@ -101,9 +115,15 @@ class EmbeddedServer {
       --stopping_run_count_;
       greet_sessions();
     };
-    client_.cancel_run(run_id, [this, run_id, finish_stop](const Result<>& cancellation) {
-      if (!cancellation.is_ok()) return finish_stop(cancellation);
-      client_.wait_for_run(run_id, {}, finish_stop);
+    client_.get_run(run_id, [=, this](Result<RunInfo> run) {
+      if (!run.is_ok() || run.get_value().is_sealed() ||
+          (generation && generation != run.get_value().generation)) {
+        return finish_stop(run);
+      }
+      client_.cancel_run(run_id, [this, run_id, finish_stop](const Result<>& cancellation) {
+        if (!cancellation.is_ok()) return finish_stop(cancellation);
+        client_.wait_for_run(run_id, {}, finish_stop);
+      });
     });
   }
 
@@ -121,11 +141,10 @@ class EmbeddedServer {
     greet_sessions();
     const auto run_id = std::make_shared<std::string>();
     loop_.run_blocking_task(
-        [session, run_id] {
-          *run_id = receive_session_message(session->get());
-          receive_session_message(session->get());
-        },
-        [this, session, run_id] { close_session(session, *run_id); });
+        [session, run_id] { *run_id = receive_session_message(session->get()); },
+        [this, session, run_id] {
+          run_id->empty() ? close_session(session, [] {}) : attach_run(session, *run_id);
+        });
 
     const auto next_session = std::make_shared<Session>();
     loop_.run_blocking_task(
@@ -133,23 +152,29 @@ class EmbeddedServer {
         [this, next_session] { open_session(*next_session); });
   }
 
-  void close_session(const Session& session, const std::string& attached_run_id) {
+  void attach_run(const Session& session, const std::string& run_id) {
+    client_.get_run(run_id, [=, this](Result<RunInfo> run) {
+      const auto generation =
+          run.is_ok() ? std::optional(run.get_value().generation) : std::nullopt;
+      loop_.run_blocking_task(
+          [session] { receive_session_message(session->get()); },
+          [=, this] { close_session(session, [&] { stop_run(run_id, generation); }); });
+    });
+  }
+
+  void close_session(const Session& session, const EventLoop::Task& stop_attached_run) {
     sessions_.erase(session);
     if (is_idle()) {
       is_exiting_ = true;
       last_session_ = session;
       return;
     }
-    if (!attached_run_id.empty()) stop_run(attached_run_id);
+    stop_attached_run();
     send_session_message(session->get(), kSessionClosed);
     if (!std::exchange(is_idle_check_scheduled_, true)) exit_when_idle();
   }
 
-  // Without its data directory, the server can be neither reached nor useful.
-  bool is_idle() const {
-    return sessions_.empty() && (coordinator_.get_active_run_count() == 0 ||
-                                 !std::filesystem::exists(kSessionSocketName));
-  }
+  bool is_idle() const { return sessions_.empty() && coordinator_.get_active_run_count() == 0; }
 
   void exit_when_idle() {
     is_exiting_ = is_idle();
@@ -163,11 +188,12 @@ class EmbeddedServer {
   MetadataDatabase database_;
   MemoryMetadataStore metadata_{loop_, database_};
   StorageNode storage_;
-  Coordinator coordinator_{
-      loop_, transport_, metadata_,
-      add_embedded_peers(CoordinatorOptions{.node_name = kEmbeddedCoordinatorName,
-                                            .retention = {.max_age_ms = 0}})};
-  Client client_{loop_, transport_, add_embedded_peers(ClientOptions())};
+  Coordinator coordinator_{loop_, transport_, metadata_,
+                           add_embedded_peers(CoordinatorOptions{
+                               .node_name = kEmbeddedCoordinatorName,
+                               .retention = {.max_age_ms = 0},
+                               .check_storage = [this] { storage_.check_free_space(); }})};
+  Client client_{loop_, transport_, add_embedded_peers(ClientOptions{.reconnect_timeout_ms = 0})};
   GrpcServer server_{loop_, transport_.get_handlers(), std::string("unix:") + kRpcSocketName,
                      std::nullopt};
 

@@ -25,6 +25,9 @@ constexpr int kMaxSessionAttempts = 10;
                                 int listener, int log) {
   constexpr int kListenerDescriptor = 3;
   setsid();
+  // Other commands share the server, and CTest kills all descendants of a test that times out.
+  if (const pid_t server_id = fork(); server_id != 0)
+    _exit(server_id < 0 ? EXIT_FAILURE : EXIT_SUCCESS);
   prctl(PR_SET_NAME, "heddle-server");
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   dup2(log, STDOUT_FILENO);
@@ -52,9 +55,11 @@ EmbeddedSession::EmbeddedSession(const std::filesystem::path& data_directory, ui
               "the embedded server exits on start; see " + log_path_.string());
 }
 
-void EmbeddedSession::check_server() const {
-  pollfd session{.fd = session_.get(), .events = POLLRDHUP};
+void EmbeddedSession::check_server() {
+  pollfd session{.fd = session_.get(), .events = POLLIN};
   if (poll(&session, 1, 0) <= 0) return;
+  if (server_error_.empty()) server_error_ = receive_session_message(session_.get());
+  if (!server_error_.empty()) throw Error(ErrorCode::kPermissionDenied, server_error_);
   throw Error(ErrorCode::kPermissionDenied,
               fmt::format("the local server process heddle-server was killed or has crashed (see "
                           "{}); stored results are kept, so find the run with `heddle list` and "
@@ -66,8 +71,7 @@ void EmbeddedSession::release_server() const { shutdown(session_.get(), SHUT_WR)
 
 EmbeddedSession::~EmbeddedSession() {
   release_server();
-  const bool is_server_exiting = receive_session_message(session_.get()) != kSessionClosed;
-  if (is_server_exiting && started_server_id_ != 0) waitpid(started_server_id_, nullptr, 0);
+  receive_session_message(session_.get());
 }
 
 // A socket's path is limited to 107 bytes, which the data directory's own path may exceed.
@@ -94,9 +98,10 @@ FileDescriptor EmbeddedSession::connect_to_server(const std::filesystem::path& d
   const FileDescriptor log = open_file(log_path_, O_WRONLY | O_CREAT | O_APPEND);
   const FileDescriptor listener = listen_for_sessions(path);
   FileDescriptor session = connect_session(path).value();
-  started_server_id_ = fork();
-  if (started_server_id_ < 0) throw_system_error("start the embedded server");
-  if (started_server_id_ == 0) become_server(data_directory, slot_count, listener.get(), log.get());
+  const pid_t child_id = fork();
+  if (child_id < 0) throw_system_error("start the embedded server");
+  if (child_id == 0) become_server(data_directory, slot_count, listener.get(), log.get());
+  waitpid(child_id, nullptr, 0);
   return session;
 }
 

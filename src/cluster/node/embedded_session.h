@@ -20,7 +20,7 @@ class EmbeddedSession {
   void attach_run(const std::string& run_id) const;
 
   // Throws kPermissionDenied, which no caller retries, if the server process has ended.
-  void check_server() const;
+  void check_server();
 
   // Ends the session early, so that the server exits while this process cleans up.
   void release_server() const;
@@ -33,7 +33,7 @@ class EmbeddedSession {
   std::filesystem::path log_path_;
   FileDescriptor server_directory_;
   FileDescriptor session_;
-  pid_t started_server_id_ = 0;
+  std::string server_error_;  // The cause that the server sent before it exited.
 };
 
 }  // namespace heddle

@@ -1,8 +1,9 @@
 // The Unix socket whose connections tell the embedded server which clients are alive.
 //
 // The server first sends kSessionReady, or the reason why it cannot start. The client may then send
-// the ID of a run, which the server cancels when the connection ends. After the client's shutdown,
-// the server answers kSessionClosed, unless it exits.
+// the ID of a run, whose current generation the server cancels when the connection ends. After the
+// client's shutdown, the server answers kSessionClosed, unless it exits. A server that fails sends
+// the cause and exits.
 #pragma once
 
 #include <optional>

@@ -100,7 +100,8 @@ std::vector<TreeLimits> list_tree_limits(const RunInfo& run) {
 
 Error make_catch_up_error() {
   return {ErrorCode::kUnavailable,
-          "no majority of the storage nodes has caught up; start those that are down"};
+          "no majority of the storage nodes has caught up; start those that are down, and free "
+          "space on those that are full"};
 }
 
 }  // namespace heddle

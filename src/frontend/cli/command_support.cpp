@@ -55,7 +55,15 @@ Connection open_connection(const Arguments& arguments) {
   // Other commands share the server, so --jobs limits only the run.
   const uint32_t slot_count =
       std::clamp(arguments.job_count.value_or(0), get_default_job_count(), kMaxJobCount);
-  return Connection(std::make_unique<EmbeddedSession>(directory, slot_count));
+  auto session = std::make_unique<EmbeddedSession>(directory, slot_count);
+  if (const auto path = directory / kStorageDirectoryName / "store.salvaged";
+      std::filesystem::exists(path)) {
+    print_message(
+        "warning: the store was damaged, and runs or results may be missing; its old files are "
+        "in " +
+        path.string() + ", whose removal ends this warning");
+  }
+  return Connection(std::move(session));
 }
 
 Submission load_programs(const Arguments& arguments) {

@@ -32,6 +32,7 @@ ExitCode run_command_line(const std::vector<std::string>& words) {
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit status of children.
   // Without a DNS server, gRPC's default resolver, c-ares, times out on names in /etc/hosts.
   setenv("GRPC_DNS_RESOLVER", "native", /*overwrite=*/0);
   const heddle::ExitCode exit_code = heddle::run_command_line({argv + 1, argv + argc});

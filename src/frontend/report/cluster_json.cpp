@@ -33,6 +33,7 @@ Json build_storage_node_json(const StorageStatus& node) {
           {"error", node.error},
           {"is_serving", node.is_serving},
           {"is_caught_up", node.is_caught_up},
+          {"is_full", node.is_full},
           {"used_bytes", node.used_bytes},
           {"available_bytes", node.available_bytes},
           {"object_count", node.object_count}};
@@ -78,6 +79,7 @@ std::string format_cluster_status_json(const ClusterStatus& status) {
 
 std::string_view get_health_name(const StorageStatus& node) {
   if (!node.is_reachable) return "unreachable";
+  if (node.is_full) return "faulty";
   return node.is_serving && node.is_caught_up ? "healthy" : "recovering";
 }
 

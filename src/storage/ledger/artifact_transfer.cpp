@@ -37,6 +37,7 @@ void put_block(ReplicaSet& replicas, const std::string& run_id, ObjectKind kind,
                std::string_view content, Callback<> on_done) {
   v1::PutObjectRequest message;
   message.set_run_id(run_id);
+  message.set_may_use_reserve(replicas.reserve_run_ids.contains(run_id));
   message.mutable_object()->set_kind(static_cast<uint32_t>(kind));
   message.mutable_object()->set_id(id);
   QuorumRequest request{storage_methods::kPutBlock.path, message.SerializeAsString()};

@@ -9,6 +9,8 @@
 namespace heddle {
 
 inline constexpr size_t kCatalogPageBytes = size_t{4} << 20;
+// The message of the kPermissionDenied with which a node refuses a record of a lower epoch.
+inline constexpr char kStaleEpochMessage[] = "another coordinator has a higher epoch";
 
 // The period in which one coordinator may write the catalog. A node that holds a record of an epoch
 // has thereby promised to refuse all lower epochs.

@@ -42,7 +42,7 @@ void CatalogReplica::commit_records(std::vector<v1::CatalogRecord> records,
   if (std::ranges::any_of(records, [this](const v1::CatalogRecord& record) {
         return !record.is_copy() && get_record_version(record).epoch < promised_epoch_;
       })) {
-    return on_done(Error(ErrorCode::kPermissionDenied, "another coordinator has a higher epoch"));
+    return on_done(Error(ErrorCode::kPermissionDenied, kStaleEpochMessage));
   }
   std::erase_if(records, [this](const auto& record) { return !supersedes_stored_record(record); });
   if (records.empty()) return on_done(std::monostate());

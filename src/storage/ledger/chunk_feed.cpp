@@ -91,6 +91,7 @@ void ChunkFeed::list_nodes(bool awaits_all_nodes, Callback<bool> on_done) {
   awaits_all_nodes_ = awaits_all_nodes;
   on_listed_ = std::move(on_done);
   retry_count_ = 0;
+  denying_nodes_ = 0;
   deadline_ms_ = replicas_.get_time_ms() + replicas_.timeout_ms;
   start_round();
 }
@@ -144,7 +145,7 @@ void ChunkFeed::handle_page(size_t node, uint64_t round_number, Result<Page> pag
         response.is_caught_up() ? ListingState::kFinishedCaughtUp : ListingState::kFinished;
   } else {
     if (!on_listed_) return;
-    if (is_permanent_error(page.get_error())) {
+    if (replicas_.is_permanent_error(page.get_error(), node, denying_nodes_)) {
       return std::exchange(on_listed_, nullptr)(page.get_error());
     }
     listing.state = ListingState::kFailed;

@@ -92,6 +92,7 @@ class ChunkFeed {
   bool awaits_all_nodes_ = false;
   uint64_t round_number_ = 0;
   uint32_t retry_count_ = 0;
+  NodeMask denying_nodes_ = 0;
   int64_t deadline_ms_ = 0;
   OperationQueue write_backs_;
   TaskScope scope_;

@@ -19,42 +19,56 @@ struct DiskMutation {
   std::string value;  // For kDeleteRange, the exclusive end key.
 };
 
+struct FreeSpace {
+  uint64_t available_bytes = 0;  // What new data may still occupy.
+  uint64_t reserve_bytes = 0;    // What compactions, seals and recovery may occupy in addition.
+};
+
 // Thread-safe; calls block. A failure throws kCorruptData if the stored data is damaged or
 // stays unreadable after a reopening, and kUnavailable otherwise.
-class Disk {
+class DiskReader {
  public:
   // Returns false to end the scan. It must not call the disk.
   using ScanVisitor = std::function<bool(std::string_view key, std::string_view value)>;
 
-  virtual ~Disk() = default;
-
-  // Opens the store, creating it if necessary; reopens it if it is open.
-  virtual void open_store() = 0;
-  // Moves a damaged store aside, and opens an empty one.
-  virtual void reset_store() = 0;
-  // Calls `salvage` with each store that was moved aside, until a call for it has returned.
-  virtual void salvage_damaged_stores(const std::function<void(Disk&)>& salvage) = 0;
+  virtual ~DiskReader() = default;
 
   virtual std::optional<std::string> read_value(const std::string& key) = 0;
   // Visits the keys from `begin_key` up to, but not including, `end_key`, in order. It may also
   // visit the keys that a kDeleteRange has removed, until compact_range has covered them.
   virtual void scan_range(const std::string& begin_key, const std::string& end_key,
                           const ScanVisitor& visit) = 0;
+};
+
+class Disk : public DiskReader {
+ public:
+  // Opens the store, creating it if necessary; reopens it if it is open. A store that lacks a write
+  // but has a later one is damaged.
+  virtual void open_store() = 0;
+  // Moves a damaged store aside, and opens an empty one.
+  virtual void reset_store() = 0;
+  // Calls `salvage` for each store that was moved aside, until all calls for it have returned. Each
+  // call scans one part of the store, which may have outdated values, and reads from all parts.
+  virtual void salvage_damaged_stores(const std::function<void(DiskReader&)>& salvage) = 0;
 
   // Applies `mutations` atomically. They are durable only after sync_writes.
   virtual void write_batch(const std::vector<DiskMutation>& mutations) = 0;
   virtual void sync_writes() = 0;
 
+  // Deletes the keys of a range, and releases the part of their space that needs no rewriting.
+  virtual void discard_range(const std::string& begin_key, const std::string& end_key) = 0;
   // Releases the space of the deleted keys in a range.
   virtual void compact_range(const std::string& begin_key, const std::string& end_key) = 0;
   virtual uint64_t get_used_bytes() = 0;
-  // What new data may still occupy. It excludes a reserve for deletions and compactions.
-  virtual uint64_t get_available_bytes() = 0;
+  // The used bytes without temporary and obsolete files.
+  virtual uint64_t get_live_bytes() = 0;
+  virtual FreeSpace get_free_space() = 0;
 };
 
 // A RocksDB database under `directory`. Nothing is accessed before open_store.
 // A replica drops the writes after a damaged log record, since its peers supply them again.
-// With `is_only_copy`, open_store instead moves the store aside for salvage_damaged_stores.
+// With `is_only_copy`, open_store instead moves the store aside for salvage_damaged_stores. If the
+// only copy has lost a synced write in another way, open_store throws and changes no file.
 std::shared_ptr<Disk> make_rocksdb_disk(const std::string& directory, bool is_only_copy = false);
 
 }  // namespace heddle

@@ -2,9 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <bit>
+
 #include "base/hash.h"
 #include "base/log.h"
 #include "search/chunk/chunk.h"
+#include "storage/ledger/catalog_record.h"
 #include "storage/ledger/replica_set.h"
 #include "storage/ledger/storage_methods.h"
 
@@ -22,9 +25,11 @@ struct ChunkRequest {
   QuorumRequest write;
 };
 
-ChunkRequest make_chunk_request(const std::string& chunk_bytes) try {
+ChunkRequest make_chunk_request(const std::string& chunk_bytes,
+                                const std::set<std::string>& reserve_run_ids) try {
   v1::PutObjectRequest request;
   request.set_run_id(read_chunk_header(chunk_bytes).scope.run_id);
+  request.set_may_use_reserve(reserve_run_ids.contains(request.run_id()));
   request.mutable_object()->set_kind(static_cast<uint32_t>(ObjectKind::kChunk));
   request.mutable_object()->set_id(compute_content_hash(chunk_bytes));
   request.mutable_object()->set_content(chunk_bytes);
@@ -65,9 +70,16 @@ Error ReplicaSet::make_quorum_error(std::string_view action,
   return {ErrorCode::kUnavailable, message};
 }
 
-bool is_permanent_error(const Error& error) {
-  return error.get_code() == ErrorCode::kInvalidInput || error.get_code() == ErrorCode::kNotFound ||
-         error.get_code() == ErrorCode::kPermissionDenied;
+bool ReplicaSet::is_permanent_error(const Error& error, size_t node,
+                                    NodeMask& denying_nodes) const {
+  // A node with peers repairs its store.
+  if (error.get_code() == ErrorCode::kCorruptData) return get_node_count() == 1;
+  if (error.get_code() == ErrorCode::kPermissionDenied) {
+    denying_nodes |= 1U << node;
+    return std::string_view(error.what()) == kStaleEpochMessage ||
+           get_node_count() - std::popcount(denying_nodes) < get_majority_count(get_node_count());
+  }
+  return error.get_code() == ErrorCode::kInvalidInput || error.get_code() == ErrorCode::kNotFound;
 }
 
 LedgerClient::LedgerClient(EventLoop& loop, Transport& transport, LedgerClientOptions options)
@@ -79,7 +91,9 @@ EventLoop& LedgerClient::get_loop() const { return replicas_->scope.get_loop(); 
 
 void LedgerClient::put_chunk(std::string chunk_bytes, Callback<> on_done) {
   replicas_->scope.run_blocking_task<ChunkRequest>(
-      [chunk_bytes = std::move(chunk_bytes)] { return make_chunk_request(chunk_bytes); },
+      [chunk_bytes = std::move(chunk_bytes), run_ids = replicas_->reserve_run_ids] {
+        return make_chunk_request(chunk_bytes, run_ids);
+      },
       [this, on_done = std::move(on_done)](Result<ChunkRequest> result) {
         if (!result.is_ok()) return on_done(result.get_error());
         ChunkRequest& request = result.get_value();
@@ -99,6 +113,11 @@ void LedgerClient::get_chunk(const std::string& run_id, const ObjectId& chunk_id
                   if (!objects.is_ok()) return on_bytes(objects.get_error());
                   on_bytes(std::move(objects.get_value().front().content));
                 });
+}
+
+void LedgerClient::set_reserve_access(const std::string& run_id, bool may_use_reserve) {
+  replicas_->reserve_run_ids.erase(run_id);
+  if (may_use_reserve) replicas_->reserve_run_ids.insert(run_id);
 }
 
 void LedgerClient::delete_run(const std::string& run_id, Callback<> on_done) {

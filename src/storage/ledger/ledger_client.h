@@ -43,6 +43,9 @@ class LedgerClient {
                     Callback<std::string> on_artifact_id);
   void get_artifact(const std::string& artifact_id, Callback<std::string> on_bytes);
 
+  // Whether this client's writes of the run may use the reserve of a full disk, as a seal's do.
+  void set_reserve_access(const std::string& run_id, bool may_use_reserve);
+
   // Permanently deletes the run's chunks, and the artifacts that no other run references.
   void delete_run(const std::string& run_id, Callback<> on_done);
 

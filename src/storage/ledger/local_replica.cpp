@@ -14,6 +14,7 @@ constexpr size_t kMaxWaitingReads = 4096;
 constexpr uint64_t kWriteOverheadBytes = 1024;
 constexpr int64_t kFirstScrubDelayMs = 10'000;
 constexpr int64_t kScrubPauseMs = 200;
+constexpr int64_t kCompactionRetryDelayMs = 5'000;
 
 }  // namespace
 
@@ -33,6 +34,7 @@ LocalReplica::LocalReplica(EventLoop& loop, const StorageNodeOptions& options, s
   epoch_[node_index] = loop.generate_random_number() | 1;
   // Without a peer there is nothing to repair from.
   if (epoch_.size() > 1) schedule_scrub(kFirstScrubDelayMs, "");
+  request_compaction();
 }
 
 const v1::StoredRunState& LocalReplica::get_run(const std::string& run_id) const {
@@ -127,7 +129,7 @@ void LocalReplica::finish_commit(const std::vector<WriteGroup>& groups,
   }
   for (const auto& [run_id, run] : result.get_value().changed_runs) {
     runs_[run_id] = run;
-    if (run.is_deleted()) compact_run(run_id);
+    if (run.is_deleted()) request_compaction();
   }
   write_counter_.add_value(static_cast<double>(result.get_value().statuses.size()));
   auto next_status = result.get_value().statuses.begin();
@@ -175,17 +177,25 @@ void LocalReplica::run_read(std::function<void(const ObjectStore&)> read, Callba
       });
 }
 
-void LocalReplica::compact_run(const std::string& run_id) {
-  compactions_.add_operation([this, run_id](const EventLoop::Task& release) {
-    scope_.run_blocking_task([store = store_, run_id] { store->compact_run(run_id); },
-                             [release, run_id](const Result<>& result) {
-                               release();
-                               if (result.is_ok()) return;
-                               log_warning(
-                                   "compaction failed",
-                                   {{"run_id", run_id}, {"error", result.get_error().what()}});
-                             });
-  });
+void LocalReplica::request_compaction() {
+  // A compaction that has not started covers this deletion too.
+  if (pending_compaction_count_ > 1) return;
+  ++pending_compaction_count_;
+  compactions_.add_operation(std::bind_front(&LocalReplica::run_compaction, this));
+}
+
+void LocalReplica::run_compaction(const EventLoop::Task& release) {
+  const auto on_result = [this, release](const Result<>& result) {
+    if (!result.is_ok()) {
+      log_warning("compaction failed", {{"error", result.get_error().what()}});
+      return scope_.post_task(kCompactionRetryDelayMs,
+                              [this, release] { run_compaction(release); });
+    }
+    --pending_compaction_count_;
+    ++finished_compaction_count_;
+    release();
+  };
+  scope_.run_blocking_task([store = store_] { store->compact_deleted_runs(); }, on_result);
 }
 
 void LocalReplica::schedule_scrub(int64_t delay_ms, const std::string& cursor) {

@@ -33,6 +33,12 @@ class LocalReplica {
   const RunStates& get_runs() const { return runs_; }
   const v1::StoredRunState& get_run(const std::string& run_id) const;
 
+  // The number of finished compactions, or nothing while a deleted run may still occupy space.
+  std::optional<uint64_t> get_compaction_count() const {
+    return pending_compaction_count_ == 0 ? std::optional(finished_compaction_count_)
+                                          : std::nullopt;
+  }
+
   // Validates and commits `writes`. `on_status` receives the first status other than kStored, if
   // any, and runs after get_runs reflects the writes.
   void write_objects(std::vector<StoreWrite> writes, Callback<WriteStatus> on_status);
@@ -65,7 +71,8 @@ class LocalReplica {
   void run_read(std::function<void(const ObjectStore&)> read, Callback<> on_done);
   void start_commit();
   void finish_commit(const std::vector<WriteGroup>& groups, Result<CommitResult> result);
-  void compact_run(const std::string& run_id);
+  void request_compaction();
+  void run_compaction(const EventLoop::Task& release);
   void schedule_scrub(int64_t delay_ms, const std::string& cursor);
   void report_failure();
 
@@ -87,6 +94,8 @@ class LocalReplica {
   std::map<std::string, RunValidations> validations_by_run_;  // The catalog has the empty run ID.
   OperationQueue reads_;
   OperationQueue compactions_;
+  uint64_t pending_compaction_count_ = 0;
+  uint64_t finished_compaction_count_ = 0;
   Counter write_counter_{"heddle_storage_writes_total", "Object writes committed."};
   LatencyHistogram commit_latency_{"heddle_storage_commit_seconds", "Time of one write and sync."};
   TaskScope scope_;

@@ -122,7 +122,7 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
       std::ranges::move(batch.get_value().objects, std::back_inserter(objects_));
       return fetch_remainder();
     }
-    if (!batch.is_ok() && is_permanent_error(batch.get_error())) {
+    if (!batch.is_ok() && replicas_.is_permanent_error(batch.get_error(), node, denying_nodes_)) {
       return finish_fetch(batch.get_error());
     }
     const std::string absence = fmt::format("object {} is not stored", ids_[objects_.size()]);
@@ -150,6 +150,7 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
   Callback<std::vector<FetchedObject>> on_objects_;
   std::vector<FetchedObject> objects_;
   std::vector<std::string> errors_;
+  NodeMask denying_nodes_ = 0;
   Round round_;
   int64_t deadline_ms_ = 0;
   uint32_t retry_count_ = 0;

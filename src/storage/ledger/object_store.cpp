@@ -87,6 +87,10 @@ v1::StorageObject decode_stored_object(const ObjectId& id, std::string_view valu
   return object;
 }
 
+uint64_t get_object_digest(const ObjectId& id) {
+  return std::stoull(id.substr(0, 16), nullptr, 16);
+}
+
 void validate_write(StoreWrite& write) try {
   if (write.catalog_record) return;
   require_valid(!write.run_id.empty() && write.run_id.size() <= kMaxRunIdLength &&
@@ -109,7 +113,8 @@ struct ObjectStore::Transaction {
   std::set<std::string> marker_keys;
   std::map<ObjectId, uint64_t> reference_counts;
   std::set<std::string> changed_run_ids;
-  uint64_t available_bytes = 0;
+  FreeSpace free_space;
+  uint64_t allocated_bytes = 0;
 };
 
 StoreContents ObjectStore::open_store(bool is_damaged) {
@@ -133,7 +138,7 @@ StoreContents ObjectStore::open_store(bool is_damaged) {
   });
   // A crashed process can leave writes that are readable but not yet durable.
   if (version) disk_->sync_writes();
-  disk_->salvage_damaged_stores([this](Disk& damaged) { salvage_objects(damaged); });
+  disk_->salvage_damaged_stores([this](DiskReader& damaged) { salvage_objects(damaged); });
   StoreContents contents{runs_};
   disk_->scan_range("k", "l", [&](std::string_view, std::string_view value) {
     contents.catalog_records.push_back(
@@ -145,7 +150,7 @@ StoreContents ObjectStore::open_store(bool is_damaged) {
 
 CommitResult ObjectStore::commit_writes(const std::vector<StoreWrite>& writes) {
   CommitResult result;
-  Transaction transaction{.available_bytes = disk_->get_available_bytes()};
+  Transaction transaction{.free_space = disk_->get_free_space()};
   if (!has_current_version_)
     transaction.mutations.push_back({.key = kVersionKey, .value = kStoreVersion});
   bool changes_catalog = false;
@@ -222,8 +227,15 @@ WriteStatus ObjectStore::add_object(const StoreWrite& write, Transaction& transa
   uint64_t size_bytes = object.content().size() + write.summary.size();
   if (is_chunk || get_reference_count(object.id(), transaction) == 0) {
     if (!object.has_content()) return WriteStatus::kNeedsContent;
-    if (size_bytes >= transaction.available_bytes) return WriteStatus::kDiskFull;
-    transaction.available_bytes -= size_bytes;
+    // During a flush, the object is in the write-ahead log and in a table file.
+    const uint64_t required_bytes = 2 * size_bytes;
+    const auto [available_bytes, reserve_bytes] = transaction.free_space;
+    if (transaction.allocated_bytes + required_bytes >=
+        available_bytes + (write.may_use_reserve ? reserve_bytes : 0)) {
+      refused_bytes_ = required_bytes;
+      return WriteStatus::kDiskFull;
+    }
+    transaction.allocated_bytes += required_bytes;
     transaction.mutations.push_back(
         {.key = object_key, .value = static_cast<char>(kind) + object.content()});
   } else {
@@ -241,7 +253,7 @@ WriteStatus ObjectStore::add_object(const StoreWrite& write, Transaction& transa
   run.set_object_count(run.object_count() + 1);
   if (is_chunk) run.set_chunk_count(run.chunk_count() + 1);
   run.set_stored_bytes(run.stored_bytes() + size_bytes);
-  run.set_digest(run.digest() + std::stoull(object.id().substr(0, 16), nullptr, 16));
+  run.set_digest(run.digest() + get_object_digest(object.id()));
   transaction.marker_keys.insert(marker_key);
   transaction.mutations.push_back({.key = marker_key, .value = sequence});
   transaction.mutations.push_back(
@@ -262,6 +274,7 @@ void ObjectStore::delete_run(const std::string& run_id, Transaction& transaction
   for (const ObjectId& id : referenced_ids) --get_reference_count(id, transaction);
   transaction.mutations.push_back(
       {MutationKind::kDeleteRange, begin_key, make_run_key(run_id, kEndTag)});
+  if (runs_[run_id].object_count() > 0) transaction.mutations.push_back({.key = "u" + run_id});
   runs_[run_id].Clear();
   update_run(run_id, transaction).set_is_deleted(true);
 }
@@ -320,26 +333,22 @@ v1::ListEntriesResponse ObjectStore::list_objects(const std::string& run_id,
                                                 add_entry);
 }
 
-std::string ObjectStore::scrub_objects(const std::string& cursor) const {
-  std::string next_cursor;
-  size_t byte_count = 0;
-  disk_->scan_range(cursor, {kEndTag}, [&](std::string_view key, std::string_view value) {
-    if (byte_count >= kPageBytes) {
-      next_cursor = key;
-      return false;
-    }
-    byte_count += key.size() + value.size();
-    if (key.starts_with('b') || parse_run_key(key).tag == kChunkTag) {
-      decode_stored_object(get_key_object_id(key), value);
-    }
+void ObjectStore::compact_deleted_runs() const {
+  std::vector<DiskMutation> marker_deletions;
+  std::vector<std::pair<std::string, std::string>> ranges;
+  disk_->scan_range("u", "v", [&](std::string_view key, std::string_view) {
+    const std::string run_id(key.substr(1));
+    marker_deletions.push_back({MutationKind::kDelete, std::string(key)});
+    ranges.emplace_back(make_run_key(run_id, kReferenceTag), make_run_key(run_id, kEndTag));
     return true;
   });
-  return next_cursor;
-}
-
-void ObjectStore::compact_run(const std::string& run_id) const {
-  disk_->compact_range(make_run_key(run_id, kReferenceTag), make_run_key(run_id, kEndTag));
+  if (ranges.empty()) return;
+  disk_->sync_writes();  // The scan also sees the deletions of a running commit.
+  for (const auto& [begin_key, end_key] : ranges) disk_->discard_range(begin_key, end_key);
+  for (const auto& [begin_key, end_key] : ranges) disk_->compact_range(begin_key, end_key);
   disk_->compact_range("b", "c");
+  disk_->compact_range("k", "l");
+  disk_->write_batch(marker_deletions);
 }
 
 }  // namespace heddle

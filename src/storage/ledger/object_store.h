@@ -1,6 +1,7 @@
 // The layout of objects on one disk. docs/contributors/formats.md lists the keys.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
@@ -21,6 +22,7 @@ struct StoreWrite {
   std::string summary;                      // Set by validate_write, for a chunk.
   // If set, the write stores only this, also on a full disk.
   std::optional<v1::CatalogRecord> catalog_record;
+  bool may_use_reserve = false;  // See FreeSpace.
 };
 
 struct StoreContents {
@@ -31,6 +33,9 @@ struct StoreContents {
 // A stored object is its kind in one byte, then its content. Throws kCorruptData.
 v1::StorageObject decode_stored_object(const ObjectId& id, std::string_view value);
 
+// What an object adds to the digest of its run.
+uint64_t get_object_digest(const ObjectId& id);
+
 // Checks the IDs and the content, and computes the summary. Throws kInvalidInput.
 void validate_write(StoreWrite& write);
 
@@ -38,7 +43,8 @@ enum class WriteStatus : uint8_t { kStored, kNeedsContent, kRunDeleted, kDiskFul
 
 struct DiskUsage {
   uint64_t used_bytes = 0;
-  uint64_t available_bytes = 0;
+  uint64_t live_bytes = 0;
+  FreeSpace free_space;
 };
 
 struct CommitResult {
@@ -54,6 +60,10 @@ class ObjectStore {
 
   // With `is_damaged`, starts a new store that has the intact objects of the current one.
   StoreContents open_store(bool is_damaged);
+
+  // Throws kCorruptData unless each run's object count and digest, and each block's reference
+  // count, match the keys of the stored objects.
+  void verify_totals();
 
   // Applies validated writes in order, with one sync.
   CommitResult commit_writes(const std::vector<StoreWrite>& writes);
@@ -73,16 +83,20 @@ class ObjectStore {
   // Verifies a few megabytes from `cursor` on. Returns the next cursor, or "" at the end.
   std::string scrub_objects(const std::string& cursor) const;
 
-  // Releases the space of a deleted run.
-  void compact_run(const std::string& run_id) const;
+  // Releases the space of the deleted runs, also of those whose compaction was interrupted.
+  void compact_deleted_runs() const;
 
-  DiskUsage get_usage() const { return {disk_->get_used_bytes(), disk_->get_available_bytes()}; }
+  DiskUsage get_usage() const {
+    return {disk_->get_used_bytes(), disk_->get_live_bytes(), disk_->get_free_space()};
+  }
+  // Whether no space is available, or too little for the object that was last refused.
+  bool is_full() const { return disk_->get_free_space().available_bytes <= refused_bytes_; }
 
  private:
   struct Transaction;
 
   std::optional<std::string> read_chunk(const std::string& run_id, const ObjectId& id) const;
-  void salvage_objects(Disk& damaged);
+  void salvage_objects(DiskReader& damaged);
   WriteStatus add_object(const StoreWrite& write, Transaction& transaction);
   void delete_run(const std::string& run_id, Transaction& transaction);
   uint64_t& get_reference_count(const ObjectId& id, Transaction& transaction) const;
@@ -93,6 +107,7 @@ class ObjectStore {
   RunStates runs_;
   uint64_t last_sequence_ = 0;
   bool has_current_version_ = false;
+  std::atomic<uint64_t> refused_bytes_ = 0;
 };
 
 }  // namespace heddle

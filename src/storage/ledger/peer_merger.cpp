@@ -14,6 +14,11 @@ bool is_chunk_entry(const v1::LedgerEntry& entry) {
   return static_cast<ObjectKind>(entry.kind()) == ObjectKind::kChunk;
 }
 
+void record_merge(MergeState& state, bool is_peer_caught_up) {
+  state.has_merged = true;
+  state.has_merged_caught_up_peer |= is_peer_caught_up;
+}
+
 }  // namespace
 
 PeerMerger::PeerMerger(EventLoop& loop, Transport& transport, const StorageNodeOptions& options,
@@ -67,13 +72,14 @@ void PeerMerger::handle_epoch(const v1::ExchangeEpochResponse& response) {
   }
   round_sequence_ = merged_sequence_;
   is_peer_caught_up_ = response.is_caught_up();
+  is_peer_catalog_caught_up_ = is_peer_caught_up_ || response.is_catalog_caught_up();
   remaining_runs_.clear();
   for (const v1::StoredRunState& run : response.runs()) {
     round_sequence_ = std::max(round_sequence_, run.last_sequence());
     // Deletions go first: they succeed on a full disk, and release space.
     run.is_deleted() ? remaining_runs_.push_front(run) : remaining_runs_.push_back(run);
   }
-  catalog_cursor_ < response.catalog_sequence() ? merge_catalog() : merge_next_run();
+  catalog_cursor_ < response.catalog_sequence() ? merge_catalog() : merge_runs();
 }
 
 bool PeerMerger::check_incarnation(const auto& page) {
@@ -99,11 +105,30 @@ void PeerMerger::merge_catalog() {
                                                 is_end = page.is_end()](const Result<>& result) {
       if (!result.is_ok()) return finish_round(result);
       catalog_cursor_ = cursor;
-      is_end ? merge_next_run() : merge_catalog();
+      is_end ? merge_runs() : merge_catalog();
     });
   };
   call_method(transport_, peer_name_, storage_methods::kListCatalog, request,
               kTransferTimeoutFactor * options_.peer_timeout_ms, scope_.bind_callback(on_page));
+}
+
+// Disks do not fill at the same byte, and no run is sealed without a caught-up majority. So
+// recovery may use the reserve, unless it would only waste the space that a deletion needs.
+void PeerMerger::merge_runs() {
+  may_use_reserve_ = false;
+  // Only a round that ended at a full disk merges the catalog without the objects.
+  if (object_state_.has_merged || !catalog_state_.has_merged) return merge_next_run();
+  replica_.read_store<DiskUsage>(&ObjectStore::get_usage, [this](Result<DiskUsage> usage) {
+    if (!usage.is_ok()) return finish_round(usage.get_error());
+    uint64_t missing_bytes = 0;
+    for (const v1::StoredRunState& remote : remaining_runs_) {
+      const v1::StoredRunState& local = replica_.get_run(remote.run_id());
+      if (local.is_deleted() || local.stored_bytes() >= remote.stored_bytes()) continue;
+      missing_bytes += remote.stored_bytes() - local.stored_bytes();
+    }
+    may_use_reserve_ = missing_bytes <= usage.get_value().free_space.reserve_bytes / 4;
+    merge_next_run();
+  });
 }
 
 void PeerMerger::merge_next_run() {
@@ -134,7 +159,6 @@ void PeerMerger::merge_next_run() {
                        }));
   }
   merged_sequence_ = round_sequence_;
-  has_merged_caught_up_peer_ = has_merged_caught_up_peer_ || is_peer_caught_up_;
   finish_round(std::monostate());
 }
 
@@ -218,9 +242,11 @@ void PeerMerger::copy_missing_objects(const Callback<>& on_done) {
 }
 
 void PeerMerger::store_writes(std::vector<StoreWrite> writes, const Callback<>& on_done) {
-  replica_.write_objects(std::move(writes), [on_done](Result<WriteStatus> status) {
+  for (StoreWrite& write : writes) write.may_use_reserve = may_use_reserve_;
+  replica_.write_objects(std::move(writes), [this, on_done](Result<WriteStatus> status) {
     if (!status.is_ok()) return on_done(status.get_error());
     if (status.get_value() == WriteStatus::kDiskFull) {
+      is_disk_full_ = true;
       return on_done(Error(ErrorCode::kUnavailable, "the local disk is full"));
     }
     on_done(std::monostate());
@@ -231,14 +257,17 @@ void PeerMerger::finish_round(const Result<>& result) {
   if (!result.is_ok() && !is_failing_) {
     log_warning("merge from peer failed",
                 {{"peer", peer_name_}, {"error", result.get_error().what()}});
-  } else if (result.is_ok() && (is_failing_ || !has_merged_)) {
+  } else if (result.is_ok() && (is_failing_ || !object_state_.has_merged)) {
     log_info("merged from peer", {{"peer", peer_name_}});
   }
   is_failing_ = !result.is_ok();
   has_finished_round_ = true;
-  has_merged_ = has_merged_ || result.is_ok();
-  scope_.post_task(has_merged_ ? options_.repair_interval_ms : kRecoveryRetryMs,
-                   [this] { start_round(); });
+  const bool is_disk_full = std::exchange(is_disk_full_, false);
+  if (result.is_ok()) record_merge(object_state_, is_peer_caught_up_);
+  if (result.is_ok() || is_disk_full) record_merge(catalog_state_, is_peer_catalog_caught_up_);
+  scope_.post_task(
+      object_state_.has_merged || is_disk_full ? options_.repair_interval_ms : kRecoveryRetryMs,
+      [this] { start_round(); });
 }
 
 }  // namespace heddle

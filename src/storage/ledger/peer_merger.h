@@ -9,6 +9,12 @@
 
 namespace heddle {
 
+// Whether a round has copied all that a peer had, either of the catalog or of everything.
+struct MergeState {
+  bool has_merged = false;
+  bool has_merged_caught_up_peer = false;  // The peer was caught up at the start of such a round.
+};
+
 // Copies from one peer, in rounds, the catalog records, objects and deletions that this node lacks.
 // A round starts once the peer has adopted the replica's incarnation, and includes everything that
 // the peer had committed by then. The first round is recovery, and the later ones are background
@@ -21,14 +27,15 @@ class PeerMerger {
              size_t peer_index);
 
   bool has_finished_round() const { return has_finished_round_; }
-  bool has_merged() const { return has_merged_; }
-  // Whether the peer was caught up at the start of a successful round.
-  bool has_merged_caught_up_peer() const { return has_merged_caught_up_peer_; }
+  MergeState get_object_state() const { return object_state_; }
+  // A round that ends at a full disk has still merged the catalog and the deletions.
+  MergeState get_catalog_state() const { return catalog_state_; }
 
  private:
   void start_round();
   void handle_epoch(const v1::ExchangeEpochResponse& response);
   void merge_catalog();
+  void merge_runs();
   // If `page` is of another incarnation than the round, ends the round and returns false.
   bool check_incarnation(const auto& page);
   void merge_next_run();
@@ -46,8 +53,8 @@ class PeerMerger {
   const size_t peer_index_;
   const std::string& peer_name_;
   bool has_finished_round_ = false;
-  bool has_merged_ = false;
-  bool has_merged_caught_up_peer_ = false;
+  MergeState object_state_;
+  MergeState catalog_state_;
   bool is_failing_ = false;
 
   // Progress, in the sequence numbers of the peer's current incarnation.
@@ -59,6 +66,9 @@ class PeerMerger {
   // The current round.
   uint64_t round_sequence_ = 0;
   bool is_peer_caught_up_ = false;
+  bool is_peer_catalog_caught_up_ = false;
+  bool may_use_reserve_ = false;
+  bool is_disk_full_ = false;
   std::deque<v1::StoredRunState> remaining_runs_;
   std::deque<v1::LedgerEntry> missing_entries_;
 

@@ -69,8 +69,9 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
     if (!result.is_ok()) {
       errors_[node] = result.get_error().what();
       failed_nodes_ |= 1U << node;
-      return is_permanent_error(result.get_error()) ? finish_write(result.get_error())
-                                                    : schedule_retry();
+      return replicas_.is_permanent_error(result.get_error(), node, denying_nodes_)
+                 ? finish_write(result.get_error())
+                 : schedule_retry();
     }
     failed_nodes_ &= ~(1U << node);
     const v1::PutObjectResponse& response = result.get_value();
@@ -107,6 +108,7 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
   NodeMask pending_nodes_ = 0;
   NodeMask acknowledged_nodes_ = 0;
   NodeMask failed_nodes_ = 0;
+  NodeMask denying_nodes_ = 0;
   uint32_t retry_count_ = 0;
   bool is_retry_scheduled_ = false;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,12 +26,18 @@ class ReplicaSet {
   Error make_quorum_error(std::string_view action,
                           const std::vector<std::string>& node_errors) const;
 
+  // Whether `error` from `node` ends an operation, because no later attempt can reach a majority.
+  // `denying_nodes` accumulates, over the operation, the nodes that deny this client access. Such a
+  // node, as one of another release, counts as down.
+  bool is_permanent_error(const Error& error, size_t node, NodeMask& denying_nodes) const;
+
   Transport& transport;
   const std::vector<std::string> node_names;
   const int64_t timeout_ms;
   std::vector<uint64_t> unanswered_write_bytes;  // By node.
   size_t preferred_node_index;                   // The node that answered the last read first.
   std::optional<int64_t> peak_read_time_ms;      // A decaying maximum over the recent reads.
+  std::set<std::string> reserve_run_ids;         // See LedgerClient::set_reserve_access.
   OperationQueue block_uploads;
   OperationQueue block_downloads;
   TaskScope scope;
@@ -40,9 +47,6 @@ inline bool has_caught_up_majority(const std::vector<StorageStatus>& storage_nod
   const size_t caught_up_count = std::ranges::count_if(storage_nodes, &StorageStatus::is_caught_up);
   return caught_up_count >= get_majority_count(storage_nodes.size());
 }
-
-// Whether no other node and no later attempt would answer differently.
-bool is_permanent_error(const Error& error);
 
 struct QuorumRequest {
   const char* path = nullptr;

@@ -1,7 +1,10 @@
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -13,9 +16,15 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "storage/ledger/disk.h"
+#include "storage/ledger/table_salvage.h"
+#include "storage/ledger/write_sequence.h"
 
 namespace heddle {
 namespace {
+
+constexpr uint64_t kMaxReserveBytes = uint64_t{256} << 20;
+// A compaction rewrites about 11 files before it removes any, and must fit in the reserve.
+constexpr uint64_t kFilesPerReserve = 16;
 
 // Replaces RocksDB's log file, whose writer aborts the process after an I/O error in Debian's
 // build.
@@ -32,14 +41,16 @@ class ForwardingLogger final : public rocksdb::Logger {
   }
 };
 
-rocksdb::Options make_database_options() {
+rocksdb::Options make_database_options(uint64_t reserve_bytes = kMaxReserveBytes) {
+  const uint64_t file_bytes = reserve_bytes / kFilesPerReserve;
   rocksdb::Options options;
   options.create_if_missing = true;
   options.max_background_jobs = 4;
-  options.max_bytes_for_level_base = size_t{128} << 20;
-  options.target_file_size_base = size_t{32} << 20;
+  options.max_bytes_for_level_base = 4 * file_bytes;
+  options.target_file_size_base = file_bytes;
+  options.max_compaction_bytes = reserve_bytes / 2;
   options.compression = rocksdb::kLZ4Compression;
-  options.write_buffer_size = size_t{32} << 20;
+  options.write_buffer_size = file_bytes;
   options.max_write_buffer_number = 4;
   // These shorten opening, which `heddle run` waits for.
   options.max_file_opening_threads = 1;
@@ -65,20 +76,25 @@ bool is_read_error(const rocksdb::Status& status) {
 class RocksDbDisk final : public Disk {
  public:
   explicit RocksDbDisk(std::filesystem::path path, bool is_only_copy = false)
-      : path_(std::move(path)), is_only_copy_(is_only_copy) {}
+      : path_(std::move(path)), is_only_copy_(is_only_copy), sequence_(path_, is_only_copy) {}
 
   void open_store() override {
     const std::unique_lock lock(mutex_);
     database_.reset();
     is_read_error_damage_ = has_read_error_.exchange(false);
-    try {
-      open_database();
-    } catch (const Error& error) {
-      if (!is_only_copy_ || error.get_code() != ErrorCode::kCorruptData) throw;
-      // Opening for reading tolerates a damaged write-ahead log, and no other damage.
-      if (!open_read_only_database()) throw;
-      replace_database();
+    // Opening for writing removes the files that the MANIFEST does not name, so the check is first.
+    std::unique_ptr<rocksdb::DB> reader;
+    if (has_database_files()) {
+      const rocksdb::Status status = open_read_only_database(make_store_options(), reader);
+      // The default options tolerate a damaged write-ahead log, and no other damage.
+      if (status.IsCorruption() && is_only_copy_ &&
+          open_read_only_database(make_database_options(), reader).ok()) {
+        reader.reset();
+        return replace_database();
+      }
+      check_status(status, "open");
     }
+    open_database(std::move(reader));
   }
 
   void reset_store() override {
@@ -87,10 +103,15 @@ class RocksDbDisk final : public Disk {
   }
 
   // The last salvaged store stays available for inspection.
-  void salvage_damaged_stores(const std::function<void(Disk&)>& salvage) override {
+  void salvage_damaged_stores(const std::function<void(DiskReader&)>& salvage) override {
     for (size_t index = count_damaged_stores(); index-- > 0;) {
       const std::string damaged_path = get_damaged_path(index);
-      if (RocksDbDisk damaged(damaged_path); damaged.open_damaged_database()) salvage(damaged);
+      RocksDbDisk damaged(damaged_path);
+      damaged.is_read_error_damage_ = true;
+      salvage_tables(
+          {damaged_path, path_.string() + ".logs", make_database_options(),
+           [&](const rocksdb::Status& status) { damaged.check_status(status, "salvage"); }},
+          salvage);
       const std::string salvaged_path = path_.string() + ".salvaged";
       std::filesystem::remove_all(salvaged_path);
       std::filesystem::rename(damaged_path, salvaged_path);
@@ -133,12 +154,28 @@ class RocksDbDisk final : public Disk {
                    "write");
     }
     const auto lock = begin_access();
-    check_status(database_->Write({}, &batch), "write");
+    check_status(write_status_.ok() ? sequence_.write_batch(*database_, batch) : write_status_,
+                 "write");
   }
 
   void sync_writes() override {
     const auto lock = begin_access();
-    check_status(database_->SyncWAL(), "sync");
+    if (write_status_.ok()) return check_status(sequence_.sync_writes(*database_), "sync");
+    if (syncfs(open_file(path_, O_RDONLY).get()) != 0) throw_system_error("sync " + path_.string());
+  }
+
+  void discard_range(const std::string& begin_key, const std::string& end_key) override {
+    {
+      const auto lock = begin_access();
+      const rocksdb::Slice begin(begin_key);
+      const rocksdb::Slice end(end_key);
+      check_status(write_status_, "compact");
+      check_status(rocksdb::DeleteFilesInRange(database_.get(), database_->DefaultColumnFamily(),
+                                               &begin, &end, /*include_end=*/false),
+                   "compact");
+    }
+    // A removed file may have held an earlier deletion of this range.
+    write_batch({{DiskMutation::Kind::kDeleteRange, begin_key, end_key}});
   }
 
   void compact_range(const std::string& begin_key, const std::string& end_key) override {
@@ -159,13 +196,54 @@ class RocksDbDisk final : public Disk {
     return byte_count;
   }
 
-  uint64_t get_available_bytes() override {
-    const std::filesystem::space_info space = std::filesystem::space(path_);
-    const uint64_t reserve_bytes = std::min<uint64_t>(uint64_t{256} << 20, space.capacity / 8);
-    return space.available - std::min<uint64_t>(space.available, reserve_bytes);
+  uint64_t get_live_bytes() override {
+    // In this order, a concurrent flush is not counted twice.
+    const uint64_t table_bytes = get_property(rocksdb::DB::Properties::kLiveSstFilesSize);
+    return table_bytes + get_property(rocksdb::DB::Properties::kCurSizeAllMemTables);
+  }
+
+  FreeSpace get_free_space() override {
+    const auto subtract_bytes = [](uint64_t total, uint64_t part) {
+      return total - std::min(total, part);
+    };
+    const uint64_t reserve_bytes = get_reserve_bytes();
+    const uint64_t file_bytes = reserve_bytes / kFilesPerReserve;
+    // Without space for its next flush, the store can neither delete a run nor open for writing.
+    const uint64_t flush_bytes =
+        std::max(file_bytes, get_property(rocksdb::DB::Properties::kCurSizeAllMemTables));
+    const uint64_t free_bytes =
+        subtract_bytes(std::filesystem::space(path_).available, flush_bytes);
+    const uint64_t available_bytes = subtract_bytes(free_bytes, reserve_bytes - file_bytes);
+    return {available_bytes, free_bytes - available_bytes};
   }
 
  private:
+  uint64_t get_property(const std::string& name) {
+    const auto lock = begin_access();
+    uint64_t value = 0;
+    database_->GetIntProperty(name, &value);
+    return value;
+  }
+
+  uint64_t get_reserve_bytes() const {
+    return std::min<uint64_t>(kMaxReserveBytes, std::filesystem::space(path_).capacity / 8);
+  }
+
+  rocksdb::Options make_store_options() const {
+    rocksdb::Options options = make_database_options(get_reserve_bytes());
+    if (is_only_copy_) {
+      options.wal_recovery_mode = rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
+    }
+    return options;
+  }
+
+  bool has_database_files() const {
+    return std::filesystem::exists(path_) &&
+           std::ranges::any_of(std::filesystem::directory_iterator(path_), [](const auto& file) {
+             return file.path().filename() == "CURRENT" || file.path().extension() == ".sst";
+           });
+  }
+
   std::string get_damaged_path(size_t index) const {
     return fmt::format("{}.damaged.{}", path_.string(), index);
   }
@@ -176,20 +254,12 @@ class RocksDbDisk final : public Disk {
     return count;
   }
 
-  // Rebuilds the database's metadata from its readable files. Returns whether it then opens.
-  bool open_damaged_database() {
-    is_read_error_damage_ = true;
-    if (rocksdb::RepairDB(path_, make_database_options()).ok()) {
-      database_ = open_read_only_database();
-    }
-    return database_ != nullptr;
-  }
-
-  // Returns null on failure.
-  std::unique_ptr<rocksdb::DB> open_read_only_database() const {
+  rocksdb::Status open_read_only_database(const rocksdb::Options& options,
+                                          std::unique_ptr<rocksdb::DB>& reader) const {
     rocksdb::DB* database = nullptr;
-    rocksdb::DB::OpenForReadOnly(make_database_options(), path_, &database).PermitUncheckedError();
-    return std::unique_ptr<rocksdb::DB>(database);
+    rocksdb::Status status = rocksdb::DB::OpenForReadOnly(options, path_, &database);
+    reader.reset(database);
+    return status;
   }
 
   void replace_database() {
@@ -198,17 +268,22 @@ class RocksDbDisk final : public Disk {
     if (std::filesystem::exists(path_)) {
       std::filesystem::rename(path_, get_damaged_path(count_damaged_stores()));
     }
-    open_database();
+    sequence_.reset_sequence();
+    open_database(nullptr);
   }
 
-  void open_database() {
+  // `reader` is the existing database, if any. It serves reads if the disk has no space to open it
+  // for writing.
+  void open_database(std::unique_ptr<rocksdb::DB> reader) {
+    check_status(sequence_.load_sequence(reader.get()), "open");
     std::filesystem::create_directories(path_);
     rocksdb::DB* database = nullptr;
-    rocksdb::Options options = make_database_options();
-    if (is_only_copy_) {
-      options.wal_recovery_mode = rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
+    write_status_ = rocksdb::DB::Open(make_store_options(), path_, &database);
+    if (write_status_.IsNoSpace() && reader) {
+      database_ = std::move(reader);
+      return;
     }
-    check_status(rocksdb::DB::Open(options, path_, &database), "open");
+    check_status(write_status_, "open");
     database_.reset(database);
   }
 
@@ -228,10 +303,13 @@ class RocksDbDisk final : public Disk {
     std::string message =
         fmt::format("cannot {} store {}: {}", action, path_.string(), status.ToString());
     if (is_damaged && is_only_copy_) {
-      message +=
-          "; the store is damaged and has no replica: restore it from a backup, or move it away to "
-          "start without the stored runs";
+      message += fmt::format(
+          "; the store is damaged and has no replica: restore it from a backup, rename it to {} to "
+          "continue with its intact data, or move it away to "
+          "start without the stored runs",
+          get_damaged_path(count_damaged_stores()));
     }
+    if (status.IsNoSpace()) message += "; the disk is full, so remove other files or add space";
     throw Error(is_damaged ? ErrorCode::kCorruptData : ErrorCode::kUnavailable, message);
   }
 
@@ -239,6 +317,8 @@ class RocksDbDisk final : public Disk {
   const bool is_only_copy_;
   std::shared_mutex mutex_;  // Held exclusively while database_ is replaced.
   std::unique_ptr<rocksdb::DB> database_;
+  WriteSequence sequence_;
+  rocksdb::Status write_status_;              // If not OK, why database_ is read-only.
   std::atomic<bool> has_read_error_ = false;  // Since the store was last opened.
   bool is_read_error_damage_ = false;         // A read error preceded that opening.
 };

@@ -20,6 +20,10 @@ Error make_deleted_run_error(const std::string& run_id) {
   return {ErrorCode::kNotFound, fmt::format("run {} has been deleted", run_id)};
 }
 
+Error make_disk_full_error() {
+  return {ErrorCode::kUnavailable, "the disk is full; delete runs or add space"};
+}
+
 }  // namespace
 
 class StorageNode::Service {
@@ -57,6 +61,10 @@ class StorageNode::Service {
     return storage_methods::convert_status(options_.node_name, make_status_response());
   }
 
+  void check_free_space() const {
+    if (incarnation_ && store_->is_full()) throw make_disk_full_error();
+  }
+
  private:
   // Everything that is discarded when the store is reopened.
   struct Incarnation {
@@ -89,7 +97,12 @@ class StorageNode::Service {
 
   void open_store(bool is_damaged) {
     scope_.run_blocking_task<StoreContents>(
-        [store = store_, is_damaged] { return store->open_store(is_damaged); },
+        [store = store_, is_damaged, has_peers = names_.size() > 1] {
+          StoreContents contents = store->open_store(is_damaged);
+          // Recovery skips the runs whose totals equal a peer's.
+          if (has_peers) store->verify_totals();
+          return contents;
+        },
         [this](Result<StoreContents> contents) {
           contents.is_ok() ? start_incarnation(std::move(contents.get_value()))
                            : handle_disk_failure(contents.get_error());
@@ -117,6 +130,10 @@ class StorageNode::Service {
 
   // A damaged store is replaced and recovered from the peers, unless it is the only copy.
   void handle_disk_failure(const Error& error) {
+    if (options_.on_store_failure &&
+        (!incarnation_ || error.get_code() == ErrorCode::kCorruptData)) {
+      options_.on_store_failure(error);
+    }
     const bool is_damaged = error.get_code() == ErrorCode::kCorruptData && names_.size() > 1;
     if (disk_error_ != error.what()) {
       log_error(is_damaged ? "store is damaged; recovering from peers" : "disk failure",
@@ -127,26 +144,30 @@ class StorageNode::Service {
     scope_.post_task(kReopenDelayMs, [this, is_damaged] { open_store(is_damaged); });
   }
 
-  size_t count_merged_peers() const {
-    return std::ranges::count_if(incarnation_->mergers, &PeerMerger::has_merged);
+  using MergeStateGetter = MergeState (PeerMerger::*)() const;
+
+  size_t count_peers(MergeStateGetter get_state, bool MergeState::*condition) const {
+    return std::ranges::count_if(incarnation_->mergers, condition, get_state);
   }
 
   // The node has merged from every peer that is up, and forms a majority with those.
-  bool is_serving() const {
+  bool is_serving(MergeStateGetter get_state = &PeerMerger::get_object_state) const {
     return incarnation_ &&
            std::ranges::all_of(incarnation_->mergers, &PeerMerger::has_finished_round) &&
-           count_merged_peers() + 1 >= get_majority_count(names_.size());
+           count_peers(get_state, &MergeState::has_merged) + 1 >= get_majority_count(names_.size());
   }
 
   // The merged peers intersect every majority that this node was part of. A peer that is not caught
   // up may have lost its disk too, so it counts only together with all others.
-  bool is_caught_up() const {
-    if (!is_serving()) return false;
-    const size_t caught_up_count =
-        std::ranges::count_if(incarnation_->mergers, &PeerMerger::has_merged_caught_up_peer);
+  bool is_caught_up(MergeStateGetter get_state = &PeerMerger::get_object_state) const {
+    if (!is_serving(get_state)) return false;
+    const size_t merged_count = count_peers(get_state, &MergeState::has_merged);
+    const size_t caught_up_count = count_peers(get_state, &MergeState::has_merged_caught_up_peer);
     return caught_up_count >= get_majority_count(names_.size()) ||
-           count_merged_peers() == names_.size() - 1;
+           merged_count == names_.size() - 1;
   }
+
+  bool is_catalog_caught_up() const { return is_caught_up(&PeerMerger::get_catalog_state); }
 
   LocalReplica& get_open_replica() {
     if (incarnation_) return incarnation_->replica;
@@ -180,8 +201,7 @@ class StorageNode::Service {
         return respond(make_deleted_run_error(run_id));
       }
       if (status.get_value() == WriteStatus::kDiskFull) {
-        return respond(
-            Error(ErrorCode::kUnavailable, "the disk is full; delete runs or add space"));
+        return respond(make_disk_full_error());
       }
       v1::PutObjectResponse response;
       response.set_needs_content(status.get_value() == WriteStatus::kNeedsContent);
@@ -198,7 +218,10 @@ class StorageNode::Service {
     if (kIsChunk != (static_cast<ObjectKind>(request.object().kind()) == ObjectKind::kChunk)) {
       throw Error(ErrorCode::kInvalidInput, "the object's kind does not match the method");
     }
-    commit_write({request.run_id(), std::move(*request.mutable_object())}, respond);
+    commit_write({.run_id = request.run_id(),
+                  .object = std::move(*request.mutable_object()),
+                  .may_use_reserve = request.may_use_reserve()},
+                 respond);
   }
 
   void copy_chunks(v1::CopyChunksRequest& request, const Callback<v1::PutObjectResponse>& respond) {
@@ -265,8 +288,8 @@ class StorageNode::Service {
 
   // Until it has caught up, the node may lack a promise that it gave before its start.
   void put_catalog(v1::PutCatalogRequest& request, const Callback<v1::PutObjectResponse>& respond) {
-    get_serving_replica();
-    if (!is_caught_up()) throw Error(ErrorCode::kUnavailable, "it has not caught up");
+    get_open_replica();
+    if (!is_catalog_caught_up()) throw Error(ErrorCode::kUnavailable, "it has not caught up");
     incarnation_->catalog->store_records({request.records().begin(), request.records().end()},
                                          chain_callback(respond, [this, respond](std::monostate) {
                                            v1::PutObjectResponse response;
@@ -280,7 +303,7 @@ class StorageNode::Service {
     const bool is_continued = request.incarnation() == get_open_replica().get_incarnation();
     v1::ListCatalogResponse response =
         incarnation_->catalog->list_records(is_continued ? request.after_sequence() : 0);
-    response.set_is_caught_up(is_caught_up());
+    response.set_is_caught_up(is_catalog_caught_up());
     set_epoch(response);
     respond(std::move(response));
   }
@@ -300,6 +323,7 @@ class StorageNode::Service {
     }
     v1::ExchangeEpochResponse response;
     response.set_is_caught_up(is_caught_up());
+    response.set_is_catalog_caught_up(is_catalog_caught_up());
     response.set_catalog_sequence(incarnation_->catalog->get_last_sequence());
     set_epoch(response);
     for (const auto& [run_id, run] : replica.get_runs()) {
@@ -313,8 +337,6 @@ class StorageNode::Service {
     response.set_is_serving(is_serving());
     response.set_is_caught_up(is_caught_up());
     response.set_error(disk_error_);
-    response.set_used_bytes(usage_.used_bytes);
-    response.set_available_bytes(usage_.available_bytes);
     if (!incarnation_) return response;
     for (const auto& [run_id, run] : incarnation_->replica.get_runs()) {
       if (!run.is_deleted()) *response.add_runs() = run;
@@ -325,11 +347,27 @@ class StorageNode::Service {
   void report_status(v1::StorageStatusRequest&,
                      const Callback<v1::StorageStatusResponse>& respond) {
     if (!incarnation_) return respond(make_status_response());
-    incarnation_->replica.read_store<DiskUsage>(&ObjectStore::get_usage,
-                                                [this, respond](Result<DiskUsage> usage) {
-                                                  if (usage.is_ok()) usage_ = usage.get_value();
-                                                  respond(make_status_response());
-                                                });
+    LocalReplica& replica = incarnation_->replica;
+    using Measurement = std::pair<DiskUsage, bool>;
+    const auto on_usage = [this, &replica, respond,
+                           compaction_count =
+                               replica.get_compaction_count()](Result<Measurement> result) {
+      v1::StorageStatusResponse response = make_status_response();
+      if (!result.is_ok()) return respond(std::move(response));
+      const auto& [usage, is_full] = result.get_value();
+      response.set_used_bytes(usage.used_bytes);
+      response.set_available_bytes(usage.free_space.available_bytes);
+      response.set_is_full(is_full);
+      if (is_full) response.set_error(make_disk_full_error().what());
+      // The measurement must not include a run that the response omits as deleted.
+      if (compaction_count && compaction_count == replica.get_compaction_count()) {
+        response.set_retained_bytes(usage.live_bytes);
+      }
+      respond(std::move(response));
+    };
+    replica.read_store<Measurement>(
+        [](const ObjectStore& store) { return Measurement(store.get_usage(), store.is_full()); },
+        on_usage);
   }
 
   Transport& transport_;
@@ -341,7 +379,6 @@ class StorageNode::Service {
   bool is_starting_ = true;
   std::vector<EventLoop::Task> deferred_requests_;
   std::string disk_error_;
-  DiskUsage usage_;  // As of the last status request.
   TaskScope scope_;
 };
 
@@ -352,5 +389,7 @@ StorageNode::StorageNode(EventLoop& loop, Transport& transport, std::shared_ptr<
 StorageNode::~StorageNode() = default;
 
 StorageStatus StorageNode::get_status() const { return service_->get_status(); }
+
+void StorageNode::check_free_space() const { service_->check_free_space(); }
 
 }  // namespace heddle

@@ -18,6 +18,8 @@ struct StorageNodeOptions {
   int64_t peer_timeout_ms = 3'000;
   int64_t scrub_interval_ms = 86'400'000;
   uint64_t max_queued_bytes = uint64_t{128} << 20;  // Writes beyond this are refused.
+  // Optional. It runs if the store is damaged or does not open. The node then tries again.
+  std::function<void(const Error&)> on_store_failure;
 };
 
 // One replica of the ledger. The constructor registers the handlers, then the node opens `disk`
@@ -28,7 +30,10 @@ class StorageNode {
               StorageNodeOptions options);
   ~StorageNode();
 
+  // Omits the disk usage.
   StorageStatus get_status() const;
+  // Throws kUnavailable, with the remedy, if the disk is full.
+  void check_free_space() const;
 
  private:
   class Service;

@@ -8,9 +8,11 @@ StorageStatus convert_status(const std::string& node_name,
                        .is_reachable = true,
                        .is_serving = response.is_serving(),
                        .is_caught_up = response.is_caught_up(),
+                       .is_full = response.is_full(),
                        .error = response.error(),
                        .used_bytes = response.used_bytes(),
-                       .available_bytes = response.available_bytes()};
+                       .available_bytes = response.available_bytes(),
+                       .retained_bytes = response.retained_bytes()};
   for (const v1::StoredRunState& run : response.runs()) {
     status.chunk_counts_by_run[run.run_id()] = run.chunk_count();
     status.object_count += run.object_count();

@@ -2,6 +2,7 @@
 // at once then loses only the objects that no node can read.
 #include "base/log.h"
 #include "base/task_scope.h"
+#include "storage/ledger/catalog_record.h"
 #include "storage/ledger/object_store.h"
 #include "storage/ledger/store_keys.h"
 
@@ -19,7 +20,7 @@ bool attempt_read(const std::function<void()>& read) {
   return false;
 }
 
-std::vector<StoreWrite> read_deletions(Disk& damaged) {
+std::vector<StoreWrite> read_deletions(DiskReader& damaged) {
   std::vector<StoreWrite> deletions;
   attempt_read([&] {
     damaged.scan_range("r", "s", [&](std::string_view, std::string_view value) {
@@ -33,7 +34,7 @@ std::vector<StoreWrite> read_deletions(Disk& damaged) {
   return deletions;
 }
 
-std::vector<StoreWrite> read_catalog_records(Disk& damaged) {
+std::vector<StoreWrite> read_catalog_records(DiskReader& damaged) {
   std::vector<StoreWrite> writes;
   attempt_read([&] {
     damaged.scan_range("k", "l", [&](std::string_view, std::string_view value) {
@@ -45,8 +46,21 @@ std::vector<StoreWrite> read_catalog_records(Disk& damaged) {
   return writes;
 }
 
+// Returns the first key of the first run that starts after `cursor`, or "".
+std::string find_next_run_key(DiskReader& damaged, const std::string& cursor) {
+  std::string next_key;
+  attempt_read([&] {
+    damaged.scan_range("r", "s", [&](std::string_view key, std::string_view) {
+      const std::string first_key = make_run_key(std::string(key.substr(1)), kReferenceTag);
+      if (first_key > cursor) next_key = first_key;
+      return next_key.empty();
+    });
+  });
+  return next_key;
+}
+
 // Reads the chunks and block references from `cursor` on, and advances it; to "" at the end.
-std::map<std::string, std::string> read_object_keys(Disk& damaged, std::string& cursor) {
+std::map<std::string, std::string> read_object_keys(DiskReader& damaged, std::string& cursor) {
   std::map<std::string, std::string> values;
   std::string last_key;
   size_t byte_count = 0;
@@ -60,14 +74,14 @@ std::map<std::string, std::string> read_object_keys(Disk& damaged, std::string& 
     });
   });
   if (last_key.empty()) {
-    cursor.clear();
+    cursor = is_intact ? "" : find_next_run_key(damaged, cursor);
   } else {
     cursor = is_intact ? last_key + '\0' : make_run_key(parse_run_key(last_key).run_id, kEndTag);
   }
   return values;
 }
 
-std::vector<StoreWrite> read_intact_objects(Disk& damaged, std::string& cursor) {
+std::vector<StoreWrite> read_intact_objects(DiskReader& damaged, std::string& cursor) {
   std::vector<StoreWrite> writes;
   for (auto& entry : read_object_keys(damaged, cursor)) {
     const RunKey key = parse_run_key(entry.first);
@@ -89,12 +103,14 @@ std::vector<StoreWrite> read_intact_objects(Disk& damaged, std::string& cursor) 
 
 }  // namespace
 
-void ObjectStore::salvage_objects(Disk& damaged) {
+void ObjectStore::salvage_objects(DiskReader& damaged) {
   commit_writes(read_deletions(damaged));
-  // Damaged stores are salvaged newest first, so a record that is already here is the later one.
   std::vector<StoreWrite> records = read_catalog_records(damaged);
   std::erase_if(records, [this](const StoreWrite& write) {
-    return disk_->read_value("k" + write.catalog_record->key()).has_value();
+    const auto value = disk_->read_value("k" + write.catalog_record->key());
+    v1::CatalogRecord stored;
+    return value && stored.ParseFromString(*value) &&
+           get_record_version(stored) >= get_record_version(*write.catalog_record);
   });
   commit_writes(records);
   for (std::string cursor = "d"; !cursor.empty();) {

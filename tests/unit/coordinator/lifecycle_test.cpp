@@ -259,6 +259,18 @@ TEST(LifecycleTest, ANewCoordinatorDeletesAnOldUnsubmittedUpload) {
   EXPECT_EQ(count_stored_runs(cluster), 0);
 }
 
+TEST(LifecycleTest, ACoordinatorThatIsPausedAtTheSubmissionKeepsTheDeadline) {
+  SimulatedCluster cluster({.worker_count = 1});
+  cluster.get_node("coordinator-0").set_paused(true);
+  cluster.simulation.run_for(4'000);
+  const std::string run_id = cluster.submit_run({kOversizedProgram}, {.deadline_ms = 40'000});
+  cluster.simulation.run_for(30'000);
+  cluster.get_node("coordinator-0").set_paused(false);
+  const int64_t wall_time_ms = get_wall_time_ms(cluster.wait_for_run(run_id));
+  EXPECT_GE(wall_time_ms, 40'000);
+  EXPECT_LT(wall_time_ms, 45'000);
+}
+
 TEST(LifecycleTest, RetentionDeletesByAge) {
   SimulatedCluster cluster({.coordinator = {.retention = {.max_age_ms = 200'000}}});
   const std::string old_id = cluster.submit_run({kSmallProgram});

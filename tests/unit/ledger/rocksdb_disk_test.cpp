@@ -57,7 +57,7 @@ TEST(RocksDbDiskTest, KeepsObjectsAcrossReopeningAndReleasesDeletedSpace) {
   EXPECT_GT(store.get_usage().used_bytes, 2'000'000U);
 
   store.commit_writes({{.run_id = "deleted"}});
-  store.compact_run("deleted");
+  store.compact_deleted_runs();
   store.open_store(false);  // Obsolete files are removed in the background; reopening awaits that.
   EXPECT_LT(store.get_usage().used_bytes, 500'000U);
   v1::GetObjectsRequest request;

@@ -1,9 +1,11 @@
 #include <gtest/gtest.h>
 
+#include <list>
 #include <set>
 
 #include "base/hash.h"
 #include "storage/ledger/chunk_feed.h"
+#include "storage/ledger/storage_methods.h"
 #include "support/chunk_fixtures.h"
 #include "unit/ledger/storage_cluster.h"
 
@@ -149,6 +151,60 @@ TEST(StorageTest, ScrubReplacesDamagedObject) {
   cluster.disks[0]->write_batch({{.key = key, .value = *intact_value + "x"}});
   cluster.simulation.run_for(20'000);
   EXPECT_EQ(cluster.disks[0]->read_value(key), intact_value);
+}
+
+void put_block(StorageCluster& cluster, const char* run_id) {
+  cluster.simulation
+      .await_result<std::string>(
+          [&](auto on_id) { cluster.ledger.put_artifact(run_id, "block", on_id); })
+      .get_value();
+}
+
+TEST(StorageTest, RecoversKeysThatItsTotalsCountButItsDiskLacks) {
+  for (const std::string prefix : {"drun/", "drun/e", "dother/a", "rother", "n", "b"}) {
+    SCOPED_TRACE(prefix);
+    StorageCluster cluster(3);
+    put_chunks(cluster, 0, 3);
+    put_block(cluster, "run");
+    put_block(cluster, "other");
+    cluster.simulation.run_for(100);
+    const auto has_prefix = [&](const auto& entry) { return entry.first.starts_with(prefix); };
+    MemoryDisk::Contents contents = cluster.disks[0]->get_synced_contents();
+    const size_t key_count = std::erase_if(contents, has_prefix);
+    ASSERT_GT(key_count, 0U);
+    cluster.disks[0]->restore_contents(contents);
+    cluster.start_node(0);
+    if (prefix == "b") cluster.simulation.run_for(20'000);  // Only the scrub reads the blocks.
+    ASSERT_TRUE(
+        cluster.simulation.run_until([&] { return cluster.get_status(0).is_caught_up; }, 5'000));
+    EXPECT_EQ(std::ranges::count_if(cluster.disks[0]->get_synced_contents(), has_prefix),
+              key_count);
+  }
+}
+
+TEST(StorageTest, NodesOfAnotherReleaseCountAsDown) {
+  StorageCluster cluster(3);
+  std::list<SimulatedNode> old_nodes;
+  const auto start_old_node = [&](size_t index) {
+    cluster.stop_node(index);
+    SimulatedNode& node = old_nodes.emplace_back(cluster.simulation, cluster.names[index]);
+    for (const char* path : {storage_methods::kPutChunk.path, storage_methods::kListChunks.path,
+                             storage_methods::kGetChunks.path}) {
+      node.register_handler(path, kClientRole, [](const std::string&, const auto& respond) {
+        respond(Error(ErrorCode::kPermissionDenied, "another protocol version"));
+      });
+    }
+  };
+  const size_t first_index = cluster.ledger.get_replicas().preferred_node_index;
+  start_old_node(first_index);
+  put_chunks(cluster, 0, 3);
+  EXPECT_EQ(list_chunks(cluster).ids.size(), 3U);
+  const auto read_chunk = std::bind_front(&LedgerClient::get_chunk, &cluster.ledger, "run",
+                                          compute_content_hash(make_numbered_chunk(0)));
+  EXPECT_TRUE(cluster.simulation.await_result<std::string>(read_chunk).is_ok());
+  start_old_node((first_index + 1) % 3);
+  EXPECT_EQ(get_error_code(cluster.put_chunk(make_numbered_chunk(3))),
+            ErrorCode::kPermissionDenied);
 }
 
 TEST(StorageTest, DamageOnAllNodesAtOnceLosesNoObjectWithAnIntactCopy) {

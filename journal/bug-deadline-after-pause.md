@@ -1,0 +1,11 @@
+# A paused coordinator extended a run's deadline
+
+**Found by** the independent tester of the cluster's histories (history 5).
+
+**Symptom.** A run with `--deadline 40s` stopped after 71 s.
+
+**Cause.** A coordinator counted from when it first saw the run, unless it had just started.
+
+**Fix.** If its last catalog refresh is over 2 s old, it takes the run's age from the wall clock, bounded by the time since that refresh.
+
+**Test.** `LifecycleTest.ACoordinatorThatIsPausedAtTheSubmissionKeepsTheDeadline`.

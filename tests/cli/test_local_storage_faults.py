@@ -1,0 +1,166 @@
+"""A damaged, full or removed data directory loses nothing silently, and blocks no command."""
+
+import random
+import shutil
+
+import pytest
+
+from support.background_run import make_endless_run_arguments, start_foreground_run
+from support.client import write_suite
+from support.store_faults import (
+    PAYLOAD_OFFSET,
+    damage_log_record,
+    damage_manifest_length,
+    damage_table,
+    fill_file_system,
+    mount_file_system,
+    remove_log,
+)
+
+TIMEOUT_SECONDS = 90
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+@pytest.fixture
+def store_directory(tmp_path):
+    return tmp_path / "data/storage/store"
+
+
+@pytest.fixture
+def runs(client, counter_program):
+    """The first two runs are in a table file each, and the third is in the write-ahead log."""
+    return [client.explore_program(counter_program, 2, count) for count in (1, 2, 3)]
+
+
+@pytest.mark.parametrize(
+    ("damage_store", "intact_count"),
+    [(damage_manifest_length, 3), (damage_log_record, 2), (remove_log, 2)],
+)
+def test_lost_writes_are_reported_and_the_rest_is_salvaged(
+    client, runs, store_directory, damage_store, intact_count
+):
+    damage_store(store_directory)
+    files = read_files(store_directory)
+    for _ in range(2):
+        assert "store.damaged.0" in client.run_command("list", exit_codes=(4,)).stderr
+    assert read_files(store_directory) == files
+
+    store_directory.rename(store_directory.with_name("store.damaged.0"))
+    for run in runs[:intact_count]:
+        assert client.read_report("report", run.run_id).report == run.report
+        assert len(run.list_schedules()) == run.get_program()["schedule_count"]
+
+
+def test_backup_over_a_newer_log_is_reported(client, counter_program, store_directory, tmp_path):
+    client.explore_program(counter_program, 2, 1)
+    shutil.copytree(store_directory, tmp_path / "backup")
+    for _ in range(2):
+        client.explore_program(counter_program, 2, 1)
+    shutil.copytree(tmp_path / "backup", store_directory, dirs_exist_ok=True)
+    assert "the store is damaged" in client.run_command("list", exit_codes=(4,)).stderr
+
+
+def test_commands_warn_of_a_salvage_until_its_files_are_removed(client, runs, store_directory):
+    damage_log_record(store_directory, PAYLOAD_OFFSET)
+    for _ in range(2):
+        result = client.run_command("list", exit_codes=(0,))
+        assert runs[0].run_id in result.stdout
+        assert "the store was damaged" in result.stderr
+    shutil.rmtree(store_directory.with_name("store.salvaged"))
+    assert client.run_command("list", exit_codes=(0,)).stderr == ""
+
+
+def test_salvage_reads_tables_with_overlapping_sequence_numbers(client, runs, store_directory):
+    """The compactions of a large store produce such tables too."""
+    (manifest_path,) = store_directory.glob("MANIFEST-*")
+    manifest_path.unlink()
+    shutil.copy(max(store_directory.glob("*.sst")), store_directory / "000999.sst")
+    store_directory.rename(store_directory.with_name("store.damaged.0"))
+    for run in runs:
+        assert client.read_report("report", run.run_id).report == run.report
+
+
+def test_damaged_table_ends_commands_and_is_salvaged(client, runs, store_directory):
+    damage_table(store_directory)
+    options = {"timeout": TIMEOUT_SECONDS}
+    result = client.run_command("resume", "--quiet", runs[1].run_id, exit_codes=(4,), **options)
+    assert "store.damaged.0" in result.stderr
+    # The next server first tries to seal the resumed run.
+    result = client.run_command("list", **options)
+    assert runs[0].run_id in result.stdout or "store.damaged.0" in result.stderr
+
+    store_directory.rename(store_directory.with_name("store.damaged.0"))
+    for run in (runs[0], runs[2]):
+        assert len(run.list_schedules()) == run.get_program()["schedule_count"]
+
+
+@pytest.mark.parametrize(
+    ("path", "cause"), [("data", "was removed"), ("data/storage", "are missing")]
+)
+def test_removed_directory_ends_the_run(client, counter_program, tmp_path, path, cause):
+    with start_foreground_run(client, make_endless_run_arguments(counter_program)) as (process, _):
+        # The server may create a file during the removal.
+        shutil.rmtree(tmp_path / path, ignore_errors=True)
+        _, message = process.communicate(timeout=TIMEOUT_SECONDS)
+    assert process.returncode == 4
+    assert cause in message
+
+
+@pytest.fixture
+def disk_directory(tmp_path):
+    with mount_file_system(tmp_path / "data", 256) as directory:
+        yield directory
+
+
+def test_full_disk_ends_the_run_and_deletion_frees_space(
+    disk_directory, client, counter_program, tmp_path
+):
+    (tmp_path / "input").write_bytes(random.Random(1).randbytes(24 << 20))
+    program = {"name": "large", "command": [counter_program, 2, 1], "files": ["input"]}
+    old_run = client.explore_suite(write_suite(tmp_path / "suite.toml", [program]))
+    with start_foreground_run(client, make_endless_run_arguments(counter_program)) as started:
+        process, run_id = started
+        fill_file_system(disk_directory, -(16 << 20))
+        _, message = process.communicate(timeout=TIMEOUT_SECONDS)
+    assert process.returncode == 4
+    assert "the disk is full; delete runs" in message
+
+    assert client.read_report("report", run_id).report["status"] == "incomplete"
+    assert client.read_report("report", old_run.run_id).report == old_run.report
+    client.run_command("delete", old_run.run_id, exit_codes=(0,))
+    assert client.explore_program(counter_program, 2, 2).exit_code == 0
+
+
+def test_deletion_frees_space_beside_files_that_exceed_the_free_space(
+    client, counter_program, tmp_path
+):
+    with mount_file_system(tmp_path / "data/storage", 64) as directory:
+        run_ids = []
+        for seed in range(4):
+            (tmp_path / "input").write_bytes(random.Random(seed).randbytes(9 << 20))
+            program = {"name": "large", "command": [counter_program, 1, 1], "files": ["input"]}
+            run_ids.append(
+                client.explore_suite(write_suite(tmp_path / "suite.toml", [program])).run_id
+            )
+        client.run_command("delete", run_ids[0], exit_codes=(0,))
+        assert shutil.disk_usage(directory).used < 35 << 20
+
+
+def test_salvage_is_repeated_after_a_full_disk(disk_directory, client, runs, store_directory):
+    store_directory.rename(store_directory.with_name("store.damaged.0"))
+    fill_file_system(disk_directory, (28 << 10) - (32 << 20))
+    client.run_command("list", exit_codes=(4,))
+    (disk_directory / "filler").unlink()
+    for run in runs:
+        assert client.read_report("report", run.run_id).report == run.report
+
+
+def test_runs_are_readable_without_any_free_space(disk_directory, client, counter_program):
+    run = client.explore_program(counter_program, 2, 1)
+    fill_file_system(disk_directory, -(32 << 20))
+    assert shutil.disk_usage(disk_directory).free == 0
+    assert run.run_id in client.run_command("list", exit_codes=(0,)).stdout
+    assert client.read_report("report", run.run_id).report == run.report
