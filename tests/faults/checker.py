@@ -25,7 +25,11 @@ class RunHistory:
         deletions = self.list_commands("delete")
         # The run must exist before the first time, and must not exist after the second.
         self.earliest_removal_time = min(
-            [request["time"] + retention_seconds, *(event["start_time"] for event in deletions)]
+            [
+                request["time"] + retention_seconds,
+                *(event["start_time"] for event in deletions),
+                *(event["time"] for event in self.list_events("disk_limit_expiry")),
+            ]
         )
         self.deletion_time = min(
             (event["time"] for event in deletions if event["exit_code"] == 0), default=math.inf

@@ -20,6 +20,12 @@ from faults.fault_kinds import (
 )
 from faults.harness import SLOW_EXECUTION
 from faults.network import CLIENT_NAME
+from faults.scenario_steps import finish_run, write_small_suite
+from faults.storage_scenarios import (
+    damage_storage_files,
+    exceed_disk_limit_with_shared_files,
+    restart_with_full_disks,
+)
 from support.background_run import wait_until
 
 
@@ -120,19 +126,6 @@ def replace_storage_disks(harness):
             harness.client.get_status(run_id)
         cluster.wait_until_healthy()
     assert harness.client.record_final_report(run_id)
-
-
-def finish_run(harness, suite_path):
-    """Returns the ID of a new run, once its report equals the reference."""
-    run_id = wait_until(lambda: harness.client.submit_run(suite_path))
-    wait_until(lambda: harness.client.record_final_report(run_id))
-    return run_id
-
-
-def write_small_suite(harness):
-    suite_path = harness.write_suite("small", [(2, 2)])
-    harness.record_reference(suite_path)
-    return suite_path
 
 
 def stop_etcd_majority(harness):
@@ -315,6 +308,9 @@ SCENARIOS = {
         fill_worker_disks,
         cut_storage_power,
         replace_storage_disks,
+        restart_with_full_disks,
+        exceed_disk_limit_with_shared_files,
+        damage_storage_files,
         stop_etcd_majority,
         wipe_etcd_member_while_peer_lags,
         lose_all_etcd_data,

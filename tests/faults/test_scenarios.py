@@ -7,7 +7,8 @@ from faults.scenarios import SCENARIOS
 from support.paths import SOURCE_DIRECTORY
 
 pytestmark = pytest.mark.skipif(
-    not os.access("/dev/loop-control", os.W_OK), reason="needs root, for loop devices"
+    not os.access("/dev/loop-control", os.W_OK) and "CI" not in os.environ,
+    reason="needs root, for loop devices",
 )
 
 
