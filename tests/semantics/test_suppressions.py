@@ -21,6 +21,7 @@ SOURCE = """#include <string.h>
         ("race_top:^strlen$", True),
         ("race_top:copy_text\nrace_top:measure_text", False),
         ("race:heddle_run_thread\nrace:strings.cpp", False),
+        ("race:start\nrace:libc.so\nrace:clone", False),
         ("# A comment.\rrace:copy_text\r", True),
     ],
 )
@@ -29,3 +30,32 @@ def test_rule(client, tmp_path, rules, is_suppressed):
     options = ["--bound", 0, "--jobs", 1, "--suppressions", tmp_path / "rules"]
     run = client.explore_program(compile_text(SOURCE), options=options)
     assert run.exit_code == (0 if is_suppressed else 1)
+
+
+@pytest.mark.parametrize(
+    ("rules", "expected_kinds"),
+    [
+        ("race:append_entry", ["buffer_overflow"]),
+        ("race:^main$", ["buffer_overflow"]),
+        ("race:_start\nrace:libc.so", ["data_race", "buffer_overflow"]),
+    ],
+)
+def test_rule_hides_only_races_in_frames_of_the_program(client, tmp_path, rules, expected_kinds):
+    binary = compile_text("""#include <pthread.h>
+        #include <stdlib.h>
+        int append_count;
+        __attribute__((noinline)) void append_entry(volatile char* log, int index) {
+          ++append_count;
+          log[index] = 1;
+        }
+        static void* run_worker(void* log) { append_entry(log, 8); return 0; }
+        int main(void) {
+          char* log = malloc(8);
+          pthread_t worker;
+          pthread_create(&worker, 0, run_worker, log);
+          append_entry(log, 0);
+          pthread_join(worker, 0);
+        }""")
+    (tmp_path / "rules").write_text(rules)
+    run = client.explore_program(binary, options=["--suppressions", tmp_path / "rules"])
+    assert [bug["kind"] for bug in run.get_program()["bugs"]] == expected_kinds

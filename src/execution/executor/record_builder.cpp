@@ -65,7 +65,7 @@ Record make_diverged_record(Prefix prefix, Divergence divergence) {
 }
 
 std::string RecordBuilder::find_suppression(const runtime_api::RawFinding& raw) {
-  if (!is_memory_finding(raw)) return "";
+  if (raw.kind != Outcome::kDataRace && raw.kind != Outcome::kUseAfterFree) return "";
   std::vector<std::string> rules = suppressions_;
   if (raw.kind == Outcome::kDataRace) {
     rules.insert(rules.end(), std::begin(kStandardLibraryRules), std::end(kStandardLibraryRules));

@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <set>
 
 #include "base/error.h"
 #include "base/text.h"
 #include "execution/program/manifest.h"
+#include "execution/program/shared_libraries.h"
 
 namespace heddle {
 namespace {
@@ -65,6 +67,11 @@ bool matches_pattern(std::string_view pattern, std::string_view text) {
 }
 
 bool matches_stack(std::string_view pattern, std::span<const Frame> stack) {
+  // Every stack ends with the frames that start the process or a thread.
+  while (!stack.empty() &&
+         (is_system_library(stack.back().module) || stack.back().function == "_start")) {
+    stack = stack.first(stack.size() - 1);
+  }
   return std::ranges::any_of(stack, [&](const Frame& frame) {
     return frame.module != kRuntimeLibraryName && matches_frame(pattern, frame);
   });
@@ -102,7 +109,7 @@ bool matches_suppression(std::string_view rule, std::span<const Frame> stack,
   const std::string_view pattern = rule.substr(rule.find(':') + 1);
   const bool is_top_rule = rule.starts_with(kTopFrameRaceRule);
   if (!is_top_rule && !rule.starts_with(kRaceRule)) return false;
-  return matches_stack(pattern, list_top_frames(stack)) ||
+  return std::ranges::any_of(list_top_frames(stack), std::bind_front(matches_frame, pattern)) ||
          (!is_top_rule &&
           (matches_pattern(pattern, variable_name) || matches_stack(pattern, stack)));
 }
