@@ -241,3 +241,22 @@ def test_files_beyond_the_memory_limit_block_the_schedule(client, statement):
     run = client.explore_program(binary, options=["--memory-limit-mib", 32])
     assert (run.exit_code, run.get_program()["bugs"]) == (3, [])
     assert "files exceed memory_limit_mib (32)" in run.get_program()["blocked"][0]["cause"]
+
+
+@pytest.mark.xfail(reason="a program's identity omits the files beside its inputs")
+def test_baseline_is_not_reused_after_a_missed_file_appears(client, tmp_path):
+    (tmp_path / "suite").mkdir()
+    entry = {"command": [compile_text(PATH_PROGRAM), "open", "options"]}
+    suite = write_suite(tmp_path / "suite/suite.toml", [entry])
+    baseline = client.explore_suite(suite)
+    (tmp_path / "suite/options").touch()
+    run = client.explore_suite(suite, ["--baseline", baseline.run_id])
+    assert (baseline.exit_code, run.exit_code) == (0, 3)
+
+
+def test_input_directory_omits_a_data_directory(client, counter_program, tmp_path):
+    entry = {"command": [counter_program, 1, 1], "files": ["."]}
+    suite = write_suite(tmp_path / "suite.toml", [entry])
+    first_run, second_run = (client.explore_suite(suite) for _ in range(2))
+    assert second_run.exit_code == 0
+    assert second_run.get_program()["program_id"] == first_run.get_program()["program_id"]

@@ -60,6 +60,12 @@ bool is_retained_link(const fs::path& base_directory, const fs::path& name,
          fs::equivalent(path, base_directory / target, error);
 }
 
+// The local server replaces the files of its data directory while a submission reads them.
+bool is_data_directory(const fs::path& path) {
+  std::error_code error;
+  return fs::exists(path / "server/log", error) && fs::is_directory(path / "storage/store", error);
+}
+
 void check_input_count(size_t count, size_t max_count, const char* description) {
   if (count <= max_count) return;
   throw Error(ErrorCode::kInvalidInput,
@@ -90,7 +96,8 @@ std::vector<ProgramFile> list_input_files(const ProgramSource& source) {
     if (fs::is_directory(status)) {
       if (is_valid_input_path(name)) inputs.push_back({name, "", S_IFDIR | permissions});
       for (const auto& entry : fs::directory_iterator(path)) {
-        pending_names.push_back(name / entry.path().filename());
+        if (!is_data_directory(entry.path()))
+          pending_names.push_back(name / entry.path().filename());
       }
     } else if (fs::is_regular_file(status)) {
       inputs.push_back({name, "", S_IFREG | permissions});
