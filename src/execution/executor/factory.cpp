@@ -32,6 +32,10 @@ class LazyExecutor final : public Executor {
     return call_executor(&Executor::sample_schedule, seed, depth);
   }
 
+  void reset_examples() override {
+    if (executor_) executor_->reset_examples();
+  }
+
   double get_cpu_seconds() const override { return executor_ ? executor_->get_cpu_seconds() : 0; }
 
   void cancel_execution() override {

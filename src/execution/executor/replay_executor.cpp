@@ -134,12 +134,12 @@ Execution ReplayExecutor::finish_schedule(const Prefix& prefix,
                                           runtime_api::ScheduleResult& result) {
   ++schedule_count_;
   if (diverged_records_.contains(prefix)) return {diverged_records_.at(prefix)};
-  if (prefix.empty()) initial_state_hash_ = result.initial_state_hash;
-  if (prefix.empty()) root_step_count_ = result.summary.step_count - result.extended_step_count;
   if (result.summary.exceeded_limit != runtime_api::kNoLimit && !prefix.empty()) {
     get_root_execution();  // The record depends on whether the root approaches that limit.
   }
   Record record = record_builder_.build_record(prefix, result);
+  if (prefix.empty()) initial_state_hash_ = result.initial_state_hash;
+  if (prefix.empty()) root_step_count_ = result.summary.step_count - result.extended_step_count;
   if (record.blocked_cause) return {std::move(record)};
 
   if (const auto mismatch = history_.find_mismatch(prefix, result.steps)) {
@@ -157,6 +157,10 @@ void ReplayExecutor::explain_deviations(Execution& execution) {
   const runtime_api::ScheduleResult result =
       process_.run_schedule(execution.record.prefix, runtime_api::TraceDetail::kStepsAndStacks);
   ++schedule_count_;
+  if (result.summary.status == runtime_api::ScheduleStatus::kFailed) {
+    throw Error(ErrorCode::kUnavailable, "schedule " + format_prefix(execution.record.prefix) +
+                                             " could not run: " + make_record_text(result.detail));
+  }
   ExampleOutput output{.program_output = std::move(execution.output)};
   for (const runtime_api::Deviation& deviation : result.deviations) {
     output.deviations.push_back(describe_deviation(result, deviation, symbolizer_));

@@ -22,6 +22,7 @@ class ReplayExecutor final : public Executor {
   std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
                                            uint32_t time_budget_ms) override;
   Execution sample_schedule(uint64_t seed, uint32_t depth) override;
+  void reset_examples() override { best_examples_.clear(); }
   double get_cpu_seconds() const override { return process_.get_cpu_seconds(); }
   void cancel_execution() override { process_.cancel_execution(); }
 

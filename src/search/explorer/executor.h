@@ -16,7 +16,7 @@ struct Execution {
   // For a diverged or blocked record, the caller sets `preemption_count` from the parent.
   Record record;
   // The end of the program's output. It is set at least when the schedule is the best example (the
-  // fewest preemptions, then the lowest key) of a bug that this executor has seen.
+  // fewest preemptions, then the lowest key) of a bug since the last call of reset_examples.
   std::string output;
   bool is_reused = false;  // Whether memoized segments replaced part of the execution.
   std::optional<FallbackReason> fallback_reason;
@@ -37,6 +37,9 @@ class Executor {
 
   // Runs one PCT schedule with `depth` - 1 priority changes. The record has an ordinary prefix.
   virtual Execution sample_schedule(uint64_t seed, uint32_t depth) = 0;
+
+  // Makes the next schedule of each bug its best example. Call it after executions were discarded.
+  virtual void reset_examples() {}
 
   // The CPU time of all test processes so far.
   virtual double get_cpu_seconds() const = 0;

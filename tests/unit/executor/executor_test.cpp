@@ -10,6 +10,7 @@
 #include "execution/executor/step_history.h"
 #include "execution/program/elf_file.h"
 #include "execution/program/shared_libraries.h"
+#include "search/explorer/estimator.h"
 
 namespace heddle {
 namespace {
@@ -85,6 +86,19 @@ TEST_P(ExecutorTest, BugHasPortableTextAndOutput) {
   findings[0].signature.clear();
   EXPECT_EQ(findings, expected);
   EXPECT_EQ(executions_[kFaultIndex].output, "size is 1");
+}
+
+TEST_P(ExecutorTest, ExecutionBeforeAnEstimateIsNoBestExample) {
+  start_executor("many_assertions");
+  executor_->execute_schedules({&kPrefixes[1], 1}, 0);
+  executor_->execute_schedules({&kPrefixes[3], 1}, 0);
+  estimate_tree(*executor_, {}, {.time_budget_ms = 1});
+  EXPECT_EQ(executor_->execute_schedules({&kPrefixes[2], 1}, 0).at(0).output, "size is 1");
+}
+
+TEST_P(ExecutorTest, FailedExplanationOfADeviationIsNoResult) {
+  const Prefix prefix = parse_prefix("5:stale0");
+  EXPECT_THROW(execute_all("many_assertions", {&prefix, 1}), Error);
 }
 
 TEST_P(ExecutorTest, NondeterministicRootDivergesAtTheFirstDifferingStep) {

@@ -32,6 +32,10 @@ ScheduleResult make_result(const Prefix& prefix, bool is_memoized, const std::st
     result.summary.status = ScheduleStatus::kNeedsReplay;
   }
   if (fault == "creates_file" && open("output", O_CREAT | O_WRONLY, 0644) >= 0) change_step(0, 1);
+  if (fault == "many_assertions" && !prefix.empty()) {
+    result.findings = {{Outcome::kAssertion, "size == 2", "queue.c:12", {FindingSite{}}}};
+    if (!is_memoized) result.output = "size is 1";
+  }
   if (prefix != Prefix{{5, 1}}) return result;
 
   if (fault == "differs_from_parent") change_step(4, 1);
@@ -63,6 +67,10 @@ int main(int, char** arguments) {
     response.results.clear();
     for (const Prefix& prefix : request.prefixes) {
       response.results.push_back(make_result(prefix, is_memoized, arguments[1]));
+      if (arguments[1] == std::string_view("many_assertions") &&
+          request.trace_detail == TraceDetail::kStepsAndStacks) {
+        response.results.back() = {{.status = ScheduleStatus::kFailed}, "killed"};
+      }
       response.cpu_time_us += is_memoized ? 1 : 1'000'000;
     }
     send_message(kControlDescriptor, response);
