@@ -23,7 +23,7 @@ class TransportTest : public testing::Test {
 
   void start_server() {
     server_.emplace(loop_, handlers_, address_, issue_identity(kServerName, "storage"));
-    address_ = "127.0.0.1:" + std::to_string(server_->get_port());
+    address_ = "127.0.0.77:" + std::to_string(server_->get_port());
   }
 
   TlsIdentity issue_identity(const std::string& name, const std::string& role_name,
@@ -52,7 +52,8 @@ class TransportTest : public testing::Test {
   TemporaryDirectory directory_;
   SystemEventLoop loop_;
   HandlerTable handlers_;
-  std::string address_ = "127.0.0.1:0";
+  // No other test uses this address, so none can take the port while the server restarts.
+  std::string address_ = "127.0.0.77:0";
   std::optional<GrpcServer> server_;
 };
 
