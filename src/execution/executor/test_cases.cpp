@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <functional>
 #include <map>
 #include <regex>
 #include <sstream>
@@ -108,30 +110,74 @@ bool is_disabled_google_test(const std::string& name) {
          contains_text(name, "/DISABLED_");
 }
 
-std::vector<TestCaseProgram> list_google_test_cases(const Program& program) {
-  const std::string filter_option = "--gtest_filter=";
-  Lines names = parse_google_test_listing(remove_own_output(
-      read_listing(program, {"--gtest_list_tests"}),
-      read_listing(program, {"--gtest_list_tests", filter_option + kUnusedCaseName})));
-  if (std::ranges::count(program.manifest.arguments, "--gtest_also_run_disabled_tests") == 0) {
-    std::erase_if(names, is_disabled_google_test);
+constexpr const char* kGoogleTestFilterOption = "--gtest_filter=";
+constexpr std::string_view kGoogleTestStartMark = "[ RUN      ] ";
+constexpr std::string_view kGoogleTestEmptyMark = " 0 tests from 0 test ";
+
+Program add_google_test_filter(const Program& program, const std::string& filter) {
+  return add_arguments(program, {kGoogleTestFilterOption + filter});
+}
+
+// The listing always has the disabled cases. An argument, a variable, a flag file or the main
+// function can enable them, so only an execution shows whether they run.
+bool runs_disabled_google_tests(const Program& program) {
+  const runtime_api::ScheduleResult result =
+      run_root_schedule(add_google_test_filter(program, "DISABLED_*:*.DISABLED_*:*/DISABLED_*"));
+  if (contains_text(result.output, kGoogleTestStartMark)) return true;
+  if (contains_text(result.output, kGoogleTestEmptyMark)) return false;
+  // The program has replaced the default printer.
+  const runtime_api::ScheduleResult empty_result =
+      run_root_schedule(add_google_test_filter(program, kUnusedCaseName));
+  return result.output != empty_result.output ||
+         result.summary.fingerprint != empty_result.summary.fingerprint ||
+         result.findings.size() != empty_result.findings.size();
+}
+
+// Lists the cases that a binary runs, with the arguments of a program or of one of its cases.
+class GoogleTestLister {
+ public:
+  explicit GoogleTestLister(const Program& program)
+      : empty_listing_(read_listing(add_google_test_filter(program, kUnusedCaseName),
+                                    {"--gtest_list_tests"})) {
+    includes_disabled_cases_ = std::ranges::any_of(list_names(program), is_disabled_google_test) &&
+                               runs_disabled_google_tests(program);
   }
+
+  Lines list_names(const Program& program) const {
+    Lines names = parse_google_test_listing(
+        remove_own_output(read_listing(program, {"--gtest_list_tests"}), empty_listing_));
+    if (!includes_disabled_cases_) std::erase_if(names, is_disabled_google_test);
+    return names;
+  }
+
+ private:
+  std::string empty_listing_;
+  bool includes_disabled_cases_ = true;
+};
+
+// A filter cannot escape its operators, so a wildcard replaces each.
+std::string make_google_test_filter(std::string name) {
+  std::ranges::replace_if(
+      name,
+      [](char character) {
+        return contains_text(":-*", {&character, 1});
+      },
+      '?');
+  return name;
+}
+
+bool matches_google_test_filter(const std::string& filter, const std::string& name) {
+  return std::ranges::equal(filter, name,
+                            [](char left, char right) { return left == '?' || left == right; });
+}
+
+std::vector<TestCaseProgram> list_google_test_cases(const Program& program, const Lines& names) {
   std::vector<TestCaseProgram> cases;
   for (auto name = names.begin(); name != names.end(); ++name) {
-    // A filter cannot escape its operators. If the wildcards match other cases, a shard selects
-    // one.
-    std::string filter = *name;
-    std::ranges::replace_if(
-        filter,
-        [](char character) {
-          return contains_text(":-*", {&character, 1});
-        },
-        '?');
-    const auto matches_filter = [&](const std::string& other) {
-      return std::ranges::equal(filter, other,
-                                [](char left, char right) { return left == '?' || left == right; });
-    };
-    cases.push_back({*name, add_arguments(program, {filter_option + filter})});
+    // If the wildcards match other cases, a shard selects one.
+    const std::string filter = make_google_test_filter(*name);
+    const auto matches_filter = std::bind_front(matches_google_test_filter, filter);
+    cases.push_back({*name, add_google_test_filter(program, filter)});
     if (const auto match_count = std::ranges::count_if(names, matches_filter); match_count > 1) {
       auto& environment = cases.back().program.manifest.environment;
       environment["GTEST_TOTAL_SHARDS"] = std::to_string(match_count);
@@ -142,25 +188,25 @@ std::vector<TestCaseProgram> list_google_test_cases(const Program& program) {
   return cases;
 }
 
-void verify_google_test_case(TestCaseProgram& test_case) {
+void verify_google_test_case(TestCaseProgram& test_case, const GoogleTestLister& lister,
+                             const Lines& names) {
   bool has_started = false;
   for (const std::string& line : split_lines(run_root_schedule(test_case.program).output)) {
-    const bool is_start = contains_text(line, "[ RUN      ] ");
-    if ((is_start && !line.ends_with(test_case.name)) ||
-        contains_text(line, " 0 tests from 0 test ")) {
+    const bool is_start = contains_text(line, kGoogleTestStartMark);
+    if ((is_start && !line.ends_with("] " + test_case.name)) ||
+        contains_text(line, kGoogleTestEmptyMark)) {
       reject_selection(test_case);
     }
     has_started |= is_start;
     test_case.is_skipped |= contains_text(line, "[  SKIPPED ] ");
   }
   if (has_started) return;
-  // The program has replaced the default printer, or has failed earlier.
-  const Lines names = parse_google_test_listing(
-      split_lines(read_listing(test_case.program, {"--gtest_list_tests"})));
-  if (std::ranges::none_of(
-          names, [&](const std::string& name) { return name.ends_with(test_case.name); })) {
-    reject_selection(test_case);
-  }
+  // The program has replaced the default printer, or has failed earlier. A listing ignores shards.
+  Lines expected_names;
+  std::ranges::copy_if(
+      names, std::back_inserter(expected_names),
+      std::bind_front(matches_google_test_filter, make_google_test_filter(test_case.name)));
+  if (lister.list_names(test_case.program) != expected_names) reject_selection(test_case);
 }
 
 std::string escape_catch2_name(std::string_view name) {
@@ -263,31 +309,66 @@ std::vector<TestCaseProgram> split_catch2_cases(const Program& program) {
   return cases;
 }
 
-// The names are between two rules of "=". The options --first and --last count the same cases.
-std::vector<TestCaseProgram> split_doctest_cases(const Program& program) {
+struct DoctestListing {
+  Lines names;
+  // The cases that pass the filters. The options --first and --last select a range of those.
+  size_t matching_count = 0;
+};
+
+// The names are between two rules of "=", and the count ends the next line.
+DoctestListing list_doctest_cases(const Program& program) {
   const Lines lines =
       split_lines(read_listing(program, {"--dt-list-test-cases", "--dt-no-colors"}));
-  auto line = std::ranges::find_if(lines, [](const std::string& text) {
+  const auto title = std::ranges::find_if(lines, [](const std::string& text) {
     return text.ends_with("[doctest] listing all test case names");
   });
-  if (lines.end() - line < 2) return {};
-  const std::string& rule = *++line;
+  if (lines.end() - title < 2) return {};
+  const auto names_end = std::find(title + 2, lines.end(), title[1]);
+  if (lines.end() - names_end < 2) return {};
+  const std::string& summary = names_end[1];
+  return {{title + 2, names_end},
+          std::strtoul(summary.c_str() + (summary.rfind(' ') + 1), nullptr, 10)};
+}
+
+// An option without "dt-" overrides one with it, wherever it stands.
+Program remove_doctest_option(Program program, const std::string& name) {
+  const std::regex option(fmt::format("-+(dt-)?({}|{})=", name, name[0]));
+  std::erase_if(program.manifest.arguments, [&](const std::string& argument) {
+    return std::regex_search(argument, option, std::regex_constants::match_continuous);
+  });
+  return program;
+}
+
+std::vector<TestCaseProgram> split_doctest_cases(const Program& program) {
+  const Program unbounded_program = remove_doctest_option(program, "last");
+  const DoctestListing remainder = list_doctest_cases(
+      add_arguments(unbounded_program, {fmt::format("--dt-last={}", INT32_MAX)}));
+  size_t number = remainder.matching_count - remainder.names.size();
+  const Program base = remove_doctest_option(unbounded_program, "first");
+  const Lines names = list_doctest_cases(program).names;
   std::vector<TestCaseProgram> cases;
   std::map<std::string, int> counts_by_name;
-  while (++line != lines.end() && *line != rule) {
-    const int count = ++counts_by_name[*line];
-    const size_t number = cases.size() + 1;
-    cases.push_back({count == 1 ? *line : fmt::format("{} ({})", *line, count),
-                     add_arguments(program, {fmt::format("--dt-first={}", number),
-                                             fmt::format("--dt-last={}", number)})});
+  for (const std::string& name : names) {
+    const int count = ++counts_by_name[name];
+    ++number;
+    cases.push_back({count == 1 ? name : fmt::format("{} ({})", name, count),
+                     add_arguments(base, {fmt::format("--dt-first={}", number),
+                                          fmt::format("--dt-last={}", number)})});
   }
+  run_in_parallel(cases.size(), get_available_core_count(), [&](size_t index) {
+    if (list_doctest_cases(cases[index].program).names != Lines{names[index]}) {
+      reject_selection(cases[index]);
+    }
+  });
   return cases;
 }
 
 std::vector<TestCaseProgram> split_google_test_cases(const Program& program) {
-  std::vector<TestCaseProgram> cases = list_google_test_cases(program);
+  const GoogleTestLister lister(program);
+  const Lines names = lister.list_names(program);
+  std::vector<TestCaseProgram> cases = list_google_test_cases(program, names);
   run_in_parallel(cases.size(), get_available_core_count(),
-                  [&](size_t index) { verify_google_test_case(cases[index]); });
+                  [&](size_t index) { verify_google_test_case(cases[index], lister, names); });
   return cases;
 }
 

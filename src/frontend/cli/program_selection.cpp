@@ -12,17 +12,21 @@
 namespace heddle {
 namespace {
 
-bool matches_program(const std::string& pattern, const std::string& name) {
-  return pattern == name || fnmatch(pattern.c_str(), name.c_str(), FNM_LEADING_DIR) == 0;
+bool matches_program(const std::string& pattern, const std::string& name,
+                     int flags = FNM_LEADING_DIR) {
+  return pattern == name || (flags == FNM_LEADING_DIR && name.starts_with(pattern + "/")) ||
+         fnmatch(pattern.c_str(), name.c_str(), flags) == 0;
 }
 
-// The test cases of an entry are named ENTRY/CASE, and are known only once it is loaded.
-bool may_match_entry(const std::string& pattern, const std::string& entry_name) {
-  for (size_t slash = pattern.find('/'); slash != std::string::npos;
-       slash = pattern.find('/', slash + 1)) {
-    if (matches_program(pattern.substr(0, slash), entry_name)) return true;
+// The test cases of an entry are named ENTRY/CASE, and are known only once it is loaded. `pattern`
+// can match one only if a leading part of it matches "ENTRY/".
+bool may_match_entry(const std::string& pattern, const SuiteProgram& entry) {
+  const ProgramOptions& options = entry.options;
+  const bool has_cases = options.gtest.value() || options.catch2.value() || options.doctest.value();
+  for (size_t size = 1; has_cases && size <= pattern.size(); ++size) {
+    if (matches_program(pattern.substr(0, size), entry.name + "/", 0)) return true;
   }
-  return matches_program(pattern, entry_name);
+  return matches_program(pattern, entry.name);
 }
 
 std::string find_latest_run_id(Connection& connection, const Submission& submission,
@@ -73,12 +77,15 @@ Submission load_matching_programs(Suite suite, const std::vector<std::string>& p
   const auto remove_others = [&](auto& programs, auto is_match) {
     std::erase_if(programs, [&](const auto& program) {
       return std::ranges::none_of(
-          patterns, [&](const std::string& pattern) { return is_match(pattern, program.name); });
+          patterns, [&](const std::string& pattern) { return is_match(pattern, program); });
     });
   };
   remove_others(suite.programs, may_match_entry);
   Submission submission = load_submission(suite);
-  remove_others(submission.programs, matches_program);
+  remove_others(submission.programs,
+                [](const std::string& pattern, const SubmittedProgram& program) {
+                  return matches_program(pattern, program.name);
+                });
   for (const std::string& pattern : patterns) {
     const auto is_match = [&](const SubmittedProgram& program) {
       return matches_program(pattern, program.name);
