@@ -60,9 +60,13 @@ std::string quote_shell_argument(std::string_view argument) {
   if (!argument.empty() && argument.find_first_not_of(kSafeCharacters) == std::string_view::npos) {
     return std::string(argument);
   }
-  const std::string quoted = enclose_in_quotes(argument, '\'');
-  const bool has_escapes = quoted.size() != argument.size() + 2;
-  return (has_escapes ? "$" : "") + quoted;
+  // Only control characters need $'...', which dash lacks.
+  if (escape_terminal_text(argument) != argument) return "$" + enclose_in_quotes(argument, '\'');
+  std::string quoted = "'";
+  for (const char character : argument) {
+    quoted += character == '\'' ? R"('\'')" : std::string_view(&character, 1);
+  }
+  return quoted + "'";
 }
 
 std::string format_count(uint64_t count) {

@@ -4,6 +4,7 @@ from xml.etree import ElementTree
 
 import pytest
 
+from support.client import write_suite
 from support.compiler import compile_program
 
 
@@ -34,8 +35,46 @@ def test_google_test_cases_with_filter_operators_in_their_names(client, google_t
     assert [case.get("name") for case in skipped_cases] == ["google_test_names/Deque of int.slow"]
 
 
-def test_google_test_binary_that_ignores_the_filter_is_refused(client, google_test_binary):
-    arguments = ("--gtest", "--env", "IGNORE_FILTER=1", "--", google_test_binary)
+@pytest.mark.parametrize(
+    ("variables", "arguments", "is_enabled"),
+    [
+        (["GTEST_ALSO_RUN_DISABLED_TESTS=1"], [], True),
+        ([], ["--gtest_also_run_disabled_tests=1", "--gtest_brief=1"], True),
+        ([], ["--gtest_also_run_disabled_tests", "--gtest_also_run_disabled_tests=0"], False),
+        (["NO_PRINTER=1"], ["--gtest_also_run_disabled_tests=1"], True),
+        (["NO_PRINTER=1"], [], False),
+    ],
+)
+def test_disabled_google_test_case_runs_if_the_binary_would_run_it(
+    client, google_test_binary, variables, arguments, is_enabled
+):
+    options = ["--gtest", *(f"--env={variable}" for variable in variables)]
+    command = [google_test_binary, "--gtest_filter=*_x:*_free", *arguments]
+    locations = list_locations_by_case(client.explore_program(*command, options=options))
+    assert locations.pop("Deque of int.lock_free") == []
+    assert {name: len(bugs) for name, bugs in locations.items()} == (
+        {"Deque of int.DISABLED_x": 1} if is_enabled else {}
+    )
+
+
+def test_exceptions_of_a_google_test_case_are_distinct_bugs(client, google_test_binary):
+    def find_bug(message):
+        options = ["--baseline=latest", f"--env=EXCEPTION={message}"]
+        run = client.explore_program(google_test_binary, "--gtest_filter=*_free", options=options)
+        (bug,) = run.get_program()["bugs"]
+        return bug
+
+    first_bug, second_bug, repeated_bug = map(find_bug, ["is full", "is empty", "is empty"])
+    assert "is full" in first_bug["location"]
+    assert first_bug["id"] != second_bug["id"]
+    assert (second_bug["baseline_status"], repeated_bug["baseline_status"]) == ("new", "known")
+
+
+@pytest.mark.parametrize("printer_argument", ["--gtest_brief=0", "--gtest_brief=1"])
+def test_google_test_binary_that_ignores_the_filter_is_refused(
+    client, google_test_binary, printer_argument
+):
+    arguments = ("--gtest", "--env", "IGNORE_FILTER=1", "--", google_test_binary, printer_argument)
     result = client.run_command("run", *arguments, exit_codes=(2,))
     assert "does not select exactly the case" in result.stderr
 
@@ -65,3 +104,35 @@ def test_catch2_filter_with_a_comma_runs_each_case_alone(client):
     binary = compile_program("fixtures/framework_cases.cpp", compiler="clang", flags=flags)
     run = client.explore_program(binary, "one thread,one*", options=["--catch2", "--bound", 0])
     assert list_locations_by_case(run) == {"one thread": [], "one *": []}
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_names"),
+    [
+        (["--dt-first=2", "--dt-last=3"], ["one thread", "one *"]),
+        (["--first=2", "--last=2"], ["one thread"]),
+        (["-f=2"], ["one thread", "one *"]),
+    ],
+)
+def test_doctest_range_runs_each_of_its_cases_alone(client, arguments, expected_names):
+    flags = [
+        "-O0",
+        "-DFRAMEWORK_HEADER=<doctest/doctest.h>",
+        "-DDOCTEST_CONFIG_IMPLEMENT_WITH_MAIN",
+    ]
+    binary = compile_program("fixtures/framework_cases.cpp", compiler="clang", flags=flags)
+    run = client.explore_program(binary, *arguments, options=["--doctest", "--bound", 1])
+    assert list_locations_by_case(run) == {name: [] for name in expected_names}
+
+
+def test_program_pattern_matches_across_the_slash(
+    client, google_test_binary, counter_program, tmp_path
+):
+    entries = [
+        {"name": "lock_free_stress", "command": [counter_program, 1, 1]},
+        {"name": "unit", "command": [google_test_binary], "gtest": True},
+    ]
+    suite_path = write_suite(tmp_path / "suite.toml", entries)
+    run = client.explore_suite(suite_path, ["--program=*lock_free*"])
+    names = [program["name"] for program in run.report["programs"]]
+    assert names == ["lock_free_stress", "unit/Deque of int.lock_free"]

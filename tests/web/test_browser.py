@@ -9,6 +9,7 @@ from selenium.webdriver.common.by import By
 
 from support.client import Client, write_suite
 from support.compiler import compile_text
+from web.pages import read_texts, replace_responses
 from web.synthetic import MARKUP_TEXT, SYNTHETIC_REPORTS, format_report
 
 # Bounds the rendering cost independently of the machine's speed.
@@ -29,13 +30,6 @@ int main(int argc, char** argv) {
   assert(counter == 2);
 }
 """
-
-
-def read_texts(browser, selector):
-    """Waits until `selector` matches, and returns the text of each match."""
-    browser.find_element(By.CSS_SELECTOR, selector)
-    script = "return [...document.querySelectorAll(arguments[0])].map(node => node.textContent)"
-    return browser.execute_script(script, selector)
 
 
 def check_page(browser):
@@ -140,17 +134,6 @@ def test_real_bug_has_a_timeline(browser, client, start_dashboard, tmp_path):
         (bug,) = run.get_program()["bugs"]
         assert read_texts(browser, ".timeline .preemption") == [f"▼ {bug['prefix']}"]
         assert any("program.c:8" in title for title in read_texts(browser, ".timeline title"))
-
-
-def replace_responses(browser, route, replacement):
-    """`replacement` is a JavaScript function from the text of a response to the text to use."""
-    browser.execute_script(
-        "const original = fetch;"
-        "window.fetch = async (url) => {"
-        "  const response = await original(url);"
-        f" if (!url.startsWith('api/{route}?')) return response;"
-        f" return new Response(({replacement})(await response.text())); }}"
-    )
 
 
 def test_update_keeps_the_selection_and_the_scroll_position(browser, dashboard_url):

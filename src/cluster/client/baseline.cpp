@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/run/bug_comparison.h"
 #include "storage/ledger/replica_set.h"
 #include "storage/ledger/storage_methods.h"
 #include "storage/verifier/chunk_set.h"
@@ -25,7 +26,9 @@ RunResult collect_baseline_bugs(const RunReport& baseline, const RunInfo& run) {
     const auto old_program = std::ranges::find(old_programs, program.name, &ProgramSpec::name);
     if (old_program == old_programs.end()) continue;
     bugs = baseline.result.programs[old_program - old_programs.begin()].bugs;
-    for (BugGroup& bug : bugs) bug.output.clear();
+    for (BugGroup& bug : bugs) {
+      if (!is_output_compared(bug)) bug.output.clear();
+    }
   }
   return result;
 }
@@ -86,14 +89,17 @@ void copy_program_chunks(const BaselineCopy& copy, uint32_t program_index,
       *requests = make_copy_requests(copy, program_index, ChunkSet(std::move(bytes.get_value())));
     });
     if (!decoded.is_ok()) return on_done(decoded);
-    copy.run->programs[program_index].reused_from = copy.baseline->run.run_id;
     ReplicaSet& replicas = copy.ledger.get_replicas();
     const auto send_request = [&replicas, requests](size_t index, Callback<> on_copied) {
       write_to_quorum(replicas,
                       {storage_methods::kCopyChunks.path, (*requests)[index].SerializeAsString()},
                       std::move(on_copied));
     };
-    run_operations(replicas.block_uploads, requests->size(), send_request, on_done);
+    run_operations(replicas.block_uploads, requests->size(), send_request,
+                   chain_callback(on_done, [=](std::monostate) {
+                     copy.run->programs[program_index].reused_from = copy.baseline->run.run_id;
+                     on_done(std::monostate());
+                   }));
   };
   copy.ledger.get_artifact(copy.baseline->result.chunk_set_ids.at(*old_index), on_chunk_set);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "cluster/run/run_report.h"
 
 namespace heddle {
 namespace {
@@ -237,6 +238,7 @@ void ActiveRun::commit_seal(const SealedResult& sealed, bool was_stopping) {
   RunSeal seal = summarize_result(sealed);
   // While the run explores, a reader may count a chunk that this seal lacks.
   if (!was_stopping && !seal.is_complete) return stop_run(StopReason::kNone);
+  seal.lowest_loop_limit = find_lowest_loop_limit(info_, sealed.result);
   seal.finish_unix_time_ms = scope_.get_loop().get_unix_time_ms();
   log_info("sealing a run", {{"run", info_.run_id},
                              {"generation", info_.generation},

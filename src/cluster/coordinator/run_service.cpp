@@ -71,7 +71,9 @@ v1::ListRunsResponse make_run_page(const Catalog& catalog, const v1::ListRunsReq
   for (size_t byte_count = 0; next != runs.end() && byte_count < page_bytes; ++next) {
     RunInfo summary = next->second;
     summary.throughput.clear();
-    for (ProgramSpec& program : summary.programs) program = {program.name, program.limits};
+    for (ProgramSpec& program : summary.programs) {
+      program = {.name = program.name, .limits = program.limits, .settings = program.settings};
+    }
     response.add_runs(encode_run(summary));
     byte_count += response.runs().rbegin()->size();
   }

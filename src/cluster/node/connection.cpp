@@ -36,9 +36,13 @@ void Connection::query_cluster_status(const Callback<ClusterStatus>& on_status) 
   const Callback<> on_part = join_callbacks(2, [=, this](const Result<>&) {
     status->etcd_members = std::move(*members);
     // Coordinators know only the workers that have contacted them.
+    const WorkerHealth health =
+        std::ranges::any_of(status->coordinators, &CoordinatorStatus::is_reachable)
+            ? WorkerHealth::kUnreachable
+            : WorkerHealth::kUnknown;
     for (const std::string& name : config_->list_node_names(NodeRole::kWorker)) {
       if (std::ranges::count(status->workers, name, &WorkerStatus::node_name) == 0) {
-        status->workers.push_back({.node_name = name, .health = WorkerHealth::kUnreachable});
+        status->workers.push_back({.node_name = name, .health = health});
       }
     }
     on_status(std::move(*status));

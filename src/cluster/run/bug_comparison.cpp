@@ -1,11 +1,14 @@
 #include "cluster/run/bug_comparison.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
 #include <map>
 #include <numeric>
 #include <regex>
+#include <set>
 
 #include "base/hash.h"
 #include "search/schedule/outcome.h"
@@ -16,12 +19,26 @@ namespace {
 
 bool has_no_signature(const BugGroup& bug) { return bug.signature.empty(); }
 
-bool has_comparable_signature(const BugGroup& bug, const BugGroup& other) {
-  const auto get_version = [](std::string_view signature) {
-    return signature.substr(std::min(signature.size(), kSignatureLength));
-  };
-  return !has_no_signature(bug) && !has_no_signature(other) &&
-         get_version(bug.signature) == get_version(other.signature);
+std::string_view get_signature_part(const BugGroup& bug, size_t offset, size_t size) {
+  return std::string_view(bug.signature).substr(std::min(offset, bug.signature.size()), size);
+}
+
+// Earlier versions gave one signature to different bugs, such as those in two overloads.
+bool has_current_signature(const BugGroup& bug) {
+  return get_signature_part(bug, kSignatureLength, 1).starts_with(kSignatureVersion);
+}
+
+bool has_exact_signature(const BugGroup& bug) {
+  return get_signature_part(bug, kSignatureLength + 1, 1).starts_with(kExactMark);
+}
+
+std::vector<std::string_view> list_property_hashes(const BugGroup& bug) {
+  std::vector<std::string_view> hashes;
+  for (size_t offset = kSignatureLength + 2; offset < bug.signature.size();
+       offset += kPropertyHashLength) {
+    hashes.push_back(get_signature_part(bug, offset, kPropertyHashLength));
+  }
+  return hashes;
 }
 
 // Returns the files of `location` without the callers of waits, which older results lack.
@@ -30,9 +47,10 @@ std::string list_location_files(const std::string& location) {
   return remove_line_numbers(std::regex_replace(location, kCaller, ""));
 }
 
-// Bugs with one signature are numbered in the order of their lines. If the signatures of an older
-// result are missing or not comparable, the kind and the files stand in.
-std::vector<std::string> list_bug_ids(const std::vector<BugGroup>& bugs, bool uses_signatures) {
+// Bugs with one signature are numbered in the order of their lines. If an older result has no
+// signatures, the kind and the files stand in.
+std::vector<std::string> list_bug_ids(const std::vector<BugGroup>& bugs) {
+  const bool uses_signatures = std::ranges::none_of(bugs, has_no_signature);
   std::vector<size_t> indexes(bugs.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   std::stable_sort(indexes.begin(), indexes.end(), [&](size_t left, size_t right) {
@@ -53,19 +71,50 @@ std::vector<std::string> list_bug_ids(const std::vector<BugGroup>& bugs, bool us
   return ids;
 }
 
-// Resource limits aside, other settings may explore or detect less.
-bool detects_as_much(ScheduleSettings settings, const ScheduleSettings& old_settings) {
-  settings.max_step_accesses = old_settings.max_step_accesses;
-  settings.max_steps = old_settings.max_steps;
-  settings.step_cpu_limit_ms = old_settings.step_cpu_limit_ms;
-  settings.memory_limit_mib = old_settings.memory_limit_mib;
+// Returns what must be equal for `bug` to be known from another run.
+std::string make_comparison_key(const BugGroup& bug, const std::string& id, bool compares_ids) {
+  const std::string key = compares_ids ? id
+                                       : fmt::format("{}\n{}\n{}", get_outcome_name(bug.kind),
+                                                     bug.location, bug.message);
+  const bool compares_output =
+      compares_ids ? !has_exact_signature(bug) : bug.kind == Outcome::kExitCode;
+  return compares_output ? key + "\n" + bug.output : key;
+}
+
+// Only the differences that are listed here are known to check at least as much.
+bool detects_as_much(ScheduleSettings settings, const ScheduleSettings& old_settings,
+                     const BugGroup& bug) {
+  const auto accept_increase = [&](auto member) {
+    settings.*member = std::min(settings.*member, old_settings.*member);
+  };
+  accept_increase(&ScheduleSettings::race_check);
+  accept_increase(&ScheduleSettings::max_spurious_events);
+  accept_increase(&ScheduleSettings::max_loop_iterations);
+  accept_increase(&ScheduleSettings::memory_limit_mib);
+  if (bug.kind != Outcome::kHang) {
+    accept_increase(&ScheduleSettings::max_step_accesses);
+    accept_increase(&ScheduleSettings::max_steps);
+    accept_increase(&ScheduleSettings::step_cpu_limit_ms);
+  }
   settings.max_output_bytes = old_settings.max_output_bytes;
-  settings.max_spurious_events =
-      std::min(settings.max_spurious_events, old_settings.max_spurious_events);
-  settings.max_loop_iterations =
-      std::min(settings.max_loop_iterations, old_settings.max_loop_iterations);
-  settings.race_check = settings.race_check && old_settings.race_check;
   return settings == old_settings;
+}
+
+bool checks_as_much(const ProgramDifference& difference, const BugGroup& bug) {
+  const ProgramSpec& spec = *difference.new_program.spec;
+  const ProgramSpec& old_spec = *difference.old_program.spec;
+  const auto was_unchecked = [&](const std::string& code) {
+    return std::ranges::count(old_spec.uninstrumented_functions, code) > 0;
+  };
+  const size_t max_switches = spec.limits.max_switches.value_or(UINT32_MAX);
+  return difference.new_program.semantics_version == difference.old_program.semantics_version &&
+         !spec.is_skipped && spec.configuration_id == old_spec.configuration_id &&
+         spec.limits.bound >= std::max(old_spec.limits.bound, bug.preemption_count) &&
+         max_switches >= old_spec.limits.max_switches.value_or(UINT32_MAX) &&
+         max_switches >= bug.prefix.size() &&
+         detects_as_much(spec.settings, old_spec.settings, bug) &&
+         std::ranges::all_of(spec.uninstrumented_functions, was_unchecked) &&
+         (bug.kind != Outcome::kAssertion || spec.has_assertions || !old_spec.has_assertions);
 }
 
 uint64_t count_ended_schedules(const BugGroup& bug) {
@@ -80,27 +129,27 @@ bool always_ends_in_bug(const ProgramResult& result) {
   return schedule_count >= result.schedule_count;
 }
 
-// Such a program may no longer reach the code of its earlier bugs.
-bool has_started_to_always_fail(const ProgramDifference& difference) {
-  const ProgramResult& result = *difference.new_program.result;
-  uint64_t schedule_count = 0;
-  for (const IdentifiedBug& bug : difference.new_bugs) {
-    schedule_count += count_ended_schedules(*bug.group);
-  }
-  return schedule_count >= result.schedule_count ||
-         (always_ends_in_bug(result) && !always_ends_in_bug(*difference.old_program.result));
+// A new bug that ends its schedules may end those that reached an earlier bug.
+bool may_end_before_old_bugs(const ProgramDifference& difference) {
+  const auto ends_schedules = [](const IdentifiedBug& bug) {
+    return count_ended_schedules(*bug.group) > 0;
+  };
+  return std::ranges::any_of(difference.new_bugs, ends_schedules) ||
+         (always_ends_in_bug(*difference.new_program.result) &&
+          !always_ends_in_bug(*difference.old_program.result));
 }
 
 // Returns whether the later run may have `bug` under another ID, or as a timing assumption.
 bool may_be_reclassified(const ProgramDifference& difference, const BugGroup& bug) {
+  const std::vector<std::string_view> hashes = list_property_hashes(bug);
   const auto may_be_same_bug = [&](const IdentifiedBug& other) {
-    return other.group->kind == bug.kind && !has_comparable_signature(bug, *other.group);
+    return !has_exact_signature(bug) || !has_exact_signature(*other.group) ||
+           std::ranges::find_first_of(hashes, list_property_hashes(*other.group)) != hashes.end();
   };
   // A timing assumption has the signature that it would have as a bug. A new one may also end the
   // schedules in which the bug would follow.
   const auto may_hide_bug = [&](const IdentifiedBug& assumption) {
-    return !assumption.is_in_other_run || !has_comparable_signature(bug, *assumption.group) ||
-           assumption.group->signature == bug.signature;
+    return !assumption.is_in_other_run || assumption.group->signature == bug.signature;
   };
   return std::ranges::any_of(difference.new_bugs, may_be_same_bug) ||
          std::ranges::any_of(identify_bugs(difference.new_program.result->timing_assumptions,
@@ -109,11 +158,9 @@ bool may_be_reclassified(const ProgramDifference& difference, const BugGroup& bu
 }
 
 bool proves_fix(const ProgramDifference& difference, const BugGroup& bug) {
-  const auto& [spec, result, status] = difference.new_program;
-  if (spec == nullptr || spec->is_skipped || bug.preemption_count > spec->limits.bound ||
-      bug.prefix.size() > spec->limits.max_switches.value_or(UINT32_MAX) ||
-      !detects_as_much(spec->settings, difference.old_program.spec->settings) ||
-      has_started_to_always_fail(difference) || may_be_reclassified(difference, bug)) {
+  const ProgramResult* result = difference.new_program.result;
+  if (result == nullptr || !checks_as_much(difference, bug) ||
+      may_end_before_old_bugs(difference) || may_be_reclassified(difference, bug)) {
     return false;
   }
   const ProgramResult& old_result = *difference.old_program.result;
@@ -153,22 +200,27 @@ void classify_bugs(ProgramDifference& difference) {
 
 std::vector<IdentifiedBug> identify_bugs(const std::vector<BugGroup>& bugs,
                                          const std::vector<BugGroup>& other_run_bugs) {
-  const bool has_signatures = std::ranges::none_of(bugs, has_no_signature);
-  const bool compares_signatures =
-      has_signatures && std::ranges::all_of(other_run_bugs, [&](const BugGroup& other) {
-        return bugs.empty() || has_comparable_signature(bugs.front(), other);
-      });
-  const std::vector<std::string> ids = list_bug_ids(bugs, has_signatures);
-  const std::vector<std::string> compared_ids = list_bug_ids(bugs, compares_signatures);
-  std::vector<std::string> other_ids = list_bug_ids(other_run_bugs, compares_signatures);
-  std::ranges::sort(other_ids);
+  const bool compares_ids = std::ranges::all_of(bugs, has_current_signature) &&
+                            std::ranges::all_of(other_run_bugs, has_current_signature);
+  const std::vector<std::string> other_ids = list_bug_ids(other_run_bugs);
+  std::set<std::string> other_keys;
+  for (size_t index = 0; index < other_run_bugs.size(); ++index) {
+    other_keys.insert(make_comparison_key(other_run_bugs[index], other_ids[index], compares_ids));
+  }
+  const std::vector<std::string> ids = list_bug_ids(bugs);
   std::vector<IdentifiedBug> identified_bugs;
   identified_bugs.reserve(bugs.size());
   for (size_t index = 0; index < bugs.size(); ++index) {
     identified_bugs.push_back(
-        {ids[index], &bugs[index], std::ranges::binary_search(other_ids, compared_ids[index])});
+        {ids[index], &bugs[index],
+         other_keys.contains(make_comparison_key(bugs[index], ids[index], compares_ids))});
   }
   return identified_bugs;
+}
+
+bool is_output_compared(const BugGroup& bug) {
+  return bug.kind == Outcome::kExitCode ||
+         (has_current_signature(bug) && !has_exact_signature(bug));
 }
 
 std::vector<IdentifiedBug> identify_bugs(const RunReport& report, size_t program_index) {
@@ -186,8 +238,9 @@ std::vector<ProgramDifference> compare_runs(const RunReport& old_report,
       const ProgramSpec& spec = report.run.programs[index];
       const auto [entry, is_new] = indexes_by_name.emplace(spec.name, differences.size());
       if (is_new) differences.push_back({spec.name});
-      differences[entry->second].*
-          side = {&spec, &report.result.programs[index], report.get_program_status(index)};
+      differences[entry->second].*side = {&spec, &report.result.programs[index],
+                                          report.get_program_status(index),
+                                          report.run.semantics_version};
     }
   };
   add_programs(new_report, &ProgramDifference::new_program);

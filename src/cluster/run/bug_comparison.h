@@ -18,6 +18,9 @@ struct IdentifiedBug {
 std::vector<IdentifiedBug> identify_bugs(const std::vector<BugGroup>& bugs,
                                          const std::vector<BugGroup>& other_run_bugs = {});
 
+// Whether identify_bugs needs the output of `bug`, if it is among `other_run_bugs`.
+bool is_output_compared(const BugGroup& bug);
+
 // The bugs of a program, where the other run is the baseline of `report`.
 std::vector<IdentifiedBug> identify_bugs(const RunReport& report, size_t program_index);
 
@@ -25,6 +28,7 @@ struct ComparedProgram {
   const ProgramSpec* spec = nullptr;  // Both are null if the run lacks the program.
   const ProgramResult* result = nullptr;
   RunStatus status = RunStatus::kIncomplete;
+  uint32_t semantics_version = 0;
 };
 
 struct ProgramDifference {

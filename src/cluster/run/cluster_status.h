@@ -14,9 +14,10 @@ enum class WorkerHealth : uint8_t {
   kDraining = 2,  // It gets no work, and still holds ranges or unacknowledged chunks.
   kDrained = 3,   // It can be stopped without losing work.
   kUnreachable = 4,
+  kUnknown = 5,  // No coordinator has answered.
 };
 
-// Returns "healthy", "faulty", "draining", "drained" or "unreachable".
+// Returns "healthy", "faulty", "draining", "drained", "unreachable" or "unknown".
 std::string_view get_health_name(WorkerHealth health);
 
 struct WorkerStatus {

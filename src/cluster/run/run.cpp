@@ -36,7 +36,7 @@ std::string_view get_status_name(RunStatus status) {
 }
 
 std::string_view get_health_name(WorkerHealth health) {
-  constexpr std::array kNames{"healthy", "faulty", "draining", "drained", "unreachable"};
+  constexpr std::array kNames{"healthy", "faulty", "draining", "drained", "unreachable", "unknown"};
   return kNames.at(static_cast<size_t>(health));
 }
 

@@ -36,6 +36,9 @@ struct ProgramSpec {
   bool is_skipped = false;  // A test case that skips itself.
   std::string reused_from;  // The ID of the run whose chunks were copied, or empty.
   std::string program_id;   // Empty if it equals manifest_id.
+  // As compute_configuration_id returns it. Empty in a run of rules version 4 or earlier.
+  std::string configuration_id;
+  bool has_assertions = false;  // As in Program.
 
   const std::string& get_program_id() const {
     return program_id.empty() ? manifest_id : program_id;
@@ -83,6 +86,8 @@ struct RunSeal {
   uint64_t divergence_count = 0;
   uint64_t chunk_count = 0;
   bool reached_loop_limit = false;  // In any program.
+  // The lowest max_loop_iterations of those programs. Empty in a run of rules version 4 or earlier.
+  std::optional<uint32_t> lowest_loop_limit;
 };
 
 struct RunInfo {

@@ -14,12 +14,12 @@ HEDDLE_MAP_STRUCT(ScheduleSettings, max_step_accesses, max_stall_ms, max_steps, 
                   memory_limit_mib, max_output_bytes, max_spurious_events, max_loop_iterations,
                   race_check, memory_model);
 HEDDLE_MAP_STRUCT(ProgramSpec, name, limits, manifest_id, settings, uninstrumented_functions,
-                  is_skipped, reused_from, program_id);
+                  is_skipped, reused_from, program_id, configuration_id, has_assertions);
 HEDDLE_MAP_STRUCT(RunOptions, label, deadline_ms, priority, max_slots, fail_fast,
                   use_replay_executor, sample, baseline_run_id, baseline_result_id);
 HEDDLE_MAP_STRUCT(ThroughputSample, unix_time_ms, schedule_count);
 HEDDLE_MAP_STRUCT(RunSeal, result_id, finish_unix_time_ms, is_complete, schedule_count, bug_count,
-                  divergence_count, chunk_count, reached_loop_limit);
+                  divergence_count, chunk_count, reached_loop_limit, lowest_loop_limit);
 HEDDLE_MAP_STRUCT(RunInfo, run_id, options, programs, semantics_version, phase, stop_reason,
                   generation, submit_unix_time_ms, start_unix_time_ms, seal, throughput);
 

@@ -36,6 +36,17 @@ struct RunProgress {
   }
 };
 
+// Returns the lowest max_loop_iterations that has removed a choice in a program of `run`.
+inline std::optional<uint32_t> find_lowest_loop_limit(const RunInfo& run, const RunResult& result) {
+  std::optional<uint32_t> lowest_limit;
+  for (size_t index = 0; index < run.programs.size(); ++index) {
+    if (!result.programs[index].reached_loop_limit) continue;
+    const uint32_t limit = run.programs[index].settings.max_loop_iterations;
+    lowest_limit = std::min(lowest_limit.value_or(limit), limit);
+  }
+  return lowest_limit;
+}
+
 // run.programs, result.programs and progress.programs have equal sizes.
 struct RunReport {
   RunInfo run;
@@ -43,6 +54,15 @@ struct RunReport {
   RunProgress progress;  // Has default values once the run is sealed.
   // If the run has a baseline, the bugs that each program had in it. Progress reports lack this.
   std::optional<RunResult> baseline;
+
+  // Returns the bugs and the timing assumptions. Throws as find_program_index does.
+  std::vector<BugGroup> list_bug_groups(const std::string& program_name) const {
+    const ProgramResult& program = result.programs[find_program_index(run, program_name)];
+    std::vector<BugGroup> groups = program.bugs;
+    groups.insert(groups.end(), program.timing_assumptions.begin(),
+                  program.timing_assumptions.end());
+    return groups;
+  }
 
   RunStatus get_program_status(size_t program_index) const {
     if (result.programs[program_index].is_complete) return RunStatus::kComplete;

@@ -44,7 +44,9 @@ void append_callers(FindingLocation& location, std::span<const Frame> stack, con
     if (&frame <= user_frame || frame.is_system || frame.line <= 0) continue;
     // GCC's partial inlining, like recursion, gives a function a second frame.
     const Frame& callee = *std::prev(&frame);
-    if (frame.function == callee.function && frame.function_line == callee.function_line) continue;
+    if (frame.qualified_name == callee.qualified_name &&
+        frame.function_line == callee.function_line)
+      continue;
     const auto has_line = [&](const Frame& other) {
       return other.line == frame.line && other.file == frame.file;
     };
@@ -88,12 +90,35 @@ std::string remove_numbers(const std::string& line) {
   return text.append(rest, line.end());
 }
 
+// A framework reports an exception, or an unexpected call of a mock, with no line or with that of
+// an earlier check. Only its message tells such failures apart.
+FindingLocation locate_framework_failure(const runtime_api::RawFinding& raw,
+                                         Symbolizer& symbolizer) {
+  static const std::regex kException("unexpected exception with messages?:|THREW exception:");
+  static const std::regex kWhitespace(R"(\s+)");
+  constexpr std::string_view kMessageMark = " failure: ";
+  constexpr size_t kMaxMessageSize = 200;
+  FindingLocation location = parse_location(raw.location, {}, symbolizer);
+  std::smatch exception;
+  size_t start = raw.message.find(kMessageMark);
+  if (std::regex_search(raw.message, exception, kException)) {
+    start = exception.position();
+  } else if (location.frames.empty() && start != std::string::npos) {
+    start += kMessageMark.size();
+  } else {
+    return location;
+  }
+  const std::string message =
+      remove_numbers(std::regex_replace(raw.message.substr(start), kWhitespace, " "));
+  return {location.text + ": " + message.substr(0, kMaxMessageSize)};
+}
+
 // For a finding with one site.
 FindingLocation locate_failure(const runtime_api::RawFinding& raw, Symbolizer& symbolizer) {
   const std::vector<Frame> stack = symbolizer.resolve_stack(raw.sites.front().stack);
   const bool is_exit = raw.kind == Outcome::kExitCode;
   if (!raw.location.empty() && raw.kind != Outcome::kAssertion)
-    return parse_location(raw.location, {}, symbolizer);
+    return locate_framework_failure(raw, symbolizer);
   FindingLocation location = raw.location.empty() ? locate_user_frame(stack)
                                                   : parse_location(raw.location, stack, symbolizer);
   if (location.text.empty()) {

@@ -13,52 +13,66 @@
 namespace heddle {
 namespace {
 
-// Parameter lists change with unrelated edits.
-std::string remove_parameter_list(std::string function) {
-  constexpr std::string_view kAnonymousNamespace = "(anonymous namespace)::";
-  for (size_t index = 0; (index = function.find(kAnonymousNamespace)) != std::string::npos;) {
-    function.erase(index, kAnonymousNamespace.size());
-  }
-  return function.substr(0, function.find('('));
-}
+struct FrameIdentity {
+  std::string function;
+  std::string line;       // Tells equal lines apart.
+  std::string line_hash;  // Empty if the text of the line is unknown.
+};
 
-// The name of a lambda depends on whether it is inlined, and its number on the other lambdas.
-bool is_lambda(const std::string& function) {
-  return function.starts_with("operator()") || function.find("::operator()") != std::string::npos;
-}
-
-std::string identify_frame(const Frame& frame, Symbolizer& symbolizer) {
-  const bool has_name = !frame.function.empty() && !is_lambda(frame.function);
-  std::string name = has_name ? remove_parameter_list(frame.function) : "";
+FrameIdentity identify_frame(const Frame& frame, Symbolizer& symbolizer) {
   const SourceFile* file = symbolizer.find_source_file(frame);
-  if (file == nullptr) return name;
-  if (!has_name) name = file->identify_definition(frame.line);
-  return name + " " + file->identify_line(frame.line, has_name ? frame.function_line : 0);
+  if (file == nullptr || file->get_line_hash(frame.line).empty()) {
+    return {frame.qualified_name, format_location({&frame, 1})};
+  }
+  // A lambda has no name, so its enclosing definition identifies it. The first line of any other
+  // function tells its overloads apart.
+  const bool has_name =
+      !frame.qualified_name.empty() && frame.qualified_name.find("operator()") == std::string::npos;
+  return {has_name
+              ? fmt::format("{} {}", frame.qualified_name, file->get_line_hash(frame.function_line))
+              : std::string(file->identify_definition(frame.line)),
+          remove_line_numbers(format_location({&frame, 1})) +
+              file->identify_line(frame.line, has_name ? frame.function_line : 0),
+          std::string(file->get_line_hash(frame.line))};
+}
+
+// Returns the asserted expression and the global variables. Other messages hold values, which
+// depend on the schedule.
+std::string identify_subject(const runtime_api::RawFinding& raw, Symbolizer& symbolizer) {
+  std::set<std::string> parts;
+  for (const runtime_api::FindingSite& site : raw.sites) {
+    // A suffix such as ".2" numbers the static variables of a file, and "+8" is a member's offset.
+    const std::string variable = symbolizer.find_symbol_name(site.object);
+    if (!variable.empty()) parts.insert(variable.substr(0, variable.find_first_of(".+")));
+  }
+  if (raw.message.starts_with("assertion failed: ")) parts.insert(raw.message);
+  return fmt::format("{}", fmt::join(parts, ","));
 }
 
 }  // namespace
 
 std::string compute_finding_signature(const runtime_api::RawFinding& raw,
                                       const FindingLocation& location, Symbolizer& symbolizer) {
+  const std::string subject = identify_subject(raw, symbolizer);
   std::multiset<std::string> lines;
+  std::set<std::string> property_hashes;
+  const auto add_property = [&](const std::string& text) {
+    property_hashes.insert(compute_content_hash(text).substr(0, kPropertyHashLength));
+  };
+  bool is_exact = !location.frames.empty();
   for (const Frame& frame : location.frames) {
-    lines.insert(remove_line_numbers(format_location({&frame, 1})) +
-                 identify_frame(frame, symbolizer));
+    const FrameIdentity identity = identify_frame(frame, symbolizer);
+    lines.insert(identity.function + " " + identity.line);
+    is_exact &= !identity.line_hash.empty();
+    add_property(identity.line_hash);
+    add_property(identity.function + " " + subject);
   }
-  if (lines.empty()) lines.insert(remove_line_numbers(location.text));
-  std::set<std::string> variables;
-  for (const runtime_api::FindingSite& site : raw.sites) {
-    // A suffix such as ".2" numbers the static variables of a file.
-    const std::string variable = symbolizer.find_symbol_name(site.object);
-    if (!variable.empty()) variables.insert(variable.substr(0, variable.find('.')));
-  }
-  // Other messages hold values, which depend on the schedule.
-  const bool is_expression = raw.message.starts_with("assertion failed: ");
-  return compute_content_hash(fmt::format("{}\n{}\n{}\n{}", get_outcome_name(raw.kind),
-                                          fmt::join(lines, ","), fmt::join(variables, ","),
-                                          is_expression ? raw.message : ""))
-      .substr(0, kSignatureLength)
-      .append(kSignatureVersion);
+  if (location.frames.empty()) lines.insert(remove_line_numbers(location.text));
+  const std::string hash = compute_content_hash(
+      fmt::format("{}\n{}\n{}\n{}", get_outcome_name(raw.kind), fmt::join(lines, ","), subject,
+                  is_exact ? "" : symbolizer.get_code_hash()));
+  return fmt::format("{}{}{}{}", hash.substr(0, kSignatureLength), kSignatureVersion,
+                     is_exact ? kExactMark : kInexactMark, fmt::join(property_hashes, ""));
 }
 
 }  // namespace heddle

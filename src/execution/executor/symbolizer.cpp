@@ -73,8 +73,7 @@ std::string Symbolizer::find_symbol_name(uint64_t address) {
 }
 
 // It reads all libraries of the manifest, since the loaded ones depend on the schedule.
-const SourceFile* Symbolizer::find_source_file(const Frame& frame) {
-  if (frame.is_system) return nullptr;
+const SourceFiles& Symbolizer::get_source_files() {
   if (!source_files_) {
     SourceFiles source_files;
     const auto add_module = [&](const std::string& name) {
@@ -88,7 +87,24 @@ const SourceFile* Symbolizer::find_source_file(const Frame& frame) {
     }
     source_files_ = std::move(source_files);
   }
-  return source_files_->find_file(std::filesystem::path(frame.compilation_directory) / frame.file);
+  return *source_files_;
+}
+
+const SourceFile* Symbolizer::find_source_file(const Frame& frame) {
+  if (frame.is_system) return nullptr;
+  return get_source_files().find_file(std::filesystem::path(frame.compilation_directory) /
+                                      frame.file);
+}
+
+const std::string& Symbolizer::get_code_hash() {
+  if (code_hash_.empty()) code_hash_ = get_source_files().compute_source_hash();
+  if (code_hash_.empty()) {
+    code_hash_ = image_.get_manifest().executable.hash;
+    for (const ProgramFile& library : image_.get_manifest().libraries) {
+      if (!is_system_library(library.name)) code_hash_ += library.hash;
+    }
+  }
+  return code_hash_;
 }
 
 const Frame* find_user_frame(std::span<const Frame> frames) {

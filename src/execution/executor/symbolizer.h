@@ -32,6 +32,9 @@ class Symbolizer {
   // Returns null unless heddle-cc has compiled the file of `frame`.
   const SourceFile* find_source_file(const Frame& frame);
 
+  // Returns a hash of the program's source code or, if that is unknown, of its binaries.
+  const std::string& get_code_hash();
+
  private:
   struct ModuleFile {
     explicit ModuleFile(const std::filesystem::path& path) : name(path.filename()), file(path) {}
@@ -45,11 +48,13 @@ class Symbolizer {
   ModuleFile* find_module_file(uint64_t& address);
   std::filesystem::path get_module_path(const std::string& loaded_path) const;
   std::vector<Frame> resolve_address(uint64_t address);
+  const SourceFiles& get_source_files();
 
   const ProgramImage& image_;
   const std::vector<runtime_api::Module>& modules_;
   std::map<std::filesystem::path, ModuleFile> files_;
   std::optional<SourceFiles> source_files_;
+  std::string code_hash_;
   std::unordered_map<uint64_t, std::vector<Frame>> frames_by_address_;
 };
 

@@ -55,14 +55,38 @@ void append_code_ranges(Dwarf_Die entry, std::vector<CodeRange>& ranges) {
   }
 }
 
+bool is_scope_entry(Dwarf_Die entry) {
+  const int tag = dwarf_tag(&entry);
+  return tag == DW_TAG_subprogram || tag == DW_TAG_namespace || tag == DW_TAG_class_type ||
+         tag == DW_TAG_structure_type || tag == DW_TAG_union_type;
+}
+
 // Visits all descendants, because a lambda's entry is nested in a function that lacks its code.
-void append_function_ranges(Dwarf_Die entry, int depth, std::vector<CodeRange>& ranges) {
-  if (dwarf_tag(&entry) == DW_TAG_subprogram) append_code_ranges(entry, ranges);
+void index_entries(Dwarf_Die entry, int depth, auto& index) {
+  if (dwarf_tag(&entry) == DW_TAG_subprogram) append_code_ranges(entry, index.function_ranges);
   if (depth == kMaxEntryDepth) return;
   find_child_entry(entry, [&](Dwarf_Die& child) {
-    append_function_ranges(child, depth + 1, ranges);
+    if (is_scope_entry(child))
+      index.parent_offsets[dwarf_dieoffset(&child)] = dwarf_dieoffset(&entry);
+    index_entries(child, depth + 1, index);
     return false;
   });
+}
+
+// Only a declaration is nested in its namespace or class; instances and definitions refer to it.
+Dwarf_Die find_declaration(Dwarf_Die entry) {
+  for (int depth = 0; depth < kMaxEntryDepth; ++depth) {
+    Dwarf_Attribute attribute;
+    Dwarf_Die target;
+    if (dwarf_formref_die(dwarf_attr(&entry, DW_AT_abstract_origin, &attribute), &target) ==
+            nullptr &&
+        dwarf_formref_die(dwarf_attr(&entry, DW_AT_specification, &attribute), &target) ==
+            nullptr) {
+      break;
+    }
+    entry = target;
+  }
+  return entry;
 }
 
 std::optional<Dwarf_Die> find_entry_at(Dwarf* dwarf, const std::vector<CodeRange>& ranges,
@@ -114,6 +138,35 @@ DebugInfo::DebugInfo(const ElfFile& file)
   for (const Dwarf_Die& unit : list_units(dwarf_.get())) append_code_ranges(unit, unit_ranges_);
 }
 
+const DebugInfo::UnitIndex& DebugInfo::get_unit_index(uint64_t unit_offset) {
+  const auto [entry, is_new] = indexes_by_unit_.try_emplace(unit_offset);
+  if (Dwarf_Die unit; is_new && dwarf_offdie(dwarf_.get(), unit_offset, &unit) != nullptr) {
+    index_entries(unit, 0, entry->second);
+  }
+  return entry->second;
+}
+
+std::string DebugInfo::find_qualified_name(uint64_t entry_offset) {
+  std::string name;
+  for (int depth = 0; depth < kMaxEntryDepth; ++depth) {
+    Dwarf_Die entry;
+    Dwarf_Die unit;
+    if (dwarf_offdie(dwarf_.get(), entry_offset, &entry) == nullptr) break;
+    // Whether a local class is nested in its function's entry depends on the optimization level.
+    if (depth > 0 && (!is_scope_entry(entry) || dwarf_tag(&entry) == DW_TAG_subprogram)) break;
+    entry = find_declaration(entry);
+    std::string_view part = get_string_attribute(entry, DW_AT_name);
+    if (!part.starts_with("operator")) part = part.substr(0, part.find('<'));
+    if (!part.empty()) name.insert(0, std::string(part) + (name.empty() ? "" : "::"));
+    if (dwarf_diecu(&entry, &unit, nullptr, nullptr) == nullptr) break;
+    const auto& parent_offsets = get_unit_index(dwarf_dieoffset(&unit)).parent_offsets;
+    const auto parent = parent_offsets.find(dwarf_dieoffset(&entry));
+    if (parent == parent_offsets.end()) break;
+    entry_offset = parent->second;
+  }
+  return name;
+}
+
 std::vector<Frame> DebugInfo::find_frames(uint64_t address) {
   std::vector<Frame> frames(1);
   if (auto unit = find_entry_at(dwarf_.get(), unit_ranges_, address)) {
@@ -121,14 +174,17 @@ std::vector<Frame> DebugInfo::find_frames(uint64_t address) {
       frames.back().file = normalize_source_path(dwarf_linesrc(line, nullptr, nullptr));
       dwarf_lineno(line, &frames.back().line);
     }
-    const auto [ranges, is_new] = function_ranges_by_unit_.try_emplace(dwarf_dieoffset(&*unit));
-    if (is_new) append_function_ranges(*unit, 0, ranges->second);
-    if (const auto function = find_entry_at(dwarf_.get(), ranges->second, address)) {
+    const auto describe_function = [&](Dwarf_Die entry) {
+      set_function(frames.back(), entry);
+      frames.back().qualified_name = find_qualified_name(dwarf_dieoffset(&entry));
+    };
+    const UnitIndex& index = get_unit_index(dwarf_dieoffset(&*unit));
+    if (const auto function = find_entry_at(dwarf_.get(), index.function_ranges, address)) {
       for (const Dwarf_Die& call : list_inlined_calls(*function, address)) {
-        set_function(frames.back(), call);
+        describe_function(call);
         frames.push_back(get_call_site(*unit, call));
       }
-      set_function(frames.back(), *function);
+      describe_function(*function);
     }
     for (Frame& frame : frames)
       frame.compilation_directory = get_string_attribute(*unit, DW_AT_comp_dir);

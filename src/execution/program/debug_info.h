@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "execution/program/elf_file.h"
@@ -36,10 +37,19 @@ class DebugInfo {
   std::string find_source_name(uint64_t address) const;
 
  private:
+  struct UnitIndex {
+    std::vector<CodeRange> function_ranges;
+    // The offset of the parent of each function, namespace and class, by the entry's own offset.
+    std::unordered_map<uint64_t, uint64_t> parent_offsets;
+  };
+
+  const UnitIndex& get_unit_index(uint64_t unit_offset);
+  std::string find_qualified_name(uint64_t entry_offset);
+
   const ElfFile& file_;
   std::unique_ptr<Dwarf, int (*)(Dwarf*)> dwarf_;
   std::vector<CodeRange> unit_ranges_;
-  std::map<uint64_t, std::vector<CodeRange>> function_ranges_by_unit_;
+  std::map<uint64_t, UnitIndex> indexes_by_unit_;
 };
 
 }  // namespace heddle

@@ -14,6 +14,9 @@ struct Frame {
   std::string compilation_directory;  // A relative `file` starts there.
   int function_line = 0;              // Where `function` is defined.
   std::string directory_prefix;       // As in SourceFile.
+  // Such as "store::Queue::push". Unlike `function`, it does not depend on inlining, and it has
+  // neither parameters nor template arguments.
+  std::string qualified_name;
 };
 
 }  // namespace heddle

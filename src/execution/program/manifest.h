@@ -68,6 +68,10 @@ Manifest decode_manifest(std::string_view bytes);
 // Those paths change with unrelated files, and affect only whether a schedule is refused.
 std::string compute_program_identity(Manifest manifest);
 
+// Returns a short hash of what decides how much of the program's code runs and is checked, apart
+// from the settings: the arguments, the environment, the input files and the monitored code.
+std::string compute_configuration_id(const Manifest& manifest);
+
 // Returns the distinct hashes of the executable, the libraries and the input files.
 std::vector<std::string> list_file_hashes(const Manifest& manifest);
 

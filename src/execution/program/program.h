@@ -25,6 +25,7 @@ struct ProgramSource {
 struct Program {
   Manifest manifest;
   std::map<std::string, std::filesystem::path> paths_by_hash;
+  bool has_assertions = false;  // Whether a binary calls assert. It is set only for a submission.
 };
 
 // Resolves, checks and hashes the files of `source`. Throws kInvalidInput, with the cause and the

@@ -1,22 +1,22 @@
 #include "execution/program/source_files.h"
 
 #include <algorithm>
+#include <set>
 
+#include "base/hash.h"
 #include "runtime_api/line_hashes.h"
 
 namespace heddle {
 namespace {
+
+// The hash that the plugins give a line without code.
+constexpr std::string_view kEmptyLineHash = "dpzd";
 
 // Returns an empty view for a line that `file` does not have.
 std::string_view get_line_entry(const SourceFile& file, int line) {
   using line_hashes::kEntrySize;
   if (line <= 0 || static_cast<size_t>(line) > file.line_entries.size() / kEntrySize) return {};
   return file.line_entries.substr((line - 1) * kEntrySize, kEntrySize);
-}
-
-std::string_view get_line_hash(const SourceFile& file, int line) {
-  const std::string_view entry = get_line_entry(file, line);
-  return entry.empty() ? entry : entry.substr(1);
 }
 
 int find_definition_line(const SourceFile& file, int line) {
@@ -52,18 +52,23 @@ std::string find_directory_prefix(const SourceFile& file, const std::vector<Sour
 
 }  // namespace
 
+std::string_view SourceFile::get_line_hash(int line) const {
+  const std::string_view entry = get_line_entry(*this, line);
+  return entry.empty() ? entry : entry.substr(1);
+}
+
 std::string SourceFile::identify_line(int line, int function_line) const {
-  const std::string_view hash = get_line_hash(*this, line);
+  const std::string_view hash = get_line_hash(line);
   int equal_line_count = 0;
   for (int other = std::max(function_line, find_definition_line(*this, line)); other < line;
        ++other) {
-    if (get_line_hash(*this, other) == hash) ++equal_line_count;
+    if (get_line_hash(other) == hash) ++equal_line_count;
   }
   return std::string(hash) + std::to_string(equal_line_count);
 }
 
 std::string_view SourceFile::identify_definition(int line) const {
-  return get_line_hash(*this, find_definition_line(*this, line));
+  return get_line_hash(find_definition_line(*this, line));
 }
 
 void SourceFiles::add_section(std::string_view section) {
@@ -90,6 +95,25 @@ const SourceFile* SourceFiles::find_file(const std::filesystem::path& path) cons
     const PathParts file_parts = split_path(file.path);
     return std::pair(count_common_last_parts(parts, file_parts), -std::ssize(file_parts));
   });
+}
+
+std::string SourceFiles::compute_source_hash() const {
+  std::set<std::string> file_hashes;
+  for (const auto& [name, files] : files_by_name_) {
+    for (const SourceFile& file : files) {
+      // The optimization level decides which of libc's headers have code. "<built-in>" is no file.
+      if (file.path.string().starts_with("/usr/include/") || name == "<built-in>") continue;
+      if (file.line_entries.empty()) return "";
+      std::string hashes;
+      for (int line = 1; !file.get_line_hash(line).empty(); ++line) {
+        if (file.get_line_hash(line) != kEmptyLineHash) hashes += file.get_line_hash(line);
+      }
+      file_hashes.insert(compute_content_hash(hashes));
+    }
+  }
+  std::string hashes;
+  for (const std::string& hash : file_hashes) hashes += hash;
+  return hashes.empty() ? "" : compute_content_hash(hashes);
 }
 
 bool is_system_header(const std::string& path) {

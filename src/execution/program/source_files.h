@@ -10,6 +10,8 @@
 namespace heddle {
 
 struct SourceFile {
+  // Returns an empty view if the file lacks `line`, as when the compiler could not read it.
+  std::string_view get_line_hash(int line) const;
   // Returns the hash of `line` and the number of equal lines before it in its definition, which
   // starts at `function_line` or later. Inserting other lines changes neither.
   std::string identify_line(int line, int function_line) const;
@@ -28,6 +30,8 @@ class SourceFiles {
   void add_section(std::string_view section);
   // Returns the file that has the name and the most trailing directories of `path`, or null.
   const SourceFile* find_file(const std::filesystem::path& path) const;
+  // Returns a hash of all lines that have code, or an empty string if their text is unknown.
+  std::string compute_source_hash() const;
 
  private:
   std::map<std::string, std::vector<SourceFile>> files_by_name_;

@@ -10,6 +10,7 @@
 #include "execution/executor/record_builder.h"
 #include "execution/executor/step_history.h"
 #include "execution/executor/test_process.h"
+#include "search/schedule/outcome.h"
 
 namespace heddle {
 namespace {
@@ -106,11 +107,40 @@ TraceFinding expand_finding(const Finding& finding, const runtime_api::ScheduleR
   return expanded;
 }
 
+Record execute_prefix(const Program& program, const Prefix& prefix) {
+  const std::unique_ptr<Executor> executor =
+      create_executor(program, ExecutorKind::kReplay, std::filesystem::temp_directory_path());
+  Record record = std::move(executor->execute_schedules({&prefix, 1}, 0).front().record);
+  if (!record.blocked_cause) return record;
+  throw Error(ErrorCode::kInvalidInput,
+              fmt::format("{} cannot be replayed: {}", program.manifest.executable.name,
+                          *record.blocked_cause));
+}
+
+// A reported bug that its own prefix does not reproduce is a divergence, not a pass.
+std::optional<Divergence> compare_with_report(const Record& record,
+                                              std::span<const BugGroup> reported_bugs) {
+  for (const BugGroup& bug : reported_bugs) {
+    if (record.divergence || bug.prefix != record.prefix) continue;
+    if (bug.fingerprint != record.fingerprint) {
+      return Divergence{std::nullopt,
+                        fmt::format("the stored fingerprint {:016x}", bug.fingerprint),
+                        fmt::format("fingerprint {:016x}", record.fingerprint)};
+    }
+    if (std::ranges::count(record.findings, bug.kind, &Finding::kind) > 0) continue;
+    return Divergence{std::nullopt,
+                      fmt::format("{}{}{}", get_outcome_name(bug.kind),
+                                  bug.location.empty() ? "" : " at ", bug.location),
+                      std::string(get_outcome_name(record.get_outcome()))};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Trace capture_trace(const Program& program, const Prefix& prefix,
-                    std::optional<uint64_t> expected_fingerprint) {
-  check_machine_support();
+                    std::span<const BugGroup> reported_bugs) {
+  const Record expected = execute_prefix(program, prefix);
   const ProgramImage image(program, std::filesystem::temp_directory_path());
   TestProcess process(image, runtime_api::Mode::kReplay);
   Symbolizer symbolizer(image, process.get_modules());
@@ -118,12 +148,7 @@ Trace capture_trace(const Program& program, const Prefix& prefix,
 
   runtime_api::ScheduleResult first =
       process.run_schedule(prefix, runtime_api::TraceDetail::kSteps);
-  const Record first_record = builder.build_record(prefix, first);
-  if (first_record.blocked_cause) {
-    throw Error(ErrorCode::kInvalidInput,
-                fmt::format("{} cannot be replayed: {}", program.manifest.executable.name,
-                            *first_record.blocked_cause));
-  }
+  builder.build_record(prefix, first);  // Throws if the process has failed.
   StepHistory history;
   history.add_steps(prefix, std::move(first.steps));
 
@@ -145,13 +170,12 @@ Trace capture_trace(const Program& program, const Prefix& prefix,
         mismatch->index < trace.steps.size() ? trace.steps[mismatch->index].location : "";
     trace.record =
         make_diverged_record(prefix, describe_mismatch(*mismatch, result.steps, location));
-  } else if (trace.record != first_record) {
-    trace.record = make_diverged_record(prefix, describe_mismatch(first_record, trace.record));
-  } else if (!trace.record.divergence && expected_fingerprint &&
-             expected_fingerprint != trace.record.fingerprint) {
-    trace.record = make_diverged_record(
-        prefix, {std::nullopt, fmt::format("the stored fingerprint {:016x}", *expected_fingerprint),
-                 fmt::format("fingerprint {:016x}", trace.record.fingerprint)});
+  } else if (expected.divergence) {
+    trace.record = expected;
+  } else if (trace.record != expected) {
+    trace.record = make_diverged_record(prefix, describe_mismatch(expected, trace.record));
+  } else if (const auto divergence = compare_with_report(expected, reported_bugs)) {
+    trace.record = make_diverged_record(prefix, *divergence);
   }
   for (const Finding& finding : trace.record.findings) {
     trace.findings.push_back(expand_finding(finding, result, builder, symbolizer));

@@ -2,12 +2,13 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "execution/program/frame.h"
 #include "execution/program/program.h"
+#include "search/chunk/bug_group.h"
 #include "search/schedule/record.h"
 
 namespace heddle {
@@ -45,10 +46,10 @@ struct Trace {
   std::string output;
 };
 
-// Replays `prefix` in two fresh processes. The trace is diverged if they differ from each other or
-// from `expected_fingerprint`. Throws kInvalidInput if the runtime refuses the program, and
-// kUnavailable on an infrastructure failure.
+// Judges `prefix` as a run does, and replays it in two more processes. The trace is diverged if
+// they differ from each other, or from those of `reported_bugs` whose example is `prefix`. Throws
+// kInvalidInput if the schedule is blocked, and kUnavailable on an infrastructure failure.
 Trace capture_trace(const Program& program, const Prefix& prefix,
-                    std::optional<uint64_t> expected_fingerprint = std::nullopt);
+                    std::span<const BugGroup> reported_bugs);
 
 }  // namespace heddle

@@ -301,7 +301,8 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
                                        "RUN_ID --bound 3 --deadline 8h");
     add_integer_option(resume, "--bound", 0, kMaxRunBound, "The new bound of all programs",
                        arguments_.suite_options.program.bound);
-    add_integer_option(resume, "--max-switches", 0, INT32_MAX, "The new limit of prefix entries",
+    add_integer_option(resume, "--max-switches", 0, kMaxSwitchLimit,
+                       "The new limit of prefix entries",
                        arguments_.suite_options.program.max_switches);
     add_budget_options(resume);
     add_detach_options(resume);

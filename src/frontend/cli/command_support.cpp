@@ -91,14 +91,28 @@ ReportOptions make_report_options(const Arguments& arguments) {
   return options;
 }
 
+ReportOptions make_page_options(const Arguments& arguments) {
+  const bool is_local = arguments.cluster_file.empty();
+  ReportOptions options{
+      {is_local ? "--data-dir" : "--cluster",
+       std::filesystem::absolute(is_local ? arguments.data_directory : arguments.cluster_file)
+           .string()},
+      program_invocation_name};
+  if (options.executable.find('/') != std::string::npos) {
+    options.executable = std::filesystem::absolute(options.executable).string();
+  }
+  return options;
+}
+
 void print_report(Connection& connection, const Arguments& arguments, const RunReport& report) {
   const std::map<std::string, ReportFormat> formats = {{"text", ReportFormat::kText},
                                                        {"json", ReportFormat::kJson},
                                                        {"junit", ReportFormat::kJunit},
                                                        {"html", ReportFormat::kHtml}};
-  ReportOptions options = make_report_options(arguments);
+  ReportOptions options =
+      arguments.format == "html" ? make_page_options(arguments) : make_report_options(arguments);
   options.provide_trace =
-      make_trace_provider(connection.get_loop(), connection.get_client(), report.run.run_id);
+      make_trace_provider(connection.get_loop(), connection.get_client(), report);
   print_output(format_report(report, formats.at(arguments.format), options));
 }
 

@@ -23,6 +23,8 @@ Connection open_connection(const Arguments& arguments);
 Submission load_programs(const Arguments& arguments);
 
 ReportOptions make_report_options(const Arguments& arguments);
+// A command that is copied from a page may run in any directory, so its paths are absolute.
+ReportOptions make_page_options(const Arguments& arguments);
 
 // Both print in the format of --format. The text of a status is shorter than that of a report.
 void print_report(Connection& connection, const Arguments& arguments, const RunReport& report);

@@ -74,17 +74,7 @@ ExitCode execute_list(const Arguments& arguments) {
 
 ExitCode execute_dashboard(const Arguments& arguments) {
   DashboardOptions options{.listen_address = arguments.dashboard_address,
-                           .report_options = make_report_options(arguments)};
-  // A command that is copied from a page may run in any directory.
-  ReportOptions& report_options = options.report_options;
-  const bool is_local = arguments.cluster_file.empty();
-  report_options.target_arguments = {
-      is_local ? "--data-dir" : "--cluster",
-      std::filesystem::absolute(is_local ? arguments.data_directory : arguments.cluster_file)
-          .string()};
-  if (report_options.executable.find('/') != std::string::npos) {
-    report_options.executable = std::filesystem::absolute(report_options.executable).string();
-  }
+                           .report_options = make_page_options(arguments)};
   if (!arguments.tls_certificate_path.empty()) {
     const ClusterConfig config = load_cluster_config(arguments.cluster_file);
     options.tls = {arguments.tls_certificate_path, arguments.tls_key_path,

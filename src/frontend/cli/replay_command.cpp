@@ -5,7 +5,6 @@
 #include "frontend/cli/command_support.h"
 #include "frontend/cli/commands.h"
 #include "frontend/report/description.h"
-#include "search/schedule/outcome.h"
 
 namespace heddle {
 namespace {
@@ -23,29 +22,25 @@ ReplayTarget fetch_replay_target(const Arguments& arguments,
   }
   Connection connection = open_connection(arguments);
   const auto report = connection.call_client<RunReport>(&Client::get_status, arguments.run_id);
-  const uint32_t index = find_program_index(report.run, arguments.program_name);
-  const ProgramResult& result = report.result.programs[index];
-  std::vector<BugGroup> groups = result.bugs;
-  groups.insert(groups.end(), result.timing_assumptions.begin(), result.timing_assumptions.end());
   return {connection.call_client<Program>(&Client::fetch_program, arguments.run_id,
                                           arguments.program_name, artifact_directory),
-          std::move(groups)};
+          report.list_bug_groups(arguments.program_name)};
 }
 
-// A reported bug that its own prefix does not reproduce is a divergence, not a pass.
-void check_reproduction(const std::vector<BugGroup>& reported_bugs, Record& record) {
+Prefix find_hashed_prefix(const std::string& argument, const std::vector<BugGroup>& reported_bugs) {
   for (const BugGroup& bug : reported_bugs) {
-    if (record.divergence || bug.prefix != record.prefix) continue;
-    if (std::ranges::count(record.findings, bug.kind, &Finding::kind) > 0) continue;
-    record.divergence = {.expected = describe_bug(bug),
-                         .actual = std::string(get_outcome_name(record.get_outcome()))};
+    if (format_prefix_argument(bug.prefix) == argument) return bug.prefix;
   }
+  throw Error(ErrorCode::kInvalidInput,
+              "--prefix " + argument +
+                  " names no bug of the run; copy the command from its current report");
 }
 
 }  // namespace
 
 ExitCode execute_replay(const Arguments& arguments) {
-  const Prefix prefix = parse_prefix(arguments.prefix);
+  const bool is_hash = arguments.prefix.starts_with(kPrefixHashMark);
+  Prefix prefix = is_hash ? Prefix() : parse_prefix(arguments.prefix);
   if (arguments.run_id.empty() == arguments.program_command.empty()) {
     throw Error(ErrorCode::kInvalidInput, "give either a run ID or -- PROGRAM [ARGS...]");
   }
@@ -53,11 +48,8 @@ ExitCode execute_replay(const Arguments& arguments) {
   const ReplayTarget target = arguments.run_id.empty()
                                   ? ReplayTarget{load_programs(arguments).programs.at(0).program}
                                   : fetch_replay_target(arguments, artifacts.get_path());
-  const auto bug = std::ranges::find(target.reported_bugs, prefix, &BugGroup::prefix);
-  Trace trace = bug == target.reported_bugs.end()
-                    ? capture_trace(target.program, prefix)
-                    : capture_trace(target.program, prefix, bug->fingerprint);
-  check_reproduction(target.reported_bugs, trace.record);
+  if (is_hash) prefix = find_hashed_prefix(arguments.prefix, target.reported_bugs);
+  const Trace trace = capture_trace(target.program, prefix, target.reported_bugs);
   print_output(arguments.format == "json" ? format_trace_json(trace)
                                           : format_trace_text(trace, !arguments.shows_all_steps));
   if (arguments.uses_gdb) debug_schedule(target.program, prefix, arguments.gdb_arguments);

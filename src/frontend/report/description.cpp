@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/duration.h"
+#include "base/hash.h"
 #include "base/text.h"
 #include "cluster/run/bug_comparison.h"
 #include "cluster/run/sample_seed.h"
@@ -95,7 +96,7 @@ std::string describe_limits(const ProgramSpec& program, const ProgramResult& res
                                     : "");
 }
 
-std::string describe_run_limits(const RunInfo& run, bool reached_loop_limit) {
+std::string describe_run_limits(const RunInfo& run, std::optional<uint32_t> loop_limit) {
   std::map<std::string, uint64_t> program_counts;
   uint32_t max_loop_iterations = UINT32_MAX;
   for (const ProgramSpec& program : run.programs) {
@@ -107,8 +108,10 @@ std::string describe_run_limits(const RunInfo& run, bool reached_loop_limit) {
     text += (text.empty() ? "" : " and ") + limits;
     if (program_counts.size() > 1) text += " (" + format_quantity(program_count, "program") + ")";
   }
-  reached_loop_limit |= run.seal.reached_loop_limit;
-  return text + (reached_loop_limit ? describe_loop_limit(max_loop_iterations) : "");
+  if (!loop_limit && run.seal.reached_loop_limit) {
+    loop_limit = run.seal.lowest_loop_limit.value_or(max_loop_iterations);
+  }
+  return text + (loop_limit ? describe_loop_limit(*loop_limit) : "");
 }
 
 std::string summarize_run(const RunReport& report) {
@@ -116,16 +119,14 @@ std::string summarize_run(const RunReport& report) {
   uint64_t schedule_count = 0;
   uint64_t sample_count = 0;
   uint64_t bug_count = 0;
-  bool reached_loop_limit = false;
   for (const ProgramResult& result : report.result.programs) {
-    reached_loop_limit |= result.reached_loop_limit;
     schedule_count += result.schedule_count;
     sample_count += result.sample_count;
     bug_count += result.bugs.size();
   }
   if (run.options.sample) return summarize_samples(run, sample_count, bug_count);
   return fmt::format("{} at {}: {}, {}", get_status_name(run.get_status()),
-                     describe_run_limits(run, reached_loop_limit),
+                     describe_run_limits(run, find_lowest_loop_limit(run, report.result)),
                      format_quantity(schedule_count, "schedule"), format_bug_count(bug_count));
 }
 
@@ -235,10 +236,19 @@ std::vector<std::string> list_program_notes(const RunReport& report, size_t prog
   return notes;
 }
 
+std::string format_prefix_argument(const Prefix& prefix) {
+  // A terminal accepts lines of 4,095 bytes.
+  constexpr size_t kMaxArgumentSize = 3'000;
+  constexpr size_t kHashLength = 16;
+  const std::string text = format_prefix(prefix);
+  if (text.size() <= kMaxArgumentSize) return text;
+  return std::string(kPrefixHashMark) + compute_content_hash(text).substr(0, kHashLength);
+}
+
 std::string format_replay_command(const RunReport& report, size_t program_index,
                                   const Prefix& prefix, const ReportOptions& options) {
   std::string command =
-      format_run_command("replay --prefix " + format_prefix(prefix), report.run, options);
+      format_run_command("replay --prefix " + format_prefix_argument(prefix), report.run, options);
   if (report.run.programs.size() == 1) return command;
   const std::string& name = report.run.programs[program_index].name;
   return command + (name.starts_with('-') ? " --program=" : " --program ") +

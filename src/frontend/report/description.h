@@ -19,8 +19,8 @@ std::string describe_limits(const TreeLimits& limits);
 std::string describe_limits(const ProgramSpec& program, const ProgramResult& result);
 
 // Names each distinct pair of limits, so that "complete" never hides a max_switches. Adds the
-// lowest max_loop_iterations if `reached_loop_limit` holds, here or in the seal of `run`.
-std::string describe_run_limits(const RunInfo& run, bool reached_loop_limit = false);
+// lowest max_loop_iterations that removed a choice: `loop_limit`, or else that of the seal.
+std::string describe_run_limits(const RunInfo& run, std::optional<uint32_t> loop_limit = {});
 
 // One sentence that says which limits would finish in time.
 std::string describe_oversized_tree(const std::optional<TreeLimits>& fitting_limits);
@@ -50,5 +50,10 @@ std::string_view get_stop_reason_name(const RunInfo& run);
 
 // The time from the submission or the last resume to the seal; nullopt for a running run.
 std::optional<int64_t> get_wall_time_ms(const RunInfo& run);
+
+// Returns the value of --prefix for a reported bug: the prefix, or kPrefixHashMark and its hash if
+// it is too long for a command line.
+inline constexpr std::string_view kPrefixHashMark = "hash:";
+std::string format_prefix_argument(const Prefix& prefix);
 
 }  // namespace heddle

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/duration.h"
@@ -15,27 +16,36 @@ namespace {
 
 constexpr double kSecondsPerHour = 3600;
 
+bool is_lower_bound(const TreeEstimate& tree, const TreeLimits& limits) {
+  return tree.is_lower_bound && limits.max_switches.value_or(UINT32_MAX) >= tree.counts.size();
+}
+
+bool has_lower_bound(const SuiteEstimate& suite) {
+  return std::ranges::any_of(suite.programs, [](const ProgramEstimate& program) {
+    return is_lower_bound(program.tree, program.limits);
+  });
+}
+
 std::string format_estimated_count(const TreeEstimate& tree, const TreeLimits& limits) {
   const double count = tree.get_schedule_count(limits);
   const std::string qualifier =
-      tree.is_lower_bound && limits.max_switches.value_or(UINT32_MAX) >= tree.counts.size()
-          ? "over "
-          : (tree.is_exact ? "" : "about ");
+      is_lower_bound(tree, limits) ? "over " : (tree.is_exact ? "" : "about ");
   return qualifier +
          (count < 1e15 ? format_count(std::llround(count)) : fmt::format("{:.1e}", count));
 }
 
-std::string format_core_hours(double core_seconds) {
+std::string format_core_hours(double core_seconds, bool is_minimum) {
   const double hours = core_seconds / kSecondsPerHour;
-  if (hours < 0.001) return "under 0.001";
-  return hours >= 100 && hours < 1e15 ? format_count(std::llround(hours))
-                                      : fmt::format("{:.3g}", hours);
+  if (hours < 0.001 && !is_minimum) return "under 0.001";
+  return (is_minimum ? "over " : "") + (hours >= 100 && hours < 1e15
+                                            ? format_count(std::llround(hours))
+                                            : fmt::format("{:.3g}", hours));
 }
 
-std::string format_wall_time(double seconds) {
+std::string format_wall_time(double seconds, bool is_minimum) {
   constexpr double kSecondsPerCentury = 36'500 * 24 * kSecondsPerHour;
-  return seconds > kSecondsPerCentury ? "over 100 years"
-                                      : format_duration(std::llround(seconds * 1000));
+  if (seconds > kSecondsPerCentury) return "over 100 years";
+  return (is_minimum ? "over " : "") + format_duration(std::llround(seconds * 1000));
 }
 
 Json convert_estimate(const TreeEstimate& tree, const TreeLimits& limits) {
@@ -65,8 +75,10 @@ std::vector<std::optional<TreeLimits>> list_fitting_limits(const SuiteEstimate& 
 std::vector<std::string> make_row(const SuiteEstimate& suite, const ProgramEstimate& program,
                                   const TreeLimits& limits) {
   const double core_seconds = program.tree.get_core_seconds(limits);
+  const bool is_minimum = is_lower_bound(program.tree, limits);
   return {program.name, describe_limits(limits), format_estimated_count(program.tree, limits),
-          format_core_hours(core_seconds), format_wall_time(core_seconds / suite.core_count)};
+          format_core_hours(core_seconds, is_minimum),
+          format_wall_time(core_seconds / suite.core_count, is_minimum)};
 }
 
 }  // namespace
@@ -90,8 +102,8 @@ std::string format_estimate_text(const SuiteEstimate& suite) {
   return fmt::format(
       "{}\nTotal: {} core-hours, {} on {}; the time limit is {}.\n{}"
       "\nThe largest limits that fit together:\n{}",
-      format_text_table(rows), format_core_hours(suite.get_core_seconds()),
-      format_wall_time(suite.get_core_seconds() / suite.core_count),
+      format_text_table(rows), format_core_hours(suite.get_core_seconds(), has_lower_bound(suite)),
+      format_wall_time(suite.get_core_seconds() / suite.core_count, has_lower_bound(suite)),
       format_quantity(suite.core_count, "core"), format_duration(suite.available_time_ms), warnings,
       format_text_table(fitting_rows));
 }
@@ -99,6 +111,7 @@ std::string format_estimate_text(const SuiteEstimate& suite) {
 std::string format_estimate_json(const SuiteEstimate& suite) {
   Json document = {{"format_version", kReportFormatVersion},
                    {"core_count", suite.core_count},
+                   {"is_lower_bound", has_lower_bound(suite)},
                    {"core_hours", suite.get_core_seconds() / kSecondsPerHour},
                    {"wall_seconds", suite.get_core_seconds() / suite.core_count}};
   const std::vector<std::optional<TreeLimits>> fitting_limits = list_fitting_limits(suite);

@@ -13,7 +13,7 @@
 namespace heddle {
 namespace {
 
-// Each trace takes two fresh replays.
+// Each trace takes several fresh replays.
 constexpr size_t kMaxTraceCount = 50;
 
 Json build_bug_json(bool has_baseline, const IdentifiedBug& identified) {

@@ -12,6 +12,8 @@
 
 namespace heddle {
 
+inline constexpr uint64_t kMaxSwitchLimit = 1'000'000;
+
 struct ProgramOptions {
   std::optional<uint64_t> bound;
   std::optional<uint64_t> max_switches;
@@ -47,7 +49,7 @@ struct IntegerOption {
 
 inline constexpr std::array<IntegerOption, 9> kIntegerOptions = {{
     {"bound", &ProgramOptions::bound, 0, kMaxRunBound, "Preemptions per schedule"},
-    {"max_switches", &ProgramOptions::max_switches, 0, 1'000'000,
+    {"max_switches", &ProgramOptions::max_switches, 0, kMaxSwitchLimit,
      "Forced switches per schedule, free ones included"},
     {"max_steps", &ProgramOptions::max_steps, 1, 100'000'000,
      "Steps after which a schedule is a hang"},

@@ -16,8 +16,9 @@ namespace {
 
 constexpr size_t kMaxCachedTraceCount = 256;
 
-std::string capture_trace_json(const Program& program, const Prefix& prefix) {
-  return format_trace_json(capture_trace(program, prefix), /*fold_steps=*/true);
+std::string capture_trace_json(const Program& program, const Prefix& prefix,
+                               const std::vector<BugGroup>& reported_bugs) {
+  return format_trace_json(capture_trace(program, prefix, reported_bugs), /*fold_steps=*/true);
 }
 
 // Gives other threads blocking access to a Client, whose loop runs on the main thread.
@@ -51,7 +52,10 @@ class BlockingClient {
     const TemporaryDirectory directory;
     const auto program =
         call_method<Program>(&Client::fetch_program, run_id, program_name, directory.get_path());
-    return traces_.emplace(key, capture_trace_json(program, prefix)).first->second;
+    const auto report = call_method<RunReport>(&Client::get_status, run_id);
+    return traces_
+        .emplace(key, capture_trace_json(program, prefix, report.list_bug_groups(program_name)))
+        .first->second;
   }
 
  private:
@@ -75,22 +79,22 @@ DashboardBackend make_backend(const std::shared_ptr<BlockingClient>& client,
 
 }  // namespace
 
-TraceProvider make_trace_provider(SystemEventLoop& loop, Client& client, std::string run_id) {
+TraceProvider make_trace_provider(SystemEventLoop& loop, Client& client, const RunReport& report) {
   // A report asks for all bugs of one program in a row, so only the last program is kept.
   struct FetchedProgram {
     std::string name;
     std::optional<TemporaryDirectory> directory;
     std::optional<Program> program;
   };
-  return [&, run_id = std::move(run_id), last = std::make_shared<FetchedProgram>()](
-             const std::string& program_name, const Prefix& prefix) {
+  return [&, last = std::make_shared<FetchedProgram>()](const std::string& program_name,
+                                                        const Prefix& prefix) {
     if (std::exchange(last->name, program_name) != program_name) last->program.reset();
     if (!last->program) {
       last->program = await_result<Program>(
-          loop, std::bind_front(&Client::fetch_program, &client, run_id, program_name,
+          loop, std::bind_front(&Client::fetch_program, &client, report.run.run_id, program_name,
                                 last->directory.emplace().get_path()));
     }
-    return capture_trace_json(*last->program, prefix);
+    return capture_trace_json(*last->program, prefix, report.list_bug_groups(program_name));
   };
 }
 

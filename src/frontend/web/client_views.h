@@ -10,8 +10,9 @@
 
 namespace heddle {
 
-// Returns a value for ReportOptions::provide_trace. Each call of it runs `loop`.
-TraceProvider make_trace_provider(SystemEventLoop& loop, Client& client, std::string run_id);
+// Returns a value for ReportOptions::provide_trace. Each call of it runs `loop`. The arguments must
+// outlive it.
+TraceProvider make_trace_provider(SystemEventLoop& loop, Client& client, const RunReport& report);
 
 using ClusterStatusQuery = std::function<void(Callback<ClusterStatus>)>;
 

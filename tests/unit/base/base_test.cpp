@@ -44,6 +44,11 @@ TEST(Text, QuotedArgumentSurvivesTheShell) {
   }
 }
 
+TEST(Text, QuotedPrintableArgumentSurvivesAPosixShell) {
+  const std::string script = "printf %s " + quote_shell_argument("it's a\\n");
+  EXPECT_EQ(capture_process_output({{"dash", "-c", script}}).output, "it's a\\n");
+}
+
 TEST(Text, GroupsDigits) {
   EXPECT_EQ(format_count(999), "999");
   EXPECT_EQ(format_count(100'000), "100,000");

@@ -62,7 +62,9 @@ function createPassProgress(program, firstCount, lastCount) {
 function createIncompleteCauses(program, stopReason) {
   const causes = program.blocked.map(({ cause }) => `blocked: ${cause}`);
   if (program.divergence_count > 0) causes.unshift("nondeterministic");
-  if (stopReason) causes.unshift(`stopped: ${stopReason}`);
+  const pendingCount = program.unexplored_prefix_count - program.divergence_count -
+    sumValues(program.blocked.map((group) => group.prefix_count));
+  if (stopReason && pendingCount > 0) causes.unshift(`stopped: ${stopReason}`);
   return causes.slice(0, MAX_CAUSE_COUNT).map((cause) => createElement("p", { class: "cause warning", title: cause },
     cause.length > MAX_CAUSE_LENGTH ? `${cause.slice(0, MAX_CAUSE_LENGTH)}\u2026` : cause));
 }
@@ -119,7 +121,14 @@ function createRunSummary(report) {
       [report.summary, describeTimes(report), ...report.notes]
         .map((line) => createElement("p", { class: "muted" }, line))),
     createMetrics(report),
-    createThroughputChart(report.throughput, report.start_unix_time_ms));
+    createThroughputChart(report.throughput, report.start_unix_time_ms, report.statistics.submit_unix_time_ms));
+}
+
+// preemption_count includes the deviations.
+function describeBugCounts({ preemption_count, deviation_count, schedule_count }) {
+  const deviations = deviation_count > 0 ? ` and ${formatQuantity(deviation_count, "deviation")}` : "";
+  return `${formatQuantity(preemption_count - deviation_count, "preemption")}${deviations}; ` +
+    `found in ${formatQuantity(schedule_count, "schedule")}`;
 }
 
 class RunView {
@@ -150,8 +159,7 @@ class RunView {
       for (const bug of [...program.bugs, ...program.timing_assumptions]) {
         const key = JSON.stringify([program.name, bug.kind, bug.location, bug.prefix]);
         const card = previousCards.get(key) ?? this.#bugs.appendChild(this.#createBugCard(program, bug));
-        updateChildren(card.querySelector(".bug-count"), new Text(
-          `${formatQuantity(bug.preemption_count, "preemption")}; found in ${formatQuantity(bug.schedule_count, "schedule")}`));
+        updateChildren(card.querySelector(".bug-count"), new Text(describeBugCounts(bug)));
         previousCards.delete(key);
         this.#bugCardsByKey.set(key, card);
       }
@@ -162,13 +170,14 @@ class RunView {
   #createBugCard(program, bug) {
     return createElement("section", { class: "card bug" },
       createElement("div", { class: "row" },
-        createBadge(bug.kind, bug.kind === "timing_assumption" ? "warning" : "failure"),
+        bug.kind === "timing_assumption" ? createBadge(`${bug.kind} (no bug)`, "warning") : createBadge(bug.kind, "failure"),
         bug.baseline_status === "new" && createBadge("new", "warning"),
         createElement("h3", {}, createName(program.name)),
         createCode(bug.location), createElement("span", { class: "muted bug-count" })),
       createElement("p", { class: "message" }, bug.message),
+      bug.deviations.map((text) => createElement("p", { class: "deviation warning" }, text)),
       createElement("pre", { class: "command" }, bug.replay_command),
-      this.#loadTrace ? this.#createTracePlaceholder(program, bug) : bug.trace && createTraceView(bug.trace),
+      this.#loadTrace ? this.#createTracePlaceholder(program, bug) : bug.trace && createTraceView(bug.trace, bug),
       bug.output && createDetails("Output", createElement("pre", { class: "output" }, bug.output)));
   }
 
@@ -180,7 +189,7 @@ class RunView {
       observer.disconnect();
       for (let delayMs = 1000; placeholder.isConnected; delayMs = Math.min(2 * delayMs, MAX_TRACE_RETRY_DELAY_MS)) {
         try {
-          placeholder.replaceWith(createTraceView(await this.#loadTrace(program.name, bug.prefix)));
+          placeholder.replaceWith(createTraceView(await this.#loadTrace(program.name, bug.prefix), bug));
         } catch (error) {
           placeholder.textContent = `No timeline yet; retrying. ${error.message}`;
           await new Promise((resolve) => setTimeout(resolve, delayMs));

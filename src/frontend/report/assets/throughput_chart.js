@@ -5,6 +5,7 @@ const CHART_HEIGHT = 130;
 const CHART_MARGIN = { left: 64, top: 8, bottom: 20 };
 // Schedules are counted a chunk at a time, and a core stores a chunk every few seconds.
 const AVERAGING_WINDOW_MS = 16000;
+const MAX_FIRST_SAMPLE_DELAY_MS = 5000;
 
 // Returns the lowest number of the form {1, 2, 4, 6, 8} x 10^N that is at least `value`.
 function roundUpAxisLimit(value) {
@@ -46,7 +47,7 @@ function computeRates(samples, startMs) {
 }
 
 // Each sample has unix_time_ms and a cumulative schedule_count. Returns null below two intervals.
-function createThroughputChart(samples, startMs) {
+function createThroughputChart(samples, startMs, submitMs) {
   const intervals = computeRates(samples, startMs);
   if (intervals.length < 2) return null;
 
@@ -65,7 +66,11 @@ function createThroughputChart(samples, startMs) {
   const timeAxis = [0.25, 0.5, 0.75, 1].map((fraction) =>
     createSvgElement("text", { x: getX(fraction * duration), y: CHART_HEIGHT - 3, "text-anchor": "end" },
       formatDuration(fraction * duration)));
+  // A coordinator keeps the samples of a running run only in memory.
+  const missingMs = samples[0].unix_time_ms - submitMs;
   return createCard("Schedules per second",
+    missingMs > MAX_FIRST_SAMPLE_DELAY_MS && createElement("p", { class: "muted missing-history" },
+      `The chart lacks the first ${formatDuration(missingMs / 1000)} of the run, as after a restart of the coordinators.`),
     createSvgElement("svg", { class: "chart accent", viewBox: `0 0 ${CHART_WIDTH} ${CHART_HEIGHT}` },
       rateAxis, timeAxis,
       createSvgElement("path", { class: "area", d: `${line}V${getY(0)}H${left}Z` }),

@@ -5,6 +5,7 @@ const TIMELINE_ROW_HEIGHT = 24;
 const TIMELINE_WIDTH = 980;
 const MIN_LABELED_COLUMN_WIDTH = 18;
 const BLOCKING_KINDS = ["deadlock", "hang"];
+const ENDING_KINDS = ["assertion", "crash", "exit_code", "timing_assumption"];
 const MEMORY_KINDS = ["data_race", "use_after_free", "buffer_overflow"];
 
 function describeStep(step) {
@@ -34,7 +35,7 @@ function createTimeline(trace) {
   const width = getX(steps.length) + 20;
   // Other findings do not arise in the last step. The runtime does not record the step of a plain
   // access, so a memory finding marks the whole rows of its threads.
-  const endsInFailure = ["assertion", "crash", "exit_code", "timing_assumption"].includes(trace.outcome);
+  const endsInFailure = trace.findings.some(({ kind }) => ENDING_KINDS.includes(kind));
   const bands = listMarkedSites(trace).map(({ kind, site }) => {
     const isBlocked = BLOCKING_KINDS.includes(kind);
     const firstColumn = isBlocked ? steps.findLastIndex((step) => step.thread === site.thread) : -1;
@@ -69,6 +70,8 @@ function createTimeline(trace) {
     const label = { transform: `translate(${getX(column) + 3} ${labelY}) rotate(-35)`, "text-anchor": "end" };
     return [
       createSvgElement("circle", circle, createSvgElement("title", {}, describeStep(step))),
+      step.deviations.length > 0 && createSvgElement("text",
+        { class: "warning deviation", x: getX(column), y: getY(step.thread) - 7, "text-anchor": "middle" }, "\u25c6"),
       hasLabels && createSvgElement("text", label, step.operation),
     ];
   });
@@ -95,9 +98,11 @@ function formatSite(site) {
   return [`thread ${site.thread}: ${site.description} ${site.object}`, ...frames].join("\n");
 }
 
-// `trace` is {error} if the schedule could not be replayed.
-function createTraceView(trace) {
-  if (trace.error) return createElement("p", { class: "warning" }, `No timeline: ${trace.error}`);
+// `fullTrace` is {error} if the schedule could not be replayed. Its other bugs are not shown.
+function createTraceView(fullTrace, bug) {
+  if (fullTrace.error) return createElement("p", { class: "warning" }, `No timeline: ${fullTrace.error}`);
+  const findings = fullTrace.findings.filter(({ kind, location }) => kind === bug.kind && location === bug.location);
+  const trace = { ...fullTrace, findings };
   const sites = trace.findings.flatMap((finding) => finding.sites);
   const { divergence } = trace;
   const foldedCount = trace.step_count - trace.steps.length;
@@ -108,9 +113,9 @@ function createTraceView(trace) {
       createTimeline(trace),
       createElement("p", { class: "muted legend" },
         createElement("span", { class: "warning" }, "\u25bc"), " preemption (step:thread)",
+        trace.deviation_count > 0 && ["; ", createElement("span", { class: "warning" }, "\u25c6"), " deviation"],
         foldedCount > 0 && `; dotted lines omit ${formatQuantity(foldedCount, "step")}`),
       listMarkedSites(trace).map(({ kind, site }) => createElement("p", { class: "site failure" }, describeSite(kind, site))),
-      trace.steps.flatMap((step) => step.deviations).map((text) => createElement("p", { class: "warning" }, text)),
       createDetails("Steps", createStepTable(trace.steps)),
     ],
     sites.length > 0 && createDetails("Stacks", createElement("pre", {}, sites.map(formatSite).join("\n\n"))));

@@ -33,7 +33,7 @@ function createNodeTable(nodes, headings, getCells) {
   return createTable(["Node", "Health", ...headings, "Error"], nodes.map((node) => [
     createName(node.name), createBadge(node.health, getHealthColor(node.health)),
     // Only a worker has last known figures.
-    ...getCells(node).map((cell) => (node.health !== "unreachable" || node.core_count > 0) && cell),
+    ...getCells(node).map((cell) => (!["unreachable", "unknown"].includes(node.health) || node.core_count > 0) && cell),
     createName(node.error),
   ]));
 }

@@ -15,6 +15,19 @@ async function fetchText(route, parameters = {}) {
   return text;
 }
 
+// The server replays one schedule at a time, and waiting requests would take all of the browser's
+// connections.
+let lastTraceRequest = Promise.resolve();
+function fetchTrace(parameters) {
+  const navigation = navigationCount;
+  const request = lastTraceRequest.then(() => {
+    if (navigation !== navigationCount) throw new Error("The view has changed.");
+    return fetchText("trace", parameters).then(JSON.parse);
+  });
+  lastTraceRequest = request.catch(() => {});
+  return request;
+}
+
 // The list has no totals for a running run, so they come from its status.
 async function fetchRunList() {
   const list = JSON.parse(await fetchText("runs"));
@@ -55,7 +68,7 @@ function showSelectedView() {
   if (section === "nodes") {
     pollData(() => fetchText("nodes"), (status) => updateChildren(main, createNodeView(status)));
   } else if (run) {
-    const view = new RunView((program, prefix) => fetchText("trace", { run, program, prefix }).then(JSON.parse));
+    const view = new RunView((program, prefix) => fetchTrace({ run, program, prefix }));
     pollData(() => fetchText("run", { run }), (report) => view.showReport(report));
   } else {
     pollData(fetchRunList, (list) => updateChildren(main, createRunList(list)));

@@ -151,6 +151,7 @@ AtomicResult execute_at_older_position(Operation& operation, const AtomicOperand
   store->fenced_write = happens_before.link_fenced_write(older.fenced_write, operation.thread,
                                                          operation.fenced_write, is_read);
   operation.sync.undo_log.modify(position.successor->older) = store;
+  operation.older_state = store->value.get_word();
   return {.read_value = older.value, .is_older = true};
 }
 

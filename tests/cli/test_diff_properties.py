@@ -1,0 +1,193 @@
+"""One change at a time: `diff` calls no present bug fixed, and no other bug known."""
+
+import json
+import random
+import subprocess
+
+import pytest
+
+from support.client import write_suite
+from support.compiler import compile_program, compile_text
+from support.paths import BINARY_DIRECTORY
+
+SEED = 1
+# The macro BUG selects one bug. Those with adjacent numbers look alike.
+SOURCE = """#include <sched.h>
+#include "test_threads.h"
+/*padding*/
+struct Statistics { int hit_count; /*member*/ int miss_count; } statistics;
+struct Atomic {
+  int value;
+  operator int() { return __atomic_load_n(&value, __ATOMIC_SEQ_CST); }
+  void operator=(int other) { __atomic_store_n(&value, other, __ATOMIC_SEQ_CST); }
+} is_ready, votes;
+namespace store {
+static void count_request(volatile int* count) {
+  /*padding*/
+  if (BUG == 0) ++*count;
+}
+}
+struct Queue {
+  volatile int size;
+  void push(int) {
+    ++size;
+  }
+  void push(const char*) {
+    ++size;
+  }
+} queue;
+static void stop_process(bool is_true) {
+  if (!is_true) abort();
+}
+static void run_worker() {
+  /*padding*/
+  store::count_request(&statistics.hit_count);
+  if (BUG == 1) ++statistics.miss_count;
+  if (BUG == 2) queue.push(1);
+  if (BUG == 3) queue.push("a");
+  if (BUG == 4) votes = votes + 1;
+  is_ready = 1;
+}
+int main(int count, char**) {
+  /*padding*/
+  if (count > 1 || getenv("SKIP")) return 0;
+  assert(count == 1);
+  if (BUG == 5) {
+    start_thread(run_worker);
+    int attempt = 0;
+    for (; attempt < 200 && !is_ready; ++attempt) sched_yield();
+    assert(attempt < 200);
+    return 0;
+  }
+  RUN_THREADS(run_worker, run_worker);
+  if (BUG == 4) stop_process(votes == 2);
+}
+"""
+BUG_COUNT = 6
+NO_BUG = -1
+
+
+def make_entry(bug, edit=("", ""), flags=("-O1",), compiler="gcc", arguments=(), **settings):
+    source = SOURCE.replace(*edit)
+    binary = compile_text(source, "program.cpp", compiler=compiler, flags=[f"-DBUG={bug}", *flags])
+    return {"command": [binary, *arguments], "bound": 1, "max_switches": 1} | settings
+
+
+def classify_bugs(client, directory, entry_pairs):
+    """Returns the classes that `diff` uses for each pair of an old and a new suite entry."""
+    (directory / "suite").mkdir()
+    run_ids = []
+    for entries in zip(*entry_pairs, strict=True):
+        entries = [entry | {"name": str(index)} for index, entry in enumerate(entries)]
+        run_ids.append(
+            client.explore_suite(write_suite(directory / "suite/a.toml", entries)).run_id
+        )
+    result = client.run_command("diff", "--format=json", *run_ids, exit_codes=(0,))
+    return [
+        {name for name in ("new", "known", "fixed", "unverified") if program[name]}
+        for program in json.loads(result.stdout)["programs"]
+    ]
+
+
+def test_bug_stays_known_after_an_unrelated_change(client, tmp_path):
+    generator = random.Random(SEED)
+    changes = [(0, {"flags": ["-O0"]}), (4, {"flags": ["-O2"]})]
+    changes.append((1, {"edit": ("/*member*/", "int eviction_count;")}))
+    for change in (
+        {"edit": ("/*padding*/", "\n\nextern int unused;")},
+        {"flags": ["-O3"]},
+        {"flags": ["-O1", "-falign-functions=256"]},
+        {"compiler": "clang"},
+        {"max_output_bytes": 100},
+    ):
+        changes += [(bug, change) for bug in generator.sample(range(BUG_COUNT), 2)]
+    pairs = [(make_entry(bug), make_entry(bug, **change)) for bug, change in changes]
+    assert classify_bugs(client, tmp_path, pairs) == [{"known"}] * len(pairs), changes
+
+
+def test_present_bug_is_never_fixed(client, tmp_path):
+    changes = [
+        (0, {"edit": ("count_request", "note_request")}),
+        (1, {"edit": ("++statistics.miss_count", "statistics.miss_count += 1")}),
+        (2, {"edit": ("push(int)", "push(int value)")}),
+        (5, {"flags": ["-O1", "-DNDEBUG"]}),
+        (5, {"edit": ("assert(attempt < 200);", "assert(attempt < 199);\nassert(attempt < 200);")}),
+    ]
+    for change in (
+        {"max_steps": 5000},
+        {"race_check": False},
+        {"bound": 0},
+        {"arguments": ["--quick"]},
+        {"env": {"SKIP": "1"}},
+    ):
+        changes += [(bug, change) for bug in range(BUG_COUNT)]
+    pairs = [(make_entry(bug), make_entry(bug, **change)) for bug, change in changes]
+    for change, classes in zip(changes, classify_bugs(client, tmp_path, pairs), strict=True):
+        assert classes & {"known", "unverified"} and "fixed" not in classes, change
+
+
+def test_replaced_bug_is_new_and_removed_bug_is_fixed(client, tmp_path):
+    replacements = [
+        (make_entry(bug), make_entry((bug + 1) % BUG_COUNT)) for bug in range(BUG_COUNT)
+    ]
+    fixes = [(make_entry(bug), make_entry(NO_BUG, max_switches=2)) for bug in range(BUG_COUNT)]
+    classes = classify_bugs(client, tmp_path, replacements + fixes)
+    assert [names & {"new", "known"} for names in classes[:BUG_COUNT]] == [{"new"}] * BUG_COUNT
+    assert classes[BUG_COUNT:] == [{"fixed"}] * BUG_COUNT
+
+
+def test_bug_in_code_that_lost_its_checks_is_unverified(client, tmp_path):
+    def make_library_entry(instrument, **settings):
+        library = compile_text(
+            "int total;\nvoid add_to_total(void) { ++total; }",
+            flags=["-O1", "-shared", "-fPIC"],
+            output_name="libtotal.so",
+            instrument=instrument,
+        )
+        source = """#include "test_threads.h"
+            void add_to_total(void);
+            int main(void) { RUN_THREADS(add_to_total, add_to_total); }"""
+        return {"command": [compile_text(source, flags=[library])]} | settings
+
+    pair = make_library_entry(True), make_library_entry(False, allow_uninstrumented=["libtotal.so"])
+    assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
+
+
+def test_other_silent_exit_code_is_not_known(client, tmp_path):
+    def make_exit_entry(expression, padding="", flag="-O1"):
+        source = f"{padding}int size, capacity;\nint main(void) {{ return {expression}; }}"
+        return {"command": [compile_text(source, flags=[flag])]}
+
+    old_entry = make_exit_entry("size == 0")
+    new_entries = (
+        make_exit_entry("capacity == 0"),
+        make_exit_entry("size == 0", "\n// Text\n", "-O0"),
+    )
+    classes = classify_bugs(client, tmp_path, [(old_entry, entry) for entry in new_entries])
+    assert classes == [{"new", "unverified"}, {"known"}]
+
+
+@pytest.mark.parametrize(("second_member", "expected_class"), [("head", "known"), ("tail", "new")])
+def test_bug_in_an_unreadable_source(client, tmp_path, second_member, expected_class):
+    def make_preprocessed_entry(member):
+        source = tmp_path / "queue.c"
+        source.write_text(f"""#include <pthread.h>
+            struct Queue {{ int head, tail; }};
+            void* run_worker(void* queue) {{ ++((struct Queue*)queue)->{member}; return 0; }}
+            int main(void) {{
+              struct Queue queue = {{0}};
+              pthread_t worker;
+              pthread_create(&worker, 0, run_worker, &queue);
+              run_worker(&queue);
+              return pthread_join(worker, 0);
+            }}""")
+        preprocessed = source.with_suffix(".i")
+        subprocess.run(
+            [BINARY_DIRECTORY / "heddle-cc", "-E", source, "-o", preprocessed], check=True
+        )
+        source.unlink()
+        return {"command": [compile_program(preprocessed)]}
+
+    pair = make_preprocessed_entry("head"), make_preprocessed_entry(second_member)
+    (classes,) = classify_bugs(client, tmp_path, [pair])
+    assert classes & {"new", "known"} == {expected_class}

@@ -1,0 +1,143 @@
+"""The dashboard and the HTML report state what the JSON report states."""
+
+import json
+import os
+import subprocess
+
+from selenium.webdriver.common.by import By
+
+from support.client import Client, write_suite
+from support.compiler import compile_text
+from web.pages import read_texts, replace_responses
+from web.synthetic import SYNTHETIC_REPORTS
+
+
+def show_report(browser, run, directory):
+    path = directory / "report.html"
+    path.write_text(run.client.run_command("report", run.run_id, "--format=html").stdout)
+    browser.get(path.as_uri())
+
+
+def show_changed_run(browser, start_dashboard, statements):
+    """Shows a synthetic incomplete run after `statements` have changed the variable `report`."""
+    browser.get(start_dashboard(SYNTHETIC_REPORTS, "text", "serve"))
+    replace_responses(
+        browser,
+        "run",
+        f"text => {{ const report = JSON.parse(text); {statements};"
+        "return JSON.stringify(report); }",
+    )
+    browser.execute_script("location.hash = '#runs/incomplete'")
+
+
+def test_card_has_only_the_evidence_of_its_bug(browser, client, tmp_path):
+    binary = compile_text("""#include "test_threads.h"
+        int alpha, beta;
+        static void write_alpha(void) { alpha = 1; }
+        static void write_beta(void) { beta = 1; }
+        int main(void) {
+          RUN_THREADS(write_alpha, write_alpha, write_beta, write_beta);
+          abort();
+        }""")
+    show_report(browser, client.explore_program(binary, options=["--max-switches=0"]), tmp_path)
+    for number, variable in ((2, "alpha"), (3, "beta")):
+        sites = read_texts(browser, f".bug:nth-child({number}) .site")
+        assert [variable in site for site in sites] == [True, True]
+    assert len(read_texts(browser, ".site")) == 4
+    assert len(read_texts(browser, "circle.failure")) == 1
+
+
+def test_deviation_is_named_and_marked(browser, client, tmp_path):
+    binary = compile_text("""#include "test_threads.h"
+        atomic_int payload, flag;
+        static void publish(void) {
+          payload = 1;
+          atomic_store_explicit(&flag, 1, memory_order_relaxed);
+        }
+        static void consume(void) {
+          if (flag) assert(atomic_load_explicit(&payload, memory_order_relaxed));
+        }
+        int main(void) { RUN_THREADS(publish, consume); }""")
+    show_report(browser, client.explore_program(binary), tmp_path)
+    assert read_texts(browser, ".bug-count")[0].startswith("0 preemptions and 1 deviation;")
+    assert len(read_texts(browser, ".timeline .deviation")) == 1
+
+
+def test_command_of_an_exported_page_works_in_another_directory(
+    browser, lost_update_program, tmp_path
+):
+    client = Client("--data-dir", os.path.relpath(tmp_path / "data"))
+    show_report(browser, client.explore_program(lost_update_program), tmp_path)
+    directory = tmp_path / "a/b/c/d/e"
+    directory.mkdir(parents=True)
+    command = read_texts(browser, ".command")[0]
+    assert subprocess.run(command, shell=True, cwd=directory, capture_output=True).returncode == 1
+
+
+def test_run_names_the_loop_limit_that_was_reached(client, counter_program, tmp_path):
+    binary = compile_text("""#include <sched.h>
+        #include "test_threads.h"
+        atomic_int is_done, poll_count;
+        static void poll_flag(void) { while (!is_done) ++poll_count; }
+        static void finish_work(void) { is_done = 1; }
+        int main(void) { RUN_THREADS(poll_flag, finish_work); }""")
+    entries = [
+        {"command": [binary], "max_loop_iterations": 2},
+        {"command": [counter_program, 1, 1], "max_loop_iterations": 1},
+    ]
+    run = client.explore_suite(write_suite(tmp_path / "suite.toml", entries, bound=1))
+    assert [program["reached_loop_limit"] for program in run.report["programs"]] == [True, False]
+    for command in (["list"], ["report", run.run_id]):
+        text = client.run_command(*command).stdout
+        assert text.count("max_loop_iterations 2") == text.count(", max_loop_iterations") > 0
+
+
+def test_blocked_program_is_not_stopped_by_the_deadline(browser, start_dashboard):
+    show_changed_run(browser, start_dashboard, "report.programs[1].unexplored_prefix_count = 9")
+    assert read_texts(browser, ".cause") == ["nondeterministic", "blocked: text"]
+
+
+def test_timing_assumption_keeps_its_deviations_and_is_no_bug(browser, start_dashboard):
+    change = json.dumps({"kind": "timing_assumption", "deviations": ["a stall"]})
+    show_changed_run(
+        browser, start_dashboard, f"Object.assign(report.programs[0].bugs[0], {change})"
+    )
+    (card,) = read_texts(browser, ".bug")
+    assert "(no bug)" in card
+    assert "a stall" in card
+
+
+def test_chart_names_its_missing_history(browser, start_dashboard):
+    show_changed_run(browser, start_dashboard, "report.statistics.submit_unix_time_ms -= 111000")
+    assert "lacks the first 1m 51s" in read_texts(browser, ".card:has(.chart)")[0]
+
+
+def test_large_counts_are_not_clipped(browser, start_dashboard):
+    change = {
+        "name": "replicated_log_with_snapshots_and_compaction_40",
+        "reached_loop_limit": True,
+        "completed_switches": 2,
+        "schedule_count": 241_464_726,
+        "unexplored_prefix_count": 1_241_464_726,
+        "schedule_counts_by_preemptions": [1_000_000, 40_464_726, 200_000_000],
+    }
+    show_changed_run(
+        browser, start_dashboard, f"Object.assign(report.programs[1], {json.dumps(change)})"
+    )
+    table = browser.find_element(By.CSS_SELECTOR, "#programs .scroll")
+    assert table.get_property("scrollWidth") <= table.get_property("clientWidth")
+
+
+def test_slow_replay_takes_one_connection(browser, start_dashboard):
+    statements = """const [program] = report.programs;
+        report.programs = [program];
+        program.bugs = ['1:1', '2:1', '3:1'].map(prefix => ({ ...program.bugs[0], prefix }));
+        window.routes = [];
+        window.fetch = url => new Promise(() => window.routes.push(url.split('?')[0]))"""
+    show_changed_run(browser, start_dashboard, statements)
+    browser.find_element(By.CSS_SELECTOR, ".bug")
+    # The next poll follows the requests of all visible cards.
+    routes = browser.execute_async_script(
+        "setInterval(() => window.routes.includes('api/run') && arguments[0](window.routes), 50)"
+    )
+    assert routes.count("api/trace") == 1
