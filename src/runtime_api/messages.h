@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime_api/control_plan.h"
 #include "runtime_api/guide.h"
 #include "runtime_api/operation_kind.h"
 #include "search/schedule/record.h"
@@ -102,8 +103,13 @@ struct SampleParameters {
 // How a control schedule departs from the rules of virtual time. Only Mode::kReplay applies it.
 enum class TimeControl : uint8_t {
   kNone,
-  // Only the woken thread sees the time of a stall beyond max_stall, and none sees such a delay.
+  // Only the woken thread and those that it creates see the time of a stall beyond max_stall, and
+  // none sees such a delay.
   kHideStalls,
+  // As kHideStalls, but a thread that sees the time passes it to those that it wakes.
+  kShowStallsAfterWakeups,
+  // As kHideStalls, but all threads read the time of a stall from the start of its wait on.
+  kShowStallsEarly,
   // No deadline ends at no cost while a thread is enabled, and clock readings stay short.
   kFinishWork,
 };
@@ -118,11 +124,16 @@ struct BatchRequest {
   std::vector<uint64_t> watched_addresses;
   Guide guide;  // For Mode::kReplay.
   TimeControl time_control = TimeControl::kNone;
+  // For Mode::kReplay. If set, the schedule takes the entries of `control_plan`. Its result has a
+  // control_plan and a control_fidelity, and has time_jumps even if no check fails.
+  bool tracks_control_plan = false;
+  ControlPlan control_plan;
 
   // Whether the result has a sampled_prefix.
   bool is_sampled() const { return sample.depth != 0 || !guide.steps.empty(); }
   void visit_fields(auto& visit) {
-    visit(prefixes, time_budget_ms, trace_detail, sample, watched_addresses, guide, time_control);
+    visit(prefixes, time_budget_ms, trace_detail, sample, watched_addresses, guide, time_control,
+          tracks_control_plan, control_plan);
   }
 };
 
@@ -162,9 +173,10 @@ struct RawFinding {
 struct TimeJump {
   enum class Cause : uint8_t {
     kStall,      // A ChoiceKind::kStall has ended the wait of `thread`.
-    kLoopStall,  // `thread` has polled the clock, or slept with ineffective yields.
+    kLoopStall,  // `thread` has polled the clock or slept, with ineffective yields.
+    kClockPoll,  // One step of `thread` has polled the clock until another thread's deadline.
     kDelay,      // A ChoiceKind::kLateReading of `thread`.
-    kWork,       // The sum of the time at no cost. Its wait is a watchdog, if any.
+    kWork,       // The sum of the time at no cost. Its wait is the longest that it has ended.
   };
 
   Cause cause = Cause::kStall;
@@ -173,8 +185,11 @@ struct TimeJump {
   uint32_t control_step = 0;
   uint64_t duration_ns = 0;
   Stack stack;
+  bool is_long = false;  // Whether it passes max_stall, together with the earlier delays.
 
-  void visit_fields(auto& visit) { visit(cause, thread, control_step, duration_ns, stack); }
+  void visit_fields(auto& visit) {
+    visit(cause, thread, control_step, duration_ns, stack, is_long);
+  }
 };
 
 struct Step {
@@ -263,11 +278,13 @@ struct ScheduleResult {
   std::vector<TimeJump> time_jumps;
   // For the root: a hash of guest memory after the step that creates the first thread.
   uint64_t initial_state_hash = 0;
+  ControlPlan control_plan;
+  ControlFidelity control_fidelity;
 
   void visit_fields(auto& visit) {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
           high_words, deviations, extended_step_count, restricted_loops, time_jumps,
-          initial_state_hash);
+          initial_state_hash, control_plan, control_fidelity);
   }
 };
 

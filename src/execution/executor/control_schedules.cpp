@@ -4,7 +4,6 @@
 
 #include "base/error.h"
 #include "base/text.h"
-#include "execution/executor/schedule_shrinker.h"
 
 namespace heddle {
 namespace {
@@ -14,64 +13,185 @@ using runtime_api::TimeJump;
 
 constexpr size_t kMaxCachedControlCount = 4096;
 
+Prefix list_entries_before(const Prefix& prefix, uint32_t step) {
+  return {prefix.begin(), std::ranges::lower_bound(prefix, step, {}, &PrefixEntry::step)};
+}
+
+bool is_cut(const runtime_api::ScheduleSummary& summary) {
+  return summary.status != runtime_api::ScheduleStatus::kExecuted || summary.reached_step_limit ||
+         (summary.exceeded_limit & ~runtime_api::kTimeSliceLimit) != 0;
+}
+
 // Races and memory errors do not end a schedule, and have their own verdicts.
-bool has_exited_successfully(const runtime_api::ScheduleResult& result) {
+bool has_crashed_or_hung(const runtime_api::ScheduleResult& result) {
   const Outcome outcome = result.findings.empty() ? Outcome::kPass : result.findings.front().kind;
-  return result.summary.status == runtime_api::ScheduleStatus::kExecuted &&
-         !result.summary.has_failed_check && outcome != Outcome::kCrash &&
-         outcome != Outcome::kDeadlock && outcome != Outcome::kHang;
+  return outcome == Outcome::kCrash || outcome == Outcome::kDeadlock || outcome == Outcome::kHang;
+}
+
+bool has_long_work(const std::vector<TimeJump>& jumps) {
+  return !jumps.empty() && jumps.back().cause == TimeJump::Cause::kWork;
+}
+
+bool has_wait_ended_by_work(const std::vector<TimeJump>& jumps) {
+  return has_long_work(jumps) && jumps.back().control_step != 0;
+}
+
+bool is_long_clock_poll(const TimeJump& jump) {
+  return jump.is_long && jump.cause == TimeJump::Cause::kClockPoll;
 }
 
 }  // namespace
 
 ControlSchedules::Verdict ControlSchedules::classify_failure(
     const Prefix& prefix, const runtime_api::ScheduleResult& result) {
-  const std::vector<TimeJump>& jumps = result.time_jumps;
-  for (const TimeJump& jump : jumps) {
-    const bool is_stall =
-        jump.cause == TimeJump::Cause::kStall || jump.cause == TimeJump::Cause::kLoopStall;
-    if (is_stall && fails_after_earliest_stall(prefix, jump)) return Verdict::kTimingAssumption;
+  Failure failure{prefix, result.time_jumps, find_failed_check(result)};
+  // A prefix whose stall is at its first possible step is its own control schedule.
+  if (failed_checks_by_prefix_.size() >= kMaxCachedControlCount) failed_checks_by_prefix_.clear();
+  failed_checks_by_prefix_[prefix] = failure.check;
+  if (fails_after_earliest_stall(failure)) return Verdict::kTimingAssumption;
+  const bool has_stall = failure.jumps.front().cause != TimeJump::Cause::kWork;
+  const Verdict verdict = has_stall ? classify_stalls(failure) : Verdict::kBug;
+  if (verdict == Verdict::kTimingAssumption || !has_long_work(failure.jumps)) return verdict;
+  return std::max(verdict, classify_work(failure));
+}
+
+std::optional<ControlSchedules::Check> ControlSchedules::find_failed_check(
+    const runtime_api::ScheduleResult& result) {
+  if (result.summary.status != runtime_api::ScheduleStatus::kExecuted ||
+      !result.summary.has_failed_check || result.findings.empty()) {
+    return std::nullopt;
+  }
+  const runtime_api::RawFinding& finding = result.findings.front();
+  if (!finding.location.empty() || finding.sites.empty()) return Check{finding.location};
+  return Check{.stack = finding.sites.front().stack};
+}
+
+// A test must tolerate short stalls, and a poll of the clock is no choice of the prefix. So a stall
+// counts only once an entry has let more than max_stall pass.
+bool ControlSchedules::fails_after_earliest_stall(const Failure& failure) {
+  using enum TimeJump::Cause;
+  bool has_passed_max_stall = false;
+  for (const TimeJump& jump : failure.jumps) {
+    has_passed_max_stall |= jump.is_long && jump.cause != kClockPoll;
+    if (has_passed_max_stall && (jump.cause == kStall || jump.cause == kLoopStall) &&
+        run_earliest_stall(failure.prefix, jump)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Where threads see different times, one may skip the check or find that time runs backwards. The
+// last control has one time for all threads, and decides those cases.
+ControlSchedules::Verdict ControlSchedules::classify_stalls(Failure& failure) {
+  using enum ControlOutcome;
+  const ControlResult woken = run_control(failure, TimeControl::kShowStallsAfterWakeups);
+  if (woken.outcome == kPassesCheck) return Verdict::kTimingAssumption;
+  if (woken.outcome == kMissesEntry) return classify_by_ancestor(failure, woken.missed_step);
+  if (woken.outcome == kFailsCheck &&
+      run_control(failure, TimeControl::kHideStalls).outcome == kFailsCheck) {
+    return Verdict::kBug;
   }
 
-  std::optional<runtime_api::BatchRequest> request;
-  const auto passes_with = [&](TimeControl control) {
-    if (!request) request = make_guided_request(prefix);
-    request->time_control = control;
-    return has_exited_successfully(replay_schedule(*request));
+  const ControlResult early = run_control(failure, TimeControl::kShowStallsEarly);
+  switch (early.outcome) {
+    case kPassesCheck:
+      return Verdict::kTimingAssumption;
+    case kAvoidsCheck:
+      // The time of a poll passes in every real execution too, and lets that check run.
+      return std::ranges::any_of(failure.jumps, is_long_clock_poll) ? Verdict::kUnknown
+                                                                    : Verdict::kTimingAssumption;
+    case kMissesEntry:
+      return classify_by_ancestor(failure, early.missed_step);
+    case kFailsCheck:
+    case kFailsProgram:
+      return Verdict::kBug;
+    default:
+      return Verdict::kUnknown;
+  }
+}
+
+ControlSchedules::Verdict ControlSchedules::classify_work(Failure& failure) {
+  using enum ControlOutcome;
+  if (shares_endless_work_with_root(failure)) return classify_endless_work(failure);
+  const ControlResult control = run_control(failure, TimeControl::kFinishWork);
+  switch (control.outcome) {
+    case kPassesCheck:
+      return Verdict::kUnfinishedWork;
+    case kMissesEntry:
+      return classify_by_ancestor(failure, control.missed_step);
+    case kFailsCheck:
+    case kFailsProgram:
+      return Verdict::kBug;
+    case kIsCut:
+      return classify_endless_work(failure);
+    default:
+      return Verdict::kUnknown;
+  }
+}
+
+// Work beyond the step limit of a control schedule, or beside an endless loop, may be finite. If a
+// timer cancels such work, the same check fails when the timer fires at once. A bug in the workers'
+// loops needs them to run.
+ControlSchedules::Verdict ControlSchedules::classify_endless_work(const Failure& failure) {
+  const auto fails_without_work = [&](const Prefix& prefix, const std::vector<TimeJump>& jumps) {
+    return has_wait_ended_by_work(jumps) &&
+           run_earliest_stall(prefix, jumps.back()) == failure.check;
   };
-  if (jumps.front().cause != TimeJump::Cause::kWork && passes_with(TimeControl::kHideStalls)) {
-    return Verdict::kTimingAssumption;
-  }
-  if (jumps.back().cause != TimeJump::Cause::kWork) return Verdict::kBug;
-  const bool is_unfinished = can_root_finish_work()
-                                 ? passes_with(TimeControl::kFinishWork)
-                                 : prefix.empty() && is_root_cancelled_by_watchdog(result);
-  return is_unfinished ? Verdict::kUnfinishedWork : Verdict::kBug;
+  if (!fails_without_work(failure.prefix, failure.jumps)) return Verdict::kBug;
+  // If the root passes the check both after that time and without work, an entry has caused it.
+  const std::vector<TimeJump>& root_jumps = list_jumps_of_passing_root();
+  return has_long_work(root_jumps) && !fails_without_work({}, root_jumps) ? Verdict::kBug
+                                                                          : Verdict::kUnknown;
 }
 
-// Work beyond the step limit of a control schedule may be finite. If a watchdog cancels such work,
-// the same check fails when the watchdog fires at once. A bug in the workers' loops needs them to
-// run.
-bool ControlSchedules::is_root_cancelled_by_watchdog(const runtime_api::ScheduleResult& root) {
-  const TimeJump& work = root.time_jumps.back();
-  if (work.control_step == 0) return false;
-  const PrefixEntry stall{work.control_step, {ChoiceKind::kStall, work.thread}};
-  const runtime_api::ScheduleResult control = replay_schedule({.prefixes = {Prefix{stall}}});
-  return control.summary.has_failed_check && !control.findings.empty() &&
-         control.summary.status == runtime_api::ScheduleStatus::kExecuted &&
-         control.findings.front().kind == root.findings.front().kind &&
-         control.findings.front().location == root.findings.front().location;
+// A control schedule has not taken the entries at `missed_step`, so it shows nothing. If the
+// schedule without the entries from that step on passes after the same time, they cause the
+// failure. If it fails too, they do not.
+ControlSchedules::Verdict ControlSchedules::classify_by_ancestor(const Failure& failure,
+                                                                 uint32_t missed_step) {
+  const Prefix ancestor = list_entries_before(failure.prefix, missed_step);
+  if (ancestor == failure.prefix) return Verdict::kUnknown;  // The response is not trusted.
+  const runtime_api::ScheduleResult result = record_plan(ancestor);
+  const std::optional<Check> check = find_failed_check(result);
+  if (!check) {
+    return is_cut(result.summary) || result.time_jumps.empty() ? Verdict::kUnknown : Verdict::kBug;
+  }
+  return result.time_jumps.empty() ? Verdict::kBug : classify_failure(ancestor, result);
 }
 
-bool ControlSchedules::fails_after_earliest_stall(const Prefix& prefix, const TimeJump& stall) {
-  Prefix control(prefix.begin(),
-                 std::ranges::lower_bound(prefix, stall.control_step, {}, &PrefixEntry::step));
-  if (stall.cause == TimeJump::Cause::kStall) {
-    control.push_back({stall.control_step, {ChoiceKind::kStall, stall.thread}});
+// Workers that loop until a sleeper stops them take a control schedule to its step limit. The root
+// shows that once, and the control schedules of failures after such a loop then count as cut.
+bool ControlSchedules::shares_endless_work_with_root(const Failure& failure) {
+  if (failure.prefix.empty()) return false;
+  if (!is_root_control_cut_) {
+    is_root_control_cut_ =
+        is_cut(replay_schedule({.prefixes = {Prefix{}}, .time_control = TimeControl::kFinishWork})
+                   .summary);
   }
-  if (control == prefix) return true;
-  if (const auto entry = has_failed_check_by_prefix_.find(control);
-      entry != has_failed_check_by_prefix_.end()) {
+  return *is_root_control_cut_ && (has_wait_ended_by_work(failure.jumps) ||
+                                   !has_wait_ended_by_work(list_jumps_of_passing_root()));
+}
+
+// The result is empty if the root fails a check.
+const std::vector<TimeJump>& ControlSchedules::list_jumps_of_passing_root() {
+  if (!jumps_of_passing_root_) {
+    runtime_api::ScheduleResult root = record_plan({});
+    if (root.summary.has_failed_check) root.time_jumps.clear();
+    jumps_of_passing_root_ = std::move(root.time_jumps);
+  }
+  return *jumps_of_passing_root_;
+}
+
+// Returns the check that fails if the wait of `jump` ends at its first possible step.
+std::optional<ControlSchedules::Check> ControlSchedules::run_earliest_stall(const Prefix& prefix,
+                                                                            const TimeJump& jump) {
+  Prefix control = list_entries_before(prefix, jump.control_step);
+  if (jump.cause != TimeJump::Cause::kLoopStall) {
+    control.push_back({jump.control_step, {ChoiceKind::kStall, jump.thread}});
+  }
+  if (const auto entry = failed_checks_by_prefix_.find(control);
+      entry != failed_checks_by_prefix_.end()) {
     return entry->second;
   }
 
@@ -80,33 +200,42 @@ bool ControlSchedules::fails_after_earliest_stall(const Prefix& prefix, const Ti
   if (!result || result->summary.status != runtime_api::ScheduleStatus::kExecuted) {
     result = replay_schedule({.prefixes = {control}});
   }
-  if (has_failed_check_by_prefix_.size() == kMaxCachedControlCount)
-    has_failed_check_by_prefix_.clear();
-  return has_failed_check_by_prefix_[control] = result->summary.has_failed_check;
+  return failed_checks_by_prefix_[control] = find_failed_check(*result);
 }
 
-// Workers that loop until a sleeper stops them take a control schedule to its step limit. The root
-// shows that once for all schedules.
-bool ControlSchedules::can_root_finish_work() {
-  if (!can_root_finish_work_) {
-    can_root_finish_work_ =
-        !replay_schedule({.prefixes = {Prefix{}}, .time_control = TimeControl::kFinishWork})
-             .summary.reached_step_limit;
+ControlSchedules::ControlResult ControlSchedules::run_control(Failure& failure,
+                                                              TimeControl control) {
+  using enum ControlOutcome;
+  using enum runtime_api::ControlFidelity::Progress;
+  if (!failure.plan) failure.plan = record_plan(failure.prefix).control_plan;
+  const runtime_api::ScheduleResult result = replay_schedule({.prefixes = {Prefix{}},
+                                                              .time_control = control,
+                                                              .tracks_control_plan = true,
+                                                              .control_plan = *failure.plan});
+  const auto [missed_step, progress] = result.control_fidelity;
+  const std::optional<Check> check = find_failed_check(result);
+  if (check == failure.check) return {kFailsCheck};
+  // How the schedule ends after that check is ignored, unless the check may fail later: a framework
+  // reports only its first failure, and a timer that waits for endless work has not fired.
+  const bool may_fail_later =
+      check ? result.findings.front().kind == Outcome::kExitCode
+            : control == TimeControl::kFinishWork && has_wait_ended_by_work(failure.jumps);
+  if (progress != kAfterFailingStep || may_fail_later) {
+    if (is_cut(result.summary)) return {kIsCut};
+    if (check) return {kFailsOtherCheck};
+    if (has_crashed_or_hung(result)) return {kFailsProgram};
   }
-  return *can_root_finish_work_;
+  // A timeout that a stall causes in another thread does not occur if the stall is hidden, so the
+  // entries from there on need not be possible. That wait has stalls, and verdicts, of its own.
+  const uint32_t required_step_count = control == TimeControl::kFinishWork
+                                           ? runtime_api::ControlPlan::kNoStep
+                                           : failure.plan->first_indirect_timeout_step;
+  if (missed_step < required_step_count) return {kMissesEntry, missed_step};
+  return {progress == kBeforeLastSharedRead ? kAvoidsCheck : kPassesCheck};
 }
 
-// Other times change the number of steps between the entries of `prefix`, so a guide identifies
-// each entry by its operation. Entries beyond the traced steps must keep their step numbers.
-runtime_api::BatchRequest ControlSchedules::make_guided_request(const Prefix& prefix) {
-  if (prefix.empty()) return {.prefixes = {prefix}};
-  std::vector<runtime_api::Step> steps =
-      replay_schedule({.prefixes = {prefix}, .trace_detail = runtime_api::TraceDetail::kSteps})
-          .steps;
-  if (prefix.back().step >= steps.size()) return {.prefixes = {prefix}};
-  return {.prefixes = {Prefix{}},
-          .trace_detail = runtime_api::TraceDetail::kSteps,
-          .guide = make_exact_guide({.prefix = prefix, .steps = std::move(steps)})};
+runtime_api::ScheduleResult ControlSchedules::record_plan(const Prefix& prefix) {
+  return replay_schedule({.prefixes = {prefix}, .tracks_control_plan = true});
 }
 
 runtime_api::ScheduleResult ControlSchedules::replay_schedule(

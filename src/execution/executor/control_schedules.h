@@ -6,6 +6,8 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "execution/executor/test_process.h"
 
@@ -13,10 +15,12 @@ namespace heddle {
 
 class ControlSchedules {
  public:
+  // In ascending order of precedence, if stalls and work give different verdicts.
   enum class Verdict {
     kBug,
-    kTimingAssumption,
+    kUnknown,
     kUnfinishedWork,  // The check needs the threads to work on. A timing assumption too.
+    kTimingAssumption,
   };
 
   using ScheduleRunner = std::function<runtime_api::ScheduleResult(const Prefix&)>;
@@ -27,21 +31,62 @@ class ControlSchedules {
   // Control schedules without a TimeControl then use `runner`, unless it does not execute them.
   void set_memoizing_runner(ScheduleRunner runner) { memoizing_runner_ = std::move(runner); }
 
-  // `result` is that of the schedule `prefix`, and has time_jumps. Throws kUnavailable if a control
-  // schedule cannot run.
+  // `result` is that of the schedule `prefix`, and has a failed check and time_jumps. Throws
+  // kUnavailable if a control schedule cannot run.
   Verdict classify_failure(const Prefix& prefix, const runtime_api::ScheduleResult& result);
 
  private:
-  bool fails_after_earliest_stall(const Prefix& prefix, const runtime_api::TimeJump& stall);
-  bool can_root_finish_work();
-  bool is_root_cancelled_by_watchdog(const runtime_api::ScheduleResult& root);
-  runtime_api::BatchRequest make_guided_request(const Prefix& prefix);
+  // Identifies a check of the test. It has a stack only if it has no location.
+  struct Check {
+    std::string location;
+    runtime_api::Stack stack;
+
+    bool operator==(const Check&) const = default;
+  };
+
+  struct Failure {
+    const Prefix& prefix;
+    const std::vector<runtime_api::TimeJump>& jumps;
+    std::optional<Check> check;
+    std::optional<runtime_api::ControlPlan> plan;  // Recorded on its first use.
+  };
+
+  enum class ControlOutcome {
+    kPassesCheck,   // After the failing thread's last read of shared state.
+    kAvoidsCheck,   // The program ends successfully without that read.
+    kMissesEntry,   // As one of the above, but an entry of the prefix is not taken.
+    kFailsCheck,    // The same one.
+    kFailsProgram,  // A crash, deadlock or livelock, which is a bug after any time.
+    kFailsOtherCheck,
+    kIsCut,  // At a limit, or at an operation that is not modelled.
+  };
+
+  struct ControlResult {
+    ControlOutcome outcome;
+    uint32_t missed_step = 0;  // For kMissesEntry.
+  };
+
+  static std::optional<Check> find_failed_check(const runtime_api::ScheduleResult& result);
+
+  bool fails_after_earliest_stall(const Failure& failure);
+  Verdict classify_stalls(Failure& failure);
+  Verdict classify_work(Failure& failure);
+  Verdict classify_endless_work(const Failure& failure);
+  Verdict classify_by_ancestor(const Failure& failure, uint32_t missed_step);
+
+  bool shares_endless_work_with_root(const Failure& failure);
+  const std::vector<runtime_api::TimeJump>& list_jumps_of_passing_root();
+  // These two run a control schedule.
+  std::optional<Check> run_earliest_stall(const Prefix& prefix, const runtime_api::TimeJump& jump);
+  ControlResult run_control(Failure& failure, runtime_api::TimeControl control);
+  runtime_api::ScheduleResult record_plan(const Prefix& prefix);
   runtime_api::ScheduleResult replay_schedule(const runtime_api::BatchRequest& request);
 
   TestProcess& replay_process_;
   ScheduleRunner memoizing_runner_;
-  std::map<Prefix, bool> has_failed_check_by_prefix_;
-  std::optional<bool> can_root_finish_work_;
+  std::map<Prefix, std::optional<Check>> failed_checks_by_prefix_;
+  std::optional<bool> is_root_control_cut_;
+  std::optional<std::vector<runtime_api::TimeJump>> jumps_of_passing_root_;
 };
 
 }  // namespace heddle

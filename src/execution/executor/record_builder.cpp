@@ -165,19 +165,23 @@ std::string RecordBuilder::find_timing_suppression(const runtime_api::ScheduleRe
   return "";
 }
 
-// Returns the suppression rule that decides the verdict, if any.
-std::string RecordBuilder::classify_timing(const Prefix& prefix,
-                                           runtime_api::ScheduleResult& result) {
-  if (result.time_jumps.empty() || result.findings.empty()) return "";
-  if (std::string rule = find_timing_suppression(result); !rule.empty()) return rule;
+// Returns the cause for which the schedule is blocked if its failed check cannot be judged.
+std::optional<std::string> RecordBuilder::classify_timing(const Prefix& prefix,
+                                                          runtime_api::ScheduleResult& result) {
+  using enum ControlSchedules::Verdict;
   const auto verdict = control_schedules_.classify_failure(prefix, result);
-  if (verdict == ControlSchedules::Verdict::kUnfinishedWork && prefix.empty()) {
+  if (verdict == kUnfinishedWork && prefix.empty()) {
     result.summary.exceeded_limit = runtime_api::kTimeSliceLimit;
-  } else if (verdict == ControlSchedules::Verdict::kBug) {
-    for (runtime_api::RawFinding& finding : result.findings) finding.is_timing_assumption = false;
-    result.findings.front().time_note = describe_time_jumps(result.time_jumps, symbolizer_);
   }
-  return "";
+  if (verdict != kBug && verdict != kUnknown) return std::nullopt;
+  for (runtime_api::RawFinding& finding : result.findings) finding.is_timing_assumption = false;
+  result.findings.front().time_note = describe_time_jumps(result.time_jumps, symbolizer_);
+  if (verdict == kBug) return std::nullopt;
+  const Finding& check = resolve_finding(result.findings.front()).finding;
+  return make_record_text(fmt::format(
+      "no control schedule shows whether this is a bug or a timing assumption; max_stall = "
+      "\"unlimited\" makes it a bug, and a timing: suppression accepts it: {}{}{}",
+      check.location, check.location.empty() ? "" : ": ", check.message));
 }
 
 Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& result) {
@@ -205,8 +209,13 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
   }
 
   std::set<std::string> matched_rules;
-  if (std::string rule = classify_timing(prefix, result); !rule.empty())
-    matched_rules.insert(std::move(rule));
+  if (!result.time_jumps.empty() && !result.findings.empty()) {
+    if (std::string rule = find_timing_suppression(result); !rule.empty()) {
+      matched_rules.insert(std::move(rule));
+    } else if (std::optional<std::string> cause = classify_timing(prefix, result)) {
+      return {.prefix = std::move(prefix), .blocked_cause = std::move(cause)};
+    }
+  }
 
   // Only a replayed root reports the limits of a segment.
   if (prefix.empty()) {

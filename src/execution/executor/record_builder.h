@@ -42,7 +42,8 @@ class RecordBuilder {
   ControlSchedules& get_control_schedules() { return control_schedules_; }
 
  private:
-  std::string classify_timing(const Prefix& prefix, runtime_api::ScheduleResult& result);
+  std::optional<std::string> classify_timing(const Prefix& prefix,
+                                             runtime_api::ScheduleResult& result);
   std::string find_timing_suppression(const runtime_api::ScheduleResult& result);
   ResolvedFinding symbolize_finding(const runtime_api::RawFinding& raw);
   std::string find_suppression(const runtime_api::RawFinding& raw);

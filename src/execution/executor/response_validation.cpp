@@ -23,7 +23,14 @@ bool is_valid_finding(const runtime_api::RawFinding& finding) {
 }
 
 bool is_valid_time_jump(const runtime_api::TimeJump& jump) {
-  return jump.cause <= runtime_api::TimeJump::Cause::kWork && jump.thread < ThreadSet::kEnd;
+  return jump.cause <= runtime_api::TimeJump::Cause::kWork && jump.thread < ThreadSet::kEnd &&
+         are_valid_booleans(jump.is_long);
+}
+
+bool is_valid_control_plan(const runtime_api::ControlPlan& plan) {
+  return plan.default_steps.size() == plan.entries.size() &&
+         plan.failing_thread < kMaxThreadCount &&
+         std::ranges::all_of(plan.entries, &Choice::is_valid, &PrefixEntry::choice);
 }
 
 bool are_valid_switch_points(const Prefix& prefix, const runtime_api::ScheduleResult& result) {
@@ -54,6 +61,7 @@ bool is_valid_result(const Prefix& prefix, const runtime_api::ScheduleResult& re
                              &runtime_api::Deviation::choice) &&
          std::ranges::all_of(result.findings, is_valid_finding) &&
          std::ranges::all_of(result.time_jumps, is_valid_time_jump) &&
+         is_valid_control_plan(result.control_plan) &&
          (summary.status != runtime_api::ScheduleStatus::kExecuted ||
           are_valid_switch_points(prefix, result));
 }

@@ -124,10 +124,6 @@ bool apply_reduction(TracedSchedule& schedule, Reduction reduction,
 
 }  // namespace
 
-Guide make_exact_guide(const TracedSchedule& schedule) {
-  return make_guide(schedule, Reduction::kDefault, {});
-}
-
 void shrink_schedule(TracedSchedule& schedule, const ShrinkEnvironment& environment) {
   while (apply_reduction(schedule, Reduction::kAdvance, environment) ||
          apply_reduction(schedule, Reduction::kPostpone, environment) ||

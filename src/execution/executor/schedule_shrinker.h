@@ -20,9 +20,6 @@ struct ShrinkEnvironment {
   std::function<bool()> has_time;
 };
 
-// Returns a guide with all entries of `schedule`.
-runtime_api::Guide make_exact_guide(const TracedSchedule& schedule);
-
 // Replaces `schedule` by each smaller one that it finds, so an exception leaves a valid result.
 void shrink_schedule(TracedSchedule& schedule, const ShrinkEnvironment& environment);
 

@@ -34,7 +34,8 @@ void Deadlines::start_wait(ThreadId thread, uint64_t deadline_ns, uint64_t work_
                            bool is_sleep) {
   const uint64_t time_ns = clock_.get_time_ns();
   deadline_ns = std::max(std::min(deadline_ns, VirtualClock::kMaxTimeNs), time_ns);
-  undo_log_.modify(waits_[thread]) = {deadline_ns, deadline_ns - time_ns, work_time_ns, is_sleep};
+  undo_log_.modify(waits_[thread]) = {deadline_ns, deadline_ns - time_ns, work_time_ns, is_sleep,
+                                      clock_offsets_ns_[thread]};
   undo_log_.insert_thread(timed_, thread);
   undo_log_.set_membership(due_, thread, deadline_ns == time_ns);
 }
@@ -80,12 +81,16 @@ void Deadlines::add_reading(const VirtualClock::Reading& reading, bool is_equal,
 }
 
 void Deadlines::hide_time(uint64_t begin_ns, ThreadId observer) {
-  const uint64_t duration_ns = clock_.get_time_ns() - begin_ns;
-  clock_.rewind_time(duration_ns);
-  undo_log_.modify(clock_offsets_ns_[observer]) += duration_ns;
+  clock_.rewind_time(clock_.get_time_ns() - begin_ns);
   if (due_.contains(observer)) undo_log_.modify(waits_[observer]).deadline_ns = begin_ns;
   for (ThreadId thread : timed_) {
     undo_log_.set_membership(due_, thread, waits_[thread].deadline_ns <= begin_ns);
+  }
+}
+
+void Deadlines::raise_clock_offsets(const ThreadSet& threads, uint64_t offset_ns) {
+  for (ThreadId thread : threads) {
+    undo_log_.modify(clock_offsets_ns_[thread]) = std::max(clock_offsets_ns_[thread], offset_ns);
   }
 }
 

@@ -20,6 +20,7 @@ class Deadlines {
     uint64_t duration_ns;
     uint64_t initial_work_time_ns;  // TimeJumps::get_work_time_ns at the start.
     bool is_sleep;
+    uint64_t clock_offset_ns;  // That of the thread at the start.
   };
 
   Deadlines(UndoLog& undo_log, VirtualClock& clock) : undo_log_(undo_log), clock_(clock) {}
@@ -50,10 +51,12 @@ class Deadlines {
   // The time of a reading of the clock passes: 1 ns if `is_equal`.
   void add_reading(const VirtualClock::Reading& reading, bool is_equal, const ThreadSet& waiting);
 
-  // For a control schedule. Takes back the time since `begin_ns` for all threads but `observer`,
-  // whose readings and absolute deadlines are from then on ahead by its clock offset.
+  // For a control schedule. Takes back the time since `begin_ns` for the deadlines of all threads
+  // but `observer`. The readings and absolute deadlines of a thread are ahead by its clock offset.
   void hide_time(uint64_t begin_ns, ThreadId observer);
   uint64_t get_clock_offset_ns(ThreadId thread) const { return clock_offsets_ns_[thread]; }
+  // From now on, `threads` have a clock offset of at least `offset_ns`.
+  void raise_clock_offsets(const ThreadSet& threads, uint64_t offset_ns);
 
   // A stall of each member of `waiting` is possible at `step`.
   void note_possible_stalls(uint32_t step, const ThreadSet& waiting);

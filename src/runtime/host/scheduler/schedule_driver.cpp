@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "runtime/host/scheduler/control_tracker.h"
 #include "runtime/host/scheduler/ending.h"
 #include "runtime/host/scheduler/guided_sampler.h"
 #include "runtime/host/scheduler/pct_sampler.h"
@@ -135,6 +136,54 @@ void run_guided_step(Scheduler& scheduler, const StepOptions& options, GuidedSam
   }
 }
 
+// Takes those of `entries` that are possible, whatever their step numbers. Returns whether all are.
+bool run_tracked_step(Scheduler& scheduler, const StepOptions& options,
+                      std::span<const PrefixEntry> entries, ControlTracker& tracker) {
+  const uint32_t step = scheduler.get_progress().step_count;
+  ThreadId thread = options.default_thread;
+  bool is_thread_possible = true;
+  if (!entries.empty() && entries.front().choice.get_kind() <= ChoiceKind::kStall) {
+    const Choice choice = entries.front().choice;
+    // At other times, a thread may be enabled without its stall.
+    const bool is_stall = choice.is_deviation() && options.stalls.contains(choice.get_index());
+    is_thread_possible = is_stall || options.enabled.contains(choice.get_index());
+    if (is_thread_possible) thread = choice.get_index();
+    if (!is_stall) entries = entries.subspan(is_thread_possible ? 1 : entries.size());
+  }
+  DeviationOffers& deviations = scheduler.get_deviations();
+  deviations.begin_step(step, entries);
+  if (options.stalls.contains(thread)) offer_stalls(scheduler, options);
+  scheduler.take_slice_extension(entries);
+  tracker.note_chosen_thread(thread);
+  scheduler.execute_step(thread);
+  return is_thread_possible && deviations.get_taken_deviations().size() == entries.size();
+}
+
+// For a request with tracks_control_plan. Only one of `prefix` and `plan` has entries. The result
+// has no switch points.
+void run_tracked_schedule(Scheduler& scheduler, const Prefix& prefix,
+                          const runtime_api::ControlPlan& plan, ScheduleResult& result) {
+  const auto tracker = std::make_unique<ControlTracker>(scheduler, plan);
+  const Scheduler::Progress& progress = scheduler.get_progress();
+  while (const StepOptions* options = scheduler.prepare_step()) {
+    const std::span<const PrefixEntry> planned = tracker->begin_step(*options);
+    const std::span<const PrefixEntry> forced =
+        std::ranges::equal_range(prefix, progress.step_count, {}, &PrefixEntry::step);
+    const std::span<const PrefixEntry> entries = forced.empty() ? planned : forced;
+    if (!run_tracked_step(scheduler, *options, entries, *tracker)) {
+      tracker->note_missed_entries(entries.front().step);
+    }
+    tracker->end_step(forced);
+  }
+  result.summary.step_count = progress.step_count;
+  describe_ending(scheduler, result);
+  result.time_jumps = scheduler.get_time_jumps().list_jumps(scheduler.get_call_stacks());
+  tracker->describe_schedule(result);
+  if (!prefix.empty() && progress.prefix_entry_count != prefix.size()) {
+    result.summary.status = runtime_api::ScheduleStatus::kDiverged;
+  }
+}
+
 bool is_next_step_sequential(Scheduler& scheduler) {
   return scheduler.get_sync_state().thread_count == 1 &&
          (scheduler.get_thread(0).request.header.atomic_flags & kWeakExchangeFlag) == 0;
@@ -180,6 +229,9 @@ bool force_sequential_steps(Scheduler& scheduler, const Prefix& prefix) {
 void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
                      const runtime_api::BatchRequest& request, StepObserver& observer,
                      ScheduleResult& result) {
+  if (request.tracks_control_plan) {
+    return run_tracked_schedule(scheduler, prefix, request.control_plan, result);
+  }
   const Scheduler::Progress& progress = scheduler.get_progress();
   const PollingLoops& polling_loops = scheduler.get_polling_loops();
   DeviationOffers& deviations = scheduler.get_deviations();

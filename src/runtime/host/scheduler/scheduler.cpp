@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "runtime/host/model/atomic.h"
+#include "runtime/host/support/thread_sets.h"
 #include "runtime/host/support/word_hash.h"
 
 namespace heddle::runtime {
@@ -73,6 +74,10 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
         hash_words(std::array<uint64_t, 2>{hash_words(options_.enabled), progress_.step_count});
   }
 
+  std::optional<ThreadSet> earlier_waiters;
+  if (time_control_ == runtime_api::TimeControl::kShowStallsAfterWakeups) {
+    earlier_waiters = list_threads_awaiting_wakeup();
+  }
   const bool is_wakeup_choice = sync_.pending_wakeup.count != 0;
   if (slices_.has_period() || ineffective_yields_.is_active()) record_step_site(thread);
   const bool does_run =
@@ -92,6 +97,10 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
     choose_waiter(thread);
   } else {
     step.operation = OperationKind::kYield;
+  }
+  if (earlier_waiters) {
+    deadlines_.raise_clock_offsets(*earlier_waiters - list_threads_awaiting_wakeup(),
+                                   deadlines_.get_clock_offset_ns(progress_.previous_thread));
   }
   progress_.steps_fingerprint.append_step(hash_step(step) + static_cast<uint64_t>(reply >> 64) +
                                           count_deviations());
@@ -239,6 +248,9 @@ Word Scheduler::interrupt_wait(Operation& operation) {
 void Scheduler::add_thread(ThreadId parent, ThreadId child) {
   is_first_creation_ = child == 1;
   polling_loops_.restart_all_series();
+  if (is_control_schedule()) {
+    deadlines_.raise_clock_offsets(make_singleton(child), deadlines_.get_clock_offset_ns(parent));
+  }
   const Context& parent_context = threads_[parent].context;
   undo_log_.modify(threads_[child]) = {.request = {{.operation = OperationKind::kThreadStart}},
                                        .context = {.rsp = get_stack_range(child).end,

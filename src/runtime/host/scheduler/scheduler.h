@@ -78,6 +78,10 @@ class Scheduler {
   // Makes this a control schedule. Call it before start_main.
   void set_time_control(runtime_api::TimeControl control);
   bool is_control_schedule() const { return time_control_ != runtime_api::TimeControl::kNone; }
+  runtime_api::TimeControl get_time_control() const { return time_control_; }
+  // In a control schedule, all threads from now on read at least the deadline of the waiting
+  // `thread`. No wait ends by that.
+  void show_deadline(ThreadId thread);
   // Runs main from `context` to its first visible operation.
   void start_main(const Context& context);
 
@@ -173,6 +177,7 @@ class Scheduler {
   void stall_until_deadline(TimeJumps::Cause cause);
   void add_stall(TimeJumps::Cause cause, uint64_t begin_ns, uint64_t work_time_ns = 0);
   bool add_time_jump(TimeJumps::Cause cause, uint64_t duration_ns, const Context& context);
+  ThreadSet list_threads_awaiting_wakeup() const;
   ThreadSet update_period();
   void note_sliced_step(const Operation& operation, bool is_repeated_use, bool is_changed);
 

@@ -47,8 +47,6 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
     } else if (kind == OperationKind::kThreadCancel) {
       spins_.interrupt_spin(operation.request.value);
       blocked_.invalidate_threads(blocked_.get_threads());
-    } else if (kind == OperationKind::kThreadJoin && reply == 0) {
-      time_jumps_.note_join(operation.request.object);
     }
   }
 

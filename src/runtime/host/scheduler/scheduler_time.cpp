@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "runtime/host/scheduler/scheduler.h"
+#include "runtime/host/support/thread_sets.h"
 
 namespace heddle::runtime {
 namespace {
@@ -55,7 +56,7 @@ uint64_t Scheduler::read_clock_ns(bool is_equal) {
     add_stall(TimeJumps::Cause::kLoopStall, begin_ns);
   } else if (!(waiting_ & deadlines_.get_due_threads()).empty()) {
     // No other thread could run while this step polled the clock up to that deadline.
-    add_stall(TimeJumps::Cause::kLoopStall, sync_.clock.get_series_begin_ns());
+    add_stall(TimeJumps::Cause::kClockPoll, sync_.clock.get_series_begin_ns());
   }
   return sync_.clock.get_time_ns() + deadlines_.get_clock_offset_ns(thread);
 }
@@ -65,6 +66,23 @@ void Scheduler::set_time_control(runtime_api::TimeControl control) {
   // Only the ending of a control schedule counts, and no finding of the detector ends a schedule.
   if (is_control_schedule()) is_detecting_ = false;
   if (control == runtime_api::TimeControl::kFinishWork) sync_.clock.keep_readings_short();
+}
+
+void Scheduler::show_deadline(ThreadId thread) {
+  const Deadlines::Wait& wait = deadlines_.get_wait(thread);
+  deadlines_.raise_clock_offsets(sync_.unfinished_threads, wait.clock_offset_ns + wait.deadline_ns -
+                                                               sync_.clock.get_time_ns());
+}
+
+// The release of a lock is no wakeup: unrelated threads share locks.
+ThreadSet Scheduler::list_threads_awaiting_wakeup() const {
+  const ThreadSet disabled =
+      (blocked_.get_threads() | spins_.get_spinning_threads()) - sync_.woken_threads;
+  ThreadSet threads;
+  for (ThreadId thread : disabled) {
+    if (!is_lock_operation(threads_[thread].request.header.operation)) threads.insert(thread);
+  }
+  return threads;
 }
 
 void Scheduler::start_wait(ThreadId thread) {
@@ -83,6 +101,9 @@ void Scheduler::start_wait(ThreadId thread) {
 // `thread` runs the current step, at a timed operation.
 void Scheduler::end_wait(ThreadId thread) {
   const bool is_timeout = blocked_.get_threads().contains(thread);
+  if (is_timeout && !waiting_.contains(thread) && !ineffective_yields_.includes_sleeps()) {
+    time_jumps_.note_timeout(progress_.step_count - 1, deadlines_.get_wait(thread));
+  }
   if (waiting_.contains(thread)) {
     stall_until_deadline(TimeJumps::Cause::kStall);
     slices_.restart_period(progress_.step_count - 1, true);
@@ -112,9 +133,18 @@ void Scheduler::stall_until_deadline(TimeJumps::Cause cause) {
 void Scheduler::add_stall(TimeJumps::Cause cause, uint64_t begin_ns, uint64_t work_time_ns) {
   const ThreadId thread = progress_.previous_thread;
   const uint64_t stall_ns = deadlines_.add_stall(begin_ns, thread, enabled_, waiting_);
-  if (stall_ns != 0 && add_time_jump(cause, stall_ns + work_time_ns, threads_[thread].context)) {
-    deadlines_.hide_time(begin_ns, thread);
+  if (stall_ns == 0 || !add_time_jump(cause, stall_ns + work_time_ns, threads_[thread].context)) {
+    return;
   }
+  // The offset may have grown during the wait, by the same time.
+  const uint64_t earlier_offset_ns = cause == TimeJumps::Cause::kStall
+                                         ? deadlines_.get_wait(thread).clock_offset_ns
+                                         : deadlines_.get_clock_offset_ns(thread);
+  const bool is_shown_to_all = time_control_ == runtime_api::TimeControl::kShowStallsEarly;
+  deadlines_.raise_clock_offsets(
+      is_shown_to_all ? sync_.unfinished_threads : make_singleton(thread),
+      earlier_offset_ns + sync_.clock.get_time_ns() - begin_ns);
+  deadlines_.hide_time(begin_ns, thread);
 }
 
 // Returns whether the schedule is a control schedule that must hide the jump.
@@ -124,10 +154,14 @@ bool Scheduler::add_time_jump(TimeJumps::Cause cause, uint64_t duration_ns,
   const uint32_t control_step = cause == TimeJumps::Cause::kStall
                                     ? deadlines_.get_first_stall_step(thread)
                                     : progress_.step_count;
+  // The caller advances the time of a delay afterwards.
+  const uint64_t end_ns =
+      sync_.clock.get_time_ns() + (cause == TimeJumps::Cause::kDelay ? duration_ns : 0);
   const bool is_long =
       time_jumps_.add_jump({cause, thread, control_step, intern_call_stack(context),
-                            progress_.prefix_entry_count, duration_ns});
-  return is_long && time_control_ == runtime_api::TimeControl::kHideStalls;
+                            progress_.prefix_entry_count, duration_ns},
+                           end_ns);
+  return is_long && is_control_schedule() && time_control_ != runtime_api::TimeControl::kFinishWork;
 }
 
 // Starts or ends a period of TimeSlices. Returns the threads that become due by its end.

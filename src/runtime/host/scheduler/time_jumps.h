@@ -24,26 +24,33 @@ class TimeJumps {
     uint32_t stack_index;
     uint32_t prefix_entry_count;  // Before the step of the jump.
     uint64_t duration_ns;
+    bool is_long;  // add_jump sets it.
   };
 
   TimeJumps(UndoLog& undo_log, const Detector& detector, uint64_t max_stall_ns)
       : undo_log_(undo_log), detector_(detector), max_stall_ns_(max_stall_ns) {}
 
   // The duration of a stall is the longest time for which a thread has now been runnable without
-  // running. Returns whether the jump and all earlier delays pass max_stall.
-  bool add_jump(const Jump& jump);
+  // running. The jump ends at the virtual time `end_ns`. Returns whether the jump and all earlier
+  // delays pass max_stall.
+  bool add_jump(Jump jump, uint64_t end_ns);
+  uint64_t get_long_jump_count() const { return account_.long_jump_count; }
+  // `wait` times out at `step`, without a stall.
+  void note_timeout(uint32_t step, const Deadlines::Wait& wait);
+  // As in runtime_api::ControlPlan.
+  uint32_t get_first_indirect_timeout_step() const { return first_indirect_timeout_step_; }
   void add_work_time(uint64_t duration_ns);
   uint64_t get_work_time_ns() const { return account_.work_time_ns; }
-  // The longest wait that ends at no cost while threads work may be a watchdog. A sleep of main or
-  // of a thread that is then joined is none: the test always waits for it.
+  // The longest wait that ends at no cost while threads work may be a watchdog.
   void note_wait_ended_by_work(ThreadId thread, const Deadlines::Wait& wait,
                                uint32_t first_stall_step);
-  void note_join(ThreadId thread);
 
   // A test framework has printed its first failed check. Later jumps cannot have caused it.
   void note_failed_check();
   bool has_failed_check() const { return failed_check_.has_value(); }
 
+  // Returns the jumps before the first failed check, if more than max_stall has passed.
+  std::vector<runtime_api::TimeJump> list_jumps(const StackTable& stacks) const;
   // For a schedule with a failed check, whose findings are its ending and then the detector's.
   // Lists the jumps, and marks the findings that share the verdict of the check.
   void describe_jumps(const StackTable& stacks, runtime_api::ScheduleResult& result) const;
@@ -51,9 +58,8 @@ class TimeJumps {
  private:
   struct LongestWait {
     uint64_t duration_ns;
-    uint32_t control_step;  // 0 if the wait is no watchdog.
+    uint32_t control_step;
     ThreadId thread;
-    bool is_sleep;
   };
 
   struct Account {
@@ -81,6 +87,8 @@ class TimeJumps {
   const uint64_t max_stall_ns_;
   Account account_;
   std::optional<FailedCheck> failed_check_;
+  uint64_t long_jump_end_ns_ = 0;  // Of the last such jump.
+  uint64_t first_indirect_timeout_step_ = runtime_api::ControlPlan::kNoStep;
 };
 
 }  // namespace heddle::runtime

@@ -35,7 +35,8 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
     const TimestampCounterTrap trap;
     scheduler_.set_time_control(request.time_control);
     scheduler_.start_main(start_);
-    if (run_sequential_steps(scheduler_, request.trace_detail, result, prefix) && prefix.empty()) {
+    if (!request.tracks_control_plan &&
+        run_sequential_steps(scheduler_, request.trace_detail, result, prefix) && prefix.empty()) {
       result.initial_state_hash = hash_guest_state();
     }
     finish_schedule(scheduler_, prefix, request, *this, result);

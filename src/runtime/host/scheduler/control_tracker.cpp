@@ -1,0 +1,101 @@
+#include "runtime/host/scheduler/control_tracker.h"
+
+#include <algorithm>
+
+namespace heddle::runtime {
+
+std::span<const PrefixEntry> ControlTracker::begin_step(const StepOptions& options) {
+  earlier_long_jump_count_ = scheduler_.get_time_jumps().get_long_jump_count();
+  default_step_ = identify_next_step(options.default_thread);
+  if (scheduler_.get_time_control() == runtime_api::TimeControl::kShowStallsEarly) {
+    for (const ThreadId thread : options.stalls) {
+      if (std::ranges::count(followed_plan_.long_stalls, identify_next_step(thread)) != 0) {
+        scheduler_.show_deadline(thread);
+      }
+    }
+  }
+
+  const Prefix& entries = followed_plan_.entries;
+  const size_t begin_index =
+      std::ranges::find(pending_default_steps_, default_step_) - pending_default_steps_.begin();
+  size_t end_index = begin_index;
+  while (end_index < entries.size() && entries[end_index].step == entries[begin_index].step) {
+    pending_default_steps_[end_index++] = {};
+  }
+  return std::span(entries).subspan(begin_index, end_index - begin_index);
+}
+
+void ControlTracker::note_chosen_thread(ThreadId thread) {
+  const SyncState& sync = scheduler_.get_sync_state();
+  if (sync.pending_wakeup.count != 0) {
+    ++step_counts_by_site_hash_[default_step_.site_hash];
+    return;
+  }
+  const StepIdentity step = last_steps_[thread] = identify_next_step(thread);
+  ++step_counts_by_site_hash_[step.site_hash];
+
+  const Request& request = scheduler_.get_thread(thread).request;
+  const OperationKind kind = request.header.operation;
+  if (scheduler_.is_control_schedule() || !(is_atomic_operation(kind) || is_lock_operation(kind))) {
+    return;
+  }
+  ThreadId& user = object_users_.try_emplace(request.object, thread).first.value();
+  if (user == thread) return;
+  user = ThreadSet::kEnd;
+  if (kind != OperationKind::kAtomicStore) last_shared_reads_[thread] = step;
+}
+
+void ControlTracker::end_step(std::span<const PrefixEntry> prefix_entries) {
+  if (!is_recording_) return;
+  const TimeJumps& time_jumps = scheduler_.get_time_jumps();
+  const ThreadId thread = scheduler_.get_progress().previous_thread;
+  for (const PrefixEntry& entry : prefix_entries) {
+    recorded_plan_.entries.push_back(entry);
+    recorded_plan_.default_steps.push_back(default_step_);
+    if (entry.choice.get_kind() == ChoiceKind::kStall &&
+        time_jumps.get_long_jump_count() != earlier_long_jump_count_) {
+      recorded_plan_.long_stalls.push_back(last_steps_[thread]);
+    }
+  }
+  recorded_plan_.failing_thread = thread;
+  recorded_plan_.failing_step = last_steps_[thread];
+  recorded_plan_.last_shared_read = last_shared_reads_[thread];
+  is_recording_ = !time_jumps.has_failed_check();
+}
+
+void ControlTracker::describe_schedule(runtime_api::ScheduleResult& result) const {
+  using enum runtime_api::ControlFidelity::Progress;
+  result.control_plan = recorded_plan_;
+  result.control_plan.first_indirect_timeout_step =
+      scheduler_.get_time_jumps().get_first_indirect_timeout_step();
+
+  runtime_api::ControlFidelity& fidelity = result.control_fidelity = {first_missed_step_};
+  for (size_t index = 0; index < pending_default_steps_.size(); ++index) {
+    if (pending_default_steps_[index].ordinal == 0) continue;
+    fidelity.first_missed_step =
+        std::min(fidelity.first_missed_step, followed_plan_.entries[index].step);
+  }
+  if (!has_executed(followed_plan_.last_shared_read)) return;
+  const StepIdentity& failing_step = followed_plan_.failing_step;
+  const bool has_later_step =
+      has_executed(failing_step) && last_steps_.at(followed_plan_.failing_thread) != failing_step;
+  fidelity.progress = has_later_step ? kAfterFailingStep : kAfterLastSharedRead;
+}
+
+// A wakeup choice is no operation of `thread`, so it has the stack of the thread that has
+// signalled.
+runtime_api::StepIdentity ControlTracker::identify_next_step(ThreadId thread) const {
+  const bool is_wakeup_choice = scheduler_.get_sync_state().pending_wakeup.count != 0;
+  if (is_wakeup_choice) thread = scheduler_.get_progress().previous_thread;
+  const runtime_api::Stack& stack = scheduler_.get_thread_stack(thread);
+  const uint64_t site_hash = hash_bytes(stack.data(), std::span(stack).size_bytes(),
+                                        uint64_t{thread} * 2 + (is_wakeup_choice ? 1 : 0));
+  return {site_hash, get_step_count(site_hash) + 1};
+}
+
+uint64_t ControlTracker::get_step_count(uint64_t site_hash) const {
+  const auto entry = step_counts_by_site_hash_.find(site_hash);
+  return entry == step_counts_by_site_hash_.end() ? 0 : entry->second;
+}
+
+}  // namespace heddle::runtime

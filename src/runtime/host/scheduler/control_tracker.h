@@ -1,0 +1,63 @@
+// Records the ControlPlan of a schedule, and lets a control schedule follow such a plan. Only
+// Mode::kReplay uses this class, so its state is not in the undo log.
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <array>
+#include <span>
+
+#include "runtime/host/scheduler/scheduler.h"
+
+namespace heddle::runtime {
+
+class ControlTracker {
+ public:
+  // The arguments must outlive this object. No step of `scheduler` may have run.
+  ControlTracker(Scheduler& scheduler, const runtime_api::ControlPlan& followed_plan)
+      : scheduler_(scheduler),
+        followed_plan_(followed_plan),
+        pending_default_steps_(followed_plan.default_steps) {}
+
+  // Call these three for each step, the last one after Scheduler::execute_step. The first returns
+  // the entries of `followed_plan` that belong to the step, with their original step numbers.
+  std::span<const PrefixEntry> begin_step(const StepOptions& options);
+  void note_chosen_thread(ThreadId thread);
+  void end_step(std::span<const PrefixEntry> prefix_entries);
+
+  // The entries of `followed_plan` at `planned_step` are impossible.
+  void note_missed_entries(uint32_t planned_step) {
+    first_missed_step_ = std::min(first_missed_step_, planned_step);
+  }
+
+  // Sets the control_plan and control_fidelity of `result`.
+  void describe_schedule(runtime_api::ScheduleResult& result) const;
+
+ private:
+  using StepIdentity = runtime_api::StepIdentity;
+
+  StepIdentity identify_next_step(ThreadId thread) const;
+  uint64_t get_step_count(uint64_t site_hash) const;
+  bool has_executed(const StepIdentity& step) const {
+    return get_step_count(step.site_hash) >= step.ordinal;
+  }
+
+  Scheduler& scheduler_;
+  const runtime_api::ControlPlan& followed_plan_;
+  std::vector<StepIdentity> pending_default_steps_;  // An element is cleared when it is reached.
+  uint32_t first_missed_step_ = runtime_api::ControlPlan::kNoStep;
+
+  runtime_api::ControlPlan recorded_plan_;
+  bool is_recording_ = true;  // Until a check has failed.
+  tsl::robin_map<uint64_t, uint64_t> step_counts_by_site_hash_;
+  // By address, the only thread that has used the object, or ThreadSet::kEnd if several have.
+  tsl::robin_map<uint64_t, ThreadId, AddressHash> object_users_;
+  std::array<StepIdentity, kMaxThreadCount> last_steps_;
+  std::array<StepIdentity, kMaxThreadCount> last_shared_reads_;
+
+  // These last for one step.
+  StepIdentity default_step_;
+  uint64_t earlier_long_jump_count_ = 0;
+};
+
+}  // namespace heddle::runtime

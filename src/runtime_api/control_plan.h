@@ -1,0 +1,49 @@
+// What a control schedule must repeat of a schedule with a failed check, and what it has repeated.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "search/schedule/prefix.h"
+
+namespace heddle::runtime_api {
+
+// Other times change step numbers and heap addresses, so a control schedule cannot use those.
+struct StepIdentity {
+  uint64_t site_hash = 0;  // Of the thread and the call stack of its operation.
+  uint64_t ordinal = 0;    // Among the steps with that hash, from 1. 0 stands for no step.
+
+  bool operator==(const StepIdentity&) const = default;
+};
+
+struct ControlPlan {
+  static constexpr uint32_t kNoStep = UINT32_MAX;
+
+  Prefix entries;  // Those up to the failed check.
+  // For each of `entries`, the operation of the thread that was the default choice at its step.
+  std::vector<StepIdentity> default_steps;
+  std::vector<StepIdentity> long_stalls;  // The waits that a stall beyond max_stall has ended.
+  // The first step at which a wait timed out because such time had passed in another thread.
+  uint32_t first_indirect_timeout_step = kNoStep;
+
+  ThreadId failing_thread = 0;
+  StepIdentity failing_step;
+  // That thread's last atomic read or lock of an object that another thread had used. Its later
+  // steps may only report the failure.
+  StepIdentity last_shared_read;
+
+  void visit_fields(auto& visit) {
+    visit(entries, default_steps, long_stalls, first_indirect_timeout_step, failing_thread,
+          failing_step, last_shared_read);
+  }
+};
+
+struct ControlFidelity {
+  // How far the plan's failing_thread has come.
+  enum class Progress : uint32_t { kBeforeLastSharedRead, kAfterLastSharedRead, kAfterFailingStep };
+
+  uint32_t first_missed_step = ControlPlan::kNoStep;  // Of the plan's entries.
+  Progress progress = Progress::kBeforeLastSharedRead;
+};
+
+}  // namespace heddle::runtime_api
