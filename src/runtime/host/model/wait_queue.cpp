@@ -14,7 +14,9 @@ constexpr const char* kInvalidConditionMessage =
 
 Word join_waiters(Operation& operation) {
   SyncState& sync = operation.sync;
-  const bool returns_at_once = sync.deviations.offer(ChoiceKind::kSpuriousEvent).has_value();
+  // A writer joins the waiters of a read-write lock silently, and has no wakeup.
+  const bool returns_at_once = !operation.request.header.is_silent &&
+                               sync.deviations.offer(ChoiceKind::kSpuriousEvent).has_value();
   sync.undo_log.modify(returns_at_once ? sync.woken_threads : operation.object.waiters)
       .insert(operation.thread);
   return 0;

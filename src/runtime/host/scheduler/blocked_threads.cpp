@@ -34,13 +34,17 @@ void BlockedThreads::cancel_operation(ThreadId thread) {
   if (SyncObject* object = find_awaited_object(thread)) {
     sync_.undo_log.erase_thread(object->dependents, thread);
   }
+  sync_.undo_log.erase_thread(sync_.woken_threads, thread);
   invalid_.insert(thread);
 }
 
 void BlockedThreads::finish_step(ThreadId thread) {
+  if (is_resuming(thread)) update_wakeup(thread);
   evaluate_thread(thread);
   if (sync_.woken_threads != known_woken_) {
-    invalidate_threads(sync_.woken_threads - known_woken_);
+    const ThreadSet newly_woken = sync_.woken_threads - known_woken_;
+    for (ThreadId woken : newly_woken) update_wakeup(woken);
+    invalidate_threads(newly_woken);
     sync_.undo_log.modify(known_woken_) = sync_.woken_threads;
   }
   if (invalid_.empty()) return;
@@ -52,6 +56,18 @@ bool BlockedThreads::find_ready_thread() {
   const ThreadSet blocked = blocked_;
   for (ThreadId thread : blocked) evaluate_thread(thread);
   return blocked_ != blocked;
+}
+
+bool BlockedThreads::is_resuming(ThreadId thread) const {
+  using enum OperationKind;
+  const OperationKind kind = threads_[thread].request.header.operation;
+  return kind == kConditionResume || kind == kFutexResume || kind == kBarrierResume;
+}
+
+void BlockedThreads::update_wakeup(ThreadId thread) {
+  sync_.undo_log.set_membership(
+      sync_.woken_threads, thread,
+      is_resuming(thread) && !threads_[thread].object->waiters.contains(thread));
 }
 
 bool BlockedThreads::may_block(ThreadId thread) const {

@@ -50,6 +50,10 @@ class BlockedThreads {
   bool find_ready_thread();
 
  private:
+  bool is_resuming(ThreadId thread) const;
+  // A wakeup must not affect the waits of a signal handler, so a thread is among
+  // SyncState::woken_threads only while it is at the wait that the wakeup has ended.
+  void update_wakeup(ThreadId thread);
   bool may_block(ThreadId thread) const;
   // Returns the object whose state decides whether `thread` is ready, or null.
   SyncObject* find_awaited_object(ThreadId thread) const;
