@@ -236,6 +236,10 @@ Word Scheduler::interrupt_wait(Operation& operation) {
   const WaitMode mode = operation.request.header.wait_mode;
   if (mode == WaitMode::kTry) return EBUSY;
   undo_log_.erase_thread(operation.object.waiters, operation.thread);
+  // Readers may be polling a lock that only this waiting writer has kept from them.
+  if (operation.request.header.operation == OperationKind::kWriteLock) {
+    spins_.note_change(operation.thread, operation.request.object, operation.object);
+  }
   if (operation.is_cancelled()) return ECANCELED;
   if (mode == WaitMode::kBlock) {
     ++undo_log_.modify(spurious_wakeup_count_);

@@ -19,6 +19,7 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     detector_.add_heap_event(get_accessor(thread), kind, {request.object, request.object + size},
                              threads_[thread].context);
   };
+  const AddressRange range{request.object, request.object + static_cast<uint64_t>(request.value)};
   // A free happens before the next allocation of the block. The object is in the block's header.
   const uint64_t block_object = request.object - 1;
 
@@ -31,6 +32,7 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
       if (is_detecting_) detector_.check_ended_thread(thread);
       release_object(thread);
       undo_log_.modify(sync_.unfinished_threads).erase(thread);
+      spins_.note_thread_end();
       blocked_.invalidate_threads(blocked_.get_threads());
       return std::nullopt;
     case Service::kFence:
@@ -86,11 +88,13 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
       release_object(block_object);
       return 0;
     case Service::kDiscardPages:
+      spins_.note_kernel_write(thread, range);
       add_heap_event(AccessKind::kWrite, request.value);
       return 0;
     case Service::kProtectPages:  // The machine has applied it.
       return 0;
     case Service::kAccessMapping:
+      if (request.operand != 0) spins_.note_kernel_write(thread, range);
       if (is_detecting_) {
         detector_.add_kernel_access(
             get_accessor(thread), request.operand != 0,

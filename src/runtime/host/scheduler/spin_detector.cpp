@@ -151,6 +151,8 @@ void SpinDetector::note_step(const Operation& operation, Word old_state) {
   visit.is_changed = operation.state != old_state;
   visit.is_wake = kind == OperationKind::kConditionSignal || kind == OperationKind::kFutexWake;
   visit.is_sleep = is_relative_sleep(operation.request);
+  visit.is_robust_lock =
+      kind == OperationKind::kMutexLock && (operation.request.value & kRobustMutexFlag) != 0;
   if (visit.is_wake) undo_log.insert_thread(sets_.wakers, operation.thread);
   if (++numbers.end - numbers.begin == kMaxLoopLength) ++numbers.begin;
   if (visit.size != 0) undo_log.insert_thread(operation.object.observers, operation.thread);
@@ -169,6 +171,21 @@ void SpinDetector::note_new_waiter(uint64_t address) {
   for (ThreadId waker : sets_.wakers) {
     drop_visits(waker,
                 [&](const Visit& visit) { return visit.is_wake && visit.address == address; });
+  }
+}
+
+void SpinDetector::note_kernel_write(ThreadId thread, AddressRange range) {
+  for (ThreadId observer : sync_.unfinished_threads) {
+    if (observer == thread) continue;
+    drop_visits(observer, [&](const Visit& visit) {
+      return visit.address < range.end && visit.address + visit.size > range.begin;
+    });
+  }
+}
+
+void SpinDetector::note_thread_end() {
+  for (ThreadId observer : sync_.unfinished_threads) {
+    drop_visits(observer, [](const Visit& visit) { return visit.is_robust_lock; });
   }
 }
 

@@ -44,6 +44,10 @@ class SpinDetector {
   }
   // `thread` has changed the bytes of `range`, which other atomic objects may include.
   void note_overlapping_change(ThreadId thread, AddressRange range);
+  // A system call of `thread` changes the bytes of `range`, which may be large.
+  void note_kernel_write(ThreadId thread, AddressRange range);
+  // A thread has ended, which releases its robust mutexes without changing their states.
+  void note_thread_end();
   // A thread has started to wait at `address`, so a signal or futex wake there has an effect.
   void note_new_waiter(uint64_t address);
   // `thread` has done something that an iteration of a spin cannot do.
@@ -87,6 +91,7 @@ class SpinDetector {
     bool is_changed;
     bool is_wake;
     bool is_sleep;
+    bool is_robust_lock;
   };
 
   // The visits since the thread's last side effect are numbered from `begin` to `end`, which is the
