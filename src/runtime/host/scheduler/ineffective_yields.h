@@ -6,15 +6,19 @@
 // then not offered again for that loop.
 #pragma once
 
+#include <algorithm>
+
 #include "runtime/host/scheduler/repeated_steps.h"
 #include "runtime/host/support/undo_list.h"
+#include "search/schedule/settings.h"
 
 namespace heddle::runtime {
 
 // All functions apply to the thread of the current step.
 class IneffectiveYields {
  public:
-  // The limit is max_steps / kYieldDivisor yields, of which a sleep uses kYieldsPerSleep.
+  // The limit is max_steps / kYieldDivisor yields, of which a sleep uses kYieldsPerSleep. It
+  // allows at least max_loop_iterations sleeps.
   static constexpr uint32_t kYieldDivisor = 60;
   static constexpr uint32_t kYieldsPerSleep = 16;
   // In a loop with more steps, the repeated ones before the last kKeptTailStepCount are no switch
@@ -22,8 +26,11 @@ class IneffectiveYields {
   static constexpr uint32_t kMaxExactStepCount = 128;
   static constexpr uint32_t kKeptTailStepCount = 8;
 
-  IneffectiveYields(UndoLog& undo_log, uint32_t max_steps)
-      : undo_log_(undo_log), max_yield_count_(max_steps / kYieldDivisor) {}
+  IneffectiveYields(UndoLog& undo_log, const ScheduleSettings& settings)
+      : undo_log_(undo_log),
+        max_yield_count_(
+            std::max<uint64_t>(settings.max_steps / kYieldDivisor,
+                               uint64_t{settings.max_loop_iterations} * kYieldsPerSleep)) {}
 
   bool is_active() const { return state_.is_active; }
   bool includes_sleeps() const { return state_.includes_sleeps; }
@@ -56,7 +63,7 @@ class IneffectiveYields {
   void end_bounded_loop();
 
   UndoLog& undo_log_;
-  const uint32_t max_yield_count_;
+  const uint64_t max_yield_count_;
   State state_{};
   UndoList<LoopSteps> long_loops_;
   UndoList<LoopId> unbounded_loops_;

@@ -41,8 +41,9 @@ class PollingLoops {
 
   // A read that changed nothing, or a lock operation, on the object that has `use_counts`.
   void note_poll(UseCounts& use_counts);
-  // Whether the thread has polled since it began to run.
-  bool has_polled() const { return series_[1].poll_count != 0; }
+  // Since the thread began to run.
+  uint32_t get_poll_count() const { return series_[1].poll_count; }
+  bool has_polled() const { return get_poll_count() != 0; }
   // The thread changed data that other threads can see.
   void note_progress() { restart_series(0); }
   // The thread yields, sleeps or spins, so the polls before that were part of a waiting loop.

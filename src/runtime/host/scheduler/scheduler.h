@@ -53,7 +53,8 @@ class Scheduler {
     bool wrote_since_lock;  // Whether a shared write followed the last lock operation.
     // Whether only one thread has run since its deadline ended while other threads were working.
     bool has_interrupted_work;
-    bool has_excluded_exhausted_thread;
+    // Whether a loop that may be finite has been interrupted, or denied its ineffective yields.
+    bool has_limited_loop;
 
     uint64_t get_fingerprint() const {
       Fingerprint fingerprint = steps_fingerprint;
@@ -163,6 +164,7 @@ class Scheduler {
   void offer_ineffective_yields();
   void offer_ineffective_sleeps();
   void offer_ineffective_loop(LoopId loop, bool includes_sleeps);
+  SliceExtensions::Interruption describe_interruption(ThreadId thread) const;
   void record_step_site(ThreadId thread);
   LoopId locate_loop();
   // Returns an index of call_stacks_.
@@ -209,11 +211,11 @@ class Scheduler {
 
   SpinDetector spins_{sync_};
   Fairness fairness_{undo_log_};
-  StarvationCheck starvation_check_{undo_log_};
+  StarvationCheck starvation_check_{undo_log_, settings_.max_loop_iterations};
   PollingLoops polling_loops_{undo_log_, settings_, [this] { return locate_loop(); }};
   TimeSlices slices_{undo_log_, settings_, [this] { return locate_loop(); }};
   SliceExtensions extensions_{undo_log_, settings_.max_steps};
-  IneffectiveYields ineffective_yields_{undo_log_, settings_.max_steps};
+  IneffectiveYields ineffective_yields_{undo_log_, settings_};
   RestrictedLoops restricted_loops_{undo_log_};
   StepSites step_sites_{settings_.max_loop_iterations};
   StackReader& stacks_ = detector_.get_stack_reader();  // Its indexes are the LoopId values.

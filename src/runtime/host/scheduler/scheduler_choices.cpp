@@ -53,7 +53,7 @@ const StepOptions* Scheduler::prepare_step() {
   options_.is_preemptive = schedulable.contains(previous) || !woken.empty();
   if (slices_.has_exhausted_thread()) {
     const ThreadSet preferred = slices_.select_preferred(schedulable);
-    progress_.has_excluded_exhausted_thread |= std::exchange(schedulable, preferred) != preferred;
+    progress_.has_limited_loop |= std::exchange(schedulable, preferred) != preferred;
   }
   if (extensions_.is_preemption_free(previous) && schedulable.contains(previous)) {
     options_.is_preemptive = false;
@@ -134,10 +134,13 @@ ThreadSet Scheduler::select_fair_threads() {
       (schedulable | (extensions_.get_postponed_threads() & sync_.unfinished_threads)) - starved;
   bool is_postponed = false;
   for (ThreadId thread : interrupted) {
-    is_postponed |= extensions_.postpone_interruption(thread, progress_.step_count);
+    is_postponed |= extensions_.postpone_interruption(describe_interruption(thread));
   }
   if (is_postponed) return schedulable;
-  if (starved != enabled_) restricted_loops_.add_loop(locate_loop());
+  if (starved != enabled_) {
+    restricted_loops_.add_loop(locate_loop());
+    progress_.has_limited_loop = true;
+  }
   return starved;
 }
 

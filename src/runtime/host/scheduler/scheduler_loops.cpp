@@ -73,6 +73,7 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
        is_poll, is_changed});
   if (verdict == PollingLoops::Verdict::kRunning) return;
   force_yield(Fairness::Yield::kToAll);
+  progress_.has_limited_loop |= enabled_.size() > 1;
   if (verdict == PollingLoops::Verdict::kWaiting) {
     slices_.note_waiting_loop(thread);
     limit_waiting_loop();
@@ -187,10 +188,12 @@ void Scheduler::offer_ineffective_loop(LoopId loop, bool includes_sleeps) {
   const uint32_t remaining_step_count =
       limits_.get_remaining_step_count(progress_.get_step_counts());
   if (ineffective_yields_.is_unbounded(loop) ||
-      !polling_loops_.has_spare_steps(remaining_step_count) ||
-      !sync_.deviations.offer(ChoiceKind::kIneffectiveYields)) {
+      !polling_loops_.has_spare_steps(remaining_step_count)) {
+    restricted_loops_.add_loop(loop);
+    progress_.has_limited_loop = true;
     return;
   }
+  if (!sync_.deviations.offer(ChoiceKind::kIneffectiveYields)) return;
   const ThreadId thread = progress_.previous_thread;
   ineffective_yields_.start_deviation(thread, progress_.step_count, loop, includes_sleeps);
   fairness_.restore_priority(thread);
@@ -203,6 +206,18 @@ void Scheduler::take_slice_extension(std::span<const PrefixEntry> deviations) {
       extensions_.start_extension(*thread, progress_.prefix_entry_count + 1);
     }
   }
+}
+
+SliceExtensions::Interruption Scheduler::describe_interruption(ThreadId thread) const {
+  // A few polls may precede the loop.
+  constexpr uint64_t kMinBurstStepCount = 512;
+  constexpr uint32_t kMaxPollCount = 16;
+  const bool may_poll =
+      thread != progress_.previous_thread ||
+      starvation_check_.get_burst_step_count(progress_.step_count) < kMinBurstStepCount ||
+      polling_loops_.get_poll_count() > kMaxPollCount;
+  return {thread, progress_.step_count,
+          limits_.get_remaining_step_count(progress_.get_step_counts()), may_poll};
 }
 
 void Scheduler::record_step_site(ThreadId thread) {
@@ -242,13 +257,13 @@ void Scheduler::restrict_switch_points(runtime_api::ScheduleResult& result) cons
   std::vector<LoopId> loops;
   for (LoopId loop : restricted_loops_.get_loops()) loops.push_back(loop);
   result.summary.reached_loop_limit =
-      remove_switch_points(spans, excluded, loops) || progress_.has_excluded_exhausted_thread;
+      remove_switch_points(spans, excluded, loops) || progress_.has_limited_loop;
   for (LoopId loop : loops) result.restricted_loops.push_back(call_stacks_.get_stack(loop));
   result.summary.fairness_excluded_choice = !loops.empty();
-  if (polling_loops_.has_spare_steps(
-          limits_.get_remaining_step_count(progress_.get_step_counts()))) {
-    extensions_.insert_children(extension_step, spans);
-  }
+  const uint32_t remaining_step_count =
+      limits_.get_remaining_step_count(progress_.get_step_counts());
+  extensions_.insert_children(extension_step, polling_loops_.has_spare_steps(remaining_step_count),
+                              remaining_step_count, spans);
 }
 
 }  // namespace heddle::runtime

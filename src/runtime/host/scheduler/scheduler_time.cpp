@@ -219,7 +219,7 @@ void Scheduler::note_sliced_step(const Operation& operation, bool is_repeated_us
   const uint32_t max_step_count =
       remaining_step_count / kPeriodDivisor / std::max(enabled_.size(), 1U);
   if (slices_.check_slice(operation.thread, deadline, max_step_count) &&
-      !extensions_.postpone_interruption(operation.thread, progress_.step_count)) {
+      !extensions_.postpone_interruption(describe_interruption(operation.thread))) {
     slices_.end_slice(operation.thread, deadline);
   }
 }

@@ -22,15 +22,18 @@ void SliceExtensions::start_extension(ThreadId thread, uint32_t prefix_entry_cou
   state_.last_thread = thread;
 }
 
-bool SliceExtensions::postpone_interruption(ThreadId thread, uint32_t step) {
+bool SliceExtensions::postpone_interruption(const Interruption& interruption) {
+  const auto [thread, step, remaining_step_count, may_poll] = interruption;
   if (state_.endless.contains(thread)) return false;
   if (!state_.extended.contains(thread)) {
     undo_log_.insert_thread(state_.interrupted, thread);
+    if (!may_poll) undo_log_.insert_thread(state_.interrupted_without_polls, thread);
     undo_log_.modify(interruption_steps_[thread]) = step;
   } else if (!state_.postponed.contains(thread)) {
     undo_log_.insert_thread(state_.postponed, thread);
     undo_log_.modify(interruption_steps_[thread]) = uint64_t{step} + max_step_count_;
-  } else if (step >= interruption_steps_[thread]) {
+  } else if (step >= interruption_steps_[thread] &&
+             (may_poll || remaining_step_count <= reserved_step_count_)) {
     note_endless_loops(make_singleton(thread));
   }
   return state_.postponed.contains(thread);
@@ -45,10 +48,15 @@ void SliceExtensions::note_endless_loops(const ThreadSet& threads) {
   state_.prepaid = state_.prepaid - endless;
 }
 
-void SliceExtensions::insert_children(uint32_t step, std::vector<SwitchPointSpan>& spans) const {
+void SliceExtensions::insert_children(uint32_t step, bool includes_polling_loops,
+                                      uint32_t remaining_step_count,
+                                      std::vector<SwitchPointSpan>& spans) const {
+  if (remaining_step_count <= reserved_step_count_) return;
   constexpr ChoiceKind kKind = ChoiceKind::kIneffectiveYields;
   ThreadSet indexes;
-  const ThreadSet threads = state_.interrupted - state_.extended;
+  const ThreadSet threads =
+      (includes_polling_loops ? state_.interrupted : state_.interrupted_without_polls) -
+      state_.extended;
   for (ThreadId thread : threads) {
     if (interruption_steps_[thread] > step) indexes.insert(thread + 1);
   }

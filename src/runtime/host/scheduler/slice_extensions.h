@@ -24,9 +24,22 @@ class SliceExtensions {
  public:
   // An extension lasts for max_steps / kStepDivisor steps from the first postponed interruption.
   static constexpr uint32_t kStepDivisor = 16;
+  // A loop without polls waits for no other thread, so it is rarely endless. Its extension lasts
+  // until only max_steps / kReserveDivisor steps remain.
+  static constexpr uint32_t kReserveDivisor = 4;
+
+  // A heuristic is about to interrupt `thread` before `step`.
+  struct Interruption {
+    ThreadId thread;
+    uint32_t step;
+    uint32_t remaining_step_count;  // Until the schedule's step limit.
+    bool may_poll;
+  };
 
   SliceExtensions(UndoLog& undo_log, uint32_t max_steps)
-      : undo_log_(undo_log), max_step_count_(max_steps / kStepDivisor) {}
+      : undo_log_(undo_log),
+        max_step_count_(max_steps / kStepDivisor),
+        reserved_step_count_(max_steps / kReserveDivisor) {}
 
   // Returns nothing unless `choice` is this deviation.
   static std::optional<ThreadId> find_extended_thread(Choice choice);
@@ -35,8 +48,8 @@ class SliceExtensions {
   void start_extension(ThreadId thread, uint32_t prefix_entry_count);
   bool has_extension() const { return !state_.extended.empty(); }
 
-  // A heuristic is about to interrupt `thread` before `step`. Returns whether it must not.
-  bool postpone_interruption(ThreadId thread, uint32_t step);
+  // Returns whether the thread must not be interrupted.
+  bool postpone_interruption(const Interruption& interruption);
   // The threads for which postpone_interruption has returned true, and may do so again.
   const ThreadSet& get_postponed_threads() const { return state_.postponed; }
   // Ends the extensions of the postponed members of `threads`, whose loops count as endless.
@@ -51,12 +64,15 @@ class SliceExtensions {
            !state_.postponed.contains(state_.last_thread);
   }
   // Adds to `spans` the extensions at `step` for the threads that were interrupted after it.
-  // No span may begin before `step` and include it.
-  void insert_children(uint32_t step, std::vector<SwitchPointSpan>& spans) const;
+  // No span may begin before `step` and include it. The schedule has ended with
+  // `remaining_step_count`.
+  void insert_children(uint32_t step, bool includes_polling_loops, uint32_t remaining_step_count,
+                       std::vector<SwitchPointSpan>& spans) const;
 
  private:
   struct State {
     ThreadSet interrupted;
+    ThreadSet interrupted_without_polls;
     ThreadSet extended;
     ThreadSet postponed;  // These three are subsets of `extended`.
     ThreadSet endless;
@@ -67,6 +83,7 @@ class SliceExtensions {
 
   UndoLog& undo_log_;
   const uint32_t max_step_count_;
+  const uint32_t reserved_step_count_;
   State state_{};
   // The step of the last interruption; for a postponed thread, the end of its extension.
   std::array<uint64_t, ThreadSet::kEnd> interruption_steps_{};

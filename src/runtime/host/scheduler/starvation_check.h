@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "runtime/host/support/undo_log.h"
 
 namespace heddle::runtime {
@@ -11,20 +13,25 @@ namespace heddle::runtime {
 class StarvationCheck {
  public:
   // A prime, so that the checks fall on different operations of a loop.
-  static constexpr uint32_t kPeriodStepCount = 8191;
+  static constexpr uint32_t kMinPeriodStepCount = 8191;
 
-  explicit StarvationCheck(UndoLog& undo_log) : undo_log_(undo_log) {}
+  StarvationCheck(UndoLog& undo_log, uint32_t max_loop_iterations)
+      : undo_log_(undo_log),
+        period_step_count_(std::max(kMinPeriodStepCount, max_loop_iterations)) {}
+
+  // The consecutive steps of the previous thread before `step`.
+  uint64_t get_burst_step_count(uint32_t step) const { return step - burst_begin_; }
 
   bool is_due(uint32_t step, bool can_previous_thread_run) const {
     return step >= state_.next_step &&
-           (!can_previous_thread_run || step - burst_begin_ >= kPeriodStepCount);
+           (!can_previous_thread_run || get_burst_step_count(step) >= period_step_count_);
   }
 
   // Returns the members of `enabled` that were enabled at an earlier call and have not run since.
   ThreadSet find_starved_threads(uint32_t step, ThreadId previous_thread,
                                  const ThreadSet& enabled) {
     const ThreadSet starved = state_.unscheduled & enabled;
-    undo_log_.modify(state_) = {state_.unscheduled | enabled, uint64_t{step} + kPeriodStepCount};
+    undo_log_.modify(state_) = {state_.unscheduled | enabled, uint64_t{step} + period_step_count_};
     state_.unscheduled.erase(previous_thread);
     return starved;
   }
@@ -41,6 +48,7 @@ class StarvationCheck {
   };
 
   UndoLog& undo_log_;
+  const uint32_t period_step_count_;
   State state_;
   uint64_t burst_begin_ = 0;  // The step of the last thread switch.
 };
