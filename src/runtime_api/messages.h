@@ -241,6 +241,8 @@ enum Limit : uint8_t {
   kAccessLimit = 4,
   kCpuTimeLimit = 8,
   kTimeSliceLimit = 16,  // A long wait has ended while other threads were still working.
+  // Only within the runtime: kAccessLimit, in a loop whose state is known to repeat.
+  kAccessLimitInCycle = 32,
 };
 
 // A schedule approaches a limit if it uses this fraction of it.

@@ -58,6 +58,12 @@ std::string make_record_text(std::string_view text, size_t max_bytes) {
   return escape_terminal_lines(text.substr(0, max_bytes)) + (text.size() > max_bytes ? "..." : "");
 }
 
+bool is_blocked_by_resource_limit(const Record& record) {
+  const std::string cause = record.blocked_cause.value_or("");
+  return cause.find("raise step_cpu_limit_ms") != std::string::npos ||
+         cause.find("more memory than memory_limit_mib") != std::string::npos;
+}
+
 Record make_diverged_record(Prefix prefix, Divergence divergence) {
   return {.prefix = std::move(prefix),
           .divergence = Divergence{divergence.step, make_record_text(divergence.expected),
@@ -124,10 +130,12 @@ std::string RecordBuilder::describe_long_schedule(bool is_root,
   const Finding& finding = resolve_finding(result.findings.front()).finding;
   const char* setting = "max_steps";
   if (limit == runtime_api::kAccessLimit) setting = "max_step_accesses";
-  if (limit == runtime_api::kCpuTimeLimit) setting = "step_cpu_limit_ms";
   const char* evidence =
       is_root ? "the root schedule's state keeps changing" : "the root schedule is near that limit";
-  if (limit == runtime_api::kTimeSliceLimit) {
+  if (limit == runtime_api::kCpuTimeLimit) {
+    evidence = "CPU time depends on the machine";
+    setting = "step_cpu_limit_ms";
+  } else if (limit == runtime_api::kTimeSliceLimit) {
     evidence = "more than max_stall passed in the root schedule while threads were still working";
     setting = "max_steps or max_loop_iterations";
   }
@@ -221,7 +229,8 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
   if (prefix.empty()) {
     root_approached_limits_ = root_approached_limits_.value_or(0) | summary.approached_limits;
   }
-  const uint8_t blocking_limits = prefix.empty() ? UINT8_MAX : root_approached_limits_.value_or(0);
+  const uint8_t blocking_limits =
+      prefix.empty() ? UINT8_MAX : root_approached_limits_.value_or(0) | runtime_api::kCpuTimeLimit;
   if ((summary.exceeded_limit & blocking_limits) != 0 && !result.findings.empty()) {
     std::string cause = make_record_text(describe_long_schedule(prefix.empty(), result));
     return {.prefix = std::move(prefix), .blocked_cause = std::move(cause)};

@@ -33,7 +33,7 @@ class RecordBuilder {
   // Moves the switch points out of `result`, and gives its findings their verdict on timing. Throws
   // kUnavailable unless its status is kExecuted, kDiverged or kRefused. A schedule that exceeds a
   // limit is blocked, and no hang, if it is the root or if the root, in an earlier call, has
-  // approached that limit.
+  // approached that limit. A limit of CPU time blocks any schedule.
   Record build_record(Prefix prefix, runtime_api::ScheduleResult& result);
 
   // The reference is valid until the next call.
@@ -57,6 +57,9 @@ class RecordBuilder {
   std::map<runtime_api::Stack, std::string> loop_locations_;
   std::optional<uint8_t> root_approached_limits_;
 };
+
+// Whether measured CPU time or memory has blocked the schedule. Another run of it may end.
+bool is_blocked_by_resource_limit(const Record& record);
 
 Record make_diverged_record(Prefix prefix, Divergence divergence);
 

@@ -117,6 +117,9 @@ Execution ReplayExecutor::confirm_record(const Record& expected) {
 Execution ReplayExecutor::compare_with_replay(const Record& expected) {
   Execution actual = replay_schedule(expected.prefix);
   if (actual.record.divergence || actual.record == expected) return actual;
+  if (is_blocked_by_resource_limit(expected) || is_blocked_by_resource_limit(actual.record)) {
+    return actual;
+  }
   // The schedule has diverged whatever the next run gives; that run may show the differing step.
   Execution repetition = replay_schedule(expected.prefix);
   if (repetition.record.divergence) return repetition;

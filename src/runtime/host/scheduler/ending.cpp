@@ -116,7 +116,13 @@ void add_cause_of_exit(Machine& machine, RawFinding& finding) {
 void describe_hung_step(const Scheduler& scheduler, ThreadId thread,
                         runtime_api::ScheduleResult& result) {
   const Request& request = scheduler.get_thread(thread).request;
-  result.summary.exceeded_limit = static_cast<runtime_api::Limit>(request.operand);
+  auto limit = static_cast<runtime_api::Limit>(request.operand);
+  // Outside the root, it depends on the machine's speed whether a cycle has been found.
+  if (limit == runtime_api::kAccessLimitInCycle) {
+    const bool is_root = scheduler.get_progress().prefix_entry_count == 0;
+    limit = is_root ? runtime_api::kNoLimit : runtime_api::kAccessLimit;
+  }
+  result.summary.exceeded_limit = limit;
   result.findings.push_back({Outcome::kHang,
                              read_guest_string(scheduler.get_sync_state().machine, request.object),
                              "",

@@ -9,7 +9,6 @@
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/machine/native/virtual_cpu.h"
-#include "runtime/host/machine/native/watchdog.h"
 #include "runtime/host/server/guest_state.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/shadow/marks.h"
@@ -135,7 +134,6 @@ void receive_monitored_code(runtime_api::Mode mode) {
   const Context start = get_control_block().context;
   map_thread_area(0);
   install_signal_handlers();
-  create_watchdog();
   // The unwinder initializes a table in guest memory on its first call.
   unwind_stack(start);
   if (is_controlled_by_executor()) serve_executor(start);

@@ -1,9 +1,11 @@
 #include "runtime/host/machine/native/cycle_probe.h"
 
 #include <Zydis/Zydis.h>
+#include <x86gprintrin.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <span>
 
@@ -70,12 +72,14 @@ bool save_original_line(uint64_t address) {
   return heddle_copy_or_fail(line.bytes.data(), to_pointer(address), kLineSize);
 }
 
-// Whether the instruction has an input other than registers and memory.
+// Whether the instruction has an input other than registers and memory. The virtual CPU emulates
+// rdrand and its like through ud1 and ud2.
 bool has_hidden_input(const ZydisDecodedInstruction& instruction) {
   constexpr std::array kMnemonics{
       ZYDIS_MNEMONIC_SYSCALL, ZYDIS_MNEMONIC_RDTSC,  ZYDIS_MNEMONIC_RDTSCP, ZYDIS_MNEMONIC_RDRAND,
       ZYDIS_MNEMONIC_RDSEED,  ZYDIS_MNEMONIC_RDPID,  ZYDIS_MNEMONIC_RDPMC,  ZYDIS_MNEMONIC_CPUID,
-      ZYDIS_MNEMONIC_LSL,     ZYDIS_MNEMONIC_XBEGIN, ZYDIS_MNEMONIC_TPAUSE, ZYDIS_MNEMONIC_UMWAIT};
+      ZYDIS_MNEMONIC_LSL,     ZYDIS_MNEMONIC_XBEGIN, ZYDIS_MNEMONIC_TPAUSE, ZYDIS_MNEMONIC_UMWAIT,
+      ZYDIS_MNEMONIC_UD1,     ZYDIS_MNEMONIC_UD2};
   return std::ranges::count(kMnemonics, instruction.mnemonic) != 0;
 }
 
@@ -170,6 +174,16 @@ std::optional<int64_t> advance_cycle_probe(ucontext_t& context) {
   --cycle_probe.remaining_instruction_count;
   request_single_step(registers);
   return std::nullopt;
+}
+
+bool is_cycle_probe_active(const ucontext_t& context) {
+  return (context.uc_mcontext.gregs[REG_EFL] & kTrapFlag) != 0;
+}
+
+void enable_single_steps() {
+  cycle_probe.remaining_instruction_count = 0;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  __writeeflags(__readeflags() | kTrapFlag);
 }
 
 }  // namespace heddle::runtime

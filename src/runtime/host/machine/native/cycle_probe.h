@@ -17,4 +17,10 @@ void start_cycle_probe(ucontext_t& context, uint64_t instruction_limit);
 // uses.
 std::optional<int64_t> advance_cycle_probe(ucontext_t& context);
 
+// Whether the last call of the two functions above for `context` has requested another SIGTRAP.
+bool is_cycle_probe_active(const ucontext_t& context);
+
+// Ends any probe, and makes the caller raise SIGTRAP, whose handler can start one.
+void enable_single_steps();
+
 }  // namespace heddle::runtime

@@ -5,6 +5,7 @@
 
 #include "runtime/host/machine/native/segment.h"
 #include "runtime/host/machine/native/segment_parts.h"
+#include "runtime/host/machine/native/watchdog.h"
 #include "runtime/host/scheduler/scheduler.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/shadow/range_marks.h"
@@ -32,7 +33,7 @@ void track_any_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_
 // Counts an access of `size` bytes toward max_step_accesses.
 inline void count_accesses(uint64_t size) {
   if ((get_control_block().access_budget -= static_cast<int64_t>(8 + size / 16)) < 0 &&
-      get_total_access_budget() < 0) {
+      get_total_access_budget() < 0 && !fork_cycle_probe()) {
     heddle_on_access_limit(get_helper_caller().rip);
   }
 }

@@ -1,14 +1,16 @@
 #include "runtime/host/machine/native/watchdog.h"
 
-#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/time.h>
+#include <sys/wait.h>
 
-#include <array>
+#include <algorithm>
+#include <csignal>
 
 #include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/native/cycle_probe.h"
+#include "runtime/host/machine/native/helpers.h"
 #include "runtime/host/machine/native/segment_parts.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/support/system.h"
@@ -19,15 +21,19 @@ namespace {
 
 constexpr const char* kAccessLimitMessage = "a step exceeds max_step_accesses";
 constexpr uint64_t kTickMs = 4;
-constexpr uint64_t kConfirmationFactor = 10;
+constexpr uint64_t kCpuLimitFactor = 10;
 constexpr uint64_t kFirstProbeTimeMs = 8 * kTickMs;
 constexpr uint64_t kProbeIntervalFactor = 4;
 constexpr uint64_t kProbeInstructionsPerMs = 2;
+// The probes at max_step_accesses double in length, since the first ones start outside the loop.
+constexpr uint64_t kMinFinalProbeLength = 64;
+constexpr uint64_t kMaxFinalProbeLength = 16'384;
+// Of the process that runs those probes.
+constexpr int kCycleExitCode = 0;
+constexpr int kNoCycleExitCode = 1;
 
-// Indexed by the address modulo the size.
-using HangLocations = std::array<uint64_t, 509>;
-
-HangLocations* confirmed_hang_locations = nullptr;
+bool is_watchdog_started = false;
+volatile uint64_t final_probe_length = 0;  // In instructions. 0 except in that process.
 volatile uint64_t idle_time_ms = 0;
 volatile uint64_t segment_time_ms = 0;
 volatile uint64_t next_probe_time_ms = 0;
@@ -46,9 +52,9 @@ bool is_memory_exhausted() {
          uint64_t{2} * guest_configuration.settings.memory_limit_mib + 1024 + cache_budget_mib;
 }
 
-// The runtime_api::Limit of a segment that reaches max_step_accesses: none if its state repeats.
+// The runtime_api::Limit of a segment that reaches max_step_accesses.
 uint8_t get_exceeded_access_limit() {
-  return has_found_cycle ? runtime_api::kNoLimit : runtime_api::kAccessLimit;
+  return has_found_cycle ? runtime_api::kAccessLimitInCycle : runtime_api::kAccessLimit;
 }
 
 [[noreturn]] void report_cpu_limit(bool is_translated) {
@@ -62,17 +68,20 @@ uint8_t get_exceeded_access_limit() {
                   has_found_cycle ? runtime_api::kNoLimit : runtime_api::kCpuTimeLimit);
 }
 
-}  // namespace
-
-void create_watchdog() {
-  const int64_t address =
-      call_kernel(SYS_mmap, reserve_host_memory(kPageSize), sizeof(HangLocations),
-                  PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
-  if (address < 0) exit_with_error("cannot map shared memory");
-  confirmed_hang_locations = to_pointer<HangLocations>(address);
+// Called for each SIGTRAP of the process that fork_cycle_probe has started.
+void advance_final_probe(ucontext_t& context) {
+  if (advance_cycle_probe(context)) exit_process(kCycleExitCode);
+  while (!is_cycle_probe_active(context)) {
+    if (final_probe_length > kMaxFinalProbeLength) exit_process(kNoCycleExitCode);
+    start_cycle_probe(context, final_probe_length);
+    final_probe_length = 2 * final_probe_length;
+  }
 }
 
+}  // namespace
+
 void start_watchdog(uint64_t cache_budget_bytes) {
+  is_watchdog_started = true;
   cache_budget_mib = cache_budget_bytes / kMebibyte;
   const timeval tick{0, kTickMs * 1000};
   const itimerval timer{tick, tick};
@@ -87,20 +96,46 @@ void reset_watchdog() {
 }
 
 void note_segment_end() {
+  if (final_probe_length != 0) exit_process(kNoCycleExitCode);
   const ScheduleSettings& settings = guest_configuration.settings;
   const uint64_t max_access_count = std::min<uint64_t>(settings.max_step_accesses, INT64_MAX);
   const uint64_t access_count = max_access_count - get_control_block().access_budget;
-  if (access_count >= max_access_count / runtime_api::kApproachDivisor) {
+  if (access_count >= max_access_count / runtime_api::kApproachDivisor && !has_found_cycle) {
     approached_limits |= runtime_api::kAccessLimit;
   }
 }
 
 uint8_t list_approached_segment_limits() { return approached_limits; }
 
+bool fork_cycle_probe() {
+  if (!is_watchdog_started || monitor_marking == MonitorMarking::kExclusive) return false;
+  // Only the root's record depends on the proof, and it always comes from a replay.
+  const Scheduler& scheduler = get_attached_scheduler();
+  if (scheduler.get_progress().prefix_entry_count != 0 ||
+      scheduler.get_sync_state().undo_log.is_logging()) {
+    return false;
+  }
+  const int64_t child = call_kernel(SYS_clone, SIGCHLD, 0);
+  if (child == 0) {
+    final_probe_length = kMinFinalProbeLength;
+    get_control_block().access_budget = INT64_MAX / 2;
+    enable_single_steps();
+    return true;
+  }
+  int status = 0;
+  if (child < 0 || call_kernel(SYS_wait4, child, &status, 0, 0) != child || !WIFEXITED(status) ||
+      WEXITSTATUS(status) > kNoCycleExitCode) {
+    exit_with_error("the cycle probe at max_step_accesses could not run");
+  }
+  has_found_cycle = WEXITSTATUS(status) == kCycleExitCode;
+  return false;
+}
+
 // The access callback that returns to `return_address` has reached max_step_accesses. This runs on
 // the guest's stack, since the thread may continue.
 extern "C" bool heddle_await_signal(uint64_t return_address) {
-  return await_signal(kAccessLimitMessage, return_address - 1, get_exceeded_access_limit());
+  return fork_cycle_probe() ||
+         await_signal(kAccessLimitMessage, return_address - 1, get_exceeded_access_limit());
 }
 
 void report_access_limit(uint64_t instruction) {
@@ -127,19 +162,13 @@ void check_watchdog(ucontext_t& context) {
   const ControlBlock& block = get_control_block();
   idle_time_ms = block.access_budget == previous_access_budget ? idle_time_ms + kTickMs : 0;
   previous_access_budget = block.access_budget;
-  const uint64_t location = block.context.rip - 1;
-  uint64_t& confirmed = (*confirmed_hang_locations)[location % confirmed_hang_locations->size()];
-  const uint64_t factor = confirmed == location ? 1 : kConfirmationFactor;
-  const uint64_t limit_ms = guest_configuration.settings.step_cpu_limit_ms;
-  if (idle_time_ms * runtime_api::kApproachDivisor >= limit_ms) {
-    approached_limits |= runtime_api::kCpuTimeLimit;
+  if (idle_time_ms >= kCpuLimitFactor * guest_configuration.settings.step_cpu_limit_ms) {
+    report_cpu_limit(is_translated);
   }
-  if (idle_time_ms < factor * limit_ms) return;
-  confirmed = location;
-  report_cpu_limit(is_translated);
 }
 
 void check_single_step(ucontext_t& context) {
+  if (final_probe_length != 0) return advance_final_probe(context);
   const std::optional<int64_t> period = advance_cycle_probe(context);
   if (!period) return;
   has_found_cycle = true;

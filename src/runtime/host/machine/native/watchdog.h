@@ -7,8 +7,6 @@
 
 namespace heddle::runtime {
 
-// Call once, before any fork: the processes share the confirmed locations of hangs.
-void create_watchdog();
 // Starts the CPU timer of this process, which raises SIGPROF. The process's caches may use
 // `cache_budget_bytes` beyond what memory_limit_mib allows.
 void start_watchdog(uint64_t cache_budget_bytes = 0);
@@ -17,6 +15,10 @@ void reset_watchdog();
 void note_segment_end();
 // A mask of the runtime_api::Limit values that a segment of this process has approached.
 uint8_t list_approached_segment_limits();
+// Called when a segment reaches max_step_accesses. Finds out in a child process whether its state
+// repeats, so that the result does not depend on the timer. Returns true only in that child, in
+// which the segment must continue.
+bool fork_cycle_probe();
 [[noreturn]] void report_access_limit(uint64_t instruction);
 // Called for SIGPROF while guest code runs. May abandon the segment.
 void check_watchdog(ucontext_t& context);
