@@ -12,6 +12,7 @@ using runtime_api::TimeControl;
 using runtime_api::TimeJump;
 
 constexpr size_t kMaxCachedControlCount = 4096;
+constexpr uint32_t kBriefWorkStepCount = 128;
 
 Prefix list_entries_before(const Prefix& prefix, uint32_t step) {
   return {prefix.begin(), std::ranges::lower_bound(prefix, step, {}, &PrefixEntry::step)};
@@ -135,8 +136,15 @@ ControlSchedules::Verdict ControlSchedules::classify_work(Failure& failure) {
 // loops needs them to run.
 ControlSchedules::Verdict ControlSchedules::classify_endless_work(const Failure& failure) {
   const auto fails_without_work = [&](const Prefix& prefix, const std::vector<TimeJump>& jumps) {
-    return has_wait_ended_by_work(jumps) &&
-           run_earliest_stall(prefix, jumps.back()) == failure.check;
+    if (!has_wait_ended_by_work(jumps)) return false;
+    TimeJump wait = jumps.back();
+    std::optional<Check> check = run_earliest_stall(prefix, wait);
+    // An earlier check may require that the work has begun.
+    if (check && check != failure.check) {
+      wait.control_step += kBriefWorkStepCount;
+      check = run_earliest_stall(prefix, wait);
+    }
+    return check == failure.check;
   };
   if (!fails_without_work(failure.prefix, failure.jumps)) return Verdict::kBug;
   // If the root passes the check both after that time and without work, an entry has caused it.

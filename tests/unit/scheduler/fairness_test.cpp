@@ -88,9 +88,9 @@ TEST(FairnessTest, RestoredPriorityCancelsAYieldToAll) {
 }
 
 TEST(StarvationCheckTest, FindsThreadsThatHaveNotRunForAPeriod) {
-  constexpr uint32_t kPeriod = StarvationCheck::kPeriodStepCount;
+  constexpr uint32_t kPeriod = StarvationCheck::kMinPeriodStepCount;
   UndoLog undo_log;
-  StarvationCheck check(undo_log);
+  StarvationCheck check(undo_log, 1);
   EXPECT_FALSE(check.is_due(kPeriod - 2, false));
   EXPECT_EQ(check.find_starved_threads(kPeriod, 0, make_set({0, 1, 2})), ThreadSet{});
   check.note_thread_switch(kPeriod + 1, 1);

@@ -76,7 +76,7 @@ TEST_F(PollingLoopsTest, WaitingLoopIsExtendedOnce) {
 
 TEST(IneffectiveYieldsTest, EndsAtTheLimitAndRemembersTheLoop) {
   UndoLog undo_log;
-  IneffectiveYields yields(undo_log, kMaxSteps);
+  IneffectiveYields yields(undo_log, {.max_steps = kMaxSteps});
   yields.start_deviation(1, 0, kLoop, false);
   uint32_t yield_count = 0;
   while (yields.ignore_yield(2 * yield_count)) ++yield_count;
@@ -88,7 +88,7 @@ TEST(IneffectiveYieldsTest, EndsAtTheLimitAndRemembersTheLoop) {
 
 TEST(IneffectiveYieldsTest, OnlyALongLoopLosesSwitchPoints) {
   UndoLog undo_log;
-  IneffectiveYields yields(undo_log, kMaxSteps);
+  IneffectiveYields yields(undo_log, {.max_steps = kMaxSteps});
   for (const StepRange steps : {StepRange{0, 100}, StepRange{200, 500}}) {
     yields.start_deviation(1, steps.begin, kLoop, false);
     yields.ignore_yield(steps.end);

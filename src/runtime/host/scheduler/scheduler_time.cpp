@@ -80,7 +80,8 @@ ThreadSet Scheduler::list_threads_awaiting_wakeup() const {
       (blocked_.get_threads() | spins_.get_spinning_threads()) - sync_.woken_threads;
   ThreadSet threads;
   for (ThreadId thread : disabled) {
-    if (!is_lock_operation(threads_[thread].request.header.operation)) threads.insert(thread);
+    const OperationKind kind = threads_[thread].request.header.operation;
+    if (!is_lock_operation(kind) || kind == OperationKind::kSemaphoreWait) threads.insert(thread);
   }
   return threads;
 }

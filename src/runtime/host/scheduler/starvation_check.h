@@ -44,7 +44,7 @@ class StarvationCheck {
  private:
   struct State {
     ThreadSet unscheduled;
-    uint64_t next_step = kPeriodStepCount - 1;
+    uint64_t next_step = kMinPeriodStepCount - 1;
   };
 
   UndoLog& undo_log_;
