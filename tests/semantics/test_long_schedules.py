@@ -78,3 +78,57 @@ def test_lone_waiting_loop_is_cut_at_max_steps_unless_the_root_shares_it(client,
     (group,) = explore_with_both_executors(client, tmp_path, entry).get_program()["blocked"]
     assert "the root schedule is near that limit" in group["cause"]
     assert "the schedule exceeds max_steps = 2000" in group["cause"]
+
+
+@pytest.mark.parametrize(
+    ("loop", "is_hang"),
+    [
+        ("while (!is_ready) {}", True),
+        ('while (!is_ready) __asm__ volatile(".rept 500; nop; .endr");', True),
+        ('while (strlen(text) == 0) __asm__ volatile("" ::: "memory");', True),
+        ("while (!is_ready) ++count;", False),
+    ],
+    ids=["short_cycle", "long_cycle", "libc_call", "no_cycle"],
+)
+def test_proof_of_a_cycle_does_not_wait_for_cpu_time(client, loop, is_hang):
+    source = f"""
+        #include <string.h>
+        #include "test_threads.h"
+        volatile long is_ready, count;
+        char text[8];
+        static void run_loop(void) {{ {loop} }}
+        int main(void) {{ RUN_THREADS(run_loop); }}"""
+    binary = compile_text(source, flags=["-O1", "-fno-builtin"])
+    run = client.explore_program(binary, options=["--max-step-accesses", 100_000])
+    program = run.get_program()
+    assert [bug["kind"] for bug in program["bugs"]] == ["hang"] * is_hang
+    assert (len(program["blocked"]), program["divergences"]) == (not is_hang, [])
+
+
+def test_schedule_that_only_cpu_time_ends_is_blocked(client, tmp_path):
+    binary = compile_text("""
+        #include "test_threads.h"
+        static atomic_int is_ready;
+        static void count_unless_ready(void) {
+          if (is_ready) return;
+          for (unsigned long index = 1; index != 0; ++index) __asm__ volatile("" : "+r"(index));
+        }
+        int main(void) {
+          const pthread_t thread = start_thread(count_unless_ready);
+          is_ready = 1;
+          join_thread(thread);
+        }""")
+    entry = {"command": [binary], "bound": 1, "step_cpu_limit_ms": 20}
+    run = explore_with_both_executors(client, tmp_path, entry)
+    assert (run.get_program()["bugs"], run.list_unexplored()) == ([], [("1:1", "blocked")])
+    assert "raise step_cpu_limit_ms" in run.get_program()["blocked"][0]["cause"]
+
+
+def test_loop_that_draws_random_numbers_is_no_cycle(client):
+    binary = compile_text(r"""
+        int main(void) {
+          __asm__ volatile("1: rdrand %%rax; test %%rax, %%rax; setz %%al; movzbl %%al, %%eax;"
+                           "test %%eax, %%eax; .rept 30; pause; .endr; jz 1b" ::: "rax", "cc");
+        }""")
+    run = client.explore_program(binary, options=["--step-cpu-limit-ms", 4])
+    assert (run.get_program()["bugs"], run.list_unexplored()) == ([], [("root", "blocked")])

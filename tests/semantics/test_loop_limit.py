@@ -157,6 +157,71 @@ def test_finite_loop_keeps_its_switch_points_after_a_starvation_check(client):
     assert (trace["outcome"], trace["preemption_count"]) == ("assertion", 1)
 
 
+def compile_late_check(iteration, iteration_count):
+    """A check fails only near the end of main's loop. The checker then ends the process."""
+    return compile_text(f"""
+        #include <unistd.h>
+        #include "test_threads.h"
+        atomic_int count, should_stop;
+        static void check_count(void) {{ assert(count != {iteration_count - 10}); _exit(0); }}
+        int main(void) {{
+          const pthread_t checker = start_thread(check_count);
+          for (int index = 0; index < {iteration_count}; ++index) {{ {iteration} }}
+          join_thread(checker);
+        }}""")
+
+
+def test_starvation_check_is_a_named_limit(client):
+    binary = compile_late_check("++count;", 20_000)
+    result = client.run_command("run", "--bound", 0, "--", binary, exit_codes=(0,))
+    assert "complete at bound 0, max_loop_iterations 3" in result.stdout
+    run = client.explore_program(binary, options=["--bound", 0, "--max-loop-iterations", 20_000])
+    (root,) = run.list_records()
+    assert sum(span["step_count"] for span in root["switch_points"]) == 20_000
+    assert not run.get_program()["reached_loop_limit"]
+
+
+def test_loop_without_polls_is_extended_beyond_a_sixteenth_of_max_steps(client):
+    binary = compile_late_check("++count;", 20_000)
+    run = client.explore_program(binary, options=["--bound", 0, "--max-steps", 30_000])
+    assert run.list_records()[0]["deviation_points"] == ["1:yields1"]
+    client.run_command("replay", "--prefix", "1:yields1,19991:1", run.run_id, exit_codes=(1,))
+
+
+@pytest.mark.xfail(reason="a finite loop that polls loses switch points after max_steps / 60 polls")
+def test_one_preemption_reaches_the_end_of_a_long_polling_loop(client):
+    binary = compile_late_check("if (should_stop) break; ++count;", 2_500)
+    run = client.explore_program(binary, options=["--bound", 1, "--max-steps", 60_000])
+    assert run.exit_code == 1
+
+
+def explore_retry_loop(client, pause, *options):
+    """Main fails after 400 attempts, which is more than max_steps / 60."""
+    binary = compile_loop(f"for (int n = 0; n < 400 && !flag; ++n) {{ {pause} }} assert(flag);")
+    return client.explore_program(binary, options=["--bound", 1, "--max-steps", 12_000, *options])
+
+
+@pytest.mark.parametrize("pause", ["", "sched_yield();"], ids=["polls", "yields"])
+def test_long_retry_loop_is_a_named_limit(client, pause):
+    assert explore_retry_loop(client, pause).get_program()["reached_loop_limit"]
+    assert explore_retry_loop(client, pause, "--max-loop-iterations", 400).exit_code == 1
+
+
+@pytest.mark.xfail(reason="a bounded retry loop of over max_steps / 60 polls counts as waiting")
+def test_code_after_a_long_retry_loop_is_reached(client):
+    assert explore_retry_loop(client, "").exit_code == 1
+
+
+def test_late_retry_loop_is_a_named_limit(client):
+    """After a quarter of max_steps, ineffective yields are not offered."""
+    binary = compile_loop("""
+        static atomic_int count;
+        for (int index = 0; index < 400; ++index) ++count;
+        for (int attempt = 0; attempt < 10 && !flag; ++attempt) sched_yield();""")
+    run = client.explore_program(binary, options=["--bound", 0, "--max-steps", 1000])
+    assert run.get_program()["reached_loop_limit"]
+
+
 def test_extended_slice_of_an_endless_loop_has_no_children(client):
     binary = compile_program("buggy/time/lost_update_until_wakeup.c")
     options = ["--bound", 1, "--max-switches", 1, "--max-steps", 100_000]

@@ -176,15 +176,29 @@ def test_cancelled_work_beyond_max_steps_is_no_bug(client, statements, item_limi
     assert "raise max_steps" in run.get_program()["blocked"][0]["cause"]
 
 
-@pytest.mark.parametrize(
-    ("statements", "condition"),
-    [
-        (WATCHDOG_MAIN, "item_count < 10"),
-        (JOINED_SLEEPER_MAIN, "item_count < 0"),
-        (SLEEPING_MAIN, "item_count < 0"),
-    ],
-    ids=["needs_iterations", "joined_sleeper", "sleeping_main"],
-)
-def test_failing_root_of_a_stress_test_is_a_bug(client, statements, condition):
-    program = explore_cancelled_work(client, statements, 1_000_000_000, condition).get_program()
+STRESS_TEST_MAINS = {
+    "watchdog": WATCHDOG_MAIN,
+    "joined_sleeper": JOINED_SLEEPER_MAIN,
+    "sleeping_main": SLEEPING_MAIN,
+}
+
+
+@pytest.mark.parametrize("statements", STRESS_TEST_MAINS.values(), ids=STRESS_TEST_MAINS)
+def test_failing_root_of_a_stress_test_is_a_bug(client, statements):
+    run = explore_cancelled_work(client, statements, 1_000_000_000, "item_count < 10")
+    program = run.get_program()
     assert ([bug["kind"] for bug in program["bugs"]], program["blocked"]) == (["assertion"], [])
+
+
+@pytest.mark.parametrize("statements", STRESS_TEST_MAINS.values(), ids=STRESS_TEST_MAINS)
+def test_check_that_may_need_longer_work_is_blocked_by_name(client, statements):
+    condition = "item_count >= 1000000000"
+    run = explore_cancelled_work(client, statements, 1_000_000_000, condition)
+    assert (run.exit_code, run.list_unexplored()) == (3, [("root", "blocked")])
+    assert f"assertion failed: {condition}" in run.get_program()["blocked"][0]["cause"]
+
+
+def test_cancelled_work_behind_a_progress_check_is_no_bug(client):
+    statements = f"{SLEEPING_MAIN} assert(item_count > 0);"
+    run = explore_cancelled_work(client, statements, 1_000_000, "item_count >= 1000000")
+    assert run.get_program()["bugs"] == []
