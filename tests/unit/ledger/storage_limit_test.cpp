@@ -70,11 +70,11 @@ TEST(RetentionTest, UnreclaimedSpaceCausesNoDeletionAlsoAfterARestart) {
 
 TEST(RetentionTest, ANodeThatMissesDeletionsCausesNoFurtherOne) {
   SimulatedCluster cluster(make_retention_options());
-  for (const char* files : {"sa", "sb", "sc", "sd"}) store_run(cluster, files);
   cluster.simulation.drops_request = [](const std::string& source, const std::string& destination,
                                         const std::string& path) {
     return source == "storage-0" || (destination == "storage-0" && path.ends_with("DeleteRun"));
   };
+  for (const char* files : {"sa", "sb", "sc", "sd"}) store_run(cluster, files);
   cluster.simulation.run_for(200'000);
   ASSERT_EQ(cluster.get_storage_node("storage-0").get_status().bytes_by_run.size(), 4U);
   EXPECT_EQ(list_run_ids(cluster).size(), 2U);
