@@ -10,6 +10,7 @@
 | `--coverage` gave false races. | The package only added options, and had no way to drop one. |
 | An empty argument vanished, and one with a semicolon was split. | The arguments passed through CMake lists. |
 | A copy could be compiled before a generated header existed. | `add_dependencies` was not copied. |
+| A copy lacked definitions and self-registering objects. | Custom properties, `LINK_LIBRARY_OVERRIDE` and direct link items were not copied. |
 
 **Fix.**
 

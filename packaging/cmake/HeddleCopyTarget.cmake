@@ -69,6 +69,7 @@ function(_heddle_finish_copy target copy)
   if(NOT type STREQUAL "INTERFACE_LIBRARY")
     _heddle_copy_sources(${target} ${copy})
   endif()
+  _heddle_copy_read_properties(${target} ${copy})
 endfunction()
 
 # No property holds the flags of add_definitions, or tells which private include directories are

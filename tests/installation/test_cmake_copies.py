@@ -155,3 +155,50 @@ def test_copies_have_the_commands_of_their_originals(tmp_path, generator):
         entry["command"] for entry in entries if "/checked.dir/" in entry["command"]
     ]
     assert {"-DHAS_CHECKS" in command for command in checked_commands} == {True}
+
+
+PROJECT_WITH_PROPERTIES = {
+    "CMakeLists.txt": """
+        cmake_minimum_required(VERSION 3.24)
+        project(Plugins C)
+        enable_testing()
+        add_subdirectory(library)
+        add_executable(plugins main.c)
+        target_link_libraries(plugins PRIVATE
+          selector overridden $<LINK_LIBRARY:WHOLE_ARCHIVE,whole>)
+        set_target_properties(plugins PROPERTIES
+          HAS_PLUGINS ON LINK_LIBRARY_OVERRIDE_overridden WHOLE_ARCHIVE)
+        find_package(Heddle REQUIRED)
+        heddle_add_test(plugins)
+        target_compile_definitions(plugins_heddle PRIVATE SUCCESS=0)
+    """,
+    "library/CMakeLists.txt": """
+        add_library(whole STATIC plugin.c)
+        target_precompile_headers(whole PRIVATE <stdatomic.h>)
+        add_library(overridden STATIC plugin.c)
+        set_target_properties(overridden PROPERTIES UNITY_BUILD ON)
+        add_library(direct OBJECT plugin.c)
+        add_library(selector INTERFACE)
+        set(condition $<BOOL:$<TARGET_PROPERTY:HAS_PLUGINS>>)
+        target_compile_definitions(selector INTERFACE $<${condition}:PLUGIN_COUNT=3>)
+        set_target_properties(selector PROPERTIES
+          INTERFACE_LINK_LIBRARIES_DIRECT $<${condition}:direct>)
+    """,
+    "library/plugin.c": """extern _Atomic int plugin_count;
+        __attribute__((constructor)) static void register_plugin(void) { ++plugin_count; }
+    """,
+    "main.c": """_Atomic int plugin_count;
+        #ifndef SUCCESS
+        #define SUCCESS 2
+        #endif
+        int main(void) { return plugin_count == PLUGIN_COUNT ? SUCCESS : 1; }
+    """,
+}
+
+
+def test_copies_have_the_properties_that_select_code(tmp_path):
+    result = configure_project(tmp_path, PROJECT_WITH_PROPERTIES)
+    assert (result.returncode, result.stderr) == (0, "")
+    subprocess.run(["ninja", "-j1"], cwd=tmp_path / "build", check=True)
+    ctest = ["ctest", "--no-tests=error", "--output-on-failure"]
+    subprocess.run(ctest, cwd=tmp_path / "build", check=True)
