@@ -6,6 +6,18 @@
 
 namespace heddle::compiler {
 
+const MemoryFunction* find_memory_function(std::string_view name, unsigned argument_count) {
+  static constexpr MemoryFunction kFunctions[] = {
+      {"memcmp", 3, 2}, {"memcpy", 3, 2},  {"memmove", 3, 2}, {"mempcpy", 3, 2},
+      {"memset", 3, 1}, {"strncpy", 3, 1}, {"stpcpy", 2, 1},  {"strcpy", 2, 1}};
+  constexpr std::string_view kBuiltinPrefix = "__builtin_";
+  if (name.starts_with(kBuiltinPrefix)) name.remove_prefix(kBuiltinPrefix.size());
+  for (const MemoryFunction& function : kFunctions) {
+    if (function.name == name && function.argument_count == argument_count) return &function;
+  }
+  return nullptr;
+}
+
 uint64_t parse_standard_array_length(std::string_view symbol) {
   static constexpr std::array kPrefixes = {"_ZNSt5arrayI", "_ZNKSt5arrayI", "_ZNSt3__15arrayI",
                                            "_ZNKSt3__15arrayI"};

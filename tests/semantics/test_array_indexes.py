@@ -17,6 +17,9 @@ struct Nested { int tag; struct Trailing trailing; };
 struct __attribute__((aligned(16))) Aligned { int length; char items[2]; };
 struct Variant { int tag; union { char items[1]; long words[1]; }; };
 union { char items[1]; long word; } overlay;
+struct Flagged { int tail; int slots[4]; bool is_closed; };
+struct Entry { char key[16]; char value[16]; };
+struct __attribute__((packed)) Packed { char tag; short slots[4]; unsigned is_closed : 1; };
 int values[4], sparse_values[64] = {1}, matrix[4][4];
 volatile int four = 4, result;
 void* volatile address;
@@ -35,6 +38,11 @@ static void access_valid_elements(void) {
   address = &ring.pairs[four].first;
   int* cells = &matrix[0][0];
   result = cells[four] + cells[5] + ((char*)&ring)[8 * four];
+  memset(matrix[0], 0, 16 * four);
+  memcpy(&matrix[1][0], &ring, 12 * four);
+  memset(values + 2 * four, 0, four - 4);
+  memmove(values + 1, values, 3 * four);
+  strcpy(((struct Entry*)block)->key + four, "eleven byte");
 }
 static void access_invalid_elements(void) {
   int local_values[4] = {four};
@@ -44,12 +52,24 @@ static void access_invalid_elements(void) {
   result = sparse_values[16 * four];  // finding
   result = local_values[four];  // finding
   matrix[0][four] = 1;  // finding
+  ring.slots[four] = 1;  // finding
+  ((struct Flagged*)pointer)->slots[four] = 1;  // finding
+  ((struct Entry*)pointer)->key[4 * four] = 1;  // finding
+  ((struct Packed*)pointer)->slots[four] = 1;  // finding
   pointer->slots[four] = 1;  // finding
   pointer->pairs[four].second = 1;  // finding
   pointer->pairs[four] = ring.pairs[0];  // finding
   __atomic_fetch_add(&pointer->slots[four], 1, __ATOMIC_SEQ_CST);  // finding
   struct Pair* pair = &pointer->pairs[four];
   pair->second = 1;  // finding
+  result = *(values + four);  // finding
+  int* cursor = local_values;
+  result = cursor[3 - four];  // finding
+  (pointer->pairs + four)->first = 1;  // finding
+  memset(pointer->slots, 0, 4 * four + 1);  // finding
+  memcpy(address, local_values + 1, 4 * four);  // finding
+  result = memcmp(address, values, 5 * four);  // finding
+  strcpy(((struct Entry*)pointer)->key + four, "twelve bytes");  // finding
 }
 int main(void) {
   RUN_THREADS(access_valid_elements);
@@ -59,19 +79,42 @@ int main(void) {
 CPP_SOURCE = """#include <array>
 #include <atomic>
 #include <memory>
+#include <utility>
 #include "test_threads.h"
 struct Ring {
   std::array<int, 4> values;
   std::atomic<int> flags[4];
   int slots[4];
+  int bytes[256];
   int padding[4];
+  int& operator[](int index) { return slots[index]; }
+  int& get_value(long index) { return values[index]; }
+  int& get_byte(unsigned char index) { return bytes[index]; }
+  int& get_wrapped_byte(int index) { return bytes[static_cast<unsigned char>(index)]; }
+  int& find_slot(int index) {
+    if (index < 4) return slots[index];
+    return padding[0];
+  }
+  int& find_next_slot(int index) {
+    if (index < 4) return slots[index + 1];  // finding
+    return padding[0];
+  }
 } ring;
+static void clear_slot(int& slot) { slot = 0; }
 volatile int four = 4;
 void* volatile address;
 static void access_elements() {
   address = &ring.values[four];
   address = std::addressof(ring.slots[four]);
   for (int& slot : ring.slots) slot = 1;
+  address = &ring[four];
+  ring.find_slot(four) = ring.get_byte(60 * four) + ring.get_wrapped_byte(100 * four);
+  ring.find_next_slot(four - 1) = 1;
+  ring[four] = 1;  // finding
+  ring.get_value(four) = 1;  // finding
+  (void)std::exchange(ring.slots[four], 1);  // finding
+  clear_slot(ring.slots[four]);  // finding
+  clear_slot(ring[four]);  // finding
   ring.values[four] = 1;  // finding
   ring.flags[four].store(1);  // finding
   int& slot = ring.slots[four];
@@ -108,3 +151,22 @@ def test_preemption_moves_an_index_past_the_end(client, tmp_path, compiler):
     (bug,) = run.get_program()["bugs"]
     assert (bug["kind"], bug["preemption_count"]) == ("buffer_overflow", 1)
     assert "index 1 is outside an array of length 1" in bug["message"]
+
+
+@pytest.mark.xfail(reason="the access reaches valid memory through a pointer without known bounds")
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "static struct { char key[8]; long value; } record;"
+        " char* volatile cursor = record.key; cursor[7 + excess] = 1;",
+        "struct { long count; char flags[4]; }* trailer = escaped = malloc(sizeof *trailer);"
+        " trailer->flags[3 + excess] = 1;",
+        "char* first = escaped = malloc(64); escaped = malloc(64); first[63 + 65 * excess] = 1;",
+    ],
+    ids=["stored_pointer", "last_member", "past_red_zone"],
+)
+def test_overflow_into_valid_memory(client, statements):
+    declarations = "#include <stdlib.h>\nvolatile int excess = 1;\nvoid* volatile escaped;\n"
+    binary = compile_text(f"{declarations}int main(void) {{ {statements} }}")
+    bugs = client.explore_program(binary).get_program()["bugs"]
+    assert [bug["kind"] for bug in bugs] == ["buffer_overflow"]

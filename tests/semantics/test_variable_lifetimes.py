@@ -17,6 +17,17 @@ void use_after_scope(void) {
   PUBLISH_VARIABLE();
   RUN_THREADS(read_variable);
 }
+void* read_argument(void* argument) { result = *(int*)argument; return NULL; }
+__attribute__((noinline)) void read_in_thread(int* argument) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, read_argument, argument);
+  join_thread(thread);
+}
+struct Task { int* input; };
+__attribute__((always_inline)) static inline void prepare_task(struct Task* task) {
+  int input = 1;
+  task->input = &input;
+}
 __attribute__((noinline)) void call_at_depth(int depth, ThreadFunction function) {
   depth == 0 ? function() : call_at_depth(depth - 1, function);
   result = depth;
@@ -36,6 +47,16 @@ REENTER_SCOPE = """{
     if (setjmp(jump_buffer) != 0) { RUN_THREADS(read_variable); return 0; }
   }
   longjmp(jump_buffer, 1);"""
+PASS_STALE_POINTER = "int* stale; { int variable = 1; stale = &variable; } read_in_thread(stale);"
+ENTER_LOOP_INSIDE_SCOPE = """int count = 0;
+  goto middle;
+  for (;;) {
+    int variable;
+    variable = 1;
+    read_in_thread(&variable);
+  middle:
+    if (++count > result + 1) break;
+  }"""
 USE_AFTER_SCOPE = ["use_after_free"]
 
 
@@ -50,6 +71,18 @@ USE_AFTER_SCOPE = ["use_after_free"]
             id="setjmp",
         ),
         pytest.param(REENTER_SCOPE, [], id="longjmp_into_scope"),
+        pytest.param(PASS_STALE_POINTER, USE_AFTER_SCOPE, id="passed_pointer"),
+        pytest.param(
+            f"while (++result < 3) {{ {PASS_STALE_POINTER} result = 3; }}",
+            USE_AFTER_SCOPE,
+            id="passed_pointer_in_loop",
+        ),
+        pytest.param(
+            "struct Task task; prepare_task(&task); read_in_thread(task.input);",
+            USE_AFTER_SCOPE,
+            id="passed_pointer_of_inlined_function",
+        ),
+        pytest.param(ENTER_LOOP_INSIDE_SCOPE, [], id="goto_into_scope"),
         pytest.param("call_at_depth(1000, use_after_scope);", USE_AFTER_SCOPE, id="deep_stack"),
         pytest.param(
             "call_as_coroutine(use_after_scope);",

@@ -89,43 +89,31 @@ void expand_to_exchange_loop(Update& update) {
   update.eraseFromParent();
 }
 
-// Returns `value` if it is a load that only `user` uses and that can move down to it, else null.
-llvm::LoadInst* find_movable_load(llvm::Value* value, llvm::Instruction& user) {
-  auto* load = llvm::dyn_cast<llvm::LoadInst>(value);
-  if (load == nullptr || !load->isSimple() || !load->hasOneUse() ||
-      load->getParent() != user.getParent()) {
-    return nullptr;
-  }
-  const auto may_write = [](const llvm::Instruction& other) { return other.mayWriteToMemory(); };
-  return std::any_of(load->getIterator(), user.getIterator(), may_write) ? nullptr : load;
-}
-
-// InstCombine loads both variables of `condition ? first : second`, even for ThreadSanitizer.
-void remove_speculative_load(llvm::SelectInst& selection) {
-  llvm::LoadInst* first = find_movable_load(selection.getTrueValue(), selection);
-  llvm::LoadInst* second = find_movable_load(selection.getFalseValue(), selection);
-  if (first == nullptr || second == nullptr || selection.getCondition()->getType()->isVectorTy() ||
-      first->getPointerOperandType() != second->getPointerOperandType()) {
-    return;
-  }
-  llvm::IRBuilder<> builder(&selection);
-  // An undefined condition must still select a valid address.
-  llvm::Value* pointer =
-      builder.CreateSelect(builder.CreateFreeze(selection.getCondition()),
-                           first->getPointerOperand(), second->getPointerOperand());
-  selection.replaceAllUsesWith(builder.CreateAlignedLoad(
-      selection.getType(), pointer, std::min(first->getAlign(), second->getAlign())));
-  selection.eraseFromParent();
-  first->eraseFromParent();
-  second->eraseFromParent();
-}
-
 bool is_mfence_intrinsic(const llvm::Instruction& instruction) {
   const auto* call = llvm::dyn_cast<llvm::CallInst>(&instruction);
   return call != nullptr && call->getCalledOperand()->getName() == "llvm.x86.sse2.mfence";
 }
 
 }  // namespace
+
+void announce_sync_builtins(llvm::Function& function) {
+  llvm::Instruction* last_operation = nullptr;
+  for (llvm::Instruction& instruction : make_early_inc_range(instructions(function))) {
+    if (instruction.isAtomic()) last_operation = &instruction;
+    auto* call = llvm::dyn_cast<llvm::CallBase>(&instruction);
+    if (call == nullptr || !call->getCalledOperand()->getName().contains("__heddle_end_sync_")) {
+      continue;
+    }
+    if (last_operation != nullptr) {
+      llvm::IRBuilder<> builder(std::exchange(last_operation, nullptr));
+      builder
+          .CreateCall(function.getParent()->getOrInsertFunction("__heddle_announce_sync_builtin",
+                                                                builder.getVoidTy()))
+          ->setDoesNotThrow();
+    }
+    if (call->arg_empty()) call->eraseFromParent();
+  }
+}
 
 void rewrite_accesses(llvm::Function& function) {
   // The rewrites split basic blocks, which invalidates an instruction iterator.
@@ -134,15 +122,11 @@ void rewrite_accesses(llvm::Function& function) {
     if (is_mfence_intrinsic(instruction)) {
       candidates.push_back(llvm::IRBuilder<>(&instruction)
                                .CreateFence(llvm::AtomicOrdering::SequentiallyConsistent));
-    } else if (instruction.isAtomic() || llvm::isa<llvm::SelectInst>(instruction)) {
+    } else if (instruction.isAtomic()) {
       candidates.push_back(&instruction);
     }
   }
   for (llvm::Instruction* instruction : candidates) {
-    if (auto* selection = llvm::dyn_cast<llvm::SelectInst>(instruction)) {
-      remove_speculative_load(*selection);
-      continue;
-    }
     // The pass omits a read that a write of the same address follows with no call in between, even
     // if an atomic operation orders only the write. This call generates no code.
     llvm::IRBuilder<>(instruction)

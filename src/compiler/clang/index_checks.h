@@ -2,12 +2,12 @@
 #pragma once
 
 namespace llvm {
-class Function;
+class Module;
 }
 
 namespace heddle::compiler {
 
-// `function` must be as the front end has generated it.
-void check_array_indexes(llvm::Function& function);
+// `unit` must be as the front end has generated it.
+void check_array_indexes(llvm::Module& unit);
 
 }  // namespace heddle::compiler

@@ -41,12 +41,9 @@ class CheckBuilder : public llvm::IRBuilder<> {
     return temporary;
   }
 
-  // Calls `name` with `pointers` and then `number`, unless no_sanitize turns the checks off.
+  // Calls `name` with `pointers` and then `number`.
   void call_check(const char* name, llvm::ArrayRef<llvm::Value*> pointers, uint64_t number) {
-    if (!function_.hasFnAttribute(llvm::Attribute::SanitizeThread) ||
-        pointers.front()->getType()->getPointerAddressSpace() != 0) {
-      return;
-    }
+    if (pointers.front()->getType()->getPointerAddressSpace() != 0) return;
     std::vector<llvm::Value*> arguments;
     for (llvm::Value* pointer : pointers) {
       arguments.push_back(CreatePointerCast(pointer, getInt8Ty()->getPointerTo()));

@@ -17,6 +17,7 @@
 #include "compiler/clang/index_checks.h"
 #include "compiler/clang/instruction_checks.h"
 #include "compiler/clang/scope_marks.h"
+#include "compiler/clang/speculated_loads.h"
 #include "compiler/source_section.h"
 #include "runtime_api/markers.h"
 
@@ -55,8 +56,6 @@ struct InstrumentationPass : llvm::PassInfoMixin<InstrumentationPass> {
     for (llvm::Function& function : unit) {
       if (function.isDeclarationForLinker()) continue;
       function.setPrologueData(marker);
-      // This attribute would also hide the function's atomic loads and stores from the scheduler.
-      function.removeFnAttr(llvm::Attribute::DisableSanitizerInstrumentation);
       heddle::compiler::mark_variable_scopes(function);
       heddle::compiler::rewrite_accesses(function);
       for (llvm::Instruction& instruction : make_early_inc_range(instructions(function))) {
@@ -81,16 +80,43 @@ struct DistinctCallsPass : llvm::PassInfoMixin<DistinctCallsPass> {
   }
 };
 
-struct IndexCheckPass : llvm::PassInfoMixin<IndexCheckPass> {
+// Runs before any optimization.
+struct SourcePass : llvm::PassInfoMixin<SourcePass> {
   static bool isRequired() { return true; }
 
   static llvm::PreservedAnalyses run(llvm::Module& unit, llvm::ModuleAnalysisManager& /*manager*/) {
+    heddle::compiler::check_array_indexes(unit);
     for (llvm::Function& function : unit) {
-      if (!function.isDeclaration()) heddle::compiler::check_array_indexes(function);
+      if (function.isDeclaration()) continue;
+      // No attribute of the source, such as no_sanitize, turns the checks off.
+      function.removeFnAttr(llvm::Attribute::DisableSanitizerInstrumentation);
+      function.addFnAttr(llvm::Attribute::SanitizeThread);
+      heddle::compiler::announce_sync_builtins(function);
     }
     return llvm::PreservedAnalyses::none();
   }
 };
+
+llvm::Function& get_function(const llvm::Any& code) {
+  return const_cast<llvm::Function&>(*llvm::any_cast<const llvm::Function*>(code));
+}
+
+// InstCombine removes the lifetime markers of a scope that has become empty, although a pointer to
+// the variable may outlive it. It keeps them in a function with this attribute.
+void prepare_for_pass(llvm::StringRef name, const llvm::Any& code) {
+  if (name != "SROAPass" && name != "InstCombinePass") return;
+  get_function(code).addFnAttr(llvm::Attribute::SanitizeHWAddress);
+  get_function(code).getContext().setDiscardValueNames(false);
+}
+
+// No extension point follows these passes directly. The analyses that they preserve concern only
+// the control flow, which stays as it is.
+void correct_pass(llvm::StringRef name, const llvm::Any& code,
+                  const llvm::PreservedAnalyses& /*analyses*/) {
+  if (name != "SROAPass" && name != "InstCombinePass") return;
+  get_function(code).removeFnAttr(llvm::Attribute::SanitizeHWAddress);
+  heddle::compiler::guard_speculated_loads(get_function(code));
+}
 
 void set_llvm_option(llvm::StringRef name, llvm::StringRef value) {
   llvm::cl::Option* option = llvm::cl::getRegisteredOptions().lookup(name);
@@ -111,9 +137,11 @@ void register_pass(llvm::PassBuilder& builder) {
       [](llvm::StringRef name, const llvm::Any& /*code*/) {
         return name != "ArgumentPromotionPass";
       });
+  builder.getPassInstrumentationCallbacks()->registerBeforeNonSkippedPassCallback(prepare_for_pass);
+  builder.getPassInstrumentationCallbacks()->registerAfterPassCallback(correct_pass);
   builder.registerPipelineStartEPCallback(
       [](llvm::ModulePassManager& manager, llvm::OptimizationLevel /*level*/) {
-        manager.addPass(IndexCheckPass());
+        manager.addPass(SourcePass());
         manager.addPass(DistinctCallsPass());
       });
   // Clang adds the sanitizer passes at the same extension point, after those of plugins.

@@ -22,6 +22,7 @@
 #include <gimple-iterator.h>
 #include <gimple-walk.h>
 #include <cgraph.h>
+#include <cfganal.h>
 #include <gimplify.h>
 #include <gimplify-me.h>
 #include <fold-const.h>

@@ -3,8 +3,6 @@
 #ifndef __ASSEMBLER__
 #pragma GCC system_header
 
-#include <heddle_sync_builtins.h>
-
 /* For an object that is no word, GCC calls libatomic and drops `is_weak`. So a flag is added to the
    memory order. If a comma outside parentheses makes more than six macro arguments, they stay as
    they are, and the exchange is strong. */

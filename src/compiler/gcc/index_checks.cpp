@@ -41,6 +41,27 @@ bool is_trailing_array(tree array) {
   return object != array && TREE_CODE(TREE_TYPE(TREE_OPERAND(array, 0))) != RECORD_TYPE;
 }
 
+// The linker may place further elements behind an array that another unit or a section holds.
+bool has_known_extent(tree array) {
+  return TREE_CODE(TREE_TYPE(array)) == ARRAY_TYPE && get_array_length(TREE_TYPE(array)) != 0 &&
+         !is_trailing_array(array) &&
+         !(VAR_P(array) && (DECL_EXTERNAL(array) ||
+                            lookup_attribute("section", DECL_ATTRIBUTES(array)) != NULL_TREE));
+}
+
+// Returns the index that array_indexes.h defines for a range of bytes. Folding could add branches.
+tree build_extreme_index(tree offset, tree size, tree element_type) {
+  const auto keep_if = [](tree operand, tree_code comparison, tree value) {
+    tree condition =
+        build2(comparison, boolean_type_node, build1(NOP_EXPR, ssizetype, operand), ssize_int(0));
+    return build2(MULT_EXPR, sizetype, build1(NOP_EXPR, sizetype, condition), value);
+  };
+  tree distance = keep_if(offset, GE_EXPR, size_binop(MINUS_EXPR, size, size_one_node));
+  tree extreme_offset = keep_if(size, NE_EXPR, build2(PLUS_EXPR, sizetype, offset, distance));
+  return build2(TRUNC_DIV_EXPR, ssizetype, build1(NOP_EXPR, ssizetype, extreme_offset),
+                ssize_int(int_size_in_bytes(element_type)));
+}
+
 // Whether the first argument is the object of a member function or of an atomic operation.
 bool accesses_first_argument(const gcall* call) {
   if (gimple_call_internal_p(call) || gimple_call_num_args(call) == 0) return false;
@@ -50,6 +71,29 @@ bool accesses_first_argument(const gcall* call) {
   const std::string_view name = IDENTIFIER_POINTER(DECL_NAME(callee));
   return name.starts_with("__atomic_") || name.starts_with("__sync_");
 }
+
+bool is_reference(tree type) { return TREE_CODE(type) == REFERENCE_TYPE; }
+
+// Returns the position of the parameter of the current function whose value `index` is, or -1.
+int find_parameter_position(tree index) {
+  while (TREE_CODE(index) == SSA_NAME && gimple_assign_cast_p(SSA_NAME_DEF_STMT(index)) &&
+         TYPE_PRECISION(TREE_TYPE(index)) == TYPE_PRECISION(sizetype)) {
+    index = gimple_assign_rhs1(SSA_NAME_DEF_STMT(index));
+  }
+  if (TREE_CODE(index) != SSA_NAME || !SSA_NAME_IS_DEFAULT_DEF(index) ||
+      !INTEGRAL_TYPE_P(TREE_TYPE(index))) {
+    return -1;
+  }
+  int position = 0;
+  for (tree parameter = DECL_ARGUMENTS(current_function_decl); parameter != NULL_TREE;
+       parameter = DECL_CHAIN(parameter), ++position) {
+    if (parameter == SSA_NAME_VAR(index)) return position;
+  }
+  return -1;
+}
+
+// By the DECL_UID of the accessor. GCC converts a function to SSA form before its callers.
+std::map<unsigned, std::vector<IndexParameter>> index_parameters;
 
 class IndexCollector {
  public:
@@ -64,13 +108,96 @@ class IndexCollector {
       return false;
     };
     walk_stmt_load_store_ops(statement, this, add_operand, add_operand);
-    const auto* call = dyn_cast<gcall*>(statement);
-    if (call != nullptr && accesses_first_argument(call)) add_pointer(gimple_call_arg(call, 0));
+    if (const auto* call = dyn_cast<gcall*>(statement)) add_arguments(call);
+    if (const auto* exit = dyn_cast<greturn*>(statement)) add_result(gimple_return_retval(exit));
   }
 
   const std::vector<IndexCheck>& get_checks() const { return checks_; }
 
  private:
+  void add_arguments(const gcall* call) {
+    if (gimple_call_internal_p(call)) return;
+    if (accesses_first_argument(call)) add_pointer(gimple_call_arg(call, 0));
+    tree callee = gimple_call_fndecl(call);
+    if (callee != NULL_TREE && DECL_NAME(callee) != NULL_TREE) {
+      const char* name = IDENTIFIER_POINTER(DECL_NAME(callee));
+      if (takes_address_only(name)) return;
+      const MemoryFunction* function = find_memory_function(name, gimple_call_num_args(call));
+      // The symbol of any other function with that name is mangled.
+      if (function != nullptr &&
+          IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee)) == function->name) {
+        add_operands(call, *function);
+      }
+    }
+    tree types = TYPE_ARG_TYPES(gimple_call_fntype(call));
+    for (unsigned position = 0; types != NULL_TREE && position < gimple_call_num_args(call);
+         ++position, types = TREE_CHAIN(types)) {
+      if (is_reference(TREE_VALUE(types))) add_pointer(gimple_call_arg(call, position));
+    }
+  }
+
+  void add_operands(const gcall* call, const MemoryFunction& function) {
+    tree size = gimple_call_arg(call, function.argument_count - 1);
+    if (POINTER_TYPE_P(TREE_TYPE(size))) {
+      tree length = build_call_expr(builtin_decl_explicit(BUILT_IN_STRLEN), 1, size);
+      size = size_binop(PLUS_EXPR, fold_convert(sizetype, length), size_one_node);
+    }
+    for (unsigned position = 0; position < function.operand_count; ++position) {
+      add_range(gimple_call_arg(call, position), fold_convert(sizetype, size));
+    }
+  }
+
+  // If `pointer` is computed from the address of an array, checks the last of `size` bytes, or the
+  // first if that precedes the array. Without `size`, only pointer arithmetic needs this check.
+  void add_range(tree pointer, tree size) {
+    tree offset = size_zero_node;
+    while (TREE_CODE(pointer) == SSA_NAME) {
+      gimple* definition = SSA_NAME_DEF_STMT(pointer);
+      if (!is_gimple_assign(definition)) return;
+      if (gimple_assign_rhs_code(definition) == POINTER_PLUS_EXPR) {
+        offset =
+            size_binop(PLUS_EXPR, offset, fold_convert(sizetype, gimple_assign_rhs2(definition)));
+      } else if (!gimple_assign_single_p(definition)) {
+        return;
+      }
+      pointer = gimple_assign_rhs1(definition);
+    }
+    if (TREE_CODE(pointer) != ADDR_EXPR || (size == NULL_TREE && integer_zerop(offset))) return;
+    // A pointer may pass from one row of a matrix to the next.
+    tree array = TREE_OPERAND(pointer, 0);
+    for (; TREE_CODE(array) == ARRAY_REF; array = TREE_OPERAND(array, 0)) {
+      tree index = fold_convert(sizetype, TREE_OPERAND(array, 1));
+      offset = size_binop(PLUS_EXPR, offset,
+                          size_binop(MULT_EXPR, index, array_ref_element_size(array)));
+    }
+    if (size == NULL_TREE) size = size_one_node;
+    if (has_known_extent(array) && !(TREE_CONSTANT(offset) && TREE_CONSTANT(size))) {
+      add_index(build_extreme_index(offset, size, TREE_TYPE(TREE_TYPE(array))),
+                get_array_length(TREE_TYPE(array)));
+    }
+  }
+
+  void add_result(tree value) {
+    tree accessor = current_function_decl;
+    if (value == NULL_TREE || TREE_CODE(value) != SSA_NAME ||
+        !is_reference(TREE_TYPE(TREE_TYPE(accessor)))) {
+      return;
+    }
+    // Each of several return statements assigns one argument of a PHI node.
+    auto* join = dyn_cast<gphi*>(SSA_NAME_DEF_STMT(value));
+    leaves_parameters_to_callers_ =
+        join == nullptr && single_pred_p(EXIT_BLOCK_PTR_FOR_FN(cfun)) &&
+        !DECL_VIRTUAL_P(accessor) &&
+        (DECL_DECLARED_INLINE_P(accessor) || DECL_COMDAT(accessor) || !TREE_PUBLIC(accessor));
+    for (unsigned index = 0; index < (join != nullptr ? gimple_phi_num_args(join) : 1); ++index) {
+      tree result = join != nullptr ? gimple_phi_arg_def(join, index) : value;
+      if (TREE_CODE(result) != SSA_NAME) continue;
+      access_ = SSA_NAME_DEF_STMT(result);
+      add_pointer(result);
+    }
+    leaves_parameters_to_callers_ = false;
+  }
+
   void add_object(tree object) {
     for (; handled_component_p(object); object = TREE_OPERAND(object, 0)) {
       tree array = TREE_OPERAND(object, 0);
@@ -88,9 +215,16 @@ class IndexCollector {
     if (TREE_CODE(pointer) != SSA_NAME) return;
     gimple* definition = SSA_NAME_DEF_STMT(pointer);
     if (gimple_assign_single_p(definition)) return add_pointer(gimple_assign_rhs1(definition));
+    if (!leaves_parameters_to_callers_) add_range(pointer, NULL_TREE);
     tree callee = is_gimple_call(definition) ? gimple_call_fndecl(definition) : NULL_TREE;
-    if (callee != NULL_TREE && TREE_CODE(TREE_TYPE(callee)) == METHOD_TYPE &&
-        gimple_call_num_args(definition) == 2) {
+    if (callee == NULL_TREE) return;
+    if (const auto entry = index_parameters.find(DECL_UID(callee));
+        entry != index_parameters.end() && callee != current_function_decl) {
+      for (const auto& [position, length] : entry->second) {
+        add_index(gimple_call_arg(definition, position), length);
+      }
+    } else if (TREE_CODE(TREE_TYPE(callee)) == METHOD_TYPE &&
+               gimple_call_num_args(definition) == 2) {
       add_index(gimple_call_arg(definition, 1),
                 parse_standard_array_length(IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee))));
     }
@@ -99,11 +233,23 @@ class IndexCollector {
   void add_index(tree index, uint64_t length) {
     if (length == 0 || (tree_fits_uhwi_p(index) && tree_to_uhwi(index) < length)) return;
     // Around setjmp, two values of one variable must not be live at once.
-    if (TREE_CODE(index) == SSA_NAME && SSA_NAME_OCCURS_IN_ABNORMAL_PHI(index)) return;
-    checks_.push_back({access_, index, length});
+    const auto find_abnormal_value = [](tree* operand, int* /*descends*/, void* /*data*/) {
+      const bool is_abnormal =
+          TREE_CODE(*operand) == SSA_NAME && SSA_NAME_OCCURS_IN_ABNORMAL_PHI(*operand);
+      return is_abnormal ? *operand : NULL_TREE;
+    };
+    if (walk_tree(&index, find_abnormal_value, nullptr, nullptr) != NULL_TREE) return;
+    if (const int position = leaves_parameters_to_callers_ ? find_parameter_position(index) : -1;
+        position >= 0) {
+      index_parameters[DECL_UID(current_function_decl)].push_back(
+          {static_cast<unsigned>(position), length});
+    } else {
+      checks_.push_back({access_, index, length});
+    }
   }
 
   gimple* access_ = nullptr;
+  bool leaves_parameters_to_callers_ = false;
   std::vector<IndexCheck> checks_;
 };
 
@@ -115,12 +261,13 @@ void insert_index_check(const IndexCheck& check) {
       create_cond_insert_point(&iterator, true, false, true, &report_block, &access_block);
   tree index = make_ssa_name(sizetype);
   tree length = size_int(check.length);
-  for (gimple* statement :
-       std::array<gimple*, 2>{gimple_build_assign(index, NOP_EXPR, check.index),
-                              gimple_build_cond(GE_EXPR, index, length, NULL_TREE, NULL_TREE)}) {
-    gimple_set_location(statement, gimple_location(check.access));
-    gsi_insert_after(&condition_iterator, statement, GSI_NEW_STMT);
-  }
+  gimple_seq statements = nullptr;
+  tree value = force_gimple_operand(unshare_expr(check.index), &statements, true, NULL_TREE);
+  gimple_seq_add_stmt_without_update(&statements, gimple_build_assign(index, NOP_EXPR, value));
+  gimple_seq_add_stmt_without_update(
+      &statements, gimple_build_cond(GE_EXPR, index, length, NULL_TREE, NULL_TREE));
+  gimple_seq_set_location(statements, gimple_location(check.access));
+  gsi_insert_seq_after(&condition_iterator, statements, GSI_NEW_STMT);
   tree callee =
       build_fn_decl(kReportIndexFunction,
                     build_function_type_list(void_type_node, sizetype, sizetype, NULL_TREE));

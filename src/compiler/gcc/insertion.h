@@ -20,4 +20,18 @@ inline void insert_after(gimple_stmt_iterator& iterator, gimple_seq statements) 
   }
 }
 
+inline void remove_statement(gimple* statement) {
+  gimple_stmt_iterator iterator = gsi_for_stmt(statement);
+  unlink_stmt_vdef(statement);
+  gsi_remove(&iterator, true);
+  release_defs(statement);
+}
+
+// In a function with setjmp, a call of any other than a leaf function must end its basic block.
+inline tree declare_leaf_function(const char* name, tree type) {
+  tree declaration = build_fn_decl(name, type);
+  set_call_expr_flags(declaration, ECF_LEAF);
+  return declaration;
+}
+
 }  // namespace heddle::compiler

@@ -7,7 +7,7 @@
 #include "compiler/source_section.h"
 #include "runtime_api/markers.h"
 // Must be last.
-#include "compiler/gcc/gcc_headers.h"
+#include "compiler/gcc/scope_starts.h"
 
 namespace {
 
@@ -68,20 +68,41 @@ class InstrumentationPass final : public gimple_opt_pass {
   bool is_for_optimized_code_;
 };
 
-constexpr pass_data kIndexPassData = {.type = GIMPLE_PASS,
-                                      .name = "heddle_indexes",
-                                      .tv_id = TV_NONE,
-                                      .properties_required = PROP_ssa | PROP_cfg,
-                                      .todo_flags_finish = TODO_update_ssa};
+constexpr pass_data kSourcePassData = {.type = GIMPLE_PASS,
+                                       .name = "heddle_source",
+                                       .tv_id = TV_NONE,
+                                       .properties_required = PROP_ssa | PROP_cfg,
+                                       .todo_flags_finish = TODO_update_ssa};
 
-class IndexCheckPass final : public gimple_opt_pass {
+// Runs before any optimization.
+class SourcePass final : public gimple_opt_pass {
  public:
-  IndexCheckPass() : gimple_opt_pass(kIndexPassData, g) {}
+  SourcePass() : gimple_opt_pass(kSourcePassData, g) {}
 
   bool gate(function* /*body*/) override { return sanitize_flags_p(SANITIZE_THREAD); }
 
   unsigned execute(function* body) override {
+    heddle::compiler::flag_irregular_scopes(body);
     heddle::compiler::check_array_indexes(body);
+    heddle::compiler::announce_sync_builtins(body);
+    return 0;
+  }
+};
+
+constexpr pass_data kScopePassData = {.type = GIMPLE_PASS,
+                                      .name = "heddle_scopes",
+                                      .tv_id = TV_NONE,
+                                      .properties_required = PROP_ssa | PROP_cfg,
+                                      .todo_flags_finish = TODO_update_ssa};
+
+class ScopeStartPass final : public gimple_opt_pass {
+ public:
+  ScopeStartPass() : gimple_opt_pass(kScopePassData, g) {}
+
+  bool gate(function* /*body*/) override { return sanitize_flags_p(SANITIZE_THREAD); }
+
+  unsigned execute(function* body) override {
+    heddle::compiler::insert_scope_starts(body);
     return 0;
   }
 };
@@ -125,8 +146,11 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
                                is_optimized ? "tsan" : "tsan0", 0, PASS_POS_INSERT_AFTER};
     register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
   }
-  register_pass_info index_pass = {new IndexCheckPass, "ssa", 1, PASS_POS_INSERT_AFTER};
-  register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &index_pass);
+  for (register_pass_info pass :
+       {register_pass_info{new SourcePass, "ssa", 1, PASS_POS_INSERT_AFTER},
+        register_pass_info{new ScopeStartPass, "adjust_alignment", 1, PASS_POS_INSERT_AFTER}}) {
+    register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
+  }
   if (GCCPLUGIN_VERSION_MAJOR >= 15) {
     register_callback(plugin_info->base_name, PLUGIN_OVERRIDE_GATE, disable_load_merging, nullptr);
   }

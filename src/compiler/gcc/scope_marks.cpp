@@ -1,9 +1,12 @@
 // GCC ends a scope with a clobber, but has no statement for its start. A scope is taken to start at
-// each statement that mentions the variable, or a value that is computed from its address.
+// each statement that mentions the variable, or a value that is computed from its address,
+// unless the variable has the explicit starts of scope_starts.h.
 
 #include "compiler/gcc/scope_marks.h"
 
 #include "compiler/gcc/insertion.h"
+#include "compiler/gcc/scope_starts.h"
+#include "compiler/gcc/variable_mentions.h"
 
 namespace heddle::compiler {
 namespace {
@@ -22,30 +25,7 @@ bool is_target_of_longjmp(const gimple* statement) {
                                        gimple_call_builtin_p(statement, BUILT_IN_SETJMP_RECEIVER));
 }
 
-// Other clobbers start constructors and end destructors.
-bool is_scope_end(const gimple* statement) {
-#if GCCPLUGIN_VERSION_MAJOR >= 14
-  return gimple_clobber_p(statement, CLOBBER_STORAGE_END);
-#elif GCCPLUGIN_VERSION_MAJOR >= 12
-  return gimple_clobber_p(statement, CLOBBER_EOL);
-#else
-  return gimple_clobber_p(statement);
-#endif
-}
-
-// Includes the PHI nodes, and omits the debug statements.
-std::vector<gimple*> list_statements(basic_block block) {
-  std::vector<gimple*> statements;
-  for (gimple_stmt_iterator iterator :
-       {gimple_stmt_iterator(gsi_start_phis(block)), gsi_start_bb(block)}) {
-    for (; !gsi_end_p(iterator); gsi_next(&iterator)) {
-      if (!is_gimple_debug(gsi_stmt(iterator))) statements.push_back(gsi_stmt(iterator));
-    }
-  }
-  return statements;
-}
-
-class ScopeMarker {
+class ScopeMarker : private VariableMentions {
  public:
   explicit ScopeMarker(function* body) : body_(body) {
     basic_block block = nullptr;
@@ -54,22 +34,19 @@ class ScopeMarker {
 
   void mark_scopes() {
     find_variables();
-    if (variables_.empty()) return;
-    find_derived_values();
+    if (get_variables().empty()) return;
+    find_derived_values(body_);
+    for (basic_block block : blocks_) {
+      for (gimple* statement : list_statements(block)) {
+        explicitly_started_.insert(get_number(get_started_variable(statement)));
+      }
+    }
     std::map<basic_block, Numbers> live_at_start = find_live_variables();
     for (basic_block block : blocks_) insert_marks(block, live_at_start[block]);
-    for (tree variable : variables_) reserve_stack_slot(variable);
+    for (tree variable : get_variables()) reserve_stack_slot(variable);
   }
 
  private:
-  using Numbers = std::set<unsigned>;
-
-  // Returns 0 unless `variable` is one of variables_.
-  unsigned get_number(tree variable) const {
-    const auto entry = numbers_.find(variable);
-    return entry != numbers_.end() ? entry->second : 0;
-  }
-
   bool is_escaping_variable(tree variable) const {
     return VAR_P(variable) && !is_global_var(variable) && TREE_ADDRESSABLE(variable) &&
            int_size_in_bytes(TREE_TYPE(variable)) > 0 && !is_empty_type(TREE_TYPE(variable)) &&
@@ -102,49 +79,7 @@ class ScopeMarker {
         precedes_suspension |= may_suspend_thread(statement);
         if (!precedes_suspension || !is_scope_end(statement)) continue;
         tree variable = gimple_assign_lhs(statement);
-        if (get_number(variable) != 0 || !is_escaping_variable(variable)) continue;
-        variables_.push_back(variable);
-        numbers_[variable] = variables_.size();
-      }
-    }
-  }
-
-  Numbers list_mentioned_variables(gimple* statement) const {
-    std::vector<tree> operands;
-    const auto add_base = [](gimple* /*statement*/, tree base, tree /*operand*/, void* list) {
-      static_cast<std::vector<tree>*>(list)->push_back(get_base_address(base));
-      return false;
-    };
-    walk_stmt_load_store_addr_ops(statement, &operands, add_base, add_base, add_base);
-    ssa_op_iter iterator;
-    use_operand_p use = nullptr;
-    FOR_EACH_PHI_OR_STMT_USE(use, statement, iterator, SSA_OP_USE) {
-      operands.push_back(USE_FROM_PTR(use));
-    }
-    Numbers numbers;
-    for (tree operand : operands) {
-      if (const unsigned number = get_number(operand)) numbers.insert(number);
-      if (const auto entry = value_origins_.find(operand); entry != value_origins_.end()) {
-        numbers.insert(entry->second.begin(), entry->second.end());
-      }
-    }
-    return numbers;
-  }
-
-  // The optimizer may compute such a value once, before a loop that enters the scope many times.
-  void find_derived_values() {
-    for (bool is_changed = true; std::exchange(is_changed, false);) {
-      for (basic_block block : blocks_) {
-        for (gimple* statement : list_statements(block)) {
-          tree value = gimple_get_lhs(statement);
-          if (value == NULL_TREE || TREE_CODE(value) != SSA_NAME ||
-              gimple_vuse(statement) != NULL_TREE) {
-            continue;
-          }
-          for (const unsigned number : list_mentioned_variables(statement)) {
-            is_changed |= value_origins_[value].insert(number).second;
-          }
-        }
+        if (is_escaping_variable(variable)) add_variable(variable);
       }
     }
   }
@@ -154,7 +89,10 @@ class ScopeMarker {
     if (is_scope_end(statement)) live.erase(get_number(gimple_assign_lhs(statement)));
     if (gimple_clobber_p(statement) || gimple_code(statement) == GIMPLE_PHI) return {};
     Numbers started = list_mentioned_variables(statement);
-    std::erase_if(started, [&](unsigned number) { return !live.insert(number).second; });
+    const bool is_explicit = get_started_variable(statement) != NULL_TREE;
+    std::erase_if(started, [&](unsigned number) {
+      return is_explicit != explicitly_started_.contains(number) || !live.insert(number).second;
+    });
     return started;
   }
 
@@ -188,20 +126,17 @@ class ScopeMarker {
       if (is_scope_end(statement)) {
         insert_mark(statement,
                     build_mark("__heddle_end_scope",
-                               {size_int(get_number(variable)), size_int(variables_.size()),
+                               {size_int(get_number(variable)), size_int(get_variables().size()),
                                 build_fold_addr_expr(variable), DECL_SIZE_UNIT(variable)}));
       }
-      gimple_stmt_iterator iterator = gsi_for_stmt(statement);
-      unlink_stmt_vdef(statement);
-      gsi_remove(&iterator, true);
-      release_defs(statement);
+      remove_statement(statement);
     }
   }
 
   // longjmp can return into a scope without passing its start.
   void begin_all_scopes_after(gimple* statement) const {
     gimple_seq marks = nullptr;
-    for (unsigned number = 1; number <= variables_.size(); ++number) {
+    for (unsigned number = 1; number <= get_variables().size(); ++number) {
       gimple_seq_add_seq_without_update(&marks, build_begin_mark(number));
     }
     gimple_stmt_iterator iterator = gsi_for_stmt(statement);
@@ -230,9 +165,7 @@ class ScopeMarker {
     }
     tree type = build_function_type_array(void_type_node, static_cast<int>(types.length()),
                                           types.address());
-    tree callee = build_fn_decl(name, type);
-    // In a function with setjmp, any other call would have to end its basic block.
-    set_call_expr_flags(callee, ECF_LEAF);
+    tree callee = declare_leaf_function(name, type);
     gimple_seq mark = nullptr;
     for (gcall* call : {frame_query, gimple_build_call_vec(callee, values)}) {
       gimple_seq_add_stmt_without_update(&mark, call);
@@ -252,9 +185,7 @@ class ScopeMarker {
 
   function* body_;
   std::vector<basic_block> blocks_;
-  std::vector<tree> variables_;  // They are numbered from 1.
-  std::map<tree, unsigned> numbers_;
-  std::map<tree, Numbers> value_origins_;
+  Numbers explicitly_started_;
 };
 
 }  // namespace
@@ -262,6 +193,7 @@ class ScopeMarker {
 // The goto of a nested function can enter a scope without passing its start.
 void mark_variable_scopes(function* body) {
   if (!body->has_nonlocal_label) ScopeMarker(body).mark_scopes();
+  remove_scope_starts(body);
 }
 
 }  // namespace heddle::compiler

@@ -63,10 +63,7 @@ void keep_library_call(gcall* call) {
   const char* name = DECL_FUNCTION_CODE(callee) == BUILT_IN_MEMCMP_EQ
                          ? "memcmp"
                          : IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee));
-  tree library_function = build_fn_decl(name, TREE_TYPE(callee));
-  // In a function with setjmp, any other call would have to end its basic block.
-  set_call_expr_flags(library_function, ECF_LEAF);
-  gimple_call_set_fndecl(call, library_function);
+  gimple_call_set_fndecl(call, declare_leaf_function(name, TREE_TYPE(callee)));
   // The points-to analysis has left the operands out of the sets that a builtin uses and clobbers.
   gimple_call_reset_alias_info(call);
   update_stmt(call);
@@ -162,6 +159,21 @@ void instrument_assembly(gimple_stmt_iterator& iterator, gasm* assembly) {
 }
 
 }  // namespace
+
+void announce_sync_builtins(function* body) {
+  basic_block block = nullptr;
+  FOR_EACH_BB_FN(block, body) {
+    for (auto iterator = gsi_start_bb(block); !gsi_end_p(iterator); gsi_next(&iterator)) {
+      gimple* statement = gsi_stmt(iterator);
+      if (!gimple_call_builtin_p(statement, BUILT_IN_NORMAL)) continue;
+      const std::string_view name = IDENTIFIER_POINTER(DECL_NAME(gimple_call_fndecl(statement)));
+      if (!name.starts_with("__sync_") || name == "__sync_synchronize") continue;
+      tree callee = declare_leaf_function("__heddle_announce_sync_builtin",
+                                          build_function_type_list(void_type_node, NULL_TREE));
+      insert_before(iterator, gimple_build_call(callee, 0));
+    }
+  }
+}
 
 void instrument_statement(gimple_stmt_iterator& iterator) {
   if (auto* assembly = dyn_cast<gasm*>(gsi_stmt(iterator))) instrument_assembly(iterator, assembly);

@@ -1,8 +1,13 @@
 #pragma once
 
+struct function;
 struct gimple_stmt_iterator;
 
 namespace heddle::compiler {
+
+// Tells the runtime which atomic operations are __sync builtins. This must precede GCC's
+// ThreadSanitizer pass, which turns them into the __atomic ones.
+void announce_sync_builtins(function* body);
 
 // Instruments what GCC's ThreadSanitizer pass omits in the statement at `iterator`: inline
 // assembly, built-in functions, and structures that a call copies as arguments or as its result.

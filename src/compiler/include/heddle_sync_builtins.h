@@ -1,29 +1,37 @@
-/* Tells the runtime which atomic operations are __sync builtins, which it models as x86
-   instructions. For C, the file adds no text to the output of -E. */
+/* Clang generates the same code for a __sync builtin as for the __atomic one, but the runtime
+   models it as an x86 instruction. So a call that the plugin recognizes follows each builtin. A
+   call before it would precede the atomic operations of its arguments too. For C, the file adds no
+   text to the output of -E. */
 #ifndef __HEDDLE_SYNC
 #pragma GCC system_header
 
 #ifdef __cplusplus
-extern "C" __attribute__((__nothrow__)) void __heddle_announce_sync_builtin();
-
-/* The expansion starts with this name, so that :: may precede a builtin. */
+/* The expansion starts with one of these names, so that :: may precede a builtin. */
 template <typename _Value>
-__attribute__((__always_inline__, __nothrow__)) inline _Value __heddle_return_value(
+__attribute__((__always_inline__, __nothrow__)) inline _Value __heddle_end_sync_builtin(
     _Value __value) {
   return __value;
 }
-#define __HEDDLE_SYNC(call) __heddle_return_value((__heddle_announce_sync_builtin(), call))
-#define __HEDDLE_VOID_RESULT , 0
+__attribute__((__always_inline__, __nothrow__)) inline void __heddle_end_sync_release(int) {}
+#define __HEDDLE_SYNC(call) __heddle_end_sync_builtin(call)
+#define __HEDDLE_VOID_SYNC(call) __heddle_end_sync_release((call, 0))
 #else
-/* Each declaration has its own name, because of -Wredundant-decls. */
-#define __HEDDLE_ANNOUNCE(number)                                                           \
-  __extension__({                                                                           \
-    extern void __heddle_announce_##number(void) __asm__("__heddle_announce_sync_builtin"); \
-    __heddle_announce_##number();                                                           \
+/* Each declaration has its own name, because of -Wshadow. */
+#define __HEDDLE_END(number)                                                     \
+  {                                                                              \
+    extern void __heddle_end_##number(void) __asm__("__heddle_end_sync_builtin") \
+        __attribute__((__nothrow__));                                            \
+    __heddle_end_##number();                                                     \
+  }
+#define __HEDDLE_NAME_RESULT(number) __heddle_result_##number
+#define __HEDDLE_NUMBERED_SYNC(number, call)         \
+  __extension__({                                    \
+    __auto_type __HEDDLE_NAME_RESULT(number) = call; \
+    __HEDDLE_END(number)                             \
+    __HEDDLE_NAME_RESULT(number);                    \
   })
-#define __HEDDLE_NUMBERED_SYNC(number, call) (__HEDDLE_ANNOUNCE(number), call)
 #define __HEDDLE_SYNC(call) __HEDDLE_NUMBERED_SYNC(__COUNTER__, call)
-#define __HEDDLE_VOID_RESULT
+#define __HEDDLE_VOID_SYNC(call) ((void)__HEDDLE_SYNC((call, 0)))
 #endif
 
 #define __sync_fetch_and_add(...) __HEDDLE_SYNC(__sync_fetch_and_add(__VA_ARGS__))
@@ -41,6 +49,5 @@ __attribute__((__always_inline__, __nothrow__)) inline _Value __heddle_return_va
 #define __sync_bool_compare_and_swap(...) __HEDDLE_SYNC(__sync_bool_compare_and_swap(__VA_ARGS__))
 #define __sync_val_compare_and_swap(...) __HEDDLE_SYNC(__sync_val_compare_and_swap(__VA_ARGS__))
 #define __sync_lock_test_and_set(...) __HEDDLE_SYNC(__sync_lock_test_and_set(__VA_ARGS__))
-#define __sync_lock_release(...) \
-  __HEDDLE_SYNC((__sync_lock_release(__VA_ARGS__) __HEDDLE_VOID_RESULT))
+#define __sync_lock_release(...) __HEDDLE_VOID_SYNC(__sync_lock_release(__VA_ARGS__))
 #endif

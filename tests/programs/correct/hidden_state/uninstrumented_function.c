@@ -1,4 +1,4 @@
-// The state is accessed only by a no_sanitize function, which Clang does not instrument.
+// The state is accessed only through another address space, which Clang does not instrument.
 // results: 112 121 211
 #include "test_digits.h"
 #include "test_result.h"
@@ -6,8 +6,15 @@
 
 static int digits;
 
-__attribute__((no_sanitize("thread"), noinline)) static void append_digit(int digit) {
-  digits = 10 * digits + digit;
+#ifdef __clang__
+typedef int __attribute__((address_space(1))) HiddenInteger;
+#else
+typedef int HiddenInteger;
+#endif
+
+__attribute__((noinline)) static void append_digit(int digit) {
+  HiddenInteger* hidden_digits = (HiddenInteger*)(unsigned long)&digits;
+  *hidden_digits = 10 * *hidden_digits + digit;
 }
 
 int main(void) {
