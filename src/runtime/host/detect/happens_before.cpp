@@ -30,7 +30,7 @@ inline bool is_covered_by(const VectorClock& clock, const VectorClock& other) {
 }  // namespace
 
 void HappensBefore::create_thread(ThreadId parent, ThreadId child) {
-  is_concurrent_ = true;
+  undo_log_.modify(is_concurrent_) = 1;
   release_clock(parent, threads_[child].clock);
 }
 
@@ -39,7 +39,7 @@ bool HappensBefore::acquire_clock(ThreadId thread, const VectorClock& object) {
 }
 
 void HappensBefore::release_clock(ThreadId thread, VectorClock& object) {
-  if (is_concurrent_) merge_clock(object, publish_clock(thread));
+  if (is_concurrent_ != 0) merge_clock(object, publish_clock(thread));
 }
 
 void HappensBefore::apply_fence(ThreadId thread, int order) {
@@ -54,7 +54,7 @@ void HappensBefore::apply_atomic_read(ThreadId thread, const VectorClock& object
 
 FencedWriteId HappensBefore::apply_atomic_write(ThreadId thread, VectorClock& object, int order,
                                                 bool is_read_modify_write) {
-  if (!is_concurrent_) return 0;
+  if (is_concurrent_ == 0) return 0;
   const VectorClock published =
       is_release_order(order) ? publish_clock(thread) : threads_[thread].release_fence;
   if (is_read_modify_write) {

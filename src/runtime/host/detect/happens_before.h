@@ -102,7 +102,7 @@ class HappensBefore {
   VectorClock publish_clock(ThreadId thread);
 
   UndoLog& undo_log_;
-  bool is_concurrent_ = false;
+  uint64_t is_concurrent_ = 0;
   std::array<ThreadClocks, kMaxThreadCount> threads_;
   uint64_t fenced_write_count_ = 0;
   FencedWrite* const fenced_writes_ =

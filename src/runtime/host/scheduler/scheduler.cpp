@@ -53,6 +53,7 @@ void Scheduler::start_main(const Context& context) {
 
 void Scheduler::resume_after_rollback() {
   ending_.reset();
+  sync_.displaced_value.reset();
   detector_.resume_after_rollback();
 }
 

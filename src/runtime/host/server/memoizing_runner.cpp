@@ -253,7 +253,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     const size_t index =
         std::min<size_t>(std::max(step, first_step_) - first_step_, checkpoints_.size() - 1);
     undo_log_.roll_back(checkpoints_[index].host_position);
-    machine_.get_memory().roll_back(checkpoints_[index].memory_position);
+    machine_.roll_back(checkpoints_[index].memory_position);
     checkpoints_.resize(index + 1);
     last_executed_step_ = std::min<uint32_t>(last_executed_step_, first_step_ + index);
     scheduler_.resume_after_rollback();

@@ -39,6 +39,11 @@ class MemoizingMachine final : public Machine {
   void prepare_thread(ThreadId thread) override { native_machine_.prepare_thread(thread); }
 
   VersionedMemory& get_memory() { return memory_; }
+  // `position` is from get_memory().mark_position(), between two steps.
+  void roll_back(uint64_t position) {
+    memory_.roll_back(position);
+    exempt_pages_ = {};
+  }
 
   void for_each_entry(auto visit) { cache_.for_each_entry(visit); }
   const LastSegment& get_last_segment() const { return last_segment_; }
