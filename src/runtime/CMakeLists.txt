@@ -3,7 +3,8 @@
 # The host has its own copy of libgcc's unwinder, under other names. The program's unwinder may be
 # another implementation, and may keep a cache in guest memory.
 set(unwinder_functions
-  _Unwind_Backtrace _Unwind_FindEnclosingFunction _Unwind_GetCFA _Unwind_GetIPInfo)
+  _Unwind_Backtrace _Unwind_FindEnclosingFunction _Unwind_GetCFA _Unwind_GetIPInfo
+  __frame_state_for)
 list(TRANSFORM unwinder_functions REPLACE ".+"
   "--redefine-sym=\\0=heddle\\0;--keep-global-symbol=heddle\\0" OUTPUT_VARIABLE unwinder_options)
 add_custom_command(OUTPUT host_unwinder.o

@@ -51,8 +51,8 @@ void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, Add
                                   const Context& context) {
   if (!watched_.intersects(range)) return;
   if (access_handler_) {
-    const auto& [trace, stack_index, is_retained] = stacks_.read_trace(accessor.thread, context);
-    return access_handler_({kind, stack_index, range}, trace);
+    const StackTable::KnownTrace& stack = stacks_.read_trace(accessor.thread, context);
+    return access_handler_({kind, stack.index, range}, stack);
   }
   const size_t finding_count = get_findings().size();
   report_access(accessor, {kind, stacks_.find_stack_index(accessor.thread, context), range});

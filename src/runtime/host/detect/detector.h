@@ -19,7 +19,7 @@ class Detector {
   using Accessor = RaceFilter::Accessor;
   // Returns where a thread is suspended, or null if it has ended.
   using ContextLookup = std::function<const Context*(ThreadId)>;
-  using AccessHandler = std::function<void(const WatchedAccess&, const StackTrace&)>;
+  using AccessHandler = std::function<void(const WatchedAccess&, const StackTable::KnownTrace&)>;
 
   Detector(UndoLog& undo_log, const HappensBefore& happens_before, ContextLookup find_context,
            GuestMemory& memory)

@@ -50,19 +50,22 @@ const StackTable::KnownTrace& StackReader::read_trace(StackTable& table, ThreadI
                                                       const Context& context) {
   memory_.load_stack(thread, context);
   const StackTable::KnownTrace& known = table.intern_stack(context);
-  if (!known.is_retained) {
+  if (!known.frame_pointers) {
     memory_.note_query_input(GuestMemory::get_used_stack(thread, context));
     return known;
   }
-  const std::span stack_pointers(known.trace.stack_pointers);
-  if (!stack_pointers.empty()) memory_.note_return_addresses(stack_pointers.subspan(1));
+  memory_.note_return_addresses(std::span(known.trace.stack_pointers).subspan(1));
+  for (const StackTable::FramePointer& pointer : *known.frame_pointers) {
+    if (pointer.is_in_context()) continue;
+    memory_.note_query_input({pointer.location, pointer.location + sizeof pointer.value});
+  }
   return known;
 }
 
 const LiveFrames* StackReader::read_live_frames(ThreadId thread, const Context& context) {
   const StackTable::KnownTrace& innermost = read_trace(thread, context);
   const bool is_truncated = innermost.trace.addresses.size() == kMaxFrameCount;
-  const auto& [trace, index, is_retained] =
+  const auto& [trace, index, is_retained, frame_pointers] =
       is_truncated ? read_trace(deep_table_, thread, context) : innermost;
   if (!is_retained || !is_whole_trace(thread, trace)) return nullptr;
   const std::span<const AddressRange> variables = ended_scopes_.list_variables(trace);

@@ -1,6 +1,7 @@
 #include "runtime/host/detect/stack_table.h"
 
 #include <algorithm>
+#include <numeric>
 #include <unordered_map>
 
 #include "runtime/host/detect/stack_lifetime.h"
@@ -10,17 +11,44 @@ namespace {
 
 // A system call and a hook of inline assembly skip the red zone, which holds the variables of a
 // leaf function. Extends each such frame down to the return address.
-void include_red_zones(StackTrace& trace) {
-  constexpr uint64_t kMaxSkippedBytes = 256;
+StackTrace include_red_zones(StackTrace trace) {
   for (size_t frame = 1; frame < trace.addresses.size(); ++frame) {
-    const uint64_t end = trace.stack_pointers[frame];
-    const uint64_t begin = std::max(trace.stack_pointers[frame - 1], end - kMaxSkippedBytes);
-    uint64_t slot = end - sizeof(uint64_t);
-    for (; *to_pointer<uint64_t>(slot) != trace.addresses[frame] + 1; slot -= sizeof(uint64_t)) {
-      if (slot <= begin) return;
+    if (const std::optional<FrameRule>& rule = find_frame_rule(trace.addresses[frame - 1])) {
+      trace.stack_pointers[frame] += rule->return_address_offset + sizeof(uint64_t);
     }
-    trace.stack_pointers[frame] = slot + sizeof(uint64_t);
   }
+  return trace;
+}
+
+// Returns the values that the frame pointers must have for `trace`, which includes its red zones.
+StackTable::FramePointers list_frame_pointers(const StackTrace& trace) {
+  std::vector<StackTable::FramePointer> pointers;
+  std::array<uint64_t, FrameRule::kStackPointer> locations{};
+  std::iota(locations.begin(), locations.end(), 0);
+  for (size_t frame = 1; frame < trace.addresses.size(); ++frame) {
+    const std::optional<FrameRule>& rule = find_frame_rule(trace.addresses[frame - 1]);
+    if (!rule) return std::nullopt;
+    const uint64_t frame_address =
+        trace.stack_pointers[frame] - sizeof(uint64_t) - rule->return_address_offset;
+    if (rule->base_register != FrameRule::kStackPointer) {
+      pointers.push_back({locations[rule->base_register], frame_address - rule->base_offset});
+    }
+    for (size_t index = 0; index < locations.size(); ++index) {
+      if (const int64_t offset = rule->saved_offsets[index])
+        locations[index] = frame_address + offset;
+    }
+  }
+  return pointers;
+}
+
+bool has_frame_pointers(const Context& context, const StackTable::FramePointers& pointers) {
+  const auto is_current = [&](const StackTable::FramePointer& pointer) {
+    const uint64_t address = pointer.is_in_context()
+                                 ? to_address(&context) + pointer.location * sizeof(uint64_t)
+                                 : pointer.location;
+    return *to_pointer<uint64_t>(address) == pointer.value;
+  };
+  return pointers && std::ranges::all_of(*pointers, is_current);
 }
 
 bool is_trace_on_stack(const StackTrace& trace) {
@@ -31,13 +59,17 @@ bool is_trace_on_stack(const StackTrace& trace) {
   return true;
 }
 
-// Unwinds only up to the outer frames of `previous` that are still on the stack.
+// Unwinds only up to the outer frames of `previous` that are still on the stack. The result
+// includes its red zones.
 StackTrace unwind_new_frames(const Context& context, const StackTrace* previous,
                              size_t max_frame_count) {
+  const auto unwind_frames = [&](uint64_t last_stack_pointer = 0) {
+    return include_red_zones(unwind_stack(context, max_frame_count, last_stack_pointer));
+  };
   const uint64_t thread = kThreadAreas.get_slot_index(context.rsp);
   if (previous == nullptr || previous->addresses.empty() || thread >= kMaxThreadCount ||
       !is_whole_trace(thread, *previous)) {
-    return unwind_stack(context, max_frame_count);
+    return unwind_frames();
   }
   const auto& [addresses, stack_pointers] = *previous;
   size_t frame = addresses.size();
@@ -45,15 +77,18 @@ StackTrace unwind_new_frames(const Context& context, const StackTrace* previous,
          to_pointer<uint64_t>(stack_pointers[frame - 1])[-1] == addresses[frame - 1] + 1) {
     --frame;
   }
-  if (frame == addresses.size()) return unwind_stack(context, max_frame_count);
-  StackTrace trace = unwind_stack(context, max_frame_count, stack_pointers[frame]);
-  if (trace.addresses.empty() || trace.stack_pointers.back() != stack_pointers[frame]) return trace;
-  if (trace.addresses.back() != addresses[frame]) return unwind_stack(context, max_frame_count);
+  if (frame == addresses.size()) return unwind_frames();
+  StackTrace trace = unwind_frames(stack_pointers[frame]);
+  if (trace.addresses.empty() || trace.stack_pointers.back() > stack_pointers[frame]) return trace;
+  if (trace.stack_pointers.back() != stack_pointers[frame] ||
+      trace.addresses.back() != addresses[frame]) {
+    return trace.addresses.size() == max_frame_count ? trace : unwind_frames();
+  }
   while (++frame < addresses.size() && trace.addresses.size() < max_frame_count) {
     trace.addresses.push_back(addresses[frame]);
     trace.stack_pointers.push_back(stack_pointers[frame]);
   }
-  return trace;
+  return has_frame_pointers(context, list_frame_pointers(trace)) ? trace : unwind_frames();
 }
 
 // Keeps the innermost frame of each function.
@@ -76,22 +111,31 @@ runtime_api::Stack remove_recursive_calls(const runtime_api::Stack& addresses) {
 const StackTable::KnownTrace& StackTable::intern_stack(const Context& context) {
   RecentTraces& candidates = traces_by_rip_and_rsp_[{context.rip, context.rsp}];
   for (const KnownTrace* candidate : candidates) {
-    if (candidate != nullptr && is_trace_on_stack(candidate->trace)) return *candidate;
+    if (candidate != nullptr && is_trace_on_stack(candidate->trace) &&
+        has_frame_pointers(context, candidate->frame_pointers)) {
+      return *candidate;
+    }
   }
   StackTrace trace = unwind_new_frames(context, last_retained_trace_, max_frame_count_);
   if (max_frame_count_ > kMaxFrameCount && trace.addresses.size() == max_frame_count_) {
     return last_trace_ = {std::move(trace), 0, false};
   }
   const uint32_t index = number_stack(trace.addresses);
-  include_red_zones(trace);
   if (!is_trace_on_stack(trace)) return last_trace_ = {std::move(trace), index, false};
 
   const std::pair key{index, context.rsp};
   auto [entry, end] = traces_by_index_and_rsp_.equal_range(key);
   while (entry != end && entry->second.trace.stack_pointers != trace.stack_pointers) ++entry;
   if (entry == end) {
-    entry = traces_by_index_and_rsp_.emplace(key, KnownTrace{std::move(trace), index, true});
+    // The trace omits the invalid return address at which it may have ended.
+    const bool has_invalid_caller =
+        trace.addresses.empty() ||
+        (trace.addresses.size() < max_frame_count_ && find_frame_rule(trace.addresses.back()));
+    FramePointers pointers = has_invalid_caller ? std::nullopt : list_frame_pointers(trace);
+    entry = traces_by_index_and_rsp_.emplace(
+        key, KnownTrace{std::move(trace), index, true, std::move(pointers)});
   }
+  if (!entry->second.frame_pointers) return entry->second;
   last_retained_trace_ = &entry->second.trace;
   std::shift_right(candidates.begin(), candidates.end(), 1);
   return *(candidates.front() = &entry->second);

@@ -13,10 +13,23 @@ namespace heddle::runtime {
 
 class StackTable {
  public:
+  // A frame of variable size, such as one with alloca or an over-aligned variable, finds its caller
+  // through a register other than rsp.
+  struct FramePointer {
+    bool is_in_context() const { return location < FrameRule::kStackPointer; }
+
+    uint64_t location;  // A register of FrameRule, or the address at which a callee has saved it.
+    uint64_t value;
+  };
+  using FramePointers = std::optional<std::vector<FramePointer>>;
+
   struct KnownTrace {
     StackTrace trace;
     uint32_t index;
     bool is_retained;  // False for a corrupt stack, or one truncated beyond kMaxFrameCount.
+    // If present, the trace is a function of rip, rsp, its return addresses and these. Otherwise it
+    // may depend on any word of the stack.
+    FramePointers frame_pointers;
   };
 
   // Index 0 is the empty stack.

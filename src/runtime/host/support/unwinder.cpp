@@ -7,9 +7,31 @@
 #pragma redefine_extname _Unwind_GetIPInfo heddle_Unwind_GetIPInfo
 #include <unwind.h>
 
+#include <algorithm>
 #include <csetjmp>
 
+#include "runtime/host/support/stable_map.h"
+
 namespace heddle::runtime {
+
+// libgcc's `frame_state`, whose layout has been part of its ABI since GCC 2. The arrays are indexed
+// by DWARF register number.
+struct LibgccFrameState {
+  enum Location : char { kUnsaved, kSavedAtOffset };
+
+  void* frame_address;
+  void* exception_pointer;
+  int64_t base_offset;
+  int64_t argument_size;
+  std::array<int64_t, 18> offsets;
+  uint16_t base_register;
+  uint16_t return_address_register;
+  std::array<Location, 18> locations;
+};
+
+extern "C" LibgccFrameState* heddle_find_frame_state(void* code, LibgccFrameState* state) asm(
+    "heddle__frame_state_for");
+
 namespace {
 
 std::jmp_buf* unwind_recovery_point = nullptr;
@@ -36,7 +58,34 @@ void append_frames(void* trace) {
   unwind_recovery_point = nullptr;
 }
 
+std::optional<FrameRule> read_frame_rule(uint64_t code_address) {
+  // The DWARF numbers of the registers in a Context.
+  constexpr std::array<uint16_t, FrameRule::kStackPointer + 1> kNumbers{3, 6, 12, 13, 14, 15, 7};
+  LibgccFrameState state{};
+  // Without unwind information, libgcc would inspect the code and a signal context.
+  if (find_function_address(code_address) == 0 ||
+      heddle_find_frame_state(to_pointer(code_address), &state) == nullptr ||
+      state.locations[state.return_address_register] != LibgccFrameState::kSavedAtOffset) {
+    return std::nullopt;
+  }
+  const size_t base_register = std::ranges::find(kNumbers, state.base_register) - kNumbers.begin();
+  if (base_register == kNumbers.size()) return std::nullopt;
+  FrameRule rule{base_register, state.base_offset, state.offsets[state.return_address_register]};
+  for (size_t index = 0; index < rule.saved_offsets.size(); ++index) {
+    if (state.locations[kNumbers[index]] > LibgccFrameState::kSavedAtOffset) return std::nullopt;
+    rule.saved_offsets[index] = state.offsets[kNumbers[index]];
+  }
+  return rule;
+}
+
 }  // namespace
+
+const std::optional<FrameRule>& find_frame_rule(uint64_t code_address) {
+  static StableMap<std::optional<FrameRule>> rules_by_address;
+  if (const std::optional<FrameRule>* rule = rules_by_address.find_value(code_address))
+    return *rule;
+  return rules_by_address[code_address] = read_frame_rule(code_address);
+}
 
 StackTrace unwind_stack(const Context& context, size_t max_frame_count,
                         uint64_t last_stack_pointer) {

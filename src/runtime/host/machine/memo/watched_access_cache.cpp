@@ -13,8 +13,9 @@ constexpr size_t kMaxListsPerEntry = 16;
 
 std::span<const WatchedAccess> WatchedAccessCache::list_accesses(const SegmentEntry& entry) {
   std::vector<AccessList>& lists = get_lists(entry).lists;
+  if (!lists.empty() && !lists.back().is_reusable) lists.pop_back();
   for (const AccessList& list : lists) {
-    if (std::ranges::all_of(list.return_addresses_by_slot,
+    if (std::ranges::all_of(list.stack_words_by_slot,
                             [&](const auto& slot) { return is_in_memory(slot); })) {
       return list.accesses;
     }
@@ -36,11 +37,10 @@ WatchedAccessCache::EntryLists& WatchedAccessCache::get_lists(const SegmentEntry
   return lists;
 }
 
-bool WatchedAccessCache::is_in_memory(
-    const std::pair<const uint64_t, uint64_t>& slot_and_return_address) {
-  const auto [slot, return_address] = slot_and_return_address;
+bool WatchedAccessCache::is_in_memory(const std::pair<const uint64_t, uint64_t>& slot_and_word) {
+  const auto [slot, word] = slot_and_word;
   Word value = 0;
-  return machine_.read_word(slot, sizeof return_address, value) && value == return_address;
+  return machine_.read_word(slot, sizeof word, value) && value == word;
 }
 
 WatchedAccessCache::AccessList WatchedAccessCache::run_native_code(const SegmentEntry& entry) {
@@ -51,18 +51,25 @@ WatchedAccessCache::AccessList WatchedAccessCache::run_native_code(const Segment
   detector_.divert_watched_accesses(nullptr);
   memory_.roll_back(position);
   // The other slots were written by the segment itself.
-  std::erase_if(list.return_addresses_by_slot,
-                [&](const auto& slot) { return !is_in_memory(slot); });
+  std::erase_if(list.stack_words_by_slot, [&](const auto& slot) { return !is_in_memory(slot); });
   return list;
 }
 
 void WatchedAccessCache::AccessList::add_access(const WatchedAccess& access,
-                                                const StackTrace& trace) {
+                                                const StackTable::KnownTrace& stack) {
   accesses.push_back(access);
+  if (!stack.frame_pointers) {
+    is_reusable = false;
+    return;
+  }
+  for (const StackTable::FramePointer& pointer : *stack.frame_pointers) {
+    if (!pointer.is_in_context()) stack_words_by_slot.try_emplace(pointer.location, pointer.value);
+  }
+  const StackTrace& trace = stack.trace;
   for (size_t frame = 1; frame < trace.addresses.size(); ++frame) {
     // A slot that the segment overwrites has its original value first.
-    return_addresses_by_slot.try_emplace(trace.stack_pointers[frame] - sizeof(uint64_t),
-                                         trace.addresses[frame] + 1);
+    stack_words_by_slot.try_emplace(trace.stack_pointers[frame] - sizeof(uint64_t),
+                                    trace.addresses[frame] + 1);
   }
 }
 

@@ -2,7 +2,8 @@
 //
 // Access sets have neither, so such a segment runs once more as native code, with the callbacks of
 // the replay executor, and its writes are undone. The outer frames of the stacks are not inputs of
-// the segment, so a list applies only while their return addresses are the same.
+// the segment, so a list applies only while their return addresses and frame pointers are the
+// same.
 #pragma once
 
 #include <unordered_map>
@@ -31,9 +32,10 @@ class WatchedAccessCache {
  private:
   struct AccessList {
     std::vector<WatchedAccess> accesses;
-    std::map<uint64_t, uint64_t> return_addresses_by_slot;
+    std::map<uint64_t, uint64_t> stack_words_by_slot;
+    bool is_reusable = true;  // False if a stack depends on further words.
 
-    void add_access(const WatchedAccess& access, const StackTrace& trace);
+    void add_access(const WatchedAccess& access, const StackTable::KnownTrace& stack);
   };
 
   struct EntryLists {
@@ -43,7 +45,7 @@ class WatchedAccessCache {
   };
 
   EntryLists& get_lists(const SegmentEntry& entry);
-  bool is_in_memory(const std::pair<const uint64_t, uint64_t>& slot_and_return_address);
+  bool is_in_memory(const std::pair<const uint64_t, uint64_t>& slot_and_word);
   AccessList run_native_code(const SegmentEntry& entry);
 
   Detector& detector_;
