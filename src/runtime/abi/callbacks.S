@@ -112,21 +112,22 @@ internal heddle_callback_return
   xor %r11d, %r11d
   ret
 
-// These keep the SSE, AVX and AVX-512 state below rbx, and use rax and rdx.
-.macro push_vector_state
+// These keep the SSE, AVX and AVX-512 state below rbx, and use rax and rdx. The x87 state, which the
+// host does not use, is no default because xrstor clears its pointers on some processors.
+.macro push_vector_state components=0xe6
   mov %rsp, %rbx
   sub $4096, %rsp
   and $-64, %rsp
   .irp offset, 0, 8, 16, 24, 32, 40, 48, 56
     movq $0, 512 + \offset(%rsp)  // The XSAVE header.
   .endr
-  mov $0xe6, %eax
+  mov $\components, %eax
   xor %edx, %edx
   xsave (%rsp)
 .endm
 
-.macro pop_vector_state
-  mov $0xe6, %eax
+.macro pop_vector_state components=0xe6
+  mov $\components, %eax
   xor %edx, %edx
   xrstor (%rsp)
   mov %rbx, %rsp
@@ -136,11 +137,11 @@ internal heddle_callback_return
 .Laccess_limit:
   push_scratch_registers
   push %rbx
-  push_vector_state
+  push_vector_state 0xe7
   mov 80(%rbx), %rdi
   call heddle_await_signal
   mov %eax, %ecx
-  pop_vector_state
+  pop_vector_state 0xe7
   pop %rbx
   test %cl, %cl
   pop_scratch_registers

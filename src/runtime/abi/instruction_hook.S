@@ -28,20 +28,6 @@
   mov \offset(%rsp), %\register
 .endm
 
-// rbx points to the HookFrame. `vector` is ymm or zmm.
-.macro call_preserving_vectors vector, size
-  sub $16 * \size, %rsp
-  and $-16, %rsp
-  .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
-    vmovups %\vector\index, \index * \size(%rsp)
-  .endr
-  mov %rbx, %rdi
-  call heddle_on_hooked_instruction
-  .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
-    vmovups \index * \size(%rsp), %\vector\index
-  .endr
-.endm
-
 // The status flags of the hook's caller. They may be dead, and then differ between native and
 // translated code, so they must stay out of the stack that spin detection compares.
 .section .tbss, "awT", @nobits
@@ -76,12 +62,22 @@ exported __heddle_hook_instruction
   cld
 
   mov RETURN_SLOT(%rsp), %rax
+  mov %rbx, %rdi
   testb $HEDDLE_MARKER_USES_AVX512, HEDDLE_HOOK_KIND_OFFSET(%rax)
   jnz 1f
-  call_preserving_vectors ymm, 32
+  sub $16 * 32, %rsp
+  and $-16, %rsp
+  .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+    vmovups %ymm\index, \index * 32(%rsp)
+  .endr
+  call heddle_on_hooked_instruction
+  .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+    vmovups \index * 32(%rsp), %ymm\index
+  .endr
   jmp 2f
 1:
-  call_preserving_vectors zmm, 64
+  lea heddle_on_hooked_instruction(%rip), %rsi
+  call heddle_call_preserving_vectors
 2:
   cmpq $0, DIRECTION_SLOT(%rbx)
   jg 3f

@@ -19,6 +19,9 @@
 #define HEDDLE_CONTEXT_MXCSR 64
 #define HEDDLE_CONTEXT_X87_CONTROL 68
 
+// Of GuestConfiguration::libc_range.
+#define HEDDLE_LIBC_RANGE_OFFSET 0
+
 #define HEDDLE_END_PART_SERVICE 1
 
 // An address and its shadow must differ in bits 6 to 27 as well. Otherwise they share a set of the

@@ -134,6 +134,7 @@ internal heddle_libc_system_call
   .cfi_def_cfa_offset 136
   .cfi_offset rip, -136
   syscall
+internal heddle_libc_system_call_return
   pop %r11
   lea 128(%rsp), %rsp
   jmp .Linterpret

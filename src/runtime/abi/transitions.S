@@ -7,6 +7,11 @@ internal heddle_is_in_guest
 internal __dso_handle
   .zero 8
 
+.section .rodata
+.balign 64
+.Linitial_xsave_area:  // Its header selects the initial state of every component.
+  .zero 4096
+
 .text
 
 internal heddle_call_host
@@ -46,12 +51,12 @@ internal heddle_enter_guest
   .endr
   mov %rsp, HEDDLE_HOST_STACK_POINTER
   mov %rdi, HEDDLE_JUMP_TARGET
-  // The x87 exception flags are not part of a context, so no segment may see another's.
-  fnstsw %ax
-  test %al, %al
-  jz 1f
-  fnclex
-1:
+  // A context has no x87, MMX or AVX-512 register, so no segment may see another's.
+  mov %rdx, %rcx
+  mov $0xe1, %eax
+  xor %edx, %edx
+  xrstor .Linitial_xsave_area(%rip)
+  mov %rcx, %rdx
   mov %rsi, %rax
   ldmxcsr HEDDLE_CONTEXT + HEDDLE_CONTEXT_MXCSR
   fldcw HEDDLE_CONTEXT + HEDDLE_CONTEXT_X87_CONTROL
@@ -168,6 +173,66 @@ internal heddle_copy_failure
   xor %eax, %eax
   ret
 
+// Calls `move` for each vector register of a CPU with or without AVX-512, with its offset from rsp.
+// Afterwards, rax, rcx and rdx do not depend on the CPU.
+.macro for_each_vector_register move
+  xor %ecx, %ecx
+  xgetbv
+  test $0xe0, %al
+  jnz 1f
+  .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+    \move vmovups, ymm\index, (128*\index)
+  .endr
+  jmp 2f
+1:
+  .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+    \move vmovups, zmm\index, (128*\index)
+  .endr
+  .irp index, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31
+    \move vmovups, zmm\index, (128*(\index-16)+64)
+  .endr
+  .irp index, 0, 1, 2, 3, 4, 5, 6, 7
+    \move kmovq, k\index, (2048+8*\index)
+  .endr
+2:
+  xor %eax, %eax
+  xor %edx, %edx
+.endm
+
+.macro save_vector_register instruction, register, offset
+  \instruction %\register, \offset(%rsp)
+.endm
+
+.macro restore_vector_register instruction, register, offset
+  \instruction \offset(%rsp), %\register
+.endm
+
+// Guest code that returns rsi(rdi), and preserves all vector and mask registers. Unless the program
+// uses AVX-512, the frame has the same bytes on every CPU.
+internal heddle_call_preserving_vectors
+  .cfi_startproc
+  push %rbp
+  mov %rsp, %rbp
+  .cfi_def_cfa rbp, 16
+  .cfi_offset rbp, -16
+  mov $(32 * 64 + 8 * 8), %ecx
+  sub %rcx, %rsp
+  and $-16, %rsp
+  mov %rdi, %r8
+  mov %rsp, %rdi
+  xor %eax, %eax
+  rep stosb
+  for_each_vector_register save_vector_register
+  mov %r8, %rdi
+  call *%rsi
+  mov %rax, %r8
+  for_each_vector_register restore_vector_register
+  mov %r8, %rax
+  leave
+  .cfi_def_cfa rsp, 8
+  ret
+  .cfi_endproc
+
 // Guest code that replaces a syscall instruction. rcx is the address of the next instruction.
 // The frame holds a SystemCall, then the vector registers.
 internal heddle_system_call_entry
@@ -189,7 +254,21 @@ internal heddle_system_call_entry
   .endr
   xor %r11d, %r11d
   mov %rsp, %rdi
+  // libc keeps no further register across a system call.
+  lea heddle_libc_system_call_return(%rip), %rax
+  cmp %rax, %rcx
+  je 2f
+  cmp heddle_guest_configuration + HEDDLE_LIBC_RANGE_OFFSET(%rip), %rcx
+  jb 1f
+  cmp heddle_guest_configuration + HEDDLE_LIBC_RANGE_OFFSET + 8(%rip), %rcx
+  jb 2f
+1:
+  lea heddle_emulate_inline_system_call(%rip), %rsi
+  call heddle_call_preserving_vectors
+  jmp 3f
+2:
   call heddle_emulate_system_call
+3:
   .irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
     movaps 64 + 16 * \index(%rsp), %xmm\index
   .endr

@@ -122,17 +122,19 @@ struct LibcFunctions {
 
 // Constant once the program runs.
 struct alignas(kPageSize) GuestConfiguration {
+  AddressRange libc_range;
   LibcFunctions libc;
   ScheduleSettings settings;
   bool is_sandboxed;
   uint8_t failure_formats;  // From detect_failure_formats.
   pthread_t main_thread;
   std::array<AddressRange, 8> system_libraries;
-  AddressRange libc_range;
   // The addresses of std::cin, cout, cerr and clog. Concurrent use of them is not a data race
   // ([iostream.objects.overview]).
   std::array<uint64_t, 4> standard_streams;
 };
+
+static_assert(offsetof(GuestConfiguration, libc_range) == HEDDLE_LIBC_RANGE_OFFSET);
 
 struct alignas(kPageSize) GuestProcess {
   std::array<bool, 3> is_stream_redirected;
@@ -154,7 +156,7 @@ struct alignas(kPageSize) GuestProcess {
   uint8_t last_cpu_number;        // 1 + the last result of sched_getcpu in any thread, or 0.
 };
 
-extern GuestConfiguration guest_configuration;
+extern GuestConfiguration guest_configuration asm("heddle_guest_configuration");
 extern GuestProcess guest_process;
 extern constinit thread_local ThreadId current_thread_id;
 

@@ -15,6 +15,7 @@
 #include <cstring>
 #include <optional>
 
+#include "runtime/abi/x87_state.h"
 #include "runtime/guest/heap/mappings.h"
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
@@ -166,6 +167,13 @@ extern "C" int64_t heddle_emulate_system_call(const SystemCall* call) {
     if (const CallResult result = emulate_call(*call)) return *result;
   }
   return static_cast<int64_t>(call_service(Service::kSystemCall, call));
+}
+
+// For a syscall instruction outside libc.
+extern "C" int64_t heddle_emulate_inline_system_call(const SystemCall* call) {
+  int64_t result = 0;
+  call_preserving_x87_state([&] { result = heddle_emulate_system_call(call); });
+  return result;
 }
 
 }  // namespace heddle::runtime

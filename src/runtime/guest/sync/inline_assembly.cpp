@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "runtime/abi/x87_state.h"
 #include "runtime/guest/host_calls.h"
 #include "runtime_api/instruction_access.h"
 #include "runtime_api/markers.h"
@@ -39,7 +40,8 @@ class HookedInstruction {
 
   void model_access() const {
     if ((code_[-1] & instrumentation::kFence) != 0) {
-      return __tsan_atomic_thread_fence(is_partial_fence() ? __ATOMIC_ACQ_REL : __ATOMIC_SEQ_CST);
+      const int order = is_partial_fence() ? __ATOMIC_ACQ_REL : __ATOMIC_SEQ_CST;
+      return call_preserving_x87_state([order] { __tsan_atomic_thread_fence(order); });
     }
     switch (access_.form) {
       case AccessForm::kNone:
@@ -160,16 +162,8 @@ class HookedInstruction {
     }
   }
 
-  // A context has no x87 registers, because the ABI leaves their stack empty at a call.
   void run_step_preserving_x87_stack() const {
-    constexpr uint16_t kStackTopMask = 0x3800;
-    uint16_t status = 0;
-    asm volatile("fnstsw %0" : "=a"(status));
-    if ((status & kStackTopMask) == 0) return run_step();
-    std::array<uint8_t, 10> value{};
-    asm volatile("fstpt %0" : "=m"(value));
-    run_step_preserving_x87_stack();
-    asm volatile("fldt %0" : : "m"(value));
+    call_preserving_x87_state([this] { run_step(); });
   }
 
   const HookFrame& frame_;
@@ -177,36 +171,10 @@ class HookedInstruction {
   InstructionAccess access_;
 };
 
-// zmm16 to zmm31 and the mask registers. No transition clears them, so they can hold the values of
-// other threads, which must stay out of the stack that spin detection compares.
-struct Avx512Registers {
-  uint8_t vectors[16][64];
-  uint64_t masks[8];
-};
-
-struct alignas(kPageSize) Avx512RegisterTable {
-  std::array<Avx512Registers, 256> by_thread;
-} saved_avx512_registers;
-
-#define HEDDLE_FOR_EACH_AVX512_REGISTER(vector_instruction, mask_instruction, registers)     \
-  asm volatile(".irp n,16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31\n" vector_instruction \
-               "\n.endr\n.irp n,0,1,2,3,4,5,6,7\n" mask_instruction "\n.endr"                \
-               :                                                                             \
-               : "r"((registers).vectors), "r"((registers).masks)                            \
-               : "memory")
-
 }  // namespace
 
 extern "C" void heddle_on_hooked_instruction(const HookFrame* frame) {
-  if ((frame->return_address[HEDDLE_HOOK_KIND_OFFSET] & instrumentation::kUsesAvx512) == 0) {
-    return HookedInstruction(*frame).model_access();
-  }
-  Avx512Registers& saved = saved_avx512_registers.by_thread[current_thread_id];
-  HEDDLE_FOR_EACH_AVX512_REGISTER("vmovups %%zmm\\n, 64*(\\n-16)(%0)", "kmovq %%k\\n, 8*\\n(%1)",
-                                  saved);
   HookedInstruction(*frame).model_access();
-  HEDDLE_FOR_EACH_AVX512_REGISTER("vmovups 64*(\\n-16)(%0), %%zmm\\n", "kmovq 8*\\n(%1), %%k\\n",
-                                  saved);
 }
 
 }  // namespace heddle::runtime

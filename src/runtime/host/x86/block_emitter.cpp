@@ -101,6 +101,10 @@ class BlockEmitter {
     const Instruction& instruction = *planned.instruction;
     switch (instruction.flow) {
       case Flow::kNext:
+        if (instruction.stores_x87_pointers) {
+          cache_.emit_exit({TranslatorExit::Kind::kX87Pointers, instruction.address,
+                            hot_.emit_jump(cache_.cold.get_address())});
+        }
         return emit_copy(instruction);
       case Flow::kCallback:
         return emit_callback(index);

@@ -37,6 +37,7 @@ struct TranslatorExit {
     kIndirectLink,    // Translate the address in rax.
     kRepeatedString,  // Mark the operands of `guest_address` and continue at `code_address`.
     kAccessLimit,     // The `callback_count` callbacks from `guest_address` on exceed the budget.
+    kX87Pointers,     // Check the fnstenv at `guest_address` and continue at `code_address`.
     kStop,            // The instruction at `guest_address` is an empty loop or is not supported.
   };
 

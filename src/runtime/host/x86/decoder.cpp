@@ -266,6 +266,7 @@ Instruction decode_instruction(uint64_t address) {
     return make_unsupported(address, "a rip-relative operand with a redundant prefix");
   }
   if ((instruction.changes & to_state(kRsp)) != 0) instruction.uses |= kReturnSlot;
+  instruction.stores_x87_pointers = decoded.mnemonic == ZYDIS_MNEMONIC_FNSTENV;
   add_flags(decoded, instruction);
   add_value_operation(decoded, instruction);
   add_control_flow(decoded, instruction);

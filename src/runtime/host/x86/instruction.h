@@ -63,6 +63,7 @@ struct Instruction {
   uint64_t target = 0;  // Of a direct transfer.
   Flow flow = Flow::kNext;
   uint8_t condition = 0;
+  bool stores_x87_pointers = false;
   StateSet uses = 0;
   StateSet kills = 0;    // Overwritten whatever the old value was.
   StateSet changes = 0;  // May be changed, in whole or in part.

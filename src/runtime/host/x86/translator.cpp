@@ -1,5 +1,6 @@
 #include "runtime/host/x86/translator.h"
 
+#include "runtime/abi/x87_state.h"
 #include "runtime/host/machine/native/helpers.h"
 #include "runtime/host/machine/native/segment.h"
 #include "runtime/host/machine/native/watchdog.h"
@@ -22,15 +23,26 @@ void mark_repeated_string(const Instruction& instruction, const ScratchRegisters
   mark_guest_range(registers.rdi, size, get_write_marks(instruction.address));
 }
 
+bool is_runtime_code(uint64_t guest_address) {
+  return AddressRange{to_address(__ehdr_start), to_address(__etext)}.contains(guest_address);
+}
+
 // Whether heddle_end_part preserves all live state at the callback at `guest_address`. The runtime
 // calls callbacks for inline assembly, whose x87, MMX and AVX-512 registers may be live. The end of
-// a part also moves the x87 exception flags to MXCSR, where the guest could see them.
+// a part also clears the x87 status word and pointers, which the guest could see.
 bool can_save_guest_state(uint64_t guest_address) {
-  constexpr uint16_t kX87ExceptionFlags = 0x3f;
-  uint16_t x87_status = 0;
-  asm volatile("fnstsw %0" : "=a"(x87_status));
-  const AddressRange runtime_code{to_address(__ehdr_start), to_address(__etext)};
-  return !runtime_code.contains(guest_address) && (x87_status & kX87ExceptionFlags) == 0;
+  const X87Environment x87 = X87Environment::store_registers();
+  return !is_runtime_code(guest_address) && static_cast<uint16_t>(x87.status) == 0 &&
+         x87.pointers[0] == 0;
+}
+
+// After a translated x87 instruction, the fnstenv at `guest_address` would store an address in the
+// code cache. The runtime discards that address, and no record comes from exclusive marks.
+void check_x87_pointers(uint64_t guest_address) {
+  if (!is_runtime_code(guest_address) && monitor_marking != MonitorMarking::kExclusive &&
+      X87Environment::store_registers().pointers[0] != 0) {
+    abandon_segment(Service::kNeedsReplay, "fnstenv after x87 arithmetic", guest_address);
+  }
 }
 
 }  // namespace
@@ -71,6 +83,9 @@ uint64_t Translator::handle_exit(uint64_t exit_index, ScratchRegisters& register
       return add_indirect_entry(registers.rax);
     case TranslatorExit::Kind::kRepeatedString:
       mark_repeated_string(code_.get_instruction(exit.guest_address), registers);
+      return exit.code_address;
+    case TranslatorExit::Kind::kX87Pointers:
+      check_x87_pointers(exit.guest_address);
       return exit.code_address;
     case TranslatorExit::Kind::kAccessLimit:
       if (get_total_access_budget() < 0) report_access_limit(exit);
