@@ -10,16 +10,27 @@ namespace heddle::runtime {
 // The `value` of a kFileOperation with WaitMode::kTry. With another mode, the operation blocks
 // until its thread is woken, and `value` points to text that says what the thread waits for.
 enum class KernelCommand : uint8_t {
-  kCall,        // The step of a system call. The guest applies its effect.
-  kWake,        // Wakes the thread `operand`, which waits on the object.
-  kReadTime,    // Returns the virtual time, rounded down to a multiple of kFileTimeTickNs.
-  kFindThread,  // Returns the lowest unfinished thread from `operand` up.
+  kCall,          // The step of a system call. The guest applies its effect.
+  kWake,          // Wakes the thread `operand`, which waits on the object.
+  kReadTime,      // Returns the virtual time, rounded down to a multiple of kFileTimeTickNs.
+  kFindThread,    // Returns the lowest unfinished thread from `operand` up.
+  kCountThreads,  // Returns the number of threads, finished ones included.
+  kResetStream,   // The FILE at the object is a new stream.
+  // A call of stdio on that FILE. Returns StreamReplyFlag values. `operand` is 1 if the stream is
+  // exposed: another thread has opened it, or its opener has created a thread since then.
+  kUseStream,
 
   // For the remaining commands, the object is an inode, and `value` and `operand` hold a
   // FileAccess.
   kChangeFile,   // Returns the same as kReadTime.
   kObserveFile,  // Orders the thread after the changes that it sees. Returns 1 if a read can tear.
   kTearRead,     // Follows a kObserveFile that has returned 1. Returns an UnwrittenPart.
+};
+
+enum StreamReplyFlag : uint8_t {
+  kSharedStreamFlag = 1,  // Several threads have used the stream.
+  // The thread's calls need no command until it creates a thread or another one uses the stream.
+  kUnscheduledCallsFlag = 2,
 };
 
 inline constexpr uint64_t kFileTimeTickNs = 4'000'000;

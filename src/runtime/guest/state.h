@@ -73,9 +73,10 @@ struct GuestThread {
   bool is_exchange_weak;
   bool has_exchange_failed_spuriously;
   uint8_t announced_sync_builtin_count;  // See __heddle_announce_sync_builtin.
-  bool has_read_handle;                  // The thread has called pthread_self.
-  pthread_t reused_handle;               // That of a joined thread, or 0 if the thread has its own.
-  ThreadId handle_successor;             // The last thread that reused this one's own handle, or 0.
+  uint8_t created_thread_count;
+  bool has_read_handle;       // The thread has called pthread_self.
+  pthread_t reused_handle;    // That of a joined thread, or 0 if the thread has its own.
+  ThreadId handle_successor;  // The last thread that reused this one's own handle, or 0.
   pthread_t reusable_handle;  // Of the last thread that this one joined and that read it, or 0.
   void* (*routine)(void*);
   void* argument;

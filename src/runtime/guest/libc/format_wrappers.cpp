@@ -2,6 +2,7 @@
 
 #include "runtime/guest/libc/format_strings.h"
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/libc/streams.h"
 
 namespace heddle::runtime {
 namespace {
@@ -62,7 +63,7 @@ int check_printed_text(auto* buffer, size_t capacity, int length) {
 #define HEDDLE_SCAN_FUNCTIONS(prefix, name, Character)                                      \
   HEDDLE_STANDARD_STREAM_FUNCTIONS(prefix##name, prefix##v##name, Character, scan_checked)  \
   HEDDLE_SOURCE_FUNCTIONS(prefix##f##name, prefix##vf##name, Character, scan_checked, void, \
-                          check_input_stream)                                               \
+                          begin_input_call)                                                 \
   HEDDLE_SOURCE_FUNCTIONS(prefix##s##name, prefix##vs##name, Character, scan_checked,       \
                           const Character, check_string_read)
 
@@ -74,8 +75,8 @@ HEDDLE_SCAN_FUNCTIONS(__isoc23_, scanf, char)
 HEDDLE_SCAN_FUNCTIONS(__isoc23_, wscanf, wchar_t)
 HEDDLE_STANDARD_STREAM_FUNCTIONS(printf, vprintf, char, print_checked)
 HEDDLE_STANDARD_STREAM_FUNCTIONS(wprintf, vwprintf, wchar_t, print_checked)
-HEDDLE_SOURCE_FUNCTIONS(fprintf, vfprintf, char, print_checked, void, check_stream)
-HEDDLE_SOURCE_FUNCTIONS(fwprintf, vfwprintf, wchar_t, print_checked, void, check_stream)
+HEDDLE_SOURCE_FUNCTIONS(fprintf, vfprintf, char, print_checked, void, StreamCall)
+HEDDLE_SOURCE_FUNCTIONS(fwprintf, vfwprintf, wchar_t, print_checked, void, StreamCall)
 
 HEDDLE_WRAPPER(int, vdprintf, int descriptor, const char* format, va_list arguments) {
   return print_checked(HEDDLE_LIBC(vdprintf), format, arguments, descriptor);

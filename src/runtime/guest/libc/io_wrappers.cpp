@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/libc/streams.h"
 
 namespace heddle::runtime {
 namespace {
@@ -11,13 +12,6 @@ namespace {
 ssize_t check_filled_buffer(char* buffer, ssize_t size) {
   if (size > 0) check_array_write(buffer, size);
   return size;
-}
-
-// Two calls that take no lock race with each other. The checked byte is the padding after
-// FILE::_flags. The other calls do not read it, since their lock adds no happens-before edge.
-void* check_unlocked_stream(void* stream) {
-  if (stream != nullptr) check_array_write(static_cast<char*>(stream) + sizeof(FILE::_flags));
-  return check_stream(stream);
 }
 
 void* check_unlocked_input_stream(void* stream) {
@@ -44,7 +38,7 @@ void* check_unlocked_input_stream(void* stream) {
   }
 
 // The functions that also have a form without the stream's lock.
-#define HEDDLE_STREAM_FUNCTIONS(suffix, check_input, check_use)                                  \
+#define HEDDLE_STREAM_FUNCTIONS(suffix, check_input, check_use, check_query)                     \
   HEDDLE_WRAPPER(size_t, fread##suffix, char* buffer, size_t size, size_t count, void* stream) { \
     const size_t read_count =                                                                    \
         HEDDLE_LIBC(fread##suffix)(buffer, size, count, check_input(stream));                    \
@@ -64,8 +58,8 @@ void* check_unlocked_input_stream(void* stream) {
   HEDDLE_STREAM_OPERATION(int, getwc##suffix, check_input)                                       \
   HEDDLE_STREAM_OPERATION(int, fflush##suffix, check_use)                                        \
   HEDDLE_STREAM_OPERATION(void, clearerr##suffix, check_use)                                     \
-  HEDDLE_STREAM_OPERATION(int, feof##suffix, check_stream)                                       \
-  HEDDLE_STREAM_OPERATION(int, ferror##suffix, check_stream)                                     \
+  HEDDLE_STREAM_OPERATION(int, feof##suffix, check_query)                                        \
+  HEDDLE_STREAM_OPERATION(int, ferror##suffix, check_query)                                      \
   HEDDLE_STREAM_OPERATION(int, fileno##suffix, check_stream)                                     \
   HEDDLE_CHARACTER_OPERATION(fputc##suffix, check_use)                                           \
   HEDDLE_CHARACTER_OPERATION(putc##suffix, check_use)                                            \
@@ -75,45 +69,45 @@ void* check_unlocked_input_stream(void* stream) {
 // The functions that _FILE_OFFSET_BITS renames. A narrow stream uses only the offset of an fpos_t.
 #define HEDDLE_OFFSET_FUNCTIONS(suffix)                                                      \
   HEDDLE_WRAPPER(int, fseeko##suffix, void* stream, off_t offset, int origin) {              \
-    return HEDDLE_LIBC(fseeko##suffix)(check_stream(stream), offset, origin);                \
+    return HEDDLE_LIBC(fseeko##suffix)(StreamCall(stream), offset, origin);                  \
   }                                                                                          \
   HEDDLE_WRAPPER(int, fgetpos##suffix, void* stream, off_t* position) {                      \
-    return HEDDLE_LIBC(fgetpos##suffix)(check_stream(stream), check_array_write(position));  \
+    return HEDDLE_LIBC(fgetpos##suffix)(StreamCall(stream), check_array_write(position));    \
   }                                                                                          \
   HEDDLE_WRAPPER(int, fsetpos##suffix, void* stream, const off_t* position) {                \
-    return HEDDLE_LIBC(fsetpos##suffix)(check_stream(stream), check_array_read(position));   \
+    return HEDDLE_LIBC(fsetpos##suffix)(StreamCall(stream), check_array_read(position));     \
   }                                                                                          \
   HEDDLE_WRAPPER(void*, freopen##suffix, const char* path, const char* mode, void* stream) { \
     return HEDDLE_LIBC(freopen##suffix)(check_string_read(path), check_string_read(mode),    \
-                                        check_stream(stream));                               \
+                                        StreamCall(stream));                                 \
   }                                                                                          \
-  HEDDLE_STREAM_OPERATION(off_t, ftello##suffix, check_stream)
+  HEDDLE_STREAM_OPERATION(off_t, ftello##suffix, StreamCall)
 
 // NOLINTEND(bugprone-macro-parentheses)
 
-HEDDLE_STREAM_FUNCTIONS(, check_input_stream, check_stream)
-HEDDLE_STREAM_FUNCTIONS(_unlocked, check_unlocked_input_stream, check_unlocked_stream)
+HEDDLE_STREAM_FUNCTIONS(, begin_input_call, StreamCall, StreamCall)
+HEDDLE_STREAM_FUNCTIONS(_unlocked, check_unlocked_input_stream, check_unlocked_stream, check_stream)
 HEDDLE_OFFSET_FUNCTIONS()
 HEDDLE_OFFSET_FUNCTIONS(64)
-HEDDLE_STREAM_OPERATION(int, getw, check_input_stream)
+HEDDLE_STREAM_OPERATION(int, getw, begin_input_call)
 HEDDLE_STREAM_OPERATION(void*, readdir, check_input_stream)
 HEDDLE_STREAM_OPERATION(void*, readdir64, check_input_stream)
-HEDDLE_STREAM_OPERATION(long, ftell, check_stream)
-HEDDLE_STREAM_OPERATION(void, rewind, check_stream)
-HEDDLE_CHARACTER_OPERATION(putw, check_stream)
-HEDDLE_CHARACTER_OPERATION(ungetc, check_input_stream)
-HEDDLE_CHARACTER_OPERATION(ungetwc, check_input_stream)
+HEDDLE_STREAM_OPERATION(long, ftell, StreamCall)
+HEDDLE_STREAM_OPERATION(void, rewind, StreamCall)
+HEDDLE_CHARACTER_OPERATION(putw, StreamCall)
+HEDDLE_CHARACTER_OPERATION(ungetc, begin_input_call)
+HEDDLE_CHARACTER_OPERATION(ungetwc, begin_input_call)
 
 HEDDLE_REPLACEMENT(int, fseek, void* stream, long offset, int origin) {
   return wrap_fseeko(stream, offset, origin);
 }
 
 HEDDLE_WRAPPER(int, setvbuf, void* stream, char* buffer, int mode, size_t size) {
-  return HEDDLE_LIBC(setvbuf)(check_stream(stream), buffer, mode, size);
+  return HEDDLE_LIBC(setvbuf)(StreamCall(stream), buffer, mode, size);
 }
 
 HEDDLE_WRAPPER(void, setbuffer, void* stream, char* buffer, size_t size) {
-  HEDDLE_LIBC(setbuffer)(check_stream(stream), buffer, size);
+  HEDDLE_LIBC(setbuffer)(StreamCall(stream), buffer, size);
 }
 
 HEDDLE_REPLACEMENT(void, setbuf, void* stream, char* buffer) {
@@ -130,7 +124,7 @@ HEDDLE_WRAPPER(void, perror, const char* text) { HEDDLE_LIBC(perror)(check_strin
 HEDDLE_WRAPPER(ssize_t, __getdelim, char** line, size_t* capacity, int delimiter, void* stream) {
   const size_t old_capacity = capacity != nullptr ? *check_array_read(capacity) : 0;
   const ssize_t length = HEDDLE_LIBC(__getdelim)(check_array_read(line), capacity, delimiter,
-                                                 check_input_stream(stream));
+                                                 begin_input_call(stream));
   if (length < 0 || capacity == nullptr) return length;
   if (*capacity != old_capacity) {
     check_array_write(line);

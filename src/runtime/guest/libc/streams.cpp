@@ -1,8 +1,9 @@
-// <stdio.h>: explicit stream locks are steps.
+#include "runtime/guest/libc/streams.h"
 
-#include <cstdio>
+#include <sys/single_threaded.h>
 
-#include "runtime/guest/host_calls.h"
+#include "runtime/abi/kernel_command.h"
+#include "runtime/guest/libc/libc_wrapper.h"
 
 // glibc's second names for the functions that are replaced below.
 extern "C" {
@@ -14,12 +15,137 @@ decltype(funlockfile) _IO_funlockfile;
 namespace heddle::runtime {
 namespace {
 
+// A thread, and the number of threads that it had created at some point.
+struct StreamUser {
+  static StreamUser get_current() {
+    return {static_cast<uint8_t>(current_thread_id), get_guest_thread().created_thread_count};
+  }
+  bool operator==(const StreamUser&) const = default;
+
+  uint8_t thread;
+  uint8_t created_thread_count;
+};
+
+// In the last bytes of a FILE, which glibc does not use.
+struct StreamState {
+  StreamUser opener;
+  StreamUser last_user;
+  uint8_t last_reply;  // StreamReplyFlag values.
+  uint8_t is_known_to_host;
+};
+
+static_assert(sizeof(StreamState) <= sizeof(FILE::_unused2));
+
+StreamState& get_stream_state(FILE* stream) {
+  return to_pointer<StreamState>(to_address(stream) + sizeof(FILE))[-1];
+}
+
+// Returns `stream`, which may be null.
+FILE* note_new_stream(FILE* stream) {
+  if (stream != nullptr) get_stream_state(stream) = {.opener = StreamUser::get_current()};
+  return stream;
+}
+
+// Stands for the buffer and the position of a stream in the race check: the padding after _flags.
+const char* get_checked_byte(const void* stream) {
+  return static_cast<const char*>(stream) + sizeof(FILE::_flags);
+}
+
+bool is_scheduled_stream(FILE* stream) {
+  if (__libc_single_threaded != 0 || stream == stdout || stream == stderr) return false;
+  const StreamState& state = get_stream_state(stream);
+  return (state.last_reply & kUnscheduledCallsFlag) == 0 ||
+         state.last_user != StreamUser::get_current();
+}
+
+void report_stream_use(FILE* stream, bool is_step) {
+  StreamState& state = get_stream_state(stream);
+  const auto send_command = [stream](KernelCommand command, bool is_silent, bool is_exposed) {
+    return heddle_call_host({.operation = OperationKind::kFileOperation,
+                             .wait_mode = WaitMode::kTry,
+                             .is_silent = is_silent},
+                            to_address(stream), static_cast<Word>(command), is_exposed ? 1 : 0);
+  };
+  if (state.is_known_to_host == 0) {
+    state.is_known_to_host = 1;
+    send_command(KernelCommand::kResetStream, true, false);
+  }
+  const StreamUser user = StreamUser::get_current();
+  state.last_reply = send_command(KernelCommand::kUseStream, !is_step, state.opener != user);
+  state.last_user = user;
+}
+
 // glibc's own lock stays in use, since printf takes it too. It blocks through the modelled futex.
 void begin_stream_lock_step(FILE* stream) {
   call_operation(OperationKind::kAtomicLoad, stream->_lock, kStateSize);
+  if (is_scheduled_stream(stream)) report_stream_use(stream, false);
 }
 
 }  // namespace
+
+StreamCall::StreamCall(void* stream) : stream_(static_cast<FILE*>(check_stream(stream))) {
+  if (stream_ == nullptr) return;
+  if ((stream_->_flags & _IO_USER_LOCK) != 0) {  // From __fsetlocking.
+    check_array_write(get_checked_byte(stream));
+    return;
+  }
+  if (!is_scheduled_stream(stream_)) return;
+  report_stream_use(stream_, true);
+  _IO_flockfile(stream_);
+  is_step_ = true;
+  if ((get_stream_state(stream_).last_reply & kSharedStreamFlag) != 0) {
+    call_service(Service::kAcquire, stream_->_lock);
+  }
+  check_array_read(get_checked_byte(stream));
+}
+
+StreamCall::~StreamCall() {
+  if (!is_step_) return;
+  call_service(Service::kRelease, stream_->_lock);
+  _IO_funlockfile(stream_);
+}
+
+StreamCall begin_input_call(void* stream) {
+  note_hidden_change();
+  return StreamCall(stream);
+}
+
+void* check_unlocked_stream(void* stream) {
+  if (stream != nullptr) check_array_write(get_checked_byte(stream));
+  return check_stream(stream);
+}
+
+#define HEDDLE_OPEN_FUNCTIONS(suffix)                                                  \
+  HEDDLE_WRAPPER(FILE*, fopen##suffix, const char* path, const char* mode) {           \
+    return note_new_stream(HEDDLE_LIBC(fopen##suffix)(path, check_string_read(mode))); \
+  }                                                                                    \
+  HEDDLE_WRAPPER(FILE*, tmpfile##suffix, void) {                                       \
+    return note_new_stream(HEDDLE_LIBC(tmpfile##suffix)());                            \
+  }
+
+HEDDLE_OPEN_FUNCTIONS()
+HEDDLE_OPEN_FUNCTIONS(64)
+
+HEDDLE_WRAPPER(FILE*, fdopen, int descriptor, const char* mode) {
+  return note_new_stream(HEDDLE_LIBC(fdopen)(descriptor, check_string_read(mode)));
+}
+
+HEDDLE_WRAPPER(FILE*, fmemopen, void* buffer, size_t size, const char* mode) {
+  return note_new_stream(HEDDLE_LIBC(fmemopen)(buffer, size, check_string_read(mode)));
+}
+
+HEDDLE_WRAPPER(FILE*, fopencookie, void* cookie, const char* mode,
+               cookie_io_functions_t functions) {
+  return note_new_stream(HEDDLE_LIBC(fopencookie)(cookie, check_string_read(mode), functions));
+}
+
+HEDDLE_WRAPPER(FILE*, open_memstream, char** text, size_t* size) {
+  return note_new_stream(HEDDLE_LIBC(open_memstream)(text, size));
+}
+
+HEDDLE_WRAPPER(FILE*, open_wmemstream, wchar_t** text, size_t* size) {
+  return note_new_stream(HEDDLE_LIBC(open_wmemstream)(text, size));
+}
 
 HEDDLE_EXPORT void flockfile(FILE* stream) noexcept {
   begin_stream_lock_step(stream);

@@ -207,6 +207,7 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
     leave_single_threaded_mode();
     get_own_descriptor().multiple_threads = 1;
   }
+  ++get_guest_thread().created_thread_count;
   create_descriptor(id);
   GuestThread& thread = get_guest_thread(id);
   thread.id = id;

@@ -51,6 +51,18 @@ Word execute_call(Operation& operation) {
       return read_file_time_ns(sync);
     case KernelCommand::kFindThread:
       return sync.unfinished_threads.find_first(operand);
+    case KernelCommand::kCountThreads:
+      return sync.thread_count;
+    case KernelCommand::kResetStream:
+      sync.stream_calls.reset_stream(operation.request.object);
+      return 0;
+    case KernelCommand::kUseStream:
+      return sync.stream_calls.add_call({.stream_address = operation.request.object,
+                                         .thread = operation.thread,
+                                         .step = sync.deviations.get_step(),
+                                         .is_exposed = operand != 0,
+                                         .is_step = !operation.request.header.is_silent,
+                                         .is_alone = sync.unfinished_threads.size() == 1});
     case KernelCommand::kCall:
       return 0;
     default:

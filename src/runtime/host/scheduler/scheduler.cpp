@@ -203,7 +203,10 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
       spins_.note_overlapping_change(thread, {request.object, request.object + size});
     }
   }
-  if (size != 0 && is_detecting_) {
+  // libc orders the uses of its own blocks by locks that add no happens-before edge.
+  const bool is_libc_lock =
+      kind == OperationKind::kFutexWait && kLibcHeaps.get_range().contains(request.object);
+  if (size != 0 && is_detecting_ && !is_libc_lock) {
     Detector::Accessor accessor = get_accessor(thread);
     accessor.time = time;
     accessor.fenced_write = operation.fenced_write;

@@ -1,0 +1,31 @@
+// Calls of stdio that lock their stream. host/model/stream_calls.h decides which of them are steps.
+#pragma once
+
+#include <cstdio>
+
+namespace heddle::runtime {
+
+// A temporary that replaces the stream in the argument list of such a call. If the call is a step,
+// this holds the stream's lock, and orders the call after the earlier ones on the stream.
+class StreamCall {
+ public:
+  // `stream` may be null.
+  explicit StreamCall(void* stream);
+  StreamCall(const StreamCall&) = delete;
+  StreamCall& operator=(const StreamCall&) = delete;
+  ~StreamCall();
+
+  operator void*() const { return stream_; }  // NOLINT(google-explicit-constructor)
+
+ private:
+  FILE* stream_;
+  bool is_step_ = false;
+};
+
+// For a call whose effect on the stream can change the result of a later one.
+StreamCall begin_input_call(void* stream);
+
+// For a call that takes no lock, which races with any unordered call. Returns `stream`.
+void* check_unlocked_stream(void* stream);
+
+}  // namespace heddle::runtime

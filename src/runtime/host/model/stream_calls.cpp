@@ -1,0 +1,65 @@
+#include "runtime/host/model/stream_calls.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/guest/state.h"
+
+namespace heddle::runtime {
+
+uint8_t StreamCalls::add_call(const Call& call) {
+  Stream*& entry = streams_by_address_[call.stream_address];
+  if (entry == nullptr) {
+    *(undo_log_.modify(entry) = undo_log_.allocate<Stream>()) = {.first_user = call.thread};
+  }
+  Stream& stream = undo_log_.modify(*entry);
+  if (!stream.is_shared && call.thread != stream.first_user) share_stream(stream, call.thread);
+  const uint8_t reply = call.is_alone ? kUnscheduledCallsFlag : 0;
+  if (stream.is_shared) return reply | kSharedStreamFlag;
+
+  ++stream.call_count;
+  const bool keeps_preemptions = call.is_exposed && stream.call_count <= kExposedStepCount;
+  if (call.is_step && !keeps_preemptions) private_steps_.push_front(undo_log_, {call.step, entry});
+  if (stream.call_count <
+      kPrivateStepsPerIteration * guest_configuration.settings.max_loop_iterations) {
+    return reply;
+  }
+  stream.call_count = 0;
+  stream.has_unscheduled_calls = true;
+  return kUnscheduledCallsFlag;
+}
+
+void StreamCalls::share_stream(Stream& stream, ThreadId thread) {
+  stream.is_shared = true;
+  if (!stream.has_unscheduled_calls) return;
+  undo_log_.modify(has_reached_loop_limit_) = 1;
+  if (stream.call_count != 0) return;
+  // The last call has released no clock, so the present one of its thread stands for it.
+  VectorClock& clock = *undo_log_.allocate<VectorClock>() = {};
+  happens_before_.release_clock(stream.first_user, clock);
+  happens_before_.acquire_clock(thread, clock);
+}
+
+void StreamCalls::remove_private_switch_points(std::vector<SwitchPointSpan>& spans) const {
+  std::vector<uint32_t> steps;
+  for (const auto& [step, stream] : private_steps_) {
+    if (!stream->is_shared) steps.push_back(step);
+  }
+  if (steps.empty()) return;
+  std::ranges::reverse(steps);
+  for (SwitchPointSpan span : std::exchange(spans, {})) {
+    const uint32_t end = span.first_step + span.step_count;
+    const auto keep_steps_before = [&](uint32_t step) {
+      span.step_count = step - span.first_step;
+      if (span.step_count != 0) spans.push_back(span);
+      span.first_step = step + 1;
+    };
+    if (span.is_preemption && span.kind <= ChoiceKind::kStall) {
+      std::for_each(std::ranges::lower_bound(steps, span.first_step),
+                    std::ranges::lower_bound(steps, end), keep_steps_before);
+    }
+    keep_steps_before(end);
+  }
+}
+
+}  // namespace heddle::runtime
