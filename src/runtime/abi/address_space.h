@@ -65,6 +65,9 @@ inline constexpr ThreadRegion kHeaps{0x6100'0000'0000, 32 * kGibibyte};
 inline constexpr ThreadRegion kLibcHeaps{0x6900'0000'0000, 4 * kGibibyte};
 inline constexpr ThreadRegion kHugePageHeaps{0x6a00'0000'0000, 32 * kGibibyte};
 inline constexpr ThreadRegion kAnonymousMappings{0x5800'0000'0000, 16 * kGibibyte};
+// Never mapped; see host/model/page_aliases.h.
+inline constexpr AddressRange kSpareCanonicalAddresses{kHugePageHeaps.get_range().end,
+                                                       0x7a00'0000'0000};
 
 // Spreads the threads' most used pages over the sets of the TLB and the caches.
 constexpr uint64_t get_thread_offset(ThreadId thread) { return thread % 64 * 3 * kPageSize; }

@@ -32,6 +32,12 @@ enum class Service : uint8_t {
   // A call on a file reads the `value` mapped bytes at `object`, or writes them if `operand` is 1.
   // This races only with plain accesses. After a write, the next segment ignores their protection.
   kAccessMapping,
+  // The kernel will forbid writes to the `value` bytes at `object`, and reads too if `operand`
+  // is 1.
+  kRevokeAccess,
+  // The `value` bytes at `object` share their real pages with the other mappings of a file. The
+  // high half of `operand` identifies the file, and the low half is the offset.
+  kAliasPages,
   kDoubleFree,      // Of `object`.
   kInvalidIndex,    // The thread accesses element `value` of an array of length `operand`.
   kIgnoreAccesses,  // Adds `value` to the thread's count of open regions without race checks.
@@ -82,6 +88,8 @@ enum AtomicFlag : uint8_t {
   kWeakExchangeFlag = 1,
   kX86OrderFlag = 2,     // The operation is a machine instruction, with the guarantees of x86.
   kLargeObjectFlag = 4,  // The object is no word, and `value` points to a LargeAtomicOperands.
+  // The host has replaced the addresses by their canonical ones; see host/model/page_aliases.h.
+  kCanonicalAddressFlag = 8,
 };
 
 inline constexpr Word kSpuriousFailureBit = Word{1} << 127;

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "runtime/host/detect/guest_memory.h"
+#include "runtime/host/model/page_aliases.h"
 #include "runtime/host/support/hash.h"
 
 namespace heddle::runtime {
@@ -80,6 +81,12 @@ class Machine : public GuestMemory {
 
   // Called before a thread's stack and TLS are first used.
   virtual void prepare_thread(ThreadId thread) = 0;
+
+  // The accesses of a segment and the objects of operations have canonical addresses.
+  PageAliases& get_aliases() { return aliases_; }
+
+ private:
+  PageAliases aliases_;
 };
 
 }  // namespace heddle::runtime

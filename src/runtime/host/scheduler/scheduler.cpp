@@ -397,7 +397,9 @@ const Context* Scheduler::find_context(ThreadId thread) const {
 }
 
 void Scheduler::report_watched_access(AccessKind kind, AddressRange range, const Context& context) {
-  detector_.add_watched_access(get_accessor(progress_.previous_thread), kind, range, context);
+  sync_.machine.get_aliases().for_each_canonical_part(range, [&](AddressRange part) {
+    detector_.add_watched_access(get_accessor(progress_.previous_thread), kind, part, context);
+  });
 }
 
 }  // namespace heddle::runtime

@@ -186,6 +186,11 @@ class Scheduler {
   // In scheduler_signals.cpp.
   Interruption interrupt_thread(ThreadId thread, uint64_t request_address, uint64_t entry_address);
 
+  // In scheduler_mappings.cpp. Executes a service on the pages of a mapping.
+  void execute_mapping_service(ThreadId thread);
+  // Adds `distance` to the objects of pending operations at `old_addresses`.
+  void move_pending_objects(AddressRange old_addresses, uint64_t distance);
+
   // In scheduler_services.cpp. Returns nothing if the thread does not continue.
   std::optional<Word> execute_service(ThreadId thread);
   // As DeviationOffers::append_offer, under the rule of FirstCalls, for the running thread's call

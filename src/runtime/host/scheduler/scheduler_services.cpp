@@ -19,7 +19,6 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     detector_.add_heap_event(get_accessor(thread), kind, {request.object, request.object + size},
                              threads_[thread].context);
   };
-  const AddressRange range{request.object, request.object + static_cast<uint64_t>(request.value)};
   // A free happens before the next allocation of the block. The object is in the block's header.
   const uint64_t block_object = request.object - 1;
 
@@ -87,20 +86,13 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
       add_heap_event(AccessKind::kFree, request.value);
       release_object(block_object);
       return 0;
-    case Service::kDiscardPages:
-      spins_.note_kernel_write(thread, range);
-      add_heap_event(AccessKind::kWrite, request.value);
-      return 0;
     case Service::kProtectPages:  // The machine has applied it.
       return 0;
+    case Service::kDiscardPages:
     case Service::kAccessMapping:
-      if (request.operand != 0) spins_.note_kernel_write(thread, range);
-      if (is_detecting_) {
-        detector_.add_kernel_access(
-            get_accessor(thread), request.operand != 0,
-            {request.object, request.object + static_cast<uint64_t>(request.value)},
-            threads_[thread].context);
-      }
+    case Service::kRevokeAccess:
+    case Service::kAliasPages:
+      execute_mapping_service(thread);
       return 0;
     case Service::kDoubleFree:
       add_heap_event(AccessKind::kUseAfterFree, 1);

@@ -18,6 +18,7 @@ const SegmentResult& MonitoringMachine::run_segment(ThreadId thread, const Conte
     // A loop with such a write is no spin. If the executors take it for one, the steps differ.
     result.has_shared_write |= effect.written.lines != 0;
   }
+  if (!get_aliases().empty()) monitored_accesses_ = get_aliases().to_canonical(monitored_accesses_);
   return result;
 }
 

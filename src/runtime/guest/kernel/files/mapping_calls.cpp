@@ -64,20 +64,31 @@ bool has_writable_alias(const Inode& inode) {
 }
 
 // Copies cannot make a store through one address appear at another. If that is needed, a real
-// memory file backs the mappings, and the schedule is not memoized.
-void share_aliased_pages(Inode& inode) {
+// memory file backs the mappings, and the schedule is not memoized. `changed` is new, or has just
+// become writable.
+void share_aliased_pages(FileMapping& changed) {
+  Inode& inode = changed.get_inode();
   if (!has_writable_alias(inode)) return;
   copy_from_mappings(inode, kAllOffsets);
   inode.content.discard_views();
   const uint64_t descriptor = forward_call(SYS_memfd_create, {to_address("")});
-  for (FileMapping* mapping = inode.mappings; mapping != nullptr; mapping = mapping->next_of_file) {
-    if (mapping->is_copy) continue;
+  const auto share_pages = [&](FileMapping& mapping) {
+    if (mapping.is_copy) return;
+    const bool was_aliased = mapping.is_aliased;
     if (forward_call(SYS_ftruncate, {descriptor, kAllOffsets.end}) < 0 ||
-        !replace_real_pages(*mapping, descriptor)) {
+        !replace_real_pages(mapping, descriptor)) {
       refuse_feature("overlapping shared mappings of a file on this machine");
     }
-    enforce_protection(*mapping, true);
+    enforce_protection(mapping, true);
+    if (was_aliased) return;
+    call_service(Service::kAliasPages, to_pointer(mapping.address), mapping.offsets.size(),
+                 Word{to_address(&inode)} << 64 | mapping.offsets.begin);
+  };
+  // The first mapping of a page keeps the host's state of its locks and atomics.
+  for (FileMapping* mapping = inode.mappings; mapping != nullptr; mapping = mapping->next_of_file) {
+    if (mapping != &changed) share_pages(*mapping);
   }
+  share_pages(changed);
   forward_call(SYS_close, {descriptor});
 }
 
@@ -138,8 +149,13 @@ void detach_mapping(FileMapping& mapping) {
   remove_mapping(mapping);
 }
 
+// Makes the end of a mapping race with the unordered accesses to it.
+void check_end_of_mapping(const FileMapping& mapping) {
+  call_service(Service::kRevokeAccess, to_pointer(mapping.address), mapping.offsets.size(), 1);
+}
+
 void free_pages(const FileMapping& mapping) {
-  access_mapping(mapping, kAllOffsets, true);
+  check_end_of_mapping(mapping);
   if (kInputFileMemory.contains(mapping.address)) {
     // The view can be mapped again, which happens after this call.
     set_page_protection(mapping, kAllOffsets, PageProtection::kNoAccess);
@@ -164,7 +180,7 @@ void detach_replaced_mappings(AddressRange addresses, const FileMapping* replace
                                mapping.is_shared &&
                                &replacement->get_inode() == &mapping.get_inode() &&
                                replacement->get_bytes(0) == mapping.get_bytes(0);
-    if (!keeps_content) access_mapping(mapping, kAllOffsets, true);
+    if (!keeps_content) check_end_of_mapping(mapping);
     mapping.get_inode().content.discard_views();
     detach_mapping(mapping);
     return 0;
@@ -222,8 +238,9 @@ int64_t create_mapping(FileMapping mapping, uint64_t flags,
   copy_from_mappings(inode, mapping.offsets);
   if (const int64_t error = allocate_pages(mapping, flags)) return error;
   copy_bytes(to_pointer(mapping.address), private_bytes.data(), private_bytes.size());
-  enforce_protection(add_mapping(mapping), true);
-  share_aliased_pages(inode);
+  FileMapping& added = add_mapping(mapping);
+  enforce_protection(added, true);
+  share_aliased_pages(added);
   return mapping.address;
 }
 
@@ -289,7 +306,7 @@ int64_t protect_mapping(FileMapping& mapping, PageProtection protection) {
   mapping.get_inode().content.discard_views();
   mapping.is_copy = !mapping.is_shared;
   if (mapping.is_shared) {
-    share_aliased_pages(mapping.get_inode());
+    share_aliased_pages(mapping);
   } else if (mapping.is_aliased) {
     copy_from_mappings(mapping.get_inode(), mapping.offsets);
     if (!replace_real_pages(mapping, -1)) return -ENOMEM;

@@ -1,7 +1,11 @@
 #include "runtime/host/machine/native/native_machine.h"
 
+#include <sys/mman.h>
+
+#include <algorithm>
 #include <csignal>
 
+#include "runtime/host/machine/native/helpers.h"
 #include "runtime/host/machine/native/segment.h"
 #include "runtime/host/machine/native/system_call_policy.h"
 
@@ -14,11 +18,46 @@ const SegmentResult& NativeMachine::run_segment(ThreadId thread, const Context& 
 
 SegmentResult& NativeMachine::run_code(ThreadId thread, const Context& context, Word reply,
                                        uint64_t code) {
+  running_thread_ = thread;
+  if (watched_alias_change_count_ != get_aliases().get_change_count()) watch_aliases();
   result_ = execute_segment(thread, context, reply, code, collector_);
   if (has_created_thread()) collector_.retain_masks();
+  if (!get_aliases().empty()) {
+    result_.accesses = canonical_accesses_ = get_aliases().to_canonical(result_.accesses);
+  }
   if (result_.request.header.service == Service::kSystemCall) handle_system_call();
   update_protections();
+  if (!get_aliases().empty()) make_request_canonical();
   return result_;
+}
+
+void NativeMachine::watch_aliases() {
+  watched_alias_change_count_ = get_aliases().get_change_count();
+  const GranuleSet& watched = get_attached_scheduler().get_detector().get_watched_granules();
+  for (const auto& [page, granules] : watched.get_granules_by_page()) {
+    for (const uint64_t address : get_aliases().list_aliases(page * kPageSize)) {
+      page_tracker->statuses[address / kPageSize].is_watched = true;
+    }
+  }
+}
+
+void NativeMachine::make_request_canonical() {
+  Request& request = result_.request;
+  RequestHeader& header = request.header;
+  constexpr std::array kServicesWithObject{Service::kNone, Service::kAcquire, Service::kRelease,
+                                           Service::kReportChange, Service::kIgnoreRange};
+  objects_[running_thread_] = {};
+  // The guest repeats a request that a signal has interrupted.
+  if (std::ranges::count(kServicesWithObject, header.service) == 0 ||
+      (header.atomic_flags & kCanonicalAddressFlag) != 0) {
+    return;
+  }
+  header.atomic_flags |= kCanonicalAddressFlag;
+  objects_[running_thread_] = {get_aliases().to_canonical(request.object), request.object};
+  request.object = objects_[running_thread_].canonical;
+  if (header.service == Service::kNone && header.operation == OperationKind::kConditionResume) {
+    request.value = get_aliases().to_canonical(static_cast<uint64_t>(request.value));
+  }
 }
 
 void NativeMachine::update_protections() {
@@ -49,7 +88,10 @@ void NativeMachine::set_system_call_result(const SystemCall& call, int64_t value
 
 void NativeMachine::handle_system_call() {
   const SystemCall call = *to_pointer<SystemCall>(result_.request.object);
-  const SystemCallResult result = execute_system_call(call);
+  SystemCallResult result = execute_system_call(call);
+  if (result.refusal == nullptr && result.value >= 0 && !update_aliases(call, result.value)) {
+    result.refusal = "unmapping more than 8 TiB of pages that have several mappings";
+  }
   if (result.snapshot_obstacle != nullptr) snapshot_obstacle_ = result.snapshot_obstacle;
   set_system_call_result(call, result.value, result_);
   if (result.refusal != nullptr) {
@@ -57,13 +99,51 @@ void NativeMachine::handle_system_call() {
   }
 }
 
+bool NativeMachine::update_aliases(const SystemCall& call, uint64_t result) {
+  const auto make_range = [](uint64_t address, uint64_t size) {
+    return AddressRange{address, address + align_up(size, kPageSize)};
+  };
+  const auto& [address, size, new_size, flags, descriptor, offset] = call.arguments;
+  PageAliases& aliases = get_aliases();
+  switch (call.number) {
+    case SYS_munmap:
+      return aliases.remove_mapping(make_range(address, size));
+    case SYS_mmap:  // The kernel model maps a real file only to replace pages by equal ones.
+      return (flags & MAP_ANONYMOUS) == 0 || aliases.remove_mapping(make_range(result, size));
+    case SYS_mremap:
+      if (result == address) return true;
+      if (!aliases.remove_mapping(make_range(result, new_size))) return false;
+      // With a size of 0, the call makes a second mapping of shared anonymous memory.
+      if (size == 0 || aliases.is_shared(address)) {
+        aliases.copy_mapping(make_range(address, new_size), result);
+      }
+      return aliases.remove_mapping(make_range(address, size));
+    default:
+      return true;
+  }
+}
+
+bool NativeMachine::access_canonical_address(uint64_t address, auto access) {
+  const PageAliases& aliases = get_aliases();
+  if (aliases.empty()) return access(address);
+  // An operation needs the permissions of the mapping that its thread has used.
+  const ObjectAddresses& object = objects_[running_thread_];
+  if (address == object.canonical) return access(object.original);
+  return (aliases.to_canonical(address) == address && access(address)) ||
+         std::ranges::any_of(aliases.list_aliases(address), access);
+}
+
 bool NativeMachine::read_word(uint64_t address, uint32_t size, Word& value) {
   value = 0;
-  return kGuestMemory.contains(address) && heddle_copy_or_fail(&value, to_pointer(address), size);
+  return kGuestMemory.contains(address) && access_canonical_address(address, [&](uint64_t source) {
+           return heddle_copy_or_fail(&value, to_pointer(source), size);
+         });
 }
 
 bool NativeMachine::write_word(const WordWrite& write) {
-  return heddle_copy_or_fail(to_pointer(write.address), &write.value, write.size);
+  return access_canonical_address(write.address, [&](uint64_t destination) {
+    return heddle_copy_or_fail(to_pointer(destination), &write.value, write.size);
+  });
 }
 
 void NativeMachine::prepare_thread(ThreadId thread) {

@@ -9,6 +9,7 @@ namespace heddle::runtime {
 
 class NativeMachine : public Machine {
  public:
+  void begin_step(ThreadId thread) override { running_thread_ = thread; }
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
   bool read_word(uint64_t address, uint32_t size, Word& value) override;
   bool write_word(const WordWrite& write) override;
@@ -30,13 +31,29 @@ class NativeMachine : public Machine {
   static void set_system_call_result(const SystemCall& call, int64_t value, SegmentResult& result);
 
  private:
+  // Of the object of a thread's pending operation.
+  struct ObjectAddresses {
+    uint64_t canonical;
+    uint64_t original;
+  };
+
   void handle_system_call();
   void update_protections();
+  // Applies a successful call. Returns false if the canonical addresses are exhausted.
+  bool update_aliases(const SystemCall& call, uint64_t result);
+  void watch_aliases();
+  void make_request_canonical();
+  // Calls access(mapped address) until it returns true. Returns whether it has.
+  bool access_canonical_address(uint64_t address, auto access);
 
   AccessCollector collector_;
   SegmentResult result_;
   PageProtections protections_;
   PageRange exempt_pages_;  // Writable during the next segment, whatever their protection.
+  ThreadId running_thread_ = 0;
+  std::array<ObjectAddresses, kMaxThreadCount> objects_{};
+  std::vector<PageAccess> canonical_accesses_;
+  size_t watched_alias_change_count_ = 0;
   ThreadId mapped_thread_count_ = 1;
   const char* snapshot_obstacle_ = nullptr;
 };
