@@ -128,6 +128,18 @@ void note_load(const Operation& operation, Store* store) {
   }
 }
 
+// Unless the operation is a store, it has read the last store up to `store_step`.
+void note_observed_store(const Operation& operation, uint32_t store_step, bool is_write) {
+  SyncState& sync = operation.sync;
+  ObservedStores* stores = sync.file_histories.find_observed_stores(sync.ended_wait_count);
+  if (stores == nullptr) return;
+  const Request& request = operation.request;
+  if (request.header.operation != OperationKind::kAtomicStore) {
+    stores->add_read(request.object, operation.thread, sync.deviations.get_step(), store_step);
+  }
+  if (is_write) stores->add_store(request.object, operation.thread, sync.deviations.get_step());
+}
+
 AtomicResult execute_at_older_position(Operation& operation, const AtomicOperands& operands,
                                        OlderPosition position) {
   const RequestHeader& header = operation.request.header;
@@ -196,6 +208,7 @@ AtomicResult execute_at_newest_position(Operation& operation, const auto& cells,
                         operands.current.get_word() != operands.expected);
   result.has_failed_spuriously = !is_load && (header.atomic_flags & kWeakExchangeFlag) != 0 &&
                                  sync.deviations.offer(ChoiceKind::kSpuriousEvent);
+  note_observed_store(operation, UINT32_MAX, !is_load && !result.has_failed_spuriously);
   if (is_load || result.has_failed_spuriously) {
     for (const SyncObject* cell : cells) acquire_source(operation, *cell, get_load_order(header));
     note_load(operation, newest);
@@ -205,14 +218,25 @@ AtomicResult execute_at_newest_position(Operation& operation, const auto& cells,
   return result;
 }
 
+void apply_kernel_stores(const Operation& operation, const auto& cells) {
+  uint64_t address = operation.request.object;
+  for (SyncObject* cell : cells) {
+    operation.sync.kernel_stores.move_clocks({address, address + cell->cell.size}, cell->clock);
+    address += cell->cell.size;
+  }
+}
+
 AtomicResult execute_on_cells(Operation& operation, const auto& cells,
                               const AtomicOperands& operands) {
   SyncState& sync = operation.sync;
   sync.visibility.order_deferred_fences(operation.thread, sync.deviations.get_step());
+  if (!sync.kernel_stores.empty()) apply_kernel_stores(operation, cells);
   Store* newest = find_newest_store(operation, cells, operands);
   if (newest != nullptr && !operation.request.header.is_silent &&
       !sync.visibility.is_known(*newest, operation.thread)) {
     if (const auto position = offer_older_positions(operation, *newest, operands.expected)) {
+      const Store& older = *position->successor->older;
+      note_observed_store(operation, older.older != nullptr ? older.step : 0, position->is_write);
       return execute_at_older_position(operation, operands, *position);
     }
   }

@@ -55,4 +55,17 @@ std::span<SyncObject*> list_atomic_cells(SyncState& sync, AddressRange range, Ce
   return {buffer.data(), cell_count};
 }
 
+void acquire_atomic_cells(SyncState& sync, ThreadId thread, AddressRange range) {
+  for (uint64_t line = range.begin / kLineSize; line * kLineSize < range.end; ++line) {
+    const uint64_t* mask = sync.cell_masks.find_value(line);
+    for_each_bit(mask != nullptr ? *mask : 0, [&](uint64_t offset) {
+      const uint64_t address = line * kLineSize + offset;
+      const SyncObject* object = sync.objects.find_value(address);
+      if (range.contains(address) && object != nullptr && object->cell.size != 0) {
+        sync.acquire_clock(thread, object->clock);
+      }
+    });
+  }
+}
+
 }  // namespace heddle::runtime

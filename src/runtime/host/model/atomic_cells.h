@@ -14,4 +14,7 @@ using CellBuffer = std::array<SyncObject*, sizeof(Word)>;
 // Creates and splits cells until some cover exactly `range`, and returns those in `buffer`.
 std::span<SyncObject*> list_atomic_cells(SyncState& sync, AddressRange range, CellBuffer& buffer);
 
+// Orders `thread` after the release sequences of the cells that start in `range`.
+void acquire_atomic_cells(SyncState& sync, ThreadId thread, AddressRange range);
+
 }  // namespace heddle::runtime

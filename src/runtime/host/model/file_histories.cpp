@@ -39,6 +39,9 @@ void FileHistories::add_change(const Call& call, uint64_t time_ns) {
       happens_before_.merge_clock(change.overwritten_clock, overwritten->clock);
     }
   }
+  if (access.can_tear && align_up(access.offsets.begin + 1, kPageSize) < access.offsets.end) {
+    undo_log_.modify(last_tearable_wait_count_) = call.ended_wait_count;
+  }
   if (access.offsets.size() == 0) return;
   // A write beyond the end of the file also creates the zeros before it.
   history.last_changes.set_value(
@@ -78,10 +81,12 @@ bool FileHistories::may_be_in_progress(const Change& write, const History& histo
     return false;
   }
   // Linux serializes the changes of a file, so the end of a later one implies that of `write`.
+  std::vector<ObservedStores::Event> changes;
   for (const Change* change = history.state.newest; change != write.older; change = change->older) {
     if (happens_before_.is_ordered(change->call.thread, change->time, read.thread)) return false;
+    changes.push_back({change->call.thread, change->call.step, change->time});
   }
-  return true;
+  return !observed_stores_.follows_any_event(read.thread, std::move(changes));
 }
 
 FileHistories::TornRead FileHistories::tear_read(const Call& call) {

@@ -9,6 +9,7 @@
 
 #include "runtime/abi/kernel_command.h"
 #include "runtime/host/detect/happens_before.h"
+#include "runtime/host/model/observed_stores.h"
 #include "runtime/host/support/interval_map.h"
 
 namespace heddle::runtime {
@@ -38,6 +39,12 @@ class FileHistories {
   // Applies to the last call of observe_changes, which must have returned true.
   TornRead tear_read(const Call& call);
 
+  // Returns null unless a write can be in progress. Otherwise the result must get all atomic
+  // operations.
+  ObservedStores* find_observed_stores(uint64_t ended_wait_count) {
+    return last_tearable_wait_count_ == ended_wait_count ? &observed_stores_ : nullptr;
+  }
+
  private:
   struct Change {
     Call call;
@@ -66,6 +73,9 @@ class FileHistories {
   HappensBefore& happens_before_;
   std::unordered_map<uint64_t, History> histories_;      // By the inode's address.
   std::array<uint64_t, kMaxThreadCount> saved_sizes_{};  // Of all writes of each thread.
+  ObservedStores observed_stores_{undo_log_, happens_before_};
+  // Call::ended_wait_count of the last write that can tear and crosses a page boundary.
+  uint64_t last_tearable_wait_count_ = UINT64_MAX;
 
   // From observe_changes to tear_read.
   const Change* torn_write_ = nullptr;

@@ -7,6 +7,7 @@
 #include "runtime/host/detect/happens_before.h"
 #include "runtime/host/model/deviation_offers.h"
 #include "runtime/host/model/file_histories.h"
+#include "runtime/host/model/kernel_stores.h"
 #include "runtime/host/model/machine.h"
 #include "runtime/host/model/store_visibility.h"
 #include "runtime/host/model/stream_calls.h"
@@ -72,6 +73,7 @@ struct SyncState {
   bool has_weak_memory = false;  // Whether stores are recorded, so that older ones can be offered.
   StoreVisibility visibility{undo_log, happens_before};
   FileHistories file_histories{undo_log, happens_before};
+  KernelStores kernel_stores{undo_log, happens_before};
   StreamCalls stream_calls{undo_log, happens_before};
   // The write that restores an object, and the stale value that it holds for one segment.
   std::optional<std::pair<WordWrite, Word>> displaced_value;

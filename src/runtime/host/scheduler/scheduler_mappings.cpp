@@ -1,5 +1,6 @@
 // The services by which the kernel model reports what a call does to mapped memory.
 
+#include "runtime/host/model/atomic_cells.h"
 #include "runtime/host/scheduler/scheduler.h"
 
 namespace heddle::runtime {
@@ -25,6 +26,9 @@ void Scheduler::execute_mapping_service(ThreadId thread) {
     } else if (is_detecting_) {
       detector_.add_kernel_access(get_accessor(thread), is_write, part, context);
     }
+    if (service != Service::kAccessMapping) return;
+    is_write ? sync_.kernel_stores.add_store(thread, part)
+             : acquire_atomic_cells(sync_, thread, part);
   });
 }
 
