@@ -1,6 +1,7 @@
 #include "runtime/guest/heap/mappings.h"
 
 #include <sys/mman.h>
+#include <sys/single_threaded.h>
 #include <sys/syscall.h>
 
 #include "runtime/guest/host_calls.h"
@@ -50,12 +51,26 @@ AddressRange get_discarded_range(const SystemCall& call) {
   }
 }
 
+bool is_valid_range(AddressRange range) {
+  return range.begin % kPageSize == 0 && range.begin < range.end &&
+         kGuestMemory.contains(range.begin) && kGuestMemory.contains(range.end);
+}
+
 }  // namespace
+
+void check_revoked_accesses(AddressRange range, int protection) {
+  // A guard page in a thread's stack is outside the live frames.
+  if (__libc_single_threaded != 0 || (protection & PROT_WRITE) != 0 || !is_valid_range(range) ||
+      kThreadAreas.get_range().contains(range.begin)) {
+    return;
+  }
+  call_service(Service::kRevokeAccess, to_pointer(range.begin), range.size(),
+               protection == PROT_NONE ? 1 : 0);
+}
 
 std::optional<int64_t> emulate_mapping_call(const SystemCall& call) {
   const AddressRange discarded = get_discarded_range(call);
-  if (discarded.begin % kPageSize == 0 && discarded.begin < discarded.end &&
-      kGuestMemory.contains(discarded.begin) && kGuestMemory.contains(discarded.end)) {
+  if (is_valid_range(discarded)) {
     call_service(Service::kDiscardPages, to_pointer(discarded.begin), discarded.size());
   }
   if (call.number == SYS_mmap) return map_anonymous_memory(call);

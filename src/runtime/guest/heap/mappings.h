@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "runtime/abi/address_space.h"
 #include "runtime/abi/request.h"
 
 namespace heddle::runtime {
@@ -9,5 +10,8 @@ namespace heddle::runtime {
 // Answers the calls on memory mappings that need no kernel, so their segments can be memoized.
 // A call that discards pages is a write to them.
 std::optional<int64_t> emulate_mapping_call(const SystemCall& call);
+
+// Makes an mprotect race with the unordered plain accesses that `protection` forbids.
+void check_revoked_accesses(AddressRange range, int protection);
 
 }  // namespace heddle::runtime

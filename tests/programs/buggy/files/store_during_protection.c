@@ -16,7 +16,7 @@ static void protect_second_page(void) {
 
 static void store_bytes(void) {
   mapping[0] = 1;
-  mapping[4096] = 1;  // finding
+  __atomic_store_n(&mapping[4096], 1, __ATOMIC_RELAXED);  // finding
 }
 
 int main(void) {

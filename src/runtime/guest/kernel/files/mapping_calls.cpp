@@ -1,7 +1,9 @@
 // mmap and its relatives, as far as they apply to mappings of files.
 
 #include <sys/mman.h>
+#include <sys/single_threaded.h>
 
+#include "runtime/guest/heap/mappings.h"
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/files/file_mappings.h"
@@ -317,9 +319,13 @@ int64_t protect_mapping(FileMapping& mapping, PageProtection protection) {
 
 int64_t protect_memory(uint64_t address, uint64_t size, int flags) {
   if ((flags & ~(PROT_READ | PROT_WRITE | PROT_EXEC)) != 0) return kNotModelled;
-  return run_range_call(SYS_mprotect, address, size, flags, [&](FileMapping& mapping) {
-    return protect_mapping(mapping, to_page_protection(flags));
-  });
+  const int64_t result = run_range_call(
+      SYS_mprotect, address, size, flags,
+      [&](FileMapping& mapping) { return protect_mapping(mapping, to_page_protection(flags)); });
+  if (result == kNotModelled && __libc_single_threaded == 0) begin_step(nullptr);
+  if (result == 0 || result == kNotModelled)
+    check_revoked_accesses({address, address + size}, flags);
+  return result;
 }
 
 // Moves the mappings at `addresses`, which `moved` describes with its new size. An empty range
