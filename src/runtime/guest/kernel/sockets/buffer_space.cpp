@@ -99,19 +99,17 @@ bool has_stream_space(const Socket& sender) {
 int append_stream_data(Socket& sender, Transfer& transfer) {
   Socket& peer = *sender.peer;
   const uint64_t capacity = get_send_capacity(sender);
-  while (transfer.get_remaining_size() != 0) {
-    if (peer.queue.get_charge() >= capacity) return -EAGAIN;
-    // A Unix socket splits a write so that its buffer holds two packets.
-    const uint64_t size =
-        std::min({transfer.get_remaining_size(), kMaxStreamPacketSize,
-                  sender.is_tcp() ? capacity - peer.queue.get_charge() : capacity / 2 - 64});
-    peer.queue.acquire_space(capacity);
-    peer.queue.append_packet(
-        transfer, size, sender.is_tcp() ? size : compute_unix_charge(size, kMaxStreamBlockSize));
-    peer.notify_waiters(kInputEvents);
-    // In Linux, input also wakes a blocked send, which then uses any free space.
-    if (!peer.waiters[1].empty() && has_stream_space(peer)) wake_threads(peer.waiters[1]);
-  }
+  if (peer.queue.get_charge() >= capacity) return -EAGAIN;
+  // A Unix socket splits a write so that its buffer holds two packets.
+  const uint64_t size =
+      std::min({transfer.get_remaining_size(), kMaxStreamPacketSize,
+                sender.is_tcp() ? capacity - peer.queue.get_charge() : capacity / 2 - 64});
+  peer.queue.acquire_space(capacity);
+  peer.queue.append_packet(transfer, size,
+                           sender.is_tcp() ? size : compute_unix_charge(size, kMaxStreamBlockSize));
+  peer.notify_waiters(kInputEvents);
+  // In Linux, input also wakes a blocked send, which then uses any free space.
+  if (!peer.waiters[1].empty() && has_stream_space(peer)) wake_threads(peer.waiters[1]);
   return 0;
 }
 

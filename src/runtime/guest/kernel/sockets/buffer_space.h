@@ -6,7 +6,7 @@
 
 namespace heddle::runtime {
 
-// Sends what fits of `transfer` to the peer of a connected stream socket. Returns 0 or -EAGAIN.
+// Sends one packet of `transfer` to the peer of a connected stream socket. Returns 0 or -EAGAIN.
 int append_stream_data(Socket& sender, Transfer& transfer);
 
 // Sends all of `transfer` as one packet and returns 0, or returns -EAGAIN.

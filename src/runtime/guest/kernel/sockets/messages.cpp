@@ -1,5 +1,7 @@
 // Sending, receiving and readiness.
 
+#include <sys/single_threaded.h>
+
 #include <algorithm>
 #include <climits>
 #include <csignal>
@@ -38,6 +40,24 @@ int64_t fail_broken_connection(Socket& socket, const Transfer& transfer) {
   return -EPIPE;
 }
 
+// Linux holds the lock of a TCP socket until a send blocks, but none between the packets of a Unix
+// socket.
+int64_t send_packets(Socket& socket, Transfer& transfer) {
+  int error = append_stream_data(socket, transfer);
+  if (transfer.get_remaining_size() == 0) return error;
+  const FileReference reference(socket);
+  while (error == 0 && transfer.get_remaining_size() != 0) {
+    if (socket.is_unix() && __libc_single_threaded == 0 && has_stream_space(socket)) {
+      begin_step(&socket);
+      if (socket.is_send_shut_down || socket.peer->is_receive_shut_down) {
+        return fail_broken_connection(socket, transfer);
+      }
+    }
+    error = append_stream_data(socket, transfer);
+  }
+  return error;
+}
+
 int64_t send_stream(Socket& socket, Transfer& transfer) {
   if (socket.is_unix() && socket.state != State::kConnected) return -ENOTCONN;
   if (socket.state != State::kConnected || socket.is_send_shut_down ||
@@ -59,7 +79,7 @@ int64_t send_stream(Socket& socket, Transfer& transfer) {
     // The space for the rest appears later, which is an event.
     socket.notify_waiters(kOutputEvents);
   }
-  return append_stream_data(socket, transfer);
+  return send_packets(socket, transfer);
 }
 
 void receive_stream(Socket& socket, Transfer& transfer) {
