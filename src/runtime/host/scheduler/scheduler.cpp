@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "runtime/host/model/atomic.h"
+#include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/support/thread_sets.h"
 #include "runtime/host/support/word_hash.h"
 
@@ -213,7 +214,10 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
     AddressRange range{request.object, request.object + operation.access_size};
     // Monitored code loads the first byte of a guard, which is no conflict while it stays 0.
     const bool is_once = kind == OperationKind::kOnceEnter || kind == OperationKind::kOnceLeave;
-    if (is_once && static_cast<uint8_t>(old_state | operation.state) == 0) ++range.begin;
+    if (is_once && monitor_marking != MonitorMarking::kOff &&
+        static_cast<uint8_t>(old_state | operation.state) == 0) {
+      ++range.begin;
+    }
     // What the operation acquires does not order its own access.
     sync_.happens_before.call_with_clock(thread, clock, [&] {
       detector_.add_atomic_access(accessor, operation.access_kind, range, suspended.context);
