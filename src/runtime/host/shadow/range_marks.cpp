@@ -1,6 +1,7 @@
 #include "runtime/host/shadow/range_marks.h"
 
 #include <algorithm>
+#include <span>
 
 namespace heddle::runtime {
 namespace {
@@ -18,18 +19,29 @@ bool try_mark_whole_page(uint64_t page, uint8_t marks) {
   return true;
 }
 
+// Moves the `marks` of the whole page to its shadow, where they can be removed from single bytes.
+void expand_page_marks(uint64_t page, uint8_t marks) {
+  PageTracker::PageStatus& status = page_tracker->statuses[page];
+  if (const uint8_t moved = status.whole_page_marks & marks) {
+    status.whole_page_marks &= ~marks;
+    mark_bytes({page * kPageSize, (page + 1) * kPageSize}, moved);
+  }
+}
+
 void mark_heap_event(AddressRange range, uint8_t marks) {
   const uint64_t page = range.begin / kPageSize;
-  PageTracker::PageStatus& status = page_tracker->statuses[page];
-  // The event removes checked accesses, so those must be in the shadow.
-  if (const uint8_t checked = status.whole_page_marks & kCheckedAccess) {
-    status.whole_page_marks &= ~kCheckedAccess;
-    mark_bytes({page * kPageSize, (page + 1) * kPageSize}, checked);
-  }
-  mark_heap_bytes(range, marks, status);
+  expand_page_marks(page, kCheckedAccess);
+  mark_heap_bytes(range, marks, page_tracker->statuses[page]);
 }
 
 }  // namespace
+
+void erase_written_marks(AddressRange range) {
+  for (uint64_t page = range.begin / kPageSize; page * kPageSize < range.end; ++page) {
+    expand_page_marks(page, kWritten);
+  }
+  for (uint8_t& marks : std::span(get_shadow(range.begin), range.size())) marks &= ~kWritten;
+}
 
 bool mark_range(AddressRange range, uint8_t marks) {
   const PageFlag required_flag = get_required_flag(marks);

@@ -17,6 +17,8 @@ inline constexpr uint8_t kRedZoneMarks = kFreed | kAllocated;
 // that were not touched before. kFreed replaces the checked accesses, and kAllocated replaces
 // kFreed. Returns whether the range may include a watched page.
 bool mark_range(AddressRange range, uint8_t marks);
+// Removes kWritten from the bytes of `range`, which the segment has marked.
+void erase_written_marks(AddressRange range);
 
 constexpr bool is_heap_event(uint8_t marks) { return (marks & (kAllocated | kFreed)) != 0; }
 constexpr PageFlag get_required_flag(uint8_t marks) {

@@ -64,6 +64,8 @@ void track_any_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_
     attached_scheduler->report_watched_access(kind, range,
                                               function != 0 ? context : get_helper_caller());
   }
+  // As in the memoizing monitor, where they are checked writes, a free erases the monitored writes.
+  if (monitor_marking == MonitorMarking::kExclusive && marks == kFreed) erase_written_marks(range);
 }
 
 void capture_unflushed_output() {
