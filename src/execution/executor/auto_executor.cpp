@@ -93,7 +93,9 @@ void AutoExecutor::check_root() {
     if (replay_.confirm_root().record.divergence) return switch_to_replay("the root diverged");
   } else if (replay_.get_record_builder().build_record({}, result) != expected) {
     return switch_to_replay("the memoized root differs from the replayed root");
-  } else if (result.initial_state_hash != replay_.get_initial_state_hash()) {
+  }
+  if (result.initial_state_hash != 0 &&
+      result.initial_state_hash != replay_.get_initial_state_hash()) {
     return switch_to_replay(
         "the program's memory differs between processes when it creates its first thread");
   }

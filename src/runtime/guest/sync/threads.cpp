@@ -26,6 +26,7 @@ void* _dl_allocate_tls(void* descriptor);
 void _dl_get_tls_static_info(size_t* size, size_t* alignment);
 void __call_tls_dtors();
 void __pthread_register_cancel(__pthread_unwind_buf_t* buffer);
+extern const uint32_t _thread_db_sizeof_pthread;
 extern const uint32_t _thread_db_pthread_tid[3];  // Size in bits, count and offset of the field.
 }
 
@@ -46,10 +47,6 @@ struct DescriptorHeader {
 
 DescriptorHeader& get_own_descriptor() {
   return *static_cast<DescriptorHeader*>(__builtin_thread_pointer());
-}
-
-void set_kernel_thread_id(uint64_t descriptor, ThreadId thread) {
-  *to_pointer<uint32_t>(descriptor + _thread_db_pthread_tid[2]) = kVirtualProcessId + thread;
 }
 
 void create_descriptor(ThreadId thread) {
@@ -155,6 +152,16 @@ AddressRange get_static_tls_range(ThreadId thread) {
   size_t alignment = 0;
   _dl_get_tls_static_info(&size, &alignment);
   return {get_thread_pointer(thread) - size, get_thread_pointer(thread)};
+}
+
+AddressRange get_main_tls_range() {
+  // glibc's size includes the thread descriptor, which is above the thread pointer.
+  const uint64_t size = get_static_tls_range(1).size() - _thread_db_sizeof_pthread;
+  return {guest_configuration.main_thread - size, guest_configuration.main_thread};
+}
+
+void set_kernel_thread_id(uint64_t descriptor, ThreadId thread) {
+  *to_pointer<uint32_t>(descriptor + _thread_db_pthread_tid[2]) = kVirtualProcessId + thread;
 }
 
 GuestThread& resolve_handle(pthread_t handle) {

@@ -6,6 +6,10 @@ namespace heddle::runtime {
 
 // For a thread other than main.
 AddressRange get_static_tls_range(ThreadId thread);
+AddressRange get_main_tls_range();
+
+// Stores the virtual ID of `thread` in glibc's thread descriptor.
+void set_kernel_thread_id(uint64_t descriptor, ThreadId thread);
 
 // Ends the schedule as a crash if `handle` is not a thread, or if the thread has been joined.
 GuestThread& resolve_handle(pthread_t handle);

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <array>
-#include <cerrno>
 
+#include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/state.h"
+#include "runtime/guest/sync/threads.h"
+#include "runtime/host/machine/native/mapping_addresses.h"
 #include "runtime/host/support/hash.h"
 #include "runtime/host/support/program_objects.h"
 
@@ -23,14 +25,22 @@ void remove_process_randomness() {
   constexpr uint64_t kGuardsOffset = 0x28;  // In the thread descriptor, by the x86-64 ABI.
   *to_pointer<std::array<uint64_t, 2>>(getauxval(AT_RANDOM)) = kGuards;
   *to_pointer<std::array<uint64_t, 2>>(guest_configuration.main_thread + kGuardsOffset) = kGuards;
+  set_kernel_thread_id(guest_configuration.main_thread, 0);
 }
 
-uint64_t hash_guest_state() {
+uint64_t hash_guest_state(const Context& main_context) {
   // Reading the rest of a large sparse table would cost more than the schedule.
   constexpr uint64_t kMaxRangeBytes = 16 * kMebibyte;
-  uint64_t hash = errno;
+  uint64_t hash = hash_bytes(&main_context, sizeof main_context);
+  // Omits the pages that are unmapped or protected.
   const auto add_range = [&](uint64_t begin, uint64_t size) {
-    hash = hash_bytes(to_pointer(begin), std::min(size, kMaxRangeBytes), hash);
+    std::array<uint8_t, kPageSize> bytes{};
+    for (const uint64_t end = begin + std::min(size, kMaxRangeBytes); begin < end; begin += size) {
+      size = std::min(end, align_up(begin + 1, kPageSize)) - begin;
+      if (heddle_copy_or_fail(bytes.data(), to_pointer(begin), size)) {
+        hash = hash_bytes(bytes.data(), size, hash);
+      }
+    }
   };
   for (const auto& objects : {list_program_objects(), list_standard_library_objects()}) {
     for (const ProgramObject& object : objects) {
@@ -43,6 +53,16 @@ uint64_t hash_guest_state() {
   add_range(to_address(&guest_process), sizeof guest_process);
   add_range(kHeaps.begin, main_thread.heap.program_arena.used_bytes);
   add_range(kLibcHeaps.begin, main_thread.heap.libc_arena.used_bytes);
+  add_range(kHugePageHeaps.begin, main_thread.heap.used_huge_page_bytes);
+  add_range(kAnonymousMappings.begin, main_thread.heap.used_mapping_bytes);
+  add_range(kKernelArenas.begin,
+            align_up(sizeof(KernelThread), kPageSize) + get_kernel_thread(0).used_bytes);
+  for (const AddressRange& range : {get_placed_mappings(), get_main_tls_range()}) {
+    add_range(range.begin, range.size());
+  }
+  if (const AddressRange stack = get_stack_range(0); stack.contains(main_context.rsp)) {
+    add_range(main_context.rsp, stack.end - main_context.rsp);
+  }
   return hash;
 }
 

@@ -4,14 +4,16 @@
 
 #include <cstdint>
 
+#include "runtime/abi/transitions.h"
+
 namespace heddle::runtime {
 
-// Replaces the kernel's AT_RANDOM bytes, and the guards that glibc derives from them, by constants.
-// Call before any constructor of the program.
+// Replaces the kernel's AT_RANDOM bytes, the guards that glibc derives from them, and main's thread
+// ID by constants. Call before any constructor of the program.
 void remove_process_randomness();
 
-// Hashes the variables of the program and of the standard libraries, and main's heap. Call while
-// main is the only thread that has run.
-uint64_t hash_guest_state();
+// Hashes the variables of the program and of the standard libraries, and main's registers, stack,
+// TLS, heap, mappings and files. Call while main is the only thread that has run.
+uint64_t hash_guest_state(const Context& main_context);
 
 }  // namespace heddle::runtime

@@ -43,10 +43,12 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     } else if (has_unwatched_suspects()) {
       obstacle_ = kSuspectedFinding;
     }
-    initial_state_hash_ = hash_guest_state();
     first_step_ = scheduler_.get_progress().step_count;
     snapshot_prefix_ = Prefix(first_prefix.begin(),
                               can_continue ? skip_early_entries(first_prefix) : first_prefix.end());
+    if (obstacle_ == nullptr && snapshot_prefix_.empty()) {
+      initial_state_hash_ = hash_guest_state(scheduler_.get_thread(0).context);
+    }
     machine_.take_snapshot(scheduler_.get_detector());
     undo_log_.start_logging();
     add_checkpoint();
@@ -69,6 +71,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
                                     scheduler_.get_sync_state().thread_count);
       }
     }
+    result.initial_state_hash = initial_state_hash_;
     ++counters_[runtime_api::kScheduleCount];
   }
 
@@ -229,7 +232,6 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     const uint32_t first_step = scheduler_.get_progress().step_count;
     const uint64_t start_ticks = __builtin_ia32_rdtsc();
     finish_schedule(scheduler_, prefix, request, *this, result);
-    result.initial_state_hash = initial_state_hash_;
     const uint32_t step_count = scheduler_.get_progress().step_count - first_step;
     counters_[runtime_api::kStepCount] += step_count;
     return {__builtin_ia32_rdtsc() - start_ticks, step_count};

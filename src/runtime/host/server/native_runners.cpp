@@ -37,7 +37,7 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
     scheduler_.start_main(start_);
     if (!request.tracks_control_plan &&
         run_sequential_steps(scheduler_, request.trace_detail, result, prefix) && prefix.empty()) {
-      result.initial_state_hash = hash_guest_state();
+      result.initial_state_hash = hash_guest_state(scheduler_.get_thread(0).context);
     }
     finish_schedule(scheduler_, prefix, request, *this, result);
     result.summary.approached_limits |= list_approached_segment_limits();

@@ -46,6 +46,8 @@ int64_t remap_to_free_address(const SystemCall& call) {
 
 }  // namespace
 
+AddressRange get_placed_mappings() { return {kPlacedMappings.begin, next_address}; }
+
 int64_t run_with_fixed_addresses(const SystemCall& call) {
   const uint64_t flags = call.arguments[3];
   if (call.number == SYS_mmap && (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_32BIT)) == 0) {
