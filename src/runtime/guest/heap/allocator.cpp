@@ -273,4 +273,12 @@ HEDDLE_EXPORT size_t malloc_usable_size(void* pointer) noexcept {
   return pointer == nullptr ? 0 : get_header(to_address(pointer)).descriptor.size;
 }
 
+// A program that replaces some of these functions forwards to glibc's second names.
+asm(R"(
+  .irp name, malloc, calloc, realloc, free, memalign, valloc, pvalloc
+    .globl __libc_\name
+    .set __libc_\name, \name
+  .endr
+)");
+
 }  // namespace heddle::runtime

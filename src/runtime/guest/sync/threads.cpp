@@ -22,7 +22,7 @@
 
 // Interfaces of glibc that no installed header declares for C++.
 extern "C" {
-void* _dl_allocate_tls(void* descriptor);
+void* _dl_allocate_tls_init(void* descriptor, bool audit_flag);
 void _dl_get_tls_static_info(size_t* size, size_t* alignment);
 void __call_tls_dtors();
 void __pthread_register_cancel(__pthread_unwind_buf_t* buffer);
@@ -33,10 +33,16 @@ extern const uint32_t _thread_db_pthread_tid[3];  // Size in bits, count and off
 namespace heddle::runtime {
 namespace {
 
+// An element of glibc's dynamic thread vector. The one before the first has the vector's length.
+struct VectorEntry {
+  size_t counter;
+  void* allocation;
+};
+
 // The start of glibc's thread descriptor (tcbhead_t), which is part of the x86-64 ABI.
 struct DescriptorHeader {
   void* thread_pointer;
-  void* dynamic_thread_vector;
+  VectorEntry* dynamic_thread_vector;
   void* self;
   int multiple_threads;
   int global_scope_flag;
@@ -49,6 +55,15 @@ DescriptorHeader& get_own_descriptor() {
   return *static_cast<DescriptorHeader*>(__builtin_thread_pointer());
 }
 
+// _dl_allocate_tls would call the program's calloc, at whose visible operations the new thread
+// could start without TLS. The runtime's calls bind to its own.
+VectorEntry* create_dynamic_thread_vector() {
+  const size_t length = get_own_descriptor().dynamic_thread_vector[-1].counter;
+  auto* entries = static_cast<VectorEntry*>(std::calloc(length + 2, sizeof(VectorEntry)));
+  entries[0].counter = length;
+  return entries + 1;
+}
+
 void create_descriptor(ThreadId thread) {
   const uint64_t address = get_thread_pointer(thread);
   if (get_static_tls_range(thread).begin < get_scope_table(thread).end) {
@@ -56,12 +71,13 @@ void create_descriptor(ThreadId thread) {
   }
   auto* descriptor = to_pointer<DescriptorHeader>(address);
   *descriptor = {.thread_pointer = descriptor,
+                 .dynamic_thread_vector = create_dynamic_thread_vector(),
                  .self = descriptor,
                  .multiple_threads = 1,
                  .stack_guard = get_own_descriptor().stack_guard,
                  .pointer_guard = get_own_descriptor().pointer_guard};
   set_kernel_thread_id(address, thread);
-  _dl_allocate_tls(descriptor);
+  _dl_allocate_tls_init(descriptor, false);
 }
 
 // Returns when the thread's routine returns or pthread_exit has unwound it.
