@@ -41,6 +41,7 @@ struct ThreadHeap {
   uint64_t used_mapping_bytes;
   uint64_t cached_large_bytes;  // In the free lists of `program_arena`.
   uint64_t quarantined_bytes;   // Of the new blocks that `is_reuse_suspended` has caused.
+  uint64_t moved_bytes;  // That realloc has moved needlessly since the thread last created one.
   HeapArena program_arena;
   HeapArena libc_arena;
 

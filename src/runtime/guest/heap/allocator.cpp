@@ -46,6 +46,9 @@ constexpr uint64_t kMaxCachedLargeBytes = 64 * kMebibyte;
 constexpr uint64_t kQuarantineDivisor = 16;
 // The start of a new block gets a pattern, so that an uninitialized lock in it is invalid.
 constexpr uint64_t kMaxPatternSize = 512;
+// realloc moves a block that could stay, which exposes stale pointers. This limit on
+// ThreadHeap::moved_bytes keeps an array that grows by single elements from taking quadratic time.
+constexpr uint64_t kMaxMovedBytes = 4 * kMebibyte;
 
 BlockHeader& get_header(uint64_t address) {
   return *to_pointer<BlockHeader>(address - sizeof(BlockHeader));
@@ -191,6 +194,13 @@ bool can_resize_in_place(BlockDescriptor descriptor, uint64_t size) {
          (!descriptor.is_large() || size > block_size / 2);
 }
 
+bool reserve_move(BlockDescriptor descriptor) {
+  uint64_t& moved_bytes = get_guest_thread().heap.moved_bytes;
+  if (moved_bytes >= kMaxMovedBytes) return false;
+  moved_bytes += descriptor.get_block_size();
+  return true;
+}
+
 }  // namespace
 
 HEDDLE_EXPORT void free(void* pointer) noexcept {
@@ -233,7 +243,7 @@ HEDDLE_EXPORT void* realloc(void* pointer, size_t size) noexcept {
     return allocate_block(size, kMinAlignment, options);
   }
   BlockDescriptor& descriptor = get_header(to_address(pointer)).descriptor;
-  if (can_resize_in_place(descriptor, size)) {
+  if (can_resize_in_place(descriptor, size) && (options.is_for_libc || !reserve_move(descriptor))) {
     // Another allocator could move the block. libc protects its own blocks by invisible locks.
     if (!options.is_for_libc) heddle_check_block_write(pointer, descriptor.size);
     heddle_mark_resized_block(pointer, descriptor, size);

@@ -231,6 +231,7 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
     get_own_descriptor().multiple_threads = 1;
   }
   ++get_guest_thread().created_thread_count;
+  get_guest_thread().heap.moved_bytes = 0;
   create_descriptor(id);
   GuestThread& thread = get_guest_thread(id);
   thread.id = id;
