@@ -31,6 +31,7 @@ using FreeLists = std::array<uint64_t, kSizeClassCount>;  // The first block of 
 
 struct HeapArena {
   uint64_t used_bytes;
+  uint64_t block_bytes;  // The sizes of the blocks that the thread has created, without headers.
   FreeLists free_lists;
 };
 

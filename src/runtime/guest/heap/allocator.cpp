@@ -12,6 +12,7 @@
 
 #include "runtime/abi/heap_block.h"
 #include "runtime/abi/libc_calls.h"
+#include "runtime/guest/kernel/core/scheduling.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/host/support/system.h"
 
@@ -66,6 +67,7 @@ uint64_t create_block(ThreadHeap& heap, BlockDescriptor descriptor, bool is_for_
   const uint64_t offset =
       align_up(used_bytes + sizeof(BlockHeader), descriptor.is_large() ? kPageSize : kMinAlignment);
   used_bytes = offset + descriptor.get_block_size() + descriptor.get_gap_size();
+  heap.get_arena(is_for_libc).block_bytes += descriptor.get_block_size();
   const AddressRange slot = (uses_huge_pages ? kHugePageHeaps
                              : is_for_libc   ? kLibcHeaps
                                              : kHeaps)
@@ -194,6 +196,15 @@ bool can_resize_in_place(BlockDescriptor descriptor, uint64_t size) {
          (!descriptor.is_large() || size > block_size / 2);
 }
 
+void add_free_blocks(const FreeLists& lists, struct mallinfo2& statistics) {
+  for (uint64_t block : lists) {
+    for (; block != 0; block = get_header(block).link) {
+      ++statistics.ordblks;
+      statistics.fordblks += get_header(block).descriptor.get_block_size();
+    }
+  }
+}
+
 bool reserve_move(BlockDescriptor descriptor) {
   uint64_t& moved_bytes = get_guest_thread().heap.moved_bytes;
   if (moved_bytes >= kMaxMovedBytes) return false;
@@ -281,6 +292,32 @@ HEDDLE_EXPORT void* pvalloc(size_t size) noexcept {
 
 HEDDLE_EXPORT size_t malloc_usable_size(void* pointer) noexcept {
   return pointer == nullptr ? 0 : get_header(to_address(pointer)).descriptor.size;
+}
+
+HEDDLE_EXPORT struct mallinfo2 mallinfo2() noexcept {
+  struct mallinfo2 statistics {};
+  for (ThreadId thread = 0, count = count_threads(); thread < count; ++thread) {
+    for (const bool is_for_libc : {false, true}) {
+      const HeapArena& arena = get_guest_thread(thread).heap.get_arena(is_for_libc);
+      statistics.arena += arena.block_bytes;
+      add_free_blocks(arena.free_lists, statistics);
+    }
+  }
+  add_free_blocks(guest_process.shared_free_lists, statistics);
+  statistics.uordblks = statistics.arena - statistics.fordblks;
+  return statistics;
+}
+
+HEDDLE_REPLACEMENT(struct mallinfo, mallinfo, void) {
+  const struct mallinfo2 statistics = mallinfo2();
+  return {.arena = static_cast<int>(statistics.arena),
+          .ordblks = static_cast<int>(statistics.ordblks),
+          .uordblks = static_cast<int>(statistics.uordblks),
+          .fordblks = static_cast<int>(statistics.fordblks)};
+}
+
+HEDDLE_EXPORT int malloc_info(int /*options*/, FILE* /*stream*/) noexcept {
+  end_schedule(Service::kRefuse, "malloc_info");
 }
 
 // A program that replaces some of these functions forwards to glibc's second names.

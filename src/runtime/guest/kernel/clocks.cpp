@@ -73,6 +73,8 @@ timespec read_clock(clockid_t clock) {
 
 }  // namespace
 
+bool is_valid_clock(clockid_t clock) { return clock <= CLOCK_BOOTTIME_ALARM || clock == CLOCK_TAI; }
+
 uint64_t to_virtual_time(clockid_t clock, timespec time) {
   return get_nanoseconds_since(get_start_time_ns(clock), time);
 }
@@ -83,6 +85,7 @@ timespec get_time_after(const timespec& duration) {
 }
 
 HEDDLE_EXPORT int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  if (!is_valid_clock(clock)) return report_through_errno(EINVAL);
   *check_array_write(time) = read_clock(clock);
   return 0;
 }
@@ -108,6 +111,8 @@ HEDDLE_EXPORT time_t time(time_t* result) noexcept {
 HEDDLE_EXPORT int clock_nanosleep(clockid_t clock, int flags, const timespec* time,
                                   timespec* remaining) {
   if (time->tv_sec < 0 || time->tv_nsec < 0 || time->tv_nsec >= kSecondNs) return EINVAL;
+  if (!is_valid_clock(clock) || clock == CLOCK_THREAD_CPUTIME_ID) return EINVAL;
+  if (is_cpu_clock(clock)) refuse_feature("clock_nanosleep on a CPU clock");
   // The operation sleeps for `value` nanoseconds, and at least until the deadline.
   const bool is_absolute = (flags & TIMER_ABSTIME) != 0;
   const uint64_t duration_ns = is_absolute ? 0 : get_nanoseconds_since(0, *time);

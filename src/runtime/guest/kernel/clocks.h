@@ -16,4 +16,6 @@ uint64_t to_virtual_time(clockid_t clock, timespec time);
 // Returns the CLOCK_MONOTONIC time that is `duration` from now. The reading has no deviations.
 timespec get_time_after(const timespec& duration);
 
+bool is_valid_clock(clockid_t clock);
+
 }  // namespace heddle::runtime

@@ -1,12 +1,16 @@
 #include "runtime/guest/kernel/machine_identity.h"
 
+#include <malloc.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/sysinfo.h>
+#include <sys/times.h>
 #include <unistd.h>
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/core/scheduling.h"
 #include "runtime/guest/kernel/core/user_memory.h"
 #include "runtime/host/support/hash.h"
 
@@ -38,8 +42,10 @@ int64_t exchange_resource_limit(uint32_t resource, uint64_t new_address, uint64_
     rlimit limit{};
     if (const int error = load_from_user(limit, to_pointer<rlimit>(new_address))) return error;
     if (limit.rlim_cur > limit.rlim_max) return -EINVAL;
-    if (resource == RLIMIT_FSIZE && limit.rlim_cur != RLIM_INFINITY)
-      refuse_feature("setrlimit with RLIMIT_FSIZE");
+    if (limit.rlim_cur != RLIM_INFINITY && (resource == RLIMIT_FSIZE || resource == RLIMIT_AS ||
+                                            resource == RLIMIT_DATA || resource == RLIMIT_NPROC)) {
+      refuse_feature("setrlimit with RLIMIT_FSIZE, RLIMIT_AS, RLIMIT_DATA or RLIMIT_NPROC");
+    }
     resource_limits.limits[resource] = limit;
   }
   return old_address != 0 ? store_result(old_address, previous) : 0;
@@ -48,6 +54,43 @@ int64_t exchange_resource_limit(uint32_t resource, uint64_t new_address, uint64_
 int64_t get_priority_limit(int policy, int real_time_limit) {
   if (policy == SCHED_FIFO || policy == SCHED_RR) return real_time_limit;
   return policy == SCHED_OTHER || policy == SCHED_BATCH || policy == SCHED_IDLE ? 0 : -EINVAL;
+}
+
+// `thread` is kMaxThreadCount for the process.
+uint64_t read_cpu_time_ns(ThreadId thread) {
+  return call_service(Service::kReadCpuClock, nullptr, thread);
+}
+
+int64_t get_resource_usage(int scope, uint64_t address) {
+  if (scope != RUSAGE_SELF && scope != RUSAGE_THREAD && scope != RUSAGE_CHILDREN) return -EINVAL;
+  rusage usage{};
+  if (scope != RUSAGE_CHILDREN) {
+    const timespec time =
+        to_timespec(read_cpu_time_ns(scope == RUSAGE_THREAD ? current_thread_id : kMaxThreadCount));
+    usage.ru_utime = {time.tv_sec, time.tv_nsec / 1000};
+    // The heap never shrinks. The constant stands for code and stacks.
+    usage.ru_maxrss = static_cast<long>((4 * kMebibyte + mallinfo2().arena) / 1024);
+  }
+  return store_result(address, usage);
+}
+
+int64_t get_process_times(uint64_t address) {
+  constexpr uint64_t kTickNs = 10'000'000;
+  if (address != 0) {
+    const tms times{.tms_utime = static_cast<clock_t>(read_cpu_time_ns(kMaxThreadCount) / kTickNs)};
+    if (const int64_t error = store_result(address, times)) return error;
+  }
+  return static_cast<int64_t>(read_virtual_time_ns() / kTickNs);
+}
+
+// These options change nothing that a test can observe, since their getters are refused.
+int64_t control_process(int option) {
+  constexpr int kSetMappingName = 0x53564d41;  // PR_SET_VMA, from Linux 5.17.
+  constexpr std::array kIgnoredOptions{PR_SET_PDEATHSIG, PR_SET_DUMPABLE,     PR_SET_TIMERSLACK,
+                                       PR_SET_PTRACER,   PR_SET_NO_NEW_PRIVS, PR_SET_THP_DISABLE,
+                                       kSetMappingName};
+  if (std::ranges::count(kIgnoredOptions, option) != 0) return 0;
+  refuse_feature(begin_message("prctl with option ").append_number(option));
 }
 
 }  // namespace
@@ -61,10 +104,14 @@ std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
       struct sysinfo machine {};
       machine.totalram = guest_configuration.settings.memory_limit_mib * kMebibyte;
       machine.freeram = machine.totalram;
-      machine.uptime = 100'000;
+      machine.uptime = get_time_after({}).tv_sec;
       machine.procs = machine.mem_unit = 1;
       return store_result(arguments[0], machine);
     }
+    case SYS_getrusage:
+      return get_resource_usage(static_cast<int>(arguments[0]), arguments[1]);
+    case SYS_times:
+      return get_process_times(arguments[0]);
     case SYS_getuid:
     case SYS_geteuid:
     case SYS_getgid:
@@ -74,9 +121,14 @@ std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
     case SYS_getgroups:
       return 0;
     case SYS_getpgrp:
-    case SYS_getpgid:
-    case SYS_getsid:
       return kVirtualProcessId;
+    case SYS_getpgid:
+    case SYS_getsid: {
+      const auto process = static_cast<pid_t>(arguments[0]);
+      if (process != 0 && process != kVirtualProcessId)
+        refuse_feature("getpgid or getsid of another process");
+      return kVirtualProcessId;
+    }
     case SYS_getrlimit:
       return exchange_resource_limit(arguments[0], 0, arguments[1]);
     case SYS_setrlimit:
@@ -84,12 +136,15 @@ std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
     case SYS_prlimit64:
       return exchange_resource_limit(arguments[1], arguments[2], arguments[3]);
     case SYS_clock_getres:
+      if (!is_valid_clock(static_cast<clockid_t>(arguments[0]))) return -EINVAL;
       return arguments[1] == 0 ? 0 : store_result(arguments[1], timespec{0, 1});
     case SYS_sched_get_priority_min:
       return get_priority_limit(static_cast<int>(arguments[0]), 1);
     case SYS_sched_get_priority_max:
       return get_priority_limit(static_cast<int>(arguments[0]), 99);
-    // These affect only residency or the process's attributes.
+    case SYS_prctl:
+      return control_process(static_cast<int>(arguments[0]));
+    // These affect only residency.
     case SYS_mlock:
     case SYS_mlock2:
     case SYS_munlock:
@@ -97,7 +152,6 @@ std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
     case SYS_munlockall:
     case SYS_mbind:
     case SYS_set_mempolicy:
-    case SYS_prctl:
       return 0;
     default:
       return std::nullopt;

@@ -208,8 +208,24 @@ int list_pending_signals(uint64_t* set) {
 }
 
 // Handlers run on the thread's own stack, which is large enough.
-int exchange_alternate_stack(const stack_t* /*stack*/, stack_t* old_stack) {
-  return old_stack != nullptr ? store_to_user(old_stack, {nullptr, SS_DISABLE, 0}) : 0;
+int exchange_alternate_stack(const stack_t* pointer, stack_t* old_stack) {
+  constexpr size_t kMinStackSize = 2048;  // The kernel's MINSIGSTKSZ.
+  KernelThread& thread = get_kernel_thread();
+  const AddressRange previous = thread.alternate_stack;
+  if (pointer != nullptr) {
+    stack_t stack{};
+    if (const int error = load_from_user(stack, pointer)) return error;
+    if (stack.ss_flags < 0) refuse_feature("sigaltstack with SS_AUTODISARM");
+    if (stack.ss_flags > SS_DISABLE) return -EINVAL;
+    if (stack.ss_flags != SS_DISABLE && stack.ss_size < kMinStackSize) return -ENOMEM;
+    const uint64_t begin = to_address(stack.ss_sp);
+    thread.alternate_stack =
+        stack.ss_flags == SS_DISABLE ? AddressRange{} : AddressRange{begin, begin + stack.ss_size};
+  }
+  const int flags = previous.size() == 0 ? SS_DISABLE : 0;
+  return old_stack != nullptr
+             ? store_to_user(old_stack, {to_pointer(previous.begin), flags, previous.size()})
+             : 0;
 }
 
 // Returns whether a call that ended with `result` restarts.

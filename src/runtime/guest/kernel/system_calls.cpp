@@ -5,10 +5,8 @@
 #include <linux/membarrier.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
-#include <sys/times.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -28,8 +26,6 @@ namespace {
 
 // Empty if the call is not one that the function models.
 using CallResult = std::optional<int64_t>;
-
-constexpr int64_t kClockTickNs = 10'000'000;
 
 template <typename Type>
 Type* get_pointer(const SystemCall& call, int index) {
@@ -101,7 +97,7 @@ CallResult emulate_scheduling_call(const SystemCall& call) {
       return -clock_nanosleep(first, static_cast<int>(call.arguments[1]),
                               get_pointer<timespec>(call, 2), get_pointer<timespec>(call, 3));
     case SYS_clock_gettime:
-      return clock_gettime(first, get_pointer<timespec>(call, 1));
+      return is_valid_clock(first) ? clock_gettime(first, get_pointer<timespec>(call, 1)) : -EINVAL;
     case SYS_gettimeofday:
       return gettimeofday(get_pointer<timeval>(call, 0), nullptr);
     case SYS_time:
@@ -147,12 +143,6 @@ CallResult emulate_identity_call(const SystemCall& call) {
       return -ENOSYS;
     case SYS_prctl:
       return emulate_thread_name_call(call);
-    case SYS_times:
-      if (auto* usage = get_pointer<tms>(call, 0)) *usage = {};
-      return static_cast<int64_t>(call_service(Service::kReadClock)) / kClockTickNs;
-    case SYS_getrusage:
-      *get_pointer<rusage>(call, 1) = {};
-      return 0;
     default:
       return std::nullopt;
   }

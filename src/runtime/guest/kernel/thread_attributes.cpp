@@ -52,16 +52,22 @@ int set_affinity(int thread_id, size_t size, const void* mask) {
   return 0;
 }
 
-int set_priority(int thread_id, const int* pointer) {
+int set_policy(int thread_id, int policy, const int* pointer) {
   int priority = 0;
   if (const int error = load_from_user(priority, pointer)) return error;
+  policy &= ~SCHED_RESET_ON_FORK;
+  const bool is_valid = policy == SCHED_FIFO || policy == SCHED_RR
+                            ? priority >= 1 && priority <= 99
+                            : priority == 0 && (policy == SCHED_OTHER || policy == SCHED_BATCH ||
+                                                policy == SCHED_IDLE);
+  if (!is_valid) return -EINVAL;
+  find_attributes(thread_id).policy = policy;
   find_attributes(thread_id).priority = priority;
   return 0;
 }
 
-int set_policy(int thread_id, uint8_t policy, const int* priority) {
-  find_attributes(thread_id).policy = policy;
-  return set_priority(thread_id, priority);
+int set_priority(int thread_id, const int* priority) {
+  return set_policy(thread_id, find_attributes(thread_id).policy, priority);
 }
 
 int set_nice_value(int /*scope*/, int thread_id, int value) {

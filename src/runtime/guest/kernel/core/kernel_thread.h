@@ -60,7 +60,8 @@ struct KernelThread {
   uint64_t awaited_signals;                   // By sigwait.
   std::optional<uint64_t> saved_signal_mask;  // While a call such as ppoll replaces the mask.
   alignas(16) std::array<char, 48> interrupted_request;
-  uint64_t remaining_sleep_ns;  // Of the last sleep that a signal has interrupted.
+  uint64_t remaining_sleep_ns;   // Of the last sleep that a signal has interrupted.
+  AddressRange alternate_stack;  // From sigaltstack, or empty.
   uint32_t used_port_count;
   bool is_interrupted;  // Its next step runs its signal handlers.
   bool is_direct_call;  // The current read, write or close is not one of libc's streams.

@@ -126,6 +126,8 @@ ThreadId find_unfinished_thread(ThreadId minimum) {
   return send_command(KernelCommand::kFindThread, nullptr, minimum);
 }
 
+ThreadId count_threads() { return send_command(KernelCommand::kCountThreads, nullptr, 0); }
+
 uint64_t read_virtual_time_ns() { return to_virtual_time(CLOCK_MONOTONIC, get_time_after({})); }
 
 uint64_t compute_deadline_ns(uint64_t duration_ns) {

@@ -53,6 +53,8 @@ void interrupt_thread(ThreadId thread);
 
 // Returns the lowest unfinished thread from `minimum` up, or ThreadSet::kEnd.
 ThreadId find_unfinished_thread(ThreadId minimum);
+// Includes the finished threads.
+ThreadId count_threads();
 
 uint64_t read_virtual_time_ns();
 

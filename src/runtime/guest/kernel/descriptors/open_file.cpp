@@ -198,7 +198,8 @@ int64_t control_device(int descriptor, uint32_t request, int* argument) {
     }
     default:
       if (file->kind != FileKind::kSocket) return -ENOTTY;
-      if (request == SIOCATMARK || request == TIOCOUTQ) return store_to_user(argument, 0);
+      if (request == SIOCATMARK) return store_to_user(argument, 0);
+      if (request == TIOCOUTQ) return store_to_user(argument, file->count_unsent_bytes());
       if (_IOC_TYPE(request) == _IOC_TYPE(SIOCGIFCONF))
         refuse_feature("ioctl on a network interface");
       return -ENOTTY;

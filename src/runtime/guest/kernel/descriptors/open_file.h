@@ -38,6 +38,7 @@ struct OpenFile {
   virtual int64_t read_bytes(Transfer& /*transfer*/) { return -EINVAL; }
   virtual int64_t write_bytes(Transfer& /*transfer*/) { return -EINVAL; }
   virtual int64_t count_readable_bytes() { return -ENOTTY; }
+  virtual uint64_t count_unsent_bytes() const { return 0; }
 
   virtual uint32_t get_events() { return kInputEvents | kOutputEvents; }
   // Orders the thread after the calls that caused `events`.

@@ -3,6 +3,7 @@
 
 #include <linux/magic.h>
 #include <sys/statfs.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <climits>
@@ -97,7 +98,7 @@ int get_volume_status(int base, const char* path, int flags, struct statfs* resu
   status.f_blocks = status.f_bfree = status.f_bavail = 1024 * kGibibyte / kPageSize;
   status.f_files = status.f_ffree = status.f_blocks;
   status.f_namelen = NAME_MAX;
-  status.f_flags = kValidFlagsFlag;
+  status.f_flags = kValidFlagsFlag | ST_NOATIME;
   return store_to_user(result, status);
 }
 

@@ -92,6 +92,13 @@ void release_unix_datagram(Socket& receiver, const SocketAddress& address) {
 
 }  // namespace
 
+uint64_t Socket::count_unsent_bytes() const {
+  if (type != SOCK_STREAM) return datagram_charge;
+  if (state != State::kConnected) return 0;
+  const uint64_t window_size = is_tcp() ? peer->get_option(SOL_SOCKET, SO_RCVBUF) / 2 : 0;
+  return std::max(peer->queue.get_charge(), window_size) - window_size;
+}
+
 bool has_stream_space(const Socket& sender) {
   return sender.peer->queue.get_charge() < get_send_capacity(sender);
 }

@@ -31,6 +31,7 @@ struct Socket final : OpenFile {
   int64_t read_bytes(Transfer& transfer) override;
   int64_t write_bytes(Transfer& transfer) override;
   int64_t count_readable_bytes() override;
+  uint64_t count_unsent_bytes() const override;
   uint32_t get_events() override;
   void acquire_events(uint32_t events) override;
   void finish_close() override;
