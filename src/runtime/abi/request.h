@@ -64,6 +64,7 @@ enum class PageProtection : uint8_t {
   kReadOnly,
   kNoAccess,
   kBeyondFile,  // As kNoAccess, but an access raises SIGBUS.
+  kOutdated,    // The model does not know the content, so an access is refused.
 };
 
 // The current step cannot have deviations. The guest must make a kFileOperation with this `value`,

@@ -160,6 +160,10 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
                          read_guest_string(machine, value) + ":" + std::to_string(operand));
     case Service::kCrash:
       if (signal == 0) return add_finding(Outcome::kCrash, text);
+      if (signal == SIGSEGV &&
+          machine.get_protection(operand / kPageSize) == PageProtection::kOutdated) {
+        return refuse_operation("a page of a writable private mapping whose file has changed");
+      }
       if (signal != SIGABRT && has_signal_handler(machine, signal)) {
         return refuse_operation("a signal handler (sigaction) for " +
                                 describe_signal(signal, operand));

@@ -10,6 +10,27 @@ FileMapping*& get_mapping_list(uint64_t address) {
   return get_kernel_thread(thread < kMaxThreadCount ? thread : 0).mappings;
 }
 
+bool has_file_content(const FileMapping& mapping, AddressRange page) {
+  uint8_t difference = 0;
+  while (page.size() != 0) {
+    const auto [expected, size] = mapping.get_inode().content.find_extent(page.begin, page.size());
+    const uint8_t* bytes = mapping.get_bytes(page.begin);
+    for (uint64_t index = 0; index < size; ++index) {
+      difference |= bytes[index] ^ (expected != nullptr ? expected[index] : 0);
+    }
+    page.begin += size;
+  }
+  return difference == 0;
+}
+
+void outdate_page(FileMapping& mapping, AddressRange page) {
+  if (mapping.outdated_offsets != nullptr && mapping.outdated_offsets->contains(page.begin)) return;
+  if (mapping.protection != PageProtection::kNoAccess && !has_file_content(mapping, page)) return;
+  if (mapping.outdated_offsets == nullptr) mapping.outdated_offsets = create_object<OffsetSet>();
+  mapping.outdated_offsets->insert(page);
+  set_page_protection(mapping, page, PageProtection::kOutdated);
+}
+
 }  // namespace
 
 FileMapping* find_mapping(AddressRange addresses) {
@@ -94,6 +115,18 @@ uint64_t fill_mapped_holes(Inode& inode, uint64_t max_size) {
   return unexamined_size;
 }
 
+void outdate_private_pages(const Inode& inode, AddressRange offsets) {
+  for (FileMapping* mapping = inode.mappings; mapping != nullptr; mapping = mapping->next_of_file) {
+    if (!mapping->is_copy) continue;
+    const AddressRange part = intersect_ranges(mapping->offsets, offsets);
+    const uint64_t end =
+        part.size() != 0 ? std::min(part.end, inode.content.get_page_aligned_size()) : 0;
+    for (uint64_t offset = part.begin & -kPageSize; offset < end; offset += kPageSize) {
+      outdate_page(*mapping, {offset, offset + kPageSize});
+    }
+  }
+}
+
 void update_mappings(const Inode& inode, AddressRange offsets, uint64_t old_size) {
   const uint64_t old_end = align_up(old_size, kPageSize);
   const uint64_t new_end = inode.content.get_page_aligned_size();
@@ -101,6 +134,7 @@ void update_mappings(const Inode& inode, AddressRange offsets, uint64_t old_size
   for (const FileMapping* mapping = inode.mappings; mapping != nullptr;
        mapping = mapping->next_of_file) {
     reload_mapping(*mapping, mapping->is_copy ? intersect_ranges(offsets, resized_pages) : offsets);
+    if (mapping->outdated_offsets != nullptr) mapping->outdated_offsets->erase(resized_pages);
     set_page_protection(*mapping, resized_pages,
                         new_end > old_end ? mapping->protection : PageProtection::kBeyondFile);
   }

@@ -30,7 +30,7 @@ AddressRange get_offsets_in_file(const FileMapping& mapping) {
 void enforce_protection(const FileMapping& mapping, bool is_enforced) {
   using enum PageProtection;
   const AddressRange in_file = get_offsets_in_file(mapping);
-  if (mapping.protection != kReadWrite) {
+  if (mapping.protection != kReadWrite || mapping.outdated_offsets != nullptr) {
     set_page_protection(mapping, in_file, is_enforced ? mapping.protection : kReadWrite);
   }
   set_page_protection(mapping, {in_file.end, kAllOffsets.end},
@@ -297,10 +297,16 @@ int64_t unmap_memory(uint64_t address, uint64_t size) {
   return run_range_call(SYS_munmap, address, size, 0, unmap_file);
 }
 
+void refuse_outdated_pages(const FileMapping& mapping) {
+  if (mapping.outdated_offsets == nullptr) return;
+  refuse_feature("mprotect or mremap of a writable private mapping whose file has changed");
+}
+
 int64_t protect_mapping(FileMapping& mapping, PageProtection protection) {
   if (protection == mapping.protection) return 0;
   const bool is_writable = protection == PageProtection::kReadWrite;
   if (is_writable && mapping.is_shared && !mapping.file->is_writable()) return -EACCES;
+  refuse_outdated_pages(mapping);
   flush_mapping(mapping);
   mapping.protection = protection;
   set_page_protection(mapping, get_offsets_in_file(mapping), protection);
@@ -346,6 +352,18 @@ int64_t move_mapping(AddressRange addresses, const FileMapping& moved) {
   return address;
 }
 
+// Returns whether the addresses of `extension` were free.
+bool extend_in_place(const FileMapping& extension) {
+  if (find_mapping(extension.get_addresses()) != nullptr) return false;
+  // The unmapped part of a view is still mapped for the real kernel.
+  FileContent& content = extension.get_inode().content;
+  const bool is_in_view = kInputFileMemory.contains(extension.address) &&
+                          content.get_view_address(0) != 0 &&
+                          extension.offsets.end <= content.get_page_aligned_size();
+  if (is_in_view) content.discard_views();
+  return create_mapping(extension, is_in_view ? MAP_FIXED : MAP_FIXED_NOREPLACE) >= 0;
+}
+
 int64_t remap_memory(uint64_t address, uint64_t old_size, uint64_t new_size, int flags) {
   old_size = align_up(old_size, kPageSize);
   new_size = align_up(new_size, kPageSize);
@@ -360,12 +378,19 @@ int64_t remap_memory(uint64_t address, uint64_t old_size, uint64_t new_size, int
     });
     return address;
   }
-  if (flags == 0 || new_size > FileContent::kMaxSize) return -ENOMEM;
+  if (new_size > FileContent::kMaxSize) return -ENOMEM;
   FileMapping moved = *mapping;
   moved.offsets.begin += address - std::exchange(moved.address, address);
   moved.offsets.end = moved.offsets.begin + new_size;
   moved.is_aliased = false;
-  return move_mapping({address, address + old_size}, moved);
+  if (flags != 0) {
+    refuse_outdated_pages(moved);
+    return move_mapping({address, address + old_size}, moved);
+  }
+  moved.address += old_size;
+  moved.offsets.begin += old_size;
+  moved.outdated_offsets = nullptr;
+  return extend_in_place(moved) ? static_cast<int64_t>(address) : -ENOMEM;
 }
 
 int64_t advise_mapping(const FileMapping& mapping, int advice) {
@@ -377,6 +402,9 @@ int64_t advise_mapping(const FileMapping& mapping, int advice) {
     observe_file(mapping.get_inode(), kMappedStoreProperty, mapping.offsets);
     copy_from_mappings(mapping.get_inode(), mapping.offsets);
     reload_mapping(mapping, get_offsets_in_file(mapping));
+    if (mapping.outdated_offsets == nullptr) return 0;
+    mapping.outdated_offsets->erase(mapping.offsets);
+    set_page_protection(mapping, get_offsets_in_file(mapping), mapping.protection);
   }
   return 0;
 }

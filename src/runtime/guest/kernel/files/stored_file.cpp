@@ -62,6 +62,7 @@ struct RegularFile final : OpenFile {
     if (end > FileContent::kMaxSize) return -EFBIG;
     if (!is_aligned(transfer, begin)) return -EINVAL;
     const FileAccess write = prepare_write(*inode, {begin, end});
+    outdate_private_pages(*inode, write.offsets);
     content.add_data_range(write.offsets);
     for (uint64_t position = begin; position < end;) {
       const FileContent::Extent extent = content.create_extent(position, end - position);
@@ -127,6 +128,7 @@ struct DeviceFile final : OpenFile {
 int truncate_inode(Inode& inode, uint64_t size) {
   if (size > FileContent::kMaxSize) return -EFBIG;
   const uint64_t old_size = inode.content.get_size();
+  if (size < old_size) outdate_private_pages(inode, {size, align_up(size, kPageSize)});
   inode.content.set_size(size);
   // Mapped pages beyond the end must hold zeros, which a later extension exposes.
   update_mappings(inode, {size, size < old_size ? align_up(old_size, kPageSize) : size}, old_size);
@@ -304,6 +306,7 @@ constinit const CallList kOpenCalls = kOpenTable;
 
 void punch_hole(Inode& inode, AddressRange offsets) {
   const uint64_t size = inode.content.get_size();
+  outdate_private_pages(inode, offsets);
   inode.content.punch_hole(offsets);
   offsets = intersect_ranges(offsets, {0, size});
   update_mappings(inode, offsets, size);
