@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "runtime/guest/kernel/modelled_calls.h"
+#include "runtime/guest/libstdcxx/library_hooks.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/machine/native/virtual_cpu.h"
@@ -108,6 +109,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   remove_process_randomness();
   replace_machine_dependent_instructions();
   redirect_libc_imports();
+  install_library_hooks();
   runtime_api::BatchRequest request;
   if (!runtime_api::receive_message(kControlDescriptor, request)) exit_process(0);
   const std::unique_ptr<ScheduleRunner> runner =

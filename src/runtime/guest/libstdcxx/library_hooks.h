@@ -1,0 +1,11 @@
+// Accesses and happens-before edges of member functions of libstdc++.so and libc++.so that the
+// runtime cannot replace by name: some are virtual and not exported, or exist only in some
+// versions.
+#pragma once
+
+namespace heddle::runtime {
+
+// For the host, after the loader has bound all symbols and before the program starts.
+void install_library_hooks();
+
+}  // namespace heddle::runtime
