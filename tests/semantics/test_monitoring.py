@@ -107,6 +107,31 @@ def test_standard_template_of_uninstrumented_object_is_monitored(client):
     assert CONFLICT_CAUSE in blocked["cause"]
 
 
+def test_temporary_block_of_monitored_code_is_no_write_after_a_fallback(client):
+    library_source = """#include <stdlib.h>
+        void use_temporary_block(void) {
+          volatile int* block = malloc(32);
+          *block = 1;
+          free((void*)block);
+        }"""
+    library = compile_text(library_source, "library.c", flags=["-O2", "-c"], instrument=False)
+    # The memoizing monitor cannot execute the mmap.
+    source = """#include <sys/mman.h>
+        #include "test_threads.h"
+        void use_temporary_block(void);
+        static atomic_bool is_ready;
+        static void prepare_table(void) {
+          is_ready = mmap(NULL, 4096, PROT_READ, MAP_SHARED | MAP_ANONYMOUS, -1, 0) != NULL;
+        }
+        int main(void) {
+          const pthread_t thread = start_thread(prepare_table);
+          while (!is_ready) use_temporary_block();
+          join_thread(thread);
+        }"""
+    run = client.explore_program(compile_text(source, flags=["-O2", str(library)]))
+    assert (run.exit_code, run.get_program()["status"]) == (0, "complete")
+
+
 def compile_with_local_static(statement):
     """Two threads run `statement` in uninstrumented code, and then use a local static."""
     library_source = f"""#include <unistd.h>

@@ -1,4 +1,4 @@
-// The zeros of calloc and a realloc in place are writes to the whole block.
+// The zeros of calloc and a realloc are writes to the whole block.
 // outcomes: data_race pass
 // bound: 0
 #include "test_threads.h"

@@ -7,8 +7,14 @@ char* block;
 char* resized_block;
 char observed;
 
-static void read_block(void) { observed = block[50]; }                   // finding
-static void resize_block(void) { resized_block = realloc(block, 101); }  // finding
+static void read_block(void) { observed = block[50]; }  // finding
+
+static void resize_block(void) {
+  // After this move, the thread resizes in place.
+  void* volatile large_block = malloc(4 << 20);
+  large_block = realloc(large_block, 4 << 20);
+  resized_block = realloc(block, 101);  // finding
+}
 
 int main(void) {
   block = calloc(100, 1);

@@ -1,0 +1,73 @@
+"""Programs whose verdict the models get wrong. docs/users lists each as a limit."""
+
+import pytest
+
+from support.compiler import compile_text
+
+HEADERS = """#include <signal.h>
+    #include <sys/stat.h>
+    #include "test_shared_memory.h"
+"""
+
+
+def explore_source(client, source):
+    return client.explore_program(compile_text(HEADERS + source))
+
+
+@pytest.mark.xfail(reason="a writable private mapping misses stores to a shared one")
+def test_private_mapping_follows_shared_mapping(client):
+    source = """int main(void) {
+        create_shared_file();
+        char* shared = map_second_page(1, PROT_READ | PROT_WRITE);
+        volatile char* copy = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE, shared_file, 4096);
+        *shared = 1;
+        assert(*copy == 1);
+      }"""
+    assert explore_source(client, source).get_program()["bugs"] == []
+
+
+@pytest.mark.xfail(reason="st_blocks counts mapped holes beyond 4 MiB as allocated")
+def test_large_mapped_hole_has_no_blocks(client):
+    source = """int main(void) {
+        create_shared_file();
+        struct stat status;
+        assert(ftruncate(shared_file, 16 << 20) == 0);
+        mmap(NULL, 16 << 20, PROT_READ | PROT_WRITE, MAP_SHARED, shared_file, 0);
+        assert(fstat(shared_file, &status) == 0 && status.st_blocks == 0);
+      }"""
+    assert explore_source(client, source).get_program()["bugs"] == []
+
+
+@pytest.mark.xfail(reason="handlers run on the thread's own stack")
+def test_handler_runs_on_alternate_stack(client):
+    source = """static char stack[1 << 16];
+      static void check_stack(int signal) {
+        assert((size_t)__builtin_frame_address(0) - (size_t)stack < sizeof stack);
+      }
+      int main(void) {
+        sigaltstack(&(stack_t){stack, 0, sizeof stack}, NULL);
+        struct sigaction action = {.sa_handler = check_stack, .sa_flags = SA_ONSTACK};
+        sigaction(SIGUSR1, &action, NULL);
+        raise(SIGUSR1);
+      }"""
+    assert explore_source(client, source).get_program()["bugs"] == []
+
+
+@pytest.mark.xfail(reason="realloc resizes in place once its thread has moved 4 MiB")
+def test_stale_pointer_after_many_reallocations(client):
+    source = """int main(void) {
+        char* volatile block = malloc(1 << 20);
+        for (int index = 0; index < 8; ++index) block = realloc(block, 1 << 20);
+        volatile char* stale_pointer = block;
+        block = realloc(block, 1 << 20);
+        *stale_pointer = 1;
+      }"""
+    assert explore_source(client, source).exit_code == 1
+
+
+@pytest.mark.xfail(reason="lstat finds an undeclared file absent, as remove_all needs")
+def test_lstat_of_undeclared_file_is_no_bug(client, tmp_path, monkeypatch):
+    (tmp_path / "rows.csv").touch()
+    monkeypatch.chdir(tmp_path)
+    source = 'int main(void) { assert(lstat("rows.csv", &(struct stat){0}) == 0); }'
+    assert explore_source(client, source).get_program()["bugs"] == []

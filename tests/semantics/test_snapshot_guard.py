@@ -1,0 +1,46 @@
+"""A snapshot must not hide a value that differs between processes, wherever main has stored it."""
+
+import pytest
+
+from support.compiler import compile_text
+
+SOURCE = """#include <sys/mman.h>
+    #include "test_entropy.h"
+    #include "test_threads.h"
+    static atomic_uint phase, value;
+    static _Thread_local unsigned thread_local_seed;
+    static unsigned* seed;
+    static void advance_phase(void) { phase = 1; phase = 2; }
+    static void check_phase(void) {
+      const unsigned current_phase = phase;
+      if (current_phase == 1) value = *seed;
+      if (current_phase == 2 && REPLAYS_ROOT) __builtin_ia32_rdtsc();
+      ++value;
+      ++value;
+    }
+    static void* map_page(int flags) {
+      return mmap(NULL, 4096, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS, -1, 0);
+    }
+    int main(void) {
+      seed = ADDRESS;
+      *seed = read_entropy();
+      RUN_THREADS(advance_phase, check_phase);
+    }"""
+
+
+@pytest.mark.parametrize(
+    ("address", "replays_root"),
+    [
+        ("&(unsigned){0}", False),
+        ("&thread_local_seed", False),
+        ("map_page(MAP_PRIVATE)", False),
+        ("map_page(MAP_SHARED)", False),
+        ("malloc(8<<20)", False),
+        ("malloc(4)", True),
+    ],
+)
+def test_seed_of_main_is_a_divergence(client, address, replays_root):
+    flags = ["-O2", f"-DADDRESS={address}", f"-DREPLAYS_ROOT={int(replays_root)}"]
+    run = client.explore_program(compile_text(SOURCE, flags=flags), options=["--jobs", 1])
+    assert run.exit_code == 3
+    assert run.get_program()["divergences"]
