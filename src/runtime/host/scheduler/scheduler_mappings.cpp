@@ -17,10 +17,11 @@ void Scheduler::execute_mapping_service(ThreadId thread) {
                                static_cast<uint64_t>(request.operand),
                                std::bind_front(&Scheduler::move_pending_objects, this));
   }
-  // The other services affect only one mapping of a page, which the detector cannot distinguish.
-  if (service != Service::kAccessMapping && aliases.is_shared(addresses.begin)) return;
-  const bool is_write = request.operand != 0;
+  const bool is_write = request.operand != 0 || service == Service::kDiscardPages;
   aliases.for_each_canonical_part(addresses, [&](AddressRange part) {
+    if (is_write) spins_.note_kernel_write(thread, part);
+    // The other services affect only one mapping of a page, which the detector cannot distinguish.
+    if (service != Service::kAccessMapping && aliases.is_shared(addresses.begin)) return;
     if (is_detecting_ && service == Service::kDiscardPages) {
       detector_.add_heap_event(get_accessor(thread), AccessKind::kWrite, part, context);
     } else if (is_detecting_) {
