@@ -7,4 +7,4 @@ heddle_add_component(program
           source_files.cpp uninstrumented_code.cpp
   LIBRARIES heddle_base)
 target_link_libraries(heddle_program PRIVATE
-  heddle_runtime_api heddle_proto PkgConfig::elfutils Zydis::Zydis)
+  heddle_runtime_api heddle_proto heddle_sandbox PkgConfig::elfutils Zydis::Zydis)

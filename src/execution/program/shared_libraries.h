@@ -19,7 +19,7 @@ struct LibraryQuery {
   std::string search_path;  // The value of LD_LIBRARY_PATH.
 };
 
-// Asks the dynamic loader for all direct and indirect dependencies, without running the program.
+// Asks the dynamic loader, in a sandbox, for all direct and indirect dependencies.
 // The loader itself is last, as kLoaderName. Throws kInvalidInput if a library is missing.
 std::vector<SharedLibrary> list_shared_libraries(const LibraryQuery& query);
 

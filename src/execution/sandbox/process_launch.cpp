@@ -77,6 +77,7 @@ struct Launch {
     umask(S_IWGRP | S_IWOTH);
     check_result(chdir(options.working_directory.c_str()), "enter the working directory");
     if (options.permits_debugger) prctl(PR_SET_PTRACER, parent_id);  // Fails without Yama.
+    if (!options.has_fixed_addresses) return;
     is_traced = ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) == 0;
     // The default personality also removes an inherited legacy layout.
     check_result(personality(is_traced ? 0 : ADDR_NO_RANDOMIZE), "get fixed addresses",
@@ -88,10 +89,16 @@ struct Launch {
     check_result(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "set no_new_privs");
     __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
     std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
-    // Without SECBIT_NOROOT, execve gives root its capabilities back.
-    if (geteuid() != 0 || prctl(PR_SET_SECUREBITS, SECBIT_NOROOT) == 0) {
-      check_result(syscall(SYS_capset, &header, capabilities.data()), "drop capabilities");
+    check_result(syscall(SYS_capget, &header, capabilities.data()), "read its capabilities");
+    // no_new_privs keeps execve from giving root its capabilities back. Without SECBIT_NOROOT,
+    // which needs CAP_SETPCAP, execve still counts that as a gain and clears ADDR_NO_RANDOMIZE.
+    if (geteuid() == 0 && options.has_fixed_addresses && !is_traced &&
+        (capabilities[0].permitted | capabilities[1].permitted) != 0) {
+      check_result(prctl(PR_SET_SECUREBITS, SECBIT_NOROOT), "get fixed addresses as root",
+                   "permit ptrace of child processes, grant CAP_SETPCAP, or use another user");
     }
+    capabilities = {};
+    check_result(syscall(SYS_capset, &header, capabilities.data()), "drop capabilities");
     check_result(syscall(SYS_landlock_restrict_self, ruleset.get(), 0), "apply Landlock rules",
                  kSandboxRemedy);
     check_result(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &filter),

@@ -38,11 +38,12 @@ SandboxedProcess::SandboxedProcess(const SandboxOptions& options) {
     }
     process_id_ = process.process_id;
     process_descriptor_ = std::move(process.process_descriptor);
-    promise.set_value();
+    const bool has_fixed_addresses = options.has_fixed_addresses;
+    promise.set_value();  // This ends the lifetime of `options`.
 
     if (process.is_traced) {
       place_libraries(Tracee(process_id_));
-    } else {
+    } else if (has_fixed_addresses) {
       log_warning("ptrace is unavailable, so addresses differ from those on other workers");
     }
     reap_process();

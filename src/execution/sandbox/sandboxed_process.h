@@ -21,6 +21,7 @@ struct SandboxOptions {
   std::vector<std::filesystem::path> readable_paths;
   std::filesystem::path working_directory;
   bool permits_debugger = false;  // Lets the caller's other children attach under Yama.
+  bool has_fixed_addresses = true;
 };
 
 struct ProcessExit {
