@@ -46,7 +46,9 @@ std::unique_ptr<Executor> SimulatedEnvironment::create_executor(const Manifest& 
     }
     ++executed_count;
   };
-  return std::make_unique<SyntheticExecutor>(program.model, on_schedule);
+  auto executor = std::make_unique<SyntheticExecutor>(program.model, on_schedule);
+  executor->change_execution = change_execution;
+  return executor;
 }
 
 }  // namespace heddle

@@ -54,7 +54,8 @@ class SimulatedEnvironment final : public WorkerEnvironment {
   uint64_t fingerprint_salt = 0;  // If nonzero, its records conflict with those of other workers.
   // Selects the schedules that fail with an infrastructure error.
   std::function<bool(const Prefix&)> is_unrunnable;
-  bool is_out_of_memory = false;  // If set, all schedules fail.
+  std::function<void(Execution&)> change_execution;  // As in SyntheticExecutor.
+  bool is_out_of_memory = false;                     // If set, all schedules fail.
 
   uint64_t executed_count = 0;
   std::map<size_t, ProgramUsage> usage_by_program;  // By the index into `programs`.

@@ -163,6 +163,7 @@ std::vector<Execution> SyntheticExecutor::execute_schedules(std::span<const Pref
       execution.output =
           format_prefix(prefix) + " failed\n" + std::string(program_.output_padding_bytes, ' ');
     }
+    if (change_execution) change_execution(execution);
   }
   return executions;
 }

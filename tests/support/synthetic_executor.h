@@ -50,7 +50,8 @@ class SyntheticExecutor final : public Executor {
   double get_cpu_seconds() const override { return 0; }
   void cancel_execution() override { is_cancelled_ = true; }
 
-  size_t max_batch_size = SIZE_MAX;  // Models a time budget that ends a call early.
+  size_t max_batch_size = SIZE_MAX;                  // Models a time budget that ends a call early.
+  std::function<void(Execution&)> change_execution;  // May be empty.
   uint64_t call_count = 0;
   uint64_t executed_count = 0;
 

@@ -64,8 +64,14 @@ void validate_run(const RunInfo& run) {
                   fmt::format("two programs are named {}; rename one", quote_text(program.name)));
     }
   }
-  require_in_range("the size of the run's description in bytes", std::ssize(encode_run(run)), 1,
-                   kMaxEncodedRunBytes);
+  // The seal and the throughput samples of a resumed run do not count.
+  if (run.generation > 1) return;
+  if (const size_t size_bytes = encode_run(run).size(); size_bytes > kMaxEncodedRunBytes) {
+    throw Error(ErrorCode::kInvalidInput,
+                fmt::format("the run's description has {} bytes, and the limit is {}; split the "
+                            "suite or shorten the names of its programs",
+                            size_bytes, kMaxEncodedRunBytes));
+  }
 }
 
 void check_semantics_version(const RunInfo& run) {

@@ -246,8 +246,9 @@ void ExecutionSlot::run_slice() {
   scope_.run_blocking_task<SliceResult>(
       [session = session_, range = range_] { return range->run_slice(*session); },
       [this](Result<SliceResult> slice) {
-        if (!slice.is_ok() || slice.get_value().is_finished) range_.reset();
-        context_.observer.handle_slice(lease_id_, std::move(slice));
+        if (!slice.is_ok()) slice = range_->abandon_range(slice.get_error().what());
+        if (slice.get_value().is_finished) range_.reset();
+        context_.observer.handle_slice(lease_id_, std::move(slice.get_value()));
         finish_step();
       });
 }

@@ -16,8 +16,7 @@ class SlotObserver {
   // Called after the download, and again after a warm-up.
   // If `prepared` is an error, storage is unreachable and the slot has dropped its assignment.
   virtual void handle_preparation(const Result<>& prepared) = 0;
-  // If `slice` is an error, the slot has dropped the range.
-  virtual void handle_slice(uint64_t lease_id, Result<SliceResult> slice) = 0;
+  virtual void handle_slice(uint64_t lease_id, SliceResult slice) = 0;
   virtual void handle_estimate(v1::EstimateReport estimate) = 0;
 };
 

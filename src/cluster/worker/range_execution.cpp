@@ -1,5 +1,7 @@
 #include "cluster/worker/range_execution.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -38,6 +40,19 @@ ChunkScope make_chunk_scope(const v1::AssignCommand& assignment, PassId pass) {
 
 }  // namespace
 
+std::string make_blocked_chunk(const ChunkScope& scope, KeyRange range, const std::string& cause) {
+  uint64_t record_count = 1;  // The root stands for every key.
+  if (scope.kind == ChunkKind::kSample) {
+    const uint64_t first_index = get_sample_index(range.begin);
+    record_count =
+        std::min<uint64_t>(get_sample_index(range.end) - first_index, kMaxBlockedPerLease);
+    range.end = make_sample_key(first_index + record_count);
+  }
+  ChunkBuilder builder(scope, range.begin);
+  for (; record_count > 0; --record_count) builder.add_record({.blocked_cause = cause});
+  return builder.finish_chunk(range.end);
+}
+
 void ExecutorSession::warm_up_executor() {
   const int64_t start_time_us = environment->get_monotonic_time_us();
   const uint64_t start_cpu_time_us = get_cpu_time_us();
@@ -75,11 +90,11 @@ uint64_t ExecutorSession::get_cpu_time_since_us(uint64_t start_cpu_time_us) cons
 RangeExecution::RangeExecution(const v1::AssignCommand& assignment, const v1::LeaseReport& lease,
                                const WorkerOptions& options)
     : lease_(lease),
+      scope_(make_chunk_scope(assignment, get_pass_id(lease))),
       is_sampling_(assignment.has_sample_depth()),
       begin_key_(decode_key(lease.range().begin())),
-      walk_(make_walk(assignment, make_chunk_scope(assignment, get_pass_id(lease)),
-                      decode_range(lease.range()))),
-      builder_(make_chunk_scope(assignment, get_pass_id(lease)), begin_key_),
+      walk_(make_walk(assignment, scope_, decode_range(lease.range()))),
+      builder_(scope_, begin_key_),
       chunk_begin_key_(begin_key_),
       chunk_interval_ms_(options.min_chunk_interval_ms),
       max_chunk_interval_ms_(options.max_chunk_interval_ms) {}
@@ -94,7 +109,7 @@ SliceResult RangeExecution::run_slice(ExecutorSession& session) {
   while (!walk_->is_finished() && elapsed_us < slice_time_us) {
     run_batch(session, lock);
     elapsed_us = session.environment->get_monotonic_time_us() - start_time_us;
-    if (builder_.is_full() || has_new_bug_) break;
+    if (builder_.is_full() || has_new_bug_ || !finished_chunks_.empty()) break;
   }
   busy_time_us_ += elapsed_us;
   const ChunkStatistics warm_up = std::exchange(session.warm_up_statistics, {});
@@ -108,12 +123,51 @@ SliceResult RangeExecution::run_slice(ExecutorSession& session) {
       std::cmp_greater_equal(chunk_statistics_.busy_time_us, chunk_interval_ms_ * 1000);
   if (remaining.begin > chunk_begin_key_ &&
       (result.is_finished || is_due || has_new_bug_ || builder_.is_full())) {
-    result.chunk = builder_.finish_chunk(remaining.begin, std::exchange(chunk_statistics_, {}));
-    chunk_begin_key_ = remaining.begin;
+    finish_chunk(std::exchange(chunk_statistics_, {}));
     has_new_bug_ = false;
     if (is_due) chunk_interval_ms_ = std::min(2 * chunk_interval_ms_, max_chunk_interval_ms_);
   }
+  result.chunks = std::exchange(finished_chunks_, {});
   return result;
+}
+
+SliceResult RangeExecution::abandon_range(const std::string& cause) {
+  const std::lock_guard lock(mutex_);
+  log_warning("abandoning a range", {{"run", lease_.program().run_id()}, {"cause", cause}});
+  KeyRange range{chunk_begin_key_, walk_->get_remaining_range().end};
+  if (!finished_chunks_.empty()) range.begin = read_chunk_header(finished_chunks_[0]).range.begin;
+  SliceResult result{.is_finished = true};
+  if (range.empty()) return result;
+  lease_.set_blocked_count(lease_.blocked_count() + 1);
+  lease_.set_has_transient_failure(true);
+  result.chunks.push_back(make_blocked_chunk(scope_, std::move(range), cause));
+  return result;
+}
+
+void RangeExecution::finish_chunk(const ChunkStatistics& statistics) {
+  Prefix cursor = walk_->get_remaining_range().begin;
+  if (cursor <= chunk_begin_key_) return;
+  finished_chunks_.push_back(builder_.finish_chunk(cursor, statistics));
+  chunk_begin_key_ = std::move(cursor);
+}
+
+void RangeExecution::store_execution(Execution& execution) {
+  Record& record = execution.record;
+  if (builder_.is_full()) finish_chunk();
+  if (builder_.add_record(record, execution.output, execution.is_reused)) return;
+  finish_chunk();
+  // The chunks whose ranges contain the ancestors have their outputs.
+  builder_.remove_ancestor_outputs();
+  if (builder_.add_record(record, execution.output, execution.is_reused)) return;
+  std::string cause = fmt::format(
+      "the switch points and findings of the schedule and its ancestors exceed the storage limit "
+      "of {} MiB; shorten the test, or fix or suppress its races",
+      kMaxChunkBytes >> 20);
+  record = {.prefix = is_sampling_ ? Prefix() : record.prefix,
+            .preemption_count = record.preemption_count,
+            .blocked_cause = std::move(cause)};
+  builder_.add_record(record);
+  lease_.set_blocked_count(lease_.blocked_count() + 1);
 }
 
 void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::mutex>& lock) {
@@ -175,9 +229,9 @@ void RangeExecution::accept_executions(ExecutorSession& session,
     if (!execution.fallback_reason) continue;
     add_fallback_count(chunk_statistics_.fallback_counts, *execution.fallback_reason, 1);
   }
-  walk_->accept_executions(std::move(executions), [&](const Execution& execution) {
+  walk_->accept_executions(std::move(executions), [&](Execution& execution) {
+    store_execution(execution);
     const Record& record = execution.record;
-    builder_.add_record(record, execution.output, execution.is_reused);
     if (!is_sampling_ &&
         (record.preemption_count < lease_.pass() || record.prefix.size() < lease_.min_length() ||
          record.prefix < begin_key_)) {

@@ -34,11 +34,15 @@ struct ExecutorSession {
 };
 
 struct SliceResult {
-  std::string chunk;  // May be empty.
+  std::vector<std::string> chunks;
   uint64_t executed_count = 0;
   bool is_finished = false;  // If so, the range has no further chunk.
   int64_t busy_time_us = 0;
 };
+
+// Returns a chunk that blocks `range`, or its first samples, with `cause`. It replaces records that
+// cannot be stored, so that the range gets a bounded number of further attempts.
+std::string make_blocked_chunk(const ChunkScope& scope, KeyRange range, const std::string& cause);
 
 // Thread-safe. The mutex is released during executor calls, so that the event loop can split the
 // range at once even if a schedule takes seconds.
@@ -49,6 +53,8 @@ class RangeExecution {
 
   // Blocks for at most about kMaxSliceTimeUs, or one schedule if that is longer.
   SliceResult run_slice(ExecutorSession& session);
+  // Ends the range after an exception of run_slice, and discards the records that are not sent.
+  SliceResult abandon_range(const std::string& cause);
 
   v1::LeaseReport build_report() const;
   bool is_finished() const;
@@ -63,11 +69,16 @@ class RangeExecution {
  private:
   void run_batch(ExecutorSession& session, std::unique_lock<std::mutex>& lock);
   void accept_executions(ExecutorSession& session, std::vector<Execution> executions);
+  // Replaces the record by a blocked one if no chunk can hold it.
+  void store_execution(Execution& execution);
+  // Ends the current chunk at the cursor, unless its range would be empty.
+  void finish_chunk(const ChunkStatistics& statistics = {});
   v1::LeaseReport build_report_locked() const;
   int64_t estimate_duration_ms(double schedule_count) const;
 
   mutable std::mutex mutex_;
   v1::LeaseReport lease_;
+  const ChunkScope scope_;
   const bool is_sampling_;
   const Prefix begin_key_;
   std::unique_ptr<RangeWalk> walk_;
@@ -76,6 +87,7 @@ class RangeExecution {
 
   ChunkBuilder builder_;
   Prefix chunk_begin_key_;
+  std::vector<std::string> finished_chunks_;  // Of the current slice.
   ChunkStatistics chunk_statistics_;
   int64_t chunk_interval_ms_;
   const int64_t max_chunk_interval_ms_;

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "base/log.h"
-#include "search/chunk/chunk.h"
 
 namespace heddle {
 namespace {
@@ -16,11 +15,12 @@ constexpr uint64_t kMaxSpoolMemoryBytes = uint64_t{64} << 20;  // Reached if the
 }  // namespace
 
 Spool::Spool(LedgerClient& ledger, std::shared_ptr<WorkerEnvironment> environment,
-             const WorkerOptions& options, RemovalHandler on_removal)
+             const WorkerOptions& options, RemovalHandler on_removal, RefusalHandler on_refusal)
     : ledger_(ledger),
       environment_(std::move(environment)),
       options_(options),
       on_removal_(std::move(on_removal)),
+      on_refusal_(std::move(on_refusal)),
       scope_(ledger.get_loop()) {
   using FileSizes = std::map<std::string, uint64_t>;
   scope_.run_blocking_task<FileSizes>(
@@ -107,8 +107,12 @@ void Spool::upload_entry(const EntryPointer& entry,
                          const std::shared_ptr<const std::string>& bytes) {
   ledger_.put_chunk(*bytes, [this, entry, bytes](const Result<>& stored) {
     if (stored.is_ok()) return remove_entry(entry, read_chunk_header(*bytes).scope.run_id);
-    // A node with another protocol version denies permission until the upgrade is finished.
     const ErrorCode code = stored.get_error().get_code();
+    if (code == ErrorCode::kInvalidInput) {
+      auto header = capture_result<ChunkHeader>([&] { return read_chunk_header(*bytes); });
+      if (header.is_ok()) on_refusal_(entry->lease_id, header.get_value(), stored.get_error());
+    }
+    // A node with another protocol version denies permission until the upgrade is finished.
     if (code != ErrorCode::kUnavailable && code != ErrorCode::kPermissionDenied) {
       return remove_entry(entry, stored.get_error());
     }

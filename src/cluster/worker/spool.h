@@ -9,6 +9,7 @@
 #include "base/metrics.h"
 #include "base/task_scope.h"
 #include "cluster/worker/worker.h"
+#include "search/chunk/chunk.h"
 #include "storage/ledger/ledger_client.h"
 
 namespace heddle {
@@ -17,9 +18,11 @@ class Spool {
  public:
   // Called when a chunk leaves the spool: with its run ID, or with the reason for discarding it.
   using RemovalHandler = std::function<void(uint64_t lease_id, Result<std::string> run_id)>;
+  // Called before the removal of an intact chunk that storage has refused as invalid.
+  using RefusalHandler = std::function<void(uint64_t lease_id, const ChunkHeader&, const Error&)>;
 
   Spool(LedgerClient& ledger, std::shared_ptr<WorkerEnvironment> environment,
-        const WorkerOptions& options, RemovalHandler on_removal);
+        const WorkerOptions& options, RemovalHandler on_removal, RefusalHandler on_refusal);
 
   void add_chunk(uint64_t lease_id, std::string bytes);
 
@@ -56,6 +59,7 @@ class Spool {
   std::shared_ptr<WorkerEnvironment> environment_;
   const WorkerOptions& options_;
   RemovalHandler on_removal_;
+  RefusalHandler on_refusal_;
 
   std::map<std::string, RunUploads> uploads_by_run_;  // Only runs with an active upload.
   uint64_t size_bytes_ = 0;

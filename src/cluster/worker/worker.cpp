@@ -37,7 +37,8 @@ class Worker::Service final : public SlotObserver {
         ledger_(loop, transport, {options_.storage_node_names}),
         artifacts_(ledger_, environment, options_.max_artifact_cache_bytes),
         spool_(ledger_, environment, options_,
-               std::bind_front(&Service::handle_chunk_removal, this)),
+               std::bind_front(&Service::handle_chunk_removal, this),
+               std::bind_front(&Service::handle_chunk_refusal, this)),
         scope_(loop) {
     for (uint32_t index = 0; index < options_.slot_count; ++index) {
       slots_.emplace_back(SlotContext{loop, options_, environment, artifacts_, spool_, *this});
@@ -60,6 +61,7 @@ class Worker::Service final : public SlotObserver {
     v1::LeaseReport report;                     // What all coordinators know, or the final one.
     int64_t start_time_ms = 0;
     size_t unacknowledged_chunk_count = 0;
+    std::set<Prefix> refused_keys;  // The begin keys of the chunks that storage has refused.
   };
 
   int64_t get_time_ms() const { return ledger_.get_loop().get_monotonic_time_ms(); }
@@ -165,19 +167,14 @@ class Worker::Service final : public SlotObserver {
     request_heartbeats();
   }
 
-  void handle_slice(uint64_t lease_id, Result<SliceResult> result) override {
-    if (!result.is_ok()) {
-      leases_.erase(lease_id);
-      return report_fault("encode a chunk", result.get_error());
-    }
-    SliceResult& slice = result.get_value();
+  void handle_slice(uint64_t lease_id, SliceResult slice) override {
     HeldLease& lease = leases_.at(lease_id);
     executed_count_ += slice.executed_count;
     executed_counter_.add_value(static_cast<double>(slice.executed_count));
     busy_time_counter_.add_value(static_cast<double>(slice.busy_time_us) / 1e6);
-    if (!slice.chunk.empty()) {
+    for (std::string& chunk : slice.chunks) {
       ++lease.unacknowledged_chunk_count;
-      spool_.add_chunk(lease_id, std::move(slice.chunk));
+      spool_.add_chunk(lease_id, std::move(chunk));
     }
     const v1::LeaseReport report = lease.execution->build_report();
     if (!slice.is_finished && !has_estimate_grown(lease.report, report)) return;
@@ -201,12 +198,24 @@ class Worker::Service final : public SlotObserver {
     add_event(event);
   }
 
+  // Without a blocked record, the range would be granted again without end.
+  void handle_chunk_refusal(uint64_t lease_id, const ChunkHeader& header, const Error& error) {
+    const auto lease = leases_.find(lease_id);
+    if (lease == leases_.end() || !lease->second.refused_keys.insert(header.range.begin).second) {
+      return;
+    }
+    ++lease->second.unacknowledged_chunk_count;
+    const std::string cause = std::string("cannot store the results: ") + error.what();
+    spool_.add_chunk(lease_id, make_blocked_chunk(header.scope, header.range, cause));
+  }
+
   void handle_chunk_removal(uint64_t lease_id, Result<std::string> run_id) {
     if (run_id.is_ok()) {
       v1::WorkerEvent event;
       event.set_uploaded_run_id(run_id.get_value());
       add_event(event);
-    } else if (lease_id == 0 || run_id.get_error().get_code() == ErrorCode::kNotFound) {
+    } else if (lease_id == 0 || run_id.get_error().get_code() == ErrorCode::kNotFound ||
+               run_id.get_error().get_code() == ErrorCode::kInvalidInput) {
       log_warning("discarding a chunk", {{"cause", run_id.get_error().what()}});
     } else {
       report_fault("store a chunk", run_id.get_error());
@@ -221,6 +230,10 @@ class Worker::Service final : public SlotObserver {
   void release_lease_if_acknowledged(uint64_t lease_id) {
     HeldLease& lease = leases_.at(lease_id);
     if (lease.execution || lease.unacknowledged_chunk_count > 0) return;
+    if (!lease.refused_keys.empty()) {
+      lease.report.set_blocked_count(lease.report.blocked_count() + lease.refused_keys.size());
+      lease.report.set_has_transient_failure(true);
+    }
     v1::WorkerEvent event;
     *event.mutable_acknowledged_lease() = std::move(lease.report);
     leases_.erase(lease_id);

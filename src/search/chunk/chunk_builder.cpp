@@ -3,11 +3,49 @@
 #include <algorithm>
 
 #include "search/chunk/chunk_layout.h"
+#include "search/chunk/chunk_summary.h"
 #include "search/chunk/encoded_record.h"
 #include "search/chunk/span_codec.h"
 #include "search/schedule/binary_codec.h"
 
 namespace heddle {
+namespace {
+
+// For the header and for the ancestors' hashes. As much again is reserved for a blocked record.
+constexpr size_t kReservedChunkBytes = size_t{512} << 10;
+
+// An upper bound on the encoding of one element of a summary, without its texts.
+size_t estimate_entry_bytes(const Prefix& prefix = {}) { return 96 + 10 * prefix.size(); }
+
+size_t estimate_summary_bytes(const RangeSummary& summary) {
+  const Tally& tally = summary.tally;
+  size_t size = summary.lengths.size() * estimate_entry_bytes();
+  size += summary.blocked_sample_cause.size();
+  for (const auto& [key, group] : tally.bugs) {
+    size += estimate_entry_bytes(group.prefix) + 2 * group.location.size() + group.message.size() +
+            group.signature.size();
+  }
+  for (const auto& [prefix, output] : tally.example_outputs) {
+    size += estimate_entry_bytes(prefix) + output.size();
+  }
+  for (const auto* counts : {&tally.suppression_counts, &tally.restricted_loop_counts}) {
+    for (const auto& [text, count] : *counts) size += estimate_entry_bytes() + text.size();
+  }
+  for (const Prefix& prefix : summary.blocked_prefixes) size += estimate_entry_bytes(prefix);
+  for (const auto& [prefix, divergence] : summary.diverged_samples) {
+    size += estimate_entry_bytes(prefix) + divergence.expected.size() + divergence.actual.size();
+  }
+  return size;
+}
+
+// An upper bound on what `record` adds to a summary, without its texts.
+size_t estimate_entry_bytes(const Record& record) {
+  return (1 + record.findings.size()) * estimate_entry_bytes(record.prefix) +
+         (record.matched_suppressions.size() + record.restricted_loops.size()) *
+             estimate_entry_bytes();
+}
+
+}  // namespace
 
 struct ChunkBuilder::State {
   // Where a record is in the columns.
@@ -17,6 +55,7 @@ struct ChunkBuilder::State {
     uint64_t fingerprint = 0;
     size_t spans_offset = 0;
     size_t texts_offset = 0;
+    size_t entry_bytes = 0;
   };
 
   // Writes the length that `prefix` shares with the previous one, then the other entries.
@@ -40,7 +79,7 @@ struct ChunkBuilder::State {
   }
 
   // Uses `prefix` instead of record.prefix, which saves a copy.
-  void append_record(const Prefix& prefix, const EncodedRecord& record) {
+  void append_record(const Prefix& prefix, const EncodedRecord& record, size_t entry_bytes) {
     if (header.scope.kind == ChunkKind::kCoverage) {
       if (prefix.size() > path.size()) {
         throw Error(ErrorCode::kInternal,
@@ -48,8 +87,9 @@ struct ChunkBuilder::State {
       }
       path.resize(prefix.size());
       path.push_back({record.preemption_count, record.flags, record.fingerprint,
-                      columns.spans.size(), columns.texts.size()});
+                      columns.spans.size(), columns.texts.size(), entry_bytes});
     }
+    total_entry_bytes += entry_bytes;
     append_prefix(prefix, record.preemption_count);
     columns.flags.push_back(static_cast<char>(record.flags));
     columns.fingerprints.append(reinterpret_cast<const char*>(&record.fingerprint),
@@ -60,8 +100,30 @@ struct ChunkBuilder::State {
     ++header.record_count;
   }
 
+  // An upper bound that counts a repeated finding each time.
+  size_t get_max_summary_bytes() const { return total_entry_bytes + 2 * columns.texts.size(); }
+
+  bool can_append_record(const Prefix& prefix, const EncodedRecord& record,
+                         size_t entry_bytes) const {
+    const size_t reserved_bytes = (record.has_flag(kBlockedFlag) ? 1 : 2) * kReservedChunkBytes;
+    const size_t max_bytes = kMaxChunkBytes - reserved_bytes;
+    const size_t record_bytes = estimate_entry_bytes(prefix) + entry_bytes + record.spans.size() +
+                                2 * record.details.size() + record.output.size();
+    if (std::max(columns.get_byte_count(), get_max_summary_bytes()) + record_bytes <= max_bytes) {
+      return true;
+    }
+    if (entry_bytes > max_bytes) return false;
+    State trial = *this;
+    trial.append_record(prefix, record, entry_bytes);
+    if (trial.columns.get_byte_count() > kMaxDecompressedChunkBytes - reserved_bytes) return false;
+    trial.header.range.end = get_end_key();
+    const std::string bytes = pack_chunk(trial.header, trial.columns);
+    return bytes.size() <= max_bytes &&
+           estimate_summary_bytes(summarize_range(bytes, trial.header.range)) <= max_bytes;
+  }
+
   // Empties the chunk, except for the proper ancestors of `begin_key`.
-  void start_chunk(const Prefix& begin_key) {
+  void start_chunk(const Prefix& begin_key, bool keeps_outputs) {
     const ChunkColumns old_columns = std::exchange(columns, {});
     const std::vector<RecordLocation> old_path = std::exchange(path, {});
     const Prefix old_prefix = std::exchange(last_prefix, {});
@@ -69,6 +131,7 @@ struct ChunkBuilder::State {
     header.range.begin = begin_key;
     header.record_count = 0;
     added_count = 0;
+    total_entry_bytes = 0;
     for (size_t depth = 0; depth < old_path.size(); ++depth) {
       const Prefix prefix(old_prefix.data(), old_prefix.data() + depth);
       if (!is_proper_ancestor(prefix, begin_key)) break;
@@ -80,14 +143,16 @@ struct ChunkBuilder::State {
       // The output is repeated too, because the chunk with the first copy may never be stored.
       BinaryReader texts(std::string_view(old_columns.texts).substr(location.texts_offset));
       if (record.has_flag(kDetailsFlag)) texts(record.details);
+      if (!keeps_outputs) record.flags &= ~kOutputFlag;
       if (record.has_flag(kOutputFlag)) texts(record.output);
-      append_record(prefix, record);
+      append_record(prefix, record, location.entry_bytes);
     }
   }
 
   ChunkHeader header;
   ChunkColumns columns;
   uint32_t added_count = 0;
+  size_t total_entry_bytes = 0;  // The sum of estimate_entry_bytes over the records with details.
   Prefix last_prefix;
   std::vector<RecordLocation> path;  // The last record and its ancestors, by depth.
   std::string span_buffer;
@@ -103,7 +168,7 @@ ChunkBuilder::ChunkBuilder(ChunkBuilder&&) noexcept = default;
 ChunkBuilder& ChunkBuilder::operator=(ChunkBuilder&&) noexcept = default;
 ChunkBuilder::~ChunkBuilder() = default;
 
-void ChunkBuilder::add_record(const Record& record, std::string_view output, bool is_reused) {
+bool ChunkBuilder::add_record(const Record& record, std::string_view output, bool is_reused) {
   EncodedRecord encoded{.preemption_count = record.preemption_count, .output = output};
   state_->details_buffer.clear();
   BinaryWriter details_writer(state_->details_buffer);
@@ -138,8 +203,15 @@ void ChunkBuilder::add_record(const Record& record, std::string_view output, boo
   if (!encoded.details.empty()) encoded.flags |= kDetailsFlag;
   if (!output.empty()) encoded.flags |= kOutputFlag;
   if (is_reused) encoded.flags |= kReusedFlag;
-  state_->append_record(record.prefix, encoded);
+  const size_t entry_bytes = encoded.details.empty() ? 0 : estimate_entry_bytes(record);
+  if (!state_->can_append_record(record.prefix, encoded, entry_bytes)) return false;
+  state_->append_record(record.prefix, encoded, entry_bytes);
   ++state_->added_count;
+  return true;
+}
+
+void ChunkBuilder::remove_ancestor_outputs() {
+  state_->start_chunk(state_->header.range.begin, /*keeps_outputs=*/false);
 }
 
 uint32_t ChunkBuilder::get_record_count() const { return state_->added_count; }
@@ -151,6 +223,7 @@ bool ChunkBuilder::is_full() const {
   return state_->added_count > 0 &&
          (byte_count >= kMaxDecompressedChunkBytes / kLimitToTargetRatio ||
           byte_count - columns.spans.size() >= kMaxChunkBytes / kLimitToTargetRatio ||
+          state_->get_max_summary_bytes() >= kMaxChunkBytes / 2 ||
           state_->header.record_count >= kMaxChunkRecordCount / kLimitToTargetRatio);
 }
 
@@ -160,7 +233,7 @@ std::string ChunkBuilder::finish_chunk(const Prefix& end_key, const ChunkStatist
   header.range.end = std::max(end_key, header.range.begin);
   header.statistics = statistics;
   std::string bytes = pack_chunk(header, state_->columns);
-  state_->start_chunk(header.range.end);
+  state_->start_chunk(header.range.end, /*keeps_outputs=*/true);
   return bytes;
 }
 

@@ -25,12 +25,16 @@ class ChunkBuilder {
   ChunkBuilder& operator=(ChunkBuilder&&) noexcept;
   ~ChunkBuilder();
 
-  void add_record(const Record& record, std::string_view output = {}, bool is_reused = false);
+  // Returns false, and adds nothing, if storage nodes would refuse the chunk or its summary as too
+  // large. A blocked record with a short cause always fits after its ancestors.
+  bool add_record(const Record& record, std::string_view output = {}, bool is_reused = false);
+  // Makes room in a chunk that has only ancestors of its begin key.
+  void remove_ancestor_outputs();
 
   // The number of add_record calls since the last chunk.
   uint32_t get_record_count() const;
 
-  // Whether the chunk has reached its target size. Finish it soon: the limit is 8 times higher.
+  // Whether the chunk has reached its target size.
   bool is_full() const;
 
   // Returns the chunk that ends at `end_key`, and starts the next one there. `end_key` is above the

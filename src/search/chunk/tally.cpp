@@ -1,6 +1,7 @@
 #include "search/chunk/tally.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "search/chunk/span_codec.h"
@@ -25,21 +26,30 @@ BugGroup& get_bug_group(Tally& tally, Outcome kind, const std::string& location)
   return tally.bugs.try_emplace({kind, location}, initial).first->second;
 }
 
-// Among executions of one schedule, the one with output is better. `finding` is a Finding or a
-// BugGroup.
-void improve_example(BugGroup& group, uint32_t preemption_count, const Prefix& prefix,
-                     uint64_t fingerprint, const auto& finding, std::string_view output) {
-  if (std::forward_as_tuple(preemption_count, prefix, output.empty(), output) >=
-      std::forward_as_tuple(group.preemption_count, group.prefix, group.output.empty(),
-                            std::string_view(group.output))) {
-    return;
+// `finding` is a Finding or a BugGroup. Returns whether a real example was replaced.
+bool improve_example(BugGroup& group, uint32_t preemption_count, const Prefix& prefix,
+                     uint64_t fingerprint, const auto& finding) {
+  if (std::tie(preemption_count, prefix) >= std::tie(group.preemption_count, group.prefix)) {
+    return false;
   }
-  group.preemption_count = preemption_count;
   group.prefix = prefix;
   group.fingerprint = fingerprint;
   group.message = finding.message;
   group.signature = finding.signature;
-  group.output = output;
+  return std::exchange(group.preemption_count, preemption_count) != UINT32_MAX;
+}
+
+// Among executions of one schedule, the lowest output that is not empty counts.
+void improve_output(Tally& tally, const Prefix& prefix, std::string_view output) {
+  std::string& kept_output = tally.example_outputs[prefix];
+  if (kept_output.empty() || output < kept_output) kept_output = output;
+}
+
+void remove_unused_outputs(Tally& tally) {
+  std::map<Prefix, std::string> outputs = std::exchange(tally.example_outputs, {});
+  for (const auto& [key, group] : tally.bugs) {
+    tally.example_outputs.insert(outputs.extract(group.prefix));
+  }
 }
 
 void merge_counts(Tally& tally, const Tally& other, auto merge_count) {
@@ -63,10 +73,19 @@ void merge_counts(Tally& tally, const Tally& other, auto merge_count) {
 }  // namespace
 
 void Tally::merge_examples(const Tally& other) {
-  for (const auto& [key, group] : other.bugs) {
-    improve_example(get_bug_group(*this, key.first, key.second), group.preemption_count,
-                    group.prefix, group.fingerprint, group, group.output);
+  bool has_replaced_example = false;
+  std::set<const std::string*> merged_outputs;
+  for (const auto& [key, example] : other.bugs) {
+    BugGroup& group = get_bug_group(*this, key.first, key.second);
+    has_replaced_example |= improve_example(group, example.preemption_count, example.prefix,
+                                            example.fingerprint, example);
+    if (group.prefix != example.prefix) continue;
+    const auto output = other.example_outputs.find(example.prefix);
+    if (output != other.example_outputs.end() && merged_outputs.insert(&output->second).second) {
+      improve_output(*this, example.prefix, output->second);
+    }
   }
+  if (has_replaced_example) remove_unused_outputs(*this);
 }
 
 void Tally::merge_tally(const Tally& other) {
@@ -93,10 +112,15 @@ void TallyBuilder::decode_details(std::string_view details) {
 void TallyBuilder::offer_example(const EncodedRecord& record) {
   if (record.details.empty()) return;
   if (record.details != details_) decode_details(record.details);
+  bool has_replaced_example = false;
+  bool needs_output = false;
   for (const auto& [group, finding] : groups_) {
-    improve_example(*group, record.preemption_count, record.prefix, record.fingerprint, *finding,
-                    record.output);
+    has_replaced_example |= improve_example(*group, record.preemption_count, record.prefix,
+                                            record.fingerprint, *finding);
+    needs_output = needs_output || (!record.output.empty() && group->prefix == record.prefix);
   }
+  if (needs_output) improve_output(tally_, record.prefix, record.output);
+  if (has_replaced_example) remove_unused_outputs(tally_);
 }
 
 void TallyBuilder::count_record(const EncodedRecord& record) {

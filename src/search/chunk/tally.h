@@ -16,11 +16,13 @@ struct Tally {
   uint64_t reused_count = 0;
   bool fairness_excluded_choice = false;
   bool has_switch_points = false;
-  // By kind and location. A group whose schedule_count is 0 has only an example.
+  // By kind and location. A group whose schedule_count is 0 has only an example. The outputs
+  // are not in the groups, because thousands of groups may have the same example.
   std::map<std::pair<Outcome, std::string>, BugGroup> bugs;
   std::map<std::string, uint64_t> suppression_counts;
   std::map<std::string, uint64_t> restricted_loop_counts;  // By source line.
   bool reached_loop_limit = false;
+  std::map<Prefix, std::string> example_outputs;  // Without the empty ones.
 
   // `other` must count a disjoint set of schedules.
   void merge_tally(const Tally& other);

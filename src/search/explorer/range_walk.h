@@ -19,8 +19,9 @@ struct RangePiece {
 // Not thread-safe, except that execute_batch may overlap with the const methods and shrink_range.
 class RangeWalk {
  public:
-  // Receives the executions in the order that ChunkBuilder requires.
-  using ExecutionSink = std::function<void(const Execution&)>;
+  // Receives the executions in the order that ChunkBuilder requires. It may replace a record by a
+  // blocked one, whose subtree the walk then skips.
+  using ExecutionSink = std::function<void(Execution&)>;
 
   virtual ~RangeWalk() = default;
 

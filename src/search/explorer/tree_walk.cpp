@@ -93,6 +93,10 @@ void TreeWalk::emit_executions(const ExecutionSink& sink) {
   while (!path_.empty() && path_.back()->is_executed && path_.back()->get_prefix() < range_.end) {
     Node* node = path_.back();
     sink(node->execution);
+    if (node->execution.record.blocked_cause) {
+      node->children.clear();
+      node->next_child = {};
+    }
     node->entry_count = node->finished_count = ++emitted_count_;
     while (node->children.empty() && append_next_child(*node) == nullptr) {
       path_.pop_back();

@@ -21,7 +21,8 @@ HEDDLE_MAP_STRUCT(ChunkStatistics, ancestor_replay_count, cpu_time_us, busy_time
                   fallback_counts);
 HEDDLE_MAP_STRUCT(ChunkHeader, scope, range, record_count, statistics);
 HEDDLE_MAP_STRUCT(Tally, schedule_count, reused_count, fairness_excluded_choice, has_switch_points,
-                  bugs, suppression_counts, restricted_loop_counts, reached_loop_limit);
+                  bugs, suppression_counts, restricted_loop_counts, reached_loop_limit,
+                  example_outputs);
 HEDDLE_MAP_STRUCT(ChildCounts, free_switch_count, preemption_count);
 HEDDLE_MAP_STRUCT(LengthSummary, schedule_count, digest, children);
 HEDDLE_MAP_STRUCT(RangeSummary, tally, children, blocked_children, primary_digest, ancestor_digest,
@@ -63,6 +64,12 @@ void decode_summary(std::string_view bytes, ChunkSummary& summary) {
     decode_message<stored::ChunkSummary>(bytes.substr(kSummaryHeader.size()), summary);
   } else {
     summary = decode_version_1_summary(bytes);
+  }
+  // Releases up to c361bf4 stored a copy of the output in each group.
+  Tally& tally = summary.records.tally;
+  for (auto& [key, group] : tally.bugs) {
+    if (group.output.empty()) continue;
+    tally.example_outputs[group.prefix] = std::exchange(group.output, {});
   }
 }
 

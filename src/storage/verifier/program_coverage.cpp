@@ -2,11 +2,27 @@
 
 #include <algorithm>
 
+#include "storage/verifier/bug_outputs.h"
+
 namespace heddle {
 
 namespace {
 
 PassId get_pass_id(const ChunkScope& scope) { return make_pass_id(scope.max_switches, scope.pass); }
+
+constexpr size_t kMaxProgramOutputBytes = size_t{64} << 20;
+
+// Copies the end of each example's output into its groups.
+void attach_outputs(Tally& tally) {
+  std::vector<BugOutput> outputs;
+  for (auto& [key, group] : tally.bugs) {
+    const auto output = tally.example_outputs.find(group.prefix);
+    if (group.schedule_count > 0 && output != tally.example_outputs.end()) {
+      outputs.push_back({&group, output->second});
+    }
+  }
+  assign_bug_outputs(outputs, kMaxProgramOutputBytes);
+}
 
 }  // namespace
 
@@ -329,6 +345,7 @@ ProgramResult ProgramCoverage::make_result(ProgramResult counts, Tally tally) co
     tally.merge_tally(samples_->totals.tally);
     add_sample_counts(result);
   }
+  attach_outputs(tally);
   for (auto& [key, group] : tally.bugs) {
     if (group.schedule_count == 0) continue;
     (group.kind == Outcome::kTimingAssumption ? result.timing_assumptions : result.bugs)

@@ -4,6 +4,7 @@
 
 #include "storage/ledger/chunk_feed.h"
 #include "storage/ledger/summary_codec.h"
+#include "storage/verifier/bug_outputs.h"
 #include "storage/verifier/chunk_stream.h"
 #include "storage/verifier/result_builder.h"
 
@@ -13,6 +14,17 @@ namespace {
 constexpr size_t kMaxConcurrentOverlaps = 16;
 constexpr size_t kMaxConcurrentAudits = 16;
 constexpr size_t kMaxConcurrentChunkSetUploads = 8;
+
+// The result must fit in an artifact, or its run could never be sealed.
+void limit_run_outputs(RunResult& result) {
+  std::vector<BugOutput> outputs;
+  for (ProgramResult& program : result.programs) {
+    for (auto* groups : {&program.bugs, &program.timing_assumptions}) {
+      for (BugGroup& group : *groups) outputs.push_back({&group, group.output});
+    }
+  }
+  assign_bug_outputs(outputs, kMaxArtifactBytes / 4);
+}
 
 }  // namespace
 
@@ -69,9 +81,11 @@ class RunVerifier::State {
                       on_done(std::monostate());
                     }));
       };
-      run_operations(
-          audit_queue_, programs_.size(), build_program,
-          chain_callback(on_result, [=](std::monostate) { on_result(std::move(*result)); }));
+      run_operations(audit_queue_, programs_.size(), build_program,
+                     chain_callback(on_result, [=](std::monostate) {
+                       limit_run_outputs(*result);
+                       on_result(std::move(*result));
+                     }));
     }));
   }
 

@@ -1,0 +1,99 @@
+// Results that are too large for one chunk, or that storage refuses.
+#include <algorithm>
+#include <random>
+
+#include "search/chunk/chunk.h"
+#include "storage/verifier/bug_outputs.h"
+#include "unit/coordinator/report_checks.h"
+
+namespace heddle {
+namespace {
+
+class SizeLimitTest : public testing::Test {
+ protected:
+  RunReport explore_program(std::function<void(Execution&)> change_execution,
+                            RunOptions options = {}) {
+    cluster_.get_environment("worker-0").change_execution = std::move(change_execution);
+    return cluster_.wait_for_run(cluster_.submit_run({program_}, std::move(options)));
+  }
+
+  SimulatedCluster cluster_{{.storage_count = 1, .coordinator_count = 1, .worker_count = 1}};
+  // Its schedules are so fast that one batch has all children of a schedule.
+  SimulatedProgram program_{{.thread_count = 2, .operation_count = 20}, {1, 1}, 2};
+  const std::vector<Record> records_ = enumerate_synthetic_records(program_.model, program_.limits);
+};
+
+TEST_F(SizeLimitTest, OneBatchFillsSeveralChunks) {
+  std::mt19937_64 random(1);
+  const RunReport report = explore_program([&](Execution& execution) {
+    execution.record.findings = {{Outcome::kAssertion, format_prefix(execution.record.prefix)}};
+    std::vector<uint64_t> words((1 << 20) / sizeof(uint64_t));
+    std::ranges::generate(words, std::ref(random));
+    execution.output.assign(reinterpret_cast<const char*>(words.data()), 1 << 20);
+  });
+  expect_complete(report, records_.size());
+  ASSERT_GT(report.result.programs[0].bugs.size(), 20);
+  for (const BugGroup& bug : report.result.programs[0].bugs) EXPECT_EQ(bug.output.size(), 1 << 20);
+}
+
+TEST_F(SizeLimitTest, AnOversizedRecordBlocksOnlyItsSubtree) {
+  program_.limits = {1, 2};
+  const std::vector<Record> records = enumerate_synthetic_records(program_.model, program_.limits);
+  const auto is_grandchild = [](const Record& record) { return record.prefix.size() == 2; };
+  const Prefix prefix{std::ranges::find_if(records, is_grandchild)->prefix.front()};
+  const size_t subtree_size = std::ranges::count_if(records, [&](const Record& record) {
+    return get_subtree_range(prefix).contains(record.prefix);
+  });
+  ASSERT_GT(subtree_size, 1);
+  const RunReport report = explore_program([&](Execution& execution) {
+    if (execution.record.prefix != prefix) return;
+    execution.record.findings = {{Outcome::kAssertion, "a.c:1", std::string(kMaxChunkBytes, 'x')}};
+  });
+  EXPECT_EQ(report.run.seal.schedule_count, records.size() - subtree_size);
+  EXPECT_EQ(cluster_.read_listing(report.run.run_id, ListingKind::kUnexplored),
+            format_prefix(prefix) + "\tblocked\n");
+  EXPECT_NE(report.result.programs[0].blocked_groups.at(0).cause.find("limit of 16 MiB"),
+            std::string::npos);
+}
+
+TEST_F(SizeLimitTest, ARefusedChunkBlocksItsRange) {
+  for (const RunOptions& options : {RunOptions{}, RunOptions{.sample = SampleSpec{20}}}) {
+    const RunReport report = explore_program(
+        [](Execution& execution) { execution.record.findings = {{static_cast<Outcome>(100)}}; },
+        options);
+    EXPECT_NE(report.result.programs[0].blocked_groups.at(0).cause.find("an outcome is unknown"),
+              std::string::npos);
+  }
+}
+
+TEST_F(SizeLimitTest, ARecordThatCannotBeEncodedBlocksItsRange) {
+  const RunReport report = explore_program([&](Execution& execution) {
+    if (execution.record.prefix == records_.back().prefix) execution.record.switch_points = {{}};
+  });
+  const ProgramResult& result = report.result.programs[0];
+  EXPECT_NE(result.blocked_groups.at(0).cause.find("invalid switch point"), std::string::npos);
+  EXPECT_EQ(result.blocked_groups.at(0).prefix_count, result.unexplored_prefix_count);
+}
+
+TEST_F(SizeLimitTest, ARunWithTheLargestDescriptionCanBeResumed) {
+  RunOptions options{.label = std::string(1'000'000, 'x')};
+  std::string run_id;
+  while (get_error_code([&] { run_id = cluster_.submit_run({program_}, options); })) {
+    options.label.resize(options.label.size() - 20);
+  }
+  cluster_.wait_for_run(run_id);
+  cluster_.resume_run(run_id);
+  expect_complete(cluster_.wait_for_run(run_id), records_.size());
+}
+
+TEST(BugOutputsTest, TheLongestOutputsKeepTheirEnds) {
+  std::vector<BugGroup> groups(3);
+  std::vector<BugOutput> outputs{{&groups[0], "abcdef"}, {&groups[1], "g"}, {&groups[2], "hijk"}};
+  assign_bug_outputs(outputs, 11);
+  EXPECT_EQ(groups[0].output + groups[1].output + groups[2].output, "abcdefghijk");
+  assign_bug_outputs(outputs, 8);
+  EXPECT_EQ(groups[0].output + groups[1].output + groups[2].output, "defgijk");
+}
+
+}  // namespace
+}  // namespace heddle
