@@ -30,6 +30,7 @@ class DiscardingStore final : public FileStore {
   std::string read_file(const std::string&) override { return {}; }
   void write_file(const std::string&, std::string_view) override {}
   void remove_file(const std::string&) override {}
+  uint64_t get_available_bytes() override { return 0; }
 };
 
 class SyntheticEnvironment final : public WorkerEnvironment {

@@ -13,8 +13,16 @@ std::string MemoryFileStore::read_file(const std::string& name) {
   return files.at(name);
 }
 
+uint64_t MemoryFileStore::get_available_bytes() {
+  uint64_t used_bytes = 0;
+  for (const auto& [name, bytes] : files) used_bytes += bytes.size();
+  return is_full ? 0 : capacity_bytes - used_bytes;
+}
+
 void MemoryFileStore::write_file(const std::string& name, std::string_view bytes) {
-  if (is_full) throw Error(ErrorCode::kUnavailable, "No space left on device");
+  if (bytes.size() > get_available_bytes()) {
+    throw Error(ErrorCode::kUnavailable, "No space left on device");
+  }
   files[name] = bytes;
 }
 

@@ -28,8 +28,10 @@ class MemoryFileStore final : public FileStore {
   std::string read_file(const std::string& name) override;
   void write_file(const std::string& name, std::string_view bytes) override;
   void remove_file(const std::string& name) override { files.erase(name); }
+  uint64_t get_available_bytes() override;
 
   std::map<std::string, std::string> files;
+  uint64_t capacity_bytes = uint64_t{1} << 40;
   bool is_full = false;
 };
 

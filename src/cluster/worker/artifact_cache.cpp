@@ -3,14 +3,16 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/log.h"
 
 namespace heddle {
 namespace {
 
 constexpr int64_t kPinnedUseTime = INT64_MAX;
 
-// Removes files until the store holds at most `max_size_bytes`, and returns their names. Files
-// without a use time, which are from before the restart, go first.
+// Removes files until the store holds at most `max_size_bytes`, and returns their names. It also
+// leaves as much space free as it holds, for the spool and the work directory. Files without a use
+// time, which are from before the restart, go first.
 std::vector<std::string> evict_files(FileStore& store, std::map<std::string, int64_t> use_times_ms,
                                      uint64_t max_size_bytes) {
   const std::map<std::string, uint64_t> sizes = store.list_file_sizes();
@@ -20,6 +22,7 @@ std::vector<std::string> evict_files(FileStore& store, std::map<std::string, int
     names_by_use_time.emplace(use_times_ms[name], name);
     total_bytes += size;
   }
+  max_size_bytes = std::min(max_size_bytes, (total_bytes + store.get_available_bytes()) / 2);
   std::vector<std::string> evicted_names;
   for (const auto& [use_time_ms, name] : names_by_use_time) {
     if (total_bytes <= max_size_bytes || use_time_ms == kPinnedUseTime) break;
@@ -62,7 +65,14 @@ void ArtifactCache::fetch_files(const PinnedManifest& manifest) {
   Request& request = requests_.front();
   std::erase_if(pinned_manifests_, [](const auto& entry) { return entry.second.expired(); });
   pinned_manifests_[request.manifest_id] = request.manifest = manifest;
-  for (const std::string& hash : list_file_hashes(*manifest)) {
+  if (!std::exchange(is_invalidated_, false)) return list_missing_files();
+  use_times_ms_.clear();
+  enforce_size_limit(0, [this] { list_missing_files(); });
+}
+
+void ArtifactCache::list_missing_files() {
+  Request& request = requests_.front();
+  for (const std::string& hash : list_file_hashes(*request.manifest)) {
     if (const auto cached = use_times_ms_.find(hash); cached != use_times_ms_.end()) {
       cached->second = scope_.get_time_ms();
     } else {
@@ -75,7 +85,8 @@ void ArtifactCache::fetch_files(const PinnedManifest& manifest) {
 void ArtifactCache::fetch_next_file() {
   Request& request = requests_.front();
   if (request.missing_hashes.empty()) {
-    return request.has_stored_file ? enforce_size_limit() : finish_request(request.manifest);
+    const auto finish = [this] { finish_request(requests_.front().manifest); };
+    return request.has_stored_file ? enforce_size_limit(max_size_bytes_, finish) : finish();
   }
   const std::string hash = request.missing_hashes.back();
   request.missing_hashes.pop_back();
@@ -112,7 +123,7 @@ void ArtifactCache::store_file(const std::string& hash, std::string bytes) {
 }
 
 // This lists the whole cache, so it runs once per program and not once per file.
-void ArtifactCache::enforce_size_limit() {
+void ArtifactCache::enforce_size_limit(uint64_t max_size_bytes, EventLoop::Task on_done) {
   std::map<std::string, int64_t> use_times_ms = use_times_ms_;
   for (const auto& [manifest_id, pinned] : pinned_manifests_) {
     if (const PinnedManifest manifest = pinned.lock()) {
@@ -121,16 +132,17 @@ void ArtifactCache::enforce_size_limit() {
     }
   }
   scope_.run_blocking_task<std::vector<std::string>>(
-      [environment = environment_, use_times_ms, max_size_bytes = max_size_bytes_] {
+      [environment = environment_, use_times_ms, max_size_bytes] {
         return evict_files(environment->get_artifact_store(), use_times_ms, max_size_bytes);
       },
-      [this](Result<std::vector<std::string>> evicted_names) {
-        if (!evicted_names.is_ok()) {
-          invalidate_files();  // It is unknown which files were evicted.
-          return finish_request(Error(ErrorCode::kInternal, evicted_names.get_error().what()));
+      [this, on_done = std::move(on_done)](Result<std::vector<std::string>> evicted_names) {
+        if (evicted_names.is_ok()) {
+          for (const std::string& name : evicted_names.get_value()) use_times_ms_.erase(name);
+        } else {
+          log_warning("cannot evict cached files", {{"cause", evicted_names.get_error().what()}});
+          use_times_ms_.clear();  // It is unknown which files were evicted.
         }
-        for (const std::string& name : evicted_names.get_value()) use_times_ms_.erase(name);
-        finish_request(requests_.front().manifest);
+        on_done();
       });
 }
 

@@ -23,8 +23,8 @@ class ArtifactCache {
   // Fails with kUnavailable only if storage is unreachable; a local failure is kInternal.
   void fetch_program(const std::string& manifest_id, Callback<PinnedManifest> on_manifest);
 
-  // Makes the next fetches check the files on disk again.
-  void invalidate_files() { use_times_ms_.clear(); }
+  // Makes the next fetch evict all unused files, and the next fetches check the others again.
+  void invalidate_files() { is_invalidated_ = true; }
 
  private:
   struct Request {
@@ -38,10 +38,11 @@ class ArtifactCache {
   // These work on the first request.
   void fetch_manifest();
   void fetch_files(const PinnedManifest& manifest);
+  void list_missing_files();
   void fetch_next_file();
   void download_file(const std::string& hash);
   void store_file(const std::string& hash, std::string bytes);
-  void enforce_size_limit();
+  void enforce_size_limit(uint64_t max_size_bytes, EventLoop::Task on_done);
   void finish_request(Result<PinnedManifest> result);
 
   LedgerClient& ledger_;
@@ -50,6 +51,7 @@ class ArtifactCache {
   std::deque<Request> requests_;
   std::map<std::string, std::weak_ptr<const Manifest>> pinned_manifests_;
   std::map<std::string, int64_t> use_times_ms_;  // Of the files that are verified to be intact.
+  bool is_invalidated_ = false;
   TaskScope scope_;
 };
 

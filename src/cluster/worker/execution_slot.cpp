@@ -154,7 +154,7 @@ void ExecutionSlot::leave_session() {
   manifest_.reset();
 }
 
-void ExecutionSlot::prepare_session() {
+void ExecutionSlot::prepare_session(bool is_retry) {
   is_session_stale_ = false;
   earlier_use_time_ms_ = 0;
   if (retained_ && is_same_program(retained_->program, assignment_.program())) {
@@ -166,7 +166,7 @@ void ExecutionSlot::prepare_session() {
     context_.observer.handle_preparation(std::monostate{});
     return finish_step();
   }
-  const auto on_manifest = [this](Result<PinnedManifest> manifest) {
+  const auto on_manifest = [this, is_retry](Result<PinnedManifest> manifest) {
     if (is_session_stale_) return finish_step();
     if (manifest.is_ok()) {
       manifest_ = manifest.get_value();
@@ -181,15 +181,17 @@ void ExecutionSlot::prepare_session() {
           session->executor =
               session->environment->create_executor(*manifest.get_value(), use_replay);
         },
-        [this, session](const Result<>& created) {
+        [this, session, is_retry](const Result<>& created) {
           if (created.is_ok()) {
             scope_.post_task(kWarmUpDelayMs, [this, session] {
               is_warm_up_due_ |= session_ == session;
               start_next_step();
             });
           } else {
-            session->creation_error = created.get_error().what();
+            // The cause may be a damaged file or a full disk, and the cache can repair both.
             context_.artifacts.invalidate_files();
+            if (!is_retry && !is_session_stale_) return prepare_session(/*is_retry=*/true);
+            session->creation_error = created.get_error().what();
             scope_.post_task(kPreparationRetryDelayMs, [this, session] {
               is_session_stale_ |= session_ == session;
               start_next_step();
@@ -246,7 +248,12 @@ void ExecutionSlot::run_slice() {
   scope_.run_blocking_task<SliceResult>(
       [session = session_, range = range_] { return range->run_slice(*session); },
       [this](Result<SliceResult> slice) {
-        if (!slice.is_ok()) slice = range_->abandon_range(slice.get_error().what());
+        if (!slice.is_ok()) {
+          is_session_stale_ = true;
+          estimate_budget_ms_.reset();
+          context_.artifacts.invalidate_files();
+          slice = range_->abandon_range(slice.get_error().what());
+        }
         if (slice.get_value().is_finished) range_.reset();
         context_.observer.handle_slice(lease_id_, std::move(slice.get_value()));
         finish_step();

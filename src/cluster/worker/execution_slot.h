@@ -61,7 +61,7 @@ class ExecutionSlot {
   void update_retained_session(const v1::ProgramReference& next_program);
   void release_retained_session();
   void check_retained_session();
-  void prepare_session();
+  void prepare_session(bool is_retry = false);
   void warm_up_executor();
   void run_estimate();
   void run_slice();

@@ -51,7 +51,8 @@ class RangeExecution {
   RangeExecution(const v1::AssignCommand& assignment, const v1::LeaseReport& lease,
                  const WorkerOptions& options);
 
-  // Blocks for at most about kMaxSliceTimeUs, or one schedule if that is longer.
+  // Blocks for at most about kMaxSliceTimeUs, or one schedule if that is longer. Throws
+  // kCorruptData if the executor's files are damaged.
   SliceResult run_slice(ExecutorSession& session);
   // Ends the range after an exception of run_slice, and discards the records that are not sent.
   SliceResult abandon_range(const std::string& cause);

@@ -41,9 +41,11 @@ class DirectoryStore final : public FileStore {
     return heddle::read_file(directory_ / name);
   }
   void write_file(const std::string& name, std::string_view bytes) override {
+    std::filesystem::create_directory(directory_);  // It may have been removed.
     write_file_atomically(directory_ / name, bytes, file_mode_);
   }
   void remove_file(const std::string& name) override { std::filesystem::remove(directory_ / name); }
+  uint64_t get_available_bytes() override { return std::filesystem::space(directory_).available; }
 
  private:
   std::filesystem::path directory_;
@@ -75,10 +77,12 @@ class SystemEnvironment final : public WorkerEnvironment {
 
   std::unique_ptr<Executor> create_executor(const Manifest& manifest,
                                             bool use_replay_executor) override {
-    return heddle::create_executor(
-        locate_program(manifest, artifacts_.get_directory()),
-        use_replay_executor ? ExecutorKind::kReplay : ExecutorKind::kAuto, work_directory_,
-        shared_cache_directory_);
+    std::unique_ptr<Executor> executor =
+        heddle::create_executor(locate_program(manifest, artifacts_.get_directory()),
+                                use_replay_executor ? ExecutorKind::kReplay : ExecutorKind::kAuto,
+                                work_directory_, shared_cache_directory_);
+    executor->verify_files(/*reads_contents=*/false);
+    return executor;
   }
 
   uint64_t get_available_memory_bytes() override { return read_available_memory_bytes(); }

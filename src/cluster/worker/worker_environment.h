@@ -20,6 +20,8 @@ class FileStore {
   virtual std::string read_file(const std::string& name) = 0;
   virtual void write_file(const std::string& name, std::string_view bytes) = 0;
   virtual void remove_file(const std::string& name) = 0;
+  // The free space of its file system.
+  virtual uint64_t get_available_bytes() = 0;
 };
 
 class WorkerEnvironment {

@@ -1,5 +1,6 @@
 #include "execution/executor/factory.h"
 
+#include <atomic>
 #include <mutex>
 
 #include "base/error.h"
@@ -12,6 +13,10 @@
 namespace heddle {
 namespace {
 
+// Counts the executors of this process whose files were damaged. They may have shared wrong
+// segments, so all executors that existed then are invalid, and later ones share a new cache.
+std::atomic<uint64_t> damaged_image_count = 0;
+
 // Builds the image on first use, and reports every failure but a refusal as kUnavailable.
 class LazyExecutor final : public Executor {
  public:
@@ -20,7 +25,9 @@ class LazyExecutor final : public Executor {
       : program_(std::move(program)),
         kind_(kind),
         work_directory_(std::move(work_directory)),
-        shared_cache_directory_(std::move(shared_cache_directory)) {}
+        shared_cache_directory_(
+            damage_count_ == 0 ? std::move(shared_cache_directory)
+                               : work_directory_ / ("shared-" + std::to_string(damage_count_))) {}
 
   std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
                                            uint32_t time_budget_ms) override {
@@ -34,6 +41,19 @@ class LazyExecutor final : public Executor {
 
   void reset_examples() override {
     if (executor_) executor_->reset_examples();
+  }
+
+  void verify_files(bool reads_contents) override {
+    if (!image_) return create_image();
+    if (damage_count_ != damaged_image_count) {
+      throw Error(ErrorCode::kCorruptData, "a file of this worker has changed while it was in use");
+    }
+    try {
+      image_->verify_files(reads_contents);
+    } catch (const Error&) {
+      ++damaged_image_count;
+      throw;
+    }
   }
 
   double get_cpu_seconds() const override { return executor_ ? executor_->get_cpu_seconds() : 0; }
@@ -57,12 +77,14 @@ class LazyExecutor final : public Executor {
     }
   }
 
+  void create_image() {
+    check_machine_support();
+    std::filesystem::create_directories(work_directory_);
+    image_.emplace(program_, work_directory_);
+  }
+
   Executor& get_executor() {
-    if (!image_) {
-      check_machine_support();
-      std::filesystem::create_directories(work_directory_);
-      image_.emplace(program_, work_directory_);
-    }
+    if (!image_) create_image();
     const std::lock_guard lock(mutex_);
     if (is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");
     if (executor_) return *executor_;
@@ -83,6 +105,7 @@ class LazyExecutor final : public Executor {
   const Program program_;
   const ExecutorKind kind_;
   const std::filesystem::path work_directory_;
+  const uint64_t damage_count_ = damaged_image_count;
   const std::filesystem::path shared_cache_directory_;
   std::optional<ProgramImage> image_;
 

@@ -1,6 +1,7 @@
 #include "execution/executor/program_image.h"
 
 #include <elf.h>
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include "base/error.h"
@@ -35,7 +36,8 @@ void redirect_dependencies(const ElfFile& binary, std::string& bytes) {
 ProgramImage::ProgramImage(Program program, const std::filesystem::path& work_directory)
     : program_(std::move(program)),
       directory_(std::filesystem::absolute(work_directory)),
-      readable_paths_{directory_.get_path()} {
+      input_directory_(std::filesystem::absolute(work_directory)),
+      readable_paths_{get_directory(), get_input_directory()} {
   std::filesystem::create_directory(get_directory() / "bin");
   std::filesystem::create_directory(get_directory() / "lib");
   install_redirected_binary(get_manifest().executable, get_executable_name());
@@ -44,9 +46,17 @@ ProgramImage::ProgramImage(Program program, const std::filesystem::path& work_di
     if (library.name == kLoaderName || !is_system_library(library.name)) {
       install_redirected_binary(library, name);
     } else {
-      readable_paths_.push_back(program_.paths_by_hash.at(library.hash));
-      std::filesystem::create_symlink(readable_paths_.back(), get_directory() / name);
+      const auto& path = readable_paths_.emplace_back(program_.paths_by_hash.at(library.hash));
+      std::filesystem::create_symlink(path, get_directory() / name);
+      file_verifier_.add_file(get_directory() / name, read_verified_file(library));
     }
+  }
+  for (const ProgramFile& input : get_manifest().input_files) {
+    const std::filesystem::path path = get_input_directory() / input.hash;
+    if (!S_ISREG(input.mode) || std::filesystem::exists(path)) continue;
+    const std::string bytes = read_verified_file(input);
+    write_descriptor(open_file(path, O_WRONLY | O_CREAT).get(), input.name, bytes);
+    file_verifier_.add_file(path, bytes);
   }
 }
 
@@ -65,11 +75,11 @@ std::string ProgramImage::read_verified_file(const ProgramFile& file) const {
   return bytes;
 }
 
-void ProgramImage::install_redirected_binary(const ProgramFile& file,
-                                             const std::string& name) const {
+void ProgramImage::install_redirected_binary(const ProgramFile& file, const std::string& name) {
   std::string bytes = read_verified_file(file);
   redirect_dependencies(ElfFile(program_.paths_by_hash.at(file.hash)), bytes);
   write_file_atomically(get_directory() / name, bytes, kExecutableMode);
+  file_verifier_.add_file(get_directory() / name, bytes);
 }
 
 }  // namespace heddle

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "execution/executor/file_verifier.h"
 #include "execution/program/program.h"
 
 namespace heddle {
@@ -17,27 +18,34 @@ inline constexpr std::string_view kImagePath = "/proc/self/fd/201/";
 
 class ProgramImage {
  public:
-  // Creates bin/ and lib/ in a new subdirectory of `work_directory`. Throws Error.
+  // Creates bin/ and lib/ in a new subdirectory of `work_directory`, and the input files in
+  // another. Throws Error, also if a file does not have the hash that the manifest names.
   ProgramImage(Program program, const std::filesystem::path& work_directory);
 
   const Manifest& get_manifest() const { return program_.manifest; }
   const std::filesystem::path& get_directory() const { return directory_.get_path(); }
+  // The real working directory of a test process. It holds the content of each input file, named by
+  // its hash, which the runtime maps into its in-memory file system.
+  const std::filesystem::path& get_input_directory() const { return input_directory_.get_path(); }
 
   // Relative to get_directory() or kImagePath.
   std::string get_executable_name() const { return "bin/" + get_manifest().executable.name; }
   static std::string get_library_name(const ProgramFile& library);
 
-  // Returns the directory and the targets of its symbolic links.
+  // Returns both directories and the targets of the symbolic links.
   const std::vector<std::filesystem::path>& get_readable_paths() const { return readable_paths_; }
 
-  // Throws kUnavailable if the content no longer has the hash of `file`.
-  std::string read_verified_file(const ProgramFile& file) const;
+  // As FileVerifier::verify_files, for every file that a test process can read.
+  void verify_files(bool reads_contents) { file_verifier_.verify_files(reads_contents); }
 
  private:
-  void install_redirected_binary(const ProgramFile& file, const std::string& name) const;
+  std::string read_verified_file(const ProgramFile& file) const;
+  void install_redirected_binary(const ProgramFile& file, const std::string& name);
 
   Program program_;
   TemporaryDirectory directory_;
+  TemporaryDirectory input_directory_;
+  FileVerifier file_verifier_;
   std::vector<std::filesystem::path> readable_paths_;
 };
 

@@ -57,6 +57,15 @@ void set_transfer_timeouts(int socket) {
   }
 }
 
+runtime_api::InputTree describe_input_tree(const Manifest& manifest) {
+  runtime_api::InputTree tree{.undeclared_paths = manifest.undeclared_paths};
+  for (const ProgramFile& input : manifest.input_files) {
+    tree.entries.push_back(
+        {input.name, input.mode, S_ISREG(input.mode) ? input.hash : input.link_target});
+  }
+  return tree;
+}
+
 }  // namespace
 
 TestProcess::TestProcess(const ProgramImage& image, runtime_api::Mode mode,
@@ -67,9 +76,8 @@ SandboxOptions TestProcess::make_sandbox_options() const {
   const Manifest& manifest = image_.get_manifest();
   SandboxOptions options{.command = manifest.arguments,
                          .readable_paths = image_.get_readable_paths(),
-                         .working_directory = inputs_->get_path(),
+                         .working_directory = image_.get_input_directory(),
                          .permits_debugger = mode_ == runtime_api::Mode::kDebug};
-  options.readable_paths.push_back(inputs_->get_path());
   options.command.insert(options.command.begin(),
                          fmt::format("{}{}", kImagePath, image_.get_executable_name()));
 
@@ -97,7 +105,6 @@ void TestProcess::receive_or_fail(auto& message) {
 }
 
 pid_t TestProcess::start_process() {
-  if (!inputs_) inputs_.emplace(image_);
   is_configured_ = false;
 
   std::array<int, 2> sockets{};

@@ -7,7 +7,6 @@
 #include <string_view>
 #include <vector>
 
-#include "execution/executor/input_directory.h"
 #include "execution/executor/program_image.h"
 #include "execution/sandbox/sandboxed_process.h"
 #include "runtime_api/messages.h"
@@ -52,7 +51,6 @@ class TestProcess {
   const ProgramImage& image_;
   const runtime_api::Mode mode_;
   const int shared_cache_descriptor_;
-  std::optional<InputDirectory> inputs_;  // Created at the first start.
 
   std::mutex mutex_;  // Guards is_cancelled_, and process_ against cancel_execution.
   bool is_cancelled_ = false;

@@ -1,0 +1,14 @@
+# A worker with a small disk never evicted old programs
+
+**Found by** the independent tester of restores (restore 5).
+
+**Symptom.** With 96 MiB of disk, the eleventh run and all later ones were blocked with "No space left on device", also after a restart.
+
+**Cause.** The cache's only limit was 8 GiB, and only a successful download evicted.
+
+**Fix.** The cache also holds no more than it leaves free, so the spool and the work directory have room. After a failed download or image,
+it evicts every unused file and the slot tries again at once.
+
+**Cost.** After such a failure, other programs are downloaded again.
+
+**Test.** `RecoveryTest.AFullArtifactCacheEvictsOldPrograms`.
