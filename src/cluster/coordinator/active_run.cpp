@@ -223,6 +223,12 @@ void ActiveRun::publish_stopping_status() {
 void ActiveRun::seal_run() {
   is_transitioning_ = true;
   context_.on_seal_start(info_.run_id);
+  // A run without a stop reason has ended by itself, possibly under an earlier leader.
+  for (uint32_t index = 0; index < programs_.size(); ++index) {
+    if (programs_[index].is_finished || info_.stop_reason == StopReason::kNone) {
+      verifier_.mark_finished(index);
+    }
+  }
   const Callback<> on_error = std::bind_front(&ActiveRun::finish_transition, this);
   const bool was_stopping = stop_time_ms_.has_value();
   context_.ledger.set_reserve_access(info_.run_id, true);

@@ -5,16 +5,22 @@
 namespace heddle {
 namespace {
 
-constexpr std::string_view kChunkSetHeader = "HDLS\x01";
+constexpr std::string_view kFinishedSetHeader = "HDLS\x01";
+constexpr std::string_view kChunkSetHeader = "HDLS\x02";
 
 }  // namespace
 
 ChunkSet::ChunkSet() : bytes_(kChunkSetHeader) {}
 
 ChunkSet::ChunkSet(std::string bytes) : bytes_(std::move(bytes)) {
-  require_valid(bytes_.starts_with(kChunkSetHeader),
-                "a chunk set is not in format version 1; use the Heddle version that wrote it");
+  require_valid(
+      bytes_.starts_with(kChunkSetHeader) || is_finished(),
+      "a chunk set is not in format version 1 or 2; use the Heddle version that wrote it");
 }
+
+void ChunkSet::mark_finished() { bytes_.replace(0, kChunkSetHeader.size(), kFinishedSetHeader); }
+
+bool ChunkSet::is_finished() const { return bytes_.starts_with(kFinishedSetHeader); }
 
 size_t ChunkSet::add_extent(const ChunkExtent& extent) {
   const size_t offset = bytes_.size();

@@ -28,6 +28,10 @@ class ChunkSet {
 
   const std::string& get_bytes() const { return bytes_; }
 
+  // As RunVerifier::mark_finished.
+  void mark_finished();
+  bool is_finished() const;
+
   // Returns the offset for get_extent.
   size_t add_extent(const ChunkExtent& extent);
   ChunkExtent get_extent(size_t offset) const;

@@ -23,7 +23,9 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
     const auto self = shared_from_this();
     scope_.run_blocking_task<std::monostate>(
         [self] {
-          self->sources_ = plan_sources(ChunkSet(std::move(self->request_.chunk_set_bytes)));
+          const ChunkSet chunk_set(std::move(self->request_.chunk_set_bytes));
+          if (chunk_set.is_finished()) self->auditor_.mark_finished();
+          self->sources_ = plan_sources(chunk_set);
           return std::monostate();
         },
         [self](const Result<>& result) { self->advance_stream(result); });

@@ -29,6 +29,7 @@ class ProgramCoverage {
   void check_passes();
 
   const TreeLimits& get_limits() const { return limits_; }
+  void mark_finished() { chunk_set_.mark_finished(); }
   const ChunkSet& get_chunk_set() const { return chunk_set_; }
   CountCorrection& get_correction() { return correction_; }
   const PassCoverage& get_coverage(PassId pass) const;

@@ -83,12 +83,13 @@ void ResultBuilder::update_correction(const Callback<>& on_done) {
 
 void ResultBuilder::run_audit(const Callback<ProgramResult>& on_result) {
   const std::string& chunk_set_bytes = coverage_.get_chunk_set().get_bytes();
-  if (audited_chunk_set_size_ == chunk_set_bytes.size()) {
+  const std::pair state(chunk_set_bytes.size(), coverage_.get_chunk_set().is_finished());
+  if (audited_state_ == state) {
     return on_result(coverage_.make_result(audit_.counts, audit_.tally));
   }
-  const auto keep_audit = [this, on_result, size = chunk_set_bytes.size()](AuditResult audit) {
+  const auto keep_audit = [this, on_result, state](AuditResult audit) {
     audit_ = std::move(audit);
-    audited_chunk_set_size_ = size;
+    audited_state_ = state;
     run_audit(on_result);
   };
   audit_chunk_set(replicas_, scope_, {run_id_, coverage_.get_limits(), chunk_set_bytes},

@@ -31,7 +31,7 @@ class ResultBuilder {
   const std::string& run_id_;
   ProgramCoverage& coverage_;
   AuditResult audit_;
-  size_t audited_chunk_set_size_ = 0;
+  std::pair<size_t, bool> audited_state_;  // The size of the chunk set, and whether it is finished.
   // Until then, live results take their findings from audit_ even if there are newer chunks.
   int64_t audit_expiry_time_ms_ = 0;
 };

@@ -61,6 +61,13 @@ class RunVerifier::State {
     });
   }
 
+  void mark_finished(uint32_t program_index) {
+    calls_.add_operation([this, program_index](const EventLoop::Task& release) {
+      programs_.at(program_index).mark_finished();
+      release();
+    });
+  }
+
   void refresh_chunks(const Callback<bool>& on_done) {
     feed_.refresh_entries([this, on_done](const Result<bool>& listing) {
       if (const Result<> added = add_new_chunks(); !added.is_ok())
@@ -249,6 +256,8 @@ void RunVerifier::build_exact_result(Callback<RunResult> on_result) {
   state_->enqueue_call<RunResult>(&State::build_result<&ResultBuilder::build_exact_result>,
                                   std::move(on_result));
 }
+
+void RunVerifier::mark_finished(uint32_t program_index) { state_->mark_finished(program_index); }
 
 void RunVerifier::prepare_seal(Callback<SealedResult> on_sealed) {
   auto store_seal = std::bind_front(&State::store_seal, state_.get(), on_sealed);

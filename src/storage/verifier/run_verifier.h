@@ -81,6 +81,10 @@ class RunVerifier {
   // The exact result of the refreshed chunks. It streams the chunks of each incomplete program.
   void build_exact_result(Callback<RunResult> on_result);
 
+  // Notes that the workers' attempts at every unexplored key of a program are used up. A prefix
+  // below a schedule that they could not replay is then blocked, and no longer pending.
+  void mark_finished(uint32_t program_index);
+
   // Stores the exact result and its chunk sets as artifacts, for the seal's catalog record.
   // Later calls do not wait for the uploads.
   void prepare_seal(Callback<SealedResult> on_sealed);

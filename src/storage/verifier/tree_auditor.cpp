@@ -105,8 +105,8 @@ void TreeAuditor::add_explored_record(const EncodedRecord& record,
   frame.preemption_count = record.preemption_count;
   if (record.has_flag(kStepLimitFlag)) {
     frame.blocked_cause = kStepLimitCause;
-  } else if (blocked_copy != nullptr) {
-    // A worker could not replay this ancestor, so it could not reach the descendants.
+  } else if (blocked_copy != nullptr && is_finished_) {
+    // The workers could not replay this ancestor, so they could not reach the descendants.
     frame.blocked_cause = blocked_copy->decode_record().blocked_cause;
   } else if (depth > 0) {
     frame.blocked_cause = frames_[depth - 1].blocked_cause;

@@ -29,6 +29,8 @@ class TreeAuditor {
   TreeAuditor(const TreeAuditor&) = delete;
   TreeAuditor& operator=(const TreeAuditor&) = delete;
 
+  // As RunVerifier::mark_finished. Call it before add_copies.
+  void mark_finished() { is_finished_ = true; }
   // Takes all stored records of the next prefix.
   void add_copies(std::span<const EncodedRecord* const> copies);
   AuditResult finish_audit();
@@ -61,6 +63,7 @@ class TreeAuditor {
   Prefix path_;                  // The prefix of the top frame.
   Prefix excluded_subtree_end_;  // Keys below this are in the subtree of an unexplored record.
   bool has_root_ = false;
+  bool is_finished_ = false;
   uint32_t lowest_unexplored_preemption_count_ = UINT32_MAX;
   size_t lowest_unexplored_length_ = SIZE_MAX;
   uint64_t shortest_unexplored_count_ = 0;

@@ -33,5 +33,37 @@ TEST(RecoveryTest, AFullArtifactCacheEvictsOldPrograms) {
   expect_complete(report, kTinyCount);
 }
 
+TEST(RecoveryTest, OneFaultyWorkerLeavesUnexploredPrefixesPending) {
+  SimulatedCluster cluster({.worker_count = 2});
+  uint64_t failure_count = 0;
+  cluster.get_environment("worker-1").is_unrunnable = [&](const Prefix&) {
+    return ++failure_count > 0;
+  };
+  const RunReport report =
+      cluster.wait_for_run(cluster.submit_run({kLargeProgram}, {.deadline_ms = 10'000}));
+  ASSERT_GT(failure_count, 0);
+  EXPECT_TRUE(report.result.programs[0].blocked_groups.empty());
+  const std::string listing = cluster.read_listing(report.run.run_id, ListingKind::kUnexplored);
+  EXPECT_NE(listing.find("pending"), std::string::npos);
+  EXPECT_EQ(listing.find("blocked"), std::string::npos);
+}
+
+TEST(RecoveryTest, ARootThatNoWorkerCanReplayBlocksItsDescendantsUntilAResume) {
+  SimulatedCluster cluster({.worker_count = 1});
+  const std::string run_id = cluster.submit_run({kLargeProgram}, {.deadline_ms = 3'000});
+  cluster.wait_for_run(run_id);
+  cluster.get_environment("worker-0").is_out_of_memory = true;
+  cluster.resume_run(run_id);
+  const ProgramResult result = cluster.wait_for_run(run_id).result.programs[0];
+  EXPECT_EQ(result.blocked_groups.at(0).cause, "out of memory");
+  EXPECT_EQ(result.blocked_groups.at(0).prefix_count, result.unexplored_prefix_count);
+  EXPECT_EQ(cluster.read_listing(run_id, ListingKind::kUnexplored).find("pending"),
+            std::string::npos);
+
+  cluster.get_environment("worker-0").is_out_of_memory = false;
+  cluster.resume_run(run_id, {.deadline_ms = 3'000});
+  EXPECT_TRUE(cluster.wait_for_run(run_id).result.programs[0].blocked_groups.empty());
+}
+
 }  // namespace
 }  // namespace heddle

@@ -65,6 +65,7 @@ struct VerifiedRun {
   std::map<uint32_t, std::map<Prefix, int>> primary_counts;  // By the max_length of the pass.
   uint64_t repeated_count = 0;
   uint64_t chunk_count = 0;
+  bool is_finished = false;
 };
 
 // The expected result, by recursion over the stored records from the root.
@@ -76,12 +77,14 @@ struct ExpectedResult {
   void visit_prefix(Prefix prefix, uint32_t preemption_count, bool is_blocked) {
     const Record* record = nullptr;
     bool has_diverged = false;
+    bool has_blocked_copy = false;
     for (const Record& copy : run.copies[prefix]) {
-      is_blocked |= copy.blocked_cause.has_value();
+      has_blocked_copy |= copy.blocked_cause.has_value();
       if (copy.blocked_cause) continue;
       has_diverged |= copy.divergence || (record != nullptr && *record != copy);
       record = &copy;
     }
+    is_blocked |= has_blocked_copy && (record == nullptr || run.is_finished);
     if (record == nullptr || has_diverged) {
       const char* state = has_diverged ? "diverged" : is_blocked ? "blocked" : "pending";
       unexplored += format_prefix(prefix) + "\t" + state + "\n";
@@ -252,6 +255,8 @@ bool check_random_run(uint32_t seed) {
     if (draw_number(4) == 0) ExpectedResult(run).check_live_counts(run.build_live_result());
   }
 
+  run.is_finished = draw_number(2) == 0;
+  if (run.is_finished) run.verifier.mark_finished(0);
   const ExpectedResult expected(run);
   const ProgramResult live = run.build_live_result();
   expected.check_live_counts(live);
