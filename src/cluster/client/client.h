@@ -22,7 +22,7 @@ struct ClientOptions {
   std::vector<std::string> storage_node_names;
   // A request is retried on all nodes for this long, then fails with kUnavailable.
   int64_t timeout_ms = 10'000;
-  // wait_for_run outlasts an outage of this length once it has seen the run.
+  // wait_for_run outlasts an outage of this length once a coordinator has answered.
   int64_t reconnect_timeout_ms = 30 * 60'000;
 };
 

@@ -61,13 +61,13 @@ void ClusterConnection::send_attempt(const std::shared_ptr<Call>& call) {
                          scope.bind_callback(on_response));
 }
 
-void ClusterConnection::schedule_hedged_attempt(const std::weak_ptr<Call>& weak_call,
+void ClusterConnection::schedule_hedged_attempt(const std::weak_ptr<Call>& weak_call, size_t offset,
                                                 int64_t max_wait_ms) {
-  if (options.coordinator_names.size() < 2) return;
-  const size_t index = (coordinator_index_ + 1) % options.coordinator_names.size();
-  scope.post_task(max_wait_ms + kCallHedgeDelayMs, [this, weak_call, index] {
+  const size_t index = (coordinator_index_ + offset) % options.coordinator_names.size();
+  const int64_t delay_ms = max_wait_ms + static_cast<int64_t>(offset) * kCallHedgeDelayMs;
+  scope.post_task(delay_ms, [this, weak_call, index, offset] {
     const std::shared_ptr<Call> call = weak_call.lock();
-    if (!call || call->is_finished || call->attempt_count > 0) return;
+    if (!call || call->is_finished || call->attempt_count >= offset) return;
     const auto on_response = [this, call, index](Result<std::string> response) {
       if (!response.is_ok() || std::exchange(call->is_finished, true)) return;
       coordinator_index_ = index;

@@ -31,13 +31,16 @@ class ClusterConnection {
                         Callback<typename MethodType::Response> on_response,
                         int64_t max_wait_ms = 0) {
     request.set_protocol_version(kControlProtocolVersion);
-    const auto call = std::make_shared<Call>(
-        Call{method.path, request.SerializeAsString(), scope.get_time_ms() + options.timeout_ms,
-             chain_callback<std::string>(on_response, [on_response](const std::string& bytes) {
-               on_response(parse_message<typename MethodType::Response>(bytes));
-             })});
+    const auto call = std::make_shared<Call>(Call{
+        method.path, request.SerializeAsString(), scope.get_time_ms() + options.timeout_ms,
+        chain_callback<std::string>(on_response, [this, on_response](const std::string& bytes) {
+          last_contact_time_ms = scope.get_time_ms();
+          on_response(parse_message<typename MethodType::Response>(bytes));
+        })});
     send_attempt(call);
-    schedule_hedged_attempt(call, max_wait_ms);
+    for (size_t offset = 1; offset < options.coordinator_names.size(); ++offset) {
+      schedule_hedged_attempt(call, offset, max_wait_ms);
+    }
   }
 
   // Sends `request` with a new ChangeId, for the existing run or worker that `subject` names.
@@ -63,8 +66,9 @@ class ClusterConnection {
   const ClientOptions options;
   Transport& transport;
   LedgerClient ledger;
-  std::list<RunVerifier> verifiers;  // Of the operations in progress.
-  OperationQueue program_copies;     // From baselines.
+  std::optional<int64_t> last_contact_time_ms;  // Of the last answer of a coordinator.
+  std::list<RunVerifier> verifiers;             // Of the operations in progress.
+  OperationQueue program_copies;                // From baselines.
   TaskScope scope;
 
  private:
@@ -81,8 +85,10 @@ class ClusterConnection {
   };
 
   void send_attempt(const std::shared_ptr<Call>& call);
-  // Asks the next coordinator too if the current one is slow, as a paused or lost host is.
-  void schedule_hedged_attempt(const std::weak_ptr<Call>& weak_call, int64_t max_wait_ms);
+  // Also asks the coordinator `offset` after the current one if those before it are slow, as paused
+  // or lost hosts are.
+  void schedule_hedged_attempt(const std::weak_ptr<Call>& weak_call, size_t offset,
+                               int64_t max_wait_ms);
 
   size_t coordinator_index_ = 0;
 };

@@ -27,7 +27,9 @@ struct RunWait {
   std::string run_id;
   Client::ProgressHandler on_progress;
   Callback<RunReport> on_report;
-  std::optional<int64_t> last_contact_time_ms;
+  // Initially that of the connection, which has usually just submitted or changed the run.
+  std::optional<int64_t> last_contact_time_ms = connection.last_contact_time_ms;
+  bool has_seen_run = false;
   std::optional<RunReport> last_progress;
 };
 
@@ -44,12 +46,15 @@ void poll_run(const std::shared_ptr<RunWait>& wait) {
     connection.scope.post_jittered_task(kProgressIntervalMs, [wait] { poll_run(wait); });
   };
   // The first query needs no storage node and returns at once, to establish that the run exists.
-  const bool is_first = !wait->last_contact_time_ms;
+  const bool is_first = !wait->has_seen_run;
   const bool include_live_result = !is_first && wait->on_progress;
   const auto on_status = [=, &connection](RunReport report) {
     wait->last_contact_time_ms = connection.scope.get_time_ms();
-    if (report.run.is_sealed())
-      return load_stored_result(connection, std::move(report), finish_or_retry);
+    wait->has_seen_run = true;
+    if (report.run.is_sealed()) {
+      return load_stored_result(connection, std::move(report),
+                                add_baseline_bugs(connection, finish_or_retry));
+    }
     poll_run(wait);
     // The coordinators build no live result of a stopping run.
     if (include_live_result && report.run.phase == RunPhase::kExploring)
@@ -195,9 +200,8 @@ void Client::get_report(const std::string& run_id, Callback<RunReport> on_report
 
 void Client::wait_for_run(const std::string& run_id, ProgressHandler on_progress,
                           Callback<RunReport> on_report) {
-  poll_run(
-      std::make_shared<RunWait>(RunWait{*connection_, run_id, std::move(on_progress),
-                                        add_baseline_bugs(*connection_, std::move(on_report))}));
+  poll_run(std::make_shared<RunWait>(
+      RunWait{*connection_, run_id, std::move(on_progress), std::move(on_report)}));
 }
 
 void Client::stream_listing(const std::string& run_id, ListingRequest request, Callback<> on_done) {

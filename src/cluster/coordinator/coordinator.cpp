@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/address.h"
 #include "base/text.h"
 #include "cluster/coordinator/run_service.h"
 #include "search/schedule/binary_codec.h"
@@ -138,12 +139,10 @@ class Coordinator::Service {
 
   void drain_worker(const v1::DrainWorkerRequest& request,
                     const Callback<v1::ChangeOutcome>& respond) {
-    const auto check_worker = [this, name = request.worker_name()] {
-      if (!workers_.get_workers().contains(name) &&
-          !catalog_.get_drained_workers().contains(name)) {
-        throw Error(ErrorCode::kNotFound, "there is no worker " + quote_text(name) +
-                                              "; `heddle cluster status` shows the workers");
-      }
+    // The client checks the name against its cluster file, which may be newer than this node's.
+    const auto check_worker = [name = request.worker_name()] {
+      if (is_host_name(name)) return;
+      throw Error(ErrorCode::kNotFound, quote_text(name) + " is not the name of a worker");
     };
     catalog_.drain_worker(request, check_worker, respond);
   }

@@ -48,6 +48,20 @@ class SlotPlacer {
     for (const PlacementSlot& slot : slots_) count_slot(slot, 1);
   }
 
+  // A worker that was silent or faulty returns with its assignments, which others have replaced.
+  void release_excess_slots() {
+    for (const bool is_idle : {true, false}) {
+      for (PlacementSlot& slot : slots_) {
+        if (!slot.is_movable || slot.is_idle != is_idle || !is_counted(slot)) continue;
+        const size_t run_index = programs_[*slot.program_index].run_index;
+        const uint32_t max_slots = runs_[run_index].max_slots;
+        if (max_slots > 0 && run_shares_[run_index].slot_count > max_slots) {
+          move_slot(slot, std::nullopt);
+        }
+      }
+    }
+  }
+
   void place_available_slots() {
     for (const bool is_warm : {false, true}) {
       for (PlacementSlot& slot : slots_) {
@@ -206,7 +220,7 @@ class SlotPlacer {
     run_shares_[programs_[*slot.program_index].run_index].slot_count += change;
   }
 
-  void move_slot(PlacementSlot& slot, size_t program_index) {
+  void move_slot(PlacementSlot& slot, std::optional<size_t> program_index) {
     count_slot(slot, -1);
     slot = {.worker_name = slot.worker_name, .program_index = program_index, .is_movable = false};
     count_slot(slot, 1);
@@ -331,6 +345,7 @@ class SlotPlacer {
 
 void place_slots(PlacementProblem& problem, bool allow_preemption) {
   SlotPlacer placer(problem);
+  placer.release_excess_slots();
   placer.place_available_slots();
   if (allow_preemption) placer.preempt_slots();
 }

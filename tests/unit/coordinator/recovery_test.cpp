@@ -65,5 +65,68 @@ TEST(RecoveryTest, ARootThatNoWorkerCanReplayBlocksItsDescendantsUntilAResume) {
   EXPECT_TRUE(cluster.wait_for_run(run_id).result.programs[0].blocked_groups.empty());
 }
 
+TEST(RecoveryTest, WaitingOutlastsAnOutageThatBeginsJustAfterTheSubmission) {
+  SimulatedCluster cluster;
+  const std::string run_id = cluster.submit_run({kTinyProgram});
+  cluster.simulation.isolate_node("client");
+  cluster.simulation.schedule_event(20'000'000, [&] { cluster.simulation.heal_network(); });
+  expect_complete(cluster.wait_for_run(run_id), kTinyCount);
+}
+
+TEST(RecoveryTest, WaitingOutlastsAnOutageBeforeTheBaselineIsRead) {
+  SimulatedCluster cluster;
+  Simulation& simulation = cluster.simulation;
+  Submission submission = cluster.make_submission({kTinyProgram});
+  submission.baseline =
+      std::make_shared<RunReport>(cluster.wait_for_run(cluster.submit_run({kTinyProgram})));
+  const auto start = std::bind_front(&Client::submit_run, &cluster.get_client(), submission);
+  const std::string run_id = simulation.await_result<std::string>(start).get_value();
+  const std::string result_id = cluster.wait_for_run(run_id).run.seal.result_id;
+  bool has_outage_begun = false;
+  simulation.observe_call = [&](const ObservedCall& call) {
+    if (call.source != "client" || call.request.find(result_id) == std::string::npos ||
+        std::exchange(has_outage_begun, true)) {
+      return;
+    }
+    simulation.isolate_node("client");
+    simulation.schedule_event(20'000'000, [&] { simulation.heal_network(); });
+  };
+  EXPECT_TRUE(cluster.wait_for_run(run_id).baseline);
+  EXPECT_TRUE(has_outage_begun);
+}
+
+TEST(RecoveryTest, ACommandReachesTheOnlyLiveCoordinatorOfFive) {
+  SimulatedCluster cluster({.coordinator_count = 5});
+  for (size_t index = 0; index < 4; ++index) {
+    cluster.get_node(cluster.coordinator_names[index]).set_paused(true);
+  }
+  expect_complete(cluster.wait_for_run(cluster.submit_run({kTinyProgram})), kTinyCount);
+}
+
+TEST(RecoveryTest, ARunReturnsToItsSlotLimitAfterAWorkerWasPaused) {
+  SimulatedCluster cluster({.worker_count = 2});
+  cluster.submit_run({kLargeProgram}, {.max_slots = 1});
+  cluster.simulation.run_for(5'000);
+  ASSERT_EQ(cluster.get_environment("worker-1").executed_count, 0);
+  cluster.get_node("worker-0").set_paused(true);
+  cluster.simulation.run_for(8'000);
+  cluster.get_node("worker-0").set_paused(false);
+  cluster.simulation.run_for(3'000);
+  EXPECT_NEAR(count_executions_during(cluster, 10'000), 1'000, 100);  // 10 ms each, on one slot.
+}
+
+TEST(RecoveryTest, ASilentWorkerCanBeDrainedAfterACoordinatorRestart) {
+  SimulatedCluster cluster({.coordinator_count = 1, .worker_count = 2});
+  cluster.crash_node("worker-1");
+  cluster.start_node("coordinator-0");
+  const auto start =
+      std::bind_front(&Client::drain_worker, &cluster.get_client(), "worker-1", true);
+  EXPECT_EQ(get_error_code([&] { cluster.simulation.await_result(start).get_value(); }),
+            ErrorCode::kUnavailable);
+  cluster.start_node("worker-1");
+  cluster.simulation.run_for(3'000);
+  EXPECT_EQ(cluster.get_cluster_status().workers.at(1).health, WorkerHealth::kDrained);
+}
+
 }  // namespace
 }  // namespace heddle
