@@ -4,6 +4,7 @@ import shutil
 import signal
 import socket
 import ssl
+import tomllib
 
 import pytest
 
@@ -98,6 +99,44 @@ def test_init_gives_each_host_only_its_own_keys(tmp_path):
     run_heddle("cluster", "init", tmp_path, exit_codes=(0,))
     assert list_keys(tmp_path / "hosts/f.invalid") == {"worker-2"}
     assert (tmp_path / "hosts/f.invalid/certificates/ca.crt").read_text() == authority
+
+
+def move_storage_node(directory, host):
+    """Moves storage-2 of a new cluster from db3 to `host`, and returns the result of `init`."""
+    run_heddle("cluster", "init", directory, "db1", "db2", "db3", exit_codes=(0,))
+    cluster_file = directory / "cluster.toml"
+    sections = [
+        text.replace("db3", host).replace(":740", ":750") if '"storage-2"' in text else text
+        for text in cluster_file.read_text().split("[[node]]")
+    ]
+    cluster_file.write_text("[[node]]".join(sections))
+    return run_heddle("cluster", "init", directory)
+
+
+def test_init_removes_the_key_of_a_moved_node_from_its_former_bundle(tmp_path):
+    assert "cluster rotate" in move_storage_node(tmp_path, "db4").stderr
+    assert list_keys(tmp_path / "hosts/db3") == {"etcd/etcd-2", "worker-2"}
+    assert list_keys(tmp_path / "hosts/db4") == {"storage-2"}
+
+
+def test_init_refuses_a_move_to_the_host_of_another_replica(tmp_path):
+    result = move_storage_node(tmp_path, "db1")
+    assert result.returncode == 2
+    assert "two replicas" in result.stderr
+
+
+@pytest.mark.parametrize("setting", ["private/keys", "keys/", "../keys", "{}/cluster/keys"])
+def test_bundles_contain_their_certificate_directory(tmp_path, setting):
+    directory = tmp_path / "cluster"
+    run_heddle("cluster", "init", directory, "db1", exit_codes=(0,))
+    cluster_file = directory / "cluster.toml"
+    line = f'certificate_directory = "{setting.format(tmp_path)}"\n'
+    cluster_file.write_text("# Comment\n" + line + cluster_file.read_text())
+    run_heddle("cluster", "init", directory, exit_codes=(0,))
+    for bundle, name in ((directory / "client", "client"), (directory / "hosts/db1", "storage-0")):
+        config = tomllib.loads((bundle / "cluster.toml").read_text())
+        key_path = (bundle / config["certificate_directory"] / f"{name}.key").resolve(strict=True)
+        assert key_path.is_relative_to(bundle)
 
 
 def test_init_reissues_only_the_certificate_of_a_moved_etcd_member(tmp_path):

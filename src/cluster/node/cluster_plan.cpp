@@ -94,6 +94,16 @@ NodeConfig make_local_node(NodeRole role, size_t index, std::set<std::string>& u
 
 }  // namespace
 
+void check_replica_hosts(const std::vector<NodeConfig>& nodes) {
+  for (const NodeRole role : {NodeRole::kEtcd, NodeRole::kStorage}) {
+    std::vector<std::string> hosts;
+    for (const NodeConfig& node : nodes) {
+      if (node.role == role && !node.host.empty()) hosts.push_back(node.host);
+    }
+    check_hosts_differ(hosts);
+  }
+}
+
 std::vector<NodeConfig> plan_host_nodes(const std::vector<std::string>& hosts,
                                         HostsByRole assigned_hosts, uint16_t base_port) {
   constexpr int kPortsPerNode = 2;
@@ -111,12 +121,12 @@ std::vector<NodeConfig> plan_host_nodes(const std::vector<std::string>& hosts,
                   fmt::format("no host has the role {}; list the hosts after the directory",
                               get_node_role_name(role)));
     }
-    if (role == NodeRole::kEtcd || role == NodeRole::kStorage) check_hosts_differ(role_hosts);
     for (size_t index = 0; const std::string& host : role_hosts) {
       const int first_port = base_port + kPortsPerNode * node_counts_by_host[host]++;
       nodes.push_back(make_host_node(role, index++, host, first_port));
     }
   }
+  check_replica_hosts(nodes);
   return nodes;
 }
 

@@ -15,6 +15,9 @@ using HostsByRole = std::map<NodeRole, std::vector<std::string>>;
 std::vector<NodeConfig> plan_host_nodes(const std::vector<std::string>& hosts,
                                         HostsByRole assigned_hosts, uint16_t base_port);
 
+// Throws kInvalidInput if two storage nodes or two etcd members have the same `host`.
+void check_replica_hosts(const std::vector<NodeConfig>& nodes);
+
 // Returns the nodes to add to `existing` so that it has `counts` nodes per role, on free loopback
 // ports and with one core per worker. Throws kInvalidInput unless only workers are added to a
 // cluster that has nodes.

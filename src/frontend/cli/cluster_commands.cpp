@@ -48,8 +48,13 @@ ExitCode execute_cluster_init(const Arguments& arguments) {
                 path.string() + " exists; edit it, then repeat this command without hosts");
   }
   const ClusterConfig config = load_cluster_config(path);
+  check_replica_hosts(config.nodes);
   issue_missing_certificates(config);
-  export_bundles(config, path.parent_path());
+  for (const std::filesystem::path& key_path : export_bundles(config, path.parent_path())) {
+    print_message(fmt::format(
+        "removed {}; delete that host's copy too, which is valid until `heddle cluster rotate`",
+        key_path.string()));
+  }
   TextTable rows = {{"NODE", "HOST", "ADDRESS"}};
   for (const NodeConfig& node : config.nodes) rows.push_back({node.name, node.host, node.address});
   print_output(format_text_table(rows));
