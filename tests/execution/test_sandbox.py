@@ -57,6 +57,25 @@ def test_forged_library_listing_uploads_no_private_file(client, tmp_path):
     assert "librt.so.1, which was not found" in result.stderr
 
 
+def test_debug_information_cannot_make_a_worker_open_a_file(client, tmp_path, lost_update_program):
+    """DW_AT_name gets DW_FORM_strp_sup, so libdw opens the file of .gnu_debugaltlink: a FIFO."""
+
+    def run_objcopy(*options):
+        command = ["objcopy", *options, lost_update_program, "program"]
+        subprocess.run(command, cwd=tmp_path, check=True)
+
+    run_objcopy("--dump-section=.debug_abbrev=abbreviations")
+    abbreviations = tmp_path / "abbreviations"
+    abbreviations.write_bytes(abbreviations.read_bytes().replace(b"\x03\x0e", b"\x03\x1d"))
+    os.mkfifo(tmp_path / "fifo")
+    (tmp_path / "link").write_bytes(bytes(tmp_path / "fifo") + b"\0" + b"\1" * 20)
+    run_objcopy(
+        "--update-section=.debug_abbrev=abbreviations", "--add-section=.gnu_debugaltlink=link"
+    )
+    run = client.explore_program(tmp_path / "program", options=("--deadline", "30s"))
+    assert (run.exit_code, run.report["status"]) == (1, "complete")
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root has capabilities to keep")
 def test_root_without_setpcap_drops_its_capabilities(client, tmp_path, counter_program):
     command = client.make_command("run", "--detach", *make_endless_run_arguments(counter_program))

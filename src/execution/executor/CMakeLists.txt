@@ -1,7 +1,7 @@
 heddle_add_component(executor
   SOURCES auto_executor.cpp control_schedules.cpp deviation_text.cpp finding_signature.cpp
           factory.cpp failure_location.cpp test_cases.cpp program_image.cpp record_builder.cpp
-          replay_executor.cpp response_validation.cpp file_verifier.cpp
+          replay_executor.cpp response_validation.cpp file_verifier.cpp binary_reader.cpp
           shared_cache_lane.cpp step_history.cpp memory_budget.cpp monitoring_executor.cpp
           schedule_shrinker.cpp shrinking_executor.cpp symbolizer.cpp test_process.cpp
   LIBRARIES heddle_program heddle_sandbox heddle_schedule)

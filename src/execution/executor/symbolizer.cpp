@@ -25,27 +25,26 @@ std::filesystem::path Symbolizer::get_module_path(const std::string& loaded_path
   return image_.get_directory() / ProgramImage::get_library_name(*library);
 }
 
-Symbolizer::ModuleFile* Symbolizer::find_module_file(uint64_t& address) {
+std::filesystem::path Symbolizer::find_module_file(uint64_t& address) const {
   for (const runtime_api::Module& module : modules_) {
     if (address < module.begin_address || address >= module.end_address) continue;
-    const std::filesystem::path path = get_module_path(module.path);
-    if (path.empty()) return nullptr;
     address -= module.load_bias;
-    return &files_.try_emplace(path, path).first->second;
+    return get_module_path(module.path);
   }
-  return nullptr;
+  return {};
 }
 
 std::vector<Frame> Symbolizer::resolve_address(uint64_t address) {
-  ModuleFile* module = find_module_file(address);
-  if (module == nullptr) return {};
-  std::vector<Frame> frames = module->debug_info.find_frames(address);
+  const std::filesystem::path path = find_module_file(address);
+  if (path.empty()) return {};
+  const std::string name = path.filename();
+  std::vector<Frame> frames = reader_.find_frames(path, address);
   for (Frame& frame : frames) {
-    frame.module = module->name;
-    frame.is_system = is_system_library(module->name) || is_system_header(frame.file);
+    frame.module = name;
+    frame.is_system = is_system_library(name) || is_system_header(frame.file);
     if (const SourceFile* file = find_source_file(frame))
       frame.directory_prefix = file->directory_prefix;
-    if (frame.function.empty()) frame.function = fmt::format("{}+{:#x}", module->name, address);
+    if (frame.function.empty()) frame.function = fmt::format("{}+{:#x}", name, address);
   }
   return frames;
 }
@@ -64,12 +63,14 @@ std::vector<Frame> Symbolizer::resolve_stack(const runtime_api::Stack& stack) {
 }
 
 std::string Symbolizer::find_symbol_name(uint64_t address) {
-  const ModuleFile* module = find_module_file(address);
-  const ElfSymbol* symbol = module != nullptr ? module->file.find_symbol(address) : nullptr;
-  if (symbol == nullptr) return "";
-  std::string name = demangle_name(symbol->name);
-  if (address != symbol->address) name += fmt::format("+{}", address - symbol->address);
-  return name;
+  uint64_t file_address = address;
+  const std::filesystem::path path = find_module_file(file_address);
+  if (path.empty()) return "";
+  if (symbol_names_by_address_.size() > kMaxCachedAddressCount) symbol_names_by_address_.clear();
+  if (!symbol_names_by_address_.contains(address)) {
+    symbol_names_by_address_.emplace(address, reader_.find_symbol_name(path, file_address));
+  }
+  return symbol_names_by_address_.at(address);
 }
 
 // It reads all libraries of the manifest, since the loaded ones depend on the schedule.
@@ -77,9 +78,8 @@ const SourceFiles& Symbolizer::get_source_files() {
   if (!source_files_) {
     SourceFiles source_files;
     const auto add_module = [&](const std::string& name) {
-      const std::filesystem::path path = get_module_path(name);
-      const ElfFile& file = files_.try_emplace(path, path).first->second.file;
-      source_files.add_section(file.read_section(line_hashes::kSectionName));
+      source_files.add_section(source_sections_.emplace_back(
+          reader_.read_section(get_module_path(name), line_hashes::kSectionName)));
     };
     add_module("");
     for (const ProgramFile& library : image_.get_manifest().libraries) {

@@ -1,22 +1,21 @@
 // Translates a test process's addresses. The results depend on the program's files alone.
 #pragma once
 
-#include <map>
-#include <memory>
+#include <deque>
 #include <optional>
 #include <span>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
+#include "execution/executor/binary_reader.h"
 #include "execution/executor/program_image.h"
-#include "execution/program/debug_info.h"
 #include "execution/program/source_files.h"
 #include "runtime_api/messages.h"
 
 namespace heddle {
 
-// Not thread-safe. Opens each file on first use.
+// Not thread-safe. Its methods throw as those of BinaryReader.
 class Symbolizer {
  public:
   // Both arguments must outlive this object. `modules` may be filled later.
@@ -36,26 +35,20 @@ class Symbolizer {
   const std::string& get_code_hash();
 
  private:
-  struct ModuleFile {
-    explicit ModuleFile(const std::filesystem::path& path) : name(path.filename()), file(path) {}
-
-    std::string name;
-    ElfFile file;
-    DebugInfo debug_info{file};
-  };
-
-  // Returns the file that is mapped at `address` and converts `address` to the file's own.
-  ModuleFile* find_module_file(uint64_t& address);
+  // Returns the file that is mapped at `address`, if any, and converts `address` to the file's own.
+  std::filesystem::path find_module_file(uint64_t& address) const;
   std::filesystem::path get_module_path(const std::string& loaded_path) const;
   std::vector<Frame> resolve_address(uint64_t address);
   const SourceFiles& get_source_files();
 
   const ProgramImage& image_;
   const std::vector<runtime_api::Module>& modules_;
-  std::map<std::filesystem::path, ModuleFile> files_;
+  BinaryReader reader_{image_.get_readable_paths()};
+  std::deque<std::string> source_sections_;  // source_files_ points into them.
   std::optional<SourceFiles> source_files_;
   std::string code_hash_;
   std::unordered_map<uint64_t, std::vector<Frame>> frames_by_address_;
+  std::unordered_map<uint64_t, std::string> symbol_names_by_address_;
 };
 
 // Returns the innermost frame of the program's own code, else the most informative one, or null.

@@ -17,6 +17,13 @@ struct Frame {
   // Such as "store::Queue::push". Unlike `function`, it does not depend on inlining, and it has
   // neither parameters nor template arguments.
   std::string qualified_name;
+
+  // The binding stops compiling if it omits a member.
+  void visit_fields(auto& visit) {
+    auto& [name, path, number, binary, is_in_system, directory, first_line, prefix, scoped_name] =
+        *this;
+    visit(name, path, number, binary, is_in_system, directory, first_line, prefix, scoped_name);
+  }
 };
 
 }  // namespace heddle

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "base/hash.h"
+#include "execution/executor/binary_reader.h"
 #include "execution/executor/factory.h"
 #include "execution/executor/memoization_policy.h"
 #include "execution/executor/step_history.h"
@@ -216,6 +217,20 @@ TEST(StepHistoryTest, EvictsLeavesBeforeAncestors) {
   EXPECT_FALSE(history.find_mismatch({{90, 1}}, other_steps));
   EXPECT_TRUE(history.find_mismatch({{11, 1}}, other_steps));
   EXPECT_EQ(history.find_mismatch({{99, 1}}, other_steps).value().index, 95U);
+}
+
+TEST(BinaryReaderTest, ACrashOfItsProcessFailsOnlyOneQuery) {
+  const TemporaryDirectory directory;
+  write_file_atomically(directory.get_path() / "truncated", read_file(RUNTIME_PATH).substr(0, 100));
+  BinaryReader reader({directory.get_path(), RUNTIME_PATH});
+  try {
+    reader.find_frames(directory.get_path() / "truncated", 0);
+    ADD_FAILURE() << "the query has succeeded";
+  } catch (const Error& error) {
+    EXPECT_EQ(error.get_code(), ErrorCode::kPermissionDenied) << error.what();
+  }
+  EXPECT_EQ(reader.read_section(RUNTIME_PATH, ".interp").c_str(),
+            ElfFile(RUNTIME_PATH).get_interpreter());
 }
 
 }  // namespace
