@@ -128,5 +128,26 @@ TEST(RecoveryTest, ASilentWorkerCanBeDrainedAfterACoordinatorRestart) {
   EXPECT_EQ(cluster.get_cluster_status().workers.at(1).health, WorkerHealth::kDrained);
 }
 
+// The former leader has abandoned the blocked ranges of pass 0, so for it that pass is closed.
+TEST(RecoveryTest, AFormerLeaderDoesNotTruncateTheRetriesOfABlockedRange) {
+  SimulatedCluster cluster({.storage_count = 1, .worker_count = 1});
+  SimulatedEnvironment& environment = cluster.get_environment("worker-0");
+  // A retry replays the ancestors for longer than a scheduling round takes.
+  const SimulatedProgram program{{.thread_count = 3, .operation_count = 2}, {1}, 1'000'000};
+  std::map<uint32_t, uint64_t> failure_counts;  // By preemption count.
+  environment.change_execution = [&](Execution& execution) {
+    if (execution.record.prefix.size() < 2) return;
+    ++failure_counts[execution.record.preemption_count];
+    execution.record = {.blocked_cause = "unsupported operation"};
+  };
+  cluster.crash_node("coordinator-0");
+  const std::string run_id = cluster.submit_run({program});
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return failure_counts[1] > 20; }, 3'600'000));
+  cluster.start_node("coordinator-0");
+  const RunReport report = cluster.wait_for_run(run_id);
+  EXPECT_EQ(report.run.seal.schedule_count,
+            enumerate_synthetic_records(program.model, {1, 1}).size());
+}
+
 }  // namespace
 }  // namespace heddle
