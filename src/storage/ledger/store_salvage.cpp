@@ -117,8 +117,8 @@ void ObjectStore::salvage_objects(DiskReader& damaged) {
     for (const WriteStatus status : commit_writes(read_intact_objects(damaged, cursor)).statuses) {
       if (status != WriteStatus::kDiskFull) continue;
       throw Error(ErrorCode::kUnavailable,
-                  "the disk is too full to copy the damaged store; add space, or remove the "
-                  "directories store.damaged.* if the other storage nodes are caught up");
+                  "the disk is too full to copy the damaged store; add space, and keep the "
+                  "directories store.damaged.*, which may have the only copy of some runs");
     }
   }
 }
