@@ -153,6 +153,34 @@ def test_bug_in_code_that_lost_its_checks_is_unverified(client, tmp_path):
     assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
 
 
+def test_bug_stays_known_after_a_test_case_is_inserted(client, tmp_path):
+    source = """#include "test_threads.h"
+        int total;
+        static void TEST_CASE(void) { ++total; }
+        int main(void) { RUN_THREADS(TEST_CASE, TEST_CASE); }"""
+    pair = [
+        {"command": [compile_text(source, flags=[f"-DTEST_CASE=DOCTEST_ANON_FUNC_{number}"])]}
+        for number in (14, 16)
+    ]
+    assert classify_bugs(client, tmp_path, [pair]) == [{"known"}]
+
+
+@pytest.mark.xfail(reason="the directory that tells two headers apart is the checkout")
+def test_bug_stays_known_in_another_checkout(client, tmp_path):
+    (tmp_path / "library").mkdir()
+    (tmp_path / "library/queue.h").write_text("int size;\nint get_size(void) { return size; }\n")
+
+    def make_checkout_entry(directory):
+        directory.mkdir()
+        (directory / "queue.h").write_text("int main(void) { assert(get_size() > 0); }\n")
+        headers = ("assert.h", "../library/queue.h", "queue.h")
+        (directory / "test.c").write_text("".join(f'#include "{name}"\n' for name in headers))
+        return {"command": [compile_program(directory / "test.c", flags=["-O0"])]}
+
+    pair = [make_checkout_entry(tmp_path / name) for name in ("job-1", "job-2")]
+    assert classify_bugs(client, tmp_path, [pair]) == [{"known"}]
+
+
 def test_other_silent_exit_code_is_not_known(client, tmp_path):
     def make_exit_entry(expression, padding="", flag="-O1"):
         source = f"{padding}int size, capacity;\nint main(void) {{ return {expression}; }}"

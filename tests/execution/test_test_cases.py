@@ -136,3 +136,53 @@ def test_program_pattern_matches_across_the_slash(
     run = client.explore_suite(suite_path, ["--program=*lock_free*"])
     names = [program["name"] for program in run.report["programs"]]
     assert names == ["lock_free_stress", "unit/Deque of int.lock_free"]
+
+
+def test_google_test_shard_without_a_case_is_refused(client, google_test_binary):
+    variables = ("NO_PRINTER=1", "GTEST_TOTAL_SHARDS=2", "GTEST_SHARD_INDEX=1")
+    options = ["--gtest", *(f"--env={variable}" for variable in variables)]
+    result = client.run_command("run", *options, "--", google_test_binary, exit_codes=(2,))
+    assert "GTEST_SHARD_INDEX" in result.stderr
+
+
+def test_google_test_environment_skips_its_cases(client, google_test_binary):
+    options = ["--gtest", "--env=SKIP_ALL=1"]
+    run = client.explore_program(google_test_binary, "--gtest_filter=*_free", options=options)
+    assert run.get_program()["skipped"]
+
+
+@pytest.fixture
+def doctest_binary():
+    return compile_program("fixtures/doctest_cases.cpp", compiler="clang", flags=["-O0"])
+
+
+def test_fault_under_the_handler_of_a_framework_is_a_crash(client, doctest_binary):
+    run = client.explore_program(doctest_binary, "--test-case=crash", options=["--doctest"])
+    assert list_locations_by_case(run) == {"crash": ["doctest_cases.cpp:11"]}
+
+
+@pytest.mark.xfail(reason="the first printed failure is the location, even if it is expected")
+def test_expected_failure_is_not_the_location(client, doctest_binary):
+    (bug,) = client.explore_program(doctest_binary, "--test-case=*failure").get_program()["bugs"]
+    assert bug["location"] == "doctest_cases.cpp:9"
+
+
+@pytest.mark.xfail(reason="a program's name omits the suite of its doctest case")
+def test_name_of_a_doctest_case_does_not_depend_on_other_suites(client, doctest_binary):
+    all_names, queue_names = (
+        list(
+            list_locations_by_case(
+                client.explore_program(doctest_binary, selection, options=["--doctest"])
+            )
+        )
+        for selection in ("--test-case=push", "--test-suite=queue")
+    )
+    assert queue_names == all_names[1:]
+
+
+@pytest.mark.xfail(reason="the other alternatives of the filter match no case")
+def test_catch2_filter_with_a_comma_causes_no_warning(client):
+    flags = ["-O0", "-DFRAMEWORK_HEADER=<catch2/catch.hpp>", "-lCatch2WithMain"]
+    binary = compile_program("fixtures/framework_cases.cpp", compiler="clang", flags=flags)
+    arguments = ("one thread,one*", "--warn=NoTests")
+    assert client.explore_program(binary, *arguments, options=["--catch2"]).exit_code == 0

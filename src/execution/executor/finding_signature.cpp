@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <regex>
 #include <set>
 
 #include "base/hash.h"
@@ -12,6 +13,12 @@
 
 namespace heddle {
 namespace {
+
+// Catch2 and doctest number the functions, classes and namespaces of a file's test cases.
+std::string remove_generated_names(const std::string& name) {
+  static const std::regex kGeneratedName(R"((DOCTEST_ANON|CATCH2_INTERNAL|C_A_T_C_H)_\w{1,80})");
+  return std::regex_replace(name, kGeneratedName, "");
+}
 
 struct FrameIdentity {
   std::string function;
@@ -53,7 +60,7 @@ std::string identify_subject(const runtime_api::RawFinding& raw, Symbolizer& sym
 
 std::string compute_finding_signature(const runtime_api::RawFinding& raw,
                                       const FindingLocation& location, Symbolizer& symbolizer) {
-  const std::string subject = identify_subject(raw, symbolizer);
+  const std::string subject = remove_generated_names(identify_subject(raw, symbolizer));
   std::multiset<std::string> lines;
   std::set<std::string> property_hashes;
   const auto add_property = [&](const std::string& text) {
@@ -62,10 +69,10 @@ std::string compute_finding_signature(const runtime_api::RawFinding& raw,
   bool is_exact = !location.frames.empty();
   for (const Frame& frame : location.frames) {
     const FrameIdentity identity = identify_frame(frame, symbolizer);
-    lines.insert(identity.function + " " + identity.line);
+    lines.insert(remove_generated_names(identity.function) + " " + identity.line);
     is_exact &= !identity.line_hash.empty();
     add_property(identity.line_hash);
-    add_property(identity.function + " " + subject);
+    add_property(remove_generated_names(identity.function) + " " + subject);
   }
   if (location.frames.empty()) lines.insert(remove_line_numbers(location.text));
   const std::string hash = compute_content_hash(

@@ -191,13 +191,17 @@ std::vector<TestCaseProgram> list_google_test_cases(const Program& program, cons
 void verify_google_test_case(TestCaseProgram& test_case, const GoogleTestLister& lister,
                              const Lines& names) {
   bool has_started = false;
-  for (const std::string& line : split_lines(run_root_schedule(test_case.program).output)) {
+  const runtime_api::ScheduleResult result = run_root_schedule(test_case.program);
+  for (const std::string& line : split_lines(result.output)) {
     const bool is_start = contains_text(line, kGoogleTestStartMark);
     if ((is_start && !line.ends_with("] " + test_case.name)) ||
         contains_text(line, kGoogleTestEmptyMark)) {
       reject_selection(test_case);
     }
     has_started |= is_start;
+    // A global environment has skipped all cases.
+    test_case.is_skipped |= !has_started && result.findings.empty() &&
+                            line.ends_with("] Global test environment tear-down");
     test_case.is_skipped |= contains_text(line, "[  SKIPPED ] ");
   }
   if (has_started) return;
@@ -364,6 +368,12 @@ std::vector<TestCaseProgram> split_doctest_cases(const Program& program) {
 }
 
 std::vector<TestCaseProgram> split_google_test_cases(const Program& program) {
+  // A program has one case, which belongs to shard 0.
+  const auto shard = program.manifest.environment.find("GTEST_SHARD_INDEX");
+  if ((shard != program.manifest.environment.end() && shard->second != "0") ||
+      std::ranges::count(program.manifest.arguments, "--gtest_list_tests") > 0) {
+    reject_binary(program, "would run no case with GTEST_SHARD_INDEX or --gtest_list_tests");
+  }
   const GoogleTestLister lister(program);
   const Lines names = lister.list_names(program);
   std::vector<TestCaseProgram> cases = list_google_test_cases(program, names);

@@ -130,7 +130,13 @@ std::vector<SharedLibrary> list_shared_libraries(const LibraryQuery& query) {
                               "directory to LD_LIBRARY_PATH or rebuild the program",
                               query.executable.string(), escape_terminal_text(name)));
     }
-    libraries.push_back({std::filesystem::path(name).filename(), query.working_directory / path});
+    const std::string file_name = std::filesystem::path(name).filename();
+    if (std::ranges::count(libraries, file_name, &SharedLibrary::name) > 0) {
+      throw Error(ErrorCode::kInvalidInput,
+                  fmt::format("{} needs two shared libraries with the file name {}; rename one",
+                              query.executable.string(), escape_terminal_text(file_name)));
+    }
+    libraries.push_back({file_name, query.working_directory / path});
   }
   libraries.push_back({std::string(kLoaderName), loader_path});
   return libraries;

@@ -75,11 +75,24 @@ std::string describe_signal(int signal, uint64_t address) {
   return message + (is_guard ? ": stack overflow" : " at address " + format_address(address));
 }
 
-bool has_signal_handler(Machine& machine, int signal) {
+Word read_signal_handler(Machine& machine, int signal) {
   Word handler = 0;
   machine.read_word(to_address(guest_process.signal_actions[signal].data()), sizeof(uint64_t),
                     handler);
-  return handler > to_address(SIG_IGN);
+  return handler;
+}
+
+bool has_signal_handler(Machine& machine, int signal) {
+  return read_signal_handler(machine, signal) > to_address(SIG_IGN);
+}
+
+// A handler that also serves SIGABRT and SIGTERM, as those of Catch2 and doctest do, only reports
+// the end of the process.
+bool may_recover_from_fault(Machine& machine, int signal) {
+  const Word handler = read_signal_handler(machine, signal);
+  return signal != SIGABRT && has_signal_handler(machine, signal) &&
+         (handler != read_signal_handler(machine, SIGABRT) ||
+          handler != read_signal_handler(machine, SIGTERM));
 }
 
 bool has_any_signal_handler(Machine& machine) {
@@ -164,7 +177,7 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
           machine.get_protection(operand / kPageSize) == PageProtection::kOutdated) {
         return refuse_operation("a page of a writable private mapping whose file has changed");
       }
-      if (signal != SIGABRT && has_signal_handler(machine, signal)) {
+      if (may_recover_from_fault(machine, signal)) {
         return refuse_operation("a signal handler (sigaction) for " +
                                 describe_signal(signal, operand));
       }

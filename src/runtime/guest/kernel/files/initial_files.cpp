@@ -144,6 +144,8 @@ void import_binaries(const std::string& path) {
     import_content(path, inode.content, false);
     return;
   }
+  // The real executable has other files beside it. The loader probes for absent libraries.
+  inode.is_system_directory = !path.ends_with("/lib");
   const std::string prefix = path + "/";
   for (const std::string& name : list_names(descriptor)) import_binaries(prefix + name);
   call_kernel(SYS_close, descriptor);
