@@ -19,7 +19,12 @@ from support.etcd_data import open_etcd_data
 from support.local_cluster import start_cluster
 
 # Each release, with the last release that can execute its runs.
-EXECUTING_RELEASES = {"e4369ce": "27a20d6", "27a20d6": "27a20d6", "f811b3c": "f811b3c"}
+EXECUTING_RELEASES = {
+    "e4369ce": "27a20d6",
+    "27a20d6": "27a20d6",
+    "f811b3c": "f811b3c",
+    "c361bf4": "c361bf4",
+}
 RELEASES = list(EXECUTING_RELEASES)
 LAST_RELEASE_WITH_METADATA_FILE = "27a20d6"
 REFERENCE_COUNT_KEY_PREFIX = "0x6E"  # "n" in the output of `ldb dump --hex`.
