@@ -1,5 +1,8 @@
 import os
+import shutil
 import subprocess
+
+import pytest
 
 from support.client import write_suite
 from support.compiler import compile_text
@@ -41,3 +44,38 @@ def test_exported_program_runs_with_the_printed_command(client, tmp_path):
 
     refusal = client.run_command("export", run.run_id, output_directory, exit_codes=(2,))
     assert "not an empty directory" in refusal.stderr
+
+
+def run_exported_command(run, directory):
+    command = run.client.run_command("export", run.run_id, directory, exit_codes=(0,)).stdout
+    environment = os.environ | {"PATH": str(BINARY_DIRECTORY)}
+    return subprocess.run(["/bin/sh", "-c", command], env=environment).returncode
+
+
+def compile_library(source, **options):
+    return compile_text(
+        source, flags=["-O1", "-shared", "-fPIC"], output_name="libqueue.so", **options
+    )
+
+
+CALLER_SOURCE = "int get_result(void), result;\nint main(void) { return result + get_result(); }"
+
+
+def test_exported_program_loads_the_stored_library(client, tmp_path):
+    old_library, new_library = (
+        compile_library(f"int get_result(void) {{ return {result}; }}") for result in (1, 0)
+    )
+    library = shutil.copy(old_library, tmp_path)
+    run = client.explore_program(compile_text(CALLER_SOURCE, flags=[library]))
+    shutil.copy(new_library, library)
+    assert run_exported_command(run, tmp_path / "exported") == run.exit_code == 1
+
+
+@pytest.mark.parametrize("pattern", ["libqueue.so", "count_c*"])
+def test_exported_program_keeps_its_accepted_code(client, tmp_path, pattern):
+    source = """int count;
+        __attribute__((noinline)) void count_call(void) { __sync_fetch_and_add(&count, 1); }
+        int get_result(void) { count_call(); return 0; }"""
+    binary = compile_text(CALLER_SOURCE, flags=[compile_library(source, instrument=False)])
+    run = client.explore_program(binary, options=["--allow-uninstrumented", pattern])
+    assert run_exported_command(run, tmp_path / "exported") == run.exit_code == 0

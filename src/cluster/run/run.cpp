@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "cluster/run/cluster_status.h"
+#include "cluster/run/release.h"
 
 namespace heddle {
 namespace {
@@ -18,14 +19,6 @@ void require_in_range(std::string_view name, int64_t value, int64_t minimum, int
   if (value >= minimum && value <= maximum) return;
   throw Error(ErrorCode::kInvalidInput,
               fmt::format("{} is {}; it must be from {} to {}", name, value, minimum, maximum));
-}
-
-// Names the last release that executes programs with the scheduling rules `semantics_version`.
-std::string describe_release(uint32_t semantics_version) {
-  if (semantics_version <= 2) return "release 27a20d6";
-  if (semantics_version == 3) return "release f811b3c";
-  if (semantics_version == 4) return "release c361bf4";
-  return fmt::format("a release whose --version says \"semantics {}\"", semantics_version);
 }
 
 }  // namespace
@@ -72,6 +65,13 @@ void validate_run(const RunInfo& run) {
                             "suite or shorten the names of its programs",
                             size_bytes, kMaxEncodedRunBytes));
   }
+}
+
+std::string describe_release(uint32_t semantics_version) {
+  if (semantics_version <= 2) return "release 27a20d6";
+  if (semantics_version == 3) return "release f811b3c";
+  if (semantics_version == 4) return "release c361bf4";
+  return fmt::format("a release whose --version says \"semantics {}\"", semantics_version);
 }
 
 void check_semantics_version(const RunInfo& run) {

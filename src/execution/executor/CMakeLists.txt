@@ -1,5 +1,5 @@
 heddle_add_component(executor
-  SOURCES auto_executor.cpp control_schedules.cpp deviation_text.cpp finding_signature.cpp
+  SOURCES auto_executor.cpp control_schedules.cpp dependency_redirection.cpp deviation_text.cpp finding_signature.cpp
           factory.cpp failure_location.cpp test_cases.cpp program_image.cpp record_builder.cpp
           replay_executor.cpp response_validation.cpp file_verifier.cpp binary_reader.cpp
           shared_cache_lane.cpp step_history.cpp memory_budget.cpp monitoring_executor.cpp

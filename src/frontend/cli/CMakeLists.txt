@@ -1,7 +1,8 @@
 find_package(CLI11 REQUIRED)
 
 add_executable(heddle
-  cluster_commands.cpp command_line.cpp command_support.cpp estimate_command.cpp export_command.cpp
+  allowed_patterns.cpp cluster_commands.cpp command_line.cpp command_support.cpp
+  estimate_command.cpp export_command.cpp
   interrupt_handler.cpp main.cpp progress_display.cpp query_commands.cpp replay_command.cpp
   program_selection.cpp run_commands.cpp submission.cpp)
 set_target_properties(heddle PROPERTIES UNITY_BUILD ON)

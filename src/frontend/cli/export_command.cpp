@@ -3,7 +3,11 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "cluster/run/release.h"
+#include "execution/executor/dependency_redirection.h"
 #include "execution/program/input_path.h"
+#include "execution/program/shared_libraries.h"
+#include "frontend/cli/allowed_patterns.h"
 #include "frontend/cli/command_support.h"
 #include "frontend/cli/commands.h"
 
@@ -25,20 +29,22 @@ fs::path choose_working_directory(const Manifest& manifest, const fs::path& outp
 
 void write_program_files(const Program& program, const fs::path& output_directory) {
   const Manifest& manifest = program.manifest;
-  const auto write_file = [&](const ProgramFile& file, const fs::path& directory, mode_t mode) {
-    const fs::path path = (directory / file.name).lexically_normal();
-    fs::create_directories(path.parent_path());
-    write_file_atomically(path, read_file(program.paths_by_hash.at(file.hash)), mode);
+  const auto write_binary = [&](const ProgramFile& file, const fs::path& directory) {
+    std::string bytes = read_file(program.paths_by_hash.at(file.hash));
+    if (!is_system_library(file.name)) redirect_dependencies(bytes, file.name);
+    fs::create_directories(directory);
+    write_file_atomically(directory / file.name, bytes, 0755);
   };
-  write_file(manifest.executable, output_directory / "bin", 0755);
-  for (const ProgramFile& file : manifest.libraries)
-    write_file(file, output_directory / "lib", 0755);
+  write_binary(manifest.executable, output_directory / "bin");
+  for (const ProgramFile& file : manifest.libraries) write_binary(file, output_directory / "lib");
   const fs::path working_directory = choose_working_directory(manifest, output_directory);
   fs::create_directories(working_directory);
   for (const ProgramFile& file : manifest.input_files) {
     const fs::path path = (working_directory / file.name).lexically_normal();
     fs::create_directories(S_ISDIR(file.mode) ? path : path.parent_path());
-    if (S_ISREG(file.mode)) write_file(file, working_directory, 0600);
+    if (S_ISREG(file.mode)) {
+      write_file_atomically(path, read_file(program.paths_by_hash.at(file.hash)), 0600);
+    }
   }
   // Links come after all directories, so that nothing is written through one. A directory gets its
   // permissions after its entries, because they may forbid changes.
@@ -89,6 +95,9 @@ std::string format_run_command(const Manifest& manifest, const TreeLimits& limit
   if (!manifest.suppressions.empty()) {
     add_option("--suppressions", (output_directory / "suppressions").string());
   }
+  for (const std::string& pattern : derive_allowed_patterns(manifest.uninstrumented_functions)) {
+    add_option("--allow-uninstrumented", pattern);
+  }
   add_option("--env", "LD_LIBRARY_PATH=" + (output_directory / "lib").string());
   for (const auto& [name, value] : manifest.environment)
     add_option("--env", fmt::format("{}={}", name, value));
@@ -123,8 +132,11 @@ ExitCode execute_export(const Arguments& arguments) {
   const auto program = connection.call_client<Program>(&Client::fetch_program_files,
                                                        spec.manifest_id, artifacts.get_path());
   write_program_files(program, output_directory);
-  print_message(fmt::format("exported {} to {}; this command explores it", quote_text(spec.name),
-                            arguments.output_directory));
+  print_message(fmt::format("exported {} to {}; this command explores it{}", quote_text(spec.name),
+                            arguments.output_directory,
+                            run.semantics_version == kSemanticsVersion
+                                ? ""
+                                : " with " + describe_release(run.semantics_version)));
   print_output(format_run_command(program.manifest, spec.limits, output_directory) + "\n");
   return ExitCode::kSuccess;
 }

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+namespace heddle {
+
+// Makes LD_LIBRARY_PATH select all libraries of the binary `bytes`, and makes `loader_path` its
+// loader unless that is empty. It runs outside the sandbox, so it reads only the segments, with
+// checked offsets. Throws kPermissionDenied with `file_name` if they are malformed.
+void redirect_dependencies(std::string& bytes, const std::string& file_name,
+                           std::string loader_path = "");
+
+}  // namespace heddle
