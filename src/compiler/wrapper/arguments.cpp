@@ -119,7 +119,7 @@ Arguments expand_response_files(const Arguments& arguments) {
   for (Arguments pending(arguments.rbegin(), arguments.rend()); !pending.empty();) {
     std::string argument = std::move(pending.back());
     pending.pop_back();
-    if (!argument.starts_with('@') || !fs::is_regular_file(argument.substr(1))) {
+    if (argument[0] != '@' || !fs::is_regular_file(argument.substr(1))) {
       expanded.push_back(std::move(argument));
       continue;
     }
