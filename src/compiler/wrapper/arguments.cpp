@@ -117,10 +117,10 @@ Arguments expand_response_files(const Arguments& arguments) {
   Arguments expanded;
   int file_count = 0;
   for (Arguments pending(arguments.rbegin(), arguments.rend()); !pending.empty();) {
-    std::string argument = std::move(pending.back());
+    const std::string argument = pending.back();
     pending.pop_back();
-    if (argument[0] != '@' || !fs::is_regular_file(argument.substr(1))) {
-      expanded.push_back(std::move(argument));
+    if (!argument.starts_with('@') || !fs::is_regular_file(argument.substr(1))) {
+      expanded.push_back(argument);
       continue;
     }
     if (++file_count > kMaxResponseFileCount) {
