@@ -106,6 +106,7 @@ class OutcomeCheck:
     allowed_outcomes: set
     required_outcomes: set
     prefixes_by_outcome: dict = field(default_factory=dict)
+    records_by_prefix: dict = field(default_factory=dict)
 
     def get_missing_outcomes(self):
         return self.required_outcomes - self.prefixes_by_outcome.keys()
@@ -139,6 +140,7 @@ def run_checks(client, directory, checks, bounds):
             check = pending[record["program"]]
             outcome = check.program.decode_record(record)
             check.prefixes_by_outcome.setdefault(outcome, record["prefix"])
+            check.records_by_prefix[record["prefix"]] = record
         pending = {name: check for name, check in pending.items() if check.get_missing_outcomes()}
         if not pending:
             break

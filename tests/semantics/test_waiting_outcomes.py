@@ -11,6 +11,7 @@ from semantics.outcome_programs import (
     make_value_table,
     run_checks,
 )
+from semantics.stall_oracle import list_wrong_stall_verdicts
 from semantics.waiting_programs import C_DECLARATIONS, format_c_threads, make_waiting_program
 from support.compiler import compile_text
 
@@ -67,6 +68,7 @@ def compile_checks(seeds, batch_index):
 def test_random_programs(client, tmp_path, batch_index):
     checks = compile_checks(list_batch_seeds(batch_index, BATCH_SIZE), batch_index)
     run_checks(client, tmp_path, checks, BOUNDS)
+    assert [error for check in checks for error in list_wrong_stall_verdicts(check)] == []
 
 
 @pytest.mark.parametrize("seed", [53, 55])
