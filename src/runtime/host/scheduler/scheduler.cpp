@@ -199,7 +199,14 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
       undo_log_.modify(operation.object.change_step_count) = progress_.step_count;
       slices_.note_change(thread, operation.object.observers & sync_.unfinished_threads);
     }
+    const ThreadSet& spinning = spins_.get_spinning_threads();
+    const ThreadSet starved =
+        spinning.empty() ? ThreadSet() : spins_.list_starved_threads(settings_.max_loop_iterations);
     spins_.note_change(thread, request.object, operation.object);
+    if (!(starved - spinning).empty()) {
+      force_yield(Fairness::Yield::kToAll);
+      progress_.has_limited_loop = true;
+    }
     if (operation.object.cell.is_overlapped) {
       spins_.note_overlapping_change(thread, {request.object, request.object + size});
     }

@@ -1,11 +1,15 @@
 #include "runtime/host/scheduler/spin_detector.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "runtime/host/support/word_hash.h"
 
 namespace heddle::runtime {
 namespace {
+
+// After this many rounds, threads may be repeating an order in which one of them cannot proceed.
+constexpr uint32_t kMaxFutileRoundCount = 32;
 
 // Nearly every spin has such an operation. At any other, the stack is hashed only once the
 // registers have repeated, which saves most of that work and delays the detection by an iteration.
@@ -39,7 +43,15 @@ SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_
   }
   if (verdict == Verdict::kRunning) {
     if (history.advanced_step_count != 0) undo_log.modify(history.advanced_step_count) = 0;
+    if (history.granted_step_count != 0) undo_log.modify(history.granted_step_count) = 0;
+    if (!sets_.writers.empty() && request.header.size != 0 && is_typical_of_spin(request.header)) {
+      resume_writers(request.object);
+    }
     return verdict;
+  }
+
+  if (history.granted_step_count != 0 && --undo_log.modify(history.granted_step_count) != 0) {
+    return Verdict::kRunning;
   }
 
   if (verdict == Verdict::kSpinningWithChanges) {
@@ -49,6 +61,15 @@ SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_
   return disable_thread(thread, request) ? verdict : Verdict::kRunning;
 }
 
+ThreadSet SpinDetector::list_starved_threads(uint32_t min_round_count) const {
+  const uint32_t max_round_count = std::max(kMaxFutileRoundCount, min_round_count);
+  ThreadSet threads;
+  for (ThreadId thread : sets_.spinning) {
+    if (histories_[thread].repeated_spin_count >= max_round_count) threads.insert(thread);
+  }
+  return threads;
+}
+
 bool SpinDetector::is_livelock(uint32_t step_count) const {
   constexpr uint32_t kMinVerdictCount = 8;
   return spin_series_.verdict_count >= kMinVerdictCount &&
@@ -56,13 +77,21 @@ bool SpinDetector::is_livelock(uint32_t step_count) const {
 }
 
 bool SpinDetector::disable_thread(ThreadId thread, const Request& request) {
-  const ThreadHistory& history = histories_[thread];
+  ThreadHistory& history = histories_[thread];
   bool has_object = false;
+  bool has_write = false;
   for (uint32_t number = history.loop_begin; number < history.end; ++number) {
     const Visit& visit = get_visit(thread, number);
     if (visit.is_sleep && !is_relative_sleep(request)) return false;
     has_object |= visit.size != 0;
+    has_write |= visit.is_changed || visit.is_store;
   }
+  const uint64_t hash = visits_[thread].hashes[history.end % kVisitCapacity] ^
+                        get_visit(thread, history.end).stack.top;
+  sync_.undo_log.modify(history.repeated_spin_count) =
+      hash == history.spin_hash ? history.repeated_spin_count + 1 : 1;
+  sync_.undo_log.modify(history.spin_hash) = hash;
+  sync_.undo_log.set_membership(sets_.writers, thread, has_write);
   sync_.undo_log.insert_thread(sets_.spinning, thread);
   sync_.undo_log.set_membership(sets_.without_objects, thread, !has_object);
   return true;
@@ -149,6 +178,11 @@ void SpinDetector::note_step(const Operation& operation, Word old_state) {
   visit.old_state = std::bit_cast<std::array<uint64_t, 2>>(old_state);
   visit.size = operation.request.header.size;
   visit.is_changed = operation.state != old_state;
+  if (uint64_t& count = histories_[operation.thread].repeated_spin_count;
+      visit.is_changed && count != 0) {
+    undo_log.modify(count) = 0;
+  }
+  visit.is_store = kind == OperationKind::kAtomicStore;
   visit.is_wake = kind == OperationKind::kConditionSignal || kind == OperationKind::kFutexWake;
   visit.is_sleep = is_relative_sleep(operation.request);
   visit.is_robust_lock =
@@ -186,6 +220,20 @@ void SpinDetector::note_kernel_write(ThreadId thread, AddressRange range) {
 void SpinDetector::note_thread_end() {
   for (ThreadId observer : sync_.unfinished_threads) {
     drop_visits(observer, [](const Visit& visit) { return visit.is_robust_lock; });
+  }
+}
+
+void SpinDetector::resume_writers(uint64_t address) {
+  const ThreadSet writers = sets_.writers;
+  for (ThreadId writer : writers) {
+    ThreadHistory& history = histories_[writer];
+    for (uint32_t number = history.loop_begin; number < history.end; ++number) {
+      const Visit& visit = get_visit(writer, number);
+      if (visit.address != address || !(visit.is_changed || visit.is_store)) continue;
+      sync_.undo_log.modify(history.granted_step_count) = history.end - history.loop_begin;
+      enable_thread(writer);
+      break;
+    }
   }
 }
 
@@ -251,7 +299,8 @@ bool SpinDetector::start_confirmation() {
 }
 
 void SpinDetector::enable_thread(ThreadId thread) {
-  for (ThreadSet* set : {&sets_.spinning, &sets_.confirmed, &sets_.without_objects}) {
+  for (ThreadSet* set :
+       {&sets_.spinning, &sets_.confirmed, &sets_.without_objects, &sets_.writers}) {
     sync_.undo_log.erase_thread(*set, thread);
   }
 }

@@ -6,6 +6,9 @@
 // A loop that changes an object and restores it may be disabled while it holds a lock. If another
 // thread needs that object, the loop advances step by step until it has changed the object.
 //
+// If another thread arrives at a read of an object that the loop writes, the loop gets one more
+// iteration: that thread may see its intermediate values, or acquire its accesses so far.
+//
 // A loop that sleeps is disabled at its sleep, so that it sees a change only when that sleep ends.
 //
 // State inside uninstrumented code may be unseen. So before the schedule is called a hang, each
@@ -68,6 +71,9 @@ class SpinDetector {
   // Enables one spinning thread that is not confirmed. Returns false if there is none.
   bool start_confirmation();
 
+  // The spinning threads that changes have enabled very often, each time too briefly to proceed.
+  ThreadSet list_starved_threads(uint32_t min_round_count) const;
+
   const ThreadSet& get_spinning_threads() const { return sets_.spinning; }
   // Whether the last steps before `step_count` were those of spinning threads that enable each
   // other.
@@ -89,6 +95,7 @@ class SpinDetector {
     std::array<uint64_t, 2> old_state;
     uint32_t size;
     bool is_changed;
+    bool is_store;
     bool is_wake;
     bool is_sleep;
     bool is_robust_lock;
@@ -105,6 +112,10 @@ class SpinDetector {
     uint64_t loop_begin;  // While it spins.
     uint64_t confirmation_steps_left;
     uint64_t advanced_step_count;  // By limited calls of advance_obstructing_threads in this spin.
+    uint64_t granted_step_count;   // The arrivals for which it stays enabled although it spins.
+    // How often in a row it has been disabled with spin_hash, without changing an object.
+    uint64_t repeated_spin_count;
+    uint64_t spin_hash;
   };
 
   // Visit N is at index N % kVisitCapacity. Until the index wraps, a visit overwrites nothing that
@@ -125,6 +136,7 @@ class SpinDetector {
     ThreadSet spinning;
     ThreadSet confirmed;
     ThreadSet without_objects;  // Spinning threads whose loop only yields or sleeps.
+    ThreadSet writers;          // Spinning threads whose loop changes or stores to an object.
     ThreadSet wakers;           // The threads that have ever made a signal or futex wake.
   };
 
@@ -136,6 +148,7 @@ class SpinDetector {
   Verdict check_loop(ThreadId thread, uint32_t loop_begin);
   // Returns false if the loop must continue to its sleep.
   bool disable_thread(ThreadId thread, const Request& request);
+  void resume_writers(uint64_t address);
   void drop_other_observers(ThreadId thread, uint64_t address, SyncObject& object);
   // Drops the visits of `thread` up to the last one for which `is_outdated` holds.
   void drop_visits(ThreadId thread, auto is_outdated);
