@@ -98,7 +98,7 @@ ClusterStatus make_cluster_status(const std::string& text) {
   ClusterStatus status{.coordinators = {{"coordinator-0", true, true}},
                        .storage_nodes = {{"storage-0", true, true, true},
                                          {"storage-1", true, true, false},
-                                         {"storage-2", false, false, false, text}}};
+                                         {.node_name = "storage-2", .error = text}}};
   status.etcd_members = {{"etcd-0", EtcdHealth::kRecovering, text}};
   for (int index = 1; index < kWorkerCount; ++index) {
     status.workers.push_back({"worker-" + std::to_string(index), {}, "", 1, 1, 70});
