@@ -31,16 +31,8 @@ class Harness:
 
     def write_commands(self, name, commands, bound=2):
         """Returns a suite with one program per command."""
-        # A manifest lists the files of this directory. It stays empty, so that all submissions of
-        # the suite have the same manifests.
-        empty_directory = self.directory / "empty"
-        empty_directory.mkdir(exist_ok=True)
         programs = [
-            {
-                "name": f"program_{index}",
-                "command": command,
-                "working_directory": str(empty_directory),
-            }
+            {"name": f"program_{index}", "command": command}
             for index, command in enumerate(commands)
         ]
         return write_suite(self.directory / f"{name}.toml", programs, bound=bound)

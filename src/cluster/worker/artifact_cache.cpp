@@ -9,6 +9,7 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kPinnedUseTime = INT64_MAX;
+constexpr size_t kMaxCachedManifestBytes = size_t{16} << 20;
 
 // Removes files until the store holds at most `max_size_bytes`, and returns their names. It also
 // leaves as much space free as it holds, for the spool and the work directory. Files without a use
@@ -53,10 +54,19 @@ void ArtifactCache::fetch_manifest() {
   if (const PinnedManifest manifest = pinned_manifests_[manifest_id].lock()) {
     return fetch_files(manifest);
   }
-  ledger_.get_artifact(manifest_id, [this](Result<std::string> bytes) {
+  if (const auto cached = manifest_bytes_.find(manifest_id); cached != manifest_bytes_.end()) {
+    return fetch_files(std::make_shared<const Manifest>(decode_manifest(cached->second)));
+  }
+  ledger_.get_artifact(manifest_id, [this, manifest_id](Result<std::string> bytes) {
     auto manifest = capture_result<PinnedManifest>(
         [&] { return std::make_shared<const Manifest>(decode_manifest(bytes.get_value())); });
     if (!manifest.is_ok()) return finish_request(manifest);
+    if (manifest_byte_count_ > kMaxCachedManifestBytes) {
+      manifest_bytes_.clear();
+      manifest_byte_count_ = 0;
+    }
+    manifest_byte_count_ += bytes.get_value().size();
+    manifest_bytes_[manifest_id] = std::move(bytes.get_value());
     fetch_files(manifest.get_value());
   });
 }

@@ -49,6 +49,9 @@ class ArtifactCache {
   std::shared_ptr<WorkerEnvironment> environment_;
   uint64_t max_size_bytes_;
   std::deque<Request> requests_;
+  // By manifest ID, so that a run goes on while only lagging storage nodes are up.
+  std::map<std::string, std::string> manifest_bytes_;
+  size_t manifest_byte_count_ = 0;
   std::map<std::string, std::weak_ptr<const Manifest>> pinned_manifests_;
   std::map<std::string, int64_t> use_times_ms_;  // Of the files that are verified to be intact.
   bool is_invalidated_ = false;

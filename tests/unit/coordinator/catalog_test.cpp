@@ -77,6 +77,23 @@ TEST(CatalogTest, AMajorityThatHasNotCaughtUpTakesChunksButSealsNothing) {
   EXPECT_GT(report.run.seal.divergence_count, 0U);
 }
 
+TEST(CatalogTest, WithoutAStoredManifestOnlyAWorkerThatHasCachedItGoesOn) {
+  for (const bool has_cached_manifest : {true, false}) {
+    SimulatedCluster cluster({.coordinator_count = 1, .worker_count = 1});
+    cluster.crash_node("storage-0");
+    const std::string run_id = cluster.submit_run({kSmallProgram}, {.deadline_ms = 1'000});
+    cluster.simulation.run_for(120'000);  // The worker releases its executor.
+    if (!has_cached_manifest) cluster.start_node("worker-0");
+    cluster.get_node("worker-0").set_paused(true);
+    cluster.resume_run(run_id);
+    replace_storage_majority(cluster);
+    cluster.get_node("worker-0").set_paused(false);
+    EXPECT_EQ(count_executions_during(cluster, 60'000) > 0, has_cached_manifest);
+    cluster.start_node("storage-2");
+    expect_complete(cluster.wait_for_run(run_id), kSmallCount);
+  }
+}
+
 bool has_stored_seal(SimulatedCluster& cluster, const std::string& node_name,
                      const std::string& run_id) {
   const MemoryDisk::Contents contents = cluster.get_disk(node_name).get_synced_contents();
