@@ -131,9 +131,10 @@ function(_heddle_define_copy target copy)
     endif()
     set_property(TARGET ${copy} PROPERTY ${property} ${value})
   endforeach()
-  # These start with the values of the caller's directory.
+  # These start with the values of the caller's directory. The linters check the original.
   foreach(property IN ITEMS BUILD_RPATH INTERFACE_LINK_LIBRARIES LINK_DIRECTORIES LINK_LIBRARIES
-                            LINK_OPTIONS)
+                            LINK_OPTIONS C_CLANG_TIDY C_INCLUDE_WHAT_YOU_USE CXX_CLANG_TIDY
+                            CXX_INCLUDE_WHAT_YOU_USE)
     set_property(TARGET ${copy} PROPERTY ${property})
   endforeach()
   if(type STREQUAL "INTERFACE")
@@ -148,6 +149,17 @@ function(_heddle_define_copy target copy)
   heddle_instrument_target(${copy})
 endfunction()
 
+# A deferred call cannot add a directory. This marks the current directory and its ancestors at their
+# ends, before the calls that the project defers from now on.
+function(_heddle_detect_deferred_calls)
+  set(directory "${CMAKE_CURRENT_SOURCE_DIR}")
+  while(directory)
+    cmake_language(DEFER DIRECTORY "${directory}"
+      CALL set_property DIRECTORY PROPERTY HEDDLE_RUNS_DEFERRED_CALLS ON)
+    get_directory_property(directory DIRECTORY "${directory}" PARENT_DIRECTORY)
+  endwhile()
+endfunction()
+
 # Sets `output` to the copy of `target`, which links copies of the project's libraries. The
 # original builds as before, for the project's other targets and for its native tests.
 function(_heddle_copy_target target output)
@@ -160,7 +172,8 @@ function(_heddle_copy_target target output)
   get_target_property(type ${target} TYPE)
   get_target_property(original_directory ${target} BINARY_DIR)
   set(caller_directory "${CMAKE_CURRENT_BINARY_DIR}")
-  if(original_directory STREQUAL caller_directory)
+  get_directory_property(is_call_deferred HEDDLE_RUNS_DEFERRED_CALLS)
+  if(original_directory STREQUAL caller_directory OR is_call_deferred)
     _heddle_define_copy(${target} ${copy})
   else()
     add_subdirectory("${CMAKE_CURRENT_FUNCTION_LIST_DIR}/CopyDirectory"

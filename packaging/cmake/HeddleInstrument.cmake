@@ -12,6 +12,9 @@ function(heddle_instrument_target target)
   endif()
   # heddle-cc would include this file after a precompiled header. The option also makes a Makefile
   # recompile an existing target, which a new launcher does not.
-  target_compile_options(${target} PRIVATE
-    "$<$<COMPILE_LANGUAGE:C,CXX>:-includeheddle_builtins.h>")
+  # The directories serve tools such as clang-tidy, which get the command without its launcher.
+  get_filename_component(directory "${wrapper}/../../lib/heddle" ABSOLUTE)
+  set(options -includeheddle_builtins.h
+    "-idirafter${directory}/clang" "-idirafter${directory}/include")
+  target_compile_options(${target} PRIVATE "$<$<COMPILE_LANGUAGE:C,CXX>:${options}>")
 endfunction()

@@ -5,7 +5,8 @@
 // Passing an element by reference counts as an access, and so does returning it by reference. But
 // `&ring[size]` is a common way to form an end pointer. So if the index is a parameter of an
 // accessor with one return statement, whose definition all callers see, they check it where they
-// access the result. Pointer arithmetic in the result of such an accessor is not checked.
+// access the result. If such an accessor computes the address from its parameters in another way,
+// nothing is checked.
 //
 // Pointer arithmetic and the functions of libc access a range of bytes. If its start is computed
 // from an array's address in the same function, the index of its last byte is checked, or of its

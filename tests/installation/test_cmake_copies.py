@@ -114,7 +114,7 @@ def list_effective_options(arguments):
         words += shlex.split(Path(argument[1:]).read_text()) if is_response_file else [argument]
     options = re.split(r"\n(?=-)", "\n".join(words))
     system_directories = [option for option in options if option.startswith("-isystem")]
-    ignored = ("-M", "-o\n", "-isystem", "-includeheddle_builtins.h")
+    ignored = ("-M", "-o\n", "-isystem", "-idirafter", "-includeheddle_builtins.h")
     return system_directories + [
         option
         for option in options
@@ -197,8 +197,34 @@ PROJECT_WITH_PROPERTIES = {
 
 
 def test_copies_have_the_properties_that_select_code(tmp_path):
-    result = configure_project(tmp_path, PROJECT_WITH_PROPERTIES)
+    check_project(tmp_path, PROJECT_WITH_PROPERTIES)
+
+
+def check_project(directory, files):
+    result = configure_project(directory, files)
     assert (result.returncode, result.stderr) == (0, "")
-    subprocess.run(["ninja", "-j1"], cwd=tmp_path / "build", check=True)
+    subprocess.run(["ninja", "-j1"], cwd=directory / "build", check=True)
     ctest = ["ctest", "--no-tests=error", "--output-on-failure"]
-    subprocess.run(ctest, cwd=tmp_path / "build", check=True)
+    subprocess.run(ctest, cwd=directory / "build", check=True)
+
+
+def test_deferred_call_in_project_with_linter(tmp_path):
+    files = {
+        "CMakeLists.txt": """
+            cmake_minimum_required(VERSION 3.20)
+            project(Counter C)
+            enable_testing()
+            find_package(Heddle REQUIRED)
+            set(CMAKE_C_CLANG_TIDY clang-tidy -checks=-*,bugprone-branch-clone)
+            cmake_language(DEFER CALL heddle_add_test counter_test)
+            add_subdirectory(library)
+            add_executable(counter_test main.c)
+            target_link_libraries(counter_test PRIVATE counter)
+            add_library(in_place OBJECT main.c)
+            heddle_instrument_target(in_place)
+        """,
+        "library/CMakeLists.txt": "add_definitions(-DCOUNT=1)\nadd_library(counter counter.c)",
+        "library/counter.c": "_Atomic int count = COUNT; int decrement(void) { return --count; }",
+        "main.c": "int decrement(void); int main(void) { return decrement(); }",
+    }
+    check_project(tmp_path, files)

@@ -38,6 +38,7 @@ static void access_valid_elements(void) {
   address = &ring.pairs[four].first;
   int* cells = &matrix[0][0];
   result = cells[four] + cells[5] + ((char*)&ring)[8 * four];
+  ((struct Pair*)((char*)&values[four - 4] - sizeof(int)))->second = 1;
   memset(matrix[0], 0, 16 * four);
   memcpy(&matrix[1][0], &ring, 12 * four);
   memset(values + 2 * four, 0, four - 4);
@@ -91,6 +92,8 @@ struct Ring {
   int& get_value(long index) { return values[index]; }
   int& get_byte(unsigned char index) { return bytes[index]; }
   int& get_wrapped_byte(int index) { return bytes[static_cast<unsigned char>(index)]; }
+  int& get_by_short(unsigned short index) { return slots[index]; }
+  int& get_by_reference(const int& index) { return slots[index]; }
   int& find_slot(int index) {
     if (index < 4) return slots[index];
     return padding[0];
@@ -103,7 +106,14 @@ struct Ring {
 static void clear_slot(int& slot) { slot = 0; }
 volatile int four = 4;
 void* volatile address;
+struct Message { Message() {} long length; char data[1]; };
 static void access_elements() {
+  Message* message = new (malloc(32)) Message;
+  int first = four, last = 1;
+  [message, first, last] { message->data[first] = last; }();
+  address = &ring.get_by_short(four);
+  address = &ring.get_by_reference(first);
+  ring.get_by_short(four) = 1;  // finding
   address = &ring.values[four];
   address = std::addressof(ring.slots[four]);
   for (int& slot : ring.slots) slot = 1;

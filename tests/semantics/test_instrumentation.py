@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from support.client import write_suite
-from support.compiler import COMPILERS, compile_program
+from support.compiler import COMPILERS, compile_program, compile_text
 from support.paths import PROGRAMS_DIRECTORY
 
 SOURCE = PROGRAMS_DIRECTORY / "fixtures/access_forms.cpp"
@@ -37,3 +37,13 @@ def test_vector_and_assembly_accesses_have_exact_extents(client, tmp_path, compi
     run = client.explore_suite(write_suite(tmp_path / "suite.toml", entries))
     bug_kinds = {key: {bug["kind"] for bug in run.get_program(key)["bugs"]} for key in expected}
     assert bug_kinds == expected
+
+
+@pytest.mark.xfail(reason="the intrinsics for processor state have no race check")
+def test_race_on_saved_processor_state(client):
+    source = """#include "test_threads.h"
+        _Alignas(16) char state[512];
+        static void save_state(void) { __builtin_ia32_fxsave(state); }
+        int main(void) { RUN_THREADS(save_state, save_state); }"""
+    bugs = client.explore_program(compile_text(source)).get_program()["bugs"]
+    assert [bug["kind"] for bug in bugs] == ["data_race"]

@@ -28,6 +28,10 @@ bool is_member_function(const llvm::Function* function) {
   return types.size() > 1 && types[1] != nullptr && types[1]->isObjectPointer();
 }
 
+bool has_parameters(const llvm::Function& function) {
+  return function.arg_size() > (is_member_function(&function) ? 1U : 0U);
+}
+
 llvm::SmallVector<llvm::Value*, 2> list_accessed_pointers(llvm::Instruction& instruction) {
   if (llvm::Value* pointer = llvm::getLoadStorePointerOperand(&instruction)) return {pointer};
   if (llvm::isa<llvm::AtomicRMWInst, llvm::AtomicCmpXchgInst>(instruction)) {
@@ -106,7 +110,7 @@ class IndexCollector {
   void add_instruction(llvm::Instruction& instruction) {
     if (!dominators_.isReachableFromEntry(instruction.getParent())) return;
     access_ = &instruction;
-    for (llvm::Value* pointer : list_accessed_pointers(instruction)) add_pointer(pointer);
+    for (llvm::Value* pointer : list_accessed_pointers(instruction)) add_access(pointer);
     if (auto* call = llvm::dyn_cast<llvm::CallBase>(&instruction)) add_operands(*call);
     if (auto* exit = llvm::dyn_cast<llvm::ReturnInst>(&instruction)) add_result(*exit);
   }
@@ -115,6 +119,11 @@ class IndexCollector {
   const std::vector<IndexCheck>& get_checks() const { return checks_; }
 
  private:
+  void add_access(llvm::Value* pointer) {
+    accessed_pointer_ = pointer;
+    add_pointer(pointer);
+  }
+
   void add_operands(llvm::CallBase& call) {
     llvm::StringRef name = call.getCalledOperand()->getName();
     if (llvm::isa<llvm::MemIntrinsic>(call)) name = name.split('.').second.split('.').first;
@@ -153,12 +162,12 @@ class IndexCollector {
     const auto stores = list_stores(exit.getReturnValue());
     if (stores.empty() || stores.front()->getPointerOperand()->isUsedByMetadata()) {
       leaves_parameters_to_callers_ = !accessor.hasExternalLinkage() && !accessor.hasAddressTaken();
-      add_pointer(exit.getReturnValue());
+      add_access(exit.getReturnValue());
     } else {
       for (llvm::StoreInst* store : stores) {
         access_ = store;
         if (dominators_.isReachableFromEntry(store->getParent())) {
-          add_pointer(store->getValueOperand());
+          add_access(store->getValueOperand());
         }
       }
     }
@@ -197,7 +206,7 @@ class IndexCollector {
                              : llvm::dyn_cast<llvm::ConstantInt>(element.getOperand(1));
     if (offset == nullptr || !offset->isZero()) {  // This is pointer arithmetic.
       if (!leaves_parameters_to_callers_) {
-        add_range(&element, llvm::IRBuilder<>(access_).getInt64(1));
+        add_range(accessed_pointer_, llvm::IRBuilder<>(access_).getInt64(1));
       }
       return nullptr;
     }
@@ -238,7 +247,7 @@ class IndexCollector {
     if (length == 0 || (constant != nullptr && !constant->uge(length))) return;
     if (const auto* parameter = leaves_parameters_to_callers_ ? find_parameter(index) : nullptr) {
       index_parameters_.push_back({parameter->getArgNo(), length});
-    } else {
+    } else if (!leaves_parameters_to_callers_ || !has_parameters(*access_->getFunction())) {
       checks_.push_back({access_, index, length});
     }
   }
@@ -246,6 +255,7 @@ class IndexCollector {
   UnitChecker& unit_;
   llvm::DominatorTree dominators_;
   llvm::Instruction* access_ = nullptr;
+  llvm::Value* accessed_pointer_ = nullptr;
   bool leaves_parameters_to_callers_ = false;
   std::vector<IndexCheck> checks_;
   std::vector<IndexParameter> index_parameters_;

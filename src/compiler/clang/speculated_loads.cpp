@@ -70,6 +70,7 @@ llvm::Value* create_use_condition(llvm::IRBuilder<>& builder, llvm::LoadInst& lo
     }
     auto* selection = llvm::dyn_cast<llvm::SelectInst>(user);
     if (selection != nullptr && value->hasOneUse() &&
+        !selection->getCondition()->getType()->isVectorTy() &&
         is_defined_before(selection->getCondition(), load)) {
       llvm::Value* condition = selection->getCondition();
       require_condition(selection->getTrueValue() == value ? condition

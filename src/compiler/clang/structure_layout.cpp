@@ -48,27 +48,37 @@ bool StructureLayouts::may_end_with_padding(llvm::StructType& type) const {
          (type.isPacked() || llvm::alignTo(offset, layout.getAlignment()) != size);
 }
 
-// LLVM's name of a type is the source's name with qualifiers and a suffix.
+// LLVM's name of a type is "KIND.[SCOPE::]NAME[.SUFFIX]", without template arguments. An unnamed
+// type has the name of its typedef. All types with that name and size must agree.
 bool StructureLayouts::is_last_element_described(llvm::StructType& type) {
   if (!type.hasName()) return false;
-  if (!descriptions_by_bit_size_) {
-    descriptions_by_bit_size_.emplace();
+  if (!descriptions_by_name_) {
+    descriptions_by_name_.emplace();
     llvm::DebugInfoFinder finder;
     finder.processModule(unit_);
     for (const llvm::DIType* description : finder.types()) {
-      if (const auto* composite = llvm::dyn_cast<llvm::DICompositeType>(description)) {
-        descriptions_by_bit_size_->emplace(composite->getSizeInBits(), composite);
+      const llvm::StringRef name = description->getName().split('<').first;
+      if (description->getTag() == llvm::dwarf::DW_TAG_typedef) {
+        description = llvm::cast<llvm::DIDerivedType>(description)->getBaseType();
+      }
+      if (const auto* composite = llvm::dyn_cast_or_null<llvm::DICompositeType>(description)) {
+        descriptions_by_name_->emplace(name.str(), composite);
       }
     }
   }
+  llvm::StringRef name = type.getName().split('.').second.split('.').first;
+  name = name.substr(name.rfind(':') + 1);
   const llvm::StructLayout& layout = *unit_.getDataLayout().getStructLayout(&type);
   const unsigned last_index = type.getNumElements() - 1;
-  const auto [begin, end] = descriptions_by_bit_size_->equal_range(layout.getSizeInBits());
-  return std::any_of(begin, end, [&](const auto& entry) {
-    return type.getName().contains(entry.second->getName().split('<').first) &&
-           has_member_and_successor(*entry.second, layout.getElementOffsetInBits(last_index - 1),
-                                    layout.getElementOffsetInBits(last_index));
-  });
+  bool is_described = false;
+  for (auto [entry, end] = descriptions_by_name_->equal_range(name.str()); entry != end; ++entry) {
+    if (entry->second->getSizeInBits() != layout.getSizeInBits()) continue;
+    is_described =
+        has_member_and_successor(*entry->second, layout.getElementOffsetInBits(last_index - 1),
+                                 layout.getElementOffsetInBits(last_index));
+    if (!is_described) break;
+  }
+  return is_described;
 }
 
 llvm::ArrayType* StructureLayouts::find_array_type(llvm::Value* pointer) {

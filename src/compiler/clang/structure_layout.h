@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <string>
 
 namespace llvm {
 class ArrayType;
@@ -36,7 +37,7 @@ class StructureLayouts {
   bool is_last_element_described(llvm::StructType& type);
 
   const llvm::Module& unit_;
-  std::optional<std::multimap<uint64_t, const llvm::DICompositeType*>> descriptions_by_bit_size_;
+  std::optional<std::multimap<std::string, const llvm::DICompositeType*>> descriptions_by_name_;
 };
 
 }  // namespace heddle::compiler

@@ -74,10 +74,23 @@ bool accesses_first_argument(const gcall* call) {
 
 bool is_reference(tree type) { return TREE_CODE(type) == REFERENCE_TYPE; }
 
+// Whether the result of `conversion` equals its operand if it is a valid index.
+bool preserves_index(const gimple* conversion) {
+  tree source_type = TREE_TYPE(gimple_assign_rhs1(conversion));
+  const unsigned precision = TYPE_PRECISION(TREE_TYPE(gimple_assign_lhs(conversion)));
+  return INTEGRAL_TYPE_P(source_type) && precision >= TYPE_PRECISION(source_type) &&
+         precision >= TYPE_PRECISION(integer_type_node);
+}
+
+bool has_parameters(tree function) {
+  return list_length(DECL_ARGUMENTS(function)) >
+         (TREE_CODE(TREE_TYPE(function)) == METHOD_TYPE ? 1 : 0);
+}
+
 // Returns the position of the parameter of the current function whose value `index` is, or -1.
 int find_parameter_position(tree index) {
   while (TREE_CODE(index) == SSA_NAME && gimple_assign_cast_p(SSA_NAME_DEF_STMT(index)) &&
-         TYPE_PRECISION(TREE_TYPE(index)) == TYPE_PRECISION(sizetype)) {
+         preserves_index(SSA_NAME_DEF_STMT(index))) {
     index = gimple_assign_rhs1(SSA_NAME_DEF_STMT(index));
   }
   if (TREE_CODE(index) != SSA_NAME || !SSA_NAME_IS_DEFAULT_DEF(index) ||
@@ -170,6 +183,8 @@ class IndexCollector {
       offset = size_binop(PLUS_EXPR, offset,
                           size_binop(MULT_EXPR, index, array_ref_element_size(array)));
     }
+    // The structure of container_of may start before the array that holds the accessed member.
+    offset = size_binop(PLUS_EXPR, offset, size_int(member_offset_));
     if (size == NULL_TREE) size = size_one_node;
     if (has_known_extent(array) && !(TREE_CONSTANT(offset) && TREE_CONSTANT(size))) {
       add_index(build_extreme_index(offset, size, TREE_TYPE(TREE_TYPE(array))),
@@ -199,8 +214,13 @@ class IndexCollector {
   }
 
   void add_object(tree object) {
+    const HOST_WIDE_INT outer_member_offset = member_offset_;
     for (; handled_component_p(object); object = TREE_OPERAND(object, 0)) {
       tree array = TREE_OPERAND(object, 0);
+      if (TREE_CODE(object) == COMPONENT_REF) {
+        tree position = byte_position(TREE_OPERAND(object, 1));
+        if (tree_fits_shwi_p(position)) member_offset_ += tree_to_shwi(position);
+      }
       if (TREE_CODE(object) == ARRAY_REF && !is_trailing_array(array)) {
         add_index(TREE_OPERAND(object, 1), get_array_length(TREE_TYPE(array)));
       }
@@ -208,6 +228,7 @@ class IndexCollector {
     if (TREE_CODE(object) == MEM_REF && integer_zerop(TREE_OPERAND(object, 1))) {
       add_pointer(TREE_OPERAND(object, 0));
     }
+    member_offset_ = outer_member_offset;
   }
 
   void add_pointer(tree pointer) {
@@ -243,12 +264,13 @@ class IndexCollector {
         position >= 0) {
       index_parameters[DECL_UID(current_function_decl)].push_back(
           {static_cast<unsigned>(position), length});
-    } else {
+    } else if (!leaves_parameters_to_callers_ || !has_parameters(current_function_decl)) {
       checks_.push_back({access_, index, length});
     }
   }
 
   gimple* access_ = nullptr;
+  HOST_WIDE_INT member_offset_ = 0;
   bool leaves_parameters_to_callers_ = false;
   std::vector<IndexCheck> checks_;
 };
