@@ -2,11 +2,12 @@
 
 import random
 import shutil
+import subprocess
 
 import pytest
 
 from support.background_run import make_endless_run_arguments, start_foreground_run
-from support.client import write_suite
+from support.client import Client, write_suite
 from support.store_faults import (
     PAYLOAD_OFFSET,
     damage_log_record,
@@ -147,6 +148,43 @@ def test_deletion_frees_space_beside_files_that_exceed_the_free_space(
             )
         client.run_command("delete", run_ids[0], exit_codes=(0,))
         assert shutil.disk_usage(directory).used < 35 << 20
+
+
+@pytest.fixture(scope="module")
+def deletion_without_compaction(counter_program, tmp_path_factory):
+    """Deletes a run from a store whose level 0 has over 20 files and exceeds the free space.
+
+    Returns the exit codes of `delete` and `list`, and the freed bytes.
+    """
+    directory = tmp_path_factory.mktemp("deletion")
+    client = Client("--data-dir", directory / "data")
+    for size_mib in (28, 8):
+        (directory / "input").write_bytes(random.Random(size_mib).randbytes(size_mib << 20))
+        program = {"name": "large", "command": [counter_program, 1, 1], "files": ["input"]}
+        run_id = client.explore_suite(write_suite(directory / "suite.toml", [program])).run_id
+    original = (directory / "data/storage").rename(directory / "original")
+    for _ in range(22):
+        command = ["ldb", f"--db={original}/store", "--auto_compaction=false", "put", "c", ""]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    with mount_file_system(directory / "data/storage", 52) as disk:
+        shutil.copytree(original, disk, dirs_exist_ok=True)
+        used_bytes = shutil.disk_usage(disk).used
+        exit_codes = [
+            client.run_command(*command, timeout=TIMEOUT_SECONDS).returncode
+            for command in (["delete", run_id], ["list"])
+        ]
+        return exit_codes, used_bytes - shutil.disk_usage(disk).used
+
+
+def test_commands_end_while_no_compaction_fits(deletion_without_compaction):
+    exit_codes, _ = deletion_without_compaction
+    assert exit_codes == [0, 0]
+
+
+@pytest.mark.xfail(reason="RocksDB compacts all overlapping files of level 0 at once")
+def test_deletion_frees_space_if_level_0_exceeds_the_free_space(deletion_without_compaction):
+    _, freed_bytes = deletion_without_compaction
+    assert freed_bytes > 7 << 20
 
 
 def test_salvage_is_repeated_after_a_full_disk(disk_directory, client, runs, store_directory):

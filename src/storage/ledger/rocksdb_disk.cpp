@@ -52,6 +52,8 @@ rocksdb::Options make_database_options(uint64_t reserve_bytes = kMaxReserveBytes
   options.compression = rocksdb::kLZ4Compression;
   options.write_buffer_size = file_bytes;
   options.max_write_buffer_number = 4;
+  // Writes must not wait for a compaction of level 0 that lacks space.
+  options.level0_slowdown_writes_trigger = options.level0_stop_writes_trigger = 1 << 20;
   // These shorten opening, which `heddle run` waits for.
   options.max_file_opening_threads = 1;
   options.stats_dump_period_sec = 0;
@@ -184,6 +186,7 @@ class RocksDbDisk final : public Disk {
     const rocksdb::Slice end(end_key);
     rocksdb::CompactRangeOptions options;
     options.exclusive_manual_compaction = false;
+    options.allow_write_stall = true;  // Otherwise it waits for compactions that may never fit.
     options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
     check_status(database_->CompactRange(options, &begin, &end), "compact");
   }
