@@ -11,6 +11,7 @@
 | An empty argument vanished, and one with a semicolon was split. | The arguments passed through CMake lists. |
 | A copy could be compiled before a generated header existed. | `add_dependencies` was not copied. |
 | A copy lacked definitions and self-registering objects. | Custom properties, `LINK_LIBRARY_OVERRIDE` and direct link items were not copied. |
+| A source that is generated into the source directory was not found. | A missing relative path was always taken to be in the binary directory. |
 
 **Fix.**
 

@@ -114,6 +114,12 @@ endfunction()
 # too, whose file heddle-cc replaces, so that only the original's dependencies remain.
 function(_heddle_link_through_original target copy)
   set_property(TARGET ${copy} APPEND PROPERTY INTERFACE_LINK_LIBRARIES "$<LINK_ONLY:${target}>")
+  get_property(items TARGET ${target} PROPERTY INTERFACE_LINK_LIBRARIES)
+  string(REGEX MATCHALL "\\$<TARGET_OBJECTS:[^$<>]+>" object_lists "${items}")
+  foreach(objects IN LISTS object_lists)
+    target_link_options(${copy} INTERFACE
+      "--heddle-replace-library=$<JOIN:${objects},|$<SEMICOLON>--heddle-replace-library=>|")
+  endforeach()
   get_target_property(type ${target} TYPE)
   if(NOT type STREQUAL "SHARED_LIBRARY")
     return()

@@ -12,8 +12,16 @@ function(_heddle_copy_source target copy source output)
   cmake_path(ABSOLUTE_PATH source BASE_DIRECTORY "${source_directory}" NORMALIZE
     OUTPUT_VARIABLE path)
   if(NOT EXISTS "${path}")
-    cmake_path(ABSOLUTE_PATH source BASE_DIRECTORY "${binary_directory}" NORMALIZE
-      OUTPUT_VARIABLE path)
+    cmake_path(ABSOLUTE_PATH source BASE_DIRECTORY "${binary_directory}" NORMALIZE)
+    get_property(is_generated SOURCE "${source}" TARGET_DIRECTORY ${target} PROPERTY GENERATED)
+    set(is_in_source_directory FALSE)
+    if(NOT is_generated AND NOT EXISTS "${source}")
+      get_property(is_in_source_directory SOURCE "${path}" TARGET_DIRECTORY ${target}
+        PROPERTY GENERATED)
+    endif()
+    if(NOT is_in_source_directory)
+      set(path "${source}")
+    endif()
   endif()
   foreach(property IN ITEMS COMPILE_DEFINITIONS COMPILE_FLAGS COMPILE_OPTIONS EXTERNAL_OBJECT
                             GENERATED HEADER_FILE_ONLY INCLUDE_DIRECTORIES LANGUAGE OBJECT_DEPENDS

@@ -11,7 +11,7 @@
 // Pointer arithmetic and the functions of libc access a range of bytes. If its start is computed
 // from an array's address in the same function, the index of its last byte is checked, or of its
 // first byte if that precedes the array. An empty range has the index 0. A constant range is not
-// checked: the compilers warn about it, and some programs clear adjacent members that way.
+// checked: the compilers warn about it, and some programs copy adjacent members that way.
 #pragma once
 
 #include <cstdint>
@@ -37,6 +37,9 @@ struct MemoryFunction {
   std::string_view name;
   unsigned argument_count;  // The last argument is the size, or a string of that size.
   unsigned operand_count;   // The function accesses that size at each of its first arguments.
+
+  // Programs clear adjacent members with one call.
+  bool may_span_members() const { return name == "memset"; }
 };
 
 // Returns null for any other function than memcpy and its relatives.

@@ -173,14 +173,20 @@ PROJECT_WITH_PROPERTIES = {
         target_compile_definitions(plugins_heddle PRIVATE SUCCESS=0)
     """,
     "library/CMakeLists.txt": """
-        add_library(whole STATIC plugin.c)
+        add_custom_command(OUTPUT ${CMAKE_CURRENT_SOURCE_DIR}/generated.c
+          COMMAND ${CMAKE_COMMAND} -E copy plugin.c generated.c
+          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+        add_library(whole STATIC generated.c)
+        add_library(objects OBJECT plugin.c)
+        add_library(Local::imported INTERFACE IMPORTED)
+        target_link_libraries(whole INTERFACE Local::imported $<TARGET_OBJECTS:objects>)
         target_precompile_headers(whole PRIVATE <stdatomic.h>)
         add_library(overridden STATIC plugin.c)
         set_target_properties(overridden PROPERTIES UNITY_BUILD ON)
         add_library(direct OBJECT plugin.c)
         add_library(selector INTERFACE)
         set(condition $<BOOL:$<TARGET_PROPERTY:HAS_PLUGINS>>)
-        target_compile_definitions(selector INTERFACE $<${condition}:PLUGIN_COUNT=3>)
+        target_compile_definitions(selector INTERFACE $<${condition}:PLUGIN_COUNT=4>)
         set_target_properties(selector PROPERTIES
           INTERFACE_LINK_LIBRARIES_DIRECT $<${condition}:direct>)
     """,

@@ -39,6 +39,7 @@ static void access_valid_elements(void) {
   int* cells = &matrix[0][0];
   result = cells[four] + cells[5] + ((char*)&ring)[8 * four];
   ((struct Pair*)((char*)&values[four - 4] - sizeof(int)))->second = 1;
+  memset(((struct Entry*)block)->key, 0, 8 * four);
   memset(matrix[0], 0, 16 * four);
   memcpy(&matrix[1][0], &ring, 12 * four);
   memset(values + 2 * four, 0, four - 4);
@@ -67,7 +68,8 @@ static void access_invalid_elements(void) {
   int* cursor = local_values;
   result = cursor[3 - four];  // finding
   (pointer->pairs + four)->first = 1;  // finding
-  memset(pointer->slots, 0, 4 * four + 1);  // finding
+  memset(values, 0, 4 * four + 1);  // finding
+  memmove(pointer->slots, address, 4 * four + 1);  // finding
   memcpy(address, local_values + 1, 4 * four);  // finding
   result = memcmp(address, values, 5 * four);  // finding
   strcpy(((struct Entry*)pointer)->key + four, "twelve bytes");  // finding

@@ -131,12 +131,13 @@ class IndexCollector {
         name, llvm::isa<llvm::MemIntrinsic>(call) ? call.arg_size() - 1 : call.arg_size());
     if (function == nullptr) return;
     for (unsigned position = 0; position < function->operand_count; ++position) {
-      add_range(call.getArgOperand(position), call.getArgOperand(function->argument_count - 1));
+      add_range(call.getArgOperand(position), call.getArgOperand(function->argument_count - 1),
+                function->may_span_members());
     }
   }
 
   // `size` may be a string of that size.
-  void add_range(llvm::Value* pointer, llvm::Value* size) {
+  void add_range(llvm::Value* pointer, llvm::Value* size, bool may_span_members = false) {
     bool is_constant = llvm::isa<llvm::ConstantInt>(size);
     llvm::Value* array = pointer;
     llvm::ArrayType* type = nullptr;
@@ -149,7 +150,7 @@ class IndexCollector {
                   : find_stored_value(array);
       if (array == nullptr) return;
     }
-    if (!is_constant) {
+    if (!is_constant && !(may_span_members && llvm::isa<llvm::GEPOperator>(array))) {
       add_index(create_extreme_index(*access_, pointer, size, array, *type),
                 type->getNumElements());
     }

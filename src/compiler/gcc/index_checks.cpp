@@ -156,13 +156,14 @@ class IndexCollector {
       size = size_binop(PLUS_EXPR, fold_convert(sizetype, length), size_one_node);
     }
     for (unsigned position = 0; position < function.operand_count; ++position) {
-      add_range(gimple_call_arg(call, position), fold_convert(sizetype, size));
+      add_range(gimple_call_arg(call, position), fold_convert(sizetype, size),
+                function.may_span_members());
     }
   }
 
   // If `pointer` is computed from the address of an array, checks the last of `size` bytes, or the
   // first if that precedes the array. Without `size`, only pointer arithmetic needs this check.
-  void add_range(tree pointer, tree size) {
+  void add_range(tree pointer, tree size, bool may_span_members = false) {
     tree offset = size_zero_node;
     while (TREE_CODE(pointer) == SSA_NAME) {
       gimple* definition = SSA_NAME_DEF_STMT(pointer);
@@ -183,6 +184,7 @@ class IndexCollector {
       offset = size_binop(PLUS_EXPR, offset,
                           size_binop(MULT_EXPR, index, array_ref_element_size(array)));
     }
+    if (may_span_members && !DECL_P(array)) return;
     // The structure of container_of may start before the array that holds the accessed member.
     offset = size_binop(PLUS_EXPR, offset, size_int(member_offset_));
     if (size == NULL_TREE) size = size_one_node;
