@@ -267,3 +267,26 @@ def test_long_stall_is_a_bug_unless_the_first_state_fails(client, states):
     run = client.explore_program(binary, states, options=["--bound", 2])
     expected = ["timing_assumptions"] if states[0] == "1" else ["bugs"] * ("1" in states)
     assert list_verdicts(run) == expected
+
+
+def test_latency_check_beside_a_periodic_timer_is_a_timing_assumption(client):
+    """The first stall ends main's sleep too, and a switch before the second one postpones main."""
+    binary = compile_text(f"""{HEADER}
+        static atomic_long submit_us;
+        static void post_ticks(void) {{
+          for (int index = 0; index < 2; ++index) {{ sleep(10); sem_post(&ticked); }}
+        }}
+        static void serve_job(void) {{
+          do sem_wait(&ticked); while (submit_us == 0);
+          assert(read_time_us() - submit_us < 5 * kSecondUs);
+        }}
+        int main(void) {{
+          start_thread(post_ticks);
+          const pthread_t server = start_thread(serve_job);
+          usleep(1000);
+          submit_us = read_time_us();
+          sem_post(&ticked);
+          join_thread(server);
+        }}""")
+    run = client.explore_program(binary, options=["--bound", 2])
+    assert list_verdicts(run) == ["timing_assumptions"]

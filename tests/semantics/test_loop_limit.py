@@ -252,3 +252,29 @@ def test_sample_lets_a_runnable_thread_finish(client, iteration):
     run = client.read_report("sample", "--count", 8, "--seed", 1, "--", binary)
     program = run.get_program()
     assert (program["bugs"], program["blocked"], program["sample_count"]) == ([], [], 8)
+
+
+EXTENSION_EXCEEDS_MAX_STEPS = pytest.mark.xfail(reason="the consumers of an extension are cut")
+
+
+@pytest.mark.parametrize(
+    "pause", ["usleep(1000);", pytest.param("sched_yield();", marks=EXTENSION_EXCEEDS_MAX_STEPS)]
+)
+def test_producer_that_an_update_stops_is_complete(client, pause):
+    binary = compile_text(f"""
+        #include <unistd.h>
+        #include "test_threads.h"
+        static atomic_long state, ticket_count;
+        static void produce_tickets(void) {{ while ((state += 2) % 2 == 0) {{}} }}
+        static void consume_tickets(void) {{ while (--ticket_count > 0) {{}} }}
+        int main(void) {{
+          const pthread_t producer = start_thread(produce_tickets);
+          {pause}
+          ticket_count = ++state / 2;
+          join_thread(producer);
+          RUN_THREADS(consume_tickets, consume_tickets);
+        }}""")
+    run = client.explore_program(binary, options=["--max-switches", 0, "--max-steps", 200_000])
+    (root,) = run.list_records()
+    (prefix,) = (point for point in root["deviation_points"] if point.endswith("yields2"))
+    client.run_command("replay", "--prefix", prefix, run.run_id, exit_codes=(0,))

@@ -171,7 +171,7 @@ ControlSchedules::Verdict ControlSchedules::classify_by_ancestor(const Failure& 
 // Workers that loop until a sleeper stops them take a control schedule to its step limit. The root
 // shows that once, and the control schedules of failures after such a loop then count as cut.
 bool ControlSchedules::shares_endless_work_with_root(const Failure& failure) {
-  if (failure.prefix.empty()) return false;
+  if (failure.prefix.empty() && !has_wait_ended_by_work(failure.jumps)) return false;
   if (!is_root_control_cut_) {
     is_root_control_cut_ =
         is_cut(replay_schedule({.prefixes = {Prefix{}}, .time_control = TimeControl::kFinishWork})

@@ -66,6 +66,12 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
   if (step.is_forced && options_.enabled.contains(progress_.previous_thread)) {
     extensions_.note_preemption(progress_.previous_thread);
   }
+  // An entry that postpones a timeout depends on it as much as the entries after it.
+  if (const ThreadId postponed = options_.default_thread;
+      thread != postponed &&
+      (deadlines_.get_due_threads() & blocked_.get_threads()).contains(postponed)) {
+    time_jumps_.note_timeout(progress_.step_count, deadlines_.get_wait(postponed));
+  }
   progress_.prefix_entry_count += step.is_forced ? 1 : 0;
   progress_.preemption_count += step.is_preemption ? 1 : 0;
   progress_.sequential_step_count += is_sequential_step_ ? 1 : 0;

@@ -209,11 +209,11 @@ void Scheduler::take_slice_extension(std::span<const PrefixEntry> deviations) {
 }
 
 SliceExtensions::Interruption Scheduler::describe_interruption(ThreadId thread) const {
-  // A few polls may precede the loop.
+  // A few polls may precede the loop. A sleeper may stop it through the result of an update.
   constexpr uint64_t kMinBurstStepCount = 512;
   constexpr uint32_t kMaxPollCount = 16;
   const bool may_poll =
-      thread != progress_.previous_thread ||
+      thread != progress_.previous_thread || !waiting_.empty() ||
       starvation_check_.get_burst_step_count(progress_.step_count) < kMinBurstStepCount ||
       polling_loops_.get_poll_count() > kMaxPollCount;
   return {thread, progress_.step_count,
