@@ -13,3 +13,6 @@ execution shows whether disabled cases run. Without GoogleTest's default printer
 case. An entry with cases is loaded if any leading part of the pattern matches `ENTRY/`. The cost is one more listing per doctest case at submission.
 
 **Test.** tests/execution/test_test_cases.py.
+
+**Regressions.** The tester of this fix found that it removed a program's own `-l=spin`, and that a GoogleTest listener without `[ RUN ]` lines made
+cases skipped. Only a numeric `--first` or `--last` that doctest really parses is removed now, and a skip needs GoogleTest's message.

@@ -161,6 +161,11 @@ def test_fault_under_the_handler_of_a_framework_is_a_crash(client, doctest_binar
     assert list_locations_by_case(run) == {"crash": ["doctest_cases.cpp:11"]}
 
 
+def test_doctest_case_keeps_the_arguments_of_the_program(client, doctest_binary):
+    arguments = ("-l=spin", "--test-case=lock")
+    assert client.explore_program(doctest_binary, *arguments, options=["--doctest"]).exit_code == 1
+
+
 @pytest.mark.xfail(reason="the first printed failure is the location, even if it is expected")
 def test_expected_failure_is_not_the_location(client, doctest_binary):
     (bug,) = client.explore_program(doctest_binary, "--test-case=*failure").get_program()["bugs"]

@@ -191,6 +191,7 @@ std::vector<TestCaseProgram> list_google_test_cases(const Program& program, cons
 void verify_google_test_case(TestCaseProgram& test_case, const GoogleTestLister& lister,
                              const Lines& names) {
   bool has_started = false;
+  bool has_skip_message = false;
   const runtime_api::ScheduleResult result = run_root_schedule(test_case.program);
   for (const std::string& line : split_lines(result.output)) {
     const bool is_start = contains_text(line, kGoogleTestStartMark);
@@ -199,9 +200,10 @@ void verify_google_test_case(TestCaseProgram& test_case, const GoogleTestLister&
       reject_selection(test_case);
     }
     has_started |= is_start;
+    has_skip_message |= line.ends_with(": Skipped");
     // A global environment has skipped all cases.
-    test_case.is_skipped |= !has_started && result.findings.empty() &&
-                            line.ends_with("] Global test environment tear-down");
+    test_case.is_skipped |=
+        !has_started && has_skip_message && line.ends_with("] Global test environment tear-down");
     test_case.is_skipped |= contains_text(line, "[  SKIPPED ] ");
   }
   if (has_started) return;
@@ -334,13 +336,16 @@ DoctestListing list_doctest_cases(const Program& program) {
           std::strtoul(summary.c_str() + (summary.rfind(' ') + 1), nullptr, 10)};
 }
 
-// An option without "dt-" overrides one with it, wherever it stands.
-Program remove_doctest_option(Program program, const std::string& name) {
-  const std::regex option(fmt::format("-+(dt-)?({}|{})=", name, name[0]));
-  std::erase_if(program.manifest.arguments, [&](const std::string& argument) {
-    return std::regex_search(argument, option, std::regex_constants::match_continuous);
-  });
-  return program;
+// The option --NAME overrides a later --dt-NAME. Its other spellings do not.
+Program remove_doctest_option(const Program& program, const std::string& name) {
+  const std::regex option("-{1,2}" + name + R"(=\d{1,10})");
+  Program reduced_program = program;
+  const auto is_option = [&](const std::string& text) { return std::regex_match(text, option); };
+  if (std::erase_if(reduced_program.manifest.arguments, is_option) == 0) return program;
+  // Under DOCTEST_CONFIG_NO_UNPREFIXED_OPTIONS, the argument is the program's own.
+  const DoctestListing probe =
+      list_doctest_cases(add_arguments(program, {fmt::format("--first={}", INT32_MAX)}));
+  return probe.names.empty() && probe.matching_count > 0 ? reduced_program : program;
 }
 
 std::vector<TestCaseProgram> split_doctest_cases(const Program& program) {

@@ -12,8 +12,11 @@ constexpr std::string_view kPatternMark = "the functions that match ";
 std::vector<std::string> split_function_names(std::string_view text) {
   std::vector<std::string> names(1);
   for (int depth = 0; !text.empty(); text.remove_prefix(1)) {
-    if (text[0] == '(' || text[0] == '<') ++depth;
-    if (text[0] == ')' || text[0] == '>') --depth;
+    const std::string_view name = names.back();
+    const bool is_operator =
+        name.substr(0, name.find_last_not_of("<>=-") + 1).ends_with("operator");
+    if (text[0] == '(' || (text[0] == '<' && !is_operator)) ++depth;
+    if (text[0] == ')' || (text[0] == '>' && !is_operator)) --depth;
     if (depth <= 0 && text.starts_with(", ")) {
       names.emplace_back();
       text.remove_prefix(1);
