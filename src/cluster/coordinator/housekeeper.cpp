@@ -166,12 +166,15 @@ std::vector<std::string> Housekeeper::list_expired_runs() const {
   return expired_ids;
 }
 
-// A node that has not yet received a deletion holds more than it will keep.
 bool Housekeeper::exceeds_disk_limit(const StorageStatus& node) const {
-  return retention_.max_stored_bytes > 0 && node.retained_bytes > retention_.max_stored_bytes &&
-         std::ranges::none_of(node.bytes_by_run, [this](const auto& entry) {
-           return catalog_.is_revoked(entry.first);
-         });
+  uint64_t upload_bytes = 0;  // An upload that may be abandoned must not displace a run.
+  for (const auto& [run_id, size_bytes] : node.bytes_by_run) {
+    // A node that has not yet received a deletion holds more than it will keep.
+    if (catalog_.is_revoked(run_id)) return false;
+    if (catalog_.find_run(run_id) == nullptr) upload_bytes += size_bytes;
+  }
+  return retention_.max_stored_bytes > 0 &&
+         node.retained_bytes > retention_.max_stored_bytes + upload_bytes;
 }
 
 // Runs share blocks, and blocks are compressed, so only a measurement tells what a deletion has

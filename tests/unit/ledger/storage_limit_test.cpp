@@ -33,6 +33,21 @@ TEST(RetentionTest, SharedFilesCountOnce) {
   EXPECT_EQ(list_run_ids(cluster).size(), 4U);
 }
 
+TEST(RetentionTest, AnAbandonedUploadDisplacesNoRun) {
+  SimulatedCluster cluster(make_retention_options());
+  for (int count = 0; count < 3; ++count) store_run(cluster, "a");
+  SimulatedNode& node = cluster.get_node("client");
+  LedgerClient ledger(node, node, {cluster.storage_names});
+  cluster.simulation
+      .await_result<std::string>([&](auto on_id) {
+        ledger.put_artifact("upload", std::string(5 * kFileBytes, 'u'), on_id);
+      })
+      .get_value();
+  cluster.simulation.run_for(130'000);
+  ASSERT_GT(cluster.get_cluster_status().storage_nodes[0].retained_bytes, 5 * kFileBytes);
+  EXPECT_EQ(list_run_ids(cluster).size(), 3U);
+}
+
 // The space of a deletion stays in use while compactions fail.
 class UncompactedDisk final : public MemoryDisk {
  public:
