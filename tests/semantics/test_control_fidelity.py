@@ -290,3 +290,27 @@ def test_latency_check_beside_a_periodic_timer_is_a_timing_assumption(client):
         }}""")
     run = client.explore_program(binary, options=["--bound", 2])
     assert list_verdicts(run) == ["timing_assumptions"]
+
+
+@pytest.mark.xfail(reason="after two long stalls, the controls do not excuse the expiry")
+def test_expiry_beside_a_periodic_timer_is_a_timing_assumption(client):
+    binary = compile_text(f"""{HEADER}
+        static atomic_long expiry_us;
+        static void post_ticks(void) {{
+          for (int index = 0; index < 2; ++index) {{ sleep(10); sem_post(&ticked); }}
+        }}
+        static void sweep_entry(void) {{
+          while (sem_wait(&ticked) == 0) {{
+            const long time_us = expiry_us;
+            if (time_us != 0 && read_time_us() > time_us) expiry_us = 0;
+          }}
+        }}
+        int main(void) {{
+          start_thread(post_ticks);
+          start_thread(sweep_entry);
+          usleep(1000);
+          expiry_us = read_time_us() + 5 * kSecondUs;
+          assert(expiry_us != 0);
+        }}""")
+    run = client.explore_program(binary, options=["--bound", 2])
+    assert list_verdicts(run) == ["timing_assumptions"]
