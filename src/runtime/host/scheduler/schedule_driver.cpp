@@ -167,8 +167,9 @@ void run_tracked_schedule(Scheduler& scheduler, const Prefix& prefix,
   const Scheduler::Progress& progress = scheduler.get_progress();
   while (const StepOptions* options = scheduler.prepare_step()) {
     const std::span<const PrefixEntry> planned = tracker->begin_step(*options);
-    const std::span<const PrefixEntry> forced =
-        std::ranges::equal_range(prefix, progress.step_count, {}, &PrefixEntry::step);
+    const std::span<const PrefixEntry> forced(
+        std::ranges::lower_bound(prefix, progress.step_count, {}, &PrefixEntry::step),
+        std::ranges::upper_bound(prefix, progress.step_count, {}, &PrefixEntry::step));
     const std::span<const PrefixEntry> entries = forced.empty() ? planned : forced;
     if (!run_tracked_step(scheduler, *options, entries, *tracker)) {
       tracker->note_missed_entries(entries.front().step);
