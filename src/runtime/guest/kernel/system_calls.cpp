@@ -10,6 +10,7 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <optional>
 
@@ -37,8 +38,14 @@ int64_t emulate_futex(const SystemCall& call) {
   const int command = static_cast<int>(call.arguments[1]) & FUTEX_CMD_MASK;
   const auto value = static_cast<uint32_t>(call.arguments[2]);
   const bool matches_any = static_cast<uint32_t>(call.arguments[5]) == FUTEX_BITSET_MATCH_ANY;
+  const auto call_futex = [&](OperationKind operation, uint8_t size, uint32_t argument) {
+    const Word is_shared = (call.arguments[1] & FUTEX_PRIVATE_FLAG) == 0 ? 1 : 0;
+    return static_cast<int>(heddle_call_host({.operation = operation, .size = size},
+                                             to_address(word), argument, is_shared));
+  };
   if (command == FUTEX_WAKE || (command == FUTEX_WAKE_BITSET && matches_any)) {
-    return call_operation(OperationKind::kFutexWake, word, 0, value);
+    // Linux compares the signed count only after it has woken a waiter.
+    return call_futex(OperationKind::kFutexWake, 0, std::max(static_cast<int>(value), 1));
   }
   if (command != FUTEX_WAIT && (command != FUTEX_WAIT_BITSET || !matches_any)) {
     end_schedule(Service::kRefuse, "a futex command other than wait and wake");
@@ -51,7 +58,7 @@ int64_t emulate_futex(const SystemCall& call) {
     const timespec deadline = get_time_after(*timeout);
     wait = wait_until(CLOCK_MONOTONIC, &deadline);
   }
-  const int error = call_operation(OperationKind::kFutexWait, word, kStateSize, value);
+  const int error = call_futex(OperationKind::kFutexWait, kStateSize, value);
   return -(error != 0 ? error : call_operation(OperationKind::kFutexResume, word, 0, 0, wait));
 }
 

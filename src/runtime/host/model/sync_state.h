@@ -50,6 +50,7 @@ struct SyncState {
   struct PendingWakeup {
     SyncObject* object;
     uint64_t count;
+    ThreadSet candidates;
   };
 
   SyncState(Machine& machine, UndoLog& undo_log, HappensBefore& happens_before)
@@ -84,7 +85,8 @@ struct SyncState {
   uint64_t thread_count = 1;
   uint64_t ended_wait_count = 0;  // Of sleeps and timeouts.
   ThreadSet unfinished_threads{{1}};
-  ThreadSet woken_threads;  // Waiters that were signalled and have not resumed.
+  ThreadSet woken_threads;         // Waiters that were signalled and have not resumed.
+  ThreadSet shared_futex_waiters;  // Those whose last futex wait was not private.
   ThreadSet cancelled_threads;
   PendingWakeup pending_wakeup{};
   // By the lock's address times ThreadSet::kEnd plus the thread.

@@ -1,5 +1,8 @@
 // Condition variables and futexes. Neither adds a happens-before edge. The kernel has a full memory
 // barrier in each futex call, and compares the newest value of the futex word.
+//
+// The `operand` of a futex wait or wake is 1 if the call lacks FUTEX_PRIVATE_FLAG. A wake reaches
+// only the waiters with its own operand.
 
 #include <cerrno>
 
@@ -28,25 +31,34 @@ Word join_condition_waiters(Operation& operation) {
 }
 
 Word join_waiters_if_equal(Operation& operation) {
-  add_visibility_fence(operation.sync, operation.thread);
+  SyncState& sync = operation.sync;
+  add_visibility_fence(sync, operation.thread);
+  if (Store* newest = operation.object.history.newest) {
+    sync.visibility.note_read(operation.thread, *newest, __ATOMIC_RELAXED);
+  }
+  sync.undo_log.set_membership(sync.shared_futex_waiters, operation.thread,
+                               operation.request.operand != 0);
   return operation.state == operation.request.value ? join_waiters(operation) : EAGAIN;
 }
 
 // Wakes at most request.value waiters and returns their number.
 Word wake_waiters(Operation& operation) {
   SyncState& sync = operation.sync;
+  ThreadSet waiters = operation.object.waiters;
   if (operation.request.header.operation == OperationKind::kFutexWake) {
+    waiters = operation.request.operand != 0 ? waiters & sync.shared_futex_waiters
+                                             : waiters - sync.shared_futex_waiters;
     add_visibility_fence(sync, operation.thread);
   } else if (operation.state != 0) {
     return operation.reject_usage(kInvalidConditionMessage);
   }
-  const uint64_t waiter_count = operation.object.waiters.size();
+  const uint64_t waiter_count = waiters.size();
   const auto limit = static_cast<uint64_t>(operation.request.value);
   if (limit < waiter_count) {
-    sync.undo_log.modify(sync.pending_wakeup) = {&operation.object, limit};
+    sync.undo_log.modify(sync.pending_wakeup) = {&operation.object, limit, waiters};
     return limit;
   }
-  wake_threads(sync, operation.object, operation.object.waiters);
+  wake_threads(sync, operation.object, waiters);
   return waiter_count;
 }
 

@@ -24,7 +24,8 @@ const StepOptions* Scheduler::prepare_step() {
   const ThreadId previous = progress_.previous_thread;
 
   if (sync_.pending_wakeup.count != 0) {
-    const ThreadSet& waiters = sync_.pending_wakeup.object->waiters;
+    const ThreadSet waiters =
+        sync_.pending_wakeup.object->waiters & sync_.pending_wakeup.candidates;
     is_sequential_step_ = false;
     return &(options_ = {.enabled = waiters, .default_thread = waiters.find_first()});
   }
