@@ -15,6 +15,10 @@ namespace {
 // Each call changes the resource. Its first member follows the pointer to the virtual table.
 void check_memory_resource(void* resource) { check_array_write(static_cast<void**>(resource) + 1); }
 
+// A std::thread consists of its handle, which join and detach clear.
+void check_handle_read(void* thread) { check_array_read(static_cast<pthread_t*>(thread)); }
+void check_handle_write(void* thread) { check_array_write(static_cast<pthread_t*>(thread)); }
+
 // Orders all releases of `object` before the last one, which destroys it. Returns `is_last`. The
 // libraries never destroy their static objects.
 bool order_release(const void* object, bool is_last) {
@@ -64,10 +68,13 @@ void release_locale(void* locale) {
   }
 }
 
+void ignore_object(void* /*object*/) {}
+
 struct Hook {
   std::string_view symbol;
   void (*prepare_call)(void* object);
   size_t virtual_table_index = 0;  // Unless it is 0, the symbol is that of a virtual table.
+  void (*finish_call)(void* object) = ignore_object;
 };
 
 constexpr auto kHooks = std::to_array<Hook>({
@@ -79,6 +86,10 @@ constexpr auto kHooks = std::to_array<Hook>({
     {"_ZNSt3__13pmr28unsynchronized_pool_resource11do_allocateEmm", check_memory_resource},
     {"_ZNSt3__13pmr28unsynchronized_pool_resource13do_deallocateEPvmm", check_memory_resource},
     {"_ZNSt3__13pmr28unsynchronized_pool_resource7releaseEv", check_memory_resource},
+    {"_ZNSt6thread4joinEv", check_handle_read, 0, check_handle_write},
+    {"_ZNSt6thread6detachEv", check_handle_read, 0, check_handle_write},
+    {"_ZNSt3__16thread4joinEv", check_handle_read, 0, check_handle_write},
+    {"_ZNSt3__16thread6detachEv", check_handle_read, 0, check_handle_write},
     {"_ZNSt6localeD1Ev", release_locale<LibstdcxxLocale>},
     {"_ZNSt6localeaSERKS_", release_locale<LibstdcxxLocale>},
     {"_ZNSt3__16localeD1Ev", release_locale<LibcxxLocale>},
@@ -93,7 +104,9 @@ constinit LibcVariable<std::array<MemberFunction, kHooks.size()>> hooked_functio
 template <size_t kIndex>
 void* call_hooked_function(void* object, uint64_t first, uint64_t second, uint64_t third) {
   kHooks[kIndex].prepare_call(object);
-  return hooked_functions.value[kIndex](object, first, second, third);
+  void* result = hooked_functions.value[kIndex](object, first, second, third);
+  kHooks[kIndex].finish_call(object);
+  return result;
 }
 
 template <size_t... kIndexes>

@@ -12,6 +12,23 @@ bool is_valid_key(pthread_key_t key) {
   return key < PTHREAD_KEYS_MAX && guest_process.keys[key].generation % 2 == 1;
 }
 
+void* get_key_value(pthread_key_t key) {
+  if (!is_valid_key(key)) return nullptr;
+  const KeyValue& entry = get_guest_thread().key_values[key];
+  return entry.generation == guest_process.keys[key].generation ? entry.value : nullptr;
+}
+
+// By the number of earlier keys with the same index, which another thread may have deleted.
+constinit LibcVariable<std::array<std::array<char, PTHREAD_KEYS_MAX>, 1024>> checked_bytes asm(
+    "pthread_keys"){};
+
+// The deletion of a key writes this byte, and each use reads it. Returns null for an invalid index.
+const char* get_checked_byte(pthread_key_t key) {
+  if (key >= PTHREAD_KEYS_MAX) return nullptr;
+  const uint64_t earlier_key_count = (guest_process.keys[key].generation - 1) / 2;
+  return &checked_bytes.value[earlier_key_count % checked_bytes.value.size()][key];
+}
+
 }  // namespace
 
 HEDDLE_EXPORT int pthread_key_create(pthread_key_t* key, void (*destructor)(void*)) noexcept {
@@ -27,17 +44,18 @@ HEDDLE_EXPORT int pthread_key_create(pthread_key_t* key, void (*destructor)(void
 
 HEDDLE_EXPORT int pthread_key_delete(pthread_key_t key) noexcept {
   if (!is_valid_key(key)) return EINVAL;
+  check_array_write(get_checked_byte(key));
   ++guest_process.keys[key].generation;
   return 0;
 }
 
 HEDDLE_EXPORT void* pthread_getspecific(pthread_key_t key) noexcept {
-  if (!is_valid_key(key)) return nullptr;
-  const KeyValue& entry = get_guest_thread().key_values[key];
-  return entry.generation == guest_process.keys[key].generation ? entry.value : nullptr;
+  check_array_read(get_checked_byte(key));
+  return get_key_value(key);
 }
 
 HEDDLE_EXPORT int pthread_setspecific(pthread_key_t key, const void* value) noexcept {
+  check_array_read(get_checked_byte(key));
   if (!is_valid_key(key)) return EINVAL;
   GuestThread& thread = get_guest_thread();
   note_hidden_change();
@@ -50,7 +68,7 @@ void destroy_key_values() {
   GuestThread& thread = get_guest_thread();
   for (int iteration = 0; iteration < PTHREAD_DESTRUCTOR_ITERATIONS; ++iteration) {
     for (pthread_key_t key = 0; key < thread.key_limit; ++key) {
-      void* value = pthread_getspecific(key);
+      void* value = get_key_value(key);
       if (value == nullptr || guest_process.keys[key].destructor == nullptr) continue;
       thread.key_values[key].value = nullptr;
       guest_process.keys[key].destructor(value);

@@ -139,9 +139,13 @@ GuestThread* find_thread(pthread_t handle) {
 int join_thread(pthread_t handle, void** result, Wait wait) {
   GuestThread& thread = resolve_handle(handle);
   if (thread.id == current_thread_id) return EDEADLK;
-  if (thread.is_detached) end_schedule(Service::kCrash, "join of a thread that is detached");
+  const auto check_joinable = [&] {
+    if (thread.is_detached) end_schedule(Service::kCrash, "join of a thread that is detached");
+  };
+  check_joinable();
   const int error = (wait.mode == WaitMode::kTry ? call_operation : call_cancellable_operation)(
       OperationKind::kThreadJoin, to_pointer(thread.id), 0, 0, wait);
+  check_joinable();
   if (error == 0 && std::exchange(thread.is_joined, true)) {
     end_schedule(Service::kCrash, "join of a thread that has been joined");
   }
