@@ -38,6 +38,10 @@ enum class Service : uint8_t {
   // The `value` bytes at `object` share their real pages with the other mappings of a file. The
   // high half of `operand` identifies the file, and the low half is the offset.
   kAliasPages,
+  // The `operand` bytes at `object` were unmapped or mapped. Unmapping happens before the next
+  // mapping of the same addresses. Both return `value`.
+  kReleaseAddresses,
+  kAcquireAddresses,
   kDoubleFree,      // Of `object`.
   kInvalidIndex,    // The thread accesses element `value` of an array of length `operand`.
   kIgnoreAccesses,  // Adds `value` to the thread's count of open regions without race checks.

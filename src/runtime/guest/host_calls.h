@@ -64,6 +64,14 @@ inline int call_operation(OperationKind operation, const volatile void* object, 
                        to_address(object), value, wait.deadline_ns));
 }
 
+// Precedes an acq_rel update of `object` by uninstrumented code. Without the step, the edge would
+// hide the races of the other order.
+inline void order_hidden_update(const void* object) {
+  call_operation(OperationKind::kFileOperation, object, 0, 0, kNoWait);
+  call_service(Service::kAcquire, object);
+  call_service(Service::kRelease, object);
+}
+
 // The `value` of a mutex operation.
 inline int get_mutex_type(const pthread_mutex_t& mutex) {
   return mutex.__data.__kind & (kMutexTypeMask | kRobustMutexFlag);

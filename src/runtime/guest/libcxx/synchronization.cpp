@@ -180,10 +180,7 @@ HEDDLE_LIBCXX_WRAPPER("__cxa_decrement_exception_refcount", void, release_libcxx
   if (exception == nullptr) return;
   ExceptionHeader& header = static_cast<ExceptionHeader*>(exception)[-1];
   if (header.reference_count > 1) header.was_shared = 1;
-  if (header.was_shared != 0) {
-    call_service(Service::kAcquire, &header);
-    call_service(Service::kRelease, &header);
-  }
+  if (header.was_shared != 0) order_hidden_update(&header);
   HEDDLE_LIBCXX(release_libcxx_exception)(exception);
 }
 

@@ -25,10 +25,7 @@ void release_exception(void** exception) {
   ExceptionHeader& header = static_cast<ExceptionHeader*>(*exception)[-1];
   // Most exceptions have one owner, and each request would end the segment.
   header.was_shared = header.was_shared || header.reference_count > 1;
-  if (header.was_shared) {
-    call_service(Service::kAcquire, &header);
-    call_service(Service::kRelease, &header);
-  }
+  if (header.was_shared) order_hidden_update(&header);
   guest_configuration.libc.release_exception(exception);
 }
 

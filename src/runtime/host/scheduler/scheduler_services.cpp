@@ -94,6 +94,17 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     case Service::kAliasPages:
       execute_mapping_service(thread);
       return 0;
+    case Service::kReleaseAddresses:
+      sync_.unmappings.add_store(
+          thread, {request.object, request.object + static_cast<uint64_t>(request.operand)});
+      return request.value;
+    case Service::kAcquireAddresses: {
+      VectorClock& clock = *undo_log_.allocate<VectorClock>() = {};
+      sync_.unmappings.move_clocks(
+          {request.object, request.object + static_cast<uint64_t>(request.operand)}, clock);
+      sync_.acquire_clock(thread, clock);
+      return request.value;
+    }
     case Service::kDoubleFree:
       add_heap_event(AccessKind::kUseAfterFree, 1);
       return 0;

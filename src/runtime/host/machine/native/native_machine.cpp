@@ -77,12 +77,14 @@ void NativeMachine::update_protections() {
 
 void NativeMachine::set_system_call_result(const SystemCall& call, int64_t value,
                                            SegmentResult& result) {
-  // Unmapping happens before mapping, which may reuse the addresses. No guest object is here.
-  constexpr uint64_t kAddressSpaceObject = kMaxThreadCount;
-  Service service = Service::kReturnValue;
-  if (call.number == SYS_munmap) service = Service::kRelease;
-  if (call.number == SYS_mmap || call.number == SYS_mremap) service = Service::kAcquire;
-  result.request = {{.service = service}, kAddressSpaceObject, static_cast<uint64_t>(value)};
+  const auto reply = static_cast<uint64_t>(value);
+  const uint64_t size = align_up(call.arguments[call.number == SYS_mremap ? 2 : 1], kPageSize);
+  result.request = {{.service = Service::kReturnValue}, 0, reply};
+  if (value >= 0 && call.number == SYS_munmap) {
+    result.request = {{.service = Service::kReleaseAddresses}, call.arguments[0], reply, size};
+  } else if (value >= 0 && (call.number == SYS_mmap || call.number == SYS_mremap)) {
+    result.request = {{.service = Service::kAcquireAddresses}, reply, reply, size};
+  }
   result.has_shared_write = true;  // To the kernel's state.
 }
 
