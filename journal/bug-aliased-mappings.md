@@ -6,7 +6,6 @@
 - **Cause:** Only the bytes were shared. The host keyed everything by virtual address.
 - **Fix:** `PageAliases` gives each shared page the address of its oldest mapping, which keeps the waiters and clocks from before the second
   mapping. Pending operations on a read-only mapping move when it becomes an alias. `mremap` with a size of 0 is covered too.
-- **Cost:** None for other programs; these were never memoized. `munmap` of an alias is no longer a write for the race check, since it would
-  race with the users of the other mappings.
+- **Cost:** None for other programs; these were never memoized.
 - **Tests:** `two_mappings_*.c` in tests/regressions; `clients_map_and_unmap.c`, `waiters_before_writable_mapping.c`,
   `stale_read_through_alias.c`, `store_through_read_only_alias.c`.

@@ -36,6 +36,12 @@ def test_private_and_standard_streams_add_no_switch_points(client):
     assert program["schedule_count"] == explore_threads(client, "", "")["schedule_count"]
 
 
+def test_waiting_loop_that_logs_is_a_spin(client):
+    code = "FILE* log = open_stream(); while (!shared_stream) write_bytes(log, 1);"
+    program = explore_threads(client, code, "shared_stream = stdout;")
+    assert (program["status"], program["reached_loop_limit"]) == ("complete", False)
+
+
 def test_standard_output_orders_nothing(client):
     program = explore_threads(
         client, "value = 1; fputc('a', stdout);", "fputc('b', stdout); ++value;"

@@ -64,6 +64,11 @@ void check_revoked_accesses(AddressRange range, int protection) {
       kThreadAreas.get_range().contains(range.begin)) {
     return;
   }
+  // The rest of a heap page may be a red zone, to which any checked access is an overflow.
+  if (!kHeaps.get_range().contains(range.begin) &&
+      !kHugePageHeaps.get_range().contains(range.begin)) {
+    range.end = align_up(range.end, kPageSize);
+  }
   call_service(Service::kRevokeAccess, to_pointer(range.begin), range.size(),
                protection == PROT_NONE ? 1 : 0);
 }

@@ -105,6 +105,16 @@ void inherit_thread_attributes(ThreadId child, const pthread_attr_t* attributes)
       !CPU_ISSET(CPU_SETSIZE - 1, &cpus) && static_cast<CpuMask>(cpus.__bits[0]) != 0) {
     inherited.excluded_cpus = ~cpus.__bits[0];
   }
+  int inheritance = PTHREAD_INHERIT_SCHED;
+  if (attributes != nullptr) pthread_attr_getinheritsched(attributes, &inheritance);
+  if (inheritance == PTHREAD_EXPLICIT_SCHED) {
+    int policy = 0;
+    sched_param parameters{};
+    pthread_attr_getschedpolicy(attributes, &policy);
+    pthread_attr_getschedparam(attributes, &parameters);
+    inherited.policy = policy;
+    inherited.priority = parameters.sched_priority;
+  }
   if (inherited != ThreadAttributes{}) attribute_table.threads[child] = inherited;
 }
 

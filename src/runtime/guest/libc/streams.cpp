@@ -32,6 +32,7 @@ struct StreamState {
   StreamUser last_user;
   uint8_t last_reply;  // StreamReplyFlag values.
   uint8_t is_known_to_host;
+  uint8_t has_callbacks;
 };
 
 static_assert(sizeof(StreamState) <= sizeof(FILE::_unused2));
@@ -41,8 +42,10 @@ StreamState& get_stream_state(FILE* stream) {
 }
 
 // Returns `stream`, which may be null.
-FILE* note_new_stream(FILE* stream) {
-  if (stream != nullptr) get_stream_state(stream) = {.opener = StreamUser::get_current()};
+FILE* note_new_stream(FILE* stream, bool has_callbacks = false) {
+  if (stream != nullptr)
+    get_stream_state(stream) = {.opener = StreamUser::get_current(),
+                                .has_callbacks = has_callbacks};
   return stream;
 }
 
@@ -89,6 +92,8 @@ StreamCall::StreamCall(void* stream) : stream_(static_cast<FILE*>(check_stream(s
     check_array_write(get_checked_byte(stream));
     return;
   }
+  // The callbacks run under the lock, so they precede those of a second user also without a step.
+  has_callbacks_ = __libc_single_threaded == 0 && get_stream_state(stream_).has_callbacks != 0;
   if (!is_scheduled_stream(stream_)) return;
   report_stream_use(stream_, true);
   _IO_flockfile(stream_);
@@ -100,9 +105,8 @@ StreamCall::StreamCall(void* stream) : stream_(static_cast<FILE*>(check_stream(s
 }
 
 StreamCall::~StreamCall() {
-  if (!is_step_) return;
-  call_service(Service::kRelease, stream_->_lock);
-  _IO_funlockfile(stream_);
+  if (is_step_ || has_callbacks_) call_service(Service::kRelease, stream_->_lock);
+  if (is_step_) _IO_funlockfile(stream_);
 }
 
 StreamCall begin_input_call(void* stream) {
@@ -136,7 +140,8 @@ HEDDLE_WRAPPER(FILE*, fmemopen, void* buffer, size_t size, const char* mode) {
 
 HEDDLE_WRAPPER(FILE*, fopencookie, void* cookie, const char* mode,
                cookie_io_functions_t functions) {
-  return note_new_stream(HEDDLE_LIBC(fopencookie)(cookie, check_string_read(mode), functions));
+  return note_new_stream(HEDDLE_LIBC(fopencookie)(cookie, check_string_read(mode), functions),
+                         true);
 }
 
 HEDDLE_WRAPPER(FILE*, open_memstream, char** text, size_t* size) {

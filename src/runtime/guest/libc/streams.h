@@ -20,6 +20,7 @@ class StreamCall {
  private:
   FILE* stream_;
   bool is_step_ = false;
+  bool has_callbacks_ = false;
 };
 
 // For a call whose effect on the stream can change the result of a later one.

@@ -5,9 +5,14 @@ namespace heddle::runtime {
 void PageAliases::add_mapping(AddressRange addresses, uint64_t file_id, uint64_t offset,
                               const MoveHandler& handle_move) {
   const uint64_t offset_distance = offset - addresses.begin;
+  // Once the spare addresses are exhausted, the next remove_mapping fails.
+  const uint64_t spare_address =
+      std::exchange(next_spare_address_, next_spare_address_ + addresses.size());
+  const uint64_t spare_distance =
+      next_spare_address_ <= kSpareCanonicalAddresses.end ? spare_address - addresses.begin : 0;
   const auto older_parts = list_parts(kGuestMemory);
   for (const auto& [part, alias] : list_parts(addresses)) {
-    aliases_.set_value(part, {alias.canonical_distance, file_id, offset_distance});
+    aliases_.set_value(part, {alias.canonical_distance, file_id, offset_distance, spare_distance});
   }
   for (const auto& [older_addresses, older] : older_parts) {
     if (older.file_id != file_id) continue;
@@ -17,7 +22,7 @@ void PageAliases::add_mapping(AddressRange addresses, uint64_t file_id, uint64_t
     if (common_offsets.begin >= common_offsets.end) continue;
     const uint64_t distance = offset_distance - older.offset_distance + older.canonical_distance;
     for (const auto& [part, alias] : list_parts(shift_range(common_offsets, -offset_distance))) {
-      aliases_.set_value(part, {distance, file_id, offset_distance});
+      aliases_.set_value(part, {distance, file_id, offset_distance, spare_distance});
       if (distance == alias.canonical_distance) continue;
       handle_move(shift_range(part, alias.canonical_distance), distance - alias.canonical_distance);
     }
@@ -35,19 +40,18 @@ void PageAliases::copy_mapping(AddressRange addresses, uint64_t copy_address) {
 
 bool PageAliases::remove_mapping(AddressRange addresses) {
   for (const auto& [part, alias] : list_parts(addresses)) {
-    if (alias.file_id == 0) continue;
-    if (part.size() > kSpareCanonicalAddresses.end - next_spare_address_) return false;
-    aliases_.set_value(part, {next_spare_address_ - part.begin});
-    next_spare_address_ += part.size();
+    if (alias.file_id != 0) aliases_.set_value(part, {alias.spare_distance});
   }
-  return true;
+  return next_spare_address_ <= kSpareCanonicalAddresses.end;
 }
 
 std::vector<uint64_t> PageAliases::list_aliases(uint64_t canonical_address) const {
   std::vector<uint64_t> addresses;
   for (const auto& [range, alias] : aliases_.get_entries()) {
-    const uint64_t address = canonical_address - alias.canonical_distance;
-    if (address != canonical_address && range.contains(address)) addresses.push_back(address);
+    for (const uint64_t distance : {alias.canonical_distance, alias.spare_distance}) {
+      const uint64_t address = canonical_address - distance;
+      if (distance != 0 && range.contains(address)) addresses.push_back(address);
+    }
   }
   return addresses;
 }
@@ -56,11 +60,10 @@ std::vector<PageAccess> PageAliases::to_canonical(std::span<const PageAccess> ac
   std::vector<PageAccess> result;
   for (const PageAccess& access : accesses) {
     const PageRange pages = access.get_pages();
-    for_each_canonical_part(
-        {pages.begin * kPageSize, pages.end * kPageSize}, [&](AddressRange part) {
-          result.push_back(
-              {part.begin / kPageSize, access.kind, access.bytes, part.size() / kPageSize});
-        });
+    for_each_checked_part({pages.begin * kPageSize, pages.end * kPageSize}, [&](AddressRange part) {
+      result.push_back(
+          {part.begin / kPageSize, access.kind, access.bytes, part.size() / kPageSize});
+    });
   }
   return result;
 }

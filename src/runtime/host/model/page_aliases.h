@@ -1,8 +1,11 @@
 // Several mappings of one shared page are one object to the scheduler and the detectors. These see
 // each access at the page's canonical address, which is that of its oldest mapping.
 //
-// A canonical address outlives its mapping, so later memory at that address gets a spare one. A
-// schedule with aliases is not memoized, so this state is not in the undo log.
+// munmap and mprotect race only with the accesses through one mapping, so the detector also sees
+// each plain access at a spare address of that mapping. Later memory in its place takes the spare
+// address as its canonical one, since the old one may still be in use.
+//
+// A schedule with aliases is not memoized, so this state is not in the undo log.
 #pragma once
 
 #include <functional>
@@ -34,13 +37,28 @@ class PageAliases {
   uint64_t to_canonical(uint64_t address) const {
     return address + aliases_.get_value(address).canonical_distance;
   }
-  // Returns the addresses, other than itself, that have `canonical_address`.
+  // Returns the addresses, other than itself, that have `canonical_address`, which may be a spare
+  // one.
   std::vector<uint64_t> list_aliases(uint64_t canonical_address) const;
 
   // Calls visit(canonical addresses) for consecutive parts of `addresses`.
   void for_each_canonical_part(AddressRange addresses, auto visit) const {
     for_each_part(addresses, [&](AddressRange part, const Alias& alias) {
       visit(shift_range(part, alias.canonical_distance));
+    });
+  }
+  // As above, with the spare addresses of shared memory.
+  void for_each_own_part(AddressRange addresses, auto visit) const {
+    for_each_part(addresses, [&](AddressRange part, const Alias& alias) {
+      visit(
+          shift_range(part, alias.file_id != 0 ? alias.spare_distance : alias.canonical_distance));
+    });
+  }
+  // As above, with both kinds of address.
+  void for_each_checked_part(AddressRange addresses, auto visit) const {
+    for_each_part(addresses, [&](AddressRange part, const Alias& alias) {
+      visit(shift_range(part, alias.canonical_distance));
+      if (alias.file_id != 0) visit(shift_range(part, alias.spare_distance));
     });
   }
   std::vector<PageAccess> to_canonical(std::span<const PageAccess> accesses) const;
@@ -51,6 +69,7 @@ class PageAliases {
     uint64_t canonical_distance;
     uint64_t file_id;  // 0 if the memory is not shared.
     uint64_t offset_distance;
+    uint64_t spare_distance;
 
     bool operator==(const Alias&) const = default;
   };

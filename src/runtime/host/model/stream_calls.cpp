@@ -13,7 +13,10 @@ uint8_t StreamCalls::add_call(const Call& call) {
     *(undo_log_.modify(entry) = undo_log_.allocate<Stream>()) = {.first_user = call.thread};
   }
   Stream& stream = undo_log_.modify(*entry);
-  if (!stream.is_shared && call.thread != stream.first_user) share_stream(stream, call.thread);
+  if (!stream.is_shared && call.thread != stream.first_user) {
+    stream.is_shared = true;
+    if (stream.has_unscheduled_calls) undo_log_.modify(has_reached_loop_limit_) = 1;
+  }
   const uint8_t reply = call.is_alone ? kUnscheduledCallsFlag : 0;
   if (stream.is_shared) return reply | kSharedStreamFlag;
 
@@ -27,17 +30,6 @@ uint8_t StreamCalls::add_call(const Call& call) {
   stream.call_count = 0;
   stream.has_unscheduled_calls = true;
   return kUnscheduledCallsFlag;
-}
-
-void StreamCalls::share_stream(Stream& stream, ThreadId thread) {
-  stream.is_shared = true;
-  if (!stream.has_unscheduled_calls) return;
-  undo_log_.modify(has_reached_loop_limit_) = 1;
-  if (stream.call_count != 0) return;
-  // The last call has released no clock, so the present one of its thread stands for it.
-  VectorClock& clock = *undo_log_.allocate<VectorClock>() = {};
-  happens_before_.release_clock(stream.first_user, clock);
-  happens_before_.acquire_clock(thread, clock);
 }
 
 void StreamCalls::remove_private_switch_points(std::vector<SwitchPointSpan>& spans) const {

@@ -4,7 +4,6 @@
 #pragma once
 
 #include "runtime/abi/kernel_command.h"
-#include "runtime/host/detect/happens_before.h"
 #include "runtime/host/support/stable_map.h"
 #include "runtime/host/support/undo_list.h"
 #include "runtime_api/messages.h"
@@ -22,8 +21,7 @@ class StreamCalls {
     bool is_alone;    // Whether all other threads have ended.
   };
 
-  StreamCalls(UndoLog& undo_log, HappensBefore& happens_before)
-      : undo_log_(undo_log), happens_before_(happens_before) {}
+  explicit StreamCalls(UndoLog& undo_log) : undo_log_(undo_log) {}
 
   void reset_stream(uint64_t address) { undo_log_.modify(streams_by_address_[address]) = nullptr; }
   // Returns StreamReplyFlag values.
@@ -52,10 +50,7 @@ class StreamCalls {
     const Stream* stream;
   };
 
-  void share_stream(Stream& stream, ThreadId thread);
-
   UndoLog& undo_log_;
-  HappensBefore& happens_before_;
   StableMap<Stream*> streams_by_address_;
   UndoList<PrivateStep> private_steps_;
   uint64_t has_reached_loop_limit_ = 0;

@@ -76,7 +76,7 @@ struct SyncState {
   FileHistories file_histories{undo_log, happens_before};
   KernelStores kernel_stores{undo_log, happens_before};
   KernelStores unmappings{undo_log, happens_before};  // Kept until the next mapping.
-  StreamCalls stream_calls{undo_log, happens_before};
+  StreamCalls stream_calls{undo_log};
   // The write that restores an object, and the stale value that it holds for one segment.
   std::optional<std::pair<WordWrite, Word>> displaced_value;
   StableMap<SyncObject> objects;

@@ -414,7 +414,7 @@ const Context* Scheduler::find_context(ThreadId thread) const {
 }
 
 void Scheduler::report_watched_access(AccessKind kind, AddressRange range, const Context& context) {
-  sync_.machine.get_aliases().for_each_canonical_part(range, [&](AddressRange part) {
+  sync_.machine.get_aliases().for_each_checked_part(range, [&](AddressRange part) {
     detector_.add_watched_access(get_accessor(progress_.previous_thread), kind, part, context);
   });
 }

@@ -40,7 +40,12 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
   }
 
   spins_.note_step(operation, old_state);
-  if (!can_be_part_of_spin(kind, reply)) {
+  if (kind == OperationKind::kFileOperation &&
+      operation.request.value == static_cast<Word>(KernelCommand::kUseStream)) {
+    // A loop that logs can be a spin. Another thread's call may change what its calls return.
+    undo_log_.insert_thread(operation.object.observers, thread);
+    spins_.note_change(thread, operation.request.object, operation.object);
+  } else if (!can_be_part_of_spin(kind, reply)) {
     spins_.note_side_effect(thread);
     if (kind == OperationKind::kConditionWait || kind == OperationKind::kFutexWait) {
       spins_.note_new_waiter(operation.request.object);

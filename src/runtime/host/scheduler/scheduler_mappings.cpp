@@ -18,19 +18,21 @@ void Scheduler::execute_mapping_service(ThreadId thread) {
                                std::bind_front(&Scheduler::move_pending_objects, this));
   }
   const bool is_write = request.operand != 0 || service == Service::kDiscardPages;
-  aliases.for_each_canonical_part(addresses, [&](AddressRange part) {
-    if (is_write) spins_.note_kernel_write(thread, part);
-    // The other services affect only one mapping of a page, which the detector cannot distinguish.
-    if (service != Service::kAccessMapping && aliases.is_shared(addresses.begin)) return;
+  const auto check_access = [&](AddressRange part) {
     if (is_detecting_ && service == Service::kDiscardPages) {
       detector_.add_heap_event(get_accessor(thread), AccessKind::kWrite, part, context);
     } else if (is_detecting_) {
       detector_.add_kernel_access(get_accessor(thread), is_write, part, context);
     }
+  };
+  aliases.for_each_canonical_part(addresses, [&](AddressRange part) {
+    if (is_write) spins_.note_kernel_write(thread, part);
     if (service != Service::kAccessMapping) return;
+    check_access(part);
     is_write ? sync_.kernel_stores.add_store(thread, part)
              : acquire_atomic_cells(sync_, thread, part);
   });
+  if (service != Service::kAccessMapping) aliases.for_each_own_part(addresses, check_access);
 }
 
 // Memory that was writable keeps its canonical address, so only loads and futex calls can move.

@@ -1,6 +1,8 @@
-// The zeros of calloc and a realloc are writes to the whole block.
+// The zeros of calloc and a realloc in place are writes to the whole block.
 // outcomes: data_race pass
 // bound: 0
+#include <stdint.h>
+
 #include "test_threads.h"
 
 enum { kSize = 6 << 20 };
@@ -12,7 +14,12 @@ volatile char sink;
 static void publish_blocks(void) {
   char* block = calloc(kSize, 1);  // finding
   atomic_store_explicit(&zeroed_block, block, memory_order_relaxed);
+  // After this move, the thread resizes in place.
+  void* volatile moved_block = malloc(4 << 20);
+  moved_block = realloc(moved_block, 4 << 20);
+  const volatile uintptr_t initial_address = (uintptr_t)initial_block;
   block = realloc(initial_block, 100001);  // finding
+  assert((uintptr_t)block == initial_address);
   atomic_store_explicit(&resized_block, block, memory_order_relaxed);
 }
 

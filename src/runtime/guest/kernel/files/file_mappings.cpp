@@ -26,9 +26,23 @@ bool has_file_content(const FileMapping& mapping, AddressRange page) {
 void outdate_page(FileMapping& mapping, AddressRange page) {
   if (mapping.outdated_offsets != nullptr && mapping.outdated_offsets->contains(page.begin)) return;
   if (mapping.protection != PageProtection::kNoAccess && !has_file_content(mapping, page)) return;
-  if (mapping.outdated_offsets == nullptr) mapping.outdated_offsets = create_object<OffsetSet>();
-  mapping.outdated_offsets->insert(page);
-  set_page_protection(mapping, page, PageProtection::kOutdated);
+  if (mapping.matching_offsets == nullptr) mapping.matching_offsets = create_object<OffsetSet>();
+  mapping.matching_offsets->insert(page);
+}
+
+void protect_outdated_pages(FileMapping& mapping) {
+  if (mapping.matching_offsets == nullptr) return;
+  for (AddressRange page{0, mapping.offsets.begin};
+       (page.begin = mapping.matching_offsets->find_next_offset(page.end, true)) <
+       mapping.offsets.end;) {
+    page.end = page.begin + kPageSize;
+    if (mapping.protection != PageProtection::kNoAccess && has_file_content(mapping, page))
+      continue;
+    if (mapping.outdated_offsets == nullptr) mapping.outdated_offsets = create_object<OffsetSet>();
+    mapping.outdated_offsets->insert(page);
+    set_page_protection(mapping, page, PageProtection::kOutdated);
+  }
+  mapping.matching_offsets->erase(mapping.offsets);
 }
 
 }  // namespace
@@ -131,8 +145,8 @@ void update_mappings(const Inode& inode, AddressRange offsets, uint64_t old_size
   const uint64_t old_end = align_up(old_size, kPageSize);
   const uint64_t new_end = inode.content.get_page_aligned_size();
   const AddressRange resized_pages{std::min(old_end, new_end), std::max(old_end, new_end)};
-  for (const FileMapping* mapping = inode.mappings; mapping != nullptr;
-       mapping = mapping->next_of_file) {
+  for (FileMapping* mapping = inode.mappings; mapping != nullptr; mapping = mapping->next_of_file) {
+    protect_outdated_pages(*mapping);
     reload_mapping(*mapping, mapping->is_copy ? intersect_ranges(offsets, resized_pages) : offsets);
     if (mapping->outdated_offsets != nullptr) mapping->outdated_offsets->erase(resized_pages);
     set_page_protection(*mapping, resized_pages,

@@ -24,6 +24,7 @@ struct FileMapping {
   bool is_aliased = false;  // A real memory file backs it.
   // The pages with PageProtection::kOutdated, or null. The parts of a split mapping share the set.
   OffsetSet* outdated_offsets = nullptr;
+  OffsetSet* matching_offsets = nullptr;  // From outdate_private_pages to update_mappings.
   FileMapping* next_of_file = nullptr;
   FileMapping* next_of_thread = nullptr;
 };
@@ -53,7 +54,8 @@ void read_from_mappings(Inode& inode, AddressRange offsets);
 uint64_t fill_mapped_holes(Inode& inode, uint64_t max_size);
 // Call this before the content at `offsets` changes. On Linux, a page of a private mapping follows
 // the file until its first write, and the model cannot tell whether one with the file's bytes has
-// had that write. Such a page gets PageProtection::kOutdated.
+// had that write. update_mappings gives such a page PageProtection::kOutdated if the bytes then
+// differ.
 void outdate_private_pages(const Inode& inode, AddressRange offsets);
 // Applies to the mappings a change of the content at `offsets`, and of the size from `old_size`.
 void update_mappings(const Inode& inode, AddressRange offsets, uint64_t old_size);
