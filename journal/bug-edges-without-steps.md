@@ -6,4 +6,5 @@
 - **Fix:** The release of a shared exception is a step. A mapping is ordered only after the unmapping of its own addresses; that edge, and
   the one to the last release of a locale, still have no step.
 - **Cost:** A switch point per release of a shared exception.
-- **Tests:** `exception_release_hides_race.cpp` and `unmapping_hides_race.c` in tests/regressions.
+- **Tests:** `exception_release_hides_race.cpp` in tests/regressions. `unmapping_hides_race.c` still passes wrongly, and is an
+  expected failure.
