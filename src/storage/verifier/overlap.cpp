@@ -1,5 +1,7 @@
 #include "storage/verifier/overlap.h"
 
+#include "search/chunk/chunk_reader.h"
+
 namespace heddle {
 
 OverlapResolution resolve_overlap(const Overlap& overlap, std::span<const FetchedObject> chunks) {
@@ -18,6 +20,11 @@ OverlapResolution resolve_overlap(const Overlap& overlap, std::span<const Fetche
     resolution.has_conflict |= actual.primary_digest != expected.primary_digest ||
                                actual.ancestor_digest != expected.ancestor_digest ||
                                actual.begin_path != expected.begin_path;
+  }
+  if (!overlap.has_blocked_records) return resolution;
+  for (ChunkReader reader(new_chunk); reader.read_record();) {
+    const EncodedRecord& record = reader.get_record();
+    if (record.has_flag(kBlockedFlag)) resolution.blocked_records.push_back(record.decode_record());
   }
   return resolution;
 }

@@ -17,12 +17,14 @@ struct Overlap {
   std::vector<KeyRange> compared_ranges;
   std::vector<KeyRange> new_ranges;       // The new chunk is the first to cover these.
   std::vector<KeyRange> repeated_ranges;  // It is the second to cover these.
+  bool has_blocked_records = false;
 };
 
 struct OverlapResolution {
   std::vector<RangeSummary> new_summaries;  // One for each of Overlap::new_ranges.
   uint64_t repeated_count = 0;
   bool has_conflict = false;
+  std::vector<Record> blocked_records;  // Of the new chunk, if Overlap::has_blocked_records.
 };
 
 // `chunks` corresponds to overlap.chunk_ids.

@@ -111,6 +111,7 @@ Overlap ProgramCoverage::add_partial_chunk(const ObjectId& id, const ChunkSummar
   }
 
   Overlap overlap{scope, {id}};
+  overlap.has_blocked_records = scope.kind == ChunkKind::kCoverage && !blocked.empty();
   for (const KeyRange& executed : blocked.get_gaps(range)) {
     for (const KeyRange& repeated : coverage.covered.get_ranges(executed)) {
       plan_repetition(pass, repeated, overlap);
@@ -147,6 +148,26 @@ void ProgramCoverage::apply_overlap(const Overlap& overlap, const OverlapResolut
   }
   statistics_.repeated_count += resolution.repeated_count;
   has_divergence_ |= resolution.has_conflict;
+  for (const Record& record : resolution.blocked_records) {
+    blocked_prefixes_[record.prefix] = {record.preemption_count, record.blocked_cause.value()};
+  }
+}
+
+std::vector<BlockedGroup> ProgramCoverage::collect_blocked_groups() {
+  std::erase_if(blocked_prefixes_, [this](const auto& entry) {
+    const PassId pass{static_cast<uint32_t>(entry.first.size()), entry.second.first};
+    return coverage_index_.is_covered(pass, entry.first);
+  });
+  std::map<std::string_view, BlockedGroup> groups_by_cause;
+  for (const auto& [prefix, record] : blocked_prefixes_) {
+    BlockedGroup& group = groups_by_cause[record.second];
+    if (group.prefix_count == 0) group = {record.second, 0, prefix};
+    ++group.prefix_count;
+  }
+  std::vector<BlockedGroup> groups;
+  groups.reserve(groups_by_cause.size());
+  for (auto& [cause, group] : groups_by_cause) groups.push_back(std::move(group));
+  return groups;
 }
 
 void ProgramCoverage::count_piece(PassState& pass, const KeyRange& range,

@@ -44,6 +44,8 @@ class ProgramCoverage {
   // are exact if the result is complete and there are no uncompared records. Requires check_passes.
   ProgramResult count_schedules() const;
   Tally merge_tallies() const;
+  // Groups the blocked records whose prefixes no pass covers, and forgets the others.
+  std::vector<BlockedGroup> collect_blocked_groups();
 
   // Adds the findings of `tally`, the samples and the statistics to `counts`.
   ProgramResult make_result(ProgramResult counts, Tally tally) const;
@@ -84,6 +86,8 @@ class ProgramCoverage {
   CoverageIndex coverage_index_;
   CountCorrection correction_{chunk_set_, coverage_index_};
   std::optional<PassState> samples_;
+  // The preemption count of each blocked prefix, and its latest cause.
+  std::map<Prefix, std::pair<uint32_t, std::string>> blocked_prefixes_;
   std::string blocked_sample_cause_;  // The latest one.
   std::vector<DivergedPrefix> diverged_samples_;
   uint64_t diverged_sample_count_ = 0;

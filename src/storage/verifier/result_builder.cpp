@@ -36,6 +36,7 @@ void ResultBuilder::finish_live_result(const ProgramResult& summarized,
   ProgramResult corrected = summarized;
   coverage_.get_correction().correct_counts(corrected);
   if (!needs_audit(summarized, /*is_exact=*/false)) {
+    corrected.blocked_groups = coverage_.collect_blocked_groups();
     return on_result(coverage_.make_result(std::move(corrected), coverage_.merge_tallies()));
   }
   if (audit_.counts.divergence_count > 0 && scope_.get_time_ms() < audit_expiry_time_ms_) {

@@ -149,5 +149,17 @@ TEST(RecoveryTest, AFormerLeaderDoesNotTruncateTheRetriesOfABlockedRange) {
             enumerate_synthetic_records(program.model, {1, 1}).size());
 }
 
+TEST(RecoveryTest, TheStatusOfARunningRunHasABlockedPrefixUntilItRuns) {
+  SimulatedCluster cluster({.worker_count = 1});
+  cluster.get_environment("worker-0").is_out_of_memory = true;
+  const std::string run_id = cluster.submit_run({kLargeProgram});
+  cluster.simulation.run_for(3'000);
+  EXPECT_EQ(cluster.get_status(run_id).result.programs[0].blocked_groups,
+            (std::vector<BlockedGroup>{{"out of memory", 1, {}}}));
+  cluster.get_environment("worker-0").is_out_of_memory = false;
+  cluster.simulation.run_for(10'000);
+  EXPECT_TRUE(cluster.get_status(run_id).result.programs[0].blocked_groups.empty());
+}
+
 }  // namespace
 }  // namespace heddle
