@@ -39,6 +39,7 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
   }
 
   bool has_timed_out() const {
+    if (waiting_nodes_ != 0) return false;
     const int64_t now_ms = replicas_.get_time_ms();
     return now_ms >= deadline_ms_ ||
            (now_ms - start_time_ms_ >= request_.error_timeout_ms && is_majority(failed_nodes_));
@@ -75,7 +76,7 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
     }
     failed_nodes_ &= ~(1U << node);
     const v1::PutObjectResponse& response = result.get_value();
-    if (response.needs_content()) return send_message(node, request_.message_with_content);
+    if (response.needs_content()) return send_content(node);
     errors_[node].clear();
     epochs_[node].assign(response.epoch().begin(), response.epoch().end());
     acknowledged_nodes_ |= 1U << node;
@@ -84,6 +85,32 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
       errors_[node] = "acknowledged in another epoch";
       schedule_retry();
     }
+  }
+
+  void send_content(size_t node) {
+    if (is_uploading_ || !on_done_) return send_message(node, request_.message_with_content);
+    pending_nodes_ |= 1U << node;
+    if (std::exchange(waiting_nodes_, waiting_nodes_ | 1U << node) != 0) return;
+    replicas_.content_uploads.add_upload(request_.message_with_content.size(),
+                                         [self = shared_from_this()] { self->start_upload(); });
+  }
+
+  // The timeout starts anew, since the wait for earlier uploads was no failure.
+  void start_upload() {
+    is_uploading_ = true;
+    start_time_ms_ = replicas_.get_time_ms();
+    deadline_ms_ = start_time_ms_ + replicas_.timeout_ms;
+    const NodeMask nodes = std::exchange(waiting_nodes_, 0);
+    pending_nodes_ &= ~nodes;
+    for (size_t node = 0; node < epochs_.size(); ++node) {
+      if ((nodes >> node & 1) != 0) send_content(node);
+    }
+    if (!on_done_) finish_upload();
+  }
+
+  void finish_upload() {
+    const bool was_fast = replicas_.get_time_ms() - start_time_ms_ < replicas_.timeout_ms / 5;
+    replicas_.content_uploads.finish_upload(request_.message_with_content.size(), was_fast);
   }
 
   void schedule_retry() {
@@ -95,14 +122,18 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
   }
 
   void finish_write(Result<> result) {
-    if (on_done_) std::exchange(on_done_, nullptr)(std::move(result));
+    if (!on_done_) return;
+    if (is_uploading_) finish_upload();
+    std::exchange(on_done_, nullptr)(std::move(result));
   }
 
   ReplicaSet& replicas_;
   const QuorumRequest request_;
   Callback<> on_done_;  // Null once the write has finished.
-  const int64_t start_time_ms_;
-  const int64_t deadline_ms_;
+  int64_t start_time_ms_;
+  int64_t deadline_ms_;
+  NodeMask waiting_nodes_ = 0;  // They need the content, which waits for room in the window.
+  bool is_uploading_ = false;
   std::vector<Epoch> epochs_;
   std::vector<std::string> errors_;
   NodeMask pending_nodes_ = 0;

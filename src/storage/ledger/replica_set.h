@@ -9,6 +9,7 @@
 #include "base/task_scope.h"
 #include "storage/ledger/epoch.h"
 #include "storage/ledger/object.h"
+#include "storage/ledger/upload_window.h"
 
 namespace heddle {
 
@@ -40,6 +41,7 @@ class ReplicaSet {
   std::set<std::string> reserve_run_ids;         // See LedgerClient::set_reserve_access.
   OperationQueue block_uploads;
   OperationQueue block_downloads;
+  UploadWindow content_uploads;
   TaskScope scope;
 };
 

@@ -161,5 +161,42 @@ TEST(RecoveryTest, TheStatusOfARunningRunHasABlockedPrefixUntilItRuns) {
   EXPECT_TRUE(cluster.get_status(run_id).result.programs[0].blocked_groups.empty());
 }
 
+// Sends one request after another, at 1,000 bytes per millisecond.
+class SlowUplink final : public Transport {
+ public:
+  explicit SlowUplink(SimulatedNode& node) : node_(node) {}
+
+  void send_request(const std::string& node_name, const std::string& path, std::string request,
+                    int64_t timeout_ms, Callback<std::string> on_response) override {
+    const int64_t now_ms = node_.get_monotonic_time_ms();
+    idle_time_ms_ = std::max(idle_time_ms_, now_ms) + std::ssize(request) / 1'000;
+    const int64_t delay_ms = std::min(idle_time_ms_ - now_ms, timeout_ms);
+    node_.post_task(delay_ms, [=, &node = node_] {
+      if (delay_ms == timeout_ms) return on_response(Error(ErrorCode::kUnavailable, "timeout"));
+      node.send_request(node_name, path, request, timeout_ms - delay_ms, on_response);
+    });
+  }
+
+  void register_handler(const std::string&, uint32_t, Handler) override {}
+
+ private:
+  SimulatedNode& node_;
+  int64_t idle_time_ms_ = 0;
+};
+
+TEST(RecoveryTest, ALargeArtifactIsUploadedOverASlowUplink) {
+  for (const bool is_node_down : {false, true}) {
+    SimulatedCluster cluster({.worker_count = 0});
+    if (is_node_down) cluster.crash_node("storage-0");
+    SlowUplink uplink(cluster.get_node("client"));
+    LedgerClient ledger(cluster.get_node("client"), uplink, {cluster.storage_names});
+    std::string content;
+    for (char filler = 'a'; filler < 'u'; ++filler) content.append(1 << 20, filler);
+    const auto start = std::bind_front(&LedgerClient::put_artifact, &ledger, "run", content);
+    EXPECT_EQ(cluster.simulation.await_result<std::string>(start).get_value(),
+              compute_content_hash(content));
+  }
+}
+
 }  // namespace
 }  // namespace heddle
