@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/log.h"
 #include "runtime_api/shared_cache_layout.h"
 
 namespace heddle {
@@ -58,7 +59,8 @@ SharedCacheLane::SharedCacheLane(const std::filesystem::path& link_directory,
   const auto get_link = [&](uint64_t lane) {
     return link_directory / fmt::format("{}.{}", program_identity, lane);
   };
-  std::filesystem::create_directories(link_directory);
+  std::error_code error;  // symlink reports it.
+  std::filesystem::create_directories(link_directory, error);
   // Of two callers that find no file, both choose lane 0, so the second one starts over.
   while (true) {
     file_.reset();
@@ -75,7 +77,10 @@ SharedCacheLane::SharedCacheLane(const std::filesystem::path& link_directory,
     lseek(file_.get(), get_file_offset(lane_), SEEK_SET);
     link_ = get_link(lane_);
     if (symlink(get_public_path(file_).c_str(), link_.c_str()) == 0) return;
-    if (errno != EEXIST) throw_system_error("create " + link_.string());
+    if (errno == EEXIST) continue;
+    const std::string cause = std::generic_category().message(errno);
+    log_warning("cannot share memoized segments", {{"path", link_.string()}, {"cause", cause}});
+    break;
   }
   file_.reset();
 }

@@ -15,7 +15,8 @@ class SharedCacheLane {
   // Frees the lane's memory.
   ~SharedCacheLane();
 
-  // Negative if all lanes are taken, or if `ulimit -f` is below the size of the sparse file.
+  // Negative if all lanes are taken, if the link cannot be created, or if `ulimit -f` is below the
+  // size of the sparse file.
   int get_descriptor() const { return file_.get(); }
 
  private:

@@ -31,6 +31,12 @@ TEST(SharedCacheLaneTest, OnlyLanesOfOneProgramShareFile) {
   EXPECT_EQ(get_file_position(second), runtime_api::get_lane_offset(1));
 }
 
+TEST(SharedCacheLaneTest, UnwritableDirectoryGivesNoLane) {
+  const TemporaryDirectory directory;
+  write_file_atomically(directory.get_path() / "file", "");
+  EXPECT_LT(SharedCacheLane(directory.get_path() / "file", "a").get_descriptor(), 0);
+}
+
 TEST(SharedCacheLaneTest, ReleasedLaneIsFreedAndReused) {
   const TemporaryDirectory directory;
   std::optional<SharedCacheLane> first(std::in_place, directory.get_path(), "a");
