@@ -91,26 +91,30 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
     if (is_uploading_ || !on_done_) return send_message(node, request_.message_with_content);
     pending_nodes_ |= 1U << node;
     if (std::exchange(waiting_nodes_, waiting_nodes_ | 1U << node) != 0) return;
-    replicas_.content_uploads.add_upload(request_.message_with_content.size(),
-                                         [self = shared_from_this()] { self->start_upload(); });
+    replicas_.content_uploads.add_upload(
+        request_.message_with_content.size(),
+        [self = shared_from_this()](bool follows_failure) { self->start_upload(follows_failure); });
   }
 
-  // The timeout starts anew, since the wait for earlier uploads was no failure.
-  void start_upload() {
+  // The wait for earlier uploads does not count toward the timeout if they have succeeded.
+  void start_upload(bool follows_failure) {
     is_uploading_ = true;
-    start_time_ms_ = replicas_.get_time_ms();
-    deadline_ms_ = start_time_ms_ + replicas_.timeout_ms;
+    if (!follows_failure) {
+      start_time_ms_ = replicas_.get_time_ms();
+      deadline_ms_ = start_time_ms_ + replicas_.timeout_ms;
+    }
     const NodeMask nodes = std::exchange(waiting_nodes_, 0);
     pending_nodes_ &= ~nodes;
     for (size_t node = 0; node < epochs_.size(); ++node) {
       if ((nodes >> node & 1) != 0) send_content(node);
     }
-    if (!on_done_) finish_upload();
+    if (!on_done_) finish_upload(/*has_failed=*/false);
   }
 
-  void finish_upload() {
+  void finish_upload(bool has_failed) {
     const bool was_fast = replicas_.get_time_ms() - start_time_ms_ < replicas_.timeout_ms / 5;
-    replicas_.content_uploads.finish_upload(request_.message_with_content.size(), was_fast);
+    replicas_.content_uploads.finish_upload(request_.message_with_content.size(), was_fast,
+                                            has_failed);
   }
 
   void schedule_retry() {
@@ -123,7 +127,7 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
 
   void finish_write(Result<> result) {
     if (!on_done_) return;
-    if (is_uploading_) finish_upload();
+    if (is_uploading_) finish_upload(!result.is_ok());
     std::exchange(on_done_, nullptr)(std::move(result));
   }
 

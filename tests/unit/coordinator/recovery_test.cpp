@@ -198,5 +198,15 @@ TEST(RecoveryTest, ALargeArtifactIsUploadedOverASlowUplink) {
   }
 }
 
+TEST(RecoveryTest, TheBlocksOfAnArtifactTimeOutTogether) {
+  SimulatedCluster cluster({.worker_count = 0});
+  for (const char* name : {"storage-0", "storage-1"}) cluster.simulation.isolate_node(name);
+  SimulatedNode& node = cluster.get_node("client");
+  LedgerClient ledger(node, node, {cluster.storage_names});
+  const auto start =
+      std::bind_front(&LedgerClient::put_artifact, &ledger, "run", std::string(4 << 20, 'x'));
+  EXPECT_FALSE(cluster.simulation.await_result<std::string>(start, 10'100).is_ok());
+}
+
 }  // namespace
 }  // namespace heddle
