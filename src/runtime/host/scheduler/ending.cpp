@@ -86,12 +86,13 @@ bool has_signal_handler(Machine& machine, int signal) {
   return read_signal_handler(machine, signal) > to_address(SIG_IGN);
 }
 
-// A handler that also serves SIGABRT and SIGTERM, as those of Catch2 and doctest do, only reports
-// the end of the process.
+// The handlers of Catch2 and doctest also serve SIGABRT and SIGTERM, and only report the end of the
+// process.
 bool may_recover_from_fault(Machine& machine, int signal) {
   const Word handler = read_signal_handler(machine, signal);
   return signal != SIGABRT && has_signal_handler(machine, signal) &&
-         (handler != read_signal_handler(machine, SIGABRT) ||
+         (guest_configuration.failure_formats == 0 ||
+          handler != read_signal_handler(machine, SIGABRT) ||
           handler != read_signal_handler(machine, SIGTERM));
 }
 
