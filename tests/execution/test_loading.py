@@ -86,9 +86,9 @@ def test_report_names_allowed_functions(client, compiler):
     ]
 
 
-def test_executable_with_fixed_address(client, tmp_path):
-    (tmp_path / "options").write_text("-no-pie")
-    binary = compile_text(EMPTY_PROGRAM, flags=(f"@{tmp_path}/options",))
+def test_executable_with_fixed_address(client):
+    flags = ("-no-pie", "-Wl,--no-as-needed", BUILD_DIRECTORY / "lib/libheddle_runtime.so")
+    binary = compile_text(EMPTY_PROGRAM, flags=flags, instrument=False)
     assert "is not position-independent" in get_load_error(client, "--", binary)
 
 

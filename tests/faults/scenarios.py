@@ -91,6 +91,10 @@ def fill_worker_disks(harness):
     """No worker has disk space for 3 s after the first failure. The run completes by itself."""
     cluster, client = harness.cluster, harness.client
     suite_path = write_small_suite(harness)
+    # With cached libraries to evict, a worker would make space, and no schedule would fail.
+    for name in cluster.list_names("worker"):
+        for path in (cluster.disks[name].directory / "artifacts").iterdir():
+            path.unlink()
     with fill_disks(cluster, cluster.list_names("worker")):
         run_id = wait_until(lambda: client.submit_run(suite_path))
         wait_until(lambda: "cannot run a schedule" in cluster.read_log("worker-0"))
