@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from support.compiler import COMPILERS, compile_program, compile_text
+from support.paths import BUILD_DIRECTORY
 
 EMPTY_PROGRAM = "int main(void) { return 0; }"
 
