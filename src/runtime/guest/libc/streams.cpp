@@ -88,6 +88,8 @@ void begin_stream_lock_step(FILE* stream) {
 
 StreamCall::StreamCall(void* stream) : stream_(static_cast<FILE*>(check_stream(stream))) {
   if (stream_ == nullptr) return;
+  // A stream without a descriptor can fill up, so a loop of calls on it is no spin.
+  if (stream_->_fileno < 0) note_hidden_change();
   if ((stream_->_flags & _IO_USER_LOCK) != 0) {  // From __fsetlocking.
     check_array_write(get_checked_byte(stream));
     return;
