@@ -37,7 +37,7 @@ def test_private_and_standard_streams_add_no_switch_points(client):
 
 
 def test_waiting_loop_that_logs_is_a_spin(client):
-    code = "FILE* log = open_stream(); while (!shared_stream) write_bytes(log, 1);"
+    code = "FILE* log = tmpfile(); while (!shared_stream) write_bytes(log, 1);"
     program = explore_threads(client, code, "shared_stream = stdout;")
     assert (program["status"], program["reached_loop_limit"]) == ("complete", False)
 
