@@ -1,7 +1,6 @@
 #include "runtime/host/machine/native/cycle_probe.h"
 
 #include <Zydis/Zydis.h>
-#include <x86gprintrin.h>
 
 #include <algorithm>
 #include <array>
@@ -183,7 +182,7 @@ bool is_cycle_probe_active(const ucontext_t& context) {
 void enable_single_steps() {
   cycle_probe.remaining_instruction_count = 0;
   std::atomic_signal_fence(std::memory_order_seq_cst);
-  __writeeflags(__readeflags() | kTrapFlag);
+  __builtin_ia32_writeeflags_u64(__builtin_ia32_readeflags_u64() | kTrapFlag);
 }
 
 }  // namespace heddle::runtime
