@@ -24,3 +24,9 @@ times in the cluster and stop tests, with no failure. Timeouts of the product st
 | Exact health in `test_local_cluster.py` | one probe takes 2 s |
 | The exact estimate of a small tree | probing is paused for its whole time budget |
 | Any single command on a cluster | the cluster does not answer for 10 s |
+
+## The baseline test had no margin
+
+`AnIncompleteProgramContinuesAndACompleteOneExecutesNothing` failed after the storage fixes shifted the simulation's random numbers: the second run
+executed 2,395 schedules, against a limit of 2,322. Five repetitions with deadlines near 3 s gave 2,252 to 2,395, and 2,260 to 2,326 at c361bf4. At that time the first run
+is still in its deepening passes, which the second run's sweep executes again. The deadline is now 5 s, and the limit is stricter: the second run must save half of the first one's schedules.

@@ -20,7 +20,8 @@ class BaselineTest : public testing::Test {
 };
 
 TEST_F(BaselineTest, AnIncompleteProgramContinuesAndACompleteOneExecutesNothing) {
-  submission.options.deadline_ms = 3'000;
+  // The deadline falls into the sweep. The next run would repeat the deepening passes before it.
+  submission.options.deadline_ms = 5'000;
   const uint64_t first_count = run_submission().run.seal.schedule_count;
   ASSERT_GT(first_count, kSmallCount / 4);
   ASSERT_LT(first_count, kSmallCount);
@@ -28,7 +29,7 @@ TEST_F(BaselineTest, AnIncompleteProgramContinuesAndACompleteOneExecutesNothing)
   submission.options.deadline_ms.reset();
   uint64_t execution_count = count_executions(cluster);
   expect_complete(run_submission(), kSmallCount);
-  EXPECT_LT(count_executions(cluster) - execution_count, kSmallCount);
+  EXPECT_LT(count_executions(cluster) - execution_count, kSmallCount - first_count / 2);
 
   cluster.crash_node("storage-1");
   execution_count = count_executions(cluster);
