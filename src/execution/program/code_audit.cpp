@@ -131,6 +131,7 @@ class CodeAudit {
     std::set<std::string> names;
     std::set<std::string> template_names;
     std::set<std::string> matched_patterns;
+    const bool has_test_framework = ExemptCode(binary.file).has_test_framework();
     auto [excluded_ranges, functions] = classify_code(binary.file);
     for (const UninstrumentedFunction& function : functions) {
       const std::string* pattern = find_pattern(function.name);
@@ -138,7 +139,9 @@ class CodeAudit {
       if (pattern != nullptr) {
         matched_patterns.insert(*pattern);
         excluded_ranges.emplace(function.begin_address, function.end_address);
-      } else {
+      } else if (!function.is_standard_template || function.has_instrumented_caller ||
+                 !has_test_framework) {
+        // The other templates are those that a test framework's archives instantiate.
         const std::string origin =
             function.source_name.empty() ? "" : " of " + function.source_name;
         (function.is_standard_template ? template_names : names).insert(function.name + origin);
@@ -148,8 +151,7 @@ class CodeAudit {
     for (const std::string& pattern : matched_patterns) {
       accept_code("the functions that match " + pattern, binary);
     }
-    // A test framework's archives instantiate standard templates too.
-    if (names.empty() && !ExemptCode(binary.file).has_test_framework()) names = template_names;
+    if (names.empty()) names = template_names;
     if (names.empty()) return;
     monitor_code(join_functions({names.begin(), names.end()}), binary,
                  complement_ranges(excluded_ranges));

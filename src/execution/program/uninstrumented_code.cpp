@@ -1,6 +1,7 @@
 #include "execution/program/uninstrumented_code.h"
 
 #include <algorithm>
+#include <cstring>
 #include <optional>
 
 #include "execution/program/debug_info.h"
@@ -84,6 +85,18 @@ bool is_instrumented_function(const CodePart& part) {
           part.bytes.starts_with(encode_marker(kEarlierFunction)));
 }
 
+// Adds the targets of the direct calls in `part`. An operand byte that looks like a call adds an
+// arbitrary address, which at worst makes more code monitored.
+void collect_call_targets(const CodePart& part, std::set<uint64_t>& targets) {
+  constexpr char kCallOpcode = '\xe8';
+  for (size_t end = 1 + sizeof(int32_t); end <= part.bytes.size(); ++end) {
+    int32_t distance = 0;
+    if (part.bytes[end - sizeof distance - 1] != kCallOpcode) continue;
+    std::memcpy(&distance, &part.bytes[end - sizeof distance], sizeof distance);
+    targets.insert(part.address + end + distance);
+  }
+}
+
 UninstrumentedFunction describe_code_part(const CodePart& part, const DebugInfo& debug_info) {
   const std::string_view name = get_symbol_name(part);
   return {demangle_name(name.substr(0, name.find('.'))), debug_info.find_source_name(part.address),
@@ -114,12 +127,15 @@ CodeClassification classify_code(const ElfFile& binary) {
   const auto is_exempt = [&](auto name) { return exempt_code.may_lack_instrumentation(name); };
   std::optional<DebugInfo> debug_info;
   CodeClassification result;
+  std::set<uint64_t> call_targets;
   for (const CodePart& part : list_code_parts(binary)) {
     const auto exclude_code = [&](std::string_view code) {
       const uint64_t address = part.address + (code.data() - part.bytes.data());
       result.unmonitored_ranges.emplace(address, address + code.size());
     };
-    if (std::ranges::any_of(part.names, is_test_framework) || is_instrumented_function(part)) {
+    const bool is_in_framework = std::ranges::any_of(part.names, is_test_framework);
+    if (is_in_framework || is_instrumented_function(part)) {
+      if (!is_in_framework) collect_call_targets(part, call_targets);
       exclude_code(part.bytes);
       continue;
     }
@@ -129,6 +145,9 @@ CodeClassification classify_code(const ElfFile& binary) {
     }
     if (!debug_info) debug_info.emplace(binary);
     result.uninstrumented_functions.push_back(describe_code_part(part, *debug_info));
+  }
+  for (UninstrumentedFunction& function : result.uninstrumented_functions) {
+    function.has_instrumented_caller = call_targets.contains(function.begin_address);
   }
   return result;
 }

@@ -18,6 +18,7 @@ struct UninstrumentedFunction {
   uint64_t begin_address = 0;
   uint64_t end_address = 0;
   bool is_standard_template = false;
+  bool has_instrumented_caller = false;
 };
 
 struct CodeClassification {
