@@ -91,6 +91,7 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
   const bool does_run =
       !is_wakeup_choice && (thread == progress_.previous_thread || switch_threads(thread));
   Word reply = 0;
+  high_words_ = {};
   if (does_run) {
     sync_.machine.begin_step(thread);
     if (threads_[thread].request.header.wait_mode == WaitMode::kTimed) end_wait(thread);
@@ -111,6 +112,7 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
                                    deadlines_.get_clock_offset_ns(progress_.previous_thread));
   }
   progress_.steps_fingerprint.append_step(hash_step(step) + static_cast<uint64_t>(reply >> 64) +
+                                          std::rotl(high_words_.stored_value, 31) +
                                           count_deviations());
   return step;
 }
