@@ -15,9 +15,9 @@ namespace {
 // Each call changes the resource. Its first member follows the pointer to the virtual table.
 void check_memory_resource(void* resource) { check_array_write(static_cast<void**>(resource) + 1); }
 
-// A std::thread consists of its handle, which join and detach clear.
-void check_handle_read(void* thread) { check_array_read(static_cast<pthread_t*>(thread)); }
-void check_handle_write(void* thread) { check_array_write(static_cast<pthread_t*>(thread)); }
+// A std::thread, a std::exception_ptr and the file of a std::filebuf start with their handle.
+void check_handle_read(void* owner) { check_array_read(static_cast<void**>(owner)); }
+void check_handle_write(void* owner) { check_array_write(static_cast<void**>(owner)); }
 
 // Orders all releases of `object` before the last one, which destroys it. Returns `is_last`. The
 // libraries never destroy their static objects.
@@ -75,7 +75,17 @@ struct Hook {
   void (*prepare_call)(void* object);
   size_t virtual_table_index = 0;  // Unless it is 0, the symbol is that of a virtual table.
   void (*finish_call)(void* object) = ignore_object;
+  void (*check_operand)(void* first_argument) = ignore_object;
 };
+
+// For a function that extracts a Value from a stream.
+template <typename Value>
+constexpr Hook make_extraction_hook(std::string_view symbol) {
+  return {symbol, ignore_object, 0, ignore_object,
+          [](void* value) { check_array_write(static_cast<Value*>(value)); }};
+}
+
+using StringHeader = std::array<uint64_t, 2>;  // The pointer and the length of a std::string.
 
 constexpr auto kHooks = std::to_array<Hook>({
     {"_ZTVNSt3pmr25monotonic_buffer_resourceE", check_memory_resource, 4},  // do_allocate
@@ -94,9 +104,30 @@ constexpr auto kHooks = std::to_array<Hook>({
     {"_ZNSt6localeaSERKS_", release_locale<LibstdcxxLocale>},
     {"_ZNSt3__16localeD1Ev", release_locale<LibcxxLocale>},
     {"_ZNSt3__16localeaSERKS0_", release_locale<LibcxxLocale>},
+    {"_ZNSt13exception_ptraSERKS_", check_handle_write, 0, ignore_object, check_handle_read},
+    {"_ZNSt13exception_ptrC1ERKS_", check_handle_write, 0, ignore_object, check_handle_read},
+    {"_ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei", check_handle_write},
+    {"_ZNSt12__basic_fileIcE5closeEv", check_handle_write},
+    {"_ZNKSt12__basic_fileIcE7is_openEv", check_handle_read},
+    make_extraction_hook<int16_t>("_ZNSirsERs"),
+    make_extraction_hook<int32_t>("_ZNSirsERi"),
+    make_extraction_hook<bool>("_ZNSi10_M_extractIbEERSiRT_"),
+    make_extraction_hook<uint16_t>("_ZNSi10_M_extractItEERSiRT_"),
+    make_extraction_hook<uint32_t>("_ZNSi10_M_extractIjEERSiRT_"),
+    make_extraction_hook<int64_t>("_ZNSi10_M_extractIlEERSiRT_"),
+    make_extraction_hook<uint64_t>("_ZNSi10_M_extractImEERSiRT_"),
+    make_extraction_hook<int64_t>("_ZNSi10_M_extractIxEERSiRT_"),
+    make_extraction_hook<uint64_t>("_ZNSi10_M_extractIyEERSiRT_"),
+    make_extraction_hook<float>("_ZNSi10_M_extractIfEERSiRT_"),
+    make_extraction_hook<double>("_ZNSi10_M_extractIdEERSiRT_"),
+    make_extraction_hook<long double>("_ZNSi10_M_extractIeEERSiRT_"),
+    make_extraction_hook<StringHeader>("_ZSt7getlineIcSt11char_traitsIcESaIcEERSt13basic_istream"
+                                       "IT_T0_ES7_RNSt7__cxx1112basic_stringIS4_S5_T1_EES4_"),
+    make_extraction_hook<StringHeader>("_ZStrsIcSt11char_traitsIcESaIcEERSt13basic_istream"
+                                       "IT_T0_ES7_RNSt7__cxx1112basic_stringIS4_S5_T1_EE"),
 });
 
-// Each of the functions has at most these parameters, and returns a pointer or nothing.
+// Each of the functions has at most these parameters, and returns at most one word.
 using MemberFunction = void* (*)(void* object, uint64_t, uint64_t, uint64_t);
 
 constinit LibcVariable<std::array<MemberFunction, kHooks.size()>> hooked_functions{};
@@ -104,6 +135,7 @@ constinit LibcVariable<std::array<MemberFunction, kHooks.size()>> hooked_functio
 template <size_t kIndex>
 void* call_hooked_function(void* object, uint64_t first, uint64_t second, uint64_t third) {
   kHooks[kIndex].prepare_call(object);
+  kHooks[kIndex].check_operand(to_pointer(first));
   void* result = hooked_functions.value[kIndex](object, first, second, third);
   kHooks[kIndex].finish_call(object);
   return result;
