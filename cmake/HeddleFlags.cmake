@@ -13,6 +13,7 @@ set(HEDDLE_COMMON_COMPILE_OPTIONS -fno-optimize-sibling-calls -g -fno-lto -Wp,-U
 # With -fipa-ra, a caller would keep AVX-512 values in registers that a callee's hook does not save.
 # The cold part of a partitioned function would lack the marker of instrumented code.
 # Failures are grouped by their call sites, so equal calls and functions must not be merged.
+# Knowing which memory a callee writes, GCC could remove the store of an address that starts a scope.
 set(HEDDLE_GNU_COMPILE_OPTIONS
   -specs={lib}/heddle/gcc/instrument.specs -isystem{lib}/heddle/gcc -includeheddle_builtins.h
   -fplugin={plugin}
@@ -21,7 +22,8 @@ set(HEDDLE_GNU_COMPILE_OPTIONS
   -fno-builtin-bcmp -fno-builtin-bcopy -fno-builtin-sprintf -fno-builtin-snprintf
   -fno-optimize-strlen --param=builtin-string-cmp-inline-length=0 -mstringop-strategy=libcall
   -fno-tree-loop-im -fno-hoist-adjacent-loads -fno-ipa-sra -fno-allow-store-data-races
-  -fno-ipa-ra -fno-reorder-blocks-and-partition -fno-crossjumping -fno-tree-tail-merge -fno-ipa-icf)
+  -fno-ipa-ra -fno-reorder-blocks-and-partition -fno-crossjumping -fno-tree-tail-merge -fno-ipa-icf
+  -fno-ipa-modref -fno-ipa-reference)
 
 # Vectorization would give several accesses one source location. With -mcx16, Clang 14 leaves a
 # locked instruction behind each 16-byte load; without it, the operations call the runtime.

@@ -21,3 +21,5 @@ reuse, with the lifetime rules of the detector and with support in the spin dete
 
 **Tests.** The expected failures `dangling_capture_in_batch.cpp` in `tests/regressions`, and `same_thread` in
 `tests/semantics/test_variable_lifetimes.py`.
+
+**Later.** [bug-own-use-after-scope.md](bug-own-use-after-scope.md) fixes `same_thread`. The use after return stays open, as `test_use_after_return_by_the_owner`.

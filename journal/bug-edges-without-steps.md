@@ -8,3 +8,4 @@
 - **Cost:** A switch point per release of a shared exception.
 - **Tests:** `exception_release_hides_race.cpp` in tests/regressions. `unmapping_hides_race.c` still passes wrongly, and is an
   expected failure.
+- **Later:** [bug-mapping-reuse.md](bug-mapping-reuse.md) fixes that case.

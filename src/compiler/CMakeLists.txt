@@ -42,7 +42,7 @@ endfunction()
 execute_process(COMMAND gcc -print-file-name=plugin
   OUTPUT_VARIABLE gcc_plugin_directory OUTPUT_STRIP_TRAILING_WHITESPACE)
 heddle_add_compiler_plugin(gcc gcc ${gcc_plugin_directory}/include
-  gcc/plugin.cpp gcc/index_checks.cpp gcc/scope_marks.cpp gcc/scope_starts.cpp
+  gcc/plugin.cpp gcc/index_checks.cpp gcc/red_zones.cpp gcc/scope_marks.cpp gcc/scope_starts.cpp
   gcc/statement_checks.cpp gcc/variable_mentions.cpp)
 
 execute_process(COMMAND clang -print-resource-dir COMMAND_ERROR_IS_FATAL ANY
@@ -50,7 +50,7 @@ execute_process(COMMAND clang -print-resource-dir COMMAND_ERROR_IS_FATAL ANY
 cmake_path(SET llvm_include_directory NORMALIZE ${clang_resource_directory}/../../../include)
 heddle_add_compiler_plugin(clang clang ${llvm_include_directory}
   clang/plugin.cpp clang/access_rewriter.cpp clang/index_checks.cpp clang/instruction_checks.cpp
-  clang/scope_marks.cpp clang/speculated_loads.cpp clang/structure_layout.cpp)
+  clang/red_zones.cpp clang/scope_marks.cpp clang/speculated_loads.cpp clang/structure_layout.cpp)
 
 heddle_add_component(plugin_cache SOURCES wrapper/plugin_cache.cpp LIBRARIES heddle_base)
 heddle_add_component(compiler_arguments SOURCES wrapper/arguments.cpp LIBRARIES heddle_base)

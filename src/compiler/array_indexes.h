@@ -22,6 +22,11 @@ namespace heddle::compiler {
 // The runtime's function. Its parameters are the index and the length.
 inline constexpr const char* kReportIndexFunction = "__heddle_report_index";
 
+// A variable that is an array, or ends with one, is followed by a red zone of this size.
+inline constexpr uint64_t kRedZoneSize = 64;
+// The priority of the constructor that reports the red zones of a unit's global variables.
+inline constexpr int kRedZoneConstructorPriority = 99;
+
 // A parameter that an accessor uses as an index into an array of `length` elements.
 struct IndexParameter {
   unsigned position;

@@ -38,6 +38,16 @@ constexpr IntrinsicSignature kAvx512Signatures[] = {
     {.name_part = "load", .mask = 2},
     {.name_part = "store", .is_write = true, .data = 1, .mask = 2}};
 
+// The extent of an XSAVE area depends on a mask and on the CPU, but each access includes its
+// header.
+constexpr FixedAccess kFixedAccesses[] = {
+    {.name_prefix = "fxsave", .is_write = true, .size = 416},
+    {.name_prefix = "fxrstor", .size = 416},
+    {.name_prefix = "xsave", .is_write = true, .offset = 512, .size = 8},
+    {.name_prefix = "xrstor", .offset = 512, .size = 24},
+    {.name_prefix = "movdir64b", .pointer = 1, .size = 64},
+    {.name_prefix = "movdir64b", .is_write = true, .size = 64}};
+
 bool has_name_part(std::string_view name, std::string_view part) {
   return name.find(part) != std::string_view::npos;
 }
@@ -62,6 +72,15 @@ const IntrinsicSignature* find_intrinsic_signature(std::string_view name) {
     if (has_name_part(name, signature.name_part) && has_name_part(name, "_mask")) return &signature;
   }
   return nullptr;
+}
+
+std::vector<FixedAccess> list_fixed_accesses(std::string_view name) {
+  name.remove_prefix(name.find_last_of("._") + 1);
+  std::vector<FixedAccess> accesses;
+  for (const FixedAccess& access : kFixedAccesses) {
+    if (name.starts_with(access.name_prefix)) accesses.push_back(access);
+  }
+  return accesses;
 }
 
 uint64_t encode_lane_layout(const MaskedAccess& access) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 namespace heddle::compiler {
 
@@ -23,6 +24,18 @@ struct IntrinsicSignature {
 // Returns null for an unknown `name`. The caller must check that the argument `pointer` exists and
 // is a pointer, since prefetches and register forms have similar names.
 const IntrinsicSignature* find_intrinsic_signature(std::string_view name);
+
+// An access of a constant size through the argument `pointer`.
+struct FixedAccess {
+  std::string_view name_prefix;
+  bool is_write = false;
+  unsigned pointer = 0;
+  unsigned offset = 0;
+  unsigned size = 0;
+};
+
+// Returns the accesses of an intrinsic that saves, restores or copies a block of bytes.
+std::vector<FixedAccess> list_fixed_accesses(std::string_view name);
 
 // Both are 0 for a scalar or an absent argument.
 struct VectorShape {

@@ -1,9 +1,8 @@
 """An access outside an array is a buffer overflow. Valid uses of the end of an array are not."""
 
-import re
-
 import pytest
 
+from semantics.finding_lines import check_finding_lines
 from support.compiler import COMPILERS, compile_text
 from support.executors import explore_with_both_executors
 
@@ -134,6 +133,37 @@ static void access_elements() {
 }
 int main() { RUN_THREADS(access_elements); }
 """
+RED_ZONE_SOURCE = """#include <stdio.h>
+#include <string.h>
+#include "test_threads.h"
+struct Name { int length; char text[8]; };
+struct { struct Name name; volatile long canary; } copy = {.canary = 7};
+char zeros[10];
+static struct Name initialized = {3, "abc"};
+char* volatile cursor;
+volatile int eight = 8, result;
+__attribute__((noinline)) char* hide_bounds(char* array) { cursor = array; return cursor; }
+static void overflow_array_of_main(void) {
+  memset(cursor, 0, eight);
+  memset(cursor, 0, eight + 1);  // finding
+}
+int main(void) {
+  char text[8];
+  struct Name name = {0};
+  hide_bounds(text);
+  RUN_THREADS(overflow_array_of_main);
+  memset(hide_bounds(name.text), 1, eight);
+  copy.name = name;
+  assert(copy.canary == 7 && copy.name.text[7] == 1);
+  snprintf(hide_bounds(text), 2 * eight, "%7d", eight);
+  snprintf(hide_bounds(text), 2 * eight, "%8d", eight);  // finding
+  result = hide_bounds(name.text)[eight];  // finding
+  result = hide_bounds(zeros)[eight + 1];
+  result = hide_bounds(zeros)[eight + 2];  // finding
+  strcat(hide_bounds(initialized.text), "defg");
+  strcat(hide_bounds(initialized.text), "h");  // finding
+}
+"""
 RING_SOURCE = """#include "test_threads.h"
 struct { int slots[1]; int padding; atomic_int count; } ring;
 static void push_value(void) {
@@ -150,10 +180,15 @@ def test_exactly_the_invalid_indexes_are_reported(client, tmp_path, compiler, le
     source = C_SOURCE if file_name.endswith(".c") else CPP_SOURCE
     binary = compile_text(source, file_name, compiler=compiler, flags=[level, "-Wall", "-Werror"])
     run = explore_with_both_executors(client, tmp_path, {"command": [binary], "bound": 0})
-    bugs = run.get_program()["bugs"]
-    expected_lines = [n for n, line in enumerate(source.splitlines(), 1) if "// finding" in line]
-    assert sorted(int(re.search(r":(\d+)", bug["location"])[1]) for bug in bugs) == expected_lines
-    assert {bug["kind"] for bug in bugs} == {"buffer_overflow"}
+    check_finding_lines(run, source, "buffer_overflow")
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+@pytest.mark.parametrize("level", ["-O0", "-O2"])
+def test_red_zones_of_global_and_local_arrays(client, tmp_path, compiler, level):
+    binary = compile_text(RED_ZONE_SOURCE, compiler=compiler, flags=[level, "-Wall", "-Werror"])
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary], "bound": 0})
+    check_finding_lines(run, RED_ZONE_SOURCE, "buffer_overflow")
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)

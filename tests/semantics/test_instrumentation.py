@@ -39,11 +39,13 @@ def test_vector_and_assembly_accesses_have_exact_extents(client, tmp_path, compi
     assert bug_kinds == expected
 
 
-@pytest.mark.xfail(reason="the intrinsics for processor state have no race check")
-def test_race_on_saved_processor_state(client):
-    source = """#include "test_threads.h"
-        _Alignas(16) char state[512];
-        static void save_state(void) { __builtin_ia32_fxsave(state); }
-        int main(void) { RUN_THREADS(save_state, save_state); }"""
-    bugs = client.explore_program(compile_text(source)).get_program()["bugs"]
+@pytest.mark.parametrize("compiler", COMPILERS)
+@pytest.mark.parametrize("call", ["fxsave(state)", "xsave(state, 3)"])
+def test_race_on_saved_processor_state(client, compiler, call):
+    source = f"""#include "test_threads.h"
+        _Alignas(64) char state[576];
+        static void save_state(void) {{ __builtin_ia32_{call}; }}
+        int main(void) {{ RUN_THREADS(save_state, save_state); }}"""
+    binary = compile_text(source, compiler=compiler, flags=["-O1", "-mxsave"])
+    bugs = client.explore_program(binary).get_program()["bugs"]
     assert [bug["kind"] for bug in bugs] == ["data_race"]

@@ -53,7 +53,7 @@ def test_handler_runs_on_alternate_stack(client):
     assert explore_source(client, source).get_program()["bugs"] == []
 
 
-@pytest.mark.xfail(reason="realloc resizes in place once its thread has moved 4 MiB")
+@pytest.mark.xfail(reason="realloc moves a block only once after its thread has moved 4 MiB")
 def test_stale_pointer_after_many_reallocations(client):
     source = """int main(void) {
         char* volatile block = malloc(1 << 20);

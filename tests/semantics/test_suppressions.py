@@ -59,3 +59,27 @@ def test_rule_hides_only_races_in_frames_of_the_program(client, tmp_path, rules,
     (tmp_path / "rules").write_text(rules)
     run = client.explore_program(binary, options=["--suppressions", tmp_path / "rules"])
     assert [bug["kind"] for bug in run.get_program()["bugs"]] == expected_kinds
+
+
+def explore_with_rule(client, tmp_path, statements, rule):
+    binary = compile_text(f"""#include "test_threads.h"
+        volatile long hit_count, balance;
+        __attribute__((noinline)) void increment_counter(volatile long* counter) {{ ++*counter; }}
+        static void update_counters(void) {{ {statements} }}
+        int main(void) {{ RUN_THREADS(update_counters, update_counters); }}""")
+    (tmp_path / "rules").write_text(rule)
+    return client.explore_program(binary, options=["--suppressions", tmp_path / "rules"])
+
+
+def test_rule_for_a_variable_keeps_the_races_on_others(client, tmp_path):
+    statements = """for (volatile int index = 0; index < 2; ++index)
+        increment_counter(index == 0 ? &hit_count : &balance);"""
+    run = explore_with_rule(client, tmp_path, statements, "race:^hit_count$")
+    (bug,) = run.get_program()["bugs"]
+    assert "(balance)" in bug["message"]
+
+
+@pytest.mark.xfail(reason="only a step's first read and first write of a byte are reported")
+def test_suppressed_access_does_not_hide_a_later_one(client, tmp_path):
+    statements = "increment_counter(&balance); ++balance;"
+    assert explore_with_rule(client, tmp_path, statements, "race:increment_counter").exit_code == 1

@@ -2,6 +2,7 @@
 
 import pytest
 
+from semantics.finding_lines import check_finding_lines
 from support.compiler import COMPILERS, compile_text
 from support.executors import explore_with_both_executors
 
@@ -57,6 +58,49 @@ ENTER_LOOP_INSIDE_SCOPE = """int count = 0;
   middle:
     if (++count > result + 1) break;
   }"""
+OWN_VARIABLES_SOURCE = """#include <setjmp.h>
+#include "test_threads.h"
+int* volatile pointer;
+volatile int result;
+jmp_buf jump_buffer;
+static int* slot;
+[[gnu::noinline]] void publish_variable(int* variable) { pointer = variable; }
+[[gnu::noinline]] static void fill_slot() { result = *slot = 1; }
+[[gnu::noinline]] void overwrite_stack() {
+  int values[256];
+  publish_variable(values);
+  for (int index = 0; index < 256; ++index) pointer[index] = 0;
+}
+[[gnu::noinline]] void leave_frame(void (*leave)()) {
+  { int values[2]; publish_variable(values); }
+  leave();
+}
+static void use_live_variables() {
+  for (int index = 0; index < 2; ++index) { int variable; slot = &variable; fill_slot(); }
+  leave_frame([] {});
+  overwrite_stack();
+  if (setjmp(jump_buffer) == 0) leave_frame([] { longjmp(jump_buffer, 1); });
+  overwrite_stack();
+  try {
+    try { throw 1; } catch (int) { leave_frame([] { throw; }); }
+  } catch (int) { overwrite_stack(); }
+}
+static void use_ended_variables() {
+  { int variable = 1; publish_variable(&variable); }
+  *pointer = 2;  // finding
+  sched_yield();
+  result = *pointer;  // finding
+  __atomic_fetch_add(pointer, 1, __ATOMIC_SEQ_CST);  // finding
+  for (result = 0; result < 2; result = result + 1) {
+    if (result == 1) *pointer = 3;  // finding
+    { int variable; publish_variable(&variable); *pointer = 4; }
+  }
+}
+int main() {
+  RUN_THREADS(use_live_variables);
+  RUN_THREADS(use_ended_variables);
+}
+"""
 USE_AFTER_SCOPE = ["use_after_free"]
 
 
@@ -90,12 +134,7 @@ USE_AFTER_SCOPE = ["use_after_free"]
             id="coroutine",
             marks=pytest.mark.xfail(strict=True, reason="only a thread's own stack has an owner"),
         ),
-        pytest.param(
-            "PUBLISH_VARIABLE(); read_variable();",
-            USE_AFTER_SCOPE,
-            id="same_thread",
-            marks=pytest.mark.xfail(strict=True, reason="the owner's accesses are not checked"),
-        ),
+        pytest.param("PUBLISH_VARIABLE(); read_variable();", USE_AFTER_SCOPE, id="same_thread"),
     ],
 )
 def test_use_of_a_variable(client, tmp_path, compiler, level, statements, expected_kinds):
@@ -103,3 +142,20 @@ def test_use_of_a_variable(client, tmp_path, compiler, level, statements, expect
     binary = compile_text(source, compiler=compiler, flags=[level])
     run = explore_with_both_executors(client, tmp_path, {"command": [binary], "bound": 1})
     assert [bug["kind"] for bug in run.get_program()["bugs"]] == expected_kinds
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+@pytest.mark.parametrize("level", ["-O0", "-O3"])
+def test_exactly_the_late_uses_of_the_owner_are_reported(client, tmp_path, compiler, level):
+    binary = compile_text(OWN_VARIABLES_SOURCE, "owner.cpp", compiler=compiler, flags=[level])
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary], "bound": 0})
+    check_finding_lines(run, OWN_VARIABLES_SOURCE, "use_after_free")
+
+
+@pytest.mark.xfail(reason="the marks of a frame end with it, since later frames reuse its bytes")
+def test_use_after_return_by_the_owner(client):
+    source = f"""{DECLARATIONS}
+        __attribute__((noinline)) void publish_variable(void) PUBLISH_VARIABLE()
+        int main(void) {{ publish_variable(); read_variable(); }}"""
+    bugs = client.explore_program(compile_text(source)).get_program()["bugs"]
+    assert [bug["kind"] for bug in bugs] == USE_AFTER_SCOPE

@@ -75,6 +75,13 @@ void instrument_plain_access(llvm::Instruction& access) {
 
 void instrument_intrinsic(llvm::CallBase& call) {
   const std::string_view name = call.getCalledFunction()->getName();
+  for (const FixedAccess& access : list_fixed_accesses(name)) {
+    CheckBuilder builder(call);
+    llvm::Value* address = builder.CreateConstGEP1_64(
+        builder.getInt8Ty(), call.getArgOperand(access.pointer), access.offset);
+    builder.check_range(access.is_write, address,
+                        llvm::ArrayType::get(builder.getInt8Ty(), access.size));
+  }
   const IntrinsicSignature* signature = find_intrinsic_signature(name);
   if (signature == nullptr || !(name.starts_with("llvm.x86.") || name.starts_with("llvm.masked.")))
     return;

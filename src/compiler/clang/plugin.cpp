@@ -16,6 +16,7 @@
 #include "compiler/clang/access_rewriter.h"
 #include "compiler/clang/index_checks.h"
 #include "compiler/clang/instruction_checks.h"
+#include "compiler/clang/red_zones.h"
 #include "compiler/clang/scope_marks.h"
 #include "compiler/clang/speculated_loads.h"
 #include "compiler/source_section.h"
@@ -51,6 +52,7 @@ struct InstrumentationPass : llvm::PassInfoMixin<InstrumentationPass> {
 
   static llvm::PreservedAnalyses run(llvm::Module& unit, llvm::ModuleAnalysisManager& /*manager*/) {
     append_source_section(unit);
+    heddle::compiler::add_global_red_zones(unit);
     llvm::Constant* marker = llvm::ConstantDataArray::getString(
         unit.getContext(), encode_marker(heddle::instrumentation::kFunction), false);
     for (llvm::Function& function : unit) {

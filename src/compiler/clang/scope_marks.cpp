@@ -8,17 +8,24 @@
 #include <llvm/IR/IntrinsicInst.h>
 #include <llvm/IR/Module.h>
 
+#include <optional>
+
+#include "compiler/array_indexes.h"
+#include "compiler/clang/red_zones.h"
+
 namespace heddle::compiler {
 namespace {
 
 struct VariableScope {
   std::vector<llvm::IntrinsicInst*> markers;
-  bool ends_before_suspension = false;  // Otherwise the runtime sees the end of the frame.
+  bool ends_before_access = false;  // Otherwise the runtime sees the end of the frame.
 };
 
-bool may_suspend_thread(const llvm::Instruction& instruction) {
-  return instruction.isAtomic() ||
-         (llvm::isa<llvm::CallBase>(instruction) && !llvm::isa<llvm::IntrinsicInst>(instruction));
+using VariableScopes = llvm::MapVector<llvm::AllocaInst*, VariableScope>;
+
+bool may_access_memory(const llvm::Instruction& instruction) {
+  return instruction.mayReadOrWriteMemory() && !instruction.isLifetimeStartOrEnd() &&
+         !llvm::isa_and_nonnull<llvm::AllocaInst>(llvm::getLoadStorePointerOperand(&instruction));
 }
 
 // plugin.cpp turns LLVM's own capture analysis off.
@@ -43,59 +50,54 @@ bool may_escape(const llvm::Value* variable) {
 }
 
 // Returns nothing if a marker may refer to several variables.
-llvm::MapVector<llvm::AllocaInst*, VariableScope> find_scopes(llvm::Function& function) {
-  llvm::df_iterator_default_set<llvm::BasicBlock*> blocks_before_suspension;
+std::optional<VariableScopes> find_scopes(llvm::Function& function) {
+  llvm::df_iterator_default_set<llvm::BasicBlock*> blocks_before_access;
   for (llvm::BasicBlock& block : function) {
-    if (llvm::none_of(block, may_suspend_thread)) continue;
+    if (llvm::none_of(block, may_access_memory)) continue;
     for (llvm::BasicBlock* predecessor : predecessors(&block)) {
-      llvm::for_each(inverse_depth_first_ext(predecessor, blocks_before_suspension), [](auto) {});
+      llvm::for_each(inverse_depth_first_ext(predecessor, blocks_before_access), [](auto) {});
     }
   }
-  llvm::MapVector<llvm::AllocaInst*, VariableScope> scopes;
+  VariableScopes scopes;
   for (llvm::BasicBlock& block : function) {
-    bool precedes_suspension = blocks_before_suspension.contains(&block);
+    bool precedes_access = blocks_before_access.contains(&block);
     for (llvm::Instruction& instruction : reverse(block)) {
-      precedes_suspension |= may_suspend_thread(instruction);
+      precedes_access |= may_access_memory(instruction);
       if (!instruction.isLifetimeStartOrEnd()) continue;
       auto* marker = llvm::cast<llvm::IntrinsicInst>(&instruction);
       auto* variable = llvm::dyn_cast<llvm::AllocaInst>(
           marker->getArgOperand(marker->arg_size() - 1)->stripPointerCasts());
-      if (variable == nullptr) return {};
+      if (variable == nullptr) return std::nullopt;
       scopes[variable].markers.push_back(marker);
-      scopes[variable].ends_before_suspension |=
-          precedes_suspension && marker->getIntrinsicID() == llvm::Intrinsic::lifetime_end;
+      scopes[variable].ends_before_access |=
+          precedes_access && marker->getIntrinsicID() == llvm::Intrinsic::lifetime_end;
     }
   }
-  scopes.remove_if([](const auto& entry) {
-    return !entry.second.ends_before_suspension || !entry.first->isStaticAlloca() ||
-           entry.first->isArrayAllocation() || !may_escape(entry.first);
-  });
   return scopes;
 }
 
-void insert_mark(llvm::Instruction& next, bool is_end, llvm::AllocaInst& variable, unsigned number,
-                 unsigned variable_count) {
+// Calls `name` with the canonical frame address, `numbers` and, unless it is null, `address` and
+// `size`.
+void insert_mark(llvm::Instruction& next, const char* name, llvm::ArrayRef<size_t> numbers,
+                 llvm::Value* address = nullptr, uint64_t size = 0) {
   llvm::IRBuilder<> builder(&next);
   llvm::Module& unit = *next.getModule();
   llvm::Type* pointer_type = builder.getInt8Ty()->getPointerTo();
   llvm::Value* return_slot = builder.CreateIntrinsic(
       llvm::Intrinsic::addressofreturnaddress, {pointer_type}, llvm::ArrayRef<llvm::Value*>());
   std::vector<llvm::Value*> arguments = {
-      builder.CreateConstGEP1_64(builder.getInt8Ty(), return_slot, sizeof(uint64_t)),
-      builder.getInt32(number)};
-  if (is_end) {
-    const uint64_t size = unit.getDataLayout().getTypeAllocSize(variable.getAllocatedType());
+      builder.CreateConstGEP1_64(builder.getInt8Ty(), return_slot, sizeof(uint64_t))};
+  for (const size_t number : numbers) arguments.push_back(builder.getInt32(number));
+  if (address != nullptr) {
     arguments.insert(arguments.end(),
-                     {builder.getInt32(variable_count),
-                      builder.CreatePointerCast(&variable, pointer_type), builder.getInt32(size)});
+                     {builder.CreatePointerCast(address, pointer_type), builder.getInt32(size)});
   }
   std::vector<llvm::Type*> types(arguments.size());
   llvm::transform(arguments, types.begin(), std::mem_fn(&llvm::Value::getType));
   builder
-      .CreateCall(
-          unit.getOrInsertFunction(is_end ? "__heddle_end_scope" : "__heddle_begin_scope",
-                                   llvm::FunctionType::get(builder.getVoidTy(), types, false)),
-          arguments)
+      .CreateCall(unit.getOrInsertFunction(
+                      name, llvm::FunctionType::get(builder.getVoidTy(), types, false)),
+                  arguments)
       ->setDoesNotThrow();
 }
 
@@ -112,25 +114,74 @@ std::vector<llvm::Instruction*> list_longjmp_targets(llvm::Function& function) {
   return targets;
 }
 
-}  // namespace
+// Returns the instructions before which the function's frame ends.
+std::vector<llvm::Instruction*> list_frame_exits(llvm::Function& function) {
+  std::vector<llvm::Instruction*> exits;
+  for (llvm::BasicBlock& block : function) {
+    if (!llvm::isa<llvm::ReturnInst, llvm::ResumeInst>(block.getTerminator())) continue;
+    llvm::Instruction* tail_call = block.getTerminatingMustTailCall();
+    exits.push_back(tail_call != nullptr ? tail_call : block.getTerminator());
+  }
+  return exits;
+}
 
-void mark_variable_scopes(llvm::Function& function) {
+std::vector<llvm::AllocaInst*> list_arrays(llvm::Function& function) {
+  std::vector<llvm::AllocaInst*> arrays;
+  for (llvm::Instruction& instruction : function.getEntryBlock()) {
+    auto* variable = llvm::dyn_cast<llvm::AllocaInst>(&instruction);
+    if (variable != nullptr && needs_red_zone(*variable)) arrays.push_back(variable);
+  }
+  return arrays;
+}
+
+void insert_scope_marks(llvm::Function& function, const VariableScopes& scopes,
+                        size_t entry_count) {
   const std::vector<llvm::Instruction*> longjmp_targets = list_longjmp_targets(function);
-  const auto scopes = find_scopes(function);
-  unsigned number = 0;
+  size_t number = 0;
   for (const auto& [variable, scope] : scopes) {
     ++number;
     for (llvm::Instruction* target : longjmp_targets) {
-      insert_mark(*target, false, *variable, number, scopes.size());
+      insert_mark(*target, "__heddle_begin_scope", {number});
     }
+    const uint64_t size =
+        function.getParent()->getDataLayout().getTypeAllocSize(variable->getAllocatedType());
     for (llvm::IntrinsicInst* marker : scope.markers) {
-      const bool is_end = marker->getIntrinsicID() == llvm::Intrinsic::lifetime_end;
-      insert_mark(*marker, is_end, *variable, number, scopes.size());
+      if (marker->getIntrinsicID() == llvm::Intrinsic::lifetime_end) {
+        insert_mark(*marker, "__heddle_end_scope", {number, entry_count}, variable, size);
+      } else {
+        insert_mark(*marker, "__heddle_begin_scope", {number});
+      }
     }
   }
-  // A marker may be one of `longjmp_targets`, so none is erased earlier.
-  for (const auto& [variable, scope] : scopes) {
+}
+
+}  // namespace
+
+void mark_variable_scopes(llvm::Function& function) {
+  const std::optional<VariableScopes> all_scopes = find_scopes(function);
+  if (!all_scopes) return;
+  VariableScopes scopes = *all_scopes;
+  scopes.remove_if([](const auto& entry) {
+    return !entry.second.ends_before_access || !entry.first->isStaticAlloca() ||
+           entry.first->isArrayAllocation() || !may_escape(entry.first);
+  });
+  const std::vector<llvm::AllocaInst*> arrays = list_arrays(function);
+  const size_t entry_count = scopes.size() + arrays.size();
+  if (entry_count == 0) return;
+  insert_scope_marks(function, scopes, entry_count);
+  // A variable without markers shares its stack slot with no other.
+  for (const auto& [variable, scope] : *all_scopes) {
+    if (scopes.count(variable) == 0 && !needs_red_zone(*variable)) continue;
     for (llvm::IntrinsicInst* marker : scope.markers) marker->eraseFromParent();
+  }
+  size_t number = scopes.size();
+  for (llvm::AllocaInst* array : arrays) {
+    llvm::Instruction* red_zone = add_local_red_zone(*array);
+    insert_mark(*red_zone->getNextNode(), "__heddle_add_frame_red_zone", {++number, entry_count},
+                red_zone, kRedZoneSize);
+  }
+  for (llvm::Instruction* exit : list_frame_exits(function)) {
+    insert_mark(*exit, "__heddle_leave_frame", {entry_count});
   }
 }
 

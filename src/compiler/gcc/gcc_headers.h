@@ -18,6 +18,7 @@
 #include <tree.h>
 #include <tree-pass.h>
 #include <tree-cfg.h>
+#include <tree-iterator.h>
 #include <gimple.h>
 #include <gimple-iterator.h>
 #include <gimple-walk.h>
@@ -34,4 +35,5 @@
 #include <file-prefix-map.h>
 #include <output.h>
 #include <toplev.h>
+#include <varasm.h>
 // clang-format on

@@ -7,6 +7,7 @@
 #include "compiler/source_section.h"
 #include "runtime_api/markers.h"
 // Must be last.
+#include "compiler/gcc/red_zones.h"
 #include "compiler/gcc/scope_starts.h"
 
 namespace {
@@ -28,7 +29,7 @@ void collect_source_paths(const gimple* statement) {
   }
 }
 
-void write_source_section(void* /*event_data*/, void* /*user_data*/) {
+void write_source_section() {
   source_paths.erase(nullptr);
   if (source_paths.empty()) return;
   heddle::compiler::SourceSection section;
@@ -107,6 +108,30 @@ class ScopeStartPass final : public gimple_opt_pass {
   }
 };
 
+constexpr pass_data kRedZonePassData = {.type = GIMPLE_PASS,
+                                        .name = "heddle_red_zones",
+                                        .tv_id = TV_NONE,
+                                        .properties_required = PROP_ssa | PROP_cfg};
+
+class RedZonePass final : public gimple_opt_pass {
+ public:
+  RedZonePass() : gimple_opt_pass(kRedZonePassData, g) {}
+
+  unsigned execute(function* body) override {
+    heddle::compiler::enlarge_local_variables(body);
+    return 0;
+  }
+};
+
+void finish_interprocedural_passes(void* /*event_data*/, void* /*user_data*/) {
+  if (!seen_error()) heddle::compiler::prepare_global_red_zones();
+}
+
+void finish_unit(void* /*event_data*/, void* /*user_data*/) {
+  heddle::compiler::write_global_red_zones();
+  write_source_section();
+}
+
 void (*write_target_epilogue)(FILE*) = nullptr;
 
 // The marker follows the function's last instruction, so it never runs.
@@ -148,13 +173,16 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
   }
   for (register_pass_info pass :
        {register_pass_info{new SourcePass, "ssa", 1, PASS_POS_INSERT_AFTER},
-        register_pass_info{new ScopeStartPass, "adjust_alignment", 1, PASS_POS_INSERT_AFTER}}) {
+        register_pass_info{new ScopeStartPass, "adjust_alignment", 1, PASS_POS_INSERT_AFTER},
+        register_pass_info{new RedZonePass, "optimized", 1, PASS_POS_INSERT_AFTER}}) {
     register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
   }
   if (GCCPLUGIN_VERSION_MAJOR >= 15) {
     register_callback(plugin_info->base_name, PLUGIN_OVERRIDE_GATE, disable_load_merging, nullptr);
   }
-  register_callback(plugin_info->base_name, PLUGIN_FINISH_UNIT, write_source_section, nullptr);
+  register_callback(plugin_info->base_name, PLUGIN_FINISH_UNIT, finish_unit, nullptr);
+  register_callback(plugin_info->base_name, PLUGIN_ALL_IPA_PASSES_END,
+                    finish_interprocedural_passes, nullptr);
   select_target_function = std::exchange(targetm.set_current_function, select_function);
   write_target_epilogue = std::exchange(targetm.asm_out.function_epilogue, write_marked_epilogue);
   return 0;

@@ -4,20 +4,25 @@
 
 #include "compiler/gcc/scope_marks.h"
 
+#include "compiler/array_indexes.h"
 #include "compiler/gcc/insertion.h"
+#include "compiler/gcc/red_zones.h"
 #include "compiler/gcc/scope_starts.h"
 #include "compiler/gcc/variable_mentions.h"
 
 namespace heddle::compiler {
 namespace {
 
-bool may_suspend_thread(const gimple* statement) {
-  if (gimple_code(statement) == GIMPLE_ASM) return true;
-  if (!is_gimple_call(statement) || gimple_call_internal_p(statement)) return false;
-  tree callee = gimple_call_fndecl(statement);
-  if (callee == NULL_TREE || !fndecl_built_in_p(callee, BUILT_IN_NORMAL)) return true;
-  const std::string_view name = IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee));
-  return !name.starts_with("__tsan_") || name.starts_with("__tsan_atomic");
+// Each instrumented access is a call.
+bool may_access_memory(const gimple* statement) {
+  return gimple_code(statement) == GIMPLE_ASM ||
+         (is_gimple_call(statement) && !gimple_call_internal_p(statement));
+}
+
+// A resx statement without a successor resumes the unwinding in the caller.
+bool leaves_frame(const gimple* statement) {
+  return gimple_code(statement) == GIMPLE_RETURN ||
+         (gimple_code(statement) == GIMPLE_RESX && EDGE_COUNT(gimple_bb(statement)->succs) == 0);
 }
 
 bool is_target_of_longjmp(const gimple* statement) {
@@ -34,7 +39,7 @@ class ScopeMarker : private VariableMentions {
 
   void mark_scopes() {
     find_variables();
-    if (get_variables().empty()) return;
+    if (count_entries() == 0) return;
     find_derived_values(body_);
     for (basic_block block : blocks_) {
       for (gimple* statement : list_statements(block)) {
@@ -44,19 +49,22 @@ class ScopeMarker : private VariableMentions {
     std::map<basic_block, Numbers> live_at_start = find_live_variables();
     for (basic_block block : blocks_) insert_marks(block, live_at_start[block]);
     for (tree variable : get_variables()) reserve_stack_slot(variable);
+    for (tree array : arrays_.get_variables()) add_red_zone(array);
   }
 
  private:
+  size_t count_entries() const { return get_variables().size() + arrays_.get_variables().size(); }
+
   bool is_escaping_variable(tree variable) const {
     return VAR_P(variable) && !is_global_var(variable) && TREE_ADDRESSABLE(variable) &&
            int_size_in_bytes(TREE_TYPE(variable)) > 0 && !is_empty_type(TREE_TYPE(variable)) &&
            pt_solution_includes(&body_->gimple_df->escaped, variable);
   }
 
-  std::set<basic_block> find_blocks_before_suspension() const {
+  std::set<basic_block> find_blocks_before_access() const {
     std::vector<basic_block> pending;
     for (basic_block block : blocks_) {
-      if (std::ranges::any_of(list_statements(block), may_suspend_thread)) pending.push_back(block);
+      if (std::ranges::any_of(list_statements(block), may_access_memory)) pending.push_back(block);
     }
     std::set<basic_block> blocks;
     while (!pending.empty()) {
@@ -69,17 +77,18 @@ class ScopeMarker : private VariableMentions {
     return blocks;
   }
 
-  // If the function returns before the next switch point, the runtime sees the end of the frame.
+  // If the function returns before the next access, the runtime sees the end of the frame.
   void find_variables() {
-    const std::set<basic_block> blocks_before_suspension = find_blocks_before_suspension();
+    const std::set<basic_block> blocks_before_access = find_blocks_before_access();
     for (basic_block block : blocks_) {
-      bool precedes_suspension = blocks_before_suspension.contains(block);
+      bool precedes_access = blocks_before_access.contains(block);
       for (auto iterator = gsi_last_bb(block); !gsi_end_p(iterator); gsi_prev(&iterator)) {
         gimple* statement = gsi_stmt(iterator);
-        precedes_suspension |= may_suspend_thread(statement);
-        if (!precedes_suspension || !is_scope_end(statement)) continue;
+        precedes_access |= may_access_memory(statement);
+        if (!is_scope_end(statement)) continue;
         tree variable = gimple_assign_lhs(statement);
-        if (is_escaping_variable(variable)) add_variable(variable);
+        if (precedes_access && is_escaping_variable(variable)) add_variable(variable);
+        if (needs_red_zone(variable)) arrays_.add_variable(variable);
       }
     }
   }
@@ -122,11 +131,14 @@ class ScopeMarker : private VariableMentions {
       }
       for (const unsigned number : started) insert_mark(statement, build_begin_mark(number));
       tree variable = gimple_clobber_p(statement) ? gimple_assign_lhs(statement) : NULL_TREE;
-      if (get_number(variable) == 0) continue;
-      if (is_scope_end(statement)) {
+      if (leaves_frame(statement)) {
+        insert_mark(statement, build_mark("__heddle_leave_frame", {size_int(count_entries())}));
+      }
+      if (get_number(variable) == 0 && arrays_.get_number(variable) == 0) continue;
+      if (get_number(variable) != 0 && is_scope_end(statement)) {
         insert_mark(statement,
                     build_mark("__heddle_end_scope",
-                               {size_int(get_number(variable)), size_int(get_variables().size()),
+                               {size_int(get_number(variable)), size_int(count_entries()),
                                 build_fold_addr_expr(variable), DECL_SIZE_UNIT(variable)}));
       }
       remove_statement(statement);
@@ -183,7 +195,22 @@ class ScopeMarker : private VariableMentions {
     gsi_insert_on_edge(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(body_)), mention);
   }
 
+  void add_red_zone(tree array) const {
+    request_red_zone(array);
+    reserve_stack_slot(array);
+    tree end = make_ssa_name(ptr_type_node);
+    edge entry = single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(body_));
+    gsi_insert_on_edge(entry,
+                       gimple_build_assign(end, POINTER_PLUS_EXPR, build_fold_addr_expr(array),
+                                           DECL_SIZE_UNIT(array)));
+    const size_t number = get_variables().size() + arrays_.get_number(array);
+    gsi_insert_seq_on_edge(entry, build_mark("__heddle_add_frame_red_zone",
+                                             {size_int(number), size_int(count_entries()), end,
+                                              size_int(kRedZoneSize)}));
+  }
+
   function* body_;
+  VariableMentions arrays_;  // Those with a red zone.
   std::vector<basic_block> blocks_;
   Numbers explicitly_started_;
 };

@@ -82,8 +82,8 @@ class ScopeEnds : public VariableMentions {
   std::map<basic_block, auto_bitmap> ended_at_exit_;
 };
 
-bool may_pass_on_address(gimple* statement) {
-  return is_gimple_call(statement) || gimple_store_p(statement);
+bool may_use_address(gimple* statement) {
+  return is_gimple_call(statement) || gimple_store_p(statement) || gimple_assign_load_p(statement);
 }
 
 }  // namespace
@@ -102,7 +102,7 @@ void insert_scope_starts(function* body) {
   ScopeEnds ends(body);
   if (ends.get_variables().empty() || body->calls_setjmp || body->has_nonlocal_label) return;
   ends.find_derived_values(body);
-  for (const unsigned number : ends.find_late_mentions(may_pass_on_address)) {
+  for (const unsigned number : ends.find_late_mentions(may_use_address)) {
     tree variable = ends.get_variables()[number - 1];
     if (lookup_attribute(kIrregularAttribute, DECL_ATTRIBUTES(variable)) != NULL_TREE) continue;
     tree callee = declare_leaf_function(

@@ -124,6 +124,12 @@ void instrument_machine_builtin(gimple_stmt_iterator& iterator, gcall* call) {
     return index < types.size() && POINTER_TYPE_P(types[index]);
   };
   const std::string_view name = IDENTIFIER_POINTER(DECL_NAME(callee));
+  for (const FixedAccess& access : list_fixed_accesses(name)) {
+    tree address =
+        fold_build_pointer_plus_hwi(gimple_call_arg(call, access.pointer), access.offset);
+    insert_before(iterator, build_range_check(access.is_write, address,
+                                              build_array_type_nelts(char_type_node, access.size)));
+  }
   const IntrinsicSignature* signature = find_intrinsic_signature(name);
   if (signature != nullptr && is_pointer(signature->pointer)) {
     return instrument_vector_access(iterator, call, name, *signature);

@@ -267,6 +267,10 @@ internal heddle_check_write
 internal heddle_\name
   helper_call heddle_on_\name, ret
 .endr
+.irp name, mark_ended_scope, mark_frame_red_zone, unmark_frame_bytes, mark_global_red_zone
+internal heddle_\name
+  helper_call heddle_on_\name, ret
+.endr
 internal heddle_describe_instruction
   helper_call heddle_on_describe_instruction, ret
 internal heddle_write_output

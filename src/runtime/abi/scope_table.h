@@ -1,9 +1,10 @@
-// The local variables whose scope has ended while their function is still running.
+// The parts of a running function's frame that hold no live variable: the variables whose scope has
+// ended, and the red zones of arrays.
 //
-// Instrumented code writes the table and never reads it, so it adds no input to a segment. Nothing
-// is cleared when a function returns. An entry counts only while a frame with the same canonical
-// frame address (CFA) belongs to the function that wrote it. The variable then has the same
-// address, and is outside its scope until the start of that scope clears the entry.
+// An entry counts only while a frame with the same canonical frame address (CFA) belongs to the
+// function that wrote it. The variable then has the same address, and is outside its scope until
+// the start of that scope clears the entry. The guest reads an entry only if it is marked, so the
+// entries of returned functions add no varying input to a segment.
 #pragma once
 
 #include "runtime/abi/address_space.h"
@@ -15,8 +16,11 @@ struct ScopeEntry {
   uint32_t frame_address;
   uint32_t code_address;
   uint32_t variable_address;
-  uint32_t size;
+  uint32_t size : 24;
+  uint32_t is_marked : 8;  // The bytes have a mark of host/detect/frame_marks.h.
 };
+
+inline constexpr uint32_t kMaxScopeEntrySize = (1 << 24) - 1;
 
 inline constexpr uint64_t kScopeEntryCount = 1 << 15;
 
@@ -32,5 +36,15 @@ inline ScopeEntry& get_scope_entry(uint64_t frame_address, uint64_t variable_num
   const uint64_t table = get_scope_table(kThreadAreas.get_slot_index(frame_address)).begin;
   return to_pointer<ScopeEntry>(table)[(frame_address / 4 - variable_number) % kScopeEntryCount];
 }
+
+// Helpers, which do not end the segment.
+#pragma GCC visibility push(hidden)
+extern "C" {
+void heddle_mark_ended_scope(uint64_t address, uint64_t size);
+void heddle_mark_frame_red_zone(uint64_t address, uint64_t size);
+void heddle_unmark_frame_bytes(uint64_t address, uint64_t size);
+void heddle_mark_global_red_zone(uint64_t address, uint64_t size);
+}
+#pragma GCC visibility pop
 
 }  // namespace heddle::runtime

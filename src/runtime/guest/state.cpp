@@ -19,8 +19,9 @@ void resolve_function(Pointer& pointer, const char* name) {
   pointer = reinterpret_cast<Pointer>(dlsym(RTLD_NEXT, name));
 }
 
-void resolve_standard_streams(const std::array<const char*, 4>& names) {
-  std::ranges::transform(names, guest_configuration.standard_streams.begin(),
+void resolve_addresses(std::array<uint64_t, 4>& addresses,
+                       const std::array<const char*, 4>& names) {
+  std::ranges::transform(names, addresses.begin(),
                          [](const char* name) { return to_address(dlsym(RTLD_DEFAULT, name)); });
 }
 
@@ -52,6 +53,11 @@ void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
   LibcFunctions& libc = guest_configuration.libc;
   // A failed lookup would allocate guest memory.
   if (is_library_loaded("libstdc++.so") || is_library_loaded("libc++.so")) {
+    resolve_addresses(guest_configuration.nothrow_new_operators,
+                      {"_ZnwmRKSt9nothrow_t", "_ZnamRKSt9nothrow_t",
+                       "_ZnwmSt11align_val_tRKSt9nothrow_t", "_ZnamSt11align_val_tRKSt9nothrow_t"});
+    resolve_function(libc.allocate_exception, "__cxa_allocate_exception");
+    resolve_function(libc.allocate_dependent_exception, "__cxa_allocate_dependent_exception");
     resolve_function(libc.end_catch, "__cxa_end_catch");
     resolve_function(libc.get_current_exception, "_ZSt17current_exceptionv");
   }
@@ -60,12 +66,13 @@ void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
     resolve_function(libc.register_ready_action, HEDDLE_READY_ACTION_SYMBOL);
     resolve_function(libc.construct_output_sentry, HEDDLE_OUTPUT_SENTRY_SYMBOL);
     resolve_function(libc.construct_input_sentry, HEDDLE_INPUT_SENTRY_SYMBOL);
-    resolve_standard_streams({"_ZSt3cin", "_ZSt4cout", "_ZSt4cerr", "_ZSt4clog"});
+    resolve_addresses(guest_configuration.standard_streams,
+                      {"_ZSt3cin", "_ZSt4cout", "_ZSt4cerr", "_ZSt4clog"});
   }
   if (is_library_loaded("libc++.so")) {
     resolve_libcxx_functions();
-    resolve_standard_streams(
-        {"_ZNSt3__13cinE", "_ZNSt3__14coutE", "_ZNSt3__14cerrE", "_ZNSt3__14clogE"});
+    resolve_addresses(guest_configuration.standard_streams,
+                      {"_ZNSt3__13cinE", "_ZNSt3__14coutE", "_ZNSt3__14cerrE", "_ZNSt3__14clogE"});
   }
   verify_glibc(is_sandboxed);
   guest_configuration.settings = settings;

@@ -40,6 +40,8 @@ struct ThreadHeap {
   uint64_t donor_number;
   uint64_t used_huge_page_bytes;
   uint64_t used_mapping_bytes;
+  AddressRange unmapped_pages;  // Of the thread's last munmap, until it maps them again.
+  uint64_t mapping_offer_count;
   uint64_t cached_large_bytes;  // In the free lists of `program_arena`.
   uint64_t quarantined_bytes;   // Of the new blocks that `is_reuse_suspended` has caused.
   uint64_t moved_bytes;  // That realloc has moved needlessly since the thread last created one.
@@ -76,6 +78,7 @@ struct GuestThread {
   bool has_exchange_failed_spuriously;
   uint8_t announced_sync_builtin_count;  // See __heddle_announce_sync_builtin.
   uint8_t created_thread_count;
+  bool has_seeded_generator;  // The thread has called srand since its last call of rand.
   bool has_read_handle;       // The thread has called pthread_self.
   pthread_t reused_handle;    // That of a joined thread, or 0 if the thread has its own.
   ThreadId handle_successor;  // The last thread that reused this one's own handle, or 0.
@@ -115,6 +118,8 @@ struct LibcFunctions {
   void* (*dlopen)(const char*, int);
   std::array<void*, 256> wrapped_functions;  // See libc_wrapper.h.
   // These are null in a program without libstdc++.
+  void* (*allocate_exception)(size_t);
+  void* (*allocate_dependent_exception)();
   void (*end_catch)();
   void (*get_current_exception)(void**);
   void (*release_exception)(void**);
@@ -135,6 +140,7 @@ struct alignas(kPageSize) GuestConfiguration {
   // The addresses of std::cin, cout, cerr and clog. Concurrent use of them is not a data race
   // ([iostream.objects.overview]).
   std::array<uint64_t, 4> standard_streams;
+  std::array<uint64_t, 4> nothrow_new_operators;
 };
 
 static_assert(offsetof(GuestConfiguration, libc_range) == HEDDLE_LIBC_RANGE_OFFSET);

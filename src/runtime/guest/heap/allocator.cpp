@@ -24,7 +24,7 @@ namespace {
 // block has a second header before its start.
 struct BlockHeader {
   // Before the start of a free block, the next block of the free list. After padding, the start of
-  // the block.
+  // the block. In any other block, 1 if realloc has moved it needlessly, and otherwise 0.
   uint64_t link;
   BlockDescriptor descriptor;
 };
@@ -45,8 +45,9 @@ constexpr uint64_t kMaxCachedLargeBytes = 64 * kMebibyte;
 // While reuse is suspended, the blocks that a thread takes instead of freed ones may use this
 // fraction of memory_limit_mib.
 constexpr uint64_t kQuarantineDivisor = 16;
-// The start of a new block gets a pattern, so that an uninitialized lock in it is invalid.
-constexpr uint64_t kMaxPatternSize = 512;
+// Each end of a new block gets a pattern of this size, so that an uninitialized lock is invalid.
+// The middle of a large block stays untouched, and so costs no memory.
+constexpr uint64_t kMaxPatternSize = kLargeBlockSize / 2;
 // realloc moves a block that could stay, which exposes stale pointers. This limit on
 // ThreadHeap::moved_bytes keeps an array that grows by single elements from taking quadratic time.
 constexpr uint64_t kMaxMovedBytes = 4 * kMebibyte;
@@ -134,7 +135,9 @@ FreeLists& reserve_free_list(uint64_t block, BlockDescriptor descriptor) {
 // The stores are volatile, since the race detector would check a call of memset.
 void fill_with_pattern(uint8_t* pointer, uint64_t size) {
   using Vector [[gnu::vector_size(kMinAlignment)]] = uint8_t;
-  for (uint64_t offset = 0; offset < std::min(size, kMaxPatternSize); offset += sizeof(Vector)) {
+  size = align_up(size, sizeof(Vector));
+  for (uint64_t offset = 0; offset < size; offset += sizeof(Vector)) {
+    if (offset == kMaxPatternSize) offset = std::max(offset, size - kMaxPatternSize);
     *reinterpret_cast<volatile Vector*>(pointer + offset) = Vector{} + 0xbe;
   }
 }
@@ -166,7 +169,7 @@ void* allocate_block(uint64_t size, uint64_t alignment, AllocationOptions option
   uint8_t* pointer = to_pointer(align_up(block, alignment));
   descriptor.is_padded = to_address(pointer) != block;
   descriptor.was_shared = is_reused && get_header(block).descriptor.was_shared;
-  get_header(to_address(pointer)) = {block, descriptor};
+  get_header(to_address(pointer)) = {descriptor.is_padded ? block : 0, descriptor};
   if (descriptor.is_large() && (is_reused || __libc_single_threaded == 0)) {
     call_service(Service::kAllocatePages, to_pointer(block), descriptor.get_block_size());
   }
@@ -205,10 +208,12 @@ void add_free_blocks(const FreeLists& lists, struct mallinfo2& statistics) {
   }
 }
 
-bool reserve_move(BlockDescriptor descriptor) {
+// A block's first move within a size class takes linear time in total, so it has no limit.
+bool reserve_move(const BlockHeader& header) {
+  if (header.link == 0) return true;
   uint64_t& moved_bytes = get_guest_thread().heap.moved_bytes;
   if (moved_bytes >= kMaxMovedBytes) return false;
-  moved_bytes += descriptor.get_block_size();
+  moved_bytes += header.descriptor.get_block_size();
   return true;
 }
 
@@ -219,8 +224,7 @@ HEDDLE_EXPORT void free(void* pointer) noexcept {
   BlockHeader& header = get_header(to_address(pointer));
   BlockDescriptor descriptor = header.descriptor;
   const uint64_t block = descriptor.is_padded ? header.link : to_address(pointer);
-  descriptor.was_shared =
-      heddle_mark_freed_block(pointer, descriptor, block) && __libc_single_threaded == 0;
+  descriptor.was_shared = heddle_mark_freed_block(pointer, descriptor, block);
   descriptor.state = BlockDescriptor::kFree;
   header.descriptor = descriptor;
   uint64_t& list = reserve_free_list(block, descriptor)[descriptor.size_class];
@@ -253,8 +257,10 @@ HEDDLE_EXPORT void* realloc(void* pointer, size_t size) noexcept {
   if (pointer == nullptr || !check_block(pointer)) {
     return allocate_block(size, kMinAlignment, options);
   }
-  BlockDescriptor& descriptor = get_header(to_address(pointer)).descriptor;
-  if (can_resize_in_place(descriptor, size) && (options.is_for_libc || !reserve_move(descriptor))) {
+  BlockHeader& header = get_header(to_address(pointer));
+  BlockDescriptor& descriptor = header.descriptor;
+  const bool could_stay = can_resize_in_place(descriptor, size);
+  if (could_stay && (options.is_for_libc || !reserve_move(header))) {
     // Another allocator could move the block. libc protects its own blocks by invisible locks.
     if (!options.is_for_libc) heddle_check_block_write(pointer, descriptor.size);
     heddle_mark_resized_block(pointer, descriptor, size);
@@ -263,6 +269,7 @@ HEDDLE_EXPORT void* realloc(void* pointer, size_t size) noexcept {
   }
   void* moved = allocate_block(size, kMinAlignment, options);
   if (moved == nullptr) return nullptr;
+  if (could_stay) get_header(to_address(moved)).link = 1;
   std::memcpy(moved, pointer, std::min<uint64_t>(descriptor.size, size));
   free(pointer);
   return moved;

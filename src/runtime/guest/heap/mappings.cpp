@@ -4,10 +4,30 @@
 #include <sys/single_threaded.h>
 #include <sys/syscall.h>
 
+#include <utility>
+
 #include "runtime/guest/host_calls.h"
 
 namespace heddle::runtime {
 namespace {
+
+constexpr uint64_t kMaxMappingOfferCount = 3;
+
+// Linux usually gives a new mapping the address of the last unmapped one of its size. That hides
+// stale pointers, so it is a deviation.
+std::optional<int64_t> offer_unmapped_pages(SystemCall call) {
+  ThreadHeap& heap = get_guest_thread().heap;
+  if (heap.unmapped_pages.size() != align_up(call.arguments[1], kPageSize) ||
+      heap.mapping_offer_count == kMaxMappingOfferCount) {
+    return std::nullopt;
+  }
+  ++heap.mapping_offer_count;
+  if (!offer_deviation(ChoiceKind::kOtherReuse)) return std::nullopt;
+  call.arguments[0] = std::exchange(heap.unmapped_pages, {}).begin;
+  call.arguments[3] |= MAP_FIXED_NOREPLACE;
+  const auto address = static_cast<int64_t>(call_service(Service::kSystemCall, &call));
+  return address >= 0 ? std::optional(address) : std::nullopt;
+}
 
 // Takes plain anonymous memory from a region of the thread that is mapped already.
 std::optional<int64_t> map_anonymous_memory(const SystemCall& call) {
@@ -20,6 +40,7 @@ std::optional<int64_t> map_anonymous_memory(const SystemCall& call) {
       flags != (MAP_PRIVATE | MAP_ANONYMOUS) || size == 0 || size > slot.size() - used_bytes) {
     return std::nullopt;
   }
+  if (const std::optional<int64_t> address = offer_unmapped_pages(call)) return address;
   const uint64_t address = slot.begin + used_bytes;
   used_bytes += align_up(size, kPageSize);
   return address;
@@ -71,6 +92,12 @@ void check_revoked_accesses(AddressRange range, int protection) {
   }
   call_service(Service::kRevokeAccess, to_pointer(range.begin), range.size(),
                protection == PROT_NONE ? 1 : 0);
+}
+
+void note_unmapped_pages(AddressRange range) {
+  if (__libc_single_threaded == 0 && kAnonymousMappings.get_range().contains(range.begin)) {
+    get_guest_thread().heap.unmapped_pages = range;
+  }
 }
 
 std::optional<int64_t> emulate_mapping_call(const SystemCall& call) {

@@ -11,6 +11,9 @@ namespace heddle::runtime {
 // A call that discards pages is a write to them.
 std::optional<int64_t> emulate_mapping_call(const SystemCall& call);
 
+// Lets a later mmap of the thread reuse the addresses. Must follow the step of the munmap.
+void note_unmapped_pages(AddressRange range);
+
 // Makes an mprotect race with the unordered plain accesses that `protection` forbids.
 void check_revoked_accesses(AddressRange range, int protection);
 

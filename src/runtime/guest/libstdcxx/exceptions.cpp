@@ -2,8 +2,9 @@
 // These wrappers add the happens-before edges of the decrements, which order all uses before the
 // destructor.
 
-#include "runtime/guest/host_calls.h"
+#include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/libcxx/libcxx_wrapper.h"
+#include "runtime/guest/sanitizer/scope_marks.h"
 
 namespace heddle::runtime {
 namespace {
@@ -16,6 +17,17 @@ struct ExceptionHeader {
 };
 
 }  // namespace
+
+HEDDLE_REPLACEMENT(void*, __cxa_allocate_exception, size_t size) {
+  unmark_live_frames();
+  return guest_configuration.libc.allocate_exception(size);
+}
+
+// std::rethrow_exception calls this.
+HEDDLE_REPLACEMENT(void*, __cxa_allocate_dependent_exception, void) {
+  unmark_live_frames();
+  return guest_configuration.libc.allocate_dependent_exception();
+}
 
 // std::exception_ptr::_M_release. An exception_ptr consists of the object's address.
 HEDDLE_EXPORT void release_exception(void** exception) asm(HEDDLE_RELEASE_EXCEPTION_SYMBOL);

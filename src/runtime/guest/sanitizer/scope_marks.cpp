@@ -1,27 +1,97 @@
-// The calls that the compiler plugins add around the scope of a variable whose address escapes.
+// The calls that the compiler plugins add for the scopes of variables and the red zones of arrays.
+
+#include "runtime/guest/sanitizer/scope_marks.h"
+
+#include <csetjmp>
 
 #include "runtime/abi/scope_table.h"
-#include "runtime/guest/state.h"
+#include "runtime/guest/libc/libc_wrapper.h"
 
 namespace heddle::runtime {
+namespace {
 
-HEDDLE_EXPORT void __heddle_begin_scope(uint64_t frame_address, uint32_t variable_number) {
-  if (!kThreadAreas.get_range().contains(frame_address)) return;
-  get_scope_entry(frame_address, variable_number).frame_address = 0;
+// The part of the stack that unmark_live_frames covers.
+constexpr uint64_t kMaxUnwoundBytes = 8 * kPageSize;
+
+bool has_scope_table(uint64_t frame_address) {
+  return kThreadAreas.get_range().contains(frame_address);
 }
 
-HEDDLE_EXPORT void __heddle_end_scope(uint64_t frame_address, uint32_t variable_number,
-                                      uint32_t variable_count, uint64_t variable_address,
-                                      uint32_t size) {
-  if (!kThreadAreas.get_range().contains(frame_address)) return;
+// Must precede each change of `entry`, which may belong to another frame.
+[[gnu::always_inline]] inline void unmark_entry(ScopeEntry& entry) {
+  if (entry.is_marked == 0) return;
+  entry.is_marked = 0;
+  heddle_unmark_frame_bytes(to_address(&entry) >> 32 << 32 | entry.variable_address, entry.size);
+}
+
+[[gnu::always_inline]] inline void add_entry(uint64_t frame_address, uint32_t number,
+                                             uint32_t entry_count, uint64_t address, uint32_t size,
+                                             const void* code) {
   ScopeEntry& header = get_scope_entry(frame_address, 0);
-  header.frame_address = frame_address;
-  header.size = variable_count;
-  ScopeEntry& entry = get_scope_entry(frame_address, variable_number);
-  entry.frame_address = frame_address;
-  entry.code_address = to_address(__builtin_return_address(0));
-  entry.variable_address = variable_address;
-  entry.size = size;
+  ScopeEntry& entry = get_scope_entry(frame_address, number);
+  unmark_entry(header);
+  unmark_entry(entry);
+  header = {.frame_address = static_cast<uint32_t>(frame_address), .size = entry_count};
+  entry = {.frame_address = static_cast<uint32_t>(frame_address),
+           .code_address = static_cast<uint32_t>(to_address(code)),
+           .variable_address = static_cast<uint32_t>(address),
+           .size = std::min(size, kMaxScopeEntrySize),
+           .is_marked = 1};
 }
+
+}  // namespace
+
+void unmark_live_frames() {
+  const uint64_t begin = to_address(__builtin_frame_address(0));
+  if (!has_scope_table(begin)) return;
+  const uint64_t end =
+      std::min(begin + kMaxUnwoundBytes, get_stack_range(kThreadAreas.get_slot_index(begin)).end);
+  for (uint64_t address = begin; address < end; address += 4) {
+    unmark_entry(get_scope_entry(address, 0));
+  }
+}
+
+HEDDLE_EXPORT void __heddle_begin_scope(uint64_t frame_address, uint32_t number) {
+  if (!has_scope_table(frame_address)) return;
+  ScopeEntry& entry = get_scope_entry(frame_address, number);
+  entry.frame_address = 0;
+  unmark_entry(entry);
+}
+
+HEDDLE_EXPORT void __heddle_end_scope(uint64_t frame_address, uint32_t number, uint32_t entry_count,
+                                      uint64_t address, uint32_t size) {
+  if (!has_scope_table(frame_address)) return;
+  add_entry(frame_address, number, entry_count, address, size, __builtin_return_address(0));
+  heddle_mark_ended_scope(address, size);
+}
+
+HEDDLE_EXPORT void __heddle_add_frame_red_zone(uint64_t frame_address, uint32_t number,
+                                               uint32_t entry_count, uint64_t address,
+                                               uint32_t size) {
+  if (!has_scope_table(frame_address)) return;
+  add_entry(frame_address, number, entry_count, address, size, __builtin_return_address(0));
+  heddle_mark_frame_red_zone(address, size);
+}
+
+HEDDLE_EXPORT void __heddle_leave_frame(uint64_t frame_address, uint32_t entry_count) {
+  if (!has_scope_table(frame_address)) return;
+  for (uint32_t number = 1; number <= entry_count; ++number) {
+    unmark_entry(get_scope_entry(frame_address, number));
+  }
+}
+
+HEDDLE_EXPORT void __heddle_add_global_red_zone(uint64_t address, uint64_t size) {
+  heddle_mark_global_red_zone(address, size);
+}
+
+#define HEDDLE_LONG_JUMP(name)                                  \
+  HEDDLE_WRAPPER(void, name, __jmp_buf* registers, int value) { \
+    unmark_live_frames();                                       \
+    HEDDLE_LIBC(name)(check_array_read(registers), value);      \
+  }
+
+HEDDLE_LONG_JUMP(longjmp)
+HEDDLE_LONG_JUMP(_longjmp)
+HEDDLE_LONG_JUMP(siglongjmp)
 
 }  // namespace heddle::runtime

@@ -17,6 +17,7 @@
 #include "runtime/guest/kernel/thread_attributes.h"
 #include "runtime/guest/libc/glibc_internals.h"
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/sanitizer/scope_marks.h"
 #include "runtime/guest/sync/cancellation.h"
 #include "runtime/guest/sync/thread_keys.h"
 
@@ -263,6 +264,7 @@ HEDDLE_REPLACEMENT(pthread_t, pthread_self, void) {
 HEDDLE_EXPORT void pthread_exit(void* result) {
   get_guest_thread().result = result;
   get_guest_thread().is_cancellation_disabled = true;
+  unmark_live_frames();
   guest_configuration.libc.pthread_exit(result);
   __builtin_unreachable();
 }

@@ -62,6 +62,7 @@ void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, Add
 void Detector::report_access(const Accessor& accessor, const WatchedAccess& watched_access) {
   RaceReporter::Access access{watched_access, accessor.thread, accessor.time,
                               accessor.fenced_write};
+  if (FrameMarks::is_event(access.kind)) return frame_marks_.add_event(access, watched_);
   const bool is_plain = access.kind == AccessKind::kRead || access.kind == AccessKind::kWrite;
   if (ignore_depths_[accessor.thread] > 0) {
     if (is_plain) return;
@@ -69,8 +70,13 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
   }
   const uint64_t address = access.range.begin;
   const std::optional<ThreadId> owner = find_other_owner(accessor.thread, address);
-  if (owner && is_dead_address(*owner, address)) {
-    reporter_.add_use_after_return(access, *owner);
+  const std::optional<FrameMarks::Mark> mark = frame_marks_.find_first_mark(access.range, watched_);
+  const bool is_marked = mark && (owner ? is_dead_address(*owner, mark->address)
+                                        : frame_marks_.is_in_stack(*mark, access.stack_index));
+  if (is_marked && mark->is_red_zone) {
+    reporter_.add_frame_overflow(access, mark->address);
+  } else if (owner ? is_dead_address(*owner, address) : is_marked) {
+    reporter_.add_use_after_return(access, owner.value_or(accessor.thread));
   } else {
     reporter_.add_access(access, watched_);
   }
@@ -192,7 +198,8 @@ void Detector::check_lifetime_end(ThreadId owner, AddressRange range, const Cont
     const PageAccess access = take_page_access(AccessKind::kWrite, rest, undo_log_);
     memory_.note_checked_access(access);
     if (memory_.is_predicted()) continue;
-    filter_.add_accesses({.thread = owner, .is_alone = true}, {&access, 1});
+    filter_.add_accesses({.thread = owner, .is_alone = true, .ignores_freed_bytes = true},
+                         {&access, 1});
   }
   collect_suspects();
   if (watched_.empty()) return;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <span>
 
+#include "runtime/host/detect/frame_marks.h"
 #include "runtime/host/detect/race_filter.h"
 #include "runtime/host/detect/race_reporter.h"
 #include "runtime/host/detect/stack_lifetime.h"
@@ -113,6 +114,7 @@ class Detector {
   StackReader stacks_{memory_};
   RaceFilter filter_;
   RaceReporter reporter_;
+  FrameMarks frame_marks_{undo_log_, stacks_.get_table()};
   std::array<int64_t, kMaxThreadCount> ignore_depths_{};
   std::array<ThreadArea, kMaxThreadCount> areas_;
   GranuleSet watched_;

@@ -41,8 +41,8 @@ void RaceFilter::add_run(const Accessor& accessor, const PageAccess& access) {
     suspects_.push_back({{page, page + 1}});
   });
   if (bulk_thread_limit_ != 0) check_run_against_bulk(accessor.thread, access);
-  pages_with_records_.for_each_member(
-      pages, [&](uint64_t page) { check_page(accessor.thread, page, access); });
+  pages_with_records_.for_each_member(pages,
+                                      [&](uint64_t page) { check_page(accessor, page, access); });
   if (!accessor.is_alone) runs_.add_run(accessor.thread, accessor.time, access.kind, pages);
 }
 
@@ -62,7 +62,7 @@ void RaceFilter::add_page_access(const Accessor& accessor, uint64_t page,
     pages_with_records_.insert(page);
     set_freed(page, access.bytes, access.kind == AccessKind::kFree);
   } else {
-    if (pages_with_records_.contains(page)) check_page(accessor.thread, page, access);
+    if (pages_with_records_.contains(page)) check_page(accessor, page, access);
     if (accessor.is_alone) return;
     pages_with_records_.insert(page);
     append_entry(records_[page], accessor, access);
@@ -71,10 +71,10 @@ void RaceFilter::add_page_access(const Accessor& accessor, uint64_t page,
   }
 }
 
-void RaceFilter::check_page(ThreadId thread, uint64_t page, const PageAccess& access) {
+void RaceFilter::check_page(const Accessor& accessor, uint64_t page, const PageAccess& access) {
   const PageRecord& record = records_[page];
-  Granules suspects = find_conflicts(record, thread, access);
-  if (record.heap.freed != nullptr)
+  Granules suspects = find_conflicts(record, accessor.thread, access);
+  if (record.heap.freed != nullptr && !accessor.ignores_freed_bytes)
     suspects |= record.heap.freed->find_common_granules(access.bytes);
   if (suspects.any()) suspects_.push_back({{page, page + 1}, suspects});
 }

@@ -21,6 +21,7 @@ class RaceFilter {
     uint32_t time;
     bool is_alone;  // No other thread is left, so no later access can race with this one.
     FencedWriteId fenced_write = 0;
+    bool ignores_freed_bytes = false;
   };
 
   RaceFilter(UndoLog& undo_log, const HappensBefore& happens_before)
@@ -141,7 +142,7 @@ class RaceFilter {
 
   void add_run(const Accessor& accessor, const PageAccess& access);
   void add_page_access(const Accessor& accessor, uint64_t page, const PageAccess& access);
-  void check_page(ThreadId thread, uint64_t page, const PageAccess& access);
+  void check_page(const Accessor& accessor, uint64_t page, const PageAccess& access);
   void set_freed(uint64_t page, const ByteSet& bytes, bool is_freed);
   Granules find_conflicts(const PageRecord& record, ThreadId thread,
                           const PageAccess& access) const;

@@ -4,8 +4,7 @@
 
 #include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/state.h"
-
-extern "C" const char __ehdr_start[], __etext[];  // The bounds of the runtime's code.
+#include "runtime/host/support/word_hash.h"
 
 namespace heddle::runtime {
 namespace {
@@ -19,6 +18,25 @@ bool is_atomic_access(AccessKind kind) {
 
 bool is_invalidation(AccessKind kind) {
   return kind == AccessKind::kFree || kind == AccessKind::kRedZone;
+}
+
+bool is_heap_address(uint64_t address) {
+  return kHeaps.get_range().contains(address) || kLibcHeaps.get_range().contains(address) ||
+         kHugePageHeaps.get_range().contains(address);
+}
+
+// A schedule with more findings reports each pair of stacks for only one address.
+constexpr size_t kMaxRepeatedFindingCount = 256;
+
+bool may_be_global_variable(uint64_t address) {
+  return !AddressRange{kAnonymousMappings.begin, kSpareCanonicalAddresses.end}.contains(address);
+}
+
+// These operators call the ones that throw, and so add a frame.
+bool is_in_nothrow_new(uint64_t code_address) {
+  const uint64_t function = find_function_address(code_address);
+  return function != 0 &&
+         std::ranges::count(guest_configuration.nothrow_new_operators, function) != 0;
 }
 
 // Calls visit(address, byte mask) for each watched word that `range` touches.
@@ -109,6 +127,13 @@ void RaceReporter::add_use_after_return(const Access& access, ThreadId owner) {
   report_lifetime_error(make_word_access(access), access.range.begin, owner, " after");
 }
 
+void RaceReporter::add_frame_overflow(const Access& access, uint64_t address) {
+  if (!is_new_finding(access.stack_index, UINT32_MAX)) return;
+  findings_.push_back({.kind = Outcome::kBufferOverflow,
+                       .message = "access past the end of a local variable",
+                       .sites = {describe_access(make_word_access(access), address)}});
+}
+
 void RaceReporter::add_invalid_index(ThreadId thread, int64_t index, uint64_t length,
                                      uint32_t stack_index) {
   if (!is_new_finding(stack_index, UINT32_MAX)) return;
@@ -163,12 +188,27 @@ void RaceReporter::add_access(const Access& access, const GranuleSet& watched) {
   const bool is_allocation = access.kind == AccessKind::kAllocate;
   const bool is_checked = (!is_allocation && access.kind != AccessKind::kFree) ||
                           !is_called_by_system_library(current.stack_index, is_allocation ? 2 : 1);
+  // The program only reads such blocks. One that it writes, such as a pmr arena, is its own.
+  const auto check_program_writes = [&](uint64_t word_address, const WordHistory& history) {
+    for (const WordAccess& earlier : history.get_accesses()) {
+      const uint8_t common_bytes = earlier.byte_mask & current.byte_mask;
+      const uint64_t address = word_address + std::countr_zero(common_bytes);
+      if (common_bytes != 0 && earlier.kind == AccessKind::kWrite &&
+          is_unordered(earlier, current.thread) && !is_ignored(address) &&
+          !is_called_by_system_library(earlier.stack_index, 1)) {
+        report_conflict(current, earlier, address);
+      }
+    }
+  };
   for_each_watched_word(access.range, watched, [&](uint64_t word_address, uint8_t byte_mask) {
     current.byte_mask = byte_mask;
     WordHistory& history = get_history(word_address);
     if (is_allocation) return record_allocation(history, current, is_checked);
-    if (is_checked && access.kind != AccessKind::kRedZone)
+    if (!is_checked) {
+      check_program_writes(word_address, history);
+    } else if (access.kind != AccessKind::kRedZone) {
       check_word(word_address, history, current);
+    }
     record_word(history, current);
   });
 }
@@ -197,7 +237,17 @@ inline void RaceReporter::check_word(uint64_t word_address, const WordHistory& h
 
 void RaceReporter::report_conflict(const WordAccess& current, const WordAccess& earlier,
                                    uint64_t address) {
-  if (!is_new_finding(current.stack_index, earlier.stack_index)) return;
+  if (!is_new_finding(current.stack_index, earlier.stack_index)) {
+    // A suppression may name only the global variable of the first finding with these stacks.
+    const uint64_t key = hash_words(std::array<uint64_t, 4>{
+        stacks_.get_group(current.stack_index), stacks_.get_group(earlier.stack_index), address});
+    if (!may_be_global_variable(address) || findings_.size() >= kMaxRepeatedFindingCount ||
+        !reported_keys_.insert(key).second) {
+      return;
+    }
+    keys_of_findings_.push_back(key);
+    ++undo_log_.modify(finding_count_);
+  }
   runtime_api::RawFinding finding{
       .kind = Outcome::kDataRace,
       .message = "data race",
@@ -205,6 +255,10 @@ void RaceReporter::report_conflict(const WordAccess& current, const WordAccess& 
   if (earlier.kind == AccessKind::kRedZone) {
     finding.kind = Outcome::kBufferOverflow;
     finding.message = "access outside a heap block";
+    if (!is_heap_address(address)) {
+      finding.message = "access past the end of a global variable";
+      finding.sites.pop_back();
+    }
   } else if (earlier.kind == AccessKind::kFree) {
     finding.kind = Outcome::kUseAfterFree;
     finding.message = "use after free";
@@ -262,10 +316,10 @@ runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,
 }
 
 bool RaceReporter::is_called_by_system_library(uint32_t stack_index, int frame_count) const {
-  const AddressRange runtime_code{to_address(__ehdr_start), to_address(__etext)};
   for (uint64_t address : stacks_.get_stack(stack_index)) {
-    if (runtime_code.contains(address)) continue;
+    if (is_runtime_code(address)) continue;
     if (!is_in_system_library(address)) return false;
+    if (is_in_nothrow_new(address)) continue;
     if (--frame_count == 0) return true;
   }
   return false;

@@ -37,6 +37,8 @@ class RaceReporter {
   // Ignores the parts of the range that are not watched.
   void add_access(const Access& access, const GranuleSet& watched);
   void add_use_after_return(const Access& access, ThreadId owner);
+  // `address` is in the red zone of a local array.
+  void add_frame_overflow(const Access& access, uint64_t address);
   void add_invalid_index(ThreadId thread, int64_t index, uint64_t length, uint32_t stack_index);
   // The variables of `owner` in `range` have ended.
   void add_lifetime_end(ThreadId owner, AddressRange range, const GranuleSet& watched);

@@ -16,6 +16,11 @@ void HeapReuse::resume_step(ThreadId thread) {
   if (sync_.deviations.may_deviate()) apply_next_deviation(thread);
 }
 
+void HeapReuse::begin_first_creation(ThreadId thread) {
+  sync_.undo_log.modify(has_offered_suspension_) = 0;
+  apply_index(thread, thread + 1);
+}
+
 void HeapReuse::apply_next_deviation(ThreadId thread) {
   ThreadSet indexes;
   ThreadSet sampled_indexes;
@@ -73,6 +78,7 @@ uint64_t HeapReuse::offer_donors(const DonorTable& table, ThreadId thread, uint6
 void HeapReuse::add_activity(ThreadId thread, const HeapActivity& activity) {
   has_allocated_ |= applied_index_ != 0 && !is_first_creation_ && activity.allocation_count != 0;
   collect_offers(thread, activity);
+  if (sync_.thread_count == 1) return;
   const uint64_t bulk_classes = activity.is_bulk() ? activity.freed_classes : 0;
   update_donor(single_frees_, thread, activity.reused_classes,
                activity.freed_classes & ~bulk_classes);

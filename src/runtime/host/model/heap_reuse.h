@@ -5,8 +5,9 @@
 // The index of a deviation is 1 + a thread, the donor; index 0 is the reuse of a pthread_t, which
 // pthread_create offers.
 // - If the donor is the running thread, reuse is suspended: from this step on, all threads take new
-//   blocks instead of their own. One such offer per schedule thus exposes every later stale
-//   pointer.
+//   blocks instead of their own. One such offer thus exposes every later stale pointer. A schedule
+//   has one before the first thread creation and one after it, since a long setup can use up the
+//   memory for new blocks.
 // - If it is another thread, the step's allocations take the blocks that the donor freed last. That
 //   changes all later addresses, so little of the schedule is memoized. A segment that allocates or
 //   frees many blocks therefore gets no such offer, and its own blocks are offered less often.
@@ -32,16 +33,18 @@ class HeapReuse {
     // All schedules share this step. No thread has read an address yet, so reuse could only hide a
     // bug.
     is_first_creation_ = operation == OperationKind::kThreadCreate && sync_.thread_count == 2;
-    if (is_first_creation_) return apply_index(thread, thread + 1);
+    is_in_step_ = true;
+    if (is_first_creation_) return begin_first_creation(thread);
     if (sync_.deviations.may_deviate()) apply_next_deviation(thread);
   }
   void resume_step(ThreadId thread);
   void end_step(ThreadId thread) {
+    is_in_step_ = false;
     if (is_step_relevant_) finish_relevant_step(thread);
   }
 
   void add_segment(ThreadId thread, const HeapActivity& activity) {
-    if ((activity.allocated_classes | activity.freed_classes) != 0 && sync_.thread_count > 1) {
+    if ((activity.allocated_classes | activity.freed_classes) != 0 && is_in_step_) {
       add_activity(thread, activity);
     }
   }
@@ -69,6 +72,7 @@ class HeapReuse {
     std::optional<ThreadId> find_donor(ThreadId thread, uint64_t size_class) const;
   };
 
+  void begin_first_creation(ThreadId thread);
   void apply_next_deviation(ThreadId thread);
   void apply_index(ThreadId thread, uint32_t index);
   void add_activity(ThreadId thread, const HeapActivity& activity);
@@ -90,6 +94,7 @@ class HeapReuse {
   size_t deviation_count_ = 0;  // Of the step, at the end of begin_step or resume_step.
 
   // These describe the current step, and are in their default state between steps.
+  bool is_in_step_ = false;
   bool is_step_relevant_ = false;
   uint32_t applied_index_ = 0;
   bool is_first_creation_ = false;  // If so, new blocks are the default and no deviation.

@@ -69,6 +69,11 @@ enum class AccessKind : uint8_t {
   kFree,
   kUseAfterFree,  // Known without any history: a double free, or a use within the freeing segment.
   kRedZone,       // The bytes become a red zone. Only in a WatchedAccess; a PageAccess has kFree.
+  // The events of host/detect/frame_marks.h, also only in a WatchedAccess. A PageAccess has kFree
+  // for the first two, and kAllocate for the last.
+  kScopeEnd,
+  kFrameRedZone,
+  kFrameUnmark,
 };
 
 constexpr bool are_conflicting(AccessKind left, AccessKind right) {

@@ -12,6 +12,8 @@
 
 #include "runtime/host/support/stable_map.h"
 
+extern "C" const char __ehdr_start[], __etext[];  // The bounds of the runtime's code.
+
 namespace heddle::runtime {
 
 // libgcc's `frame_state`, whose layout has been part of its ABI since GCC 2. The arrays are indexed
@@ -99,6 +101,10 @@ StackTrace unwind_stack(const Context& context, size_t max_frame_count,
 uint64_t find_function_address(uint64_t code_address) {
   // The parameter of the unwinder is a return address.
   return to_address(_Unwind_FindEnclosingFunction(to_pointer(code_address + 1)));
+}
+
+bool is_runtime_code(uint64_t code_address) {
+  return AddressRange{to_address(__ehdr_start), to_address(__etext)}.contains(code_address);
 }
 
 void abort_unwinding() {

@@ -24,6 +24,9 @@ StackTrace unwind_stack(const Context& context, size_t max_frame_count = kMaxFra
 // Returns the start of the function that contains `code_address`, or 0.
 uint64_t find_function_address(uint64_t code_address);
 
+// Returns whether `code_address` is in libheddle_runtime.so.
+bool is_runtime_code(uint64_t code_address);
+
 // How a frame locates its return address. A register is an index of the words of a Context.
 struct FrameRule {
   static constexpr size_t kStackPointer = offsetof(Context, rsp) / sizeof(uint64_t);

@@ -6,9 +6,8 @@
 #include "runtime/host/machine/native/watchdog.h"
 #include "runtime/host/shadow/marks.h"
 #include "runtime/host/shadow/monitored_code.h"
+#include "runtime/host/support/unwinder.h"
 #include "runtime/host/x86/block_emitter.h"
-
-extern "C" const char __ehdr_start[], __etext[];  // The bounds of the runtime's code.
 
 namespace heddle::runtime {
 namespace {
@@ -21,10 +20,6 @@ void mark_repeated_string(const Instruction& instruction, const ScratchRegisters
   if (read_marks == 0) return;
   if (instruction.operand_count == 2) mark_guest_range(registers.rsi, size, read_marks | kInput);
   mark_guest_range(registers.rdi, size, get_write_marks(instruction.address));
-}
-
-bool is_runtime_code(uint64_t guest_address) {
-  return AddressRange{to_address(__ehdr_start), to_address(__etext)}.contains(guest_address);
 }
 
 // Whether heddle_end_part preserves all live state at the callback at `guest_address`. The runtime

@@ -10,13 +10,13 @@ char observed;
 static void read_block(void) { observed = block[50]; }  // finding
 
 static void resize_block(void) {
-  // After this move, the thread resizes in place.
+  // After these moves, the thread resizes in place.
   void* volatile large_block = malloc(4 << 20);
-  large_block = realloc(large_block, 4 << 20);
+  for (int index = 0; index < 2; ++index) large_block = realloc(large_block, 4 << 20);
   resized_block = realloc(block, 101);  // finding
 }
 
 int main(void) {
-  block = calloc(100, 1);
+  block = realloc(calloc(100, 1), 100);
   RUN_THREADS(read_block, resize_block);
 }

@@ -1,0 +1,12 @@
+# Overflows of global and local arrays through a pointer passed (K7)
+
+- **Found by:** a stated limit, which the independent tester of the verdicts confirmed.
+- **Symptom:** `snprintf`, `strcat`, or a function of the program wrote past an array that it got as a pointer, without a finding.
+- **Cause:** Only heap blocks had red zones, and the index checks end where the pointer leaves its function.
+- **Fix:** Both plugins reserve 64 bytes behind each variable that is or ends with an array. A constructor marks those of globals. That of a local is a
+  scope that ends on entry, as in [bug-own-use-after-scope.md](bug-own-use-after-scope.md). GCC gives each such global its own section, and enlarges a
+  local only after all optimizations. It takes the size of a whole-object copy from the declaration, so those operands become `MEM_REF`s first.
+- **Against false bugs:** A global that the linker may replace has no red zone. A copy relocation would move it next to other variables.
+- **Cost:** 64 bytes per array, a stack slot of its own for each local one, and two helper calls per activation.
+- **Still open:** the three cases of [bug-array-indexes.md](bug-array-indexes.md), which end in valid memory.
+- **Test:** `test_red_zones_of_global_and_local_arrays` in `tests/semantics/test_array_indexes.py`.

@@ -1,0 +1,16 @@
+# A thread's use of its own variable after the scope passed (K3)
+
+- **Found by:** a stated limit, with an expected failure.
+- **Symptom:** `{ int value; pointer = &value; } *pointer` was "complete, no bugs" unless another thread made the access.
+- **Cause:** The scope table is read between segments, but the owner's accesses are a set per segment, in which a scope may start and end often.
+- **Fix:** The end of a scope marks the variable as freed in the shadow; its next start, or the function's return, removes the mark. The filter
+  then suspects a later access, and the reporter, which sees marks and accesses in order, decides. Unlike the prototype of
+  [bug-dead-stack-variables.md](bug-dead-stack-variables.md), variables stay on the stack and a mark is no write to the reporter, so
+  "post, then destroy" stays correct and no schedule is added.
+- **Against false bugs:** A frame that `throw;` or `setcontext` leaves keeps its marks, so a finding needs the marking frame in the stack of the access.
+  GCC starts a scope where the variable is mentioned; without `-fno-ipa-modref -fno-ipa-reference` it could remove a loop's repeated
+  `pointer = &value`, the only mention (from reading; not reproduced).
+- **Cost:** Two helper calls per scope of an escaping variable, and one call per return of its function.
+- **Still open:** a use after the function has returned, and variables on a `ucontext` stack (K4; no attempt: the table belongs to a thread's
+  stack, and a coroutine can end a scope on one thread and restart it on another).
+- **Tests:** `same_thread` and `test_exactly_the_late_uses_of_the_owner_are_reported` in `tests/semantics/test_variable_lifetimes.py`.

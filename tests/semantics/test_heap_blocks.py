@@ -1,0 +1,44 @@
+"""Memory errors that depend on how the runtime's allocator treats a block."""
+
+from support.compiler import compile_text
+
+HEADER = '#include "test_threads.h"\n'
+
+
+def list_bug_kinds(client, source, file_name="program.c"):
+    program = client.explore_program(compile_text(HEADER + source, file_name)).get_program()
+    return [bug["kind"] for bug in program["bugs"]]
+
+
+def test_first_realloc_of_a_block_moves_it_after_many_other_moves(client):
+    source = """int main(void) {
+        char* volatile block = malloc(1 << 20);
+        for (int index = 0; index < 8; ++index) block = realloc(block, 1 << 20);
+        block = malloc(1000);
+        volatile char* stale_pointer = block;
+        block = realloc(block, 1008);
+        *stale_pointer = 1;
+      }"""
+    assert list_bug_kinds(client, source) == ["use_after_free"]
+
+
+def test_uninitialized_mutex_behind_a_large_member(client):
+    source = """struct Log { char buffer[100000]; pthread_mutex_t mutex; };
+      int main(void) {
+        struct Log* log = malloc(sizeof *log);
+        pthread_mutex_lock(&log->mutex);
+      }"""
+    assert list_bug_kinds(client, source) == ["crash"]
+
+
+def test_allocation_by_nothrow_new_is_a_write(client):
+    source = """#include <new>
+      int* block;
+      static void publish_block() {
+        __atomic_store_n(&block, new (std::nothrow) int, __ATOMIC_RELAXED);
+      }
+      static void fill_block() {
+        if (int* published = __atomic_load_n(&block, __ATOMIC_RELAXED)) *published = 1;
+      }
+      int main() { RUN_THREADS(publish_block, fill_block); }"""
+    assert list_bug_kinds(client, source, "program.cpp") == ["data_race"]
