@@ -13,7 +13,6 @@ A difference discards the unsent records of all slots, since they share segments
 
 **Cost.** SHA-256 of the system libraries per executor, one `stat` per file and chunk, and up to 1% of a slot's time. None was measured.
 
-**Limits.** Damage that the file system does not know of, and that causes no new bug, is noticed only at the next comparison of contents. A slot can
-send records that rest on another slot's wrong segments before that slot notices its own damaged copy.
+**Limits.** Silent damage and shared segments were [fixed later](bug-silent-worker-damage.md).
 
 **Tests.** tests/cluster/test_worker_files.py.

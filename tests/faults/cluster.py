@@ -104,9 +104,9 @@ class FaultCluster(LocalCluster):
         """Returns the workers that now have a cache of segments in common with another worker."""
         names = {str(process.pid): name for name, process in self._processes.items()}
         names_by_program = defaultdict(set)
-        for link in (self.directory / "shared_cache").glob("*"):
+        for link in (self.directory / "shared_cache").glob("*/*.*"):
             with suppress(FileNotFoundError, KeyError):
-                names_by_program[link.stem].add(names[link.readlink().parts[2]])
+                names_by_program[link.with_suffix("")].add(names[link.readlink().parts[2]])
         return {name for group in names_by_program.values() if len(group) > 1 for name in group}
 
     def cut_power(self, *names):

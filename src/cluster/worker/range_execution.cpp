@@ -121,8 +121,6 @@ SliceResult RangeExecution::run_slice(ExecutorSession& session) {
   SliceResult result{{}, lease_.executed_count() - start_count, remaining.empty(), elapsed_us};
   const bool is_due =
       std::cmp_greater_equal(chunk_statistics_.busy_time_us, chunk_interval_ms_ * 1000);
-  // Damaged files most likely show as a new bug or as a process that cannot run.
-  const bool reads_files = has_new_bug_ || lease_.has_transient_failure();
   if (remaining.begin > chunk_begin_key_ &&
       (result.is_finished || is_due || has_new_bug_ || builder_.is_full())) {
     finish_chunk(std::exchange(chunk_statistics_, {}));
@@ -130,7 +128,7 @@ SliceResult RangeExecution::run_slice(ExecutorSession& session) {
     if (is_due) chunk_interval_ms_ = std::min(2 * chunk_interval_ms_, max_chunk_interval_ms_);
   }
   lock.unlock();
-  if (!finished_chunks_.empty() && session.executor) session.executor->verify_files(reads_files);
+  if (!finished_chunks_.empty() && session.executor) session.executor->verify_files();
   result.chunks = std::exchange(finished_chunks_, {});
   return result;
 }

@@ -81,7 +81,7 @@ class SystemEnvironment final : public WorkerEnvironment {
         heddle::create_executor(locate_program(manifest, artifacts_.get_directory()),
                                 use_replay_executor ? ExecutorKind::kReplay : ExecutorKind::kAuto,
                                 work_directory_, shared_cache_directory_);
-    executor->verify_files(/*reads_contents=*/false);
+    executor->verify_files();
     return executor;
   }
 

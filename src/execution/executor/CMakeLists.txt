@@ -5,3 +5,5 @@ heddle_add_component(executor
           shared_cache_lane.cpp step_history.cpp memory_budget.cpp monitoring_executor.cpp
           schedule_shrinker.cpp shrinking_executor.cpp symbolizer.cpp test_process.cpp
   LIBRARIES heddle_program heddle_sandbox heddle_schedule)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+target_link_libraries(heddle_executor PRIVATE PkgConfig::xxhash)

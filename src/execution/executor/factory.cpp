@@ -1,5 +1,7 @@
 #include "execution/executor/factory.h"
 
+#include <unistd.h>
+
 #include <atomic>
 #include <mutex>
 
@@ -29,6 +31,14 @@ class LazyExecutor final : public Executor {
             damage_count_ == 0 ? std::move(shared_cache_directory)
                                : work_directory_ / ("shared-" + std::to_string(damage_count_))) {}
 
+  ~LazyExecutor() override {
+    executor_.reset();
+    image_.reset();
+    if (lane_directory_ == shared_cache_directory_) return;
+    rmdir(lane_directory_.c_str());  // It fails while another executor has a lane.
+    remove_unused_pool_files(pool_directory_);
+  }
+
   std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
                                            uint32_t time_budget_ms) override {
     if (prefixes.empty()) return {};
@@ -43,13 +53,18 @@ class LazyExecutor final : public Executor {
     if (executor_) executor_->reset_examples();
   }
 
-  void verify_files(bool reads_contents) override {
-    if (!image_) return create_image();
+  void verify_files() override {
+    if (!image_) {
+      create_image();
+      // An executor must use only the segments of those whose files it verifies.
+      lane_directory_ /= image_->get_file_verifier().share_files(pool_directory_);
+      return;
+    }
     if (damage_count_ != damaged_image_count) {
       throw Error(ErrorCode::kCorruptData, "a file of this worker has changed while it was in use");
     }
     try {
-      image_->verify_files(reads_contents);
+      image_->get_file_verifier().verify_files();
     } catch (const Error&) {
       ++damaged_image_count;
       throw;
@@ -90,13 +105,13 @@ class LazyExecutor final : public Executor {
     if (executor_) return *executor_;
     std::unique_ptr<Executor> executor;
     if (kind_ == ExecutorKind::kAuto) {
-      executor = std::make_unique<AutoExecutor>(*image_, shared_cache_directory_);
+      executor = std::make_unique<AutoExecutor>(*image_, lane_directory_);
     } else {
       executor = std::make_unique<ReplayExecutor>(*image_);
     }
     if (!program_.manifest.monitored_code.empty()) {
-      executor = std::make_unique<MonitoringExecutor>(*image_, shared_cache_directory_,
-                                                      std::move(executor));
+      executor =
+          std::make_unique<MonitoringExecutor>(*image_, lane_directory_, std::move(executor));
     }
     executor_ = std::make_unique<ShrinkingExecutor>(*image_, std::move(executor));
     return *executor_;
@@ -107,6 +122,8 @@ class LazyExecutor final : public Executor {
   const std::filesystem::path work_directory_;
   const uint64_t damage_count_ = damaged_image_count;
   const std::filesystem::path shared_cache_directory_;
+  const std::filesystem::path pool_directory_ = shared_cache_directory_ / "files";
+  std::filesystem::path lane_directory_ = shared_cache_directory_;
   std::optional<ProgramImage> image_;
 
   std::mutex mutex_;  // Guards is_cancelled_, and executor_ against cancel_execution.

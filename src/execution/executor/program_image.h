@@ -35,8 +35,8 @@ class ProgramImage {
   // Returns both directories and the targets of the symbolic links.
   const std::vector<std::filesystem::path>& get_readable_paths() const { return readable_paths_; }
 
-  // As FileVerifier::verify_files, for every file that a test process can read.
-  void verify_files(bool reads_contents) { file_verifier_.verify_files(reads_contents); }
+  // It has every file that a test process can read.
+  FileVerifier& get_file_verifier() { return file_verifier_; }
 
  private:
   std::string read_verified_file(const ProgramFile& file) const;

@@ -42,9 +42,8 @@ class Executor {
   virtual void reset_examples() {}
 
   // Creates the files that test processes use, and throws kCorruptData if one has changed since.
-  // The results since the last call are then invalid. Without `reads_contents`, a change that the
-  // file system does not know of may be detected only by a later call.
-  virtual void verify_files(bool /*reads_contents*/) {}
+  // The results since the last call are then invalid.
+  virtual void verify_files() {}
 
   // The CPU time of all test processes so far.
   virtual double get_cpu_seconds() const = 0;

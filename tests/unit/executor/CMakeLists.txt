@@ -8,3 +8,4 @@ heddle_add_unit_test(executor SOURCES executor_test.cpp shared_cache_lane_test.c
   LIBRARIES heddle_executor heddle_explorer)
 target_compile_definitions(executor_test PRIVATE RUNTIME_PATH="$<TARGET_FILE:scripted_runtime>")
 add_dependencies(executor_test scripted_runtime)
+heddle_add_unit_test(file_verifier SOURCES file_verifier_test.cpp LIBRARIES heddle_executor)
