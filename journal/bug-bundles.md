@@ -8,7 +8,6 @@
 | Two storage nodes on one host were accepted | Only a new file was checked | Every `init` checks the file |
 | Bundles lacked the directory that `certificate_directory` names | They used the path's last name, but kept the setting | A bundle keeps the relative path. A path outside the cluster's directory moves inside, and the bundle's setting names it |
 
-A key that was already copied to the former host stays valid until `cluster rotate`, because single certificates cannot be revoked.
-A new key for the moved node would not change that. `init` prints this when it removes a key.
+The copy on the former host is [revoked](bug-moved-node-key.md).
 
 **Tests.** `test_init_removes_*`, `test_init_refuses_*` and `test_bundles_contain_their_certificate_directory` in tests/cluster/test_authentication.py.

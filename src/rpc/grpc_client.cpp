@@ -95,6 +95,10 @@ struct GrpcClient::State : std::enable_shared_from_this<State> {
   }
 
   Result<std::string> take_result(const std::string& node_name, UnaryCall& call) const {
+    if (is_peer_revoked(call.context, revoked_certificates)) {
+      return Error(ErrorCode::kUnavailable, "the certificate of " + node_name +
+                                                " is revoked; restart it with the current bundle");
+    }
     if (call.status.ok()) return drain_byte_buffer(call.response);
     for (const auto& [error_code, status_code] : kStatusCodes) {
       if (call.status.error_code() == status_code) {
@@ -109,6 +113,7 @@ struct GrpcClient::State : std::enable_shared_from_this<State> {
   EventLoop& loop;
   NodeAddresses addresses;
   Headers headers;
+  std::string revoked_certificates;
   bool keeps_idle_connections_alive = false;  // etcd closes a connection that pings while idle.
   std::shared_ptr<grpc::ChannelCredentials> credentials;
   grpc::CompletionQueue queue;
@@ -127,6 +132,7 @@ GrpcClient::GrpcClient(EventLoop& loop, NodeAddresses addresses,
   state_->addresses = std::move(addresses);
   state_->headers = std::move(headers);
   state_->credentials = make_channel_credentials(identity);
+  if (identity) state_->revoked_certificates = identity->revoked_certificates;
   state_->polling_thread = std::thread(poll_completions, std::ref(state_->queue));
 }
 

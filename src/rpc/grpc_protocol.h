@@ -18,6 +18,7 @@ struct TlsIdentity {
   std::string authority_certificate;
   std::string certificate;
   std::string private_key;
+  std::string revoked_certificates;  // Concatenated. A peer with one of them is refused.
 };
 
 }  // namespace heddle

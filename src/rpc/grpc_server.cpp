@@ -121,6 +121,10 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
                                                 "version {}; install the same Heddle on both",
                                                 version, kRpcProtocolVersion)));
     }
+    if (is_peer_revoked(call->context, revoked_certificates)) {
+      return send_error(call, Error(ErrorCode::kPermissionDenied,
+                                    "the caller's certificate is revoked; use the current bundle"));
+    }
     if (load.call_count > kMaxPendingCallCount || load.request_bytes > kMaxPendingRequestBytes) {
       return send_error(
           call, Error(ErrorCode::kUnavailable, "the node has too many pending calls; retry later"));
@@ -174,6 +178,7 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
   EventLoop& loop;
   const HandlerTable& handlers;
   bool uses_tls = false;
+  std::string revoked_certificates;
   int port = 0;
   PendingLoad load;
   grpc::AsyncGenericService service;
@@ -198,6 +203,7 @@ GrpcServer::GrpcServer(EventLoop& loop, const HandlerTable& handlers,
     : state_(std::make_shared<State>(loop, handlers)) {
   configure_grpc();
   state_->uses_tls = identity.has_value();
+  if (identity) state_->revoked_certificates = identity->revoked_certificates;
   grpc::ServerBuilder builder;
   builder.AddListeningPort(listen_address, make_server_credentials(identity), &state_->port);
   builder.RegisterAsyncGenericService(&state_->service);

@@ -4,13 +4,15 @@ import shutil
 import signal
 import socket
 import ssl
+import subprocess
 import tomllib
 
 import pytest
 
-from support.background_run import start_run
+from support.background_run import start_run, wait_until
 from support.client import Client, run_heddle
 from support.local_cluster import start_cluster
+from support.paths import BINARY_DIRECTORY
 
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes.fromhex("000000040000000000")
 HTTP_REQUEST = b"GET /metrics HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n"
@@ -114,7 +116,7 @@ def move_storage_node(directory, host):
 
 
 def test_init_removes_the_key_of_a_moved_node_from_its_former_bundle(tmp_path):
-    assert "cluster rotate" in move_storage_node(tmp_path, "db4").stderr
+    assert "revoked" in move_storage_node(tmp_path, "db4").stderr
     assert list_keys(tmp_path / "hosts/db3") == {"etcd/etcd-2", "worker-2"}
     assert list_keys(tmp_path / "hosts/db4") == {"storage-2"}
 
@@ -147,7 +149,7 @@ def test_init_reissues_only_the_certificate_of_a_moved_etcd_member(tmp_path):
     run_heddle("cluster", "init", tmp_path, "a.invalid", exit_codes=(0,))
     old_certificates = read_certificates()
     cluster_file = tmp_path / "cluster.toml"
-    cluster_file.write_text(cluster_file.read_text().replace("a.invalid", "b.invalid"))
+    cluster_file.write_text(cluster_file.read_text().replace("a.invalid:", "b.invalid:"))
     ((path, text),) = read_certificates().items() - old_certificates.items()
     assert path.name == "etcd-0.crt"
     assert b"b.invalid" in ssl.PEM_cert_to_DER_cert(text)
@@ -177,3 +179,36 @@ def test_rotation_leaves_a_bundle_unchanged(tmp_path):
     result = run_heddle("cluster", "rotate", tmp_path / "client", exit_codes=(2,))
     assert "not a bundle" in result.stderr
     assert list_keys(tmp_path / "client") == {"client"}
+
+
+def test_the_former_keys_of_moved_nodes_are_refused(cluster, tmp_path):
+    cluster.stop_nodes()
+    text = cluster.cluster_file.read_text()
+    for host in ("former", "current"):
+        cluster.cluster_file.write_text(text.replace("[[node]]", f'[[node]]\nhost = "{host}"'))
+        run_heddle("cluster", "init", cluster.directory, exit_codes=(0,))
+        shutil.copytree(cluster.directory / "hosts" / host, tmp_path / host)
+    cluster.start_nodes()
+
+    for node, key in list_ports(cluster):
+        is_etcd = node["role"] == "etcd"
+        if key == "listen" and not is_etcd:
+            continue  # An RPC port refuses the calls, and not the connection.
+        for host in ("former", "current"):
+            stem = tmp_path / host / "certificates" / ("etcd/etcd-0" if is_etcd else "worker-0")
+            response = fetch_response(node, key, make_tls_context(stem))
+            is_accepted = bool(response) and not response.startswith(b"HTTP/1.1 403")
+            assert is_accepted == (host == "current"), (node["name"], key, host)
+
+    former_file = tmp_path / "former/cluster.toml"
+    for path in list(tmp_path.glob("former/certificates/worker-0.*")):
+        shutil.copy(path, path.with_stem("client"))
+    assert "is revoked" in run_heddle("list", "--cluster", former_file, exit_codes=(4,)).stderr
+
+    cluster.stop_nodes()
+    command = [BINARY_DIRECTORY / "heddle", "node", "--cluster", former_file, "--name", "storage-0"]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: "of storage-0 is revoked" in str(cluster.get_status()))
+        finally:
+            process.kill()

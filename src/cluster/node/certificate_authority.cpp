@@ -40,12 +40,12 @@ OpenSslPointer<Object> read_pem(const std::string& path, Reader read,
 }
 
 template <typename Writer>
-void write_pem(const std::string& path, mode_t mode, Writer write) {
+std::string encode_object(Writer write) {
   const auto output = take_ownership(BIO_new(BIO_s_mem()), BIO_free_all);
   check_openssl(write(output.get()));
   char* data = nullptr;
   const size_t size = BIO_get_mem_data(output.get(), &data);
-  write_file_durably(path, {data, size}, mode);
+  return {data, size};
 }
 
 std::string format_alternative_names(const std::vector<std::string>& server_names) {
@@ -123,7 +123,36 @@ bool is_issued_by(const std::string& certificate_path, const std::string& author
          1;
 }
 
+// Returns the DER form. `certificates` are concatenated, in PEM form.
+std::string encode_revocation_list(const std::string& certificates,
+                                   const std::string& authority_path,
+                                   const std::string& authority_key_path) {
+  const auto list = take_ownership(X509_CRL_new(), X509_CRL_free);
+  const auto now = take_ownership(X509_gmtime_adj(nullptr, 0), ASN1_TIME_free);
+  const auto input = take_ownership(BIO_new_mem_buf(certificates.c_str(), -1), BIO_free_all);
+  while (!BIO_eof(input.get())) {
+    const auto certificate =
+        take_ownership(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
+    auto entry = take_ownership(X509_REVOKED_new(), X509_REVOKED_free);
+    check_openssl(
+        X509_REVOKED_set_serialNumber(entry.get(), X509_get_serialNumber(certificate.get())) &&
+        X509_REVOKED_set_revocationDate(entry.get(), now.get()) &&
+        X509_CRL_add0_revoked(list.get(), entry.release()));
+  }
+  const auto authority = read_pem(authority_path, PEM_read_bio_X509, X509_free);
+  const auto key = read_pem(authority_key_path, PEM_read_bio_PrivateKey, EVP_PKEY_free);
+  check_openssl(X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) &&
+                X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(authority.get())) &&
+                X509_CRL_set1_lastUpdate(list.get(), now.get()) &&
+                X509_CRL_sign(list.get(), key.get(), EVP_sha256()) > 0);
+  return encode_object([&](BIO* output) { return i2d_X509_CRL_bio(output, list.get()); });
+}
+
 }  // namespace
+
+std::string format_certificate(const X509* certificate) {
+  return encode_object([&](BIO* output) { return PEM_write_bio_X509(output, certificate); });
+}
 
 std::string CertificateAuthority::get_certificate_path(const std::string& name) const {
   return directory_ / (name + ".crt");
@@ -155,10 +184,29 @@ void CertificateAuthority::create_certificate(const std::string& name,
         read_pem(get_authority_path(), PEM_read_bio_X509, X509_free).get(),
         read_pem(get_key_path(kAuthorityName), PEM_read_bio_PrivateKey, EVP_PKEY_free).get());
   }
-  write_pem(get_key_path(name), 0600, [&](BIO* output) {
+  const std::string key_text = encode_object([&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
-  write_pem(path, 0644, [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
+  write_file_durably(get_key_path(name), key_text, 0600);
+  write_file_durably(path, format_certificate(certificate.get()));
+}
+
+std::string CertificateAuthority::read_revoked_certificates() const {
+  return std::filesystem::exists(get_revoked_path()) ? read_file(get_revoked_path()) : "";
+}
+
+void CertificateAuthority::revoke_certificate(const std::filesystem::path& path) const {
+  const std::string key_path = get_key_path(kAuthorityName);
+  if (!std::filesystem::exists(path) || !is_issued_by(path, key_path)) return;
+  const std::string certificate = read_file(path);
+  const std::string revoked = read_revoked_certificates() + certificate;
+  write_file_durably(get_revoked_path(), revoked);
+  write_file_durably(get_revocation_list_path(),
+                     encode_revocation_list(revoked, get_authority_path(), key_path));
+  const std::string current_path = get_certificate_path(path.stem());
+  if (std::filesystem::exists(current_path) && read_file(current_path) == certificate) {
+    std::filesystem::remove(current_path);
+  }
 }
 
 // ca.key stays until it is replaced, so that an interrupted rotation can be repeated.
@@ -181,7 +229,7 @@ void CertificateAuthority::discard_certificates() const {
 TlsIdentity CertificateAuthority::load_identity(const std::string& name) const {
   try {
     return {read_file(get_authority_path()), read_file(get_certificate_path(name)),
-            read_file(get_key_path(name))};
+            read_file(get_key_path(name)), read_revoked_certificates()};
   } catch (const Error& error) {
     throw Error(ErrorCode::kPermissionDenied,
                 std::string(error.what()) + "; the cluster requires the certificate of " + name +
@@ -196,6 +244,10 @@ void CertificateAuthority::export_identity(const std::string& name,
   write_file_atomically(destination.get_authority_path(), identity.authority_certificate);
   write_file_atomically(destination.get_certificate_path(name), identity.certificate);
   write_file_atomically(destination.get_key_path(name), identity.private_key, 0600);
+  if (identity.revoked_certificates.empty()) return;
+  write_file_atomically(destination.get_revoked_path(), identity.revoked_certificates);
+  write_file_atomically(destination.get_revocation_list_path(),
+                        read_file(get_revocation_list_path()));
 }
 
 }  // namespace heddle

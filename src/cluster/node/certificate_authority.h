@@ -1,5 +1,7 @@
 #pragma once
 
+#include <openssl/types.h>
+
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -7,6 +9,9 @@
 #include "rpc/grpc_protocol.h"
 
 namespace heddle {
+
+// Returns the PEM form.
+std::string format_certificate(const X509* certificate);
 
 // A directory with an authority's ca.crt and ca.key, and NAME.crt and NAME.key of each holder.
 // Only issuing needs ca.key.
@@ -25,6 +30,10 @@ class CertificateAuthority {
   // issue_certificate creates a new authority. Throws kInvalidInput if ca.key is absent.
   void discard_certificates() const;
 
+  // Revokes `path`, a copy of some NAME.crt, if this authority has issued it. If that is the
+  // current certificate of NAME, issue_certificate then creates a new key.
+  void revoke_certificate(const std::filesystem::path& path) const;
+
   TlsIdentity load_identity(const std::string& name) const;
 
   // Copies what load_identity(name) reads, and so no other private key.
@@ -33,10 +42,14 @@ class CertificateAuthority {
   std::string get_authority_path() const { return get_certificate_path(kAuthorityName); }
   std::string get_certificate_path(const std::string& name) const;
   std::string get_key_path(const std::string& name) const;
+  // The revoked certificates as a CRL, for etcd. The file exists only if there are any.
+  std::string get_revocation_list_path() const { return directory_ / "revoked.crl"; }
 
  private:
   static constexpr char kAuthorityName[] = "ca";
 
+  std::string get_revoked_path() const { return directory_ / "revoked.pem"; }
+  std::string read_revoked_certificates() const;
   void create_certificate(const std::string& name, const std::string& common_name,
                           const std::vector<std::string>& server_names) const;
 

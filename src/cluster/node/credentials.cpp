@@ -101,10 +101,14 @@ void issue_missing_certificates(const ClusterConfig& config) {
 std::vector<std::filesystem::path> export_bundles(const ClusterConfig& config,
                                                   const std::filesystem::path& directory) {
   std::vector<std::filesystem::path> foreign_keys = list_foreign_keys(config, directory / "hosts");
-  for (std::filesystem::path path : foreign_keys) {
-    std::filesystem::remove(path);
-    std::filesystem::remove(path.replace_extension(".crt"));
+  for (const std::filesystem::path& key_path : foreign_keys) {
+    const auto certificate_path = std::filesystem::path(key_path).replace_extension(".crt");
+    get_cluster_authority(config).revoke_certificate(certificate_path);
+    get_etcd_authority(config).revoke_certificate(certificate_path);
+    std::filesystem::remove(key_path);
+    std::filesystem::remove(certificate_path);
   }
+  if (!foreign_keys.empty()) issue_missing_certificates(config);
   const BundleLayout layout = plan_bundle(config);
   get_cluster_authority(config).export_identity(
       kClientCertificateName, get_cluster_authority(create_bundle(layout, directory / "client")));

@@ -16,7 +16,8 @@ CertificateAuthority get_etcd_authority(const ClusterConfig& config);
 void issue_missing_certificates(const ClusterConfig& config);
 
 // Writes `directory`/client and `directory`/hosts/HOST. Each gets the cluster file and only the
-// keys that its holder needs. Returns the keys that it has removed, of nodes that left a host.
+// keys that its holder needs. Returns the keys that it has revoked and removed, of nodes that left
+// a host.
 std::vector<std::filesystem::path> export_bundles(const ClusterConfig& config,
                                                   const std::filesystem::path& directory);
 

@@ -12,7 +12,13 @@ void start_metrics_server(const ClusterConfig& config, const NodeConfig& node) {
       authority.get_certificate_path(node.name).c_str(), authority.get_key_path(node.name).c_str(),
       authority.get_authority_path().c_str());
   server->new_task_queue = [] { return new httplib::ThreadPool(2); };
-  server->Get("/metrics", [](const httplib::Request&, httplib::Response& response) {
+  server->Get("/metrics", [revoked = authority.load_identity(node.name).revoked_certificates](
+                              const httplib::Request& request, httplib::Response& response) {
+    if (revoked.find(format_certificate(SSL_get0_peer_certificate(request.ssl))) !=
+        std::string::npos) {
+      response.status = 403;
+      return;
+    }
     response.set_content(format_metrics(), "text/plain; version=0.0.4");
   });
   bind_http_server(*server, node.metrics_listen_address);

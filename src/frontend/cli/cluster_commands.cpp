@@ -51,9 +51,9 @@ ExitCode execute_cluster_init(const Arguments& arguments) {
   check_replica_hosts(config.nodes);
   issue_missing_certificates(config);
   for (const std::filesystem::path& key_path : export_bundles(config, path.parent_path())) {
-    print_message(fmt::format(
-        "removed {}; delete that host's copy too, which is valid until `heddle cluster rotate`",
-        key_path.string()));
+    print_message(
+        fmt::format("revoked {}; each node refuses it once it has restarted with its new bundle",
+                    key_path.string()));
   }
   TextTable rows = {{"NODE", "HOST", "ADDRESS"}};
   for (const NodeConfig& node : config.nodes) rows.push_back({node.name, node.host, node.address});
