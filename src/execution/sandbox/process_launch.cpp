@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <linux/capability.h>
 #include <linux/filter.h>
+#include <linux/oom.h>
 #include <linux/seccomp.h>
 #include <linux/securebits.h>
 #include <sys/personality.h>
@@ -18,6 +19,7 @@
 #include <array>
 #include <csignal>
 #include <cstdlib>
+#include <fstream>
 #include <system_error>
 
 #include "base/error.h"
@@ -142,6 +144,12 @@ struct Launch {
   }
 };
 
+// When memory runs out, the kernel then kills a test process instead of the worker. This can fail
+// because the process has already exited.
+void raise_oom_score(pid_t process_id) {
+  std::ofstream(fmt::format("/proc/{}/oom_score_adj", process_id)) << OOM_SCORE_ADJ_MAX;
+}
+
 void move_mappings_or_kill(pid_t process_id, const SandboxOptions& options) {
   try {
     move_initial_mappings(Tracee(process_id), options);
@@ -182,6 +190,7 @@ LaunchedProcess launch_process(const SandboxOptions& options) {
 
     LaunchedProcess process{process_id, FileDescriptor(process_descriptor), launch.is_traced};
     if (launch.failed_action == nullptr) {
+      raise_oom_score(process_id);
       if (launch.is_traced) move_mappings_or_kill(process_id, options);
       return process;
     }

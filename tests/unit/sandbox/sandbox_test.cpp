@@ -63,6 +63,14 @@ TEST_F(SandboxTest, ReadsOnlyPermittedFiles) {
   EXPECT_EQ(run_probe("read", "/proc/" + std::to_string(getpid()) + "/mem"), EACCES);
 }
 
+TEST_F(SandboxTest, IsKilledFirstWhenMemoryRunsOut) {
+  const std::string own_score = read_file("/proc/self/oom_score_adj");
+  const SandboxedProcess process(make_options("pause"));
+  EXPECT_EQ(read_file("/proc/" + std::to_string(process.get_process_id()) + "/oom_score_adj"),
+            "1000\n");
+  EXPECT_EQ(read_file("/proc/self/oom_score_adj"), own_score);
+}
+
 TEST_F(SandboxTest, WritesNoFile) {
   EXPECT_EQ(run_probe("write", "output"), EACCES);
   EXPECT_EQ(run_probe("write", outside_.get_path() / "output"), EACCES);
