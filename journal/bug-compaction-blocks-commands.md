@@ -9,7 +9,6 @@ an automatic compaction that could not succeed. The server's exit waited for tha
 
 **Fix.** Neither a manual compaction nor a write waits for level 0.
 
-**Cost.** A long level 0 no longer slows writers down. Such a store still frees no space until the disk has room for a copy of level 0 and
-the files that it overlaps.
+**Cost.** A long level 0 no longer slows writers down. Such a store freed no space until [a later fix](bug-level-0-exceeds-free-space.md).
 
-**Test.** `test_commands_end_while_no_compaction_fits`. The test after it is the expected failure for the space.
+**Test.** `test_commands_end_while_no_compaction_fits`.

@@ -10,7 +10,7 @@
 Its message names the renaming that salvages any kind of damage.
 After a salvage, commands warn until the old files are removed.
 
-**Cost.** One unsynced file write per commit. A power loss can therefore leave the number a few seconds old. A store of an earlier release has no
-number until its first write. A copy of a directory that is in use may be refused, and then needs the salvage.
+**Cost.** One unsynced file write per commit. A power loss can therefore leave the number a few seconds old. For a store of an earlier release, see
+bug-damage-in-old-store.md. A copy of a directory that is in use may be refused, and then needs the salvage.
 
 **Test.** `test_lost_writes_are_reported_and_the_rest_is_salvaged`, and the two tests after it.

@@ -55,6 +55,22 @@ def test_lost_writes_are_reported_and_the_rest_is_salvaged(
         assert len(run.list_schedules()) == run.get_program()["schedule_count"]
 
 
+@pytest.mark.parametrize(
+    ("damage_store", "intact_count"),
+    [(damage_manifest_length, 3), (damage_log_record, 2), (remove_log, 2), (None, 3)],
+)
+def test_lost_writes_of_an_earlier_release_are_reported(
+    client, runs, store_directory, damage_store, intact_count
+):
+    (store_directory / "SYNCED").unlink()
+    if damage_store:
+        damage_store(store_directory)
+    message = client.run_command("list", exit_codes=(0,)).stderr
+    assert ("the store was damaged" in message) == bool(damage_store)
+    for run in runs[:intact_count]:
+        assert client.read_report("report", run.run_id).report == run.report
+
+
 def test_backup_over_a_newer_log_is_reported(client, counter_program, store_directory, tmp_path):
     client.explore_program(counter_program, 2, 1)
     shutil.copytree(store_directory, tmp_path / "backup")
@@ -181,10 +197,29 @@ def test_commands_end_while_no_compaction_fits(deletion_without_compaction):
     assert exit_codes == [0, 0]
 
 
-@pytest.mark.xfail(reason="RocksDB compacts all overlapping files of level 0 at once")
 def test_deletion_frees_space_if_level_0_exceeds_the_free_space(deletion_without_compaction):
     _, freed_bytes = deletion_without_compaction
     assert freed_bytes > 7 << 20
+
+
+def test_deletion_of_the_oldest_run_frees_space_if_level_0_exceeds_it(
+    client, counter_program, tmp_path
+):
+    stored_runs = []
+    for seed in range(3):
+        (tmp_path / "input").write_bytes(random.Random(seed).randbytes(8 << 20))
+        program = {"name": "large", "command": [counter_program, 1, 1], "files": ["input"]}
+        stored_runs.append(client.explore_suite(write_suite(tmp_path / "suite.toml", [program])))
+    client.run_command("list", exit_codes=(0,))
+    original = (tmp_path / "data/storage").rename(tmp_path / "original")
+    with mount_file_system(tmp_path / "data/storage", 40) as disk:
+        shutil.copytree(original, disk, dirs_exist_ok=True)
+        used_bytes = shutil.disk_usage(disk).used
+        client.run_command("delete", stored_runs[0].run_id, exit_codes=(0,))
+        assert used_bytes - shutil.disk_usage(disk).used > 7 << 20
+        for run in stored_runs[1:]:
+            assert client.read_report("report", run.run_id).report == run.report
+            client.run_command("export", run.run_id, tmp_path / run.run_id, exit_codes=(0,))
 
 
 def test_salvage_is_repeated_after_a_full_disk(disk_directory, client, runs, store_directory):

@@ -184,14 +184,15 @@ void Housekeeper::enforce_disk_limit() {
   if (scope_.get_time_ms() >= disk_check_end_time_ms_ || !membership_.is_leader() ||
       !membership_.is_member())
     return;
-  ledger_.get_storage_status([this](Result<std::vector<StorageStatus>> status) {
+  const auto on_status = [this](Result<std::vector<StorageStatus>> status) {
     // The catalog is read last, so that it has every deletion from before the measurement.
     catalog_.refresh_copy([this, nodes = std::move(status.get_value())](const Result<>& refreshed) {
       if (!refreshed.is_ok() || !record_disk_usage(nodes) || !list_expired_runs().empty()) return;
       const std::vector<const RunInfo*> runs = list_sealed_runs();
       if (runs.size() > 1) delete_expired_run(*runs.back());
     });
-  });
+  };
+  ledger_.get_storage_status(on_status, retention_.max_stored_bytes);
 }
 
 bool Housekeeper::record_disk_usage(const std::vector<StorageStatus>& storage_nodes) {

@@ -39,9 +39,14 @@ bool Spool::is_full() const {
   return size_bytes_ >= options_.max_spool_bytes || memory_bytes_ >= kMaxSpoolMemoryBytes;
 }
 
+// Overloaded storage would refuse another worker's chunks too, and still takes those of other runs.
 bool Spool::is_stalled() const {
-  return !uploads_by_run_.empty() &&
-         scope_.get_time_ms() - last_progress_time_ms_ > kUploadStallTimeoutMs;
+  int64_t contact_time_ms = last_progress_time_ms_;
+  if (const std::optional<int64_t> time_ms = ledger_.get_overload_time_ms();
+      time_ms && !is_full()) {
+    contact_time_ms = std::max(contact_time_ms, *time_ms);
+  }
+  return !uploads_by_run_.empty() && scope_.get_time_ms() - contact_time_ms > kUploadStallTimeoutMs;
 }
 
 void Spool::add_chunk(uint64_t lease_id, std::string bytes) {

@@ -29,7 +29,8 @@ class Spool {
   uint64_t get_size_bytes() const { return size_bytes_; }
   // Whether execution must pause.
   bool is_full() const;
-  // Whether chunks have waited for kUploadStallTimeoutMs without any acknowledgement.
+  // Whether chunks have waited for kUploadStallTimeoutMs without any acknowledgement. A wait for
+  // overloaded storage counts only once the spool is full.
   bool is_stalled() const;
 
  private:

@@ -10,6 +10,6 @@ target_link_libraries(heddle_ledger PRIVATE ${absl_flat_hash_set_LINK_LIBRARIES}
 
 pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
 heddle_add_component(rocksdb_disk
-  SOURCES rocksdb_disk.cpp table_salvage.cpp write_sequence.cpp
+  SOURCES incremental_compaction.cpp rocksdb_disk.cpp table_salvage.cpp write_sequence.cpp
   LIBRARIES heddle_base)
 target_link_libraries(heddle_rocksdb_disk PRIVATE ${rocksdb_LINK_LIBRARIES})

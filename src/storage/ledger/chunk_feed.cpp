@@ -239,9 +239,17 @@ void ChunkFeed::write_back_chunk(const ObjectId& id, const Callback<>& on_done) 
     if (result.is_ok()) deliver_chunk(parse_chunk_key(id));
     on_done(result);
   };
+  // The read starts at a node that has the chunk, so that it does not wait for a lost one.
+  for (size_t node = 0; node < listings_.size(); ++node) {
+    if ((chunk->second.holders >> node & 1) != 0 &&
+        listings_[node].state >= ListingState::kFinished) {
+      replicas_.preferred_node_index = node;
+    }
+  }
   ledger_.get_chunk(run_id_, id, scope_.bind_callback([=, this](Result<std::string> bytes) {
     if (bytes.is_ok()) {
-      return ledger_.put_chunk(std::move(bytes.get_value()), scope_.bind_callback(on_written));
+      return ledger_.write_back_chunk(std::move(bytes.get_value()),
+                                      scope_.bind_callback(on_written));
     }
     // A chunk that a caught-up majority lacks has not been acknowledged.
     if (bytes.get_error().get_code() == ErrorCode::kNotFound) return on_done(std::monostate());

@@ -62,6 +62,8 @@ class Disk : public DiskReader {
   virtual uint64_t get_used_bytes() = 0;
   // The used bytes without temporary and obsolete files.
   virtual uint64_t get_live_bytes() = 0;
+  // Compresses the write buffers if only they put the live bytes above `max_live_bytes`.
+  virtual void flush_excess_buffers(uint64_t /*max_live_bytes*/) {}
   virtual FreeSpace get_free_space() = 0;
 };
 

@@ -25,10 +25,11 @@ struct ChunkRequest {
   QuorumRequest write;
 };
 
-ChunkRequest make_chunk_request(const std::string& chunk_bytes,
+ChunkRequest make_chunk_request(const std::string& chunk_bytes, bool is_write_back,
                                 const std::set<std::string>& reserve_run_ids) try {
   v1::PutObjectRequest request;
   request.set_run_id(read_chunk_header(chunk_bytes).scope.run_id);
+  request.set_is_write_back(is_write_back);
   request.set_may_use_reserve(reserve_run_ids.contains(request.run_id()));
   request.mutable_object()->set_kind(static_cast<uint32_t>(ObjectKind::kChunk));
   request.mutable_object()->set_id(compute_content_hash(chunk_bytes));
@@ -89,10 +90,22 @@ LedgerClient::~LedgerClient() = default;
 
 EventLoop& LedgerClient::get_loop() const { return replicas_->scope.get_loop(); }
 
+std::optional<int64_t> LedgerClient::get_overload_time_ms() const {
+  return replicas_->overload_time_ms;
+}
+
 void LedgerClient::put_chunk(std::string chunk_bytes, Callback<> on_done) {
+  write_chunk(std::move(chunk_bytes), /*is_write_back=*/false, std::move(on_done));
+}
+
+void LedgerClient::write_back_chunk(std::string chunk_bytes, Callback<> on_done) {
+  write_chunk(std::move(chunk_bytes), /*is_write_back=*/true, std::move(on_done));
+}
+
+void LedgerClient::write_chunk(std::string chunk_bytes, bool is_write_back, Callback<> on_done) {
   replicas_->scope.run_blocking_task<ChunkRequest>(
-      [chunk_bytes = std::move(chunk_bytes), run_ids = replicas_->reserve_run_ids] {
-        return make_chunk_request(chunk_bytes, run_ids);
+      [chunk_bytes = std::move(chunk_bytes), is_write_back, run_ids = replicas_->reserve_run_ids] {
+        return make_chunk_request(chunk_bytes, is_write_back, run_ids);
       },
       [this, on_done = std::move(on_done)](Result<ChunkRequest> result) {
         if (!result.is_ok()) return on_done(result.get_error());
@@ -127,7 +140,10 @@ void LedgerClient::delete_run(const std::string& run_id, Callback<> on_done) {
                   std::move(on_done));
 }
 
-void LedgerClient::get_storage_status(Callback<std::vector<StorageStatus>> on_status) {
+void LedgerClient::get_storage_status(Callback<std::vector<StorageStatus>> on_status,
+                                      uint64_t max_retained_bytes) {
+  v1::StorageStatusRequest request;
+  request.set_max_retained_bytes(max_retained_bytes);
   const auto statuses = std::make_shared<std::vector<StorageStatus>>(replicas_->get_node_count());
   const Callback<> on_node = join_callbacks(
       statuses->size(),
@@ -140,7 +156,7 @@ void LedgerClient::get_storage_status(Callback<std::vector<StorageStatus>> on_st
                            : StorageStatus{.node_name = name, .error = response.get_error().what()};
       on_node(std::monostate());
     };
-    call_method(replicas_->transport, name, storage_methods::kGetStatus, {}, kStatusTimeoutMs,
+    call_method(replicas_->transport, name, storage_methods::kGetStatus, request, kStatusTimeoutMs,
                 replicas_->scope.bind_callback(on_response));
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,9 @@
 namespace heddle {
 
 inline constexpr uint64_t kMaxArtifactBytes = uint64_t{1} << 30;
+
+// A part of the error with which a node refuses a write while its queue is full.
+inline constexpr std::string_view kOverloadMessage = "overloaded";
 
 // The name of a chunk, an artifact or a block of one: compute_content_hash of its bytes.
 using ObjectId = std::string;
@@ -35,6 +39,8 @@ class LedgerClient {
   // Succeeds once a majority has synced the chunk in one epoch. Only kUnavailable is worth a retry:
   // kNotFound means that the run was deleted, and kInvalidInput that the chunk is invalid.
   void put_chunk(std::string chunk_bytes, Callback<> on_done);
+  // The same for a reader's copy of a stored chunk, which overtakes the run's queued uploads.
+  void write_back_chunk(std::string chunk_bytes, Callback<> on_done);
   void get_chunk(const std::string& run_id, const ObjectId& chunk_id,
                  Callback<std::string> on_bytes);
 
@@ -50,12 +56,19 @@ class LedgerClient {
   void delete_run(const std::string& run_id, Callback<> on_done);
 
   // Queries each node once. Never fails: a node that does not answer is reported as unreachable.
-  void get_storage_status(Callback<std::vector<StorageStatus>> on_status);
+  // `max_retained_bytes` is the limit with which the caller compares retained_bytes, if any.
+  void get_storage_status(Callback<std::vector<StorageStatus>> on_status,
+                          uint64_t max_retained_bytes = 0);
+
+  // When a write last lacked a majority only because nodes were overloaded.
+  std::optional<int64_t> get_overload_time_ms() const;
 
   EventLoop& get_loop() const;
   ReplicaSet& get_replicas() const { return *replicas_; }
 
  private:
+  void write_chunk(std::string chunk_bytes, bool is_write_back, Callback<> on_done);
+
   std::unique_ptr<ReplicaSet> replicas_;
 };
 

@@ -43,15 +43,16 @@ const v1::StoredRunState& LocalReplica::get_run(const std::string& run_id) const
 }
 
 void LocalReplica::write_objects(std::vector<StoreWrite> writes, Callback<WriteStatus> on_status) {
-  const std::string run_id = writes.empty() ? "" : writes.front().run_id;
+  std::string run_id = writes.empty() ? "" : writes.front().run_id;
+  // A run's write-backs queue as a separate run. No run ID has a slash.
+  if (!writes.empty() && writes.front().is_write_back) run_id += "/";
   // A run may queue as many bytes as remain free, so N overloading runs leave 1 / (N + 1) of the
   // limit to the others. A run with no queued write is never refused.
   const auto [run, is_first_write] = queued_bytes_by_run_.try_emplace(run_id, 0);
   if (!is_first_write && run->second + queued_bytes_ >= options_.max_queued_bytes) {
-    return on_status(
-        Error(ErrorCode::kUnavailable,
-              fmt::format("overloaded: {} bytes of writes are queued, {} of them for this run",
-                          queued_bytes_, run->second)));
+    return on_status(Error(ErrorCode::kUnavailable,
+                           fmt::format("{}: {} bytes of writes are queued, {} of them for this run",
+                                       kOverloadMessage, queued_bytes_, run->second)));
   }
   uint64_t byte_count = 0;
   for (const StoreWrite& write : writes) {

@@ -23,6 +23,7 @@ struct StoreWrite {
   // If set, the write stores only this, also on a full disk.
   std::optional<v1::CatalogRecord> catalog_record;
   bool may_use_reserve = false;  // See FreeSpace.
+  bool is_write_back = false;    // See PutObjectRequest.
 };
 
 struct StoreContents {
@@ -88,6 +89,9 @@ class ObjectStore {
 
   DiskUsage get_usage() const {
     return {disk_->get_used_bytes(), disk_->get_live_bytes(), disk_->get_free_space()};
+  }
+  void flush_excess_buffers(uint64_t max_live_bytes) const {
+    disk_->flush_excess_buffers(max_live_bytes);
   }
   // Whether no space is available, or too little for the object that was last refused.
   bool is_full() const { return disk_->get_free_space().available_bytes <= refused_bytes_; }

@@ -70,6 +70,7 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
     if (!result.is_ok()) {
       errors_[node] = result.get_error().what();
       failed_nodes_ |= 1U << node;
+      record_overload();
       return replicas_.is_permanent_error(result.get_error(), node, denying_nodes_)
                  ? finish_write(result.get_error())
                  : schedule_retry();
@@ -81,10 +82,20 @@ class QuorumWrite : public std::enable_shared_from_this<QuorumWrite> {
     epochs_[node].assign(response.epoch().begin(), response.epoch().end());
     acknowledged_nodes_ |= 1U << node;
     if (contains_quorum(epochs_, acknowledged_nodes_)) return finish_write(std::monostate());
+    record_overload();
     if (is_majority(acknowledged_nodes_)) {
       errors_[node] = "acknowledged in another epoch";
       schedule_retry();
     }
+  }
+
+  void record_overload() {
+    if (is_majority(acknowledged_nodes_)) return;
+    NodeMask nodes = acknowledged_nodes_;
+    for (size_t node = 0; node < errors_.size(); ++node) {
+      if (errors_[node].find(kOverloadMessage) != std::string::npos) nodes |= 1U << node;
+    }
+    if (is_majority(nodes)) replicas_.overload_time_ms = replicas_.get_time_ms();
   }
 
   void send_content(size_t node) {

@@ -38,6 +38,7 @@ class ReplicaSet {
   std::vector<uint64_t> unanswered_write_bytes;  // By node.
   size_t preferred_node_index;                   // The node that answered the last read first.
   std::optional<int64_t> peak_read_time_ms;      // A decaying maximum over the recent reads.
+  std::optional<int64_t> overload_time_ms;       // See LedgerClient::get_overload_time_ms.
   std::set<std::string> reserve_run_ids;         // See LedgerClient::set_reserve_access.
   OperationQueue block_uploads;
   OperationQueue block_downloads;

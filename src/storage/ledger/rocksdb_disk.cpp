@@ -16,6 +16,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "storage/ledger/disk.h"
+#include "storage/ledger/incremental_compaction.h"
 #include "storage/ledger/table_salvage.h"
 #include "storage/ledger/write_sequence.h"
 
@@ -95,6 +96,10 @@ class RocksDbDisk final : public Disk {
         return replace_database();
       }
       check_status(status, "open");
+      if (sequence_.may_lack_unnumbered_writes()) {
+        reader.reset();
+        return replace_database();
+      }
     }
     open_database(std::move(reader));
   }
@@ -162,6 +167,7 @@ class RocksDbDisk final : public Disk {
 
   void sync_writes() override {
     const auto lock = begin_access();
+    enable_fitting_compactions();
     if (write_status_.ok()) return check_status(sequence_.sync_writes(*database_), "sync");
     if (syncfs(open_file(path_, O_RDONLY).get()) != 0) throw_system_error("sync " + path_.string());
   }
@@ -184,6 +190,11 @@ class RocksDbDisk final : public Disk {
     const auto lock = begin_access();
     const rocksdb::Slice begin(begin_key);
     const rocksdb::Slice end(end_key);
+    flush_buffers();
+    if (!can_compact_level_0(*database_)) {
+      check_status(compact_level_0_incrementally(*database_), "compact");
+    }
+    enable_fitting_compactions();
     rocksdb::CompactRangeOptions options;
     options.exclusive_manual_compaction = false;
     options.allow_write_stall = true;  // Otherwise it waits for compactions that may never fit.
@@ -205,6 +216,15 @@ class RocksDbDisk final : public Disk {
     return table_bytes + get_property(rocksdb::DB::Properties::kCurSizeAllMemTables);
   }
 
+  void flush_excess_buffers(uint64_t max_live_bytes) override {
+    if (get_live_bytes() <= max_live_bytes ||
+        get_property(rocksdb::DB::Properties::kLiveSstFilesSize) > max_live_bytes) {
+      return;
+    }
+    const auto lock = begin_access();
+    flush_buffers();
+  }
+
   FreeSpace get_free_space() override {
     const auto subtract_bytes = [](uint64_t total, uint64_t part) {
       return total - std::min(total, part);
@@ -221,6 +241,18 @@ class RocksDbDisk final : public Disk {
   }
 
  private:
+  // This and the next method need begin_access.
+  void flush_buffers() {
+    rocksdb::FlushOptions options;
+    options.allow_write_stall = true;
+    check_status(write_status_.ok() ? database_->Flush(options) : write_status_, "flush");
+  }
+
+  void enable_fitting_compactions() {
+    if (!defers_compactions_ || !can_compact_level_0(*database_)) return;
+    defers_compactions_ = !database_->EnableAutoCompaction({database_->DefaultColumnFamily()}).ok();
+  }
+
   uint64_t get_property(const std::string& name) {
     const auto lock = begin_access();
     uint64_t value = 0;
@@ -281,7 +313,11 @@ class RocksDbDisk final : public Disk {
     check_status(sequence_.load_sequence(reader.get()), "open");
     std::filesystem::create_directories(path_);
     rocksdb::DB* database = nullptr;
-    write_status_ = rocksdb::DB::Open(make_store_options(), path_, &database);
+    rocksdb::Options options = make_store_options();
+    // A compaction that does not fit fills the disk, and then stops all others.
+    options.disable_auto_compactions = reader && !can_compact_level_0(*reader);
+    write_status_ = rocksdb::DB::Open(options, path_, &database);
+    defers_compactions_ = write_status_.ok() && options.disable_auto_compactions;
     if (write_status_.IsNoSpace() && reader) {
       database_ = std::move(reader);
       return;
@@ -321,7 +357,8 @@ class RocksDbDisk final : public Disk {
   std::shared_mutex mutex_;  // Held exclusively while database_ is replaced.
   std::unique_ptr<rocksdb::DB> database_;
   WriteSequence sequence_;
-  rocksdb::Status write_status_;              // If not OK, why database_ is read-only.
+  rocksdb::Status write_status_;  // If not OK, why database_ is read-only.
+  std::atomic<bool> defers_compactions_ = false;
   std::atomic<bool> has_read_error_ = false;  // Since the store was last opened.
   bool is_read_error_damage_ = false;         // A read error preceded that opening.
 };

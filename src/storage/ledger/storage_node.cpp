@@ -220,7 +220,8 @@ class StorageNode::Service {
     }
     commit_write({.run_id = request.run_id(),
                   .object = std::move(*request.mutable_object()),
-                  .may_use_reserve = request.may_use_reserve()},
+                  .may_use_reserve = request.may_use_reserve(),
+                  .is_write_back = request.is_write_back()},
                  respond);
   }
 
@@ -344,7 +345,7 @@ class StorageNode::Service {
     return response;
   }
 
-  void report_status(v1::StorageStatusRequest&,
+  void report_status(v1::StorageStatusRequest& request,
                      const Callback<v1::StorageStatusResponse>& respond) {
     if (!incarnation_) return respond(make_status_response());
     LocalReplica& replica = incarnation_->replica;
@@ -366,7 +367,10 @@ class StorageNode::Service {
       respond(std::move(response));
     };
     replica.read_store<Measurement>(
-        [](const ObjectStore& store) { return Measurement(store.get_usage(), store.is_full()); },
+        [max_bytes = request.max_retained_bytes()](const ObjectStore& store) {
+          if (max_bytes > 0) store.flush_excess_buffers(max_bytes);
+          return Measurement(store.get_usage(), store.is_full());
+        },
         on_usage);
   }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 
 namespace heddle {
 namespace {
@@ -29,7 +30,38 @@ uint64_t read_synced_number(const std::filesystem::path& path) {
   return text == format_synced_number(number) ? number : 0;
 }
 
+// A record never crosses a block boundary, and RocksDB reports a wrong length in any full block.
+bool ends_within_record(const std::filesystem::path& path) {
+  constexpr size_t kLogBlockBytes = 32'768;
+  constexpr size_t kHeaderBytes = 7;  // A checksum of 4 bytes, a length of 2, and a type.
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  lseek(file.get(), -static_cast<off_t>(std::filesystem::file_size(path) % kLogBlockBytes),
+        SEEK_END);
+  const std::string block = read_descriptor(file.get(), path.native());
+  size_t offset = 0;
+  while (offset + kHeaderBytes <= block.size()) {
+    uint16_t length = 0;
+    std::memcpy(&length, &block[offset + 4], sizeof length);
+    offset += kHeaderBytes + length;
+  }
+  return offset != block.size();
+}
+
 }  // namespace
+
+bool WriteSequence::may_lack_unnumbered_writes() const {
+  if (!detects_rollback_ || synced_number_ > 0 || read_synced_number(path_) > 0) return false;
+  const std::filesystem::path directory = path_.parent_path();
+  bool has_log = false;
+  for (const auto& file : std::filesystem::directory_iterator(directory)) {
+    if (file.path().extension() != ".log") continue;
+    if (ends_within_record(file.path())) return true;
+    has_log = true;
+  }
+  const std::string manifest_line = read_file(directory / "CURRENT");
+  return !has_log ||
+         ends_within_record(directory / manifest_line.substr(0, manifest_line.find('\n')));
+}
 
 rocksdb::Status WriteSequence::load_sequence(rocksdb::DB* database) {
   std::vector<uint64_t> numbers;

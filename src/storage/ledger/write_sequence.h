@@ -24,6 +24,10 @@ class WriteSequence {
   // Continues the sequence of `database`, which is null for a store that does not exist. Returns
   // Corruption if it has lost a write. No other call may be concurrent with this or the next one.
   rocksdb::Status load_sequence(rocksdb::DB* database);
+  // Whether an existing store that must detect a rollback has no synced number, as those of earlier
+  // releases, and its files allow that it has lost writes: it has no write-ahead log, or that or
+  // the MANIFEST ends within a record.
+  bool may_lack_unnumbered_writes() const;
   // Forgets the writes to a store that has been moved aside.
   void reset_sequence() { synced_number_ = 0; }
 

@@ -65,6 +65,18 @@ TEST(RocksDbDiskTest, KeepsObjectsAcrossReopeningAndReleasesDeletedSpace) {
   EXPECT_EQ(store.read_objects(request).objects_size(), 1);
 }
 
+TEST(RocksDbDiskTest, UncompressedWriteBuffersExceedNoLimit) {
+  constexpr uint64_t kLimitBytes = 500'000;
+  const TemporaryDirectory directory;
+  const std::shared_ptr<Disk> disk = make_rocksdb_disk(directory.get_path());
+  disk->open_store();
+  disk->write_batch({{.key = "a", .value = std::string(2 * kLimitBytes, 'x')}});
+  disk->flush_excess_buffers(100 * kLimitBytes);
+  EXPECT_GT(disk->get_live_bytes(), kLimitBytes);
+  disk->flush_excess_buffers(kLimitBytes);
+  EXPECT_LT(disk->get_live_bytes(), kLimitBytes);
+}
+
 TEST(RocksDbDiskTest, TwoRunsAddTheSameNewBlockInOneCommit) {
   const TemporaryDirectory directory;
   ObjectStore store(make_rocksdb_disk(directory.get_path()));

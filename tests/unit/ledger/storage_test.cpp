@@ -362,6 +362,28 @@ TEST(StorageTest, RefreshOfAnOverloadedRunIsPromptAndIncludesAcknowledgedChunks)
   EXPECT_GT(acknowledged_count, 0U);
 }
 
+TEST(StorageTest, RefreshOfAnOverloadedRunEndsWhileANodeIsDown) {
+  StorageCluster cluster(3);
+  cluster.node_options.max_queued_bytes = 200'000;
+  for (size_t index = 0; index < 3; ++index) cluster.start_node(index);
+  cluster.simulation.run_for(5'000);
+  cluster.simulation.isolate_node(cluster.names[2]);
+  for (size_t index = 0; index < 2; ++index) {
+    cluster.get_process(index).max_blocking_delay_us = 50'000;
+  }
+  std::function<void(int)> upload_chunk = [&](int number) {
+    cluster.ledger.put_chunk(make_numbered_chunk(number), [&, number](const Result<>& result) {
+      if (!result.is_ok()) upload_chunk(number);
+    });
+  };
+  for (int number = 0; number < 1'000; ++number) upload_chunk(number);
+  cluster.simulation.run_for(1'000);
+  ChunkFeed feed(cluster.ledger, "run", [] {});
+  const auto refresh = [&](auto on_done) { feed.refresh_entries(on_done); };
+  // A client waits this long for one coordinator.
+  EXPECT_TRUE(cluster.simulation.await_result<bool>(refresh, 5'000).is_ok());
+}
+
 TEST(StorageTest, SharesArtifactsUntilTheirLastRunIsDeleted) {
   StorageCluster cluster(3);
   Simulation& simulation = cluster.simulation;
