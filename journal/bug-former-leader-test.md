@@ -1,7 +1,10 @@
-# The fault of a former leader still has no proven test
+# The test of a former leader passed with its fault put back
 
-**Found by** the review of the tests (K46): the only directed test had passed with the fault put back, and was deleted.
+**Found by** the review of the tests (K46). Three replacements passed with the fault too.
 
-`RecoveryTest.AFormerLeaderDoesNotTruncateTheRetriesOfABlockedRange` is the new attempt. It, and two variants, also passed when the fault was linked back in,
-although it was not confirmed that the changed code ran. An independent reading expects it to fail, and notes that it does not assert that leadership returns
-to coordinator-0. Until it fails in a full build with the fault, only the simulation covers this.
+**Cause.** The last of them never reached the state. A worker keeps its events for a coordinator that is down, so the new leader learned of the earlier attempts and
+granted no retry. Also, a coordinator truncates only in its own partitions, and the short prefixes of program 0 belong to the leader.
+
+**Fix.** The test restarts the worker, uses program 1, and asserts that the new leader grants a retry.
+
+**Test.** `RecoveryTest.AFormerLeaderDoesNotTruncateTheRetriesOfABlockedRange`. It fails if `truncate_unplanned_leases` truncates the leases of every pass that is not open.

@@ -13,6 +13,6 @@ A stopped run whose seal keeps failing can be deleted, and its waiting clients g
 RocksDB's file sizes follow the reserve, and a store without any space opens read-only. A full node is `faulty`.
 
 **Cost.** Table files and write buffers have 16 MiB instead of 32; the effect on throughput was not measured. An object needs twice its size free.
-If no majority can catch up, `cancel` on a cluster stops the run but waits for its seal, as in an outage.
+If no majority can catch up, `cancel` stops the run and [ends without its report](bug-cancel-waits-for-seal.md).
 
 **Test.** `FullDiskTest`, the fault scenario `restart_with_full_disks`, and the last two tests of `test_local_storage_faults.py`.

@@ -210,7 +210,7 @@ def _check_replays(run):
 def _check_exit_codes(events, _runs):
     """A fault may make the cluster unavailable. Other checks cover verdicts and unknown runs.
 
-    Once `run` has started its run, it waits through 30 minutes of outage, which no fault reaches.
+    Once `run` has started its run, it waits through any outage.
     """
     for event in events["command"]:
         subcommand = event["subcommand"]

@@ -23,7 +23,7 @@ struct ClientOptions {
   // A request is retried on all nodes for this long, then fails with kUnavailable.
   int64_t timeout_ms = 10'000;
   // wait_for_run outlasts an outage of this length once a coordinator has answered.
-  int64_t reconnect_timeout_ms = 30 * 60'000;
+  int64_t reconnect_timeout_ms = INT64_MAX;
 };
 
 struct SubmittedProgram {
@@ -70,6 +70,9 @@ class Client {
   // Yields the sealed report. `on_progress` may be empty; it gets the status twice a second.
   void wait_for_run(const std::string& run_id, ProgressHandler on_progress,
                     Callback<RunReport> on_report);
+  // The same after cancel_run. Fails with the cause if an outage or the seal's failures last longer
+  // than options.timeout_ms.
+  void wait_for_cancelled_run(const std::string& run_id, Callback<RunReport> on_report);
 
   // Streams `heddle schedules` or `heddle unexplored` for the program request.program_name. The
   // client sets request.program_index and request.chunk_set_id.

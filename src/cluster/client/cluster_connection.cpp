@@ -18,6 +18,7 @@ RunReport decode_run_response(const v1::GetRunResponse& response) {
   if (!response.live_result().empty()) {
     report.result = decode_run_result(response.live_result());
     report.progress = decode_fields<RunProgress>(response.progress());
+    report.omits_bugs = response.omits_bugs();
   }
   report.result.programs.resize(report.run.programs.size());
   report.progress.programs.resize(report.run.programs.size());

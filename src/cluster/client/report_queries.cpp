@@ -27,6 +27,7 @@ struct RunWait {
   std::string run_id;
   Client::ProgressHandler on_progress;
   Callback<RunReport> on_report;
+  int64_t outage_timeout_ms = connection.options.reconnect_timeout_ms;
   // Initially that of the connection, which has usually just submitted or changed the run.
   std::optional<int64_t> last_contact_time_ms = connection.last_contact_time_ms;
   bool has_seen_run = false;
@@ -39,8 +40,7 @@ void poll_run(const std::shared_ptr<RunWait>& wait) {
     const bool is_outage =
         !report.is_ok() && report.get_error().get_code() == ErrorCode::kUnavailable;
     if (!is_outage || !wait->last_contact_time_ms ||
-        connection.scope.get_time_ms() - *wait->last_contact_time_ms >
-            connection.options.reconnect_timeout_ms) {
+        connection.scope.get_time_ms() - *wait->last_contact_time_ms > wait->outage_timeout_ms) {
       return wait->on_report(std::move(report));
     }
     connection.scope.post_jittered_task(kProgressIntervalMs, [wait] { poll_run(wait); });
@@ -138,7 +138,9 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
 
   void read_chunks(const RunReport& report) {
     report_ = report;
-    if (kind_ == QueryKind::kStatus) return query_run(0, false, &ResultQuery::use_live_result);
+    if (kind_ == QueryKind::kStatus && !report.omits_bugs) {
+      return query_run(0, false, &ResultQuery::use_live_result);
+    }
     create_verifier().refresh_chunks(bind_step<bool>([this](bool is_current) {
       if (!is_current) return finish_query(make_catch_up_error());
       query_run(0, false, &ResultQuery::use_live_result);
@@ -147,12 +149,15 @@ class ResultQuery : public std::enable_shared_from_this<ResultQuery> {
 
   void use_live_result(const RunReport& current) {
     if (!report_ || report_->run.generation != current.run.generation) return read_result();
-    if (kind_ == QueryKind::kStatus) return finish_query(*report_);
+    if (kind_ == QueryKind::kStatus && !report_->omits_bugs) return finish_query(*report_);
     if (kind_ == QueryKind::kListing) return stream_listing(**verifier_);
-    (*verifier_)->build_exact_result(bind_step<RunResult>([this](RunResult result) {
+    const Callback<RunResult> on_result = bind_step<RunResult>([this](RunResult result) {
       report_->result = std::move(result);
+      report_->omits_bugs = false;
       finish_query(*report_);
-    }));
+    });
+    kind_ == QueryKind::kStatus ? (*verifier_)->build_live_result(on_result)
+                                : (*verifier_)->build_exact_result(on_result);
   }
 
   void use_stored_result(RunReport report) {
@@ -202,6 +207,19 @@ void Client::wait_for_run(const std::string& run_id, ProgressHandler on_progress
                           Callback<RunReport> on_report) {
   poll_run(std::make_shared<RunWait>(
       RunWait{*connection_, run_id, std::move(on_progress), std::move(on_report)}));
+}
+
+void Client::wait_for_cancelled_run(const std::string& run_id, Callback<RunReport> on_report) {
+  const auto explain_outage = [on_report = std::move(on_report)](Result<RunReport> report) {
+    if (report.is_ok() || report.get_error().get_code() != ErrorCode::kUnavailable) {
+      return on_report(std::move(report));
+    }
+    on_report(Error(ErrorCode::kUnavailable, std::string(report.get_error().what()) +
+                                                 "; the run has stopped: `heddle wait` waits for "
+                                                 "its report, and `heddle delete` discards it"));
+  };
+  poll_run(std::make_shared<RunWait>(
+      RunWait{*connection_, run_id, {}, explain_outage, connection_->options.timeout_ms}));
 }
 
 void Client::stream_listing(const std::string& run_id, ListingRequest request, Callback<> on_done) {

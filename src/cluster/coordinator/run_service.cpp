@@ -16,17 +16,30 @@ constexpr size_t kMaxActiveRunCount = 256;
 constexpr size_t kMaxWaitingQueryCount = 4'096;
 constexpr int64_t kMaxQueryWaitMs = 10'000;
 constexpr size_t kMaxLiveOutputBytes = size_t{4} << 20;
+constexpr size_t kMaxLiveResultBytes = size_t{16} << 20;
 
 // A live result must fit in one message. Reports are read from storage, and have every output.
-void limit_bug_outputs(RunResult& result) {
-  size_t output_bytes = 0;
+void set_live_result(RunResult result, v1::GetRunResponse& response) {
+  std::vector<std::vector<BugGroup>*> bug_lists;
   for (ProgramResult& program : result.programs) {
-    for (auto* groups : {&program.bugs, &program.timing_assumptions}) {
-      for (BugGroup& bug : *groups) {
-        output_bytes += bug.output.size();
-        if (output_bytes > kMaxLiveOutputBytes) bug.output.clear();
-      }
+    bug_lists.insert(bug_lists.end(), {&program.bugs, &program.timing_assumptions});
+  }
+  size_t output_bytes = 0;
+  size_t max_bug_count = 0;
+  for (std::vector<BugGroup>* bugs : bug_lists) {
+    max_bug_count = std::max(max_bug_count, bugs->size());
+    for (BugGroup& bug : *bugs) {
+      output_bytes += bug.output.size();
+      if (output_bytes > kMaxLiveOutputBytes) bug.output.clear();
     }
+  }
+  response.set_live_result(encode_run_result(result));
+  while (response.live_result().size() > kMaxLiveResultBytes && max_bug_count > 0) {
+    max_bug_count /= 1 + response.live_result().size() / kMaxLiveResultBytes;
+    for (std::vector<BugGroup>* bugs : bug_lists)
+      bugs->resize(std::min(bugs->size(), max_bug_count));
+    response.set_omits_bugs(true);
+    response.set_live_result(encode_run_result(result));
   }
 }
 
@@ -269,8 +282,7 @@ void RunService::answer_running_query(uint64_t query_id) {
     RunProgress progress = estimate_progress(run, context_.scheduler.get_fair_slot_count(run));
     progress.cluster_slot_count = context_.scheduler.get_slot_count();
     v1::GetRunResponse response = make_run_response(run.get_info());
-    limit_bug_outputs(result.get_value());
-    response.set_live_result(encode_run_result(result.get_value()));
+    set_live_result(std::move(result.get_value()), response);
     response.set_progress(encode_fields(progress));
     finish_query(query_id, std::move(response));
   });

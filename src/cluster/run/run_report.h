@@ -54,6 +54,7 @@ struct RunReport {
   RunProgress progress;  // Has default values once the run is sealed.
   // If the run has a baseline, the bugs that each program had in it. Progress reports lack this.
   std::optional<RunResult> baseline;
+  bool omits_bugs = false;  // As in GetRunResponse. Of a Client's reports, only progress has this.
 
   // Returns the bugs and the timing assumptions. Throws as find_program_index does.
   std::vector<BugGroup> list_bug_groups(const std::string& program_name) const {

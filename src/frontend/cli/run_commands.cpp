@@ -119,8 +119,8 @@ ExitCode execute_wait(const Arguments& arguments) {
 ExitCode execute_cancel(const Arguments& arguments) {
   Connection connection = open_connection(arguments);
   connection.call_client(&Client::cancel_run, arguments.run_id);
-  print_status(arguments,
-               connection.call_client<RunReport>(&Client::wait_for_run, arguments.run_id, nullptr));
+  print_status(arguments, connection.call_client<RunReport>(&Client::wait_for_cancelled_run,
+                                                            arguments.run_id));
   return ExitCode::kSuccess;
 }
 

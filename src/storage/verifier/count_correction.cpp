@@ -137,10 +137,10 @@ void CountCorrection::correct_counts(ProgramResult& result) const {
   }
 }
 
-void CountCorrection::adopt_audit(const ProgramResult& audited) {
-  for (const DivergedPrefix& diverged : audited.divergences) {
-    diverged_subtrees_.insert(get_subtree_range(diverged.prefix));
-  }
+void CountCorrection::adopt_audit(const ProgramResult& audited,
+                                  const std::vector<Prefix>& diverged_prefixes) {
+  for (const Prefix& prefix : diverged_prefixes)
+    diverged_subtrees_.insert(get_subtree_range(prefix));
   std::erase_if(uncovered_ancestors_,
                 [this](const auto& entry) { return diverged_subtrees_.contains(entry.first); });
   for (uint32_t count = 0; count < audited.schedule_counts_by_preemptions.size(); ++count) {

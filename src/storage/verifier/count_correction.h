@@ -57,8 +57,8 @@ class CountCorrection {
   // These two require a current correction. The first sets the schedule counts of `result`.
   void correct_counts(ProgramResult& result) const;
   // Makes the corrected counts equal those of `audited`, which is of the same chunks. From then on,
-  // the subtrees of its listed divergences add nothing.
-  void adopt_audit(const ProgramResult& audited);
+  // the subtrees of `diverged_prefixes` add nothing.
+  void adopt_audit(const ProgramResult& audited, const std::vector<Prefix>& diverged_prefixes);
 
  private:
   bool is_covered_below(PassId pass, const auto& key_or_range) const;

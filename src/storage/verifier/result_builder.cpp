@@ -49,7 +49,7 @@ void ResultBuilder::finish_live_result(const ProgramResult& summarized,
                             start_time_ms = scope_.get_time_ms()](ProgramResult audited) {
     const int64_t end_time_ms = scope_.get_time_ms();
     audit_expiry_time_ms_ = end_time_ms + kAuditReuseFactor * (end_time_ms - start_time_ms);
-    coverage_.get_correction().adopt_audit(audited);
+    coverage_.get_correction().adopt_audit(audited, audit_.diverged_prefixes);
     on_result(std::move(audited));
   };
   run_audit(chain_callback<ProgramResult>(on_result, adopt_audit));

@@ -121,7 +121,9 @@ void TreeAuditor::add_unexplored_record(const EncodedRecord& record,
     listing_->write_unexplored(record.prefix,
                                divergence ? UnexploredState::kDiverged : UnexploredState::kBlocked);
   }
-  if (divergence && ++result_.counts.divergence_count <= kMaxListedDivergences) {
+  if (!divergence) return;
+  result_.diverged_prefixes.push_back(record.prefix);
+  if (++result_.counts.divergence_count <= kMaxListedDivergences) {
     result_.counts.divergences.push_back({record.prefix, std::move(*divergence)});
   }
 }

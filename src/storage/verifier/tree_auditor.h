@@ -1,5 +1,6 @@
 // The definition of coverage. The auditor receives all stored records of a program in key order,
-// and knows nothing of chunks, ranges or passes. Its memory is proportional to the tree's depth.
+// and knows nothing of chunks, ranges or passes. Its memory is proportional to the tree's depth
+// and to the number of divergences.
 #pragma once
 
 #include <map>
@@ -20,6 +21,7 @@ class ListingWriter;
 struct AuditResult {
   ProgramResult counts;  // Without the fields that ProgramCoverage::make_result sets.
   Tally tally;
+  std::vector<Prefix> diverged_prefixes;  // All of them; `counts` lists only the first.
 };
 
 class TreeAuditor {

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "cluster/run/control_protocol.h"
 #include "unit/coordinator/report_checks.h"
 
 namespace heddle {
@@ -73,6 +74,35 @@ TEST(RecoveryTest, WaitingOutlastsAnOutageThatBeginsJustAfterTheSubmission) {
   expect_complete(cluster.wait_for_run(run_id), kTinyCount);
 }
 
+TEST(RecoveryTest, WaitingOutlastsAnOutageOfTwoHours) {
+  SimulatedCluster cluster({.storage_count = 1, .coordinator_count = 1, .worker_count = 0});
+  const std::string run_id = cluster.submit_run({kTinyProgram});
+  cluster.crash_node("coordinator-0");
+  cluster.simulation.isolate_node("client");
+  cluster.simulation.schedule_event(7'200'000'000, [&] {
+    cluster.simulation.heal_network();
+    for (const char* name : {"coordinator-0", "worker-0"}) cluster.start_node(name);
+  });
+  const auto wait = std::bind_front(&Client::wait_for_run, &cluster.get_client(), run_id, nullptr);
+  expect_complete(cluster.simulation.await_result<RunReport>(wait, 7'300'000).get_value(),
+                  kTinyCount);
+}
+
+TEST(RecoveryTest, AWorkerServesOtherRunsWhileOneOverloadsTheStorage) {
+  SimulatedCluster cluster({.worker_count = 1});
+  const std::string run_id = cluster.submit_run({kLargeProgram});
+  cluster.simulation.observe_call = [&](const ObservedCall& call) {
+    if (call.source == "worker-0" && call.path.ends_with("PutChunk") &&
+        call.request.find(run_id) != std::string::npos) {
+      call.response = Error(ErrorCode::kUnavailable, std::string(kOverloadMessage));
+    }
+  };
+  cluster.simulation.run_for(15'000);
+  ASSERT_EQ(cluster.get_cluster_status().workers.at(0).health, WorkerHealth::kHealthy);
+  const RunReport report = cluster.wait_for_run(cluster.submit_run({kTinyProgram}));
+  expect_complete(report, kTinyCount);
+}
+
 TEST(RecoveryTest, WaitingOutlastsAnOutageBeforeTheBaselineIsRead) {
   SimulatedCluster cluster;
   Simulation& simulation = cluster.simulation;
@@ -141,11 +171,33 @@ TEST(RecoveryTest, AFormerLeaderDoesNotTruncateTheRetriesOfABlockedRange) {
     execution.record = {.blocked_cause = "unsupported operation"};
   };
   cluster.crash_node("coordinator-0");
-  const std::string run_id = cluster.submit_run({program});
-  ASSERT_TRUE(cluster.simulation.run_until([&] { return failure_counts[1] > 20; }, 3'600'000));
+  // A coordinator truncates only in its own partitions. The short prefixes of program 1, unlike
+  // those of program 0, will belong to the former leader.
+  const std::string run_id = cluster.submit_run({{kTinyProgram.model, {0, 1}}, program});
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return failure_counts[1] > 0; }, 3'600'000));
+  std::set<uint64_t> retry_lease_ids;
+  size_t truncation_count = 0;
+  cluster.simulation.observe_call = [&](const ObservedCall& call) {
+    if (call.path != kHeartbeatMethod.path || !call.response.is_ok()) return;
+    const auto commands =
+        parse_message<v1::HeartbeatResponse>(call.response.get_value()).get_value();
+    for (const v1::GrantCommand& grant : commands.grants()) {
+      if (call.destination == "coordinator-0" && grant.lease().pass() == 0) {
+        retry_lease_ids.insert(grant.lease().lease_id());
+      }
+    }
+    for (const v1::TruncateCommand& truncation : commands.truncations()) {
+      truncation_count += retry_lease_ids.count(truncation.lease_id());
+    }
+  };
+  // Without the restart, the worker would report its attempts to the new leader, which then makes
+  // none.
+  cluster.start_node("worker-0");
   cluster.start_node("coordinator-0");
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return !retry_lease_ids.empty(); }, 600'000));
+  ASSERT_FALSE(cluster.simulation.run_until([&] { return truncation_count > 0; }, 300'000));
   const RunReport report = cluster.wait_for_run(run_id);
-  EXPECT_EQ(report.run.seal.schedule_count,
+  EXPECT_EQ(report.result.programs[1].schedule_count,
             enumerate_synthetic_records(program.model, {1, 1}).size());
 }
 

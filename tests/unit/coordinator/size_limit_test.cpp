@@ -56,6 +56,33 @@ TEST_F(SizeLimitTest, AnOversizedRecordBlocksOnlyItsSubtree) {
             std::string::npos);
 }
 
+TEST_F(SizeLimitTest, TheStatusHasEveryBugIfTheyExceedOneResponse) {
+  constexpr size_t kBugCount = 20;
+  std::set<Prefix> failing_prefixes;
+  cluster_.get_environment("worker-0").change_execution = [&](Execution& execution) {
+    const Prefix& prefix = execution.record.prefix;
+    if (!failing_prefixes.contains(prefix)) return;
+    execution.record.findings = {
+        {Outcome::kAssertion, format_prefix(prefix), std::string(1 << 20, 'x')}};
+  };
+  for (size_t index = 1; index <= kBugCount; ++index)
+    failing_prefixes.insert(records_.at(index).prefix);
+  // Its retries keep the run from being sealed.
+  cluster_.get_environment("worker-0").is_unrunnable = [&](const Prefix& prefix) {
+    return prefix == records_.back().prefix;
+  };
+  cluster_.simulation.observe_call = [](const ObservedCall& call) {
+    if (!call.path.ends_with("GetRun")) return;
+    EXPECT_LT(call.response.get_value().size(), kBugCount << 20);
+  };
+  const std::string run_id = cluster_.submit_run({program_});
+  cluster_.simulation.run_for(900);
+  const RunReport status = cluster_.get_status(run_id);
+  EXPECT_FALSE(status.run.is_sealed());
+  EXPECT_EQ(status.result.programs[0].bugs.size(), kBugCount);
+  EXPECT_EQ(status.result.programs[0].schedule_count, records_.size() - 1);
+}
+
 TEST_F(SizeLimitTest, ARefusedChunkBlocksItsRange) {
   for (const RunOptions& options : {RunOptions{}, RunOptions{.sample = SampleSpec{20}}}) {
     const RunReport report = explore_program(

@@ -1,4 +1,6 @@
 // A cluster whose storage nodes are full or exceed the retention limit.
+#include <gtest/gtest-spi.h>
+
 #include "unit/coordinator/report_checks.h"
 
 namespace heddle {
@@ -140,6 +142,34 @@ TEST_F(FullDiskTest, NodesThatLackChunksSealNothingButServeTheCatalog) {
   for (const StorageStatus& node : cluster.get_cluster_status().storage_nodes) {
     EXPECT_TRUE(node.is_caught_up && node.available_bytes > 0) << node.node_name;
   }
+}
+
+TEST_F(FullDiskTest, CancellingEndsWithTheCauseIfTheRunCannotBeSealed) {
+  fill_disks_and_restart(0);
+  cluster.cancel_run(running_id);
+  const auto wait =
+      std::bind_front(&Client::wait_for_cancelled_run, &cluster.get_client(), running_id);
+  const Result<RunReport> report = cluster.simulation.await_result<RunReport>(wait, 30'000);
+  ASSERT_FALSE(report.is_ok());
+  const std::string message = report.get_error().what();
+  EXPECT_NE(message.find("the disk is full"), std::string::npos) << message;
+  EXPECT_NE(message.find("the run has stopped"), std::string::npos) << message;
+
+  for (const std::string& name : cluster.storage_names)
+    cluster.get_disk(name).set_capacity(1 << 30, 0);
+  EXPECT_TRUE(cluster.simulation.await_result<RunReport>(wait).get_value().run.is_sealed());
+}
+
+// Expected failure. A chunk on one reachable node may or may not be on the lost node too.
+TEST_F(FullDiskTest, ARunningRunHasAReportWithOneNodeFullAndOneDown) {
+  cluster.simulation.run_for(3'000);
+  MemoryDisk& disk = cluster.get_disk("storage-0");
+  disk.set_capacity(disk.get_used_bytes(), 0);
+  cluster.simulation.run_for(10'000);
+  cluster.crash_node("storage-1");
+  const auto report = std::bind_front(&Client::get_report, &cluster.get_client(), running_id);
+  const bool has_report = cluster.simulation.await_result<RunReport>(report, 30'000).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_report), "has_report");
 }
 
 }  // namespace

@@ -351,6 +351,28 @@ TEST(VerifierTest, LiveCountOfDivergedProgramGrowsBetweenAudits) {
   }
 }
 
+TEST(VerifierTest, LiveCountOmitsTheSubtreesOfUnlistedDivergences) {
+  const TreeLimits limits{.bound = 1};
+  const std::vector<Record> tree =
+      enumerate_synthetic_records({.thread_count = 2, .operation_count = 60}, limits);
+  const std::vector<Record> short_tree = [&] {
+    std::vector<Record> records = tree;
+    std::erase_if(records, [](const Record& record) { return record.prefix.size() > 2; });
+    return records;
+  }();
+  std::vector<Record> conflicting_tree = short_tree;
+  for (Record& record : conflicting_tree) record.fingerprint += record.preemption_count;
+  VerifiedRun run(limits);
+  run.put_range(short_tree, PassId{2, 1});
+  run.put_range(conflicting_tree, PassId{2, 1});
+  // A slow audit is reused for ten times as long.
+  run.cluster.client_node.max_blocking_delay_us = 1'000'000;
+  ASSERT_GT(run.build_live_result().divergence_count, kMaxListedDivergences);
+  run.cluster.client_node.max_blocking_delay_us = 50;
+  run.put_range(tree, 1);
+  EXPECT_EQ(run.build_live_result().schedule_counts_by_preemptions, ExpectedResult(run).counts);
+}
+
 TEST(VerifierTest, RealRecordSupersedesBlockedOne) {
   VerifiedRun run({.bound = 0});
   const KeyRange range{parse_prefix("2:2")};
