@@ -1,5 +1,6 @@
 """Programs that cannot be loaded get exit code 2 and a message that names the cause."""
 
+import os
 import re
 import shutil
 from pathlib import Path
@@ -33,6 +34,19 @@ def test_missing_and_malformed_executables(client, tmp_path, counter_program):
 def test_executable_that_was_only_linked_with_the_wrapper(client):
     plain_object = compile_text(EMPTY_PROGRAM, flags=("-c",), output_name="a.o", instrument=False)
     assert "no instrumented code" in get_load_error(client, "--", compile_program(plain_object))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for chown")
+def test_root_loads_a_library_from_the_private_directory_of_another_user(client, tmp_path):
+    directory = tmp_path / "private"
+    directory.mkdir(mode=0o700)
+    for path, value in ((directory, 1), (tmp_path, 2)):
+        library = compile_text(f"int value = {value};", flags=("-shared", "-fPIC"))
+        shutil.copy(library, path / "libvalue.so")
+    os.chown(directory, 12345, 12345)
+    flags = (f"-L{tmp_path}", "-lvalue", f"-Wl,-rpath,{directory}:{tmp_path}")
+    binary = compile_text("extern int value; int main(void) { return value != 1; }", flags=flags)
+    assert client.explore_program(binary).exit_code == 0
 
 
 def test_missing_shared_library(client, tmp_path):

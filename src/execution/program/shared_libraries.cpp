@@ -75,7 +75,8 @@ LoaderTrace run_loader(const LibraryQuery& query,
        .descriptors = {{STDOUT_FILENO, writer.get()}, {STDERR_FILENO, writer.get()}},
        .readable_paths = {readable_paths.begin(), readable_paths.end()},
        .working_directory = std::filesystem::absolute(query.working_directory / "."),
-       .has_fixed_addresses = false});
+       .has_fixed_addresses = false,
+       .keeps_read_capability = true});
   writer.reset();
   std::istringstream lines(
       read_descriptor(reader.get(), "the dynamic loader's output", kMaxLoaderOutputBytes));

@@ -99,7 +99,11 @@ struct Launch {
       check_result(prctl(PR_SET_SECUREBITS, SECBIT_NOROOT), "get fixed addresses as root",
                    "permit ptrace of child processes, grant CAP_SETPCAP, or use another user");
     }
+    const uint32_t kept_mask = options.keeps_read_capability
+                                   ? capabilities[0].permitted & CAP_TO_MASK(CAP_DAC_READ_SEARCH)
+                                   : 0;
     capabilities = {};
+    capabilities[0].permitted = capabilities[0].effective = kept_mask;
     check_result(syscall(SYS_capset, &header, capabilities.data()), "drop capabilities");
     check_result(syscall(SYS_landlock_restrict_self, ruleset.get(), 0), "apply Landlock rules",
                  kSandboxRemedy);

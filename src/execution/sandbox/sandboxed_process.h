@@ -22,6 +22,9 @@ struct SandboxOptions {
   std::filesystem::path working_directory;
   bool permits_debugger = false;  // Lets the caller's other children attach under Yama.
   bool has_fixed_addresses = true;
+  // Keeps root's CAP_DAC_READ_SEARCH, so that the process can open all `readable_paths` that the
+  // caller can.
+  bool keeps_read_capability = false;
 };
 
 struct ProcessExit {
