@@ -1,6 +1,6 @@
 # A worker stored wrong records until it noticed silent damage
 
-**Found by** the author of bug-damaged-worker-files.md, by reading.
+**Found by** the author of bug-damaged-worker-files.md, by reading. The fourth independent tester of the cluster then showed the shared segments (find 2).
 
 **Symptom.** After damage that changed no inode and caused no new bug, chunks were sent until the next periodic comparison. A slot with intact
 files could also import segments of a slot with a damaged copy, and never notice.

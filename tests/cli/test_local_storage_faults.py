@@ -71,6 +71,15 @@ def test_lost_writes_of_an_earlier_release_are_reported(
         assert client.read_report("report", run.run_id).report == run.report
 
 
+def test_baseline_with_a_lost_chunk_is_explored_again(client, counter_program, store_directory):
+    baseline = client.explore_program(counter_program, 2, 2)
+    keys = [f"d{baseline.run_id}/{tag}" for tag in "cd"]
+    subprocess.run(["ldb", f"--db={store_directory}", "deleterange", *keys], check=True)
+    run = client.explore_program(counter_program, 2, 2, options=["--baseline=latest"])
+    assert run.get_program()["reused_from"] is None
+    assert run.list_schedules() == client.explore_program(counter_program, 2, 2).list_schedules()
+
+
 def test_backup_over_a_newer_log_is_reported(client, counter_program, store_directory, tmp_path):
     client.explore_program(counter_program, 2, 1)
     shutil.copytree(store_directory, tmp_path / "backup")

@@ -95,7 +95,7 @@ def test_damage_during_a_run(cluster, arguments, damage_files):
     assert (program["bugs"], program["divergence_count"], program["blocked"]) == ([], 0, [])
 
 
-@pytest.mark.parametrize("damage_files", [damage_libc, remove_cached_files])
+@pytest.mark.parametrize("damage_files", [damage_libc, remove_cached_files, shutil.rmtree])
 def test_damage_between_runs(cluster, arguments, damage_files):
     assert cluster.client.read_report("run", "--bound", 0, *arguments).exit_code == 0
     damage_files(cluster.directory / "worker-0/data")

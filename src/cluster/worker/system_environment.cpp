@@ -2,6 +2,7 @@
 
 #include <link.h>
 #include <malloc.h>
+#include <sys/stat.h>
 
 #include <ctime>
 
@@ -41,7 +42,9 @@ class DirectoryStore final : public FileStore {
     return heddle::read_file(directory_ / name);
   }
   void write_file(const std::string& name, std::string_view bytes) override {
-    std::filesystem::create_directory(directory_);  // It may have been removed.
+    // Either directory may have been removed.
+    mkdir(directory_.parent_path().c_str(), S_IRWXU);
+    std::filesystem::create_directory(directory_);
     write_file_atomically(directory_ / name, bytes, file_mode_);
   }
   void remove_file(const std::string& name) override { std::filesystem::remove(directory_ / name); }

@@ -237,7 +237,9 @@ class StorageNode::Service {
     const auto on_writes = [this, respond,
                             count = request.chunk_ids_size()](std::vector<StoreWrite> writes) {
       if (std::cmp_equal(writes.size(), count)) return commit_writes(std::move(writes), respond);
-      respond(Error(ErrorCode::kUnavailable, "a chunk of the baseline is not stored here"));
+      // Only a node with peers may still receive the chunk.
+      respond(Error(names_.size() > 1 ? ErrorCode::kUnavailable : ErrorCode::kNotFound,
+                    "a chunk of the baseline is not stored here"));
     };
     replica.read_store<std::vector<StoreWrite>>(
         [request](const ObjectStore& store) { return prepare_chunk_copies(store, request); },

@@ -10,74 +10,86 @@ namespace heddle {
 namespace {
 
 constexpr size_t kSalvageBatchBytes = size_t{16} << 20;
+constexpr size_t kMaxKeyBytes = 256;
 
 // Returns false if `read` encountered damaged data, and throws its other errors.
 bool attempt_read(const std::function<void()>& read) {
   const Result<> result = capture_result(read);
   if (result.is_ok()) return true;
   if (result.get_error().get_code() != ErrorCode::kCorruptData) throw Error(result.get_error());
-  log_warning("salvage skips damaged data", {{"error", result.get_error().what()}});
   return false;
+}
+
+// Returns the lowest key above `failed_key`, with its first byte, at which a scan can start, or
+// `end_key`. The keys of a damaged block are unknown, so each byte is found by a binary search.
+std::string find_readable_key(DiskReader& damaged, const std::string& failed_key,
+                              const std::string& end_key) {
+  const auto is_readable = [&](const std::string& key) {
+    return key > failed_key && attempt_read([&] {
+             damaged.scan_range(key, end_key,
+                                [](std::string_view, std::string_view) { return false; });
+           });
+  };
+  for (std::string key = failed_key.substr(0, 1); key.size() < kMaxKeyBytes;) {
+    int byte = UINT8_MAX;
+    for (int step = 128; step > 0; step /= 2) {
+      if (is_readable(key + static_cast<char>(byte - step) + '\xff')) byte -= step;
+    }
+    key += static_cast<char>(byte);
+    if (is_readable(key)) return key;
+  }
+  return end_key;
+}
+
+// As scan_range, for keys with one first byte, but it continues behind damaged data.
+void scan_intact_range(DiskReader& damaged, std::string begin_key, const std::string& end_key,
+                       const DiskReader::ScanVisitor& visit) {
+  while (begin_key < end_key) {
+    std::string last_key = begin_key;
+    const auto visit_entry = [&](std::string_view key, std::string_view value) {
+      last_key = key;
+      return visit(key, value);
+    };
+    if (attempt_read([&] { damaged.scan_range(begin_key, end_key, visit_entry); })) return;
+    log_warning("salvage skips damaged data", {{"after_key", last_key}});
+    begin_key = find_readable_key(damaged, last_key, end_key);
+  }
 }
 
 std::vector<StoreWrite> read_deletions(DiskReader& damaged) {
   std::vector<StoreWrite> deletions;
-  attempt_read([&] {
-    damaged.scan_range("r", "s", [&](std::string_view, std::string_view value) {
-      v1::StoredRunState run;
-      if (run.ParseFromString(std::string(value)) && run.is_deleted()) {
-        deletions.push_back({.run_id = run.run_id()});
-      }
-      return true;
-    });
+  scan_intact_range(damaged, "r", "s", [&](std::string_view, std::string_view value) {
+    v1::StoredRunState run;
+    if (run.ParseFromString(std::string(value)) && run.is_deleted()) {
+      deletions.push_back({.run_id = run.run_id()});
+    }
+    return true;
   });
   return deletions;
 }
 
 std::vector<StoreWrite> read_catalog_records(DiskReader& damaged) {
   std::vector<StoreWrite> writes;
-  attempt_read([&] {
-    damaged.scan_range("k", "l", [&](std::string_view, std::string_view value) {
-      v1::CatalogRecord record;
-      if (record.ParseFromString(std::string(value))) writes.push_back({.catalog_record = record});
-      return true;
-    });
+  scan_intact_range(damaged, "k", "l", [&](std::string_view, std::string_view value) {
+    v1::CatalogRecord record;
+    if (record.ParseFromString(std::string(value))) writes.push_back({.catalog_record = record});
+    return true;
   });
   return writes;
-}
-
-// Returns the first key of the first run that starts after `cursor`, or "".
-std::string find_next_run_key(DiskReader& damaged, const std::string& cursor) {
-  std::string next_key;
-  attempt_read([&] {
-    damaged.scan_range("r", "s", [&](std::string_view key, std::string_view) {
-      const std::string first_key = make_run_key(std::string(key.substr(1)), kReferenceTag);
-      if (first_key > cursor) next_key = first_key;
-      return next_key.empty();
-    });
-  });
-  return next_key;
 }
 
 // Reads the chunks and block references from `cursor` on, and advances it; to "" at the end.
 std::map<std::string, std::string> read_object_keys(DiskReader& damaged, std::string& cursor) {
   std::map<std::string, std::string> values;
-  std::string last_key;
   size_t byte_count = 0;
-  const bool is_intact = attempt_read([&] {
-    damaged.scan_range(cursor, "e", [&](std::string_view key, std::string_view value) {
-      last_key = key;
-      const char tag = parse_run_key(key).tag;
-      if (tag == kChunkTag || tag == kReferenceTag) values.emplace(key, value);
-      byte_count += tag == kReferenceTag ? kBlockBytes : value.size();
-      return byte_count < kSalvageBatchBytes;
-    });
-  });
-  if (last_key.empty()) {
-    cursor = is_intact ? "" : find_next_run_key(damaged, cursor);
-  } else {
-    cursor = is_intact ? last_key + '\0' : make_run_key(parse_run_key(last_key).run_id, kEndTag);
-  }
+  const auto visit_entry = [&](std::string_view key, std::string_view value) {
+    const char tag = parse_run_key(key).tag;
+    if (tag == kChunkTag || tag == kReferenceTag) values.emplace(key, value);
+    byte_count += tag == kReferenceTag ? kBlockBytes : value.size();
+    if (byte_count >= kSalvageBatchBytes) cursor = std::string(key) + '\0';
+    return cursor.empty();
+  };
+  scan_intact_range(damaged, std::exchange(cursor, ""), "e", visit_entry);
   return values;
 }
 

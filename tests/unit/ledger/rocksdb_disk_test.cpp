@@ -5,10 +5,12 @@
 
 #include <atomic>
 #include <random>
+#include <set>
 
 #include "base/file.h"
 #include "base/hash.h"
 #include "storage/ledger/object_store.h"
+#include "support/chunk_fixtures.h"
 
 namespace {
 
@@ -164,6 +166,41 @@ TEST(RocksDbDiskTest, ScanReportsDamageInTheFirstBlockOfALaterFile) {
   } catch (const Error& error) {
     EXPECT_EQ(error.get_code(), ErrorCode::kCorruptData) << error.what();
     EXPECT_GT(key_count, 0U);
+  }
+}
+
+TEST(RocksDbDiskTest, SalvageLosesOnlyTheDamagedBlocksOfATable) {
+  constexpr size_t kChunkCount = 9;
+  const TemporaryDirectory directory;
+  ObjectStore store(make_rocksdb_disk(directory.get_path()));
+  store.open_store(false);
+  std::vector<StoreWrite> writes;
+  for (uint32_t index = 0; index < kChunkCount; ++index) {
+    StoreWrite& write =
+        writes.emplace_back(make_random_block_write("run" + std::to_string(index / 3), index));
+    const Record record{
+        .findings = {{Outcome::kCrash, "a.c:1", write.object->content().substr(0, 10'000)}}};
+    write.object->set_kind(static_cast<uint32_t>(ObjectKind::kChunk));
+    write.object->set_content(build_chunk({record}, {write.run_id}));
+    write.object->set_id(compute_content_hash(write.object->content()));
+  }
+  store.commit_writes(writes);
+  store.open_store(false);
+  const std::set<size_t> damaged_indexes{0, 4};
+  for (const auto& file : std::filesystem::directory_iterator(directory.get_path() / "store")) {
+    if (file.path().extension() != ".sst") continue;
+    std::string bytes = read_file(file.path());
+    for (const size_t index : damaged_indexes) {
+      bytes.at(bytes.find(writes[index].object->content().substr(5'000, 16))) ^= 1;
+    }
+    write_file_atomically(file.path(), bytes);
+  }
+  store.open_store(true);
+  for (size_t index = 0; index < kChunkCount; ++index) {
+    EXPECT_NE(
+        store.has_object(writes[index].run_id, ObjectKind::kChunk, writes[index].object->id()),
+        damaged_indexes.contains(index))
+        << index;
   }
 }
 
