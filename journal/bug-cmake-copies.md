@@ -31,3 +31,7 @@ dependencies again and instrument an embedded GoogleTest.
 
 **Tests.** `tests/installation/test_cmake_copies.py` compares the commands that the compiler receives, for three generators.
 `test_arguments_and_environment_keep_their_text` is in `test_cmake.py`.
+
+**A deferred call** cannot add a directory, so it still overwrote the per-source definitions of a native target, as the developer of the fix noted. The
+shared property is now a generator expression that selects the value by target. `LANGUAGE` and `HEADER_FILE_ONLY` take none, so a conflict there is an
+error. The test is `test_deferred_call_keeps_the_source_properties_of_a_native_target`.

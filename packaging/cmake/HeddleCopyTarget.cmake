@@ -5,6 +5,41 @@
 # directory of its own; see CopyDirectory. The sources and link items are copied at the end of the
 # configuration, when the original has all of them.
 
+# Sets a property of the source `path` for `copy` alone. After a deferred call, the copy shares the
+# source properties of the caller's directory with that directory's own targets.
+function(_heddle_set_source_property copy path property value)
+  get_property(default SOURCE "${path}" TARGET_DIRECTORY ${copy} PROPERTY ${property})
+  if("${value}" STREQUAL "${default}")
+    return()
+  endif()
+  get_target_property(directory ${copy} BINARY_DIR)
+  get_directory_property(other_targets DIRECTORY "${directory}" BUILDSYSTEM_TARGETS)
+  list(REMOVE_ITEM other_targets ${copy})
+  if(other_targets AND property MATCHES "^COMPILE_|^INCLUDE_DIRECTORIES$")
+    string(MD5 key "${path} ${property}")
+    set_property(TARGET ${copy} PROPERTY HEDDLE_${key}_0 "${default}")
+    set_property(TARGET ${copy} PROPERTY HEDDLE_${key}_1 "${value}")
+    set(is_copy "$<STREQUAL:$<TARGET_PROPERTY:NAME>,${copy}>")
+    set(value "$<GENEX_EVAL:$<TARGET_PROPERTY:${copy},HEDDLE_${key}_${is_copy}>>")
+  elseif(property STREQUAL "OBJECT_DEPENDS")
+    list(APPEND value ${default})
+  elseif(property MATCHES "^(HEADER_FILE_ONLY|LANGUAGE)$")
+    # These take no generator expression.
+    foreach(other IN LISTS other_targets)
+      get_target_property(source_directory ${other} SOURCE_DIR)
+      get_property(sources TARGET ${other} PROPERTY SOURCES)
+      foreach(source IN LISTS sources)
+        cmake_path(ABSOLUTE_PATH source BASE_DIRECTORY "${source_directory}" NORMALIZE)
+        if(source STREQUAL path AND NOT other MATCHES "_heddle$")
+          message(FATAL_ERROR "${other} and ${copy} need different values of ${property} for "
+            "${path}; call heddle_add_test without cmake_language(DEFER).")
+        endif()
+      endforeach()
+    endforeach()
+  endif()
+  set_property(SOURCE "${path}" TARGET_DIRECTORY ${copy} PROPERTY ${property} "${value}")
+endfunction()
+
 # Sets `output` to `source` as an absolute path, and copies its properties to the copy's directory.
 function(_heddle_copy_source target copy source output)
   get_target_property(source_directory ${target} SOURCE_DIR)
@@ -27,10 +62,7 @@ function(_heddle_copy_source target copy source output)
                             GENERATED HEADER_FILE_ONLY INCLUDE_DIRECTORIES LANGUAGE OBJECT_DEPENDS
                             SKIP_PRECOMPILE_HEADERS SKIP_UNITY_BUILD_INCLUSION UNITY_GROUP)
     get_property(value SOURCE "${path}" TARGET_DIRECTORY ${target} PROPERTY ${property})
-    get_property(default SOURCE "${path}" TARGET_DIRECTORY ${copy} PROPERTY ${property})
-    if(NOT "${value}" STREQUAL "${default}")
-      set_property(SOURCE "${path}" TARGET_DIRECTORY ${copy} PROPERTY ${property} "${value}")
-    endif()
+    _heddle_set_source_property(${copy} "${path}" ${property} "${value}")
   endforeach()
   get_target_property(correction_files ${copy} HEDDLE_CORRECTION_FILES)
   set_property(SOURCE "${path}" TARGET_DIRECTORY ${copy} APPEND PROPERTY

@@ -234,3 +234,29 @@ def test_deferred_call_in_project_with_linter(tmp_path):
         "main.c": "int decrement(void); int main(void) { return decrement(); }",
     }
     check_project(tmp_path, files)
+
+
+def test_deferred_call_keeps_the_source_properties_of_a_native_target(tmp_path):
+    files = {
+        "CMakeLists.txt": """
+            cmake_minimum_required(VERSION 3.20)
+            project(Counter C)
+            enable_testing()
+            find_package(Heddle REQUIRED)
+            cmake_language(DEFER CALL heddle_add_test counter_test ARGS 1)
+            add_subdirectory(library)
+            add_executable(counter_test main.c)
+            target_link_libraries(counter_test PRIVATE counter)
+            add_executable(native_test main.c library/counter.c)
+            set_property(SOURCE library/counter.c PROPERTY COMPILE_DEFINITIONS COUNT=3 STEP=1)
+            add_test(NAME native COMMAND native_test 2)
+        """,
+        "library/CMakeLists.txt": """
+            add_library(counter counter.c)
+            set_property(SOURCE counter.c PROPERTY COMPILE_DEFINITIONS COUNT=6 $<1:STEP=5>)
+        """,
+        "library/counter.c": "_Atomic int count = COUNT; int decrement() { return count -= STEP; }",
+        "main.c": """int decrement();
+            int main(int count, char** arguments) { return decrement() != *arguments[1] - '0'; }""",
+    }
+    check_project(tmp_path, files)
