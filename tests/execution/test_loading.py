@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from support.client import write_suite
 from support.compiler import COMPILERS, compile_program, compile_text
 from support.paths import BUILD_DIRECTORY
 
@@ -156,3 +157,20 @@ def test_code_of_the_earlier_clang_plugin_counts_as_instrumented(client, tmp_pat
     binary = link_with_earlier_code(tmp_path, "clang", "value.o")
     run = client.explore_program(binary, options=("--allow-uninstrumented", "get_value"))
     assert (run.exit_code, run.get_program()["uninstrumented_functions"]) == (0, [])
+
+
+@pytest.mark.parametrize("search_path", ["lib", "missing;./lib"])
+def test_relative_search_path_of_the_shell_starts_at_its_directory(client, tmp_path, search_path):
+    for directory, exit_code in (("suite/lib", 0), ("lib", 1)):
+        library = compile_text(
+            f"int get_exit_code(void) {{ return {exit_code}; }}",
+            flags=["-shared", "-fPIC"],
+            output_name="libcode.so",
+        )
+        (tmp_path / directory).mkdir(parents=True)
+        shutil.copy(library, tmp_path / directory)
+    source = "int get_exit_code(void);\nint main(void) { return get_exit_code(); }"
+    binary = compile_text(source, flags=[f"-L{library.parent}", "-lcode"])
+    suite = write_suite(tmp_path / "suite/suite.toml", [{"command": [binary]}])
+    environment = os.environ | {"LD_LIBRARY_PATH": search_path}
+    client.run_command("run", suite, cwd=tmp_path, env=environment, exit_codes=(1,))

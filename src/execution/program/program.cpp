@@ -55,6 +55,23 @@ void check_command_and_environment(const ProgramSource& source) {
   }
 }
 
+// Returns the `search_path` of the current directory for a loader that runs in `directory`. An
+// empty element is the current directory, and the loader expands $ORIGIN to an absolute path.
+std::string rebase_search_path(std::string_view search_path, const fs::path& directory) {
+  const fs::path current_directory =
+      fs::relative(fs::current_path(), fs::absolute(directory / "."));
+  std::string result;
+  for (size_t start = 0; !search_path.empty() && start <= search_path.size();) {
+    const size_t end = std::min(search_path.find_first_of(":;", start), search_path.size());
+    const std::string_view element = search_path.substr(start, end - start);
+    const bool has_origin = element.starts_with("$ORIGIN") || element.starts_with("${ORIGIN}");
+    if (start != 0) result += ':';
+    result += has_origin ? std::string(element) : (current_directory / element).string();
+    start = end + 1;
+  }
+  return result;
+}
+
 class ProgramLoader {
  public:
   explicit ProgramLoader(const ProgramSource& source) : source_(source) {}
@@ -121,7 +138,7 @@ class ProgramLoader {
     if (source_.environment.contains(kSearchPathVariable)) {
       query.search_path = source_.environment.at(kSearchPathVariable);
     } else if (const char* inherited = std::getenv(kSearchPathVariable)) {
-      query.search_path = inherited;
+      query.search_path = rebase_search_path(inherited, source_.base_directory);
     }
     return list_shared_libraries(query);
   }
