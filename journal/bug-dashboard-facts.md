@@ -12,4 +12,4 @@ minimum over all programs. Waiting trace requests took all of the browser's conn
 **Fix.** Each fact now comes from its own bug or program. The seal stores the lowest loop limit that was reached. The page asks for one trace at a time. The chart says
 how much it lacks; the samples are still not stored while a run is running. Times that rest on a lower bound read "over".
 
-**Test.** tests/web/test_page_facts.py.
+**Test.** tests/web/test_page_facts.py; `test_runs_survive_a_restart_of_the_cluster` for the workers.

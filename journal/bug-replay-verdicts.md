@@ -10,4 +10,5 @@ The command of a sampled bug had 463,725 bytes, and that of an exported page a r
 **Fix.** `capture_trace` takes its verdict from `create_executor`, and makes the comparison for all callers. That costs one more confirmed replay per trace.
 A prefix of over 3,000 characters is named by its hash. Both kinds of page get absolute paths. Quoted arguments use `$'...'` only for control characters, so dash reads them.
 
-**Test.** tests/debugging/test_replay_verdicts.py; `test_command_of_an_exported_page_works_in_another_directory`.
+**Test.** tests/debugging/test_replay_verdicts.py; `test_command_of_an_exported_page_works_in_another_directory`;
+`test_timeline_of_a_diverged_replay_has_a_warning`.

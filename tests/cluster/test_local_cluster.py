@@ -87,7 +87,8 @@ def test_runs_survive_a_restart_of_the_cluster(cluster, lost_update_program):
     run = cluster.client.explore_program(lost_update_program)
     cluster.stop_nodes()
     run_heddle("cluster", "status", cluster.directory, exit_codes=(4,))
-    assert cluster.get_health()["etcd-0"] == "unknown"
+    health = cluster.get_health()
+    assert health["etcd-0"] == health["worker-0"] == "unknown"
     cluster.start_nodes()
     assert cluster.client.read_report("report", run.run_id).report == run.report
     prefix = run.get_program()["bugs"][0]["prefix"]

@@ -110,6 +110,18 @@ def test_run_of_other_rules_is_neither_resumed_nor_replayed(release, tmp_path):
         assert "heddle export" in message
 
 
+def test_report_of_other_rules_advises_only_commands_that_work(tmp_path):
+    fixture = load_fixture("c361bf4")
+    client = restore_data_directory(fixture, tmp_path)
+    runs = fixture["answers"]["list"]["runs"]
+    text = "".join(client.run_command("report", run["run_id"]).stdout for run in runs)
+    assert "Stop reason" in text
+    assert "heddle resume" not in text
+    assert "heddle replay" not in text
+    assert "heddle export" in text
+    assert "release c361bf4" in text
+
+
 @pytest.mark.parametrize("release", RELEASES)
 def test_refused_resume_leaves_the_record_for_its_release(release, tmp_path):
     fixture = load_fixture(release)

@@ -3,11 +3,13 @@
 //
 //   synthetic_reports TEXT serve
 //   synthetic_reports TEXT text|json|junit|html complete|incomplete|running|sampled
+//   synthetic_reports TEXT estimate exact|lower_bound
 #include <iostream>
 #include <map>
 
 #include "base/error.h"
 #include "execution/replay/trace_format.h"
+#include "frontend/report/estimate_report.h"
 #include "frontend/web/dashboard_server.h"
 
 namespace heddle {
@@ -121,7 +123,17 @@ void serve_synthetic_dashboard(const std::string& text) {
   server.serve_requests();
 }
 
+void print_estimate(const std::string& text, bool is_lower_bound) {
+  TreeEstimate tree{.counts = {{1}, {999}}};
+  tree.is_exact = !is_lower_bound;
+  tree.is_lower_bound = is_lower_bound;
+  tree.core_seconds_per_schedule = 7.2;
+  const ProgramEstimate program{text, {.bound = 0}, tree};
+  std::cout << format_estimate_text({.programs = {program}, .core_count = 1});
+}
+
 void print_report(const std::string& text, const std::string& format, const std::string& run_id) {
+  if (format == "estimate") return print_estimate(text, run_id == "lower_bound");
   const std::map<std::string, ReportFormat> formats = {{"text", ReportFormat::kText},
                                                        {"json", ReportFormat::kJson},
                                                        {"junit", ReportFormat::kJunit},

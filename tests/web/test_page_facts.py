@@ -3,13 +3,15 @@
 import json
 import os
 import subprocess
+from xml.etree import ElementTree
 
+import pytest
 from selenium.webdriver.common.by import By
 
 from support.client import Client, write_suite
 from support.compiler import compile_text
 from web.pages import read_texts, replace_responses
-from web.synthetic import SYNTHETIC_REPORTS
+from web.synthetic import SYNTHETIC_REPORTS, format_report
 
 
 def show_report(browser, run, directory):
@@ -72,6 +74,49 @@ def test_command_of_an_exported_page_works_in_another_directory(
     directory.mkdir(parents=True)
     command = read_texts(browser, ".command")[0]
     assert subprocess.run(command, shell=True, cwd=directory, capture_output=True).returncode == 1
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="the test needs two CPUs")
+def test_timeline_of_a_diverged_replay_has_a_warning(browser, client, tmp_path):
+    # The limit of this segment is the number of the real CPU, which stands for another machine.
+    binary = compile_text("""#include "test_threads.h"
+        atomic_int cpu_number;
+        int main(void) {
+          int number = 0;
+          __asm__ volatile("lsl %1, %0" : "+r"(number) : "r"(0x7b) : "cc");
+          cpu_number = number;
+          abort();
+        }""")
+    run_cpu, report_cpu, *_ = os.sched_getaffinity(0)
+
+    def run_on_cpu(cpu, *arguments):
+        return client.run_command(
+            *arguments, preexec_fn=lambda: os.sched_setaffinity(0, {cpu})
+        ).stdout
+
+    run_id = json.loads(run_on_cpu(run_cpu, "run", "--format=json", "--", binary))["run_id"]
+    path = tmp_path / "report.html"
+    path.write_text(run_on_cpu(report_cpu, "report", "--format=html", run_id))
+    browser.get(path.as_uri())
+    assert "The replay diverged: expected the stored fingerprint" in read_texts(browser, ".bug")[0]
+
+
+def test_blocked_samples_do_not_look_clean(browser, client, tmp_path):
+    binary = compile_text("#include <unistd.h>\nint main(void) { fork(); }")
+    run = client.read_report("sample", "--count=3", "--", binary)
+    text = client.run_command("report", run.run_id).stdout
+    assert text.count("0 random schedules, no bugs, 3 blocked") == 2
+    junit = client.run_command("report", run.run_id, "--format=junit").stdout
+    assert ElementTree.fromstring(junit).get("errors") == "1"
+    show_report(browser, run, tmp_path)
+    assert "blocked: not supported" in read_texts(browser, "#programs table")[0]
+
+
+def test_estimate_marks_each_lower_bound():
+    assert "Total: 2 core-hours, 2h" in format_report("estimate", "exact")
+    text = format_report("estimate", "lower_bound")
+    assert text.splitlines()[1].count("over ") == 3
+    assert "Total: over 2 core-hours, over 2h" in text
 
 
 def test_run_names_the_loop_limit_that_was_reached(client, counter_program, tmp_path):

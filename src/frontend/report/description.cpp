@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/text.h"
 #include "cluster/run/bug_comparison.h"
+#include "cluster/run/release.h"
 #include "cluster/run/sample_seed.h"
 #include "frontend/report/coverage_notes.h"
 #include "search/schedule/outcome.h"
@@ -31,12 +32,26 @@ std::string format_bug_count(uint64_t bug_count) {
   return bug_count == 0 ? "no bugs" : format_quantity(bug_count, "bug");
 }
 
-std::string summarize_samples(const RunInfo& run, uint64_t sample_count, uint64_t bug_count) {
-  return fmt::format("{}: {}, {}", run.is_sealed() ? "sampled" : "sampling",
-                     format_quantity(sample_count, "random schedule"), format_bug_count(bug_count));
+std::string summarize_samples(const RunInfo& run, std::span<const ProgramResult> results) {
+  uint64_t sample_count = 0;
+  uint64_t bug_count = 0;
+  uint64_t blocked_count = 0;
+  uint64_t divergence_count = 0;
+  for (const ProgramResult& result : results) {
+    sample_count += result.sample_count;
+    bug_count += result.bugs.size();
+    for (const BlockedGroup& group : result.blocked_groups) blocked_count += group.prefix_count;
+    divergence_count += result.divergence_count;
+  }
+  return fmt::format(
+      "{}: {}, {}{}{}", run.is_sealed() ? "sampled" : "sampling",
+      format_quantity(sample_count, "random schedule"), format_bug_count(bug_count),
+      blocked_count > 0 ? ", " + format_count(blocked_count) + " blocked" : "",
+      divergence_count > 0 ? ", " + format_count(divergence_count) + " diverged" : "");
 }
 
-void append_unexplored_notes(const ProgramResult& result, std::vector<std::string>& notes) {
+void append_unexplored_notes(const RunInfo& run, const ProgramResult& result,
+                             std::vector<std::string>& notes) {
   if (result.divergence_count > 0) {
     notes.push_back(fmt::format("The program is nondeterministic: {} diverged.",
                                 format_quantity(result.divergence_count, "prefix")));
@@ -49,9 +64,14 @@ void append_unexplored_notes(const ProgramResult& result, std::vector<std::strin
                                 divergence.expected, divergence.actual));
   }
   for (const BlockedGroup& group : result.blocked_groups) {
-    notes.push_back(fmt::format("{} blocked (first: {}): {}",
-                                format_quantity(group.prefix_count, "prefix"),
-                                format_prefix(group.first_prefix), group.cause));
+    // The prefix of a blocked sample is not stored.
+    notes.push_back(run.options.sample
+                        ? fmt::format("{} blocked: {}",
+                                      format_quantity(group.prefix_count, "random schedule"),
+                                      group.cause)
+                        : fmt::format("{} blocked (first: {}): {}",
+                                      format_quantity(group.prefix_count, "prefix"),
+                                      format_prefix(group.first_prefix), group.cause));
   }
 }
 
@@ -116,15 +136,13 @@ std::string describe_run_limits(const RunInfo& run, std::optional<uint32_t> loop
 
 std::string summarize_run(const RunReport& report) {
   const RunInfo& run = report.run;
+  if (run.options.sample) return summarize_samples(run, report.result.programs);
   uint64_t schedule_count = 0;
-  uint64_t sample_count = 0;
   uint64_t bug_count = 0;
   for (const ProgramResult& result : report.result.programs) {
     schedule_count += result.schedule_count;
-    sample_count += result.sample_count;
     bug_count += result.bugs.size();
   }
-  if (run.options.sample) return summarize_samples(run, sample_count, bug_count);
   return fmt::format("{} at {}: {}, {}", get_status_name(run.get_status()),
                      describe_run_limits(run, find_lowest_loop_limit(run, report.result)),
                      format_quantity(schedule_count, "schedule"), format_bug_count(bug_count));
@@ -132,9 +150,7 @@ std::string summarize_run(const RunReport& report) {
 
 std::string summarize_program(const RunReport& report, size_t program_index) {
   const ProgramResult& result = report.result.programs[program_index];
-  if (report.run.options.sample) {
-    return summarize_samples(report.run, result.sample_count, result.bugs.size());
-  }
+  if (report.run.options.sample) return summarize_samples(report.run, {&result, 1});
   const ProgramSpec& program = report.run.programs[program_index];
   const TreeLimits& limits = program.limits;
   const RunStatus status = report.get_program_status(program_index);
@@ -198,9 +214,15 @@ std::vector<std::string> list_run_notes(const RunReport& report, const ReportOpt
   if (run.get_status() == RunStatus::kIncomplete && !run.options.sample) {
     notes.push_back("List what remains: " + format_run_command("unexplored", run, options) +
                     (run.programs.size() > 1 ? " --program NAME" : ""));
-    if (!stop_reason.empty()) {
+    if (!stop_reason.empty() && run.semantics_version == kSemanticsVersion) {
       notes.push_back("Continue: " + format_run_command("resume", run, options));
     }
+  }
+  if (run.semantics_version != kSemanticsVersion) {
+    notes.push_back(fmt::format(
+        "The run has other scheduling rules than this release. To continue or replay it, export a "
+        "program and run it with {}.",
+        describe_release(run.semantics_version)));
   }
   return notes;
 }
@@ -232,7 +254,7 @@ std::vector<std::string> list_program_notes(const RunReport& report, size_t prog
   for (const std::string& name : report.run.programs[program_index].uninstrumented_functions) {
     notes.push_back("Uninstrumented atomic operations are not switch points: " + name);
   }
-  append_unexplored_notes(result, notes);
+  append_unexplored_notes(report.run, result, notes);
   return notes;
 }
 
@@ -247,12 +269,20 @@ std::string format_prefix_argument(const Prefix& prefix) {
 
 std::string format_replay_command(const RunReport& report, size_t program_index,
                                   const Prefix& prefix, const ReportOptions& options) {
-  std::string command =
-      format_run_command("replay --prefix " + format_prefix_argument(prefix), report.run, options);
-  if (report.run.programs.size() == 1) return command;
-  const std::string& name = report.run.programs[program_index].name;
-  return command + (name.starts_with('-') ? " --program=" : " --program ") +
-         quote_shell_argument(name);
+  const RunInfo& run = report.run;
+  const std::string& name = run.programs[program_index].name;
+  const std::string selection =
+      run.programs.size() == 1
+          ? ""
+          : (name.starts_with('-') ? " --program=" : " --program ") + quote_shell_argument(name);
+  if (run.semantics_version != kSemanticsVersion) {
+    return fmt::format("{}{} {}  # then replay that program with {}",
+                       format_run_command("export", run, options), selection,
+                       quote_shell_argument(fmt::format("{}-{}", run.run_id, program_index)),
+                       describe_release(run.semantics_version));
+  }
+  return format_run_command("replay --prefix " + format_prefix_argument(prefix), run, options) +
+         selection;
 }
 
 std::string_view get_stop_reason_name(const RunInfo& run) {

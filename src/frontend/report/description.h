@@ -41,7 +41,7 @@ std::vector<std::string> list_run_notes(const RunReport& report, const ReportOpt
 // Sentences about everything that qualifies a program's coverage.
 std::vector<std::string> list_program_notes(const RunReport& report, size_t program_index);
 
-// Returns a shell command.
+// Returns a shell command. For a run of other scheduling rules, it exports the program.
 std::string format_replay_command(const RunReport& report, size_t program_index,
                                   const Prefix& prefix, const ReportOptions& options);
 

@@ -47,7 +47,10 @@ void append_test_case(pugi::xml_node suite, const RunReport& report, size_t inde
     append_text_attribute(failure, "message", describe_bug(bug) + ": " + bug.message);
     failure.text() = text.c_str();
   } else if (!result.is_complete) {
-    const bool is_error = report.run.is_sealed() && !report.run.options.sample;
+    const bool has_only_passed_samples = report.run.options.sample && result.sample_count > 0 &&
+                                         result.blocked_groups.empty() &&
+                                         result.divergence_count == 0;
+    const bool is_error = report.run.is_sealed() && !has_only_passed_samples;
     pugi::xml_node verdict = test_case.append_child(is_error ? "error" : "skipped");
     if (is_error) append_text_attribute(verdict, "type", "incomplete");
     append_text_attribute(verdict, "message", summarize_program(report, index));

@@ -83,7 +83,7 @@ function createProgramTable({ programs, sample, stop_reason }) {
       createName(program.name),
       createBugBadge(program.bugs.length),
       [createStatusBadge(program.status, sample),
-        !sample && program.status === "incomplete" && createIncompleteCauses(program, stop_reason)],
+        program.status === "incomplete" && createIncompleteCauses(program, !sample && stop_reason)],
       !sample && `bound ${program.bound}${program.max_switches === null ? "" : `, max_switches ${program.max_switches}`}` +
         (program.reached_loop_limit ? `, max_loop_iterations ${program.max_loop_iterations}` : ""),
       ...(hasSwitchColumn ? [program.completed_switches !== null && formatCount(program.completed_switches)] : []),
