@@ -9,7 +9,7 @@ that the compiler could not read.
 
 **Fix.** A framework's exception has its message in its location. The ID has the text of the function's first line. A signature says whether source
 text identifies it; if not, it covers all source lines (or the binaries), and `known` also needs equal output. Signatures of earlier releases are not trusted:
-location and message must be equal. The cost is that a bug with no source line is `new` after any change of the code. Two exceptions with one text that only a
-macro selects still look alike, since the runtime does not record the stack of a throw.
+location and message must be equal. The cost is that a bug with no source line is `new` after any change of the code.
+An exception's location later became its [throw site](bug-exception-text-splits-bug.md).
 
 **Test.** tests/cli/test_diff_properties.py; `test_exceptions_of_a_google_test_case_are_distinct_bugs`.

@@ -111,6 +111,18 @@ def test_files_with_one_name_have_distinct_bugs(client, tmp_path, compiler):
     assert len({bug_id.partition("-")[0] for bug_id in list_bug_ids(run)}) == 2
 
 
+@pytest.mark.parametrize("directory", ["lib/heddle/include", "lib/gcc", "include/c++"])
+def test_source_in_a_directory_like_a_toolchains_has_its_location(client, tmp_path, directory):
+    (tmp_path / directory).mkdir(parents=True)
+    (tmp_path / directory / "queue.h").write_text("int size;\nvoid push_item(void) { ++size; }\n")
+    (tmp_path / "main.c").write_text(f"""#include "test_threads.h"
+        #include "{directory}/queue.h"
+        static void run_worker(void) {{ push_item(); }}
+        int main(void) {{ RUN_THREADS(run_worker, run_worker); }}""")
+    run = client.explore_program(compile_program(tmp_path / "main.c"), options=["--bound=0"])
+    assert [bug["location"] for bug in run.get_program()["bugs"]] == ["queue.h:2"]
+
+
 def test_bug_that_became_a_timing_assumption_is_not_fixed(client):
     binary = compile_text(WATCHDOG)
     old_run = client.explore_program(binary, 500_000)

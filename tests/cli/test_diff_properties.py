@@ -105,6 +105,53 @@ def test_bug_stays_known_after_an_unrelated_change(client, tmp_path):
     assert classify_bugs(client, tmp_path, pairs) == [{"known"}] * len(pairs), changes
 
 
+def draw_change(generator):
+    """Returns the arguments of make_entry for one change that keeps the bug in the program."""
+    number = generator.randrange(1, 100)
+    name, values = generator.choice(
+        [
+            ("bound", [0, 2]),
+            ("max_switches", [0, 2]),
+            ("max_steps", [number, 100 * number]),
+            ("max_step_accesses", [100_000 * number]),
+            ("max_loop_iterations", [1, 4]),
+            ("max_spurious_events", [1]),
+            ("max_stall", ["1ms", "unlimited"]),
+            ("memory_limit_mib", [256, 8192]),
+            ("memory_model", ["sequential_consistency"]),
+            ("flags", [["-Os"], ["-Og"], ["-O2", "-fno-inline"], ["-O1", "-gsplit-dwarf"]]),
+            ("edit", [("/*padding*/", "\n" * number), ("/*member*/", f"char name[{number}];")]),
+        ]
+    )
+    return {name: generator.choice(values)}
+
+
+def test_random_change_fixes_no_bug_and_makes_no_other_known(client, tmp_path):
+    generator = random.Random(SEED)
+    cases = [(*generator.sample(range(BUG_COUNT), 2), draw_change(generator)) for _ in range(16)]
+    pairs = [
+        (make_entry(old_bug), make_entry(bug, **change))
+        for bug, other_bug, change in cases
+        for old_bug in (bug, other_bug)
+    ]
+    classes = classify_bugs(client, tmp_path, pairs)
+    for case, kept, replaced in zip(cases, classes[::2], classes[1::2], strict=True):
+        assert kept & {"known", "unverified"} and "fixed" not in kept, case
+        assert "known" not in replaced, case
+
+
+def test_bug_that_moves_to_another_case_name_is_not_fixed(client, tmp_path):
+    def explore_cases(*bugs):
+        entries = [
+            make_entry(bug) | {"name": f"unit/Queue.Push/{index}"} for index, bug in enumerate(bugs)
+        ]
+        return client.explore_suite(write_suite(tmp_path / "suite/a.toml", entries)).run_id
+
+    (tmp_path / "suite").mkdir()
+    result = client.run_command("diff", explore_cases(0), explore_cases(NO_BUG, 0))
+    assert "0 fixed, 1 unverified" in result.stdout
+
+
 def test_present_bug_is_never_fixed(client, tmp_path):
     changes = [
         (0, {"edit": ("count_request", "note_request")}),
@@ -165,7 +212,6 @@ def test_bug_stays_known_after_a_test_case_is_inserted(client, tmp_path):
     assert classify_bugs(client, tmp_path, [pair]) == [{"known"}]
 
 
-@pytest.mark.xfail(reason="the directory that tells two headers apart is the checkout")
 def test_bug_stays_known_in_another_checkout(client, tmp_path):
     (tmp_path / "library").mkdir()
     (tmp_path / "library/queue.h").write_text("int size;\nint get_size(void) { return size; }\n")

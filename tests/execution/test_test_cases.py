@@ -5,7 +5,7 @@ from xml.etree import ElementTree
 import pytest
 
 from support.client import write_suite
-from support.compiler import compile_program
+from support.compiler import compile_program, compile_text
 
 
 def list_locations_by_case(run):
@@ -65,7 +65,8 @@ def test_exceptions_of_a_google_test_case_are_distinct_bugs(client, google_test_
         return bug
 
     first_bug, second_bug, repeated_bug = map(find_bug, ["is full", "is empty", "is empty"])
-    assert "is full" in first_bug["location"]
+    assert first_bug["location"].startswith("google_test_names.cpp:14")
+    assert "is full" in first_bug["message"]
     assert first_bug["id"] != second_bug["id"]
     assert (second_bug["baseline_status"], repeated_bug["baseline_status"]) == ("new", "known")
 
@@ -79,7 +80,7 @@ def test_google_test_binary_that_ignores_the_filter_is_refused(
     assert "does not select exactly the case" in result.stderr
 
 
-@pytest.mark.parametrize(
+FRAMEWORKS = pytest.mark.parametrize(
     ("option", "header", "flag"),
     [
         ("--catch2", "catch2/catch.hpp", "-lCatch2WithMain"),
@@ -87,12 +88,25 @@ def test_google_test_binary_that_ignores_the_filter_is_refused(
     ],
     ids=["catch2", "doctest"],
 )
+
+
+@FRAMEWORKS
+def test_throw_site_is_the_location(client, option, header, flag):
+    flags = ["-O0", f"-DFRAMEWORK_HEADER=<{header}>", flag]
+    binary = compile_program("fixtures/framework_cases.cpp", compiler="clang", flags=flags)
+    arguments = ["exception"] if option == "--catch2" else ["--no-skip", "--test-case=exception"]
+    run = client.explore_program(binary, *arguments, options=["--bound=1"])
+    (bug,) = run.get_program()["bugs"]
+    assert bug["location"].startswith("framework_cases.cpp:45")
+
+
+@FRAMEWORKS
 def test_failed_check_is_the_location(client, option, header, flag):
     flags = ["-O0", f"-DFRAMEWORK_HEADER=<{header}>", flag]
     binary = compile_program("fixtures/framework_cases.cpp", compiler="clang", flags=flags)
     run = client.explore_program(binary, options=[option, "--bound", 1])
     assert list_locations_by_case(run) == {
-        '-counters [2], "racy"': ["framework_cases.cpp:22", "framework_cases.cpp:23"],
+        '-counters [2], "racy"': ["framework_cases.cpp:23", "framework_cases.cpp:24"],
         "one thread": [],
         "one *": [],
     }
@@ -166,13 +180,23 @@ def test_doctest_case_keeps_the_arguments_of_the_program(client, doctest_binary)
     assert client.explore_program(doctest_binary, *arguments, options=["--doctest"]).exit_code == 1
 
 
-@pytest.mark.xfail(reason="the first printed failure is the location, even if it is expected")
 def test_expected_failure_is_not_the_location(client, doctest_binary):
     (bug,) = client.explore_program(doctest_binary, "--test-case=*failure").get_program()["bugs"]
     assert bug["location"] == "doctest_cases.cpp:9"
 
 
-@pytest.mark.xfail(reason="a program's name omits the suite of its doctest case")
+def test_later_expected_failure_keeps_the_location(client, doctest_binary):
+    arguments = ("--test-case=real failure,tolerated*",)
+    (bug,) = client.explore_program(doctest_binary, *arguments).get_program()["bugs"]
+    assert bug["location"] == "doctest_cases.cpp:9"
+
+
+def test_expected_failures_of_subcases_are_not_the_location(client, doctest_binary):
+    arguments = ("-l=spin", "--test-case=tolerated*,lock")
+    (bug,) = client.explore_program(doctest_binary, *arguments).get_program()["bugs"]
+    assert bug["location"] == "doctest_cases.cpp:28"
+
+
 def test_name_of_a_doctest_case_does_not_depend_on_other_suites(client, doctest_binary):
     all_names, queue_names = (
         list(
@@ -182,12 +206,80 @@ def test_name_of_a_doctest_case_does_not_depend_on_other_suites(client, doctest_
         )
         for selection in ("--test-case=push", "--test-suite=queue")
     )
-    assert queue_names == all_names[1:]
+    assert queue_names == all_names[1:] == ["queue/push"]
 
 
-@pytest.mark.xfail(reason="the other alternatives of the filter match no case")
-def test_catch2_filter_with_a_comma_causes_no_warning(client):
+@pytest.mark.parametrize("warning", [["--warn=NoTests"], ["-w", "NoTests"]])
+def test_catch2_filter_with_a_comma_causes_no_warning(client, warning):
     flags = ["-O0", "-DFRAMEWORK_HEADER=<catch2/catch.hpp>", "-lCatch2WithMain"]
     binary = compile_program("fixtures/framework_cases.cpp", compiler="clang", flags=flags)
-    arguments = ("one thread,one*", "--warn=NoTests")
+    arguments = ("one thread,one*", *warning)
     assert client.explore_program(binary, *arguments, options=["--catch2"]).exit_code == 0
+
+
+def test_tolerated_catch2_failure_makes_no_other_bug_known(client):
+    flags = ["-O0", "-DFRAMEWORK_HEADER=<catch2/catch.hpp>", "-lCatch2WithMain"]
+    binary = compile_program("fixtures/framework_cases.cpp", compiler="clang", flags=flags)
+
+    def find_baseline_status(name):
+        options = ["--baseline=latest", "--max-switches=0"]
+        run = client.explore_program(binary, f"tolerated failure,{name}", options=options)
+        (bug,) = run.get_program()["bugs"]
+        return bug["baseline_status"]
+
+    statuses = list(map(find_baseline_status, ["exception", "real failure", "real failure"]))
+    assert statuses == [None, "new", "known"]
+
+
+# Debian 12 has no Catch2 3. This has its command line and exit codes, with a silent reporter.
+CATCH2_VERSION_3 = r"""#include <stdio.h>
+#include <string.h>
+int main(int count, char** arguments) {
+  const char* filter = NULL;
+  int is_listing = 0, allows_no_tests = 0;
+  for (int index = 2; index < count; ++index) {
+    const char* argument = arguments[index];
+    if (!strcmp(argument, "--list-test-names-only"))
+      return printf("Unrecognised token: %s\n", argument);
+    is_listing |= !strcmp(argument, "--list-tests");
+    allows_no_tests |= !strcmp(argument, "--allow-running-no-tests");
+    if (argument[0] != '-' && strcmp(argument, "quiet")) filter = argument;
+  }
+  const int has_push = !filter || !strcmp(filter, "push");
+  const int has_slow = !filter || !strcmp(filter, "slow");
+  if (is_listing) return printf("%s%s", has_push ? "push\n" : "", has_slow ? "slow\n" : "") < 0;
+  if (has_push) return strcmp(arguments[1], "host1,host2") ? 42 : 0;
+  return allows_no_tests ? 0 : 4;
+}"""
+
+
+def test_catch2_version_3_with_a_silent_reporter_and_an_own_argument(client):
+    binary = compile_text(CATCH2_VERSION_3)
+    run = client.explore_program(binary, "host1,host2", options=["--catch2"])
+    assert [program["skipped"] for program in run.report["programs"]] == [False, True]
+    assert list_locations_by_case(run) == {"push": [], "slow": []}
+
+
+def test_google_test_exceptions_are_grouped_by_their_throw_sites(client):
+    source = """#include <gtest/gtest.h>
+        #include "test_threads.h"
+        std::atomic<int> votes, entries;
+        std::exception_ptr error;
+        void lose_updates() { votes = votes + 1, entries = entries + 1; }
+        void throw_error() { throw std::runtime_error(std::string(entries, 'e')); }
+        void store_error() try { throw_error(); } catch (...) { error = std::current_exception(); }
+        TEST(Log, Append) {
+          RUN_THREADS(lose_updates, lose_updates);
+          if (votes == 1) throw_error();
+          RUN_THREADS(store_error);
+          try { throw 1; } catch (int) {}
+          std::rethrow_exception(error);
+        }"""
+    binary = compile_text(source, "log.cpp", flags=["-O0", "-lgtest", "-lgtest_main"])
+    auto_run, replay_run = (
+        client.explore_program(binary, options=["--bound=1", f"--executor={executor}"])
+        for executor in ("auto", "replay")
+    )
+    assert auto_run.list_records() == replay_run.list_records()
+    locations = sorted(bug["location"].split(", ")[:2] for bug in auto_run.get_program()["bugs"])
+    assert locations == [["log.cpp:6", "log.cpp:10"], ["log.cpp:6", "log.cpp:7"]]

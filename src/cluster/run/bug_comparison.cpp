@@ -9,6 +9,7 @@
 #include <numeric>
 #include <regex>
 #include <set>
+#include <utility>
 
 #include "base/hash.h"
 #include "search/schedule/outcome.h"
@@ -196,6 +197,24 @@ void classify_bugs(ProgramDifference& difference) {
   }
 }
 
+// The name of a test case may have its index, so an inserted case gives that name to another one.
+void unverify_moved_bugs(std::vector<ProgramDifference>& differences) {
+  const auto make_key = [](const ProgramDifference& difference, const IdentifiedBug& bug) {
+    return std::pair(difference.name.substr(0, difference.name.find('/')), bug.group->signature);
+  };
+  std::set<std::pair<std::string, std::string>> new_keys;
+  for (const ProgramDifference& difference : differences) {
+    for (const IdentifiedBug& bug : difference.new_bugs) new_keys.insert(make_key(difference, bug));
+  }
+  for (ProgramDifference& difference : differences) {
+    for (const IdentifiedBug& bug : std::exchange(difference.fixed_bugs, {})) {
+      (new_keys.contains(make_key(difference, bug)) ? difference.unverified_bugs
+                                                    : difference.fixed_bugs)
+          .push_back(bug);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<IdentifiedBug> identify_bugs(const std::vector<BugGroup>& bugs,
@@ -246,6 +265,7 @@ std::vector<ProgramDifference> compare_runs(const RunReport& old_report,
   add_programs(new_report, &ProgramDifference::new_program);
   add_programs(old_report, &ProgramDifference::old_program);
   std::ranges::for_each(differences, classify_bugs);
+  unverify_moved_bugs(differences);
   return differences;
 }
 

@@ -91,9 +91,9 @@ std::string remove_numbers(const std::string& line) {
 }
 
 // A framework reports an exception, or an unexpected call of a mock, with no line or with that of
-// an earlier check. Only its message tells such failures apart.
+// an earlier check. Without the `stack` of a throw, only its message tells such failures apart.
 FindingLocation locate_framework_failure(const runtime_api::RawFinding& raw,
-                                         Symbolizer& symbolizer) {
+                                         std::span<const Frame> stack, Symbolizer& symbolizer) {
   static const std::regex kException("unexpected exception with messages?:|THREW exception:");
   static const std::regex kWhitespace(R"(\s+)");
   constexpr std::string_view kMessageMark = " failure: ";
@@ -110,6 +110,12 @@ FindingLocation locate_framework_failure(const runtime_api::RawFinding& raw,
   }
   const std::string message =
       remove_numbers(std::regex_replace(raw.message.substr(start), kWhitespace, " "));
+  FindingLocation throw_site = locate_user_frame(stack);
+  if (raw.sites.front().description == "throw" && !throw_site.text.empty()) {
+    append_callers(throw_site, stack, ", ", kMaxFailureFrameCount);
+    throw_site.exception_message = message;
+    return throw_site;
+  }
   return {location.text + ": " + message.substr(0, kMaxMessageSize)};
 }
 
@@ -117,8 +123,11 @@ FindingLocation locate_framework_failure(const runtime_api::RawFinding& raw,
 FindingLocation locate_failure(const runtime_api::RawFinding& raw, Symbolizer& symbolizer) {
   const std::vector<Frame> stack = symbolizer.resolve_stack(raw.sites.front().stack);
   const bool is_exit = raw.kind == Outcome::kExitCode;
-  if (!raw.location.empty() && raw.kind != Outcome::kAssertion)
-    return locate_framework_failure(raw, symbolizer);
+  if (!raw.location.empty() && raw.kind != Outcome::kAssertion) {
+    FindingLocation location = locate_framework_failure(raw, stack, symbolizer);
+    if (!raw.message.ends_with("(this failure may be an expected one)")) return location;
+    return {location.text + " or a later check"};
+  }
   FindingLocation location = raw.location.empty() ? locate_user_frame(stack)
                                                   : parse_location(raw.location, stack, symbolizer);
   if (location.text.empty()) {

@@ -13,7 +13,8 @@ namespace heddle {
 
 struct FindingLocation {
   std::string text;
-  std::vector<Frame> frames;  // Those that `text` names.
+  std::vector<Frame> frames;      // Those that `text` names.
+  std::string exception_message;  // Without its numbers. It is set if `text` is a throw site.
 };
 
 // Whether the site at `index` is a part of the location of `raw`.
@@ -24,7 +25,8 @@ bool is_grouping_site(const runtime_api::RawFinding& raw, size_t index);
 // - for abort, exit or an assertion in a helper, the line and two callers: "check.h:9, log.c:40";
 // - for a return from main, the exit code and the first failed check or else main's last line of
 //   output, without its numbers;
-// - for a framework's failure that has no line of its own, its message without its numbers;
+// - for an exception that a framework reports, the line of the throw and two callers;
+// - for a framework's other failure that has no line of its own, its message without its numbers;
 // - otherwise the lines of the accesses, the assertion, the framework's failed check or the fault.
 FindingLocation locate_finding(const runtime_api::RawFinding& raw, Symbolizer& symbolizer);
 

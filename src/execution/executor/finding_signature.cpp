@@ -35,10 +35,14 @@ FrameIdentity identify_frame(const Frame& frame, Symbolizer& symbolizer) {
   // function tells its overloads apart.
   const bool has_name =
       !frame.qualified_name.empty() && frame.qualified_name.find("operator()") == std::string::npos;
+  // A directory's name may be that of the checkout, so it counts only where the text is ambiguous.
+  const std::string directory = symbolizer.get_source_files().has_duplicate_line(*file, frame.line)
+                                    ? file->directory_prefix
+                                    : "";
   return {has_name
               ? fmt::format("{} {}", frame.qualified_name, file->get_line_hash(frame.function_line))
               : std::string(file->identify_definition(frame.line)),
-          remove_line_numbers(format_location({&frame, 1})) +
+          directory + file->path.filename().string() + ":" +
               file->identify_line(frame.line, has_name ? frame.function_line : 0),
           std::string(file->get_line_hash(frame.line))};
 }
@@ -60,7 +64,8 @@ std::string identify_subject(const runtime_api::RawFinding& raw, Symbolizer& sym
 
 std::string compute_finding_signature(const runtime_api::RawFinding& raw,
                                       const FindingLocation& location, Symbolizer& symbolizer) {
-  const std::string subject = remove_generated_names(identify_subject(raw, symbolizer));
+  const std::string subject =
+      remove_generated_names(identify_subject(raw, symbolizer)) + location.exception_message;
   std::multiset<std::string> lines;
   std::set<std::string> property_hashes;
   const auto add_property = [&](const std::string& text) {

@@ -28,6 +28,7 @@ class Symbolizer {
   // Returns the global variable or function at `address`, such as "queue+8", or an empty string.
   std::string find_symbol_name(uint64_t address);
 
+  const SourceFiles& get_source_files();
   // Returns null unless heddle-cc has compiled the file of `frame`.
   const SourceFile* find_source_file(const Frame& frame);
 
@@ -39,7 +40,6 @@ class Symbolizer {
   std::filesystem::path find_module_file(uint64_t& address) const;
   std::filesystem::path get_module_path(const std::string& loaded_path) const;
   std::vector<Frame> resolve_address(uint64_t address);
-  const SourceFiles& get_source_files();
 
   const ProgramImage& image_;
   const std::vector<runtime_api::Module>& modules_;

@@ -274,6 +274,35 @@ void verify_catch2_restriction(const Program& program) {
   }
 }
 
+// These warnings fail a program whose filter has an alternative that its one case does not match.
+Program remove_catch2_filter_warnings(Program program) {
+  static const std::regex kWarning("(-w|--warn)[ =:](NoTests|UnmatchedTestSpec)");
+  constexpr size_t kMaxMatchedSize = 32;
+  const auto is_warning = [](const std::string& text) {
+    return text.size() <= kMaxMatchedSize && std::regex_match(text, kWarning);
+  };
+  Lines& arguments = program.manifest.arguments;
+  for (std::string& argument : std::exchange(arguments, {})) {
+    if (!arguments.empty() && is_warning(arguments.back() + " " + argument)) {
+      arguments.pop_back();
+    } else if (!is_warning(argument)) {
+      arguments.push_back(std::move(argument));
+    }
+  }
+  return program;
+}
+
+// Without this option, version 3 fails if the only case skips itself.
+constexpr const char* kCatch2NoTestsOption = "--allow-running-no-tests";
+
+// Only the default reporter without colours prints the mark.
+bool skips_catch2_case(Program program) {
+  const runtime_api::ScheduleResult result = run_root_schedule(program);
+  if (contains_text(result.output, ": SKIPPED:")) return true;
+  std::erase(program.manifest.arguments, kCatch2NoTestsOption);
+  return result.findings.empty() && !run_root_schedule(program).findings.empty();
+}
+
 std::vector<TestCaseProgram> split_catch2_cases(const Program& program) {
   verify_catch2_restriction(program);
   std::vector<std::string> list_arguments{"--list-test-names-only"};
@@ -286,9 +315,8 @@ std::vector<TestCaseProgram> split_catch2_cases(const Program& program) {
   const std::string empty_listing =
       read_listing(restrict_catch2_filter(program, {kUnusedCaseName}), list_arguments);
   if (listing == empty_listing) return {};
-  // Version 3 exits with code 4 if the only case skips itself.
-  const Program base =
-      is_version_3 ? add_arguments(program, {"--allow-running-no-tests"}) : program;
+  Program base = remove_catch2_filter_warnings(program);
+  if (is_version_3) base.manifest.arguments.emplace_back(kCatch2NoTestsOption);
   std::vector<TestCaseProgram> cases;
   for (const std::string& name : unquote_catch2_names(remove_own_output(listing, empty_listing))) {
     cases.push_back({name});
@@ -296,10 +324,16 @@ std::vector<TestCaseProgram> split_catch2_cases(const Program& program) {
   run_in_parallel(cases.size(), get_available_core_count(), [&](size_t index) {
     TestCaseProgram& test_case = cases[index];
     Lines patterns{escape_catch2_name(test_case.name)};
-    const auto select_cases = [&] {
-      test_case.program = restrict_catch2_filter(base, patterns);
+    const auto list_cases = [&](Program selection) {
+      test_case.program = std::move(selection);
       return unquote_catch2_names(
           remove_own_output(read_listing(test_case.program, list_arguments), empty_listing));
+    };
+    // An argument with a comma may be the program's own, so it is split only if that is needed.
+    const auto select_cases = [&] {
+      Lines names = list_cases(add_arguments(base, patterns));
+      return names == Lines{test_case.name} ? names
+                                            : list_cases(restrict_catch2_filter(base, patterns));
     };
     // A "*" at either end of a name is a wildcard that cannot be escaped, so its other matches are
     // excluded.
@@ -309,8 +343,7 @@ std::vector<TestCaseProgram> split_catch2_cases(const Program& program) {
     }
     if (patterns.size() > 1) names = select_cases();
     if (names != Lines{test_case.name}) reject_selection(test_case);
-    test_case.is_skipped =
-        is_version_3 && contains_text(run_root_schedule(test_case.program).output, ": SKIPPED:");
+    test_case.is_skipped = is_version_3 && skips_catch2_case(test_case.program);
   });
   return cases;
 }
@@ -322,11 +355,10 @@ struct DoctestListing {
 };
 
 // The names are between two rules of "=", and the count ends the next line.
-DoctestListing list_doctest_cases(const Program& program) {
-  const Lines lines =
-      split_lines(read_listing(program, {"--dt-list-test-cases", "--dt-no-colors"}));
+DoctestListing read_doctest_listing(const Program& program, const std::string& option) {
+  const Lines lines = split_lines(read_listing(program, {option, "--dt-no-colors"}));
   const auto title = std::ranges::find_if(lines, [](const std::string& text) {
-    return text.ends_with("[doctest] listing all test case names");
+    return contains_text(text, "[doctest] listing all test ");
   });
   if (lines.end() - title < 2) return {};
   const auto names_end = std::find(title + 2, lines.end(), title[1]);
@@ -334,6 +366,14 @@ DoctestListing list_doctest_cases(const Program& program) {
   const std::string& summary = names_end[1];
   return {{title + 2, names_end},
           std::strtoul(summary.c_str() + (summary.rfind(' ') + 1), nullptr, 10)};
+}
+
+DoctestListing list_doctest_cases(const Program& program) {
+  return read_doctest_listing(program, "--dt-list-test-cases");
+}
+
+Lines list_doctest_suites(const Program& program) {
+  return read_doctest_listing(program, "--dt-list-test-suites").names;
 }
 
 // The option --NAME overrides a later --dt-NAME. Its other spellings do not.
@@ -356,19 +396,24 @@ std::vector<TestCaseProgram> split_doctest_cases(const Program& program) {
   const Program base = remove_doctest_option(unbounded_program, "first");
   const Lines names = list_doctest_cases(program).names;
   std::vector<TestCaseProgram> cases;
-  std::map<std::string, int> counts_by_name;
   for (const std::string& name : names) {
-    const int count = ++counts_by_name[name];
     ++number;
-    cases.push_back({count == 1 ? name : fmt::format("{} ({})", name, count),
-                     add_arguments(base, {fmt::format("--dt-first={}", number),
-                                          fmt::format("--dt-last={}", number)})});
+    cases.push_back({name, add_arguments(base, {fmt::format("--dt-first={}", number),
+                                                fmt::format("--dt-last={}", number)})});
   }
   run_in_parallel(cases.size(), get_available_core_count(), [&](size_t index) {
-    if (list_doctest_cases(cases[index].program).names != Lines{names[index]}) {
-      reject_selection(cases[index]);
+    TestCaseProgram& test_case = cases[index];
+    if (list_doctest_cases(test_case.program).names != Lines{test_case.name}) {
+      reject_selection(test_case);
     }
+    const Lines suites = list_doctest_suites(test_case.program);
+    if (!suites.empty()) test_case.name = suites.front() + "/" + test_case.name;
   });
+  std::map<std::string, int> counts_by_name;
+  for (TestCaseProgram& test_case : cases) {
+    const int count = ++counts_by_name[test_case.name];
+    if (count > 1) test_case.name += fmt::format(" ({})", count);
+  }
   return cases;
 }
 

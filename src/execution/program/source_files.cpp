@@ -1,6 +1,7 @@
 #include "execution/program/source_files.h"
 
 #include <algorithm>
+#include <regex>
 #include <set>
 
 #include "base/hash.h"
@@ -97,6 +98,18 @@ const SourceFile* SourceFiles::find_file(const std::filesystem::path& path) cons
   });
 }
 
+bool SourceFiles::has_duplicate_line(const SourceFile& file, int line) const {
+  for (const SourceFile& other : files_by_name_.at(file.path.filename())) {
+    for (int number = 1; &other != &file && !other.get_line_hash(number).empty(); ++number) {
+      if (other.get_line_hash(number) == file.get_line_hash(line) &&
+          other.identify_definition(number) == file.identify_definition(line)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 std::string SourceFiles::compute_source_hash() const {
   std::set<std::string> file_hashes;
   for (const auto& [name, files] : files_by_name_) {
@@ -118,13 +131,10 @@ std::string SourceFiles::compute_source_hash() const {
 
 bool is_system_header(const std::string& path) {
   // A toolchain may have its own system root.
-  static constexpr const char* kPathParts[] = {
-      "/include/c++/",         "/include/x86_64-linux-gnu/c++/",
-      "/usr/include/stdlib.h", "/usr/include/x86_64-linux-gnu/bits/",
-      "/usr/include/bits/",    "/lib/gcc/",
-      "/lib/heddle/",          "/heddle_builtins.h"};
-  const auto is_in_path = [&](const char* part) { return path.find(part) != std::string::npos; };
-  return path.starts_with("/usr/lib/") || std::ranges::any_of(kPathParts, is_in_path);
+  static const std::regex kSystemPath(
+      R"(/include/(x86_64-linux-gnu/)?c\+\+/v?\d|/lib/gcc/x86_64-|^/usr/lib/(clang|gcc|llvm)|)"
+      R"(/usr/include/(stdlib\.h|(x86_64-linux-gnu/)?bits/)|/heddle_(sync_)?builtins\.h$)");
+  return std::regex_search(path, kSystemPath);
 }
 
 }  // namespace heddle

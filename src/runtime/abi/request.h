@@ -52,6 +52,8 @@ enum class Service : uint8_t {
   // Offers `operand` deviations of the ChoiceKind `value`. Returns 0, or 1 + the index taken.
   kOfferDeviation,
   kReportFailedCheck,    // A test framework has printed its first failed check.
+  kNoteException,        // The thread has allocated the exception `object`.
+  kReportException,      // A test framework's first failure is the exception `object`.
   kHasFailedSpuriously,  // Returns whether the step's weak compare-exchange has.
   kSystemCall,           // `object` points to a SystemCall.
 

@@ -91,6 +91,7 @@ struct GuestThread {
   bool is_signal_before_call;  // See Interruption::kBeforeCall.
   uint8_t cpu_number;          // 1 + the CPU that sched_getcpu prefers, or 0 before the first call.
   std::array<char, 16> name;
+  uint32_t noted_exception_count;
   AddressRange supplied_stack;                  // From pthread_attr_setstack, or empty.
   std::array<OutputLine, 2> last_output_lines;  // Of the standard output and the standard error.
   ThreadHeap heap;
@@ -161,6 +162,7 @@ struct alignas(kPageSize) GuestProcess {
   void* loader_finalizer;
 
   FailedCheck failed_check;
+  FrameworkState framework;
   OutputLine first_failure_line;  // The first line of any thread that reports a failed check.
   uint8_t last_cpu_number;        // 1 + the last result of sched_getcpu in any thread, or 0.
 };

@@ -1,6 +1,6 @@
 // libstdc++ counts the references to an exception object by atomics that are not instrumented.
 // These wrappers add the happens-before edges of the decrements, which order all uses before the
-// destructor.
+// destructor. They also find the throw site of an exception that a test framework reports.
 
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/libcxx/libcxx_wrapper.h"
@@ -20,7 +20,9 @@ struct ExceptionHeader {
 
 HEDDLE_REPLACEMENT(void*, __cxa_allocate_exception, size_t size) {
   unmark_live_frames();
-  return guest_configuration.libc.allocate_exception(size);
+  void* exception = guest_configuration.libc.allocate_exception(size);
+  observe_new_exception(exception);
+  return exception;
 }
 
 // std::rethrow_exception calls this.
@@ -47,6 +49,7 @@ extern "C" void __cxa_decrement_exception_refcount(void* exception);
 HEDDLE_EXPORT void __cxa_end_catch() {
   void* exception = nullptr;
   guest_configuration.libc.get_current_exception(&exception);
+  observe_caught_exception(exception);
   guest_configuration.libc.end_catch();
   if (uses_libcxx_exceptions()) return __cxa_decrement_exception_refcount(exception);
   release_exception(&exception);

@@ -4,6 +4,7 @@
 #include "runtime/guest/sanitizer/output_observer.h"
 
 #include <algorithm>
+#include <cstdio>
 
 #include "runtime/guest/host_calls.h"
 #include "runtime/host/support/program_objects.h"
@@ -36,16 +37,50 @@ bool has_separator_at(std::string_view output, size_t index) {
   return false;
 }
 
-void record_failed_check(std::string_view output, FailedCheck& check) {
-  size_t line_start = 0;
-  for (size_t index = 0; index < output.size(); ++index) {
-    if (output[index] == '\n') line_start = index + 1;
-    if (output[index] != ':' || !has_separator_at(output, index)) continue;
-    const std::string_view text = output.substr(line_start, check.size() - 1);
-    copy_unchecked(check.data(), text.data(), text.size());
-    call_service(Service::kReportFailedCheck);
-    return;
+bool contains_phrase(std::string_view text, std::string_view phrase) {
+  for (; !text.empty(); text.remove_prefix(1)) {
+    if (std::ranges::mismatch(phrase, text).in1 == phrase.end()) return true;
   }
+  return false;
+}
+
+// Returns whether the first line of `output` is a failed check.
+bool record_failed_check(std::string_view output, FailedCheck& check) {
+  for (size_t index = 0; index < output.size() && output[index] != '\n'; ++index) {
+    if (output[index] != ':' || !has_separator_at(output, index)) continue;
+    const std::string_view text = output.substr(0, check.size() - 1);
+    copy_unchecked(check.data(), text.data(), text.size());
+    check[text.size()] = 0;
+    return true;
+  }
+  return false;
+}
+
+// `line` follows a failed check. doctest repeats the heading of a case for each of its subcases.
+void discard_expected_failure(std::string_view line, FrameworkState& state) {
+  if (contains_phrase(line, " so marking it as not failed") && !state.is_check_confirmed) {
+    guest_process.failed_check[0] = 0;
+    state.has_discarded_check = true;
+  }
+  if (contains_phrase(line, "assertions: ") && contains_phrase(line, " failed as expected")) {
+    state.has_unidentified_expected_failure = true;
+  }
+}
+
+void track_framework_case(const OutputLine& line, FrameworkState& state) {
+  uint64_t hash = 0;
+  size_t size = 0;
+  for (; line.text[size] != 0; ++size) hash = hash * 131 + static_cast<uint8_t>(line.text[size]);
+  const std::string_view text(line.text.data(), size);
+  const bool has_check = guest_process.failed_check[0] != 0;
+  if (state.is_before_heading) {
+    state.is_before_heading = false;
+    state.is_check_confirmed |= has_check && hash != state.case_hash;
+    state.case_hash = hash;
+  }
+  constexpr size_t kRuleWidth = 79;
+  if (size == kRuleWidth && contains_phrase(text, "========")) state.is_before_heading = true;
+  if (has_check) discard_expected_failure(text, state);
 }
 
 void record_last_line(std::string_view output, OutputLine& line) {
@@ -89,19 +124,6 @@ bool is_failure_line(const OutputLine& line) {
   return false;
 }
 
-void record_lines(std::string_view output, OutputLine& line) {
-  size_t line_start = 0;
-  for (size_t index = 0; index < output.size(); ++index) {
-    if (output[index] != '\n') continue;
-    record_last_line(output.substr(line_start, index + 1 - line_start), line);
-    line_start = index + 1;
-    if (is_failure_line(line) && guest_process.first_failure_line.text[0] == 0) {
-      copy_unchecked(&guest_process.first_failure_line, &line, sizeof line);
-    }
-  }
-  record_last_line(output.substr(line_start), line);
-}
-
 }  // namespace
 
 uint8_t detect_failure_formats() {
@@ -122,9 +144,56 @@ uint8_t detect_failure_formats() {
 }
 
 void observe_output(int descriptor, std::string_view output) {
-  record_lines(output, get_guest_thread().last_output_lines[descriptor - 1]);
-  if (guest_configuration.failure_formats != 0 && guest_process.failed_check[0] == 0) {
-    record_failed_check(output, guest_process.failed_check);
+  OutputLine& line = get_guest_thread().last_output_lines[descriptor - 1];
+  FailedCheck& check = guest_process.failed_check;
+  const bool has_framework = guest_configuration.failure_formats != 0;
+  bool is_check_new = false;
+  while (!output.empty()) {
+    if (has_framework && check[0] == 0) is_check_new = record_failed_check(output, check);
+    size_t size = 1;
+    while (size < output.size() && output[size - 1] != '\n') ++size;
+    record_last_line(output.substr(0, size), line);
+    if (output[size - 1] != '\n') break;
+    output.remove_prefix(size);
+    if (is_failure_line(line) && guest_process.first_failure_line.text[0] == 0) {
+      copy_unchecked(&guest_process.first_failure_line, &line, sizeof line);
+    }
+    if (has_framework) track_framework_case(line, guest_process.framework);
+  }
+  if (is_check_new && check[0] != 0) call_service(Service::kReportFailedCheck);
+}
+
+bool has_exception_report(std::string_view text) {
+  return contains_phrase(text, "C++ exception ") || contains_phrase(text, "THREW exception:") ||
+         contains_phrase(text, "unexpected exception with message");
+}
+
+void observe_new_exception(const void* exception) {
+  if (guest_configuration.failure_formats == 0 || guest_process.framework.ignores_exceptions)
+    return;
+  // The requests must stay far below the limit of one step, which is max_step_accesses / 2048.
+  constexpr uint64_t kAccessesPerNotedException = 1 << 17;
+  if (++get_guest_thread().noted_exception_count >
+      guest_configuration.settings.max_step_accesses / kAccessesPerNotedException) {
+    guest_process.framework.ignores_exceptions = true;
+  } else {
+    call_service(Service::kNoteException, exception);
+  }
+}
+
+void observe_caught_exception(const void* exception) {
+  // A framework runs its cases in the main thread.
+  if (guest_configuration.failure_formats == 0 || current_thread_id != 0 ||
+      guest_process.framework.ignores_exceptions) {
+    return;
+  }
+  // doctest does not flush its report.
+  const FailedCheck& check = guest_process.failed_check;
+  if (has_exception_report(check[0] != 0
+                               ? std::string_view(check.data(), check.size())
+                               : std::string_view(stdout->_IO_write_base, stdout->_IO_write_ptr))) {
+    guest_process.framework.ignores_exceptions = true;
+    call_service(Service::kReportException, exception);
   }
 }
 

@@ -25,6 +25,16 @@ inline constexpr auto kFailureFormats = std::to_array<FailureFormat>({
 // The first failed check of a test framework, from the start of its line; or empty.
 using FailedCheck = std::array<char, 1024>;
 
+// doctest and Catch2 print the failures that a case expects as they print others.
+struct FrameworkState {
+  uint64_t case_hash;  // Of the first line of doctest's latest heading, which locates the case.
+  bool is_before_heading;
+  bool is_check_confirmed;                 // The case of the FailedCheck has ended as a failure.
+  bool has_discarded_check;                // An earlier FailedCheck was expected.
+  bool has_unidentified_expected_failure;  // Catch2 only counts those.
+  bool ignores_exceptions;
+};
+
 // The end of the last line that one thread has written to one stream.
 struct OutputLine {
   uint8_t unfinished_length;  // 0 if the line has ended.
@@ -36,5 +46,13 @@ uint8_t detect_failure_formats();
 
 // Inspects the bytes of one write to the standard output (1) or the standard error (2).
 void observe_output(int descriptor, std::string_view output);
+
+// Whether `text` has a test framework's words for an unexpected exception.
+bool has_exception_report(std::string_view text);
+
+// Lets the host record the stack that creates `exception`.
+void observe_new_exception(const void* exception);
+// Tells the host if the ending handler has reported `exception` as the first failure.
+void observe_caught_exception(const void* exception);
 
 }  // namespace heddle::runtime

@@ -103,8 +103,29 @@ bool has_any_signal_handler(Machine& machine) {
   return false;
 }
 
+bool read_guest_flag(Machine& machine, const bool* address) {
+  Word flag = 0;
+  return machine.read_word(to_address(address), 1, flag) && flag != 0;
+}
+
+// `finding` has the message of a test framework's first failure.
+void refine_framework_failure(const Scheduler& scheduler, RawFinding& finding) {
+  Machine& machine = scheduler.get_sync_state().machine;
+  const FrameworkState& framework = guest_process.framework;
+  const ThrowSites::Site& site = scheduler.get_throw_sites().get_reported_site();
+  if (site.exception != 0 && has_exception_report(finding.message) &&
+      !read_guest_flag(machine, &framework.has_discarded_check)) {
+    finding.sites = {
+        {site.thread, "throw", 0, scheduler.get_call_stacks().get_stack(site.stack_index)}};
+  }
+  if (read_guest_flag(machine, &framework.has_unidentified_expected_failure)) {
+    finding.message += "\n(this failure may be an expected one)";
+  }
+}
+
 // Adds the first failed check in the output, or else the last line that the thread has printed.
-void add_cause_of_exit(Machine& machine, RawFinding& finding) {
+void add_cause_of_exit(const Scheduler& scheduler, RawFinding& finding) {
+  Machine& machine = scheduler.get_sync_state().machine;
   const std::string check =
       read_guest_string(machine, to_address(guest_process.failed_check.data()));
   for (const FailureFormat& format : kFailureFormats) {
@@ -115,7 +136,7 @@ void add_cause_of_exit(Machine& machine, RawFinding& finding) {
     text = text.substr(0, text.find("\n\n"));
     finding.message += " after a " + std::string(format.framework_name) + " failure: " + text;
     finding.message.erase(finding.message.find_last_not_of('\n') + 1);
-    return;
+    return refine_framework_failure(scheduler, finding);
   }
   FindingSite& site = finding.sites.front();
   const auto& [output_line, error_line] = get_guest_thread(site.thread).last_output_lines;
@@ -168,7 +189,7 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
   switch (request.header.service) {
     case Service::kNone:
       add_finding(Outcome::kExitCode, "exit code " + std::to_string(value));
-      return add_cause_of_exit(machine, result.findings.back());
+      return add_cause_of_exit(scheduler, result.findings.back());
     case Service::kAssertion:
       return add_finding(Outcome::kAssertion, "assertion failed: " + text,
                          read_guest_string(machine, value) + ":" + std::to_string(operand));

@@ -23,6 +23,7 @@
 #include "runtime/host/scheduler/spin_detector.h"
 #include "runtime/host/scheduler/starvation_check.h"
 #include "runtime/host/scheduler/step_limits.h"
+#include "runtime/host/scheduler/throw_sites.h"
 #include "runtime/host/scheduler/time_jumps.h"
 #include "runtime/host/scheduler/time_slices.h"
 #include "runtime/host/shadow/access_union.h"
@@ -110,6 +111,7 @@ class Scheduler {
   const TimeJumps& get_time_jumps() const { return time_jumps_; }
   bool has_slice_extension() const { return extensions_.has_extension(); }
   const StackTable& get_call_stacks() const { return call_stacks_; }
+  const ThrowSites& get_throw_sites() const { return throw_sites_; }
   bool has_ended() const { return ending_.has_value(); }
   Ending get_ending() const { return *ending_; }
   const Progress& get_progress() const { return progress_; }
@@ -226,6 +228,7 @@ class Scheduler {
   StackReader& stacks_ = detector_.get_stack_reader();  // Its indexes are the LoopId values.
   const StackTable& call_stacks_ = stacks_.get_table();
   FirstCalls first_calls_{undo_log_};
+  ThrowSites throw_sites_{undo_log_};
 
   StepRange waiting_loop_steps_{};  // The latest steps in which threads only polled.
   ThreadSet program_yielders_;      // The threads that have ever yielded by themselves.

@@ -73,6 +73,13 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
     case Service::kReportFailedCheck:
       time_jumps_.note_failed_check();
       return 0;
+    case Service::kNoteException:
+      throw_sites_.add_site(
+          {request.object, stacks_.find_stack_index(thread, threads_[thread].context), thread});
+      return 0;
+    case Service::kReportException:
+      throw_sites_.report_exception(request.object);
+      return 0;
     case Service::kReadCpuClock:
       read_clock_ns();
       return request.value < kMaxThreadCount

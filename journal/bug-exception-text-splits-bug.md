@@ -1,0 +1,15 @@
+# One throw was many bugs
+
+**Found by** the tester of the clients' fixes.
+
+**How it showed.** A GoogleTest case that threw "interleaved record: aabbba" had 8 bugs, one per order.
+
+**Cause.** A framework prints an exception after the stack is unwound, so the text was the only location.
+
+**Fix.** In a binary with a framework, `__cxa_allocate_exception` lets the host record the stack. When the handler that has printed the
+first failure ends, its exception selects that stack, also after `rethrow_exception` in another thread. The location is the line and two
+callers, as for `abort`. The ID also has the example's text, so another text is not `known`. Each throw now ends a segment. The text remains
+the location after about 30,000 exceptions of one thread, after an expected failure of doctest, or if a later exception has taken the slot
+in the host's table.
+
+**Test.** `test_throw_site_is_the_location`; `test_google_test_exceptions_are_grouped_by_their_throw_sites`.
