@@ -92,6 +92,7 @@ def classify_bugs(client, directory, entry_pairs):
 def test_bug_stays_known_after_an_unrelated_change(client, tmp_path):
     generator = random.Random(SEED)
     changes = [(0, {"flags": ["-O0"]}), (4, {"flags": ["-O2"]})]
+    changes.append((5, {"edit": ("assert(attempt < 200)", "assert(attempt<200)")}))
     changes.append((1, {"edit": ("/*member*/", "int eviction_count;")}))
     for change in (
         {"edit": ("/*padding*/", "\n\nextern int unused;")},
@@ -149,7 +150,7 @@ def test_bug_that_moves_to_another_case_name_is_not_fixed(client, tmp_path):
 
     (tmp_path / "suite").mkdir()
     result = client.run_command("diff", explore_cases(0), explore_cases(NO_BUG, 0))
-    assert "0 fixed, 1 unverified" in result.stdout
+    assert "1 new, 1 unverified" in result.stdout
 
 
 def test_present_bug_is_never_fixed(client, tmp_path):
@@ -265,3 +266,70 @@ def test_bug_in_an_unreadable_source(client, tmp_path, second_member, expected_c
     pair = make_preprocessed_entry("head"), make_preprocessed_entry(second_member)
     (classes,) = classify_bugs(client, tmp_path, [pair])
     assert classes & {"new", "known"} == {expected_class}
+
+
+def make_edited_pair(source, *edit):
+    return [
+        {"command": [compile_text(text, flags=["-O0"])], "max_switches": 0}
+        for text in (source, source.replace(*edit))
+    ]
+
+
+def test_bug_that_another_one_hides_is_not_fixed(client, tmp_path):
+    race = """#include "test_threads.h"
+        int balance;
+        static void clamp_balance(void) { balance %= 100; }
+        static void add_interest(void) {
+          /*call*/
+          balance += 5;
+        }
+        int main(void) { RUN_THREADS(add_interest, add_interest); }"""
+    use_after_free = """#include "test_threads.h"
+        int *header, *body;
+        static void free_header(void) { free(header); }
+        static void free_blocks(void) { free_header(), free(body); }
+        static void write_header(void) { *header = 1; }
+        static void write_body(void) {
+          /*call*/
+          *body = 1;
+        }
+        int main(void) {
+          header = malloc(4), body = malloc(4);
+          RUN_THREADS(free_blocks, write_body);
+        }"""
+    equal_lines = """#include "test_threads.h"
+        int count, is_hit;
+        static void count_request(void) {
+          if (is_hit)
+            count++;
+          else
+            count++;
+        }
+        int main(void) {
+          for (; is_hit < 2; ++is_hit) RUN_THREADS(count_request, count_request);
+        }"""
+    pairs = [
+        make_edited_pair(race, "/*call*/", "clamp_balance();"),
+        make_edited_pair(use_after_free, "/*call*/", "write_header();"),
+        make_edited_pair(equal_lines, "count++", "", 1),
+    ]
+    assert classify_bugs(client, tmp_path, pairs) == [
+        {"new", "unverified"},
+        {"new", "unverified"},
+        {"known", "unverified"},
+    ]
+
+
+@pytest.mark.xfail(reason="a run records only whether any of its code calls assert")
+def test_assertion_that_one_file_compiles_out_is_not_fixed(client, tmp_path):
+    library = compile_text(
+        "#include <assert.h>\nvoid check_size(int size) { assert(size); }",
+        flags=["-c"],
+        output_name="library.o",
+    )
+    source = "#include <assert.h>\nint size;\nint main(void) { assert(size); }"
+    pair = [
+        {"command": [compile_text(source, flags=[library, flag])]}
+        for flag in ("-UNDEBUG", "-DNDEBUG")
+    ]
+    assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]

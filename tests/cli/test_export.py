@@ -47,6 +47,7 @@ def test_exported_program_runs_with_the_printed_command(client, tmp_path):
 
 
 def run_exported_command(run, directory):
+    directory /= "12:30"
     command = run.client.run_command("export", run.run_id, directory, exit_codes=(0,)).stdout
     environment = os.environ | {"PATH": str(BINARY_DIRECTORY)}
     return subprocess.run(["/bin/sh", "-c", command], env=environment).returncode

@@ -32,6 +32,19 @@ def test_rule(client, tmp_path, rules, is_suppressed):
     assert run.exit_code == (0 if is_suppressed else 1)
 
 
+def test_rule_matches_an_inlined_method_without_a_linkage_name(client, tmp_path):
+    source = """#include "test_threads.h"
+        namespace {
+        struct Counter { volatile int value; void clear_value() { value = 0; } } counter;
+        }
+        void run_worker() { counter.clear_value(); }
+        int main() { RUN_THREADS(run_worker, run_worker); }"""
+    (tmp_path / "rules").write_text("race:Counter::clear_value")
+    binary = compile_text(source, "program.cpp", flags=["-O2"])
+    options = ["--bound", 0, "--suppressions", tmp_path / "rules"]
+    assert client.explore_program(binary, options=options).exit_code == 0
+
+
 @pytest.mark.parametrize(
     ("rules", "expected_kinds"),
     [

@@ -140,6 +140,15 @@ bool may_end_before_old_bugs(const ProgramDifference& difference) {
           !always_ends_in_bug(*difference.old_program.result));
 }
 
+// A step reports only its first access to a byte, and a schedule only the first use after free
+// between two threads.
+bool may_follow_new_memory_bug(const ProgramDifference& difference, const BugGroup& bug) {
+  return bug.kind >= Outcome::kDataRace &&
+         std::ranges::any_of(difference.new_bugs, [](const IdentifiedBug& other) {
+           return other.group->kind >= Outcome::kDataRace;
+         });
+}
+
 // Returns whether the later run may have `bug` under another ID, or as a timing assumption.
 bool may_be_reclassified(const ProgramDifference& difference, const BugGroup& bug) {
   const std::vector<std::string_view> hashes = list_property_hashes(bug);
@@ -147,12 +156,17 @@ bool may_be_reclassified(const ProgramDifference& difference, const BugGroup& bu
     return !has_exact_signature(bug) || !has_exact_signature(*other.group) ||
            std::ranges::find_first_of(hashes, list_property_hashes(*other.group)) != hashes.end();
   };
+  // Equal lines are numbered, so after an edit of one, the next has its ID.
+  const auto has_equal_lines = [&](const IdentifiedBug& other) {
+    return other.group->kind == bug.kind && list_property_hashes(*other.group) == hashes;
+  };
   // A timing assumption has the signature that it would have as a bug. A new one may also end the
   // schedules in which the bug would follow.
   const auto may_hide_bug = [&](const IdentifiedBug& assumption) {
     return !assumption.is_in_other_run || assumption.group->signature == bug.signature;
   };
   return std::ranges::any_of(difference.new_bugs, may_be_same_bug) ||
+         std::ranges::any_of(difference.known_bugs, has_equal_lines) ||
          std::ranges::any_of(identify_bugs(difference.new_program.result->timing_assumptions,
                                            difference.old_program.result->timing_assumptions),
                              may_hide_bug);
@@ -161,7 +175,8 @@ bool may_be_reclassified(const ProgramDifference& difference, const BugGroup& bu
 bool proves_fix(const ProgramDifference& difference, const BugGroup& bug) {
   const ProgramResult* result = difference.new_program.result;
   if (result == nullptr || !checks_as_much(difference, bug) ||
-      may_end_before_old_bugs(difference) || may_be_reclassified(difference, bug)) {
+      may_end_before_old_bugs(difference) || may_follow_new_memory_bug(difference, bug) ||
+      may_be_reclassified(difference, bug)) {
     return false;
   }
   const ProgramResult& old_result = *difference.old_program.result;

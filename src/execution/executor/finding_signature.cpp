@@ -56,7 +56,11 @@ std::string identify_subject(const runtime_api::RawFinding& raw, Symbolizer& sym
     const std::string variable = symbolizer.find_symbol_name(site.object);
     if (!variable.empty()) parts.insert(variable.substr(0, variable.find_first_of(".+")));
   }
-  if (raw.message.starts_with("assertion failed: ")) parts.insert(raw.message);
+  if (raw.message.starts_with("assertion failed: ")) {
+    std::string expression = raw.message;
+    std::erase(expression, ' ');
+    parts.insert(std::move(expression));
+  }
   return fmt::format("{}", fmt::join(parts, ","));
 }
 

@@ -26,7 +26,8 @@ constexpr auto kRuleTypes = std::to_array<std::string_view>(
      "called_from_lib:", "deadlock:", "mutex:", "signal:", "thread:"});
 
 bool matches_frame(std::string_view pattern, const Frame& frame) {
-  return matches_pattern(pattern, frame.function) || matches_pattern(pattern, frame.file) ||
+  return matches_pattern(pattern, frame.function) ||
+         matches_pattern(pattern, frame.qualified_name) || matches_pattern(pattern, frame.file) ||
          matches_pattern(pattern, frame.module);
 }
 

@@ -63,9 +63,9 @@ void write_program_files(const Program& program, const fs::path& output_director
 
 std::string format_run_command(const Manifest& manifest, const TreeLimits& limits,
                                const fs::path& output_directory) {
-  std::string command = fmt::format(
-      "cd {} && heddle run",
-      quote_shell_argument(choose_working_directory(manifest, output_directory).string()));
+  const fs::path working_directory = choose_working_directory(manifest, output_directory);
+  std::string command =
+      fmt::format("cd {} && heddle run", quote_shell_argument(working_directory.string()));
   const auto add_option = [&](std::string_view name, const auto& value) {
     command += " " + quote_shell_argument(fmt::format("{}={}", name, value));
   };
@@ -98,7 +98,10 @@ std::string format_run_command(const Manifest& manifest, const TreeLimits& limit
   for (const std::string& pattern : derive_allowed_patterns(manifest.uninstrumented_functions)) {
     add_option("--allow-uninstrumented", pattern);
   }
-  add_option("--env", "LD_LIBRARY_PATH=" + (output_directory / "lib").string());
+  // The loader would split an absolute path at a colon or semicolon.
+  add_option("--env",
+             "LD_LIBRARY_PATH=" +
+                 (output_directory / "lib").lexically_relative(working_directory).string());
   for (const auto& [name, value] : manifest.environment)
     add_option("--env", fmt::format("{}={}", name, value));
   for (const ProgramFile& file : manifest.input_files) {

@@ -27,15 +27,6 @@ ReplayTarget fetch_replay_target(const Arguments& arguments,
           report.list_bug_groups(arguments.program_name)};
 }
 
-Prefix find_hashed_prefix(const std::string& argument, const std::vector<BugGroup>& reported_bugs) {
-  for (const BugGroup& bug : reported_bugs) {
-    if (format_prefix_argument(bug.prefix) == argument) return bug.prefix;
-  }
-  throw Error(ErrorCode::kInvalidInput,
-              "--prefix " + argument +
-                  " names no bug of the run; copy the command from its current report");
-}
-
 }  // namespace
 
 ExitCode execute_replay(const Arguments& arguments) {

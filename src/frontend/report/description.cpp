@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/duration.h"
+#include "base/error.h"
 #include "base/hash.h"
 #include "base/text.h"
 #include "cluster/run/bug_comparison.h"
@@ -265,6 +266,15 @@ std::string format_prefix_argument(const Prefix& prefix) {
   const std::string text = format_prefix(prefix);
   if (text.size() <= kMaxArgumentSize) return text;
   return std::string(kPrefixHashMark) + compute_content_hash(text).substr(0, kHashLength);
+}
+
+Prefix find_hashed_prefix(const std::string& argument, const std::vector<BugGroup>& reported_bugs) {
+  for (const BugGroup& bug : reported_bugs) {
+    if (format_prefix_argument(bug.prefix) == argument) return bug.prefix;
+  }
+  throw Error(ErrorCode::kInvalidInput,
+              "--prefix " + argument +
+                  " names no bug of the run; copy the command from its current report");
 }
 
 std::string format_replay_command(const RunReport& report, size_t program_index,

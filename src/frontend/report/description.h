@@ -55,5 +55,7 @@ std::optional<int64_t> get_wall_time_ms(const RunInfo& run);
 // it is too long for a command line.
 inline constexpr std::string_view kPrefixHashMark = "hash:";
 std::string format_prefix_argument(const Prefix& prefix);
+// Throws kInvalidInput unless format_prefix_argument gives `argument` for one of `reported_bugs`.
+Prefix find_hashed_prefix(const std::string& argument, const std::vector<BugGroup>& reported_bugs);
 
 }  // namespace heddle

@@ -26,6 +26,9 @@ constexpr std::array<BugClass, 4> kBugClasses{
 
 std::string describe_compared_program(const ComparedProgram& program) {
   if (program.spec == nullptr) return "absent";
+  if (program.result->sample_count > 0) {
+    return "sampled, " + format_quantity(program.result->sample_count, "random schedule");
+  }
   return fmt::format("{} at {}, {}", get_status_name(program.status),
                      describe_limits(*program.spec, *program.result),
                      format_quantity(program.result->schedule_count, "schedule"));

@@ -210,6 +210,7 @@ std::string format_run_view_json(const RunReport& report, const ReportOptions& o
     for (size_t index = 0; index < report.run.programs.size(); ++index) {
       for (Json& group : view["programs"][index][group_key]) {
         const Prefix prefix = parse_prefix(group["prefix"].get<std::string>());
+        group["prefix_argument"] = format_prefix_argument(prefix);
         group["replay_command"] = format_replay_command(report, index, prefix, options);
         if (!options.provide_trace) continue;
         group["trace"] =

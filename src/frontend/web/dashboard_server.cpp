@@ -5,6 +5,7 @@
 #include "base/http/bind_server.h"
 #include "dashboard_script.h"
 #include "frontend/report/cluster_json.h"
+#include "frontend/report/description.h"
 #include "frontend/report/html_report.h"
 #include "frontend/report/json_report.h"
 
@@ -103,9 +104,14 @@ void add_routes(httplib::Server& server, const DashboardBackend& backend,
     return format_run_view_json(backend.get_status(request.get_param_value("run")), report_options);
   });
   add_json_route(server, "/api/trace", [=](const Request& request) {
-    return backend.get_trace_json(request.get_param_value("run"),
-                                  request.get_param_value("program"),
-                                  parse_prefix(request.get_param_value("prefix")));
+    const std::string run_id = request.get_param_value("run");
+    const std::string program_name = request.get_param_value("program");
+    const std::string argument = request.get_param_value("prefix");
+    const Prefix prefix =
+        argument.starts_with(kPrefixHashMark)
+            ? find_hashed_prefix(argument, backend.get_status(run_id).list_bug_groups(program_name))
+            : parse_prefix(argument);
+    return backend.get_trace_json(run_id, program_name, prefix);
   });
 }
 

@@ -157,7 +157,7 @@ class RunView {
     this.#bugCardsByKey = new Map();
     for (const program of report.programs) {
       for (const bug of [...program.bugs, ...program.timing_assumptions]) {
-        const key = JSON.stringify([program.name, bug.kind, bug.location, bug.prefix]);
+        const key = JSON.stringify([program.name, bug.kind, bug.location, bug.prefix, bug.output, bug.deviations]);
         const card = previousCards.get(key) ?? this.#bugs.appendChild(this.#createBugCard(program, bug));
         updateChildren(card.querySelector(".bug-count"), new Text(describeBugCounts(bug)));
         previousCards.delete(key);
@@ -189,7 +189,7 @@ class RunView {
       observer.disconnect();
       for (let delayMs = 1000; placeholder.isConnected; delayMs = Math.min(2 * delayMs, MAX_TRACE_RETRY_DELAY_MS)) {
         try {
-          placeholder.replaceWith(createTraceView(await this.#loadTrace(program.name, bug.prefix), bug));
+          placeholder.replaceWith(createTraceView(await this.#loadTrace(program.name, bug.prefix_argument), bug));
         } catch (error) {
           placeholder.textContent = `No timeline yet; retrying. ${error.message}`;
           await new Promise((resolve) => setTimeout(resolve, delayMs));
