@@ -6,7 +6,8 @@
 
 **Cause.** The page put the whole prefix into the URL.
 
-**Fix.** It sends the hash that the replay command has. A card is also drawn anew if its output arrives later, which was a lead and has no
+**Fix.** It sends the hash that the replay command has, and draws only the last 1,000 steps.
+A card is also drawn anew if its output arrives later, which was a lead and has no
 test.
 
 **Test.** `test_bug_with_a_long_prefix_has_a_timeline`.

@@ -8,6 +8,7 @@ from xml.etree import ElementTree
 import pytest
 from selenium.webdriver.common.by import By
 
+from debugging.test_replay_verdicts import LONG_SCHEDULE
 from support.client import Client, write_suite
 from support.compiler import compile_text
 from web.pages import read_texts, replace_responses
@@ -99,6 +100,15 @@ def test_timeline_of_a_diverged_replay_has_a_warning(browser, client, tmp_path):
     path.write_text(run_on_cpu(report_cpu, "report", "--format=html", run_id))
     browser.get(path.as_uri())
     assert "The replay diverged: expected the stored fingerprint" in read_texts(browser, ".bug")[0]
+
+
+def test_bug_with_a_long_prefix_has_a_timeline(browser, client, start_dashboard):
+    binary = compile_text(LONG_SCHEDULE)
+    run = client.read_report("sample", "--count=1", "--seed=1", "--", binary)
+    assert "sampled, 1 random schedule" in client.run_command("diff", *[run.run_id] * 2).stdout
+    url = start_dashboard(*client.make_command("dashboard", "--listen", "127.0.0.1:0"))
+    browser.get(f"{url}#runs/{run.run_id}")
+    assert read_texts(browser, ".timeline")
 
 
 def test_blocked_samples_do_not_look_clean(browser, client, tmp_path):

@@ -98,11 +98,14 @@ function formatSite(site) {
   return [`thread ${site.thread}: ${site.description} ${site.object}`, ...frames].join("\n");
 }
 
+// Folding keeps each forced switch, and a sample may have 100,000.
+const MAX_DRAWN_STEP_COUNT = 1000;
+
 // `fullTrace` is {error} if the schedule could not be replayed. Its other bugs are not shown.
 function createTraceView(fullTrace, bug) {
   if (fullTrace.error) return createElement("p", { class: "warning" }, `No timeline: ${fullTrace.error}`);
   const findings = fullTrace.findings.filter(({ kind, location }) => kind === bug.kind && location === bug.location);
-  const trace = { ...fullTrace, findings };
+  const trace = { ...fullTrace, findings, steps: fullTrace.steps.slice(-MAX_DRAWN_STEP_COUNT) };
   const sites = trace.findings.flatMap((finding) => finding.sites);
   const { divergence } = trace;
   const foldedCount = trace.step_count - trace.steps.length;
