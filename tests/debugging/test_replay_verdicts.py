@@ -6,18 +6,6 @@ import subprocess
 from support.client import run_heddle
 from support.compiler import compile_text
 
-# A sample of it is too long to be shrunk.
-LONG_SCHEDULE = """#include "test_threads.h"
-    static pthread_barrier_t barrier;
-    static void run_rounds(void) {
-      for (int round = 0; round < 25000; ++round) pthread_barrier_wait(&barrier);
-    }
-    int main(void) {
-      pthread_barrier_init(&barrier, 0, 4);
-      RUN_THREADS(run_rounds, run_rounds, run_rounds, run_rounds);
-      abort();
-    }"""
-
 
 def check_replay_is_refused(run, prefix):
     assert (prefix, "blocked") in run.list_unexplored()
@@ -69,7 +57,16 @@ def test_delayed_store_shows_its_own_value(client):
 
 
 def test_command_of_a_long_sampled_prefix_fits_a_command_line(client):
-    binary = compile_text(LONG_SCHEDULE)
+    binary = compile_text("""#include "test_threads.h"
+        static pthread_barrier_t barrier;
+        static void run_rounds(void) {
+          for (int round = 0; round < 25000; ++round) pthread_barrier_wait(&barrier);
+        }
+        int main(void) {
+          pthread_barrier_init(&barrier, 0, 4);
+          RUN_THREADS(run_rounds, run_rounds, run_rounds, run_rounds);
+          abort();
+        }""")
     report = client.run_command("sample", "--count=1", "--seed=1", "--", binary).stdout
     command = report.partition("replay: ")[2].splitlines()[0]
     assert len(command) < 4096

@@ -61,6 +61,10 @@ RunReport make_complete_report(const std::string& text) {
   results[2].suppressions = {{text, 5}};
   results[2].fairness_excluded_choice = true;
   results[3].has_switch_points = false;
+  if (run_id == "long_prefix") {
+    Prefix& prefix = report.result.programs.at(0).bugs.at(0).prefix;
+    for (uint32_t step = 1000; step < 3000; ++step) prefix.push_back({step, prefix[0].choice});
+  }
   return report;
 }
 

@@ -8,7 +8,6 @@ from xml.etree import ElementTree
 import pytest
 from selenium.webdriver.common.by import By
 
-from debugging.test_replay_verdicts import LONG_SCHEDULE
 from support.client import Client, write_suite
 from support.compiler import compile_text
 from web.pages import read_texts, replace_responses
@@ -102,13 +101,17 @@ def test_timeline_of_a_diverged_replay_has_a_warning(browser, client, tmp_path):
     assert "The replay diverged: expected the stored fingerprint" in read_texts(browser, ".bug")[0]
 
 
-def test_bug_with_a_long_prefix_has_a_timeline(browser, client, start_dashboard):
-    binary = compile_text(LONG_SCHEDULE)
-    run = client.read_report("sample", "--count=1", "--seed=1", "--", binary)
-    assert "sampled, 1 random schedule" in client.run_command("diff", *[run.run_id] * 2).stdout
-    url = start_dashboard(*client.make_command("dashboard", "--listen", "127.0.0.1:0"))
-    browser.get(f"{url}#runs/{run.run_id}")
-    assert read_texts(browser, ".timeline")
+def test_bug_with_a_long_prefix_has_a_timeline(browser, start_dashboard):
+    browser.get(start_dashboard(SYNTHETIC_REPORTS, "text", "serve") + "#runs/long_prefix")
+    assert "hash:" in read_texts(browser, ".command")[0]
+    assert read_texts(browser, ".bug:first-child .timeline")
+
+
+def test_diff_names_a_sampling_run(client, lost_update_program):
+    old_run = client.explore_program(lost_update_program)
+    new_run = client.read_report("sample", "--count=1", "--", lost_update_program)
+    text = client.run_command("diff", old_run.run_id, new_run.run_id).stdout
+    assert "sampled, 1 random schedule" in text
 
 
 def test_blocked_samples_do_not_look_clean(browser, client, tmp_path):
