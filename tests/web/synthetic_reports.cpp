@@ -61,10 +61,6 @@ RunReport make_complete_report(const std::string& text) {
   results[2].suppressions = {{text, 5}};
   results[2].fairness_excluded_choice = true;
   results[3].has_switch_points = false;
-  if (run_id == "long_prefix") {
-    Prefix& prefix = report.result.programs.at(0).bugs.at(0).prefix;
-    for (uint32_t step = 1000; step < 3000; ++step) prefix.push_back({step, prefix[0].choice});
-  }
   return report;
 }
 
@@ -94,6 +90,9 @@ RunReport make_report(const std::string& text, const std::string& run_id) {
     for (ProgramResult& result : report.result.programs) {
       result = {.bugs = result.bugs, .sample_count = 10'000};
     }
+  } else if (run_id == "long_prefix") {
+    Prefix& prefix = report.result.programs[0].bugs[0].prefix;
+    for (uint32_t step = 1000; step < 3000; ++step) prefix.push_back({step, prefix[0].choice});
   } else {
     throw Error(ErrorCode::kNotFound, "no run has the ID " + run_id);
   }
