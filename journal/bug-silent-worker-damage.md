@@ -14,5 +14,7 @@ Sealed memory files would remove the disk from the problem, but need a descripto
 
 **Cost.** One XXH3 pass over the program's files per chunk, which matters for inputs of hundreds of MiB. Workers share no segments if
 `shared_cache_directory` is on another file system than their data. A disk that returns wrong bytes once and right ones later, with the page evicted in between, is still not detected.
+One damaged file now ends the current ranges of all workers that share it. In the tester's script, the only other worker is paused, so the retry waits for it and
+the run is incomplete at its deadline, without a wrong record.
 
 **Tests.** `FileVerifierTest`, and tests/cluster/test_worker_files.py.
