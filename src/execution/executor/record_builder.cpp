@@ -192,6 +192,20 @@ std::optional<std::string> RecordBuilder::classify_timing(const Prefix& prefix,
       check.location, check.location.empty() ? "" : ": ", check.message));
 }
 
+// A blocked record has no findings, so its cause names the first race or memory error of `result`.
+Record RecordBuilder::make_blocked_record(Prefix prefix, std::string cause,
+                                          const runtime_api::ScheduleResult& result) {
+  for (const runtime_api::RawFinding& raw : result.findings) {
+    if (!is_memory_finding(raw) || raw.is_timing_assumption) continue;
+    const auto& [finding, suppression] = resolve_finding(raw);
+    if (!suppression.empty()) continue;
+    cause += fmt::format("; before that, the schedule has a {} at {}",
+                         get_outcome_name(finding.kind), finding.location);
+    break;
+  }
+  return {.prefix = std::move(prefix), .blocked_cause = std::move(cause)};
+}
+
 Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& result) {
   const runtime_api::ScheduleSummary& summary = result.summary;
   if (summary.status == runtime_api::ScheduleStatus::kDiverged) {
@@ -208,7 +222,7 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
       const std::string& location = resolve_finding(result.findings.front()).finding.location;
       if (!location.empty()) cause += " at " + location;
     }
-    return {.prefix = std::move(prefix), .blocked_cause = make_record_text(cause)};
+    return make_blocked_record(std::move(prefix), make_record_text(cause), result);
   }
   if (summary.status != runtime_api::ScheduleStatus::kExecuted) {
     throw Error(ErrorCode::kUnavailable,
@@ -221,7 +235,7 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
     if (std::string rule = find_timing_suppression(result); !rule.empty()) {
       matched_rules.insert(std::move(rule));
     } else if (std::optional<std::string> cause = classify_timing(prefix, result)) {
-      return {.prefix = std::move(prefix), .blocked_cause = std::move(cause)};
+      return make_blocked_record(std::move(prefix), std::move(*cause), result);
     }
   }
 
@@ -233,7 +247,7 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
       prefix.empty() ? UINT8_MAX : root_approached_limits_.value_or(0) | runtime_api::kCpuTimeLimit;
   if ((summary.exceeded_limit & blocking_limits) != 0 && !result.findings.empty()) {
     std::string cause = make_record_text(describe_long_schedule(prefix.empty(), result));
-    return {.prefix = std::move(prefix), .blocked_cause = std::move(cause)};
+    return make_blocked_record(std::move(prefix), std::move(cause), result);
   }
 
   Record record{.prefix = std::move(prefix),

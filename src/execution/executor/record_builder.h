@@ -45,6 +45,8 @@ class RecordBuilder {
   std::optional<std::string> classify_timing(const Prefix& prefix,
                                              runtime_api::ScheduleResult& result);
   std::string find_timing_suppression(const runtime_api::ScheduleResult& result);
+  Record make_blocked_record(Prefix prefix, std::string cause,
+                             const runtime_api::ScheduleResult& result);
   ResolvedFinding symbolize_finding(const runtime_api::RawFinding& raw);
   std::string find_suppression(const runtime_api::RawFinding& raw);
   std::string describe_long_schedule(bool is_root, const runtime_api::ScheduleResult& result);

@@ -1,0 +1,27 @@
+"""A blocked schedule names the race or memory error that it has found before."""
+
+import pytest
+
+from support.compiler import compile_text
+from support.executors import compare_executors
+
+
+@pytest.mark.parametrize("statement", ["fork();", "for (;;) ++count;"], ids=["refusal", "limit"])
+def test_blocked_cause_names_an_earlier_race(client, tmp_path, statement):
+    binary = compile_text(f"""#include <unistd.h>
+        #include "test_threads.h"
+        int value;
+        atomic_int count;
+        static void increment_value(void) {{ ++value; }}
+        int main(void) {{ RUN_THREADS(increment_value, increment_value); {statement} }}""")
+    (tmp_path / "suppressions.txt").write_text("race:increment_value\n")
+    entry = {"command": [binary], "max_steps": 1000}
+    entries = [
+        entry | {"name": "racy"},
+        entry | {"name": "suppressed", "suppressions": "suppressions.txt"},
+    ]
+    comparison = compare_executors(client, tmp_path, entries)
+    for run in (comparison.run, comparison.reference_run):
+        (racy,), (suppressed,) = (run.get_program(entry["name"])["blocked"] for entry in entries)
+        note = "; before that, the schedule has a data_race at program.c:5"
+        assert racy["cause"].startswith(suppressed["cause"] + note)
