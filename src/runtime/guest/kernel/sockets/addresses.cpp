@@ -12,7 +12,8 @@ namespace {
 
 constexpr uint32_t kNameOffset = offsetof(sockaddr_un, sun_path);
 
-// The sockets with a port, or with an abstract name and port 0.
+// The sockets with a port, or with an abstract name and port 0. A closed listener stays if it has
+// had a TCP connection.
 struct alignas(kPageSize) BoundSockets {
   Socket*& get_list(uint16_t port) { return lists[port % lists.size()]; }
 
@@ -43,6 +44,30 @@ bool covers_address(const Socket& socket, const SocketAddress& bound,
   return bound.is_ipv6 && bound.host == 0 && socket.get_option(IPPROTO_IPV6, IPV6_V6ONLY) == 0;
 }
 
+// `connection` is from a listener.
+bool is_port_in_use(const Socket& connection) {
+  if (!connection.is_closed && connection.state == Socket::State::kConnected) return true;
+  return connection.time_wait_end_ns != 0 &&
+         to_nanoseconds(read_file_time()) < connection.time_wait_end_ns;
+}
+
+// Returns whether `is_match` holds for a socket that uses `port`.
+bool has_port_user(uint16_t port, auto is_match) {
+  for (const Socket* socket = bound_sockets.get_list(port); socket != nullptr;
+       socket = socket->next_bound) {
+    if (socket->local_address.port != port) continue;
+    if (!socket->is_closed) {
+      if (is_match(*socket)) return true;
+      continue;
+    }
+    for (const Socket* connection = socket->next_connection; connection != nullptr;
+         connection = connection->next_connection) {
+      if (is_match(*connection) && is_port_in_use(*connection)) return true;
+    }
+  }
+  return false;
+}
+
 // Each thread starts at its own port, so its ports do not depend on other threads.
 uint16_t select_free_port() {
   constexpr uint32_t kFirstPort = 32768;
@@ -51,9 +76,7 @@ uint16_t select_free_port() {
     const uint32_t index =
         current_thread_id * (kPortCount / kMaxThreadCount) + get_kernel_thread().used_port_count++;
     const uint16_t port = kFirstPort + index % kPortCount;
-    const Socket* socket = bound_sockets.get_list(port);
-    while (socket != nullptr && socket->local_address.port != port) socket = socket->next_bound;
-    if (socket == nullptr) return port;
+    if (!has_port_user(port, [](const Socket&) { return true; })) return port;
   }
   refuse_feature("more than 28,232 bound sockets");
 }
@@ -143,21 +166,18 @@ int store_address(int family, const SocketAddress& address, sockaddr* pointer, s
 }
 
 bool has_address_conflict(const Socket& socket, const SocketAddress& address) {
-  for (const Socket* other = bound_sockets.get_list(address.port); other != nullptr;
-       other = other->next_bound) {
+  return has_port_user(address.port, [&](const Socket& other) {
     const auto is_set_on_both = [&](int name) {
       return !socket.is_unix() && socket.get_option(SOL_SOCKET, name) != 0 &&
-             other->get_option(SOL_SOCKET, name) != 0;
+             other.get_option(SOL_SOCKET, name) != 0;
     };
-    if (other == &socket || other->type != socket.type || is_set_on_both(SO_REUSEPORT) ||
-        (is_set_on_both(SO_REUSEADDR) && other->state != Socket::State::kListening)) {
-      continue;
+    if (&other == &socket || other.type != socket.type || is_set_on_both(SO_REUSEPORT) ||
+        (is_set_on_both(SO_REUSEADDR) && other.state != Socket::State::kListening)) {
+      return false;
     }
-    if (covers_address(*other, other->local_address, address) ||
-        covers_address(socket, address, other->local_address))
-      return true;
-  }
-  return false;
+    return covers_address(other, other.local_address, address) ||
+           covers_address(socket, address, other.local_address);
+  });
 }
 
 int bind_address(Socket& socket, SocketAddress address) {

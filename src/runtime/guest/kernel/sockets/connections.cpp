@@ -15,6 +15,7 @@ using State = Socket::State;
 using Progress = Socket::Progress;
 
 constexpr int kCreationFlags = SOCK_CLOEXEC | SOCK_NONBLOCK;
+constexpr uint64_t kTimeWaitNs = 60 * kNanosecondsPerSecond;  // TCP_TIMEWAIT_LEN of Linux.
 
 int check_socket_kind(int family, int type, int protocol) {
   if (family < 0 || family >= AF_MAX) return -EAFNOSUPPORT;
@@ -83,6 +84,8 @@ void add_connection(Socket& client, Socket& listener) {
   server->remote_address = client.local_address;
   server->progress = Progress::kConnected;
   if (client.is_tcp()) {
+    server->is_accepted = true;
+    server->next_connection = std::exchange(listener.next_connection, server);
     server->options = listener.options;
     server->timeouts_ns = listener.timeouts_ns;
   }
@@ -126,7 +129,11 @@ void send_end(Socket& socket) {
   if (socket.state != State::kConnected || socket.peer->has_received_end) return;
   Socket& peer = *socket.peer;
   peer.has_received_end = peer.is_receive_shut_down = true;
-  if (socket.has_received_end) socket.state = peer.state = State::kClosed;
+  if (socket.has_received_end) {
+    socket.state = peer.state = State::kClosed;
+  } else if (socket.is_accepted) {
+    socket.time_wait_end_ns = to_nanoseconds(read_file_time()) + kTimeWaitNs;
+  }
   peer.publish_state();
 }
 
@@ -322,13 +329,14 @@ void Socket::publish_state() {
 void Socket::reset_connection() {
   error = has_received_end ? EPIPE : ECONNRESET;
   state = State::kClosed;
+  time_wait_end_ns = peer->time_wait_end_ns = 0;
   is_receive_shut_down = is_send_shut_down = true;
   publish_state();
 }
 
 void Socket::finish_close() {
   is_closed = true;
-  unbind_address(*this);
+  if (is_accepted || next_connection == nullptr) unbind_address(*this);
   const bool is_reset = !queue.is_empty() || is_reset_on_close();
   discard_queued_data(*this);
   if (state == State::kListening) stop_listening(*this);

@@ -77,6 +77,10 @@ struct Socket final : OpenFile {
   uint32_t pending_count = 0;
   Socket* next_pending = nullptr;  // Links a listener and the connections that await accept.
   Socket* next_bound = nullptr;
+  // Links a TCP listener and all its connections, which may keep its port after it is closed.
+  Socket* next_connection = nullptr;
+  bool is_accepted = false;       // Whether it is such a connection.
+  uint64_t time_wait_end_ns = 0;  // As in read_file_time. 0 unless it has sent the first FIN.
 };
 
 // Returns 0, -EBADF or -ENOTSOCK.
