@@ -7,7 +7,7 @@ import re
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from support.client import write_suite
+from support.client import Run, write_suite
 
 UNKNOWN_OUTCOME_EXIT_CODE = 255
 
@@ -107,6 +107,7 @@ class OutcomeCheck:
     required_outcomes: set
     prefixes_by_outcome: dict = field(default_factory=dict)
     records_by_prefix: dict = field(default_factory=dict)
+    run: Run | None = None  # The last one that has explored the program.
 
     def get_missing_outcomes(self):
         return self.required_outcomes - self.prefixes_by_outcome.keys()
@@ -134,10 +135,12 @@ def run_checks(client, directory, checks, bounds):
     pending = {check.entry["name"]: check for check in checks}
     for bound in bounds:
         entries = [check.entry for check in pending.values()]
-        records = explore_completely(client, directory, entries, bound).list_records()
+        run = explore_completely(client, directory, entries, bound)
+        records = run.list_records()
         print(f"bound {bound}: {len(entries)} programs, {len(records)} schedules")
         for record in sorted(records, key=lambda record: len(record["prefix"])):
             check = pending[record["program"]]
+            check.run = run
             outcome = check.program.decode_record(record)
             check.prefixes_by_outcome.setdefault(outcome, record["prefix"])
             check.records_by_prefix[record["prefix"]] = record

@@ -1,9 +1,11 @@
 """Checks, from the records of a waiting program, which failures after a long stall are bugs.
 
 The first control schedule of docs/users/time.md is an ordinary prefix, so a complete run has its
-record. The other controls can pass only if time reaches a second thread, or a reading is late.
+record. The other controls repeat the schedule until a thread depends on time that they hide, so
+they can pass only if the trace has a load for a result after that step.
 """
 
+import json
 import re
 
 TIMED_CALL_PATTERN = re.compile("usleep|set_deadline")
@@ -44,11 +46,39 @@ def has_failed_check(record):
     return record["outcome"] in ("exit_code", "timing_assumption")
 
 
-def list_wrong_stall_verdicts(check):
-    """Returns a message for each wrong record of the explored OutcomeCheck `check`."""
-    records = check.records_by_prefix
-    threads = check.program.threads
-    timed_thread_count = sum(bool(TIMED_CALL_PATTERN.search(" ".join(body))) for body in threads)
+def list_threads_with_code(program, pattern):
+    return {
+        thread for thread, body in enumerate(program.threads) if re.search(pattern, " ".join(body))
+    }
+
+
+def can_hidden_time_change_results(program, entries, steps):
+    timed_threads = list_threads_with_code(program, TIMED_CALL_PATTERN)
+    polling_threads = list_threads_with_code(program, "is_before_deadline")
+    recording_threads = list_threads_with_code(program, "results")
+    woken_threads, has_used_hidden_time = set(), False
+    for step in steps:
+        thread, operation = step["thread"], step["operation"]
+        choices = " ".join(choice for index, choice in entries if index == step["index"])
+        if thread in timed_threads:
+            # Ineffective sleeps are stalls at their first possible steps.
+            if "yields" in choices:
+                return True
+            may_time_out = operation in ("sleep", "condition_resume") and "stall" not in choices
+            if "late" in choices or (
+                woken_threads - {thread} and (may_time_out or thread in polling_threads)
+            ):
+                has_used_hidden_time = True
+        if "stall" in choices:
+            woken_threads.add(thread)
+        if has_used_hidden_time and operation == "load" and thread in recording_threads:
+            return True
+    return False
+
+
+def generate_wrong_stall_verdicts(check):
+    """Yields a message for each wrong record of the explored OutcomeCheck `check`."""
+    records, name = check.records_by_prefix, check.entry["name"]
 
     def list_control_failures(entries, choice_pattern):
         return [
@@ -58,21 +88,30 @@ def list_wrong_stall_verdicts(check):
             for control in list_first_controls(entries, stall, records)
         ]
 
-    errors = []
+    def has_excused_ancestor(entries):
+        """A control that misses an entry takes an ancestor's verdict, which is checked too."""
+        ancestors = (format_prefix(entries[:length]) for length in range(1, len(entries)))
+        return any(records[ancestor]["outcome"] == "timing_assumption" for ancestor in ancestors)
+
+    def read_steps(prefix):
+        arguments = ("--format=json", "--prefix", prefix, "--program", name, check.run.run_id)
+        result = check.run.client.run_command("replay", *arguments, exit_codes=(0, 1))
+        return json.loads(result.stdout)["steps"]
+
+    has_several_timed_threads = len(list_threads_with_code(check.program, TIMED_CALL_PATTERN)) > 1
     for prefix, record in records.items():
         if not has_failed_check(record):
             continue
         entries, message = parse_prefix(prefix), record["findings"][0]["message"]
         if record["outcome"] == "timing_assumption":
             is_right = (
-                timed_thread_count > 1
-                or re.search("late|yields", prefix)
-                or any(list_control_failures(entries, r"stall\d+"))
+                any(list_control_failures(entries, r"stall\d+"))
+                or (has_several_timed_threads and has_excused_ancestor(entries))
+                or can_hidden_time_change_results(check.program, entries, read_steps(prefix))
             )
         elif match := re.search(r"after a stall of .* in the wait of thread (\d+)", message):
             is_right = not all(list_control_failures(entries, f"stall{match[1]}"))
         else:
             continue
         if not is_right:
-            errors.append(f"{check.entry['name']} at {prefix}: {message}")
-    return errors
+            yield f"{name} at {prefix}: {message}"

@@ -11,7 +11,7 @@ from semantics.outcome_programs import (
     make_value_table,
     run_checks,
 )
-from semantics.stall_oracle import list_wrong_stall_verdicts
+from semantics.stall_oracle import generate_wrong_stall_verdicts
 from semantics.waiting_programs import C_DECLARATIONS, format_c_threads, make_waiting_program
 from support.compiler import compile_text
 
@@ -68,7 +68,17 @@ def compile_checks(seeds, batch_index):
 def test_random_programs(client, tmp_path, batch_index):
     checks = compile_checks(list_batch_seeds(batch_index, BATCH_SIZE), batch_index)
     run_checks(client, tmp_path, checks, BOUNDS)
-    assert [error for check in checks for error in list_wrong_stall_verdicts(check)] == []
+    assert [error for check in checks for error in generate_wrong_stall_verdicts(check)] == []
+
+
+def test_oracle_rejects_bugs_that_are_relabeled_as_timing_assumptions(client, tmp_path):
+    """Both threads of this seed sleep."""
+    _, check, _ = compile_checks([1], batch_index=0)
+    run_checks(client, tmp_path, [check], BOUNDS)
+    for record in check.records_by_prefix.values():
+        if check.program.decode_record(record).names_long_stall:
+            record["outcome"] = "timing_assumption"
+    assert any(generate_wrong_stall_verdicts(check))
 
 
 @pytest.mark.parametrize("seed", [53, 55])
