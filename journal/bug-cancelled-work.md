@@ -13,5 +13,6 @@ The cost: a stress test whose root fails a check that also fails without any wor
 variants (`item_count < 0`); they now use a check that needs iterations, and `test_check_that_may_need_longer_work_is_blocked_by_name` covers the other kind.
 `test_failure_beside_an_endless_loop` covers schedules other than the root.
 
-A check such as `count > 0` before `count == N` hides the latter when the timer fires at once, so the timer then fires 128 steps later.
-`test_cancelled_work_behind_a_progress_check_is_no_bug` shows that. If the earlier check needs more work than that, the failure is still a bug, as the rules say.
+A check such as `count > 0` before `count == N` hides the latter when the timer fires at once, so the timer then fires after 128 steps, and after twice as many for as long as another check fails.
+A single try at 128 steps had left a false bug behind `count > 300`. That costs up to 17 more controls, which the schedules of one wait share.
+The tests are `test_cancelled_work_behind_a_progress_check_is_no_bug` and `test_failing_stress_test_behind_a_progress_check_is_a_bug`.

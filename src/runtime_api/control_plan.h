@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "search/schedule/prefix.h"
+#include "search/schedule/thread_set.h"
 
 namespace heddle::runtime_api {
 
@@ -16,6 +17,14 @@ struct StepIdentity {
   bool operator==(const StepIdentity&) const = default;
 };
 
+// From the creation of `timer_thread` on, the clocks of `threads` are `duration_ns` ahead, as if
+// the stalls had preceded their readings.
+struct ClockLead {
+  ThreadSet threads;          // Those that a stall beyond max_stall has delayed.
+  uint64_t duration_ns = 0;   // Of all such stalls.
+  uint64_t timer_thread = 0;  // The thread that the first one has woken.
+};
+
 struct ControlPlan {
   static constexpr uint32_t kNoStep = UINT32_MAX;
 
@@ -25,16 +34,18 @@ struct ControlPlan {
   std::vector<StepIdentity> long_stalls;  // The waits that a stall beyond max_stall has ended.
   // The first step at which a wait timed out because such time had passed in another thread.
   uint32_t first_indirect_timeout_step = kNoStep;
+  ClockLead clock_lead;
 
   ThreadId failing_thread = 0;
   StepIdentity failing_step;
   // That thread's last atomic read or lock of an object that another thread had used. Its later
   // steps may only report the failure.
   StepIdentity last_shared_read;
+  ThreadSet clock_readers;  // The threads that have read the clock since the first long stall.
 
   void visit_fields(auto& visit) {
-    visit(entries, default_steps, long_stalls, first_indirect_timeout_step, failing_thread,
-          failing_step, last_shared_read);
+    visit(entries, default_steps, long_stalls, first_indirect_timeout_step, clock_lead,
+          failing_thread, failing_step, last_shared_read, clock_readers);
   }
 };
 

@@ -110,6 +110,8 @@ enum class TimeControl : uint8_t {
   kShowStallsAfterWakeups,
   // As kHideStalls, but all threads read the time of a stall from the start of its wait on.
   kShowStallsEarly,
+  // As kShowStallsEarly, and with the ControlPlan's clock_lead.
+  kAdvanceStalledClocks,
   // No deadline ends at no cost while a thread is enabled, and clock readings stay short.
   kFinishWork,
 };

@@ -1,6 +1,7 @@
 """A control schedule excuses a failed check only if it repeats the failing schedule."""
 
 import itertools
+import re
 
 import pytest
 
@@ -292,25 +293,62 @@ def test_latency_check_beside_a_periodic_timer_is_a_timing_assumption(client):
     assert list_verdicts(run) == ["timing_assumptions"]
 
 
-@pytest.mark.xfail(reason="after two long stalls, the controls do not excuse the expiry")
-def test_expiry_beside_a_periodic_timer_is_a_timing_assumption(client):
+def explore_beside_sweeper(client, sweep_statement, statements):
+    """A timer wakes a thread that runs `sweep_statement` if expiry_us has passed."""
     binary = compile_text(f"""{HEADER}
         static atomic_long expiry_us;
         static void post_ticks(void) {{
           for (int index = 0; index < 2; ++index) {{ sleep(10); sem_post(&ticked); }}
         }}
+        static void renew_lease(void) {{ expiry_us = read_time_us() + 5 * kSecondUs; }}
         static void sweep_entry(void) {{
           while (sem_wait(&ticked) == 0) {{
             const long time_us = expiry_us;
-            if (time_us != 0 && read_time_us() > time_us) expiry_us = 0;
+            if (time_us != 0 && read_time_us() > time_us) {{ {sweep_statement} }}
           }}
         }}
-        int main(void) {{
-          start_thread(post_ticks);
-          start_thread(sweep_entry);
-          usleep(1000);
-          expiry_us = read_time_us() + 5 * kSecondUs;
-          assert(expiry_us != 0);
-        }}""")
-    run = client.explore_program(binary, options=["--bound", 2])
+        static void start_sweeper(void) {{ start_thread(post_ticks); start_thread(sweep_entry); }}
+        int main(void) {{ {statements} }}""")
+    return client.explore_program(binary, options=["--bound", 2])
+
+
+@pytest.mark.parametrize("pause", ["usleep(1000);", ""], ids=["waiting_timer", "starting_timer"])
+def test_expiry_beside_a_periodic_timer_is_a_timing_assumption(client, pause):
+    statements = f"start_sweeper(); {pause} renew_lease(); assert(expiry_us != 0);"
+    run = explore_beside_sweeper(client, "expiry_us = 0;", statements)
     assert list_verdicts(run) == ["timing_assumptions"]
+
+
+RESEMBLES_LEASE = pytest.mark.xfail(reason="no time elapses between the sweeps of the third run")
+
+
+@pytest.mark.parametrize(
+    ("failing_sweep_number", "renewal"),
+    [
+        (1, "renew_lease();"),
+        (2, "expiry_us += 10 * kSecondUs;"),
+        pytest.param(2, "renew_lease();", marks=RESEMBLES_LEASE),
+    ],
+    ids=["first_sweep", "fixed_rate", "fixed_delay"],
+)
+def test_lost_update_against_a_periodic_sweep_is_a_bug(client, failing_sweep_number, renewal):
+    sweep_statement = f"""
+        static int sweep_count;
+        {renewal}
+        if (++sweep_count == {failing_sweep_number} && count == 1) count = 0;"""
+    statements = "renew_lease(); start_sweeper(); usleep(1000); ++count; assert(++count == 2);"
+    assert "bugs" in list_verdicts(explore_beside_sweeper(client, sweep_statement, statements))
+
+
+def test_late_reading_prolongs_a_stall(client):
+    binary = compile_text(f"""{HEADER}
+        static void set_count(void) {{ count = 1; }}
+        int main(void) {{
+          const long end_us = read_time_us() + 3 * kSecondUs / 2;
+          start_thread(set_count);
+          usleep(900000);
+          assert(read_time_us() < end_us || count == 1);
+        }}""")
+    records = client.explore_program(binary).list_records()
+    late_stalls = [record for record in records if re.search("stall0.*late0", record["prefix"])]
+    assert {record["outcome"] for record in late_stalls} == {"timing_assumption"}

@@ -198,7 +198,15 @@ def test_check_that_may_need_longer_work_is_blocked_by_name(client, statements):
     assert f"assertion failed: {condition}" in run.get_program()["blocked"][0]["cause"]
 
 
-def test_cancelled_work_behind_a_progress_check_is_no_bug(client):
-    statements = f"{SLEEPING_MAIN} assert(item_count > 0);"
+@pytest.mark.parametrize("min_item_count", [0, 100, 150])
+def test_cancelled_work_behind_a_progress_check_is_no_bug(client, min_item_count):
+    statements = f"{SLEEPING_MAIN} assert(item_count > {min_item_count});"
     run = explore_cancelled_work(client, statements, 1_000_000, "item_count >= 1000000")
     assert run.get_program()["bugs"] == []
+    assert "item_count >= 1000000" in run.get_program()["blocked"][0]["cause"]
+
+
+def test_failing_stress_test_behind_a_progress_check_is_a_bug(client):
+    statements = f"{SLEEPING_MAIN} assert(item_count > 70);"
+    run = explore_cancelled_work(client, statements, 1_000_000, "item_count < 150")
+    assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["assertion"]

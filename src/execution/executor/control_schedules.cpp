@@ -12,7 +12,7 @@ using runtime_api::TimeControl;
 using runtime_api::TimeJump;
 
 constexpr size_t kMaxCachedControlCount = 4096;
-constexpr uint32_t kBriefWorkStepCount = 128;
+constexpr uint64_t kBriefWorkStepCount = 128;
 
 Prefix list_entries_before(const Prefix& prefix, uint32_t step) {
   return {prefix.begin(), std::ranges::lower_bound(prefix, step, {}, &PrefixEntry::step)};
@@ -48,7 +48,7 @@ ControlSchedules::Verdict ControlSchedules::classify_failure(
   Failure failure{prefix, result.time_jumps, find_failed_check(result)};
   // A prefix whose stall is at its first possible step is its own control schedule.
   if (failed_checks_by_prefix_.size() >= kMaxCachedControlCount) failed_checks_by_prefix_.clear();
-  failed_checks_by_prefix_[prefix] = failure.check;
+  failed_checks_by_prefix_[prefix] = {failure.check, true};
   if (fails_after_earliest_stall(failure)) return Verdict::kTimingAssumption;
   const bool has_stall = failure.jumps.front().cause != TimeJump::Cause::kWork;
   const Verdict verdict = has_stall ? classify_stalls(failure) : Verdict::kBug;
@@ -75,7 +75,7 @@ bool ControlSchedules::fails_after_earliest_stall(const Failure& failure) {
   for (const TimeJump& jump : failure.jumps) {
     has_passed_max_stall |= jump.is_long && jump.cause != kClockPoll;
     if (has_passed_max_stall && (jump.cause == kStall || jump.cause == kLoopStall) &&
-        run_earliest_stall(failure.prefix, jump)) {
+        run_earliest_stall(failure.prefix, jump).failed_check) {
       return true;
     }
   }
@@ -83,7 +83,7 @@ bool ControlSchedules::fails_after_earliest_stall(const Failure& failure) {
 }
 
 // Where threads see different times, one may skip the check or find that time runs backwards. The
-// last control has one time for all threads, and decides those cases.
+// third control has one time for all threads, and decides those cases.
 ControlSchedules::Verdict ControlSchedules::classify_stalls(Failure& failure) {
   using enum ControlOutcome;
   const ControlResult woken = run_control(failure, TimeControl::kShowStallsAfterWakeups);
@@ -105,11 +105,28 @@ ControlSchedules::Verdict ControlSchedules::classify_stalls(Failure& failure) {
     case kMissesEntry:
       return classify_by_ancestor(failure, early.missed_step);
     case kFailsCheck:
+      return woken.outcome == kFailsCheck ? classify_stalled_readings(failure) : Verdict::kBug;
     case kFailsProgram:
       return Verdict::kBug;
     default:
       return Verdict::kUnknown;
   }
+}
+
+// The check fails only if a thread that the timer wakes sees the time. That thread may compare it
+// with a reading that a stalled thread has made while the timer existed, as for a lease. If it is
+// the failing thread, such a comparison can skip the check instead, so that a pass shows nothing.
+ControlSchedules::Verdict ControlSchedules::classify_stalled_readings(Failure& failure) {
+  const runtime_api::ControlPlan& plan = failure.plan.value();
+  if ((plan.clock_readers - plan.clock_lead.threads).contains(plan.failing_thread)) {
+    return Verdict::kBug;
+  }
+  const ControlResult control = run_control(failure, TimeControl::kAdvanceStalledClocks);
+  if (control.outcome == ControlOutcome::kMissesEntry) {
+    return classify_by_ancestor(failure, control.missed_step);
+  }
+  return control.outcome == ControlOutcome::kPassesCheck ? Verdict::kTimingAssumption
+                                                         : Verdict::kBug;
 }
 
 ControlSchedules::Verdict ControlSchedules::classify_work(Failure& failure) {
@@ -135,22 +152,32 @@ ControlSchedules::Verdict ControlSchedules::classify_work(Failure& failure) {
 // timer cancels such work, the same check fails when the timer fires at once. A bug in the workers'
 // loops needs them to run.
 ControlSchedules::Verdict ControlSchedules::classify_endless_work(const Failure& failure) {
-  const auto fails_without_work = [&](const Prefix& prefix, const std::vector<TimeJump>& jumps) {
-    if (!has_wait_ended_by_work(jumps)) return false;
-    TimeJump wait = jumps.back();
-    std::optional<Check> check = run_earliest_stall(prefix, wait);
-    // An earlier check may require that the work has begun.
-    if (check && check != failure.check) {
-      wait.control_step += kBriefWorkStepCount;
-      check = run_earliest_stall(prefix, wait);
-    }
-    return check == failure.check;
-  };
-  if (!fails_without_work(failure.prefix, failure.jumps)) return Verdict::kBug;
+  if (!has_wait_ended_by_work(failure.jumps) ||
+      !fails_after_least_work(failure, failure.prefix, failure.jumps.back()).value_or(true)) {
+    return Verdict::kBug;
+  }
   // If the root passes the check both after that time and without work, an entry has caused it.
   const std::vector<TimeJump>& root_jumps = list_jumps_of_passing_root();
-  return has_long_work(root_jumps) && !fails_without_work({}, root_jumps) ? Verdict::kBug
-                                                                          : Verdict::kUnknown;
+  if (!has_long_work(root_jumps)) return Verdict::kUnknown;
+  return has_wait_ended_by_work(root_jumps) &&
+                 fails_after_least_work(failure, {}, root_jumps.back()).value_or(false)
+             ? Verdict::kUnknown
+             : Verdict::kBug;
+}
+
+// An earlier check may require some progress, so `wait` ends after twice as many steps for as long
+// as another check fails. Returns nothing if that goes on until it ends without a stall.
+std::optional<bool> ControlSchedules::fails_after_least_work(const Failure& failure,
+                                                             const Prefix& prefix, TimeJump wait) {
+  const uint32_t first_step = wait.control_step;
+  for (uint64_t step_count = 0; first_step + step_count <= UINT32_MAX;
+       step_count = std::max(2 * step_count, kBriefWorkStepCount)) {
+    wait.control_step = static_cast<uint32_t>(first_step + step_count);
+    const auto [check, is_executed] = run_earliest_stall(prefix, wait);
+    if (!is_executed && step_count != 0) break;
+    if (!check || check == failure.check) return check.has_value();
+  }
+  return std::nullopt;
 }
 
 // A control schedule has not taken the entries at `missed_step`, so it shows nothing. If the
@@ -192,8 +219,8 @@ const std::vector<TimeJump>& ControlSchedules::list_jumps_of_passing_root() {
 }
 
 // Returns the check that fails if the wait of `jump` ends at its first possible step.
-std::optional<ControlSchedules::Check> ControlSchedules::run_earliest_stall(const Prefix& prefix,
-                                                                            const TimeJump& jump) {
+ControlSchedules::StallResult ControlSchedules::run_earliest_stall(const Prefix& prefix,
+                                                                   const TimeJump& jump) {
   Prefix control = list_entries_before(prefix, jump.control_step);
   if (jump.cause != TimeJump::Cause::kLoopStall) {
     control.push_back({jump.control_step, {ChoiceKind::kStall, jump.thread}});
@@ -208,7 +235,9 @@ std::optional<ControlSchedules::Check> ControlSchedules::run_earliest_stall(cons
   if (!result || result->summary.status != runtime_api::ScheduleStatus::kExecuted) {
     result = replay_schedule({.prefixes = {control}});
   }
-  return failed_checks_by_prefix_[control] = find_failed_check(*result);
+  return failed_checks_by_prefix_[control] = {
+             find_failed_check(*result),
+             result->summary.status == runtime_api::ScheduleStatus::kExecuted};
 }
 
 ControlSchedules::ControlResult ControlSchedules::run_control(Failure& failure,

@@ -66,25 +66,33 @@ class ControlSchedules {
     uint32_t missed_step = 0;  // For kMissesEntry.
   };
 
+  struct StallResult {
+    std::optional<Check> failed_check;
+    bool is_executed = false;  // False if the stall is not possible at its step.
+  };
+
   static std::optional<Check> find_failed_check(const runtime_api::ScheduleResult& result);
 
   bool fails_after_earliest_stall(const Failure& failure);
   Verdict classify_stalls(Failure& failure);
+  Verdict classify_stalled_readings(Failure& failure);
   Verdict classify_work(Failure& failure);
   Verdict classify_endless_work(const Failure& failure);
   Verdict classify_by_ancestor(const Failure& failure, uint32_t missed_step);
 
+  std::optional<bool> fails_after_least_work(const Failure& failure, const Prefix& prefix,
+                                             runtime_api::TimeJump wait);
   bool shares_endless_work_with_root(const Failure& failure);
   const std::vector<runtime_api::TimeJump>& list_jumps_of_passing_root();
   // These two run a control schedule.
-  std::optional<Check> run_earliest_stall(const Prefix& prefix, const runtime_api::TimeJump& jump);
+  StallResult run_earliest_stall(const Prefix& prefix, const runtime_api::TimeJump& jump);
   ControlResult run_control(Failure& failure, runtime_api::TimeControl control);
   runtime_api::ScheduleResult record_plan(const Prefix& prefix);
   runtime_api::ScheduleResult replay_schedule(const runtime_api::BatchRequest& request);
 
   TestProcess& replay_process_;
   ScheduleRunner memoizing_runner_;
-  std::map<Prefix, std::optional<Check>> failed_checks_by_prefix_;
+  std::map<Prefix, StallResult> failed_checks_by_prefix_;
   std::optional<bool> is_root_control_cut_;
   std::optional<std::vector<runtime_api::TimeJump>> jumps_of_passing_root_;
 };

@@ -29,7 +29,7 @@ bool is_valid_time_jump(const runtime_api::TimeJump& jump) {
 
 bool is_valid_control_plan(const runtime_api::ControlPlan& plan) {
   return plan.default_steps.size() == plan.entries.size() &&
-         plan.failing_thread < kMaxThreadCount &&
+         plan.failing_thread < kMaxThreadCount && plan.clock_lead.timer_thread < kMaxThreadCount &&
          std::ranges::all_of(plan.entries, &Choice::is_valid, &PrefixEntry::choice);
 }
 

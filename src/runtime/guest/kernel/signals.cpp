@@ -65,6 +65,8 @@ bool has_program_handler(int signal) {
   if ((to_mask(signal) & kFailureSignals) != 0 || signal == SIGALRM) {
     end_schedule(Service::kCrash, nullptr, signal);
   }
+  // The host needs the number, because this signal stands for a failed check of a write.
+  if (signal == SIGPIPE) end_schedule(Service::kCrash, "terminated by signal 13 (SIGPIPE)", signal);
   if ((to_mask(signal) & kStopSignals) != 0) refuse_feature("a signal that stops the process");
   Message& message = begin_message("terminated by signal ").append_number(signal);
   if (const char* name = sigabbrev_np(signal))

@@ -4,10 +4,21 @@
 
 namespace heddle::runtime {
 
+ControlTracker::ControlTracker(Scheduler& scheduler, const runtime_api::ControlPlan& followed_plan)
+    : scheduler_(scheduler),
+      followed_plan_(followed_plan),
+      pending_default_steps_(followed_plan.default_steps) {
+  if (scheduler.get_time_control() == runtime_api::TimeControl::kAdvanceStalledClocks) {
+    scheduler.set_clock_lead(followed_plan.clock_lead);
+  }
+}
+
 std::span<const PrefixEntry> ControlTracker::begin_step(const StepOptions& options) {
   earlier_long_jump_count_ = scheduler_.get_time_jumps().get_long_jump_count();
   default_step_ = identify_next_step(options.default_thread);
-  if (scheduler_.get_time_control() == runtime_api::TimeControl::kShowStallsEarly) {
+  runnable_threads_ = options.enabled | options.excluded;
+  earlier_time_ns_ = scheduler_.get_sync_state().clock.get_time_ns();
+  if (scheduler_.shows_stalls_early()) {
     for (const ThreadId thread : options.stalls) {
       if (std::ranges::count(followed_plan_.long_stalls, identify_next_step(thread)) != 0) {
         scheduler_.show_deadline(thread);
@@ -31,6 +42,7 @@ void ControlTracker::note_chosen_thread(ThreadId thread) {
     ++step_counts_by_site_hash_[default_step_.site_hash];
     return;
   }
+  earlier_cpu_time_ns_ = sync.clock.get_thread_cpu_time_ns(thread);
   const StepIdentity step = last_steps_[thread] = identify_next_step(thread);
   ++step_counts_by_site_hash_[step.site_hash];
 
@@ -57,10 +69,25 @@ void ControlTracker::end_step(std::span<const PrefixEntry> prefix_entries) {
       recorded_plan_.long_stalls.push_back(last_steps_[thread]);
     }
   }
+  if (time_jumps.get_long_jump_count() != 0) record_clock_lead(thread);
   recorded_plan_.failing_thread = thread;
   recorded_plan_.failing_step = last_steps_[thread];
   recorded_plan_.last_shared_read = last_shared_reads_[thread];
   is_recording_ = !time_jumps.has_failed_check();
+}
+
+// `thread` has run the step.
+void ControlTracker::record_clock_lead(ThreadId thread) {
+  const VirtualClock& clock = scheduler_.get_sync_state().clock;
+  if (clock.get_thread_cpu_time_ns(thread) != earlier_cpu_time_ns_) {
+    recorded_plan_.clock_readers.insert(thread);
+  }
+  if (scheduler_.get_time_jumps().get_long_jump_count() == earlier_long_jump_count_) return;
+  runtime_api::ClockLead& lead = recorded_plan_.clock_lead;
+  if (earlier_long_jump_count_ == 0) lead.timer_thread = thread;
+  lead.duration_ns += clock.get_time_ns() - earlier_time_ns_;
+  lead.threads = lead.threads | runnable_threads_ | scheduler_.get_due_threads();
+  lead.threads.erase(static_cast<ThreadId>(lead.timer_thread));
 }
 
 void ControlTracker::describe_schedule(runtime_api::ScheduleResult& result) const {

@@ -14,10 +14,7 @@ namespace heddle::runtime {
 class ControlTracker {
  public:
   // The arguments must outlive this object. No step of `scheduler` may have run.
-  ControlTracker(Scheduler& scheduler, const runtime_api::ControlPlan& followed_plan)
-      : scheduler_(scheduler),
-        followed_plan_(followed_plan),
-        pending_default_steps_(followed_plan.default_steps) {}
+  ControlTracker(Scheduler& scheduler, const runtime_api::ControlPlan& followed_plan);
 
   // Call these three for each step, the last one after Scheduler::execute_step. The first returns
   // the entries of `followed_plan` that belong to the step, with their original step numbers.
@@ -36,6 +33,7 @@ class ControlTracker {
  private:
   using StepIdentity = runtime_api::StepIdentity;
 
+  void record_clock_lead(ThreadId thread);
   StepIdentity identify_next_step(ThreadId thread) const;
   uint64_t get_step_count(uint64_t site_hash) const;
   bool has_executed(const StepIdentity& step) const {
@@ -57,7 +55,10 @@ class ControlTracker {
 
   // These last for one step.
   StepIdentity default_step_;
+  ThreadSet runnable_threads_;
   uint64_t earlier_long_jump_count_ = 0;
+  uint64_t earlier_time_ns_ = 0;
+  uint64_t earlier_cpu_time_ns_ = 0;  // Of the step's thread. Only its readings advance it.
 };
 
 }  // namespace heddle::runtime

@@ -1,5 +1,7 @@
 #include "runtime/host/scheduler/deadlines.h"
 
+#include "runtime/host/support/thread_sets.h"
+
 namespace heddle::runtime {
 namespace {
 
@@ -94,6 +96,14 @@ void Deadlines::raise_clock_offsets(const ThreadSet& threads, uint64_t offset_ns
   }
 }
 
+void Deadlines::inherit_clock_offset(ThreadId parent, ThreadId child) {
+  const uint64_t source = clock_lead_.threads.contains(parent) ? clock_lead_.timer_thread : parent;
+  raise_clock_offsets(make_singleton(child), clock_offsets_ns_[source]);
+  if (child >= clock_lead_.timer_thread) {
+    raise_clock_offsets(clock_lead_.threads, clock_lead_.duration_ns);
+  }
+}
+
 void Deadlines::note_possible_stalls(uint32_t step, const ThreadSet& waiting) {
   const ThreadSet new_threads = waiting - with_possible_stall_;
   for (ThreadId thread : new_threads) {
@@ -106,12 +116,16 @@ uint64_t Deadlines::add_stall(uint64_t begin_ns, ThreadId running_thread, const 
                               const ThreadSet& waiting) {
   ThreadSet stalled = enabled | (waiting & due_);
   stalled.erase(running_thread);
-  uint64_t longest_stall_ns = 0;
   for (ThreadId thread : stalled) {
     const uint64_t runnable_ns = enabled.contains(thread) ? begin_ns : waits_[thread].deadline_ns;
     undo_log_.modify(stalls_ns_[thread]) += clock_.get_time_ns() - runnable_ns;
-    longest_stall_ns = std::max(longest_stall_ns, stalls_ns_[thread]);
   }
+  return find_longest_stall_ns(stalled);
+}
+
+uint64_t Deadlines::find_longest_stall_ns(const ThreadSet& threads) const {
+  uint64_t longest_stall_ns = 0;
+  for (ThreadId thread : threads) longest_stall_ns = std::max(longest_stall_ns, stalls_ns_[thread]);
   return longest_stall_ns;
 }
 

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "runtime/host/model/virtual_clock.h"
+#include "runtime_api/control_plan.h"
 
 namespace heddle::runtime {
 
@@ -57,6 +58,9 @@ class Deadlines {
   uint64_t get_clock_offset_ns(ThreadId thread) const { return clock_offsets_ns_[thread]; }
   // From now on, `threads` have a clock offset of at least `offset_ns`.
   void raise_clock_offsets(const ThreadSet& threads, uint64_t offset_ns);
+  // Call this before the first thread creation.
+  void set_clock_lead(const runtime_api::ClockLead& lead) { clock_lead_ = lead; }
+  void inherit_clock_offset(ThreadId parent, ThreadId child);
 
   // A stall of each member of `waiting` is possible at `step`.
   void note_possible_stalls(uint32_t step, const ThreadSet& waiting);
@@ -68,6 +72,8 @@ class Deadlines {
   // time for which one of them has been stalled since it last ran.
   uint64_t add_stall(uint64_t begin_ns, ThreadId running_thread, const ThreadSet& enabled,
                      const ThreadSet& waiting);
+  // The longest time for which one of `threads` has been stalled since it last ran.
+  uint64_t find_longest_stall_ns(const ThreadSet& threads) const;
   void note_thread_switch(ThreadId thread) {
     if (stalls_ns_[thread] != 0) undo_log_.modify(stalls_ns_[thread]) = 0;
   }
@@ -77,6 +83,7 @@ class Deadlines {
 
   UndoLog& undo_log_;
   VirtualClock& clock_;
+  runtime_api::ClockLead clock_lead_;  // Only a control schedule, which is never undone, has one.
   ThreadSet timed_;
   ThreadSet due_;
   ThreadSet repeating_;

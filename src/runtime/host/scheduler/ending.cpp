@@ -194,7 +194,7 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
       return add_finding(Outcome::kAssertion, "assertion failed: " + text,
                          read_guest_string(machine, value) + ":" + std::to_string(operand));
     case Service::kCrash:
-      if (signal == 0) return add_finding(Outcome::kCrash, text);
+      if (signal == 0 || signal == SIGPIPE) return add_finding(Outcome::kCrash, text);
       if (signal == SIGSEGV &&
           machine.get_protection(operand / kPageSize) == PageProtection::kOutdated) {
         return refuse_operation("a page of a writable private mapping whose file has changed");
@@ -234,13 +234,15 @@ std::string describe_step_limit(const Scheduler& scheduler, runtime_api::Schedul
          std::to_string(StepLimits::kSequentialStepFactor) + " times " + setting;
 }
 
-// Whether the schedule has ended with an assertion, an abort, SIGALRM or an exit code other than 0.
+// Whether the schedule has ended with an assertion, an abort, SIGALRM, SIGPIPE or an exit code
+// other than 0.
 bool has_ended_at_check(const Scheduler& scheduler) {
   if (scheduler.get_ending() != Scheduler::Ending::kRequest) return false;
   const Request& request = scheduler.get_thread(scheduler.get_progress().previous_thread).request;
   // Some assertion macros abort with a trap instruction.
   const bool is_abort = request.value == SIGABRT || request.value == SIGILL ||
-                        request.value == SIGTRAP || request.value == SIGALRM;
+                        request.value == SIGTRAP || request.value == SIGALRM ||
+                        request.value == SIGPIPE;
   return request.header.service == Service::kAssertion ||
          (request.header.service == Service::kNone && request.value != 0) ||
          (request.header.service == Service::kCrash && is_abort);

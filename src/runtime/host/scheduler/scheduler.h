@@ -81,6 +81,12 @@ class Scheduler {
   void set_time_control(runtime_api::TimeControl control);
   bool is_control_schedule() const { return time_control_ != runtime_api::TimeControl::kNone; }
   runtime_api::TimeControl get_time_control() const { return time_control_; }
+  bool shows_stalls_early() const {
+    return time_control_ == runtime_api::TimeControl::kShowStallsEarly ||
+           time_control_ == runtime_api::TimeControl::kAdvanceStalledClocks;
+  }
+  void set_clock_lead(const runtime_api::ClockLead& lead) { deadlines_.set_clock_lead(lead); }
+  const ThreadSet& get_due_threads() const { return deadlines_.get_due_threads(); }
   // In a control schedule, all threads from now on read at least the deadline of the waiting
   // `thread`. No wait ends by that.
   void show_deadline(ThreadId thread);

@@ -141,9 +141,8 @@ void Scheduler::add_stall(TimeJumps::Cause cause, uint64_t begin_ns, uint64_t wo
   const uint64_t earlier_offset_ns = cause == TimeJumps::Cause::kStall
                                          ? deadlines_.get_wait(thread).clock_offset_ns
                                          : deadlines_.get_clock_offset_ns(thread);
-  const bool is_shown_to_all = time_control_ == runtime_api::TimeControl::kShowStallsEarly;
   deadlines_.raise_clock_offsets(
-      is_shown_to_all ? sync_.unfinished_threads : make_singleton(thread),
+      shows_stalls_early() ? sync_.unfinished_threads : make_singleton(thread),
       earlier_offset_ns + sync_.clock.get_time_ns() - begin_ns);
   deadlines_.hide_time(begin_ns, thread);
 }
@@ -156,12 +155,12 @@ bool Scheduler::add_time_jump(TimeJumps::Cause cause, uint64_t duration_ns,
                                     ? deadlines_.get_first_stall_step(thread)
                                     : progress_.step_count;
   // The caller advances the time of a delay afterwards.
-  const uint64_t end_ns =
-      sync_.clock.get_time_ns() + (cause == TimeJumps::Cause::kDelay ? duration_ns : 0);
-  const bool is_long =
-      time_jumps_.add_jump({cause, thread, control_step, intern_call_stack(context),
-                            progress_.prefix_entry_count, duration_ns},
-                           end_ns);
+  const bool is_delay = cause == TimeJumps::Cause::kDelay;
+  const uint64_t end_ns = sync_.clock.get_time_ns() + (is_delay ? duration_ns : 0);
+  const bool is_long = time_jumps_.add_jump(
+      {cause, thread, control_step, intern_call_stack(context), progress_.prefix_entry_count,
+       duration_ns},
+      end_ns, is_delay ? deadlines_.find_longest_stall_ns(sync_.unfinished_threads) : 0);
   return is_long && is_control_schedule() && time_control_ != runtime_api::TimeControl::kFinishWork;
 }
 

@@ -4,8 +4,8 @@
 
 namespace heddle::runtime {
 
-bool TimeJumps::add_jump(Jump jump, uint64_t end_ns) {
-  jump.is_long = jump.duration_ns + account_.delay_ns > max_stall_ns_;
+bool TimeJumps::add_jump(Jump jump, uint64_t end_ns, uint64_t earlier_stall_ns) {
+  jump.is_long = earlier_stall_ns + jump.duration_ns + account_.delay_ns > max_stall_ns_;
   if (jump.cause == Cause::kDelay) undo_log_.modify(account_.delay_ns) += jump.duration_ns;
   account_.jumps.push_front(undo_log_, jump);
   if (jump.is_long) {

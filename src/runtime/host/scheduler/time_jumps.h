@@ -31,9 +31,9 @@ class TimeJumps {
       : undo_log_(undo_log), detector_(detector), max_stall_ns_(max_stall_ns) {}
 
   // The duration of a stall is the longest time for which a thread has now been runnable without
-  // running. The jump ends at the virtual time `end_ns`. Returns whether the jump and all earlier
-  // delays pass max_stall.
-  bool add_jump(Jump jump, uint64_t end_ns);
+  // running. The jump ends at the virtual time `end_ns`. A delay prolongs a stall of
+  // `earlier_stall_ns`. Returns whether that, the jump and all earlier delays pass max_stall.
+  bool add_jump(Jump jump, uint64_t end_ns, uint64_t earlier_stall_ns);
   uint64_t get_long_jump_count() const { return account_.long_jump_count; }
   // `wait` times out at `step`, without a stall.
   void note_timeout(uint32_t step, const Deadlines::Wait& wait);
