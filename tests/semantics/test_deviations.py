@@ -7,6 +7,7 @@ import pytest
 
 from support.client import write_suite
 from support.compiler import compile_text
+from support.executors import collect_exit_codes, explore_with_both_executors
 
 SOURCE = """#include "test_orders.h"
 static int data, flag;
@@ -232,3 +233,86 @@ def test_two_deviations_of_one_step_are_explored(client, statement, first_kind, 
           return is_{first_kind}(second - first) && is_{second_kind}(third - second);
         }}""")
     assert client.explore_program(binary, options=["--bound", 2]).exit_code == 1
+
+
+def test_mutex_of_one_thread_does_not_prevent_a_stale_read(client):
+    binary = compile_text("""
+        #include "test_threads.h"
+        static atomic_int payload, is_published;
+        static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+        static void use_mutex(void) { pthread_mutex_lock(&mutex); pthread_mutex_unlock(&mutex); }
+        static void publish_payload(void) { payload = 1; is_published = 1; }
+        int main(void) {
+          start_thread(publish_payload);
+          use_mutex();
+          if (!atomic_load_explicit(&is_published, memory_order_relaxed)) return 0;
+          use_mutex();
+          assert(payload == 1);
+        }""")
+    (bug,) = client.explore_program(binary).get_program()["bugs"]
+    assert bug["prefix"].endswith("stale0")
+
+
+@pytest.mark.parametrize("old_size", [0, 5000, 14000])
+def test_read_tears_at_each_page_boundary(client, tmp_path, old_size):
+    """The exit code is the number of whole pages with the new bytes."""
+    binary = compile_text("""
+        #include <fcntl.h>
+        #include <string.h>
+        #include <unistd.h>
+        #include "test_threads.h"
+        static int descriptor;
+        static char new_bytes[16384], buffer[sizeof new_bytes + 1];
+        static void write_pages(void) { pwrite(descriptor, new_bytes, sizeof new_bytes, 0); }
+        int main(int argument_count, char** arguments) {
+          const size_t old_size = atoi(arguments[1]);
+          descriptor = open("pages", O_CREAT | O_RDWR, 0600);
+          write(descriptor, memset(new_bytes, 'o', old_size), old_size);
+          memset(new_bytes, 'n', sizeof new_bytes);
+          start_thread(write_pages);
+          const size_t size = pread(descriptor, buffer, sizeof new_bytes, 0);
+          const size_t new_size = strspn(buffer, "n");
+          assert(size == (new_size > old_size ? new_size : old_size) && new_size % 4096 == 0);
+          assert(strspn(buffer + new_size, "o") == size - new_size);
+          return new_size / 4096;
+        }""")
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary, old_size]})
+    assert collect_exit_codes(run.list_records()) == {0, 1, 2, 3, 4}
+
+
+BEYOND_INDEX_LIMIT = pytest.mark.xfail(reason="a load has at most 256 stale reads")
+
+
+@pytest.mark.parametrize(
+    ("loaded_member", "store_count"),
+    [("low_half", 20), ("word", 200), pytest.param("word", 300, marks=BEYOND_INDEX_LIMIT)],
+)
+def test_stale_read_reaches_an_old_store(client, loaded_member, store_count):
+    binary = compile_text(f"""#include "test_orders.h"
+        static union {{ int word; short low_half; }} count;
+        static int flag;
+        static void store_counts(void) {{
+          for (int value = 1; value <= {store_count}; ++value) STORE(count.word, value, RELAXED);
+          STORE(flag, 1, RELAXED);
+        }}
+        static void check_count(void) {{
+          if (LOAD(flag, RELAXED)) assert(LOAD(count.{loaded_member}, RELAXED) != 2);
+        }}
+        int main(void) {{ RUN_THREADS(store_counts, check_count); }}""")
+    assert client.explore_program(binary, options=["--max-switches", 1]).exit_code == 1
+
+
+@pytest.mark.xfail(reason="a signal handler runs only before a visible operation")
+def test_signal_arrives_between_two_plain_statements(client):
+    binary = compile_text("""#include <signal.h>
+        #include "test_threads.h"
+        static volatile sig_atomic_t debit, credit;
+        static void check_balance(int signal_number) { assert(debit == credit); }
+        static void transfer_amount(void) { debit = 1; credit = 1; }
+        int main(void) {
+          signal(SIGUSR1, check_balance);
+          const pthread_t thread = start_thread(transfer_amount);
+          pthread_kill(thread, SIGUSR1);
+          join_thread(thread);
+        }""")
+    assert client.explore_program(binary).exit_code == 1

@@ -137,9 +137,21 @@ def test_operations_around_an_unsynchronized_flag(client, tmp_path, batch_index)
     check_programs(client, tmp_path, programs, batch_index)
 
 
-@pytest.mark.xfail(strict=True, reason="docs/users/memory-model.md lists these as not explored")
+NOT_EXPLORED = pytest.mark.xfail(reason="docs/users/memory-model.md lists these as not explored")
+
+
 @pytest.mark.parametrize(
-    "text", ["x=1 FENCE y=1 / y Z=1 X", "X=1 y=1 / y X / y X", "x=1 FENCE y=1 / z=1 Z FENCE y x"]
+    "text",
+    [
+        "x=1 FENCE y=1 / y Z=1 X",
+        "x=1 FENCE z y=1 / y Z=1 X",
+        "x=1 FENCE y=1 z=2 / y Z=1 X",
+        "X=1 y=1 / y X / y X",
+        "x=1 FENCE y=1 / z=1 Z FENCE y x",
+        "x=1 FENCE y=1 z / z=1 Z FENCE y x",
+        pytest.param("x=1 FENCE y=1 / y z Z=1 X", marks=NOT_EXPLORED),
+        pytest.param("X=1 y=1 / y Z=1 X / y Z=2 X", marks=NOT_EXPLORED),
+    ],
 )
 def test_other_total_orders_are_explored(client, tmp_path, text):
     programs = {"program": parse_mixed_program(text)}

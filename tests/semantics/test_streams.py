@@ -1,13 +1,13 @@
 """Only a FILE that several threads use adds switch points."""
 
-import pytest
-
 from support.compiler import compile_text
 
 SOURCE = """#include <stdio.h>
     #include <string.h>
     #include "test_threads.h"
     FILE* _Atomic shared_stream;
+    FILE* guarded_stream;
+    pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
     int value;
     static FILE* write_bytes(FILE* stream, int count) {{
       while (count-- > 0) fputc('a', stream);
@@ -19,9 +19,9 @@ SOURCE = """#include <stdio.h>
     int main(void) {{ RUN_THREADS(run_first, run_second); }}"""
 
 
-def explore_threads(client, first_code, second_code):
+def explore_threads(client, first_code, second_code, options=()):
     return client.explore_program(
-        compile_text(SOURCE.format(first_code, second_code))
+        compile_text(SOURCE.format(first_code, second_code)), options=options
     ).get_program()
 
 
@@ -67,7 +67,6 @@ def test_unlocked_call_races_with_locked_call(client):
     assert list_bug_kinds(program) == ["data_race"]
 
 
-@pytest.mark.xfail(reason="a stream that is private in one schedule loses its preemptions there")
 def test_published_stream_that_is_shared_only_after_a_preemption(client):
     program = explore_threads(
         client,
@@ -75,3 +74,37 @@ def test_published_stream_that_is_shared_only_after_a_preemption(client):
         "FILE* stream = shared_stream; assert(!stream || ftell(stream) != 1);",
     )
     assert list_bug_kinds(program) == ["assertion"]
+
+
+def test_stream_that_is_published_under_a_mutex_after_its_header(client):
+    def assign_under_mutex(assignment):
+        return f"pthread_mutex_lock(&mutex); {assignment}; pthread_mutex_unlock(&mutex);"
+
+    program = explore_threads(
+        client,
+        "FILE* stream = write_bytes(open_stream(), 10);"
+        + assign_under_mutex("guarded_stream = stream")
+        + "write_bytes(stream, 2);"
+        + assign_under_mutex("guarded_stream = NULL"),
+        assign_under_mutex("FILE* stream = guarded_stream")
+        + "assert(!stream || ftell(stream) != 11);",
+    )
+    assert list_bug_kinds(program) == ["assertion"]
+
+
+def explore_long_publication(client, *options):
+    return explore_threads(
+        client,
+        "write_bytes(shared_stream = open_stream(), 6); shared_stream = NULL;",
+        "FILE* stream = shared_stream; assert(!stream || ftell(stream) != 5);",
+        options,
+    )
+
+
+def test_max_loop_iterations_adds_preemptions_on_a_published_stream(client):
+    program = explore_long_publication(client, "--max-loop-iterations", 5)
+    assert list_bug_kinds(program) == ["assertion"]
+
+
+def test_late_call_on_a_published_stream_names_the_loop_limit(client):
+    assert explore_long_publication(client)["reached_loop_limit"]

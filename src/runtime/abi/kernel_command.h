@@ -11,6 +11,7 @@ namespace heddle::runtime {
 // until its thread is woken, and `value` points to text that says what the thread waits for.
 enum class KernelCommand : uint8_t {
   kCall,          // The step of a system call. The guest applies its effect.
+  kUpdateCount,   // The step before uninstrumented code changes the reference count at the object.
   kWake,          // Wakes the thread `operand`, which waits on the object.
   kReadTime,      // Returns the virtual time, rounded down to a multiple of kFileTimeTickNs.
   kFindThread,    // Returns the lowest unfinished thread from `operand` up.
@@ -22,9 +23,12 @@ enum class KernelCommand : uint8_t {
 
   // For the remaining commands, the object is an inode, and `value` and `operand` hold a
   // FileAccess.
-  kChangeFile,   // Returns the same as kReadTime.
-  kObserveFile,  // Orders the thread after the changes that it sees. Returns 1 if a read can tear.
-  kTearRead,     // Follows a kObserveFile that has returned 1. Returns an UnwrittenPart.
+  kChangeFile,  // Returns the same as kReadTime.
+  // Orders the thread after the changes that it sees. Returns the number of page boundaries at
+  // which a read can tear.
+  kObserveFile,
+  kTearRead,  // Tears that read at the boundary with the index `old_size`. Returns an
+              // UnwrittenPart.
 };
 
 enum StreamReplyFlag : uint8_t {

@@ -5,6 +5,7 @@
 #include <ctime>
 #include <optional>
 
+#include "runtime/abi/kernel_command.h"
 #include "runtime/abi/transitions.h"
 #include "runtime/guest/kernel/clocks.h"
 #include "runtime/guest/state.h"
@@ -67,7 +68,8 @@ inline int call_operation(OperationKind operation, const volatile void* object, 
 // Precedes an acq_rel update of `object` by uninstrumented code. Without the step, the edge would
 // hide the races of the other order.
 inline void order_hidden_update(const void* object) {
-  call_operation(OperationKind::kFileOperation, object, 0, 0, kNoWait);
+  call_operation(OperationKind::kFileOperation, object, 0,
+                 static_cast<Word>(KernelCommand::kUpdateCount), kNoWait);
   call_service(Service::kAcquire, object);
   call_service(Service::kRelease, object);
 }

@@ -41,11 +41,23 @@ StreamState& get_stream_state(FILE* stream) {
   return to_pointer<StreamState>(to_address(stream) + sizeof(FILE))[-1];
 }
 
+Word send_stream_command(FILE* stream, KernelCommand command, bool is_silent, bool is_exposed) {
+  return heddle_call_host({.operation = OperationKind::kFileOperation,
+                           .wait_mode = WaitMode::kTry,
+                           .is_silent = is_silent},
+                          to_address(stream), static_cast<Word>(command), is_exposed ? 1 : 0);
+}
+
+void report_new_stream(FILE* stream) {
+  get_stream_state(stream).is_known_to_host = 1;
+  send_stream_command(stream, KernelCommand::kResetStream, true, false);
+}
+
 // Returns `stream`, which may be null.
 FILE* note_new_stream(FILE* stream, bool has_callbacks = false) {
-  if (stream != nullptr)
-    get_stream_state(stream) = {.opener = StreamUser::get_current(),
-                                .has_callbacks = has_callbacks};
+  if (stream == nullptr) return nullptr;
+  get_stream_state(stream) = {.opener = StreamUser::get_current(), .has_callbacks = has_callbacks};
+  if (__libc_single_threaded == 0) report_new_stream(stream);
   return stream;
 }
 
@@ -63,18 +75,10 @@ bool is_scheduled_stream(FILE* stream) {
 
 void report_stream_use(FILE* stream, bool is_step) {
   StreamState& state = get_stream_state(stream);
-  const auto send_command = [stream](KernelCommand command, bool is_silent, bool is_exposed) {
-    return heddle_call_host({.operation = OperationKind::kFileOperation,
-                             .wait_mode = WaitMode::kTry,
-                             .is_silent = is_silent},
-                            to_address(stream), static_cast<Word>(command), is_exposed ? 1 : 0);
-  };
-  if (state.is_known_to_host == 0) {
-    state.is_known_to_host = 1;
-    send_command(KernelCommand::kResetStream, true, false);
-  }
+  if (state.is_known_to_host == 0) report_new_stream(stream);
   const StreamUser user = StreamUser::get_current();
-  state.last_reply = send_command(KernelCommand::kUseStream, !is_step, state.opener != user);
+  state.last_reply =
+      send_stream_command(stream, KernelCommand::kUseStream, !is_step, state.opener != user);
   state.last_user = user;
 }
 

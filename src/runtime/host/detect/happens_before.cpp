@@ -34,12 +34,23 @@ void HappensBefore::create_thread(ThreadId parent, ThreadId child) {
   release_clock(parent, threads_[child].clock);
 }
 
-bool HappensBefore::acquire_clock(ThreadId thread, const VectorClock& object) {
-  return merge_clock(threads_[thread].clock, object);
+void HappensBefore::acquire_clock(ThreadId thread, const VectorClock& object) {
+  merge_clock(threads_[thread].clock, object);
 }
 
 void HappensBefore::release_clock(ThreadId thread, VectorClock& object) {
   if (is_concurrent_ != 0) merge_clock(object, publish_clock(thread));
+}
+
+bool HappensBefore::has_unordered_access(ThreadId thread, const VectorClock& object) const {
+  for (ThreadId other = 0; other < object.size; ++other) {
+    if (!is_ordered(other, object.values[other], thread)) return true;
+  }
+  return false;
+}
+
+void HappensBefore::release_last_operation(ThreadId thread, VectorClock& object) {
+  merge_clock(object, copy_clock(thread, threads_[thread].operation_time));
 }
 
 void HappensBefore::apply_fence(ThreadId thread, int order) {
@@ -115,17 +126,19 @@ VectorClock HappensBefore::join_clocks(const VectorClock& left, const VectorCloc
   return {values, size};
 }
 
-bool HappensBefore::merge_clock(VectorClock& target, const VectorClock& source) {
-  if (is_covered_by(source, target)) return false;
+void HappensBefore::merge_clock(VectorClock& target, const VectorClock& source) {
+  if (is_covered_by(source, target)) return;
   undo_log_.modify(target) = is_covered_by(target, source) ? source : join_clocks(target, source);
-  return true;
 }
 
 VectorClock HappensBefore::publish_clock(ThreadId thread) {
-  ThreadClocks& clocks = threads_[thread];
+  return copy_clock(thread, undo_log_.modify<ThreadTimes>(threads_[thread]).time++);
+}
+
+VectorClock HappensBefore::copy_clock(ThreadId thread, uint32_t time) {
+  const ThreadClocks& clocks = threads_[thread];
   const uint64_t size = std::max(clocks.clock.size, align_up(thread + 1, kTimesPerVector));
   uint32_t* values = allocate_times(undo_log_, size);
-  const uint32_t time = undo_log_.modify(clocks.time)++;
   // A separate store of `time` would stall the caller's load of the vector.
   for (uint32_t index = 0; index < size; index += kTimesPerVector) {
     *reinterpret_cast<TimeVector*>(values + index) =

@@ -57,10 +57,20 @@ class HappensBefore {
     threads_[thread].clock = clock;
   }
 
-  // These two return whether the target or the thread's clock has changed.
-  bool merge_clock(VectorClock& target, const VectorClock& source);
-  bool acquire_clock(ThreadId thread, const VectorClock& object);
+  void merge_clock(VectorClock& target, const VectorClock& source);
+  void acquire_clock(ThreadId thread, const VectorClock& object);
   void release_clock(ThreadId thread, VectorClock& object);
+  // Whether `object` covers an access of another thread that does not happen before `thread`.
+  bool has_unordered_access(ThreadId thread, const VectorClock& object) const;
+
+  // Call this after each visible operation of `thread`. Its following accesses get a later time.
+  void end_operation(ThreadId thread) {
+    if (is_concurrent_ == 0) return;
+    ThreadTimes& times = undo_log_.modify<ThreadTimes>(threads_[thread]);
+    times.operation_time = times.time++;
+  }
+  // As release_clock, without the accesses since the last operation of `thread`.
+  void release_last_operation(ThreadId thread, VectorClock& object);
 
   // `order` is a std::memory_order.
   void apply_fence(ThreadId thread, int order);
@@ -77,9 +87,13 @@ class HappensBefore {
                                   bool is_read_modify_write);
 
  private:
-  struct ThreadClocks {
+  struct alignas(8) ThreadTimes {
+    uint32_t time = 1;
+    uint32_t operation_time = 0;  // At the end of the thread's last operation.
+  };
+
+  struct ThreadClocks : ThreadTimes {
     VectorClock clock;
-    uint64_t time = 1;
     VectorClock release_fence;    // What its last release fence published.
     VectorClock pending_acquire;  // What its next acquire fence acquires.
   };
@@ -100,6 +114,8 @@ class HappensBefore {
   VectorClock join_clocks(const VectorClock& left, const VectorClock& right);
   // Returns the clock of everything that `thread` has done, and advances its time.
   VectorClock publish_clock(ThreadId thread);
+  // Returns the clock of `thread` with `time` as its own component.
+  VectorClock copy_clock(ThreadId thread, uint32_t time);
 
   UndoLog& undo_log_;
   uint64_t is_concurrent_ = 0;

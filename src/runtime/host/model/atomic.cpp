@@ -209,12 +209,17 @@ AtomicResult execute_at_newest_position(Operation& operation, const auto& cells,
   result.has_failed_spuriously = !is_load && (header.atomic_flags & kWeakExchangeFlag) != 0 &&
                                  sync.deviations.offer(ChoiceKind::kSpuriousEvent);
   note_observed_store(operation, UINT32_MAX, !is_load && !result.has_failed_spuriously);
+  // Earlier accesses of these bytes may have used the history at another address.
+  if (cells.size() > 1 || operation.object.cell.is_overlapped) {
+    sync.visibility.note_access(operation.object.history);
+  }
   if (is_load || result.has_failed_spuriously) {
     for (const SyncObject* cell : cells) acquire_source(operation, *cell, get_load_order(header));
     note_load(operation, newest);
   } else {
     result.newest_value = write_newest_store(operation, cells, operands, newest);
   }
+  sync.visibility.note_access(operation.object.history);
   return result;
 }
 
@@ -236,6 +241,7 @@ AtomicResult execute_on_cells(Operation& operation, const auto& cells,
       !sync.visibility.is_known(*newest, operation.thread)) {
     if (const auto position = offer_older_positions(operation, *newest, operands.expected)) {
       const Store& older = *position->successor->older;
+      sync.visibility.note_access(operation.object.history);
       note_observed_store(operation, older.older != nullptr ? older.step : 0, position->is_write);
       return execute_at_older_position(operation, operands, *position);
     }
@@ -319,8 +325,12 @@ void execute_process_fence(SyncState& sync, ThreadId thread) {
   HappensBefore& happens_before = sync.happens_before;
   // The undo log keeps the address of a clock that changes, so it cannot be a local variable.
   VectorClock& clock = *sync.undo_log.allocate<VectorClock>() = {};
-  for (ThreadId other = 0; other < sync.thread_count; ++other)
-    happens_before.release_clock(other, clock);
+  happens_before.release_clock(thread, clock);
+  // The rest of another thread's last step has run only because threads do not switch within a
+  // step. On a real machine, the fence can precede those accesses, also if that thread has ended.
+  for (ThreadId other = 0; other < sync.thread_count; ++other) {
+    if (other != thread) happens_before.release_last_operation(other, clock);
+  }
   happens_before.acquire_clock(thread, clock);
   sync.visibility.freeze_total_order(sync.deviations.get_step());
   execute_fence(sync, thread, __ATOMIC_SEQ_CST);

@@ -49,7 +49,7 @@ void FileHistories::add_change(const Call& call, uint64_t time_ns) {
   ++state.map_change_count;
 }
 
-bool FileHistories::observe_changes(const Call& call) {
+uint64_t FileHistories::observe_changes(const Call& call) {
   const FileAccess& access = call.access;
   const History& history = get_history(call.inode_address);
   torn_write_ = nullptr;
@@ -69,7 +69,7 @@ bool FileHistories::observe_changes(const Call& call) {
   for_each_bit(access.properties, [&](uint64_t index) {
     happens_before_.acquire_clock(call.thread, history.state.clocks[index]);
   });
-  return torn_write_ != nullptr;
+  return torn_write_ != nullptr ? align_up(unwritten_offsets_.size(), kPageSize) / kPageSize : 0;
 }
 
 bool FileHistories::may_be_in_progress(const Change& write, const History& history,
@@ -92,7 +92,8 @@ bool FileHistories::may_be_in_progress(const Change& write, const History& histo
 FileHistories::TornRead FileHistories::tear_read(const Call& call) {
   happens_before_.acquire_clock(call.thread, torn_write_->overwritten_clock);
   const FileAccess& write = torn_write_->call.access;
-  const auto [begin, end] = unwritten_offsets_;
+  const uint64_t begin = unwritten_offsets_.begin + call.access.old_size * kPageSize;
+  const uint64_t end = unwritten_offsets_.end;
   return {{.saved_address = write.saved_address + (begin - write.get_saved_offsets().begin),
            .is_at_end = end > write.old_size,
            .distance = static_cast<uint32_t>(begin - call.access.offsets.begin),

@@ -34,9 +34,10 @@ class FileHistories {
 
   // `time_ns` is the file's new change time.
   void add_change(const Call& call, uint64_t time_ns);
-  // Orders the thread after the changes that the call sees. Returns whether it can tear.
-  bool observe_changes(const Call& call);
-  // Applies to the last call of observe_changes, which must have returned true.
+  // Orders the thread after the changes that the call sees. Returns the number of page
+  // boundaries at which it can tear.
+  uint64_t observe_changes(const Call& call);
+  // Applies to the last call of observe_changes. See KernelCommand::kTearRead.
   TornRead tear_read(const Call& call);
 
   // Returns null unless a write can be in progress. Otherwise the result must get all atomic

@@ -29,7 +29,7 @@ Word execute_file_command(const Operation& operation) {
     return time_ns;
   }
   if (call.access.command == KernelCommand::kObserveFile) {
-    return sync.file_histories.observe_changes(call) ? 1 : 0;
+    return sync.file_histories.observe_changes(call);
   }
   const auto [unwritten_part, write_step] = sync.file_histories.tear_read(call);
   sync.deviations.set_store_steps(runtime_api::Deviation::kNoStep, write_step);
@@ -54,7 +54,7 @@ Word execute_call(Operation& operation) {
     case KernelCommand::kCountThreads:
       return sync.thread_count;
     case KernelCommand::kResetStream:
-      sync.stream_calls.reset_stream(operation.request.object);
+      sync.stream_calls.reset_stream(operation.request.object, operation.thread);
       return 0;
     case KernelCommand::kUseStream:
       return sync.stream_calls.add_call({.stream_address = operation.request.object,
@@ -64,6 +64,7 @@ Word execute_call(Operation& operation) {
                                          .is_step = !operation.request.header.is_silent,
                                          .is_alone = sync.unfinished_threads.size() == 1});
     case KernelCommand::kCall:
+    case KernelCommand::kUpdateCount:
       return 0;
     default:
       return execute_file_command(operation);

@@ -7,6 +7,19 @@ bool is_x86_instruction(const Operation& operation) {
   return (operation.request.header.atomic_flags & kX86OrderFlag) != 0;
 }
 
+// A moved load precedes the stores from `oldest` to `newest`, and so each access that follows one
+// of them. Orders the future ones, and returns the threads that may have made such an access.
+ThreadSet order_skipped_stores(SyncState& sync, Store& newest, const Store& oldest) {
+  ThreadSet threads;
+  for (Store* store = &newest; store != oldest.older; store = store->older) {
+    sync.undo_log.modify(*store).min_position = sync.deviations.get_step() + 1;
+    for (ThreadId thread : sync.unfinished_threads) {
+      if (sync.visibility.is_visible(*store, {.thread = thread})) threads.insert(thread);
+    }
+  }
+  return threads;
+}
+
 // Offers one deviation for each store that `is_candidate` accepts and that is newer than all
 // visible ones. Returns the chosen store, or null.
 Store* offer_successors(const Operation& operation, Store& newest, ChoiceKind kind, int order,
@@ -38,15 +51,24 @@ Store* offer_successors(const Operation& operation, Store& newest, ChoiceKind ki
   const std::optional<uint32_t> index = operation.sync.deviations.offer(kind, count);
   if (!index) return nullptr;
 
+  Store& successor = *candidates[*index];
+  const bool is_reordered = *index >= first_reordered_index;
+  const bool moves_only_loads =
+      is_reordered && kind == ChoiceKind::kStaleRead && visibility.moves_only_loads(thread) &&
+      successor.step >= min_position &&
+      (successor.older->older == nullptr || successor.older->step < min_position);
   // The operation now precedes some that have run, which the minimum positions do not reflect.
   const uint32_t step = operation.sync.deviations.get_step();
-  for (ThreadId other : operation.sync.unfinished_threads) {
+  const ThreadSet followers = moves_only_loads
+                                  ? order_skipped_stores(operation.sync, newest, successor)
+                                  : operation.sync.unfinished_threads;
+  for (ThreadId other : followers) {
     if (other != thread || kind == ChoiceKind::kDelayedStore)
       visibility.order_after_step(other, step);
   }
-  if (*index >= first_reordered_index) visibility.note_reordering(step);
+  if (is_reordered) visibility.note_reordering(step);
   uint32_t skipped_count = 1;
-  for (store = &newest; store != candidates[*index]; store = store->older) ++skipped_count;
+  for (store = &newest; store != &successor; store = store->older) ++skipped_count;
   operation.sync.machine.note_skipped_stores(skipped_count);
   return store;
 }

@@ -3,8 +3,10 @@
 namespace heddle::runtime {
 namespace {
 
-// Each change of the access size copies this many stores at most.
-constexpr int kMaxMergedStoreCount = 8;
+// A loop may change the access size in each iteration. So once a schedule has copied
+// kCopiedStoreBudget stores, each change copies only kMinCopiedStoreLimit.
+constexpr uint64_t kCopiedStoreBudget = 16'384;
+constexpr uint64_t kMinCopiedStoreLimit = 8;
 
 // A position in the history of one cell.
 struct CellCursor {
@@ -79,7 +81,9 @@ Store* merge_cell_histories(SyncState& sync, std::span<SyncObject* const> cells,
   Store* const initial = sync.undo_log.allocate<Store>();
   Store* newest = nullptr;
   Store** link = &newest;
-  for (int count = 0; count < kMaxMergedStoreCount && latest != nullptr && latest->older != nullptr;
+  uint64_t& count = sync.undo_log.modify(sync.copied_store_count);
+  const uint64_t max_count = std::max(kCopiedStoreBudget, count + kMinCopiedStoreLimit);
+  for (; count < max_count && latest != nullptr && latest->older != nullptr;
        ++count, latest = find_latest_store(cursors)) {
     Store& copy = *sync.undo_log.allocate<Store>() = combine_cells(sync, cursors, value);
     copy.older = initial;

@@ -71,9 +71,10 @@ struct StoreHistory {
   }
   uint64_t get_address() const { return range_key % (uint64_t{1} << kAddressBits); }
 
-  Store* newest = nullptr;     // Null if every thread must read the value in memory.
-  uint64_t range_key = 0;      // Of the last atomic operation on the cell.
-  uint64_t load_position = 0;  // In the total order, after the last seq_cst load of the object.
+  Store* newest = nullptr;  // Null if every thread must read the value in memory.
+  uint64_t range_key = 0;   // Of the last atomic operation on the cell.
+  // In the total order, after the object's last seq_cst load and the fences before its last access.
+  uint64_t load_position = 0;
 };
 
 }  // namespace heddle::runtime

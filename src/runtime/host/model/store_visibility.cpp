@@ -55,7 +55,10 @@ void StoreVisibility::note_read(ThreadId thread, Store& source, int order) {
   ThreadState& reader = threads_[thread];
   raise_position(is_acquire_order(order) ? reader.min_position : reader.pending_position,
                  store.min_position);
-  if (order == __ATOMIC_SEQ_CST) mark_sequenced(store);
+  if (order == __ATOMIC_SEQ_CST) {
+    mark_sequenced(store);
+    raise_position(reader.read_only_position, uint64_t{store.step} + 1);
+  }
   if (store.step >= reader.x86_step_count) note_x86_barrier(thread, store.step);
   if (is_known(store, thread)) return;
   raise_position(reader.unsynchronized_step, store.step);
@@ -75,6 +78,7 @@ void StoreVisibility::note_forwarded_read(Store& store) {
 
 void StoreVisibility::note_write(Store& store, int order) {
   ThreadState& writer = threads_[store.thread];
+  raise_position(writer.read_only_position, uint64_t{store.step} + 1);
   const uint64_t is_buffered = order != __ATOMIC_SEQ_CST && !store.is_read_modify_write() ? 1 : 0;
   if (writer.has_buffered_store != is_buffered) {
     undo_log_.modify(writer.has_buffered_store) = is_buffered;
@@ -91,8 +95,7 @@ uint32_t StoreVisibility::order_write(ThreadId thread, const StoreHistory& histo
                                       bool is_read_modify_write, uint32_t step) {
   ThreadState& writer = threads_[thread];
   const Store* older = history.newest;
-  // Any earlier fence may happen before a load of the older store.
-  const uint64_t read_position = std::max(history.load_position, fence_position_);
+  const uint64_t read_position = history.load_position;
   const uint64_t position =
       std::max<uint64_t>(read_position, older != nullptr ? older->min_position : 0);
   const bool follows_other_thread = older != nullptr && older->thread != thread;
@@ -164,7 +167,7 @@ void StoreVisibility::order_fences_before(ThreadId thread, uint32_t step) {
     Fence*& fence = threads_[other].deferred_fence;
     if (fence == nullptr || !happens_before_.is_ordered(other, fence->time, thread)) continue;
     append_to_total_order(other, *fence, step);
-    order_after_step(thread, step);
+    if (other != thread) order_after_step(thread, step);
     undo_log_.modify(fence) = nullptr;
     --undo_log_.modify(deferred_fence_count_);
   }
@@ -172,6 +175,7 @@ void StoreVisibility::order_fences_before(ThreadId thread, uint32_t step) {
 
 void StoreVisibility::append_to_total_order(ThreadId thread, Fence& fence, uint32_t step) {
   raise_position(fence_position_, uint64_t{step} + 1);
+  raise_position(threads_[thread].read_only_position, uint64_t{step} + 1);
   undo_log_.modify(fence.number) = last_fence_->number + 1;
   happens_before_.merge_clock(fence.fenced_accesses, last_fence_->fenced_accesses);
   undo_log_.modify(last_fence_) = undo_log_.modify(threads_[thread].last_fence) = &fence;

@@ -52,6 +52,10 @@ class StoreVisibility {
   uint64_t get_unsynchronized_step(ThreadId thread) const {
     return threads_[thread].unsynchronized_step;
   }
+  // Whether a move of `thread` would move only loads of stores before its minimum position.
+  bool moves_only_loads(ThreadId thread) const {
+    return threads_[thread].read_only_position <= get_min_position(thread);
+  }
   // The minimum position of `thread`, or of all threads, follows `step`.
   void order_after_step(ThreadId thread, uint32_t step) {
     raise_position(threads_[thread].min_position, uint64_t{step} + 1);
@@ -62,6 +66,10 @@ class StoreVisibility {
   // Call this before a write becomes the newest of `history`. Returns its Store::min_position.
   uint32_t order_write(ThreadId thread, const StoreHistory& history, int order,
                        bool is_read_modify_write, uint32_t step);
+  // Any fence so far may happen before this access of the object, and so precede its later writes.
+  void note_access(StoreHistory& history) {
+    raise_position(history.load_position, fence_position_);
+  }
   void order_fence(ThreadId thread, int order, uint32_t step);
 
   // Call these after the operation's effects on happens-before.
@@ -107,6 +115,8 @@ class StoreVisibility {
     uint64_t pending_position = 0;  // Its minimum position after its next acquire fence.
     uint64_t release_position = 0;  // After its last release fence.
     uint64_t unsynchronized_step = 0;
+    // After its writes, its seq_cst fences and the stores that its seq_cst loads have read.
+    uint64_t read_only_position = 0;
   };
 
   static const Fence kNoFence;

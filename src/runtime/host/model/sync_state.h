@@ -61,9 +61,9 @@ struct SyncState {
 
   // For synchronization by anything but an atomic operation or a fence.
   void acquire_clock(ThreadId thread, const VectorClock& source) {
-    if (happens_before.acquire_clock(thread, source)) {
-      visibility.order_after_step(thread, deviations.get_step());
-    }
+    if (!happens_before.has_unordered_access(thread, source)) return;
+    happens_before.acquire_clock(thread, source);
+    visibility.order_after_step(thread, deviations.get_step());
   }
 
   Machine& machine;
@@ -84,7 +84,8 @@ struct SyncState {
   StableMap<uint64_t> cell_masks;
 
   uint64_t thread_count = 1;
-  uint64_t ended_wait_count = 0;  // Of sleeps and timeouts.
+  uint64_t ended_wait_count = 0;    // Of sleeps and timeouts.
+  uint64_t copied_store_count = 0;  // By merge_cell_histories.
   ThreadSet unfinished_threads{{1}};
   ThreadSet woken_threads;         // Waiters that were signalled and have not resumed.
   ThreadSet shared_futex_waiters;  // Those whose last futex wait was not private.

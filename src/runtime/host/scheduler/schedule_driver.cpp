@@ -283,7 +283,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   const StreamCalls& stream_calls = scheduler.get_sync_state().stream_calls;
   stream_calls.remove_private_switch_points(result.switch_points);
   scheduler.restrict_switch_points(result);
-  summary.reached_loop_limit |= stream_calls.has_reached_loop_limit();
+  summary.reached_loop_limit |= stream_calls.has_reached_loop_limit(prefix);
   result.extended_step_count = polling_loops.get_extended_step_count();
   if (scheduler.has_ended()) describe_ending(scheduler, result);
   if (next_entry != prefix.end() && summary.status == runtime_api::ScheduleStatus::kExecuted) {

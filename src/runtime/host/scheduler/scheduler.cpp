@@ -187,6 +187,7 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
   const bool is_blocked =
       operation.is_cancelled() || (primitive.is_ready != nullptr && !primitive.is_ready(operation));
   const Word reply = is_blocked ? interrupt_wait(operation) : primitive.execute(operation);
+  if (step != nullptr) sync_.happens_before.end_operation(thread);
   if (operation.usage_error != nullptr) {
     end_schedule(thread, {{.service = Service::kCrash}, to_address(operation.usage_error)});
     return 0;
@@ -203,6 +204,7 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
   }
   blocked_.note_operation(kind, operation.object, operation.state, is_changed);
   if (is_changed) {
+    if (!is_lock_operation(kind)) sync_.stream_calls.note_publication(thread);
     if (slices_.has_period() && is_atomic_operation(kind)) {
       undo_log_.modify(operation.object.change_step_count) = progress_.step_count;
       slices_.note_change(thread, operation.object.observers & sync_.unfinished_threads);
@@ -275,9 +277,7 @@ Word Scheduler::interrupt_wait(Operation& operation) {
 void Scheduler::add_thread(ThreadId parent, ThreadId child) {
   is_first_creation_ = child == 1;
   polling_loops_.restart_all_series();
-  if (is_control_schedule()) {
-    deadlines_.raise_clock_offsets(make_singleton(child), deadlines_.get_clock_offset_ns(parent));
-  }
+  if (is_control_schedule()) deadlines_.inherit_clock_offset(parent, child);
   const Context& parent_context = threads_[parent].context;
   undo_log_.modify(threads_[child]) = {.request = {{.operation = OperationKind::kThreadStart}},
                                        .context = {.rsp = get_stack_range(child).end,

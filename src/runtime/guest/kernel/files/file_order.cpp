@@ -53,12 +53,14 @@ void observe_file(const Inode& inode, uint8_t properties, AddressRange offsets) 
 
 std::optional<UnwrittenPart> observe_read(const Inode& inode, uint8_t properties,
                                           AddressRange offsets) {
-  const FileAccess read{.properties = properties, .can_tear = true, .offsets = offsets};
-  if (!inode.changing_threads.has_other_thread() ||
-      send_file_command(KernelCommand::kObserveFile, inode, read) == 0 ||
-      !offer_deviation(ChoiceKind::kShortTransfer)) {
-    return std::nullopt;
-  }
+  if (!inode.changing_threads.has_other_thread()) return std::nullopt;
+  FileAccess read{.properties = properties, .can_tear = true, .offsets = offsets};
+  const auto boundary_count = static_cast<uint32_t>(std::min<Word>(
+      send_file_command(KernelCommand::kObserveFile, inode, read), Choice::kIndexLimit - 1));
+  if (boundary_count == 0) return std::nullopt;
+  const std::optional<uint32_t> index = offer_deviation(ChoiceKind::kShortTransfer, boundary_count);
+  if (!index) return std::nullopt;
+  read.old_size = *index;
   return std::bit_cast<UnwrittenPart>(send_file_command(KernelCommand::kTearRead, inode, read));
 }
 
