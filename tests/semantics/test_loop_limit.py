@@ -254,12 +254,7 @@ def test_sample_lets_a_runnable_thread_finish(client, iteration):
     assert (program["bugs"], program["blocked"], program["sample_count"]) == ([], [], 8)
 
 
-EXTENSION_EXCEEDS_MAX_STEPS = pytest.mark.xfail(reason="the consumers of an extension are cut")
-
-
-@pytest.mark.parametrize(
-    "pause", ["usleep(1000);", pytest.param("sched_yield();", marks=EXTENSION_EXCEEDS_MAX_STEPS)]
-)
+@pytest.mark.parametrize("pause", ["usleep(1000);", "while (state == 0) {}"])
 def test_producer_that_an_update_stops_is_complete(client, pause):
     binary = compile_text(f"""
         #include <unistd.h>

@@ -19,9 +19,9 @@ HEADER = """
 """
 
 
-def check_source_passes(client, directory, source):
+def check_source_passes(client, directory, source, **settings):
     entry = {"command": [compile_text(HEADER + source)], "bound": 1, "max_steps": 20_000}
-    run = explore_with_both_executors(client, directory, entry)
+    run = explore_with_both_executors(client, directory, entry | settings)
     assert run.exit_code == 0, run.get_program()
 
 
@@ -94,3 +94,26 @@ def test_spinning_thread_sees_a_change_without_an_operation(client, tmp_path, co
           assert(sem_timedwait(&finished, &(struct timespec){{time(NULL) + 7200}}) == 0);
         }}"""
     check_source_passes(client, tmp_path, source)
+
+
+@pytest.mark.parametrize(
+    ("increment", "pause", "awaited_count"),
+    [(1, "sched_yield();", 0), (-1, ";", 0), (1, ";", 2)],
+    ids=["yields", "negative_count", "raised_count"],
+)
+def test_readers_that_back_off_let_a_spinning_thread_proceed(
+    client, tmp_path, increment, pause, awaited_count
+):
+    source = f"""
+        static atomic_int reader_count, has_writer = 1;
+        static void enter_reader(void) {{
+          while (reader_count += {increment}, has_writer) {{ reader_count -= {increment}; {pause} }}
+        }}
+        int main(void) {{
+          start_thread(enter_reader);
+          start_thread(enter_reader);
+          while (reader_count != {awaited_count}) {pause}
+        }}"""
+    # Each round before the count is raised has free switches.
+    settings = {"max_switches": 1} if awaited_count != 0 else {}
+    check_source_passes(client, tmp_path, source, **settings)

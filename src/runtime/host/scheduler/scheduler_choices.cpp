@@ -48,6 +48,8 @@ const StepOptions* Scheduler::prepare_step() {
   is_sequential_step_ = slices_.has_period()
                             ? time_control_ == runtime_api::TimeControl::kFinishWork
                             : enabled_.size() == 1;
+  // The loop may have produced far more work for the other threads than in the root.
+  is_sequential_step_ |= extensions_.has_long_endless_loop();
 
   // The switches that time slices cause add no free choice, since those multiply.
   ThreadSet schedulable = select_fair_threads();

@@ -9,18 +9,27 @@
 namespace heddle::runtime {
 namespace {
 
-// Whether the operation's whole effect is in its object's state.
-bool can_be_part_of_spin(OperationKind kind, Word reply) {
+bool is_kernel_command(const Request& request, KernelCommand command) {
+  return request.header.operation == OperationKind::kFileOperation &&
+         request.value == static_cast<Word>(command);
+}
+
+// Whether the operation's whole effect is in its object's state. A loop that repeats its state
+// releases only the references that it takes.
+bool can_be_part_of_spin(const Request& request, Word reply) {
   using enum OperationKind;
+  const OperationKind kind = request.header.operation;
   if (kind == kConditionSignal || kind == kFutexWake) return reply == 0;
   return is_atomic_operation(kind) || is_locking_or_unlocking(kind) || kind == kSemaphoreWait ||
-         kind == kSemaphorePost || kind == kYield || kind == kSleep;
+         kind == kSemaphorePost || kind == kYield || kind == kSleep ||
+         is_kernel_command(request, KernelCommand::kUpdateCount);
 }
 
 // Whether a real thread can execute the operation without a wait or a system call.
-bool can_avoid_kernel(OperationKind kind, Word reply) {
+bool can_avoid_kernel(const Request& request, Word reply) {
   using enum OperationKind;
-  return (can_be_part_of_spin(kind, reply) && kind != kYield && kind != kSleep) ||
+  const OperationKind kind = request.header.operation;
+  return (can_be_part_of_spin(request, reply) && kind != kYield && kind != kSleep) ||
          kind == kThreadStart || kind == kOnceEnter || kind == kOnceLeave;
 }
 
@@ -34,18 +43,17 @@ void Scheduler::note_step(const Operation& operation, Word old_state, Word reply
     note_sliced_step(operation, operation.object.observers.contains(thread), is_changed);
   }
 
-  if (sync_.clock.has_recent_reading() && !can_avoid_kernel(kind, reply) &&
+  if (sync_.clock.has_recent_reading() && !can_avoid_kernel(operation.request, reply) &&
       operation.request.value != kNeedsStepReply) {
     sync_.clock.note_system_call();
   }
 
   spins_.note_step(operation, old_state);
-  if (kind == OperationKind::kFileOperation &&
-      operation.request.value == static_cast<Word>(KernelCommand::kUseStream)) {
+  if (is_kernel_command(operation.request, KernelCommand::kUseStream)) {
     // A loop that logs can be a spin. Another thread's call may change what its calls return.
     undo_log_.insert_thread(operation.object.observers, thread);
     spins_.note_change(thread, operation.request.object, operation.object);
-  } else if (!can_be_part_of_spin(kind, reply)) {
+  } else if (!can_be_part_of_spin(operation.request, reply)) {
     spins_.note_side_effect(thread);
     if (kind == OperationKind::kConditionWait || kind == OperationKind::kFutexWait) {
       spins_.note_new_waiter(operation.request.object);

@@ -32,9 +32,12 @@ bool SliceExtensions::postpone_interruption(const Interruption& interruption) {
   } else if (!state_.postponed.contains(thread)) {
     undo_log_.insert_thread(state_.postponed, thread);
     undo_log_.modify(interruption_steps_[thread]) = uint64_t{step} + max_step_count_;
-  } else if (step >= interruption_steps_[thread] &&
-             (may_poll || remaining_step_count <= reserved_step_count_)) {
-    note_endless_loops(make_singleton(thread));
+  } else if (step >= interruption_steps_[thread]) {
+    if (may_poll || remaining_step_count <= reserved_step_count_) {
+      note_endless_loops(make_singleton(thread));
+    } else {
+      undo_log_.insert_thread(state_.with_long_extension, thread);
+    }
   }
   return state_.postponed.contains(thread);
 }

@@ -54,6 +54,10 @@ class SliceExtensions {
   const ThreadSet& get_postponed_threads() const { return state_.postponed; }
   // Ends the extensions of the postponed members of `threads`, whose loops count as endless.
   void note_endless_loops(const ThreadSet& threads);
+  // Whether an endless loop has run for more than max_steps / kStepDivisor additional steps.
+  bool has_long_endless_loop() const {
+    return has_extension() && !(state_.endless & state_.with_long_extension).empty();
+  }
 
   bool is_preemption_free(ThreadId thread) const { return state_.prepaid.contains(thread); }
   void note_preemption(ThreadId thread) { undo_log_.erase_thread(state_.prepaid, thread); }
@@ -74,8 +78,9 @@ class SliceExtensions {
     ThreadSet interrupted;
     ThreadSet interrupted_without_polls;
     ThreadSet extended;
-    ThreadSet postponed;  // These three are subsets of `extended`.
+    ThreadSet postponed;  // These four are subsets of `extended`.
     ThreadSet endless;
+    ThreadSet with_long_extension;  // Postponed for more than max_step_count_ steps.
     ThreadSet prepaid;
     uint32_t last_entry_count;
     ThreadId last_thread;

@@ -10,6 +10,8 @@ namespace {
 
 // After this many rounds, threads may be repeating an order in which one of them cannot proceed.
 constexpr uint32_t kMaxFutileRoundCount = 32;
+// A loop that no thread interrupts for this many iterations advances by single steps again.
+constexpr uint64_t kCounterStopsPerInterruption = 4;
 
 // Nearly every spin has such an operation. At any other, the stack is hashed only once the
 // registers have repeated, which saves most of that work and delays the detection by an iteration.
@@ -23,6 +25,11 @@ bool is_typical_of_spin(const RequestHeader& header) {
 
 bool is_relative_sleep(const Request& request) {
   return request.header.operation == OperationKind::kSleep && request.value != 0;
+}
+
+// Preserves the order of signed integers of `size` bytes, which must not be 0.
+__int128 to_signed_rank(Word state, uint32_t size) {
+  return static_cast<__int128>(state << 8 * (sizeof(Word) - size));
 }
 
 }  // namespace
@@ -56,7 +63,10 @@ SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_
 
   if (verdict == Verdict::kSpinningWithChanges) {
     const bool is_close = step_count - spin_series_.last_step_count <= kMaxLoopLength;
-    undo_log.modify(spin_series_) = {is_close ? spin_series_.verdict_count + 1 : 1, step_count};
+    SpinSeries& series = undo_log.modify(spin_series_);
+    if (!is_close) series = {};
+    ++series.verdict_count;
+    series.last_step_count = step_count;
   }
   return disable_thread(thread, request) ? verdict : Verdict::kRunning;
 }
@@ -86,6 +96,10 @@ bool SpinDetector::disable_thread(ThreadId thread, const Request& request) {
     has_object |= visit.size != 0;
     has_write |= visit.is_changed || visit.is_store;
   }
+  if (history.counter_stops_left != 0) {
+    if (!is_relative_sleep(request) && !stops_at_counter(thread)) return false;
+    --sync_.undo_log.modify(history.counter_stops_left);
+  }
   const uint64_t hash = visits_[thread].hashes[history.end % kVisitCapacity] ^
                         get_visit(thread, history.end).stack.top;
   sync_.undo_log.modify(history.repeated_spin_count) =
@@ -94,6 +108,55 @@ bool SpinDetector::disable_thread(ThreadId thread, const Request& request) {
   sync_.undo_log.set_membership(sets_.writers, thread, has_write);
   sync_.undo_log.insert_thread(sets_.spinning, thread);
   sync_.undo_log.set_membership(sets_.without_objects, thread, !has_object);
+  return true;
+}
+
+uint64_t SpinDetector::find_counter_address(ThreadId thread) const {
+  const ThreadHistory& history = histories_[thread];
+  const auto is_counter = [&](uint64_t address) {
+    for (uint32_t number = history.loop_begin; number < history.end; ++number) {
+      const Visit& visit = get_visit(thread, number);
+      if (visit.address == address && (visit.is_store || visit.is_exchange_or_lock)) return false;
+    }
+    return true;
+  };
+  uint64_t address = UINT64_MAX;
+  for (uint32_t number = history.loop_begin; number < history.end; ++number) {
+    const Visit& visit = get_visit(thread, number);
+    if (visit.is_changed && visit.address < address && is_counter(visit.address)) {
+      address = visit.address;
+    }
+  }
+  return address;
+}
+
+bool SpinDetector::stops_at_counter(ThreadId thread) {
+  constexpr uint64_t kRoundsPerExtreme = 2;
+  const uint64_t address = find_counter_address(thread);
+  if (address == UINT64_MAX) return true;
+  const ThreadHistory& history = histories_[thread];
+  const auto is_update = [&](uint32_t number) {
+    return get_visit(thread, number).address == address && get_visit(thread, number).is_changed;
+  };
+  const auto get_rank = [&](uint32_t number) {
+    const Visit& visit = get_visit(thread, number);
+    return to_signed_rank(std::bit_cast<Word>(visit.old_state), visit.size);
+  };
+  // The pending operation repeats that of `loop_begin`.
+  if (!is_update(history.loop_begin)) return false;
+
+  // Dropped visits keep their details until the index wraps.
+  uint32_t first_update = history.end - std::min(history.end, kVisitCapacity - 1);
+  while (!is_update(first_update)) ++first_update;
+  const uint64_t phase =
+      spin_series_.counter_stop_count / (kRoundsPerExtreme * sync_.unfinished_threads.size());
+  const bool stops_at_minimum = get_visit(thread, first_update).is_increase == (phase % 2 == 0);
+  const __int128 rank = get_rank(history.loop_begin);
+  for (uint32_t number = history.loop_begin; number < history.end; ++number) {
+    if (!is_update(number)) continue;
+    if (stops_at_minimum ? get_rank(number) < rank : get_rank(number) > rank) return false;
+  }
+  ++sync_.undo_log.modify(spin_series_.counter_stop_count);
   return true;
 }
 
@@ -182,7 +245,11 @@ void SpinDetector::note_step(const Operation& operation, Word old_state) {
       visit.is_changed && count != 0) {
     undo_log.modify(count) = 0;
   }
+  visit.is_increase =
+      visit.is_changed && visit.size != 0 &&
+      to_signed_rank(operation.state, visit.size) > to_signed_rank(old_state, visit.size);
   visit.is_store = kind == OperationKind::kAtomicStore;
+  visit.is_exchange_or_lock = kind == OperationKind::kAtomicExchange || !is_atomic_operation(kind);
   visit.is_wake = kind == OperationKind::kConditionSignal || kind == OperationKind::kFutexWake;
   visit.is_sleep = is_relative_sleep(operation.request);
   visit.is_robust_lock =
@@ -197,6 +264,10 @@ void SpinDetector::drop_visits(ThreadId thread, auto is_outdated) {
   uint32_t begin = history.end;
   while (begin > history.begin && !is_outdated(get_visit(thread, begin - 1))) --begin;
   if (begin == history.begin) return;
+  // The loop may have been enabled already, to advance by one step.
+  if (history.spin_hash != 0 && history.begin <= history.loop_begin && begin > history.loop_begin) {
+    sync_.undo_log.modify(history.counter_stops_left) = kCounterStopsPerInterruption;
+  }
   sync_.undo_log.modify<VisitNumbers>(history).begin = begin;
   if (sets_.spinning.contains(thread) && begin > history.loop_begin) enable_thread(thread);
 }

@@ -9,6 +9,10 @@
 // If another thread arrives at a read of an object that the loop writes, the loop gets one more
 // iteration: that thread may see its intermediate values, or acquire its accesses so far.
 //
+// Loops that raise a counter and restore it enable each other, so they are never all disabled. To
+// let a third thread see the counter at rest, such a loop is disabled before its first update once
+// another thread has interrupted it. If that goes on, it alternates with the other extreme.
+//
 // A loop that sleeps is disabled at its sleep, so that it sees a change only when that sleep ends.
 //
 // State inside uninstrumented code may be unseen. So before the schedule is called a hang, each
@@ -95,7 +99,9 @@ class SpinDetector {
     std::array<uint64_t, 2> old_state;
     uint32_t size;
     bool is_changed;
+    bool is_increase;
     bool is_store;
+    bool is_exchange_or_lock;  // Any operation but a load, a store or an update of an atomic.
     bool is_wake;
     bool is_sleep;
     bool is_robust_lock;
@@ -116,6 +122,7 @@ class SpinDetector {
     // How often in a row it has been disabled with spin_hash, without changing an object.
     uint64_t repeated_spin_count;
     uint64_t spin_hash;
+    uint64_t counter_stops_left;  // How often stops_at_counter still chooses where it is disabled.
   };
 
   // Visit N is at index N % kVisitCapacity. Until the index wraps, a visit overwrites nothing that
@@ -130,6 +137,7 @@ class SpinDetector {
   struct SpinSeries {
     uint32_t verdict_count;
     uint32_t last_step_count;
+    uint64_t counter_stop_count;  // The verdicts for which stops_at_counter has chosen the step.
   };
 
   struct ThreadSets {
@@ -146,8 +154,12 @@ class SpinDetector {
   Verdict find_loop(ThreadId thread, const Context& context, const Request& request);
   bool may_have_earlier_visit(ThreadId thread, uint64_t hash) const;
   Verdict check_loop(ThreadId thread, uint32_t loop_begin);
-  // Returns false if the loop must continue to its sleep.
+  // Returns false if the loop must continue to its sleep, or to an update of its counter.
   bool disable_thread(ThreadId thread, const Request& request);
+  // Returns false if the loop has a counter, and its pending operation is not the chosen update.
+  bool stops_at_counter(ThreadId thread);
+  // Returns the lowest address that the loop changes only by updates, or UINT64_MAX.
+  uint64_t find_counter_address(ThreadId thread) const;
   void resume_writers(uint64_t address);
   void drop_other_observers(ThreadId thread, uint64_t address, SyncObject& object);
   // Drops the visits of `thread` up to the last one for which `is_outdated` holds.

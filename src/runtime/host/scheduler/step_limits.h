@@ -12,6 +12,7 @@ class StepLimits {
   // A step is sequential if it has one enabled thread and no deadline is pending. It has no other
   // thread as an alternative, so many more of them are allowed. A step during which
   // TimeControl::kFinishWork postpones a deadline has no alternative either, and counts as one.
+  // So does each step for which SliceExtensions::has_long_endless_loop holds.
   static constexpr uint64_t kSequentialStepFactor = 16;
 
   struct Counts {
