@@ -1,9 +1,13 @@
 # A run makes no progress below a long finite loop
 
-**Found by** the full test run, on tests/regressions/cases/long_finite_loop.c, which is now an expected failure.
+**Found by** the full test run, on tests/regressions/cases/long_finite_loop.c.
 
-**How it showed.** The case passed once, in 14 s. In the next full run it stored the 16,484 schedules with one switch, and then none of the 99,900 below
-`1:yields1` in ten minutes. Four runs with deadlines of 10 to 15 s stopped at the same count, two of them with the programs that had passed. Release c361bf4
-did not offer those schedules, and said "complete".
+**How it showed.** The run stored the 16,484 schedules with one switch, and then none of the 99,900 below `1:yields1` in ten minutes.
 
-**Cause.** Unknown. The memoizing process was busy. The runs that stalled had finished the deepening pass of length 1, so the planner's choice may decide. No fix was tried.
+**Cause.** A debugger showed the deepening limit alternating between 0 and 2, about twice per second. The sweep's lease took the 99,900 free
+switches for a huge subtree, so the planner ended it for a deepening pass. That pass's lease estimated little work, so the planner ended it for
+the sweep. Each lease ended while it was still running the ancestors of its range. Any tree whose estimates disagree could stall so.
+
+**Fix.** After four reversals of the limit, the time between two reversals doubles (`ReversalBackoff`). Progress no longer depends on the estimates.
+
+**Tests.** That case, and `DeepeningTest.ContradictoryEstimatesDoNotStopTheProgress`.

@@ -110,8 +110,10 @@ void ProgramState::update_deepening_limit(double slot_count) {
   // A sweep that is half finished goes on: if the deadline cuts it, `resume` completes it soonest.
   const bool is_oversized = plan.is_oversized && 2 * work_.swept_count < work->total_schedule_count;
   const uint32_t limit = work_.choose_deepening_limit(get_deepening_limit(), is_oversized);
-  if (limit < get_deepening_limit() ||
-      (limit > get_deepening_limit() && work->core_ms > kMinInterruptedSweepMs * slot_count)) {
+  const bool is_increase = limit > get_deepening_limit();
+  if (limit != get_deepening_limit() &&
+      (!is_increase || work->core_ms > kMinInterruptedSweepMs * slot_count) &&
+      deepening_backoff_.try_change(is_increase, active_time_ms)) {
     log_info("deepening limit changed", {{"run", assignment_.program().run_id()},
                                          {"program_index", assignment_.program().program_index()},
                                          {"limit", limit},

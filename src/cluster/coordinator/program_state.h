@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/coordinator/reversal_backoff.h"
 #include "cluster/coordinator/run_planner.h"
 #include "cluster/coordinator/work_estimator.h"
 #include "cluster/run/control_protocol.h"
@@ -138,6 +139,7 @@ class ProgramState {
 
   const RunVerifier& verifier_;
   WorkEstimator work_;
+  ReversalBackoff deepening_backoff_;
   std::vector<PassId> planned_passes_;
   std::optional<SampleSpec> sample_;
   v1::AssignCommand assignment_;

@@ -78,6 +78,27 @@ TEST(DeepeningTest, ACompleteResultDoesNotDependOnTheOrder) {
             cluster.read_listing(deepened_id, ListingKind::kSchedules));
 }
 
+// The free switches of the root's last child look like a huge subtree, but all are leaves.
+void make_overestimated_record(Execution& execution) {
+  Record& record = execution.record;
+  const Prefix prefix = record.prefix;
+  record = {.prefix = prefix, .preemption_count = prefix.empty() ? 0U : 1U};
+  ThreadSet alternatives;
+  alternatives.insert(1);
+  if (prefix.empty()) record.switch_points = {{1, 50, alternatives, true}};
+  if (prefix == Prefix{{1, 1}}) record.switch_points = {{2, 400, alternatives, false}};
+}
+
+TEST(DeepeningTest, ContradictoryEstimatesDoNotStopTheProgress) {
+  constexpr int64_t kScheduleTimeMs = 400;
+  constexpr int64_t kScheduleCount = 451;
+  SimulatedCluster cluster({.worker_count = 1, .worker = {.slot_count = 1}});
+  cluster.get_environment(cluster.worker_names[0]).change_execution = make_overestimated_record;
+  const std::string run_id = cluster.submit_run({{{}, {1}, 1'000 * kScheduleTimeMs}});
+  cluster.simulation.run_for(3 * kScheduleCount * kScheduleTimeMs);
+  expect_complete(cluster.get_status(run_id), kScheduleCount);
+}
+
 TEST(DeepeningTest, ContinuesAfterBothCoordinatorsRestart) {
   SimulatedCluster cluster;
   const std::string run_id = cluster.submit_run({kWideProgram}, {.deadline_ms = 20'000});
