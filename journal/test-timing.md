@@ -30,3 +30,11 @@ times in the cluster and stop tests, with no failure. Timeouts of the product st
 `AnIncompleteProgramContinuesAndACompleteOneExecutesNothing` failed after the storage fixes shifted the simulation's random numbers: the second run
 executed 2,395 schedules, against a limit of 2,322. Five repetitions with deadlines near 3 s gave 2,252 to 2,395, and 2,260 to 2,326 at c361bf4. At that time the first run
 is still in its deepening passes, which the second run's sweep executes again. The deadline is now 5 s, and the limit is stricter: the second run must save half of the first one's schedules.
+
+## The x87 case of the division test
+
+`test_division_changes_no_record[x87_stack]` failed in 3 of 13 profiles, with no divided segment. No part ends after x87 arithmetic, and the
+case had no other long computation. It passed only when a context switch had cleared the x87 pointers. Its first computation now exceeds one part;
+the assertions are unchanged.
+
+Six tests assert that schedules were memoized, which measured CPU times could prevent. They now set `HEDDLE_IGNORE_MEMOIZATION_COST`.

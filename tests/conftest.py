@@ -5,11 +5,24 @@ import pytest
 from support.client import Client
 from support.compiler import compile_program
 
+LONGEST_TEST_FILES = ("test_programs.py", "test_scenarios.py", "test_cases.py")
+
+
+def pytest_collection_modifyitems(items):
+    """Starts with the longest files, since one process runs all tests of a file."""
+    items.sort(key=lambda item: item.path.name not in LONGEST_TEST_FILES)
+
 
 @pytest.fixture
 def client(tmp_path):
     """A client of one machine with an empty data directory."""
     return Client("--data-dir", tmp_path / "data")
+
+
+@pytest.fixture
+def unconditional_memoization(monkeypatch):
+    """Keeps measured CPU times from selecting the replay executor."""
+    monkeypatch.setenv("HEDDLE_IGNORE_MEMOIZATION_COST", "1")
 
 
 @pytest.fixture(scope="session")

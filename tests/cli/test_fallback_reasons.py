@@ -1,5 +1,7 @@
 """The report says why the default executor replayed schedules."""
 
+import pytest
+
 from support.compiler import compile_program
 
 
@@ -11,6 +13,7 @@ def test_each_replayed_schedule_has_a_reason(client):
     assert sum(reason["schedule_count"] for reason in reasons) >= program["schedule_count"] - 1 > 0
 
 
+@pytest.mark.usefixtures("unconditional_memoization")
 def test_memoized_program_has_no_reason(client, counter_program):
     run = client.explore_program(counter_program, 2, 2)
     assert run.get_program()["statistics"]["fallback_reasons"] == []

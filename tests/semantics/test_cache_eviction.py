@@ -6,6 +6,8 @@ import os
 import resource
 from concurrent.futures import ProcessPoolExecutor
 
+import pytest
+
 from support.compiler import compile_program
 from support.executors import explore_with_both_executors
 
@@ -32,6 +34,7 @@ def measure_exploration(client, executor, setup_count):
     return run, resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss / 1024
 
 
+@pytest.mark.usefixtures("unconditional_memoization")
 def test_eviction_keeps_records_and_memory_limit(client, monkeypatch):
     monkeypatch.setenv("HEDDLE_JOB_MEMORY_MIB", str(JOB_MEMORY_MIB))
     # A new process excludes the descendants of earlier tests from ru_maxrss. The long setup keeps

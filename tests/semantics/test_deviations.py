@@ -165,6 +165,7 @@ def test_deviation_before_the_first_thread_has_a_subtree(client, executor, kind,
     assert run.get_program()["unexplored_prefix_count"] == 0
 
 
+@pytest.mark.usefixtures("unconditional_memoization")
 def test_subtrees_of_deviations_before_the_first_thread_are_memoized(client):
     binary = compile_text("""#include <time.h>
         #include "test_threads.h"

@@ -1,16 +1,14 @@
 """Predicted schedules and divided segments occur, and change no record."""
 
 import re
-import subprocess
 import tomllib
 
 import pytest
 
 from semantics.batches import list_batch_indexes, list_batch_seeds, make_compile_options
-from support.client import COMMAND_TIMEOUT_SECONDS
 from support.compiler import compile_program
-from support.executors import compare_executors
-from support.paths import BINARY_DIRECTORY, SOURCE_DIRECTORY
+from support.executors import compare_executors, read_profile_column
+from support.paths import SOURCE_DIRECTORY
 
 TINY_JOB_MEMORY_MIB = 8  # The cache has 1 MiB, and one schedule may add 2 MiB.
 SCENARIO_COUNT = 23  # Of random_conflicts.c.
@@ -46,13 +44,6 @@ def compare_records(client, directory, entries):
         assert comparison.run.get_program(name)["status"] == "complete", name
         causes.update(comparison.list_fallback_causes(name))
     return records, causes - COMMON_FALLBACK_CAUSES
-
-
-def read_profile_column(directory, column):
-    """Returns `column` of profile_executor for each program of the suite in `directory`."""
-    command = [BINARY_DIRECTORY / "profile_executor", directory / "suite.toml", "*", "1"]
-    output = subprocess.check_output([*command, str(COMMAND_TIMEOUT_SECONDS)], text=True)
-    return [float(value) for value in re.findall(rf" {column}=([\d.]+)", output)]
 
 
 @pytest.mark.parametrize("batch_index", list_batch_indexes(2))

@@ -186,6 +186,7 @@ def test_deadlock_report_names_the_descriptors(client):
 @pytest.mark.parametrize(
     "name", ["observed_calls_order_threads", "loopback_transfer", "growing_read_only_mapping"]
 )
+@pytest.mark.usefixtures("unconditional_memoization")
 def test_schedules_with_system_calls_are_memoized(client, name):
     binary = compile_program(f"correct/descriptors/{name}.c")
     program = client.explore_program(binary, options=["--jobs", 1]).get_program()

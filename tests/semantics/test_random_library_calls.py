@@ -13,6 +13,7 @@ BATCH_SIZE = 20
 
 
 @pytest.mark.parametrize("batch_index", list_batch_indexes(1))
+@pytest.mark.usefixtures("unconditional_memoization")
 def test_memoized_records_equal_replayed_records(client, tmp_path, batch_index):
     binary = compile_program(
         "fixtures/random_library_calls.cpp", **make_compile_options(batch_index)

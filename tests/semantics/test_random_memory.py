@@ -26,6 +26,7 @@ def compare_batch(client, directory, batch_index, defect, bound):
 
 
 @pytest.mark.parametrize("batch_index", BATCH_INDEXES)
+@pytest.mark.usefixtures("unconditional_memoization")
 def test_race_free_seeds_pass_with_reuse(client, tmp_path, batch_index):
     comparison = compare_batch(client, tmp_path, batch_index, "pass", bound=2)
     for program in comparison.run.report["programs"]:

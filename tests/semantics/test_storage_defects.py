@@ -1,7 +1,5 @@
 """Models of reported defects fail as stated, and have no bug when FIXED is defined."""
 
-import os
-
 import pytest
 
 from semantics.expectations import ProgramCase
@@ -14,10 +12,6 @@ SOURCES = [
 ]
 
 
-@pytest.mark.skipif(
-    "HEDDLE_STORAGE_DEFECTS" not in os.environ,
-    reason="compiles 40 programs; set HEDDLE_STORAGE_DEFECTS=1",
-)
 @pytest.mark.parametrize("source", SOURCES)
 def test_only_the_defective_variant_has_a_bug(client, source):
     case = ProgramCase(source, "gcc", optimization_level=1)

@@ -1,10 +1,12 @@
 """Checks the default executor against the reference executor."""
 
 import re
+import subprocess
 from collections import defaultdict
 from dataclasses import dataclass
 
-from support.client import Run, write_suite
+from support.client import COMMAND_TIMEOUT_SECONDS, Run, write_suite
+from support.paths import BINARY_DIRECTORY
 
 
 @dataclass
@@ -64,3 +66,10 @@ def collect_exit_codes(records):
         assert [finding["kind"] for finding in findings] in ([], ["exit_code"]), findings
         exit_codes.add(int(re.search(r"\d+", findings[0]["message"])[0]) if findings else 0)
     return exit_codes
+
+
+def read_profile_column(directory, column, job_count=1):
+    """Returns `column` of profile_executor for each program of the suite in `directory`."""
+    command = [BINARY_DIRECTORY / "profile_executor", directory / "suite.toml", "*", str(job_count)]
+    output = subprocess.check_output([*command, str(COMMAND_TIMEOUT_SECONDS)], text=True)
+    return [float(value) for value in re.findall(rf" {column}=([\d.]+)", output)]

@@ -1,6 +1,7 @@
 #include "execution/executor/auto_executor.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/error.h"
 #include "base/log.h"
@@ -23,6 +24,7 @@ AutoExecutor::AutoExecutor(const ProgramImage& image,
     : replay_(image),
       shared_cache_(shared_cache_directory, compute_program_identity(image.get_manifest())),
       memoizer_(image, runtime_api::Mode::kMemoize, shared_cache_.get_descriptor()) {
+  costs_.compares_cpu_times = std::getenv("HEDDLE_IGNORE_MEMOIZATION_COST") == nullptr;
   replay_.get_record_builder().get_control_schedules().set_memoizing_runner(
       [this](const Prefix& prefix) { return std::move(run_memoized_batch({{prefix}}).front()); });
 }

@@ -13,6 +13,7 @@ struct MemoizationCosts {
   uint64_t check_count = 0;     // Memoized schedules that were sampled for a replay.
   double memoizing_cpu_seconds = 0;
   double replay_cpu_seconds = 0;  // Of one schedule.
+  bool compares_cpu_times = true;
 
   bool is_replay_faster() const {
     constexpr uint64_t kMinFallbackCount = 32;
@@ -24,7 +25,7 @@ struct MemoizationCosts {
     const double warm_up_seconds =
         std::max(kMinWarmUpCpuSeconds, kWarmUpReplayCount * replay_cpu_seconds);
     return fallback_count >= kMinFallbackCount + kMaxFallbacksPerSuccess * memoized_count ||
-           memoizing_cpu_seconds > saved_seconds + warm_up_seconds;
+           (compares_cpu_times && memoizing_cpu_seconds > saved_seconds + warm_up_seconds);
   }
 
   bool is_check_due() const {
