@@ -280,6 +280,7 @@ struct ScheduleResult {
   std::vector<Stack> restricted_loops;  // Where a heuristic removed choices.
   // Those before the first failed check, in order, if more than max_stall has passed.
   std::vector<TimeJump> time_jumps;
+  uint64_t queried_name_mask = 0;  // As in Record.
   // For the root: a hash of guest memory after the step that creates the first thread.
   uint64_t initial_state_hash = 0;
   ControlPlan control_plan;
@@ -288,7 +289,7 @@ struct ScheduleResult {
   void visit_fields(auto& visit) {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
           high_words, deviations, extended_step_count, restricted_loops, time_jumps,
-          initial_state_hash, control_plan, control_fidelity);
+          queried_name_mask, initial_state_hash, control_plan, control_fidelity);
   }
 };
 

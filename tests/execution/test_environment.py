@@ -243,12 +243,13 @@ def test_files_beyond_the_memory_limit_block_the_schedule(client, statement):
     assert "files exceed memory_limit_mib (32)" in run.get_program()["blocked"][0]["cause"]
 
 
-@pytest.mark.xfail(reason="a program's identity omits the files beside its inputs")
 def test_baseline_is_not_reused_after_a_missed_file_appears(client, tmp_path):
     (tmp_path / "suite").mkdir()
     entry = {"command": [compile_text(PATH_PROGRAM), "open", "options"]}
     suite = write_suite(tmp_path / "suite/suite.toml", [entry])
     baseline = client.explore_suite(suite)
+    unchanged_run = client.explore_suite(suite, ["--baseline", baseline.run_id])
+    assert unchanged_run.get_program()["reused_from"] == baseline.run_id
     (tmp_path / "suite/options").touch()
     run = client.explore_suite(suite, ["--baseline", baseline.run_id])
     assert (baseline.exit_code, run.exit_code) == (0, 3)

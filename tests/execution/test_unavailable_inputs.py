@@ -1,47 +1,83 @@
 """A test whose real input is unavailable in a schedule does not pass without it."""
 
+import subprocess
+
 import pytest
 
 from support.compiler import compile_text
 
 # It fails if it finds its input.
-SOURCE = """#include <glob.h>
+SOURCE = """#include <dirent.h>
+#include <fcntl.h>
+#include <glob.h>
 #include <libgen.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
+static int read_first_match(const char* pattern) {
+  glob_t matches;
+  return glob(pattern, 0, NULL, &matches) == 0 && fopen(matches.gl_pathv[0], "r") != NULL;
+}
+static int find_subdirectory(void) {
+  struct stat status;
+  DIR* directory = opendir(".");
+  for (struct dirent* entry; (entry = readdir(directory)) != NULL;) {
+    if (strcmp(entry->d_name, "cases") == 0) return lstat(entry->d_name, &status) == 0;
+  }
+  return 0;
+}
 int main(int count, char** arguments) {
   char path[4096];
-  glob_t matches;
-  if (strcmp(arguments[1], "listing") == 0) return glob("*.scenario", 0, NULL, &matches) == 0;
-  if (strcmp(arguments[1], "standard_input") == 0) return getchar() != EOF;
-  if (strcmp(arguments[1], "sibling") == 0) return fopen("../notify/a.scenario", "r") != NULL;
+  const char* lookup = arguments[1];
+  if (strcmp(lookup, "listing") == 0) return read_first_match("*.scenario");
+  if (strcmp(lookup, "parent_listing") == 0) return read_first_match("../*.scenario");
+  if (strcmp(lookup, "tree_walk") == 0) return find_subdirectory();
+  if (strcmp(lookup, "lstat") == 0) return lstat("a.scenario", &(struct stat){0}) == 0;
+  if (strcmp(lookup, "realpath") == 0) return realpath("a.scenario", path) != NULL;
+  if (strcmp(lookup, "no_follow") == 0) return open("a.scenario", O_NOFOLLOW) >= 0;
+  if (strcmp(lookup, "standard_input") == 0) return getchar() != EOF;
+  if (strcmp(lookup, "input_device") == 0) return getc(fopen("/dev/stdin", "r")) != EOF;
+  if (strcmp(lookup, "sibling") == 0) return fopen("../notify/a.scenario", "r") != NULL;
   sprintf(path, "%s/%s", dirname(arguments[0]), "a.scenario");
   return fopen(path, "r") != NULL;
 }
 """
+DECIDABLE_LOOKUPS = [
+    *("listing", "tree_walk", "lstat", "realpath", "no_follow"),
+    *("standard_input", "input_device", "sibling"),
+]
 
 
-def make_known_issue(lookup, reason):
-    return pytest.param(lookup, marks=pytest.mark.xfail(reason=reason))
+def run_lookup(client, directory, lookup, **options):
+    arguments = ("run", "--baseline", "latest", "--", compile_text(SOURCE), lookup)
+    return client.run_command(*arguments, cwd=directory / "build", **options)
 
 
-@pytest.mark.parametrize(
-    "lookup",
-    [
-        "beside_executable",
-        make_known_issue("listing", "a directory listing omits undeclared files"),
-        make_known_issue("standard_input", "the standard input is always empty"),
-        make_known_issue("sibling", "a path that starts with ../not counts as absent"),
-    ],
-)
+@pytest.mark.parametrize("lookup", ["beside_executable", "parent_listing", *DECIDABLE_LOOKUPS])
 def test_missing_input_is_no_pass(client, tmp_path, lookup):
-    for name in ("build", "notify"):
-        (tmp_path / name).mkdir()
+    (tmp_path / "build").mkdir()
+    (tmp_path / "build/unrelated").touch()
+    if lookup in DECIDABLE_LOOKUPS:
+        run_lookup(client, tmp_path, lookup, stdin=subprocess.DEVNULL, exit_codes=(0,))
+    for name in (".", "build", "build/cases", "notify"):
+        (tmp_path / name).mkdir(exist_ok=True)
         (tmp_path / name / "a.scenario").write_text("2")
-    (tmp_path / "build/test").write_bytes(compile_text(SOURCE).read_bytes())
-    (tmp_path / "build/test").chmod(0o755)
-    arguments = ("run", "--", "./test", lookup)
-    client.run_command(*arguments, cwd=tmp_path / "build", input="2", exit_codes=(1, 3))
+    run_lookup(client, tmp_path, lookup, input="2", exit_codes=(3,))
+
+
+def test_removal_of_earlier_output_is_not_blocked(client, tmp_path):
+    (tmp_path / "database").mkdir()
+    (tmp_path / "log").touch()
+    source = """#include <filesystem>
+        int main() {
+          for (const char* name : {"database", "log"}) {
+            std::filesystem::remove_all(name);
+            std::filesystem::create_directory(name);
+          }
+        }"""
+    binary = compile_text(source, "program.cpp")
+    client.run_command("run", "--", binary, cwd=tmp_path, exit_codes=(0,))
 
 
 def test_libraries_with_one_file_name_are_refused(client):

@@ -6,7 +6,6 @@
 | `has_fix` | The variant with -DFIXED passes |
 | `may_refuse` | A blocked schedule is right too |
 | `known_issue` | The verdict is still wrong, for this reason |
-| `is_intermittent` | The known issue does not show in every run |
 | `compiler`, `flags`, `options`, `arguments` | For the wrapper, `heddle run` and the program |
 """
 
@@ -28,8 +27,8 @@ def format_case_id(case):
 
 def list_case_parameters():
     for case in CASES:
-        reason, is_strict = case.get("known_issue"), not case.get("is_intermittent")
-        marks = [pytest.mark.xfail(reason=reason, strict=is_strict)] if reason else []
+        reason = case.get("known_issue")
+        marks = [pytest.mark.xfail(reason=reason)] if reason else []
         yield pytest.param(case, marks=marks, id=format_case_id(case))
 
 

@@ -63,11 +63,3 @@ def test_stale_pointer_after_many_reallocations(client):
         *stale_pointer = 1;
       }"""
     assert explore_source(client, source).exit_code == 1
-
-
-@pytest.mark.xfail(reason="lstat finds an undeclared file absent, as remove_all needs")
-def test_lstat_of_undeclared_file_is_no_bug(client, tmp_path, monkeypatch):
-    (tmp_path / "rows.csv").touch()
-    monkeypatch.chdir(tmp_path)
-    source = 'int main(void) { assert(lstat("rows.csv", &(struct stat){0}) == 0); }'
-    assert explore_source(client, source).get_program()["bugs"] == []

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "cluster/run/bug_comparison.h"
+#include "execution/program/manifest.h"
+#include "runtime_api/undeclared_paths.h"
 #include "storage/ledger/replica_set.h"
 #include "storage/ledger/storage_methods.h"
 #include "storage/verifier/chunk_set.h"
@@ -78,11 +80,8 @@ std::vector<v1::CopyChunksRequest> make_copy_requests(const BaselineCopy& copy,
   return requests;
 }
 
-void copy_program_chunks(const BaselineCopy& copy, uint32_t program_index,
-                         const Callback<>& on_done) {
-  const std::optional<size_t> old_index =
-      find_reusable_program(copy, copy.run->programs[program_index]);
-  if (!old_index) return on_done(std::monostate());
+void copy_reusable_chunks(const BaselineCopy& copy, size_t old_index, uint32_t program_index,
+                          const Callback<>& on_done) {
   const auto on_chunk_set = [=](Result<std::string> bytes) {
     const auto requests = std::make_shared<std::vector<v1::CopyChunksRequest>>();
     const Result<> decoded = capture_result([&] {
@@ -101,7 +100,42 @@ void copy_program_chunks(const BaselineCopy& copy, uint32_t program_index,
                      on_done(std::monostate());
                    }));
   };
-  copy.ledger.get_artifact(copy.baseline->result.chunk_set_ids.at(*old_index), on_chunk_set);
+  copy.ledger.get_artifact(copy.baseline->result.chunk_set_ids.at(old_index), on_chunk_set);
+}
+
+// Returns the mask of the undeclared paths that only one of two encoded manifests has.
+uint64_t compute_changed_name_mask(std::string_view old_bytes, std::string_view new_bytes) {
+  std::vector<std::string> changed_paths;
+  std::ranges::set_symmetric_difference(decode_manifest(old_bytes).undeclared_paths,
+                                        decode_manifest(new_bytes).undeclared_paths,
+                                        std::back_inserter(changed_paths));
+  uint64_t mask = 0;
+  for (const std::string& path : changed_paths) mask |= runtime_api::get_name_mask(path);
+  return mask;
+}
+
+void copy_program_chunks(const BaselineCopy& copy, uint32_t program_index,
+                         const Callback<>& on_done) {
+  const ProgramSpec& program = copy.run->programs[program_index];
+  const std::optional<size_t> old_index = find_reusable_program(copy, program);
+  if (!old_index) return on_done(std::monostate());
+  const auto copy_chunks = [=] { copy_reusable_chunks(copy, *old_index, program_index, on_done); };
+
+  // The identity omits the undeclared paths, on which a record may depend.
+  const uint64_t queried_mask = copy.baseline->result.programs[*old_index].queried_name_mask;
+  const std::string& old_id = copy.baseline->run.programs[*old_index].manifest_id;
+  if (queried_mask == 0 || old_id == program.manifest_id) return copy_chunks();
+  const auto on_manifests = [=](const std::string& old_bytes, Result<std::string> new_bytes) {
+    auto changed_mask = capture_result<uint64_t>(
+        [&] { return compute_changed_name_mask(old_bytes, new_bytes.get_value()); });
+    if (!changed_mask.is_ok()) return on_done(changed_mask.get_error());
+    if ((changed_mask.get_value() & queried_mask) != 0) return on_done(std::monostate());
+    copy_chunks();
+  };
+  const auto on_old_manifest = [=, new_id = program.manifest_id](const std::string& old_bytes) {
+    copy.ledger.get_artifact(new_id, std::bind_front(on_manifests, old_bytes));
+  };
+  copy.ledger.get_artifact(old_id, chain_callback<std::string>(on_done, on_old_manifest));
 }
 
 }  // namespace

@@ -54,7 +54,8 @@ std::string describe_effect(const runtime_api::ScheduleResult& result,
                  : fmt::format("is a torn read, which sees only the first pages written by {}",
                                newer_store);
     case ChoiceKind::kLateReading:
-      return "is followed by a delay of max_stall, at most 1 s, before a clock reading";
+      return "is followed by a delay of max_stall, at most 1 s, before a clock reading, or by one "
+             "until a timerfd expires";
     case ChoiceKind::kEqualReading:
       return "is followed by a clock reading only 1 ns after the previous one";
     case ChoiceKind::kStall:

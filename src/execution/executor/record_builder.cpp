@@ -256,7 +256,8 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
                 .switch_points = std::move(result.switch_points),
                 .reached_step_limit = summary.reached_step_limit,
                 .fairness_excluded_choice = summary.fairness_excluded_choice,
-                .reached_loop_limit = summary.reached_loop_limit};
+                .reached_loop_limit = summary.reached_loop_limit,
+                .queried_name_mask = result.queried_name_mask};
   if (!result.restricted_loops.empty()) {
     record.restricted_loops = locate_loops(result.restricted_loops);
   }

@@ -2,12 +2,15 @@
 
 #include <fmt/core.h>
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <set>
 
 #include "base/error.h"
 #include "base/text.h"
 #include "execution/program/input_path.h"
+#include "runtime_api/undeclared_paths.h"
 
 namespace heddle {
 namespace {
@@ -73,6 +76,31 @@ void check_input_count(size_t count, size_t max_count, const char* description) 
                           max_count, description));
 }
 
+std::string format_undeclared_path(const std::string& name, const fs::directory_entry& entry) {
+  std::error_code error;
+  return entry.is_directory(error) ? name + "/" : name;
+}
+
+// In a schedule, the root stands for every directory above the inputs.
+void add_placeholder_paths(fs::path directory, std::set<std::string>& paths) {
+  while (directory.has_relative_path()) {
+    directory = directory.parent_path();
+    for (const auto& entry :
+         fs::directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
+      const std::string name = "/" / entry.path().filename();
+      if (runtime_api::is_placeholder_path(name + "/")) {
+        paths.insert(format_undeclared_path(name, entry));
+      }
+    }
+  }
+}
+
+bool is_standard_input_redirected() {
+  struct stat status {};
+  return fstat(STDIN_FILENO, &status) == 0 &&
+         (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode) || status.st_size > 0);
+}
+
 }  // namespace
 
 std::vector<ProgramFile> list_input_files(const ProgramSource& source) {
@@ -114,7 +142,7 @@ std::vector<ProgramFile> list_input_files(const ProgramSource& source) {
   return inputs;
 }
 
-std::vector<std::string> list_undeclared_paths(const fs::path& base_directory,
+std::vector<std::string> list_undeclared_paths(const ProgramSource& source,
                                                const std::vector<ProgramFile>& inputs) {
   std::set<std::string> directory_names{""};
   for (const ProgramFile& input : inputs) {
@@ -122,20 +150,24 @@ std::vector<std::string> list_undeclared_paths(const fs::path& base_directory,
       name = name.parent_path();
     }
   }
-  std::vector<std::string> paths;
+  std::set<std::string> paths;
   for (const std::string& directory_name : directory_names) {
-    for (const auto& entry : fs::directory_iterator(
-             base_directory / directory_name, fs::directory_options::skip_permission_denied)) {
+    for (const auto& entry :
+         fs::directory_iterator(source.base_directory / directory_name,
+                                fs::directory_options::skip_permission_denied)) {
       const std::string name = directory_name / entry.path().filename();
       if (!directory_names.contains(name) &&
-          !std::ranges::binary_search(inputs, name, {}, &ProgramFile::name)) {
-        std::error_code error;
-        paths.push_back(entry.is_directory(error) ? name + "/" : name);
+          !std::ranges::binary_search(inputs, name, {}, &ProgramFile::name) &&
+          !is_data_directory(entry.path())) {
+        paths.insert(format_undeclared_path(name, entry));
       }
     }
   }
-  std::ranges::sort(paths);
-  return paths;
+  add_placeholder_paths(fs::canonical(source.base_directory), paths);
+  if (source.inherits_standard_input && is_standard_input_redirected()) {
+    paths.emplace(runtime_api::kStandardInputPath);
+  }
+  return {paths.begin(), paths.end()};
 }
 
 }  // namespace heddle

@@ -10,9 +10,10 @@ namespace heddle {
 // other is replaced by its target. Throws kInvalidInput or std::filesystem::filesystem_error.
 std::vector<ProgramFile> list_input_files(const ProgramSource& source);
 
-// Returns, sorted, the other entries of `base_directory` and of the directories that hold `inputs`.
-// The path of a directory ends with a slash.
-std::vector<std::string> list_undeclared_paths(const std::filesystem::path& base_directory,
+// Returns, sorted, the other entries of the base directory and of the directories that hold
+// `inputs`, and the absolute paths of runtime_api/undeclared_paths.h. The path of a directory ends
+// with a slash.
+std::vector<std::string> list_undeclared_paths(const ProgramSource& source,
                                                const std::vector<ProgramFile>& inputs);
 
 }  // namespace heddle

@@ -152,7 +152,7 @@ class ProgramLoader {
   void add_input_files() {
     Manifest& manifest = program_.manifest;
     manifest.input_files = list_input_files(source_);
-    manifest.undeclared_paths = list_undeclared_paths(source_.base_directory, manifest.input_files);
+    manifest.undeclared_paths = list_undeclared_paths(source_, manifest.input_files);
     for (ProgramFile& input : manifest.input_files) {
       const fs::path path = source_.base_directory / input.name;
       if (S_ISREG(input.mode)) input.hash = add_file(input.name, path, read_file(path)).hash;

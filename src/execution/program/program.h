@@ -19,6 +19,7 @@ struct ProgramSource {
   std::string suppressions_file;  // In ThreadSanitizer's format; may be empty.
   // Patterns for function or library names whose invisible atomic instructions are accepted.
   std::vector<std::string> allow_uninstrumented;
+  bool inherits_standard_input = false;  // Whether a native run would read that of this process.
 };
 
 // A manifest and the locations of its files on this machine.

@@ -44,7 +44,8 @@ Program load_entry(const SuiteProgram& entry) {
                                   .environment = options.environment,
                                   .settings = make_schedule_settings(options),
                                   .suppressions_file = options.suppressions.value(),
-                                  .allow_uninstrumented = options.allow_uninstrumented});
+                                  .allow_uninstrumented = options.allow_uninstrumented,
+                                  .inherits_standard_input = entry.location.empty()});
   program.has_assertions = calls_assert(program, program.manifest.executable) ||
                            std::ranges::any_of(program.manifest.libraries,
                                                std::bind_front(calls_assert, std::cref(program)));

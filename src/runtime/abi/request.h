@@ -24,6 +24,7 @@ enum class Service : uint8_t {
   // Returns the virtual time in nanoseconds. If `value` is 1 the program reads it, so the reading
   // has deviations, and the reply may be kNeedsStepReply.
   kReadClock,
+  kOfferDelay,     // Offers a delay until the virtual time `value`. Returns 1 if taken.
   kReadCpuClock,   // The CPU time of thread `value`, or of the process if that is no thread.
   kAllocatePages,  // The `value` bytes at `object` are in use again.
   kFreePages,      // The `value` bytes at `object` are freed.
@@ -54,6 +55,7 @@ enum class Service : uint8_t {
   kReportFailedCheck,    // A test framework has printed its first failed check.
   kNoteException,        // The thread has allocated the exception `object`.
   kReportException,      // A test framework's first failure is the exception `object`.
+  kReportPathQuery,      // Adds `value` to Record::queried_name_mask.
   kHasFailedSpuriously,  // Returns whether the step's weak compare-exchange has.
   kSystemCall,           // `object` points to a SystemCall.
 

@@ -184,16 +184,18 @@ bool ChunkBuilder::add_record(const Record& record, std::string_view output, boo
       encoded.spans = encode_spans(record.switch_points, record.prefix, state_->span_buffer);
     }
     if (!record.findings.empty() || !record.matched_suppressions.empty() ||
-        !record.restricted_loops.empty()) {
+        !record.restricted_loops.empty() || record.queried_name_mask != 0) {
       details_writer(record.findings, record.matched_suppressions);
       const bool has_signatures =
-          !record.findings.empty() && !record.findings.front().signature.empty();
+          record.queried_name_mask != 0 ||
+          (!record.findings.empty() && !record.findings.front().signature.empty());
       if (has_signatures || !record.restricted_loops.empty()) {
         details_writer(record.restricted_loops);
       }
       if (has_signatures) {
         for (const Finding& finding : record.findings) details_writer(finding.signature);
       }
+      if (record.queried_name_mask != 0) details_writer(record.queried_name_mask);
     }
     if (record.reached_step_limit) encoded.flags |= kStepLimitFlag;
     if (record.fairness_excluded_choice) encoded.flags |= kFairnessFlag;

@@ -47,6 +47,7 @@ Record EncodedRecord::decode_record() const {
       record.findings = std::move(decoded.findings);
       record.matched_suppressions = std::move(decoded.matched_suppressions);
       record.restricted_loops = std::move(decoded.restricted_loops);
+      record.queried_name_mask = decoded.queried_name_mask;
     }
     record.reached_step_limit = has_flag(kStepLimitFlag);
     record.fairness_excluded_choice = has_flag(kFairnessFlag);

@@ -27,14 +27,16 @@ enum RecordFlag : uint8_t {
 struct RecordFindings {
   std::vector<Finding> findings;
   std::vector<std::string> matched_suppressions;
-  std::vector<std::string>
-      restricted_loops;  // It and the signatures are omitted if they are empty.
+  // Of these fields and the signatures, the trailing ones are omitted if they are empty or 0.
+  std::vector<std::string> restricted_loops;
+  uint64_t queried_name_mask = 0;
 
   void visit_fields(auto& reader) {
     reader(findings, matched_suppressions);
     if (!reader.empty()) reader(restricted_loops);
     if (reader.empty()) return;
     for (Finding& finding : findings) reader(finding.signature);
+    if (!reader.empty()) reader(queried_name_mask);
   }
 };
 

@@ -57,6 +57,7 @@ void merge_counts(Tally& tally, const Tally& other, auto merge_count) {
   merge_count(tally.reused_count, other.reused_count);
   tally.fairness_excluded_choice |= other.fairness_excluded_choice;
   tally.reached_loop_limit |= other.reached_loop_limit;
+  tally.queried_name_mask |= other.queried_name_mask;
   tally.has_switch_points |= other.has_switch_points;
   tally.merge_examples(other);
   for (const auto& [key, group] : other.bugs) {
@@ -132,6 +133,7 @@ void TallyBuilder::count_record(const EncodedRecord& record) {
       tally_.has_switch_points || has_thread_choice(record.prefix, record.spans);
   if (record.details.empty()) return;
   offer_example(record);
+  tally_.queried_name_mask |= findings_.queried_name_mask;
   for (const auto& [group, finding] : groups_) ++group->schedule_count;
   for (const std::string& rule : findings_.matched_suppressions) ++tally_.suppression_counts[rule];
   for (const std::string& line : findings_.restricted_loops) ++tally_.restricted_loop_counts[line];

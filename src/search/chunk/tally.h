@@ -22,6 +22,7 @@ struct Tally {
   std::map<std::string, uint64_t> suppression_counts;
   std::map<std::string, uint64_t> restricted_loop_counts;  // By source line.
   bool reached_loop_limit = false;
+  uint64_t queried_name_mask = 0;
   std::map<Prefix, std::string> example_outputs;  // Without the empty ones.
 
   // `other` must count a disjoint set of schedules.

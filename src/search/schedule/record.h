@@ -84,6 +84,8 @@ struct Record {
   // The source lines of the loops at which a heuristic removed choices, sorted.
   std::vector<std::string> restricted_loops;
   bool reached_loop_limit = false;  // Whether max_loop_iterations removed a switch point.
+  // The undeclared paths on which the record depends; see get_name_mask.
+  uint64_t queried_name_mask = 0;
 
   Outcome get_outcome() const { return findings.empty() ? Outcome::kPass : findings.front().kind; }
   bool operator==(const Record&) const = default;

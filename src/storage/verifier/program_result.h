@@ -74,6 +74,7 @@ struct ProgramResult {
   std::vector<BugGroup> timing_assumptions;   // Sorted by location. They are no bugs.
   std::vector<std::string> restricted_loops;  // As in Record.
   bool reached_loop_limit = false;            // As in Record.
+  uint64_t queried_name_mask = 0;             // As in Record.
 
   bool operator==(const ProgramResult&) const = default;
 };

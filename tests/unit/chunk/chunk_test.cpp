@@ -44,6 +44,7 @@ Record make_random_root(std::mt19937_64& random) {
   if (random() % 2 == 0) record.matched_suppressions = {"race:push"};
   if (random() % 2 == 0) record.restricted_loops = {"queue.h:7", "ring.h:21"};
   record.reached_loop_limit = random() % 2 == 0;
+  record.queried_name_mask = random() % 4 == 0 ? random() : 0;
   return record;
 }
 

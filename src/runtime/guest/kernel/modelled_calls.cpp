@@ -26,10 +26,13 @@ constinit CallIndex call_index{};
 
 // libc makes none of these on its own, when it could not be cancelled.
 bool is_cancellation_point(uint64_t number) {
-  constexpr std::array kNumbers{SYS_pread64,    SYS_pwrite64,    SYS_readv,    SYS_fsync,
-                                SYS_fdatasync,  SYS_poll,        SYS_ppoll,    SYS_pselect6,
-                                SYS_epoll_wait, SYS_epoll_pwait, SYS_accept,   SYS_accept4,
-                                SYS_sendto,     SYS_sendmsg,     SYS_recvfrom, SYS_recvmsg};
+  constexpr std::array kNumbers{SYS_pread64,      SYS_pwrite64,    SYS_readv,          SYS_fsync,
+                                SYS_fdatasync,    SYS_poll,        SYS_ppoll,          SYS_pselect6,
+                                SYS_epoll_wait,   SYS_epoll_pwait, SYS_accept,         SYS_accept4,
+                                SYS_sendto,       SYS_sendmsg,     SYS_recvfrom,       SYS_recvmsg,
+                                SYS_writev,       SYS_preadv,      SYS_pwritev,        SYS_preadv2,
+                                SYS_pwritev2,     SYS_sendmmsg,    SYS_recvmmsg,       SYS_select,
+                                SYS_epoll_pwait2, SYS_msync,       SYS_sync_file_range};
   return std::ranges::count(kNumbers, static_cast<int>(number)) != 0;
 }
 

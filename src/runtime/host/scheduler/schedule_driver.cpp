@@ -284,6 +284,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   stream_calls.remove_private_switch_points(result.switch_points);
   scheduler.restrict_switch_points(result);
   summary.reached_loop_limit |= stream_calls.has_reached_loop_limit(prefix);
+  result.queried_name_mask = progress.queried_name_mask;
   result.extended_step_count = polling_loops.get_extended_step_count();
   if (scheduler.has_ended()) describe_ending(scheduler, result);
   if (next_entry != prefix.end() && summary.status == runtime_api::ScheduleStatus::kExecuted) {

@@ -46,6 +46,7 @@ class Scheduler {
     Fingerprint steps_fingerprint;  // Without the enabled sets.
     ThreadSet last_enabled;
     uint64_t enabled_sets_hash;  // The sum over the steps at which last_enabled has changed.
+    uint64_t queried_name_mask;  // As in Record.
     uint32_t step_count;
     uint32_t sequential_step_count;  // As defined by StepLimits.
     uint32_t prefix_entry_count;
@@ -181,7 +182,8 @@ class Scheduler {
   // In scheduler_time.cpp.
   void start_wait(ThreadId thread);
   void end_wait(ThreadId thread);
-  // These five apply to the running thread.
+  // These six apply to the running thread.
+  bool offer_timer_delay(uint64_t deadline_ns, const Context& context);
   Word read_program_clock(const Context& context, bool can_begin_step = true);
   uint64_t read_clock_ns(bool is_equal = false);
   void stall_until_deadline(TimeJumps::Cause cause);

@@ -70,6 +70,8 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
       return 0;
     case Service::kReadClock:
       return request.value != 0 ? read_program_clock(threads_[thread].context) : read_clock_ns();
+    case Service::kOfferDelay:
+      return offer_timer_delay(static_cast<uint64_t>(request.value), threads_[thread].context);
     case Service::kReportFailedCheck:
       time_jumps_.note_failed_check();
       return 0;
@@ -79,6 +81,9 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
       return 0;
     case Service::kReportException:
       throw_sites_.report_exception(request.object);
+      return 0;
+    case Service::kReportPathQuery:
+      undo_log_.modify(progress_).queried_name_mask |= static_cast<uint64_t>(request.value);
       return 0;
     case Service::kReadCpuClock:
       read_clock_ns();

@@ -34,6 +34,21 @@ Word Scheduler::read_program_clock(const Context& context, bool can_begin_step) 
   return read_clock_ns(is_equal);
 }
 
+bool Scheduler::offer_timer_delay(uint64_t deadline_ns, const Context& context) {
+  if (deadline_ns > VirtualClock::kMaxTimeNs ||
+      !offer_at_first_call(ChoiceKind::kLateReading, context)) {
+    return false;
+  }
+  const ThreadId thread = progress_.previous_thread;
+  const uint64_t time_ns = sync_.clock.get_time_ns() + deadlines_.get_clock_offset_ns(thread);
+  if (deadline_ns > time_ns &&
+      !add_time_jump(TimeJumps::Cause::kDelay, deadline_ns - time_ns, context)) {
+    deadlines_.advance_time(sync_.clock.get_time_ns() + deadline_ns - time_ns);
+  }
+  heap_reuse_.resume_step(thread);
+  return true;
+}
+
 uint64_t Scheduler::read_timestamp_counter_ns(const Context& context) {
   return static_cast<uint64_t>(read_program_clock(context, false));
 }

@@ -130,6 +130,10 @@ ThreadId count_threads() { return send_command(KernelCommand::kCountThreads, nul
 
 uint64_t read_virtual_time_ns() { return to_virtual_time(CLOCK_MONOTONIC, get_time_after({})); }
 
+bool offer_delay(uint64_t deadline_ns) {
+  return deadline_ns != kNeverNs && call_service(Service::kOfferDelay, nullptr, deadline_ns) != 0;
+}
+
 uint64_t compute_deadline_ns(uint64_t duration_ns) {
   return duration_ns >= kNeverNs ? kNeverNs
                                  : std::min(read_virtual_time_ns() + duration_ns, kNeverNs);

@@ -58,6 +58,10 @@ ThreadId count_threads();
 
 uint64_t read_virtual_time_ns();
 
+// For a call that is about to return while a timer is pending: a thread that was runnable may have
+// been delayed until `deadline_ns`, unless that is kNeverNs. Returns whether it was.
+bool offer_delay(uint64_t deadline_ns);
+
 // Returns the deadline that is `duration_ns` from now, or kNeverNs.
 uint64_t compute_deadline_ns(uint64_t duration_ns);
 

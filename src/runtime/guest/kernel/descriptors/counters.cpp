@@ -86,6 +86,8 @@ struct Timer final : OpenFile {
   int64_t read_bytes(Transfer& transfer) override {
     if (transfer.get_remaining_size() < sizeof expiration_count) return -EINVAL;
     count_expirations();
+    if ((expiration_count != 0 || (flags & O_NONBLOCK) != 0) && offer_delay(deadline_ns))
+      count_expirations();
     if (expiration_count == 0) return -EAGAIN;
     setting_clock.acquire();
     transfer.store_bytes(&expiration_count, sizeof expiration_count);

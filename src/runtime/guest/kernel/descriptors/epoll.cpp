@@ -192,6 +192,7 @@ int wait_for_events(int descriptor, epoll_event* results, int capacity, EventTim
   const FileReference reference(epoll);
   while (true) {
     const uint64_t event_time_ns = epoll.advance_timers();
+    if ((epoll.get_events() != 0 || timeout.has_expired()) && offer_delay(event_time_ns)) continue;
     const int count = epoll.report_events(results, capacity);
     if (count != 0 || timeout.has_expired()) return count;
     begin_wait_description();

@@ -36,6 +36,8 @@ struct alignas(kPageSize) DescriptorTable {
   std::array<OpenFile*, kMaxDescriptorCount> files;
   // A number that is opened again gets new bytes. Null if the descriptor's calls are not steps.
   std::array<const CheckedBytes*, kMaxDescriptorCount> checked_bytes;
+  // Closing a descriptor happens before the next call that returns its number.
+  std::array<OrderingClock, kMaxDescriptorCount> reuse_clocks;
 };
 
 constinit DescriptorTable table asm("descriptor_table"){};
@@ -48,12 +50,14 @@ void clear_entry(int descriptor) {
   table.files[descriptor] = nullptr;
   table.flags[descriptor] = {};
   if (file->kind != FileKind::kPath) remove_locks(*file->inode, nullptr);
+  if (file->reference_count > 1) file->duplicate_clock.release();
   file->drop_reference();
 }
 
 void close_entry(int descriptor) {
   if (const CheckedBytes* bytes = table.checked_bytes[descriptor]) {
     heddle_check_write(bytes, get_kernel_thread().is_direct_call ? sizeof *bytes : 1);
+    table.reuse_clocks[descriptor].release();
   }
   clear_entry(descriptor);
 }
@@ -85,6 +89,7 @@ int add_entry(int minimum, OpenFile* file, int flags, bool is_scheduled) {
   while (is_in_table(descriptor) && table.flags[descriptor].is_open) ++descriptor;
   if (static_cast<uint64_t>(descriptor) >= get_descriptor_limit()) return -EMFILE;
   if (!is_in_table(descriptor)) refuse_feature("more than 16,384 open descriptors");
+  if (is_scheduled) table.reuse_clocks[descriptor].acquire();
   return set_entry(descriptor, file, flags, is_scheduled);
 }
 
@@ -230,6 +235,7 @@ void OpenFile::notify_waiters(uint32_t events) {
 
 void OpenFile::drop_reference() {
   if (--reference_count != 0) return;
+  duplicate_clock.acquire();
   remove_watchers(*this);
   remove_locks(*inode, this);
   finish_close();

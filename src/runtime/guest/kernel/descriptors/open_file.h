@@ -68,7 +68,8 @@ struct OpenFile {
   Inode* const inode;
   int flags;
   const FileKind kind;
-  uint32_t reference_count = 0;  // Descriptors, mappings and blocked calls.
+  OrderingClock duplicate_clock;  // Of the closes before the last one.
+  uint32_t reference_count = 0;   // Descriptors, mappings and blocked calls.
   int64_t offset = 0;
   EpollItem* watchers = nullptr;
   // Those for input, then those for output.

@@ -100,6 +100,7 @@ int wait_for_results(const RequestList& requests, EventTimeout& timeout) {
       update_result(request, event_time_ns);
       if (request.result != 0) ++ready_count;
     }
+    if ((ready_count != 0 || timeout.has_expired()) && offer_delay(event_time_ns)) continue;
     if (ready_count != 0) return ready_count;
     if (timeout.has_expired()) return has_deliverable_signal() ? -EINTR : 0;
     begin_wait_description();

@@ -155,6 +155,11 @@ std::optional<DirectoryEntry> find_entry_at_offset(Inode& directory, uint64_t of
   if (offset == 1) return DirectoryEntry{1, "..", directory.parent};
   if (&directory == file_system.descriptor_directory) return find_next_descriptor_entry(offset);
   const DirectoryEntry* entry = directory.find_next_entry(offset);
+  const UndeclaredEntry* undeclared = find_next_undeclared_entry(directory, offset);
+  if (undeclared != nullptr && (entry == nullptr || undeclared->key.second < entry->hash)) {
+    directory.has_listed_undeclared_entry = true;
+    return DirectoryEntry{undeclared->key.second, undeclared->name, create_inode(undeclared->type)};
+  }
   if (entry == nullptr) return std::nullopt;
   return DirectoryEntry{entry->hash, entry->name, entry->inode};
 }
@@ -167,6 +172,10 @@ int64_t list_entries(int descriptor, char* buffer, uint32_t capacity) {
   if (!directory.is_directory()) return -ENOTDIR;
   if (directory.link_count == 0) return -ENOENT;
   if (!is_user_address(buffer)) return -EFAULT;
+  if (directory.is_system_directory && (directory.mode & S_ISVTX) == 0) {
+    refuse_feature(
+        "listing a directory outside the sandbox (name it in `files` and use a relative path)");
+  }
   int64_t size = 0;
   while (const auto entry = find_entry_at_offset(directory, file->offset)) {
     const uint16_t length = align_up(offsetof(dirent64, d_name) + entry->name.size() + 1, 8);

@@ -13,6 +13,7 @@
 #include "runtime/guest/kernel/files/stored_file.h"
 #include "runtime/host/support/system.h"
 #include "runtime_api/messages.h"
+#include "runtime_api/undeclared_paths.h"
 
 namespace heddle::runtime {
 namespace {
@@ -82,6 +83,7 @@ Inode& create_directories(std::string_view path) {
     const bool is_input = path.starts_with(kInputRoot);
     parent.set_child(name, create_inode(S_IFDIR | (is_input ? 0755 : 0555)));
     parent.find_child(name)->is_system_directory = !is_input;
+    parent.find_child(name)->may_have_undeclared_entries = is_input;
   }
   return *parent.find_child(name);
 }
@@ -167,20 +169,30 @@ std::string make_absolute_path(std::string_view path, size_t depth) {
   return path.empty() ? result : result.append("/").append(path);
 }
 
-void add_undeclared_paths(const std::vector<std::string>& paths, size_t depth) {
+void add_undeclared_paths(std::vector<std::string> paths, size_t depth) {
+  file_system.has_undeclared_standard_input =
+      std::erase(paths, runtime_api::kStandardInputPath) > 0;
   if (paths.empty()) return;
-  const std::span hashes(
-      reinterpret_cast<uint64_t*>(map_input_memory(paths.size() * sizeof(uint64_t), -1)),
-      paths.size());
-  std::ranges::transform(paths, hashes.begin(), [depth](std::string_view relative_path) {
-    const bool is_directory = relative_path.ends_with('/');
-    if (is_directory) relative_path.remove_suffix(1);
-    const std::string path = make_absolute_path(relative_path, depth);
-    return hash_entry(create_directories(path.substr(0, path.rfind('/'))),
-                      path.substr(path.rfind('/') + 1), is_directory);
+  size_t size_bytes = 0;
+  for (const std::string& path : paths) size_bytes += sizeof(UndeclaredEntry) + path.size();
+  uint8_t* memory = map_input_memory(size_bytes, -1);
+  const std::span entries(reinterpret_cast<UndeclaredEntry*>(memory), paths.size());
+  char* names_end = reinterpret_cast<char*>(memory + entries.size_bytes());
+  std::ranges::transform(paths, entries.begin(), [&](std::string_view listed_path) {
+    const bool is_directory = listed_path.ends_with('/');
+    if (is_directory) listed_path.remove_suffix(1);
+    const std::string path = listed_path.starts_with('/') ? std::string(listed_path)
+                                                          : make_absolute_path(listed_path, depth);
+    const size_t slash_index = path.rfind('/');
+    const std::string_view name(names_end, path.copy(names_end, path.size(), slash_index + 1));
+    names_end += name.size();
+    const Inode& directory = create_directories(std::string_view(path).substr(0, slash_index));
+    return UndeclaredEntry{{directory.get_number(), hash_name(name)},
+                           name,
+                           static_cast<uint64_t>(is_directory ? S_IFDIR : S_IFREG)};
   });
-  std::ranges::sort(hashes);
-  file_system.undeclared_entry_hashes = hashes;
+  std::ranges::sort(entries, {}, &UndeclaredEntry::key);
+  file_system.undeclared_entries = entries;
 }
 
 void add_input_tree(const runtime_api::InputTree& inputs) {
@@ -218,7 +230,8 @@ void add_system_files() {
 }
 
 void open_standard_streams() {
-  install_file(create_stored_file(*create_directories("/dev").find_child("null"), O_RDWR), 0);
+  file_system.standard_input = create_object<Inode>(*create_directories("/dev").find_child("null"));
+  install_file(create_stored_file(*file_system.standard_input, O_RDWR), 0);
   for (Device device : {Device::kOutput, Device::kErrorOutput}) {
     Inode* output = create_inode(S_IFIFO | 0600);
     output->device = device;
@@ -239,6 +252,7 @@ void create_initial_files(const runtime_api::InputTree& inputs) {
   root->parent = root;
   root->link_count = 1;
   root->is_system_directory = true;
+  root->may_have_undeclared_entries = true;
   file_system.root = root;
   file_system.umask = 022;
   file_system.working_directory = &create_directories(kInputRoot);

@@ -5,11 +5,6 @@
 namespace heddle::runtime {
 namespace {
 
-// A hash is also an offset in the directory. The offsets 0 and 1 are those of "." and "..".
-uint64_t hash_name(std::string_view name) {
-  return (hash_bytes(name.data(), name.size()) >> 2) + 2;
-}
-
 // Returns the link to the entry, or the null link where it belongs.
 auto* find_entry_link(auto* link, std::string_view name, uint64_t hash) {
   while (*link != nullptr && ((*link)->hash != hash || (*link)->name != name)) {
@@ -31,6 +26,11 @@ const DirectoryEntry* find_first_entry(const DirectoryEntry* entry, uint64_t has
 }  // namespace
 
 constinit FileSystem file_system{};
+
+// A hash is also an offset in the directory. The offsets 0 and 1 are those of "." and "..".
+uint64_t hash_name(std::string_view name) {
+  return (hash_bytes(name.data(), name.size()) >> 2) + 2;
+}
 
 Inode* create_inode(uint32_t mode) { return create_object<Inode>(mode); }
 

@@ -55,6 +55,8 @@ struct Inode {
   OrderingClock lock_clock{};
   Device device = Device::kNone;
   bool is_system_directory = false;  // A real machine would have more entries in it.
+  bool may_have_undeclared_entries = false;
+  bool has_listed_undeclared_entry = false;
   timespec access_time{};
   timespec modification_time{};
   timespec change_time{};
@@ -68,16 +70,28 @@ struct Inode {
   ThreadSet lock_waiters{};
 };
 
+// Returns DirectoryEntry::hash.
+uint64_t hash_name(std::string_view name);
+
 // The times are 0.
 Inode* create_inode(uint32_t mode);
 // Applies the umask, and sets the times to now.
 Inode* create_file_inode(uint32_t mode);
 
+// An entry of a real directory that is no input; see missing_files.h.
+struct UndeclaredEntry {
+  std::pair<uint64_t, uint64_t> key;  // The directory's number, and the hash of the name.
+  std::string_view name;
+  uint64_t type;  // S_IFDIR or S_IFREG.
+};
+
 struct alignas(kPageSize) FileSystem {
   Inode* root;
   Inode* working_directory;
-  Inode* descriptor_directory;                        // /proc/self/fd
-  std::span<const uint64_t> undeclared_entry_hashes;  // Sorted; see missing_files.h.
+  Inode* descriptor_directory;  // /proc/self/fd
+  Inode* standard_input;
+  std::span<const UndeclaredEntry> undeclared_entries;  // Sorted by key.
+  bool has_undeclared_standard_input;
   uint32_t umask;
 };
 

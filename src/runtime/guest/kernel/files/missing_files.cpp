@@ -2,40 +2,24 @@
 
 #include <algorithm>
 
-#include "runtime/host/support/hash.h"
+#include "runtime/guest/host_calls.h"
+#include "runtime_api/undeclared_paths.h"
 
 namespace heddle::runtime {
 namespace {
 
-// Libraries probe for the first group and tolerate a failure. Tests of error handling use the
-// second.
+// Libraries probe for these and tolerate a failure.
 constexpr std::string_view kAbsentPrefixes[] = {"/usr/share/locale",
                                                 "/usr/lib/locale/locale-archive",
                                                 "/usr/share/zoneinfo/posixrules",
                                                 "/usr/lib/ssl/openssl.cnf",
                                                 "/var/run/nscd/",
                                                 "/dev/log",
-
                                                 "/proc/sys/crypto/",
                                                 "/proc/version_signature",
                                                 "/sys/fs/cgroup/",
                                                 "/sys/devices/system/cpu/cpu0/cpufreq/",
-                                                "/sys/devices/system/cpu/cpu0/tsc_freq_khz",
-                                                "/non",
-                                                "/not",
-                                                "/no/",
-                                                "/no_",
-                                                "/no-",
-                                                "/nosuch",
-                                                "/does",
-                                                "/invalid",
-                                                "/missing",
-                                                "/bogus",
-                                                "/bad",
-                                                "/fake",
-                                                "/foo",
-                                                "/path/",
-                                                "/this"};
+                                                "/sys/devices/system/cpu/cpu0/tsc_freq_khz"};
 
 // glibc looks for a file of that name before it parses a rule such as "EST5EDT,M3.2.0,M11.1.0".
 bool is_time_zone_rule(std::string_view path) {
@@ -45,10 +29,24 @@ bool is_time_zone_rule(std::string_view path) {
   return path == "GMT" || path.find_first_of("0123456789") < path.find('/');
 }
 
-bool is_undeclared(const Inode& directory, std::string_view name, bool is_directory) {
-  return std::ranges::binary_search(file_system.undeclared_entry_hashes,
-                                    hash_entry(directory, name, is_directory)) &&
-         directory.find_entry(name) == nullptr;
+// Returns the undeclared entries of `directory` whose hash is at least `hash`.
+std::span<const UndeclaredEntry> query_undeclared_entries(const Inode& directory, uint64_t hash,
+                                                          uint64_t name_mask) {
+  if (!directory.may_have_undeclared_entries) return {};
+  call_service(Service::kReportPathQuery, nullptr, name_mask);
+  const auto find_bound = [](uint64_t directory_number, uint64_t min_hash) {
+    return std::ranges::lower_bound(file_system.undeclared_entries,
+                                    std::pair(directory_number, min_hash), {},
+                                    &UndeclaredEntry::key);
+  };
+  return {find_bound(directory.get_number(), hash), find_bound(directory.get_number() + 1, 0)};
+}
+
+const UndeclaredEntry* find_undeclared_entry(const Inode& directory, std::string_view name) {
+  if (directory.find_entry(name) != nullptr) return nullptr;
+  const std::span entries =
+      query_undeclared_entries(directory, hash_name(name), runtime_api::get_name_mask(name));
+  return !entries.empty() && entries.front().name == name ? entries.data() : nullptr;
 }
 
 }  // namespace
@@ -59,7 +57,10 @@ void refuse_unless_absent(std::string_view path) {
   while (absolute_path.starts_with("../../")) absolute_path.remove_prefix(3);
   if (absolute_path.starts_with("../")) absolute_path.remove_prefix(2);
   const auto is_prefix = [&](std::string_view prefix) { return absolute_path.starts_with(prefix); };
-  if (std::ranges::any_of(kAbsentPrefixes, is_prefix) || is_time_zone_rule(path)) return;
+  if (std::ranges::any_of(kAbsentPrefixes, is_prefix) ||
+      runtime_api::is_placeholder_path(absolute_path) || is_time_zone_rule(path)) {
+    return;
+  }
   const char* remedy = path.starts_with('/') ? " and use a relative path" : "";
   if (is_prefix("/usr/lib/locale/")) remedy = " and set LOCPATH in `env`";
   if (is_prefix("/usr/share/zoneinfo/")) remedy = " and set TZDIR in `env`";
@@ -69,16 +70,29 @@ void refuse_unless_absent(std::string_view path) {
                      .append_text(path));
 }
 
-uint64_t hash_entry(const Inode& directory, std::string_view name, bool is_directory) {
-  return hash_bytes(name.data(), name.size(), 2 * directory.get_number() + (is_directory ? 1 : 0));
-}
-
 bool is_undeclared_entry(const Inode& directory, std::string_view name) {
-  return is_undeclared(directory, name, false) || is_undeclared(directory, name, true);
+  return find_undeclared_entry(directory, name) != nullptr;
 }
 
 bool is_undeclared_file(const Inode& directory, std::string_view name) {
-  return is_undeclared(directory, name, false);
+  const UndeclaredEntry* entry = find_undeclared_entry(directory, name);
+  return entry != nullptr && entry->type == S_IFREG;
+}
+
+const UndeclaredEntry* find_next_undeclared_entry(const Inode& directory, uint64_t hash) {
+  for (const UndeclaredEntry& entry : query_undeclared_entries(directory, hash, UINT64_MAX)) {
+    if (directory.find_entry(entry.name) == nullptr) return &entry;
+  }
+  return nullptr;
+}
+
+void check_standard_input() {
+  call_service(Service::kReportPathQuery, nullptr,
+               runtime_api::get_name_mask(runtime_api::kStandardInputPath));
+  if (!file_system.has_undeclared_standard_input) return;
+  refuse_feature(
+      "reading a redirected standard input (read the data from an input file, or redirect it from "
+      "/dev/null)");
 }
 
 void refuse_undeclared_path(std::string_view path) {

@@ -10,14 +10,16 @@ namespace heddle::runtime {
 // the file is also missing on many real machines.
 void refuse_unless_absent(std::string_view path);
 
-// Returns the element of FileSystem::undeclared_entry_hashes for an entry.
-uint64_t hash_entry(const Inode& directory, std::string_view name, bool is_directory);
-
 // Whether the entry existed at submission, is no input, and was neither created nor removed by the
 // program.
 bool is_undeclared_entry(const Inode& directory, std::string_view name);
 // As above, unless the entry was a directory.
 bool is_undeclared_file(const Inode& directory, std::string_view name);
+// Returns such an entry with the lowest hash that is at least `hash`, or null.
+const UndeclaredEntry* find_next_undeclared_entry(const Inode& directory, uint64_t hash);
+
+// Ends the schedule as refused if a native run would have data on its standard input.
+void check_standard_input();
 
 [[noreturn]] void refuse_undeclared_path(std::string_view path);
 

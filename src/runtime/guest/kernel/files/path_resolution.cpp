@@ -33,8 +33,10 @@ void check_missing_entry(const ResolvedPath& entry, bool is_last, LastComponent 
   const bool may_be_new = is_last && (entry.directory->mode & S_ISVTX) != 0;
   if (entry.directory->is_system_directory && !may_be_new) refuse_unless_absent(walk.path);
   // The other modes are those of calls that create or remove a file, or prepare its removal.
-  if ((!is_last || mode == LastComponent::kFollow) &&
-      is_undeclared_entry(*entry.directory, entry.name)) {
+  const bool is_read =
+      mode == LastComponent::kFollow ||
+      (mode == LastComponent::kKeep && entry.directory->has_listed_undeclared_entry);
+  if ((!is_last || is_read) && is_undeclared_entry(*entry.directory, entry.name)) {
     refuse_undeclared_path(walk.path);
   }
 }
@@ -145,6 +147,10 @@ int find_inode(int base, const char* path, int flags, Inode*& inode) {
       (flags & AT_SYMLINK_NOFOLLOW) != 0 ? LastComponent::kKeep : LastComponent::kFollow;
   if (const int error = resolve_path(base, path, mode, result)) return error;
   inode = result.inode;
+  // A recursive removal begins with lstat, so that call treats an undeclared directory as absent.
+  if (inode == nullptr && is_undeclared_file(*result.directory, result.name)) {
+    refuse_undeclared_path(path);
+  }
   return inode != nullptr ? 0 : -ENOENT;
 }
 

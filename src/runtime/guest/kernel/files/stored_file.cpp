@@ -98,6 +98,7 @@ struct DeviceFile final : OpenFile {
                  flags) {}
 
   int64_t read_bytes(Transfer& transfer) override {
+    if (inode == file_system.standard_input) check_standard_input();
     if (inode->device == Device::kNull) return 0;
     if (inode->device != Device::kRandom)
       transfer.store_bytes(nullptr, transfer.get_remaining_size());
@@ -170,12 +171,12 @@ int open_file(int base, const char* path, int flags, uint32_t mode) {
   if (is_creating && resolved.has_trailing_slash && resolved.has_entry_name()) return -EISDIR;
 
   Inode* inode = resolved.inode;
-  if (inode == nullptr && !is_creating) return -ENOENT;
-  // With these flags, the program could read the content of the real file.
-  if (inode == nullptr && (flags & (O_TRUNC | O_EXCL | O_WRONLY)) == 0 &&
+  // Without these flags, the program could read the content of the real file.
+  if (inode == nullptr && (flags & (O_TRUNC | O_EXCL | O_WRONLY | O_DIRECTORY)) == 0 &&
       is_undeclared_file(*resolved.directory, resolved.name)) {
     refuse_undeclared_path(path);
   }
+  if (inode == nullptr && !is_creating) return -ENOENT;
   if (const int error =
           inode != nullptr ? check_existing_file(*inode, flags) : resolved.check_modification())
     return error;
