@@ -9,3 +9,4 @@
   remain.
 - **Tests:** `weak_exchange_before_first_thread.c` in tests/regressions; `test_executors_agree_on_hidden_state`, whose generator also covers
   the registers and the stack traces.
+  On c361bf4, with the operations of one fault at a time, `auto` and `replay` differ for 6 (executor 1), 4 (9) and 1 (11) of its first 12 seeds.
