@@ -12,8 +12,3 @@
 | Inserting a Catch2 or doctest case changed the IDs below it | The functions' names have a counter | The ID omits those names |
 
 **Tests.** tests/execution/test_test_cases.py, tests/execution/test_unavailable_inputs.py and tests/cli/test_diff_properties.py.
-
-**Open, with expected failures in those files; no fix was tried yet.** A directory listing omits undeclared files, the standard input
-is always empty, and `../notify` counts as absent. These, and the reuse of a baseline after a missed file appears (K30), need the record to say
-which absent names a schedule has seen. Also open: the location of a doctest failure after an expected one, doctest cases of one name in two suites,
-a Catch2 filter with a comma under `--warn NoTests`, and a checkout's name in an ID. Catch2 3's `SKIP` under `-r compact` has no test, since CI lacks that version.
