@@ -24,7 +24,8 @@ int main() {
       *record = 1;
 #endif
     });
-    while (!is_done) {}
+    while (!is_done) {
+    }
   }
   worker.join();
 }
