@@ -13,3 +13,6 @@ the location after about 30,000 exceptions of one thread, after an expected fail
 in the host's table.
 
 **Test.** `test_throw_site_is_the_location`; `test_google_test_exceptions_are_grouped_by_their_throw_sites`.
+
+**Partly undone.** The tester of this fix showed that a new error text at a known `throw` vanished from the report. That is worse than several bugs for
+one cause, so the text is part of the location again, and `test_schedule_dependent_exception_text_is_one_bug` is an expected failure.

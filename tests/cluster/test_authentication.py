@@ -10,7 +10,7 @@ import tomllib
 import pytest
 
 from support.background_run import start_run, wait_until
-from support.client import Client, run_heddle
+from support.client import COMMAND_TIMEOUT_SECONDS, Client, run_heddle
 from support.local_cluster import start_cluster
 from support.paths import BINARY_DIRECTORY
 
@@ -172,6 +172,23 @@ def test_rotation_refuses_the_old_certificates_and_keeps_the_runs(cluster, count
     bundle_client = Client("--cluster", cluster.directory / "client/cluster.toml")
     assert bundle_client.read_report("wait", run_id).get_program()["schedule_count"] == 32
     assert foreign_certificate.exists()
+
+
+def test_rotation_ends_a_waiting_command(cluster, counter_program):
+    cluster.signal_node("worker-0", signal.SIGSTOP)
+    command = [BINARY_DIRECTORY / "heddle", "run", "--cluster", cluster.cluster_file]
+    with subprocess.Popen(
+        [*command, "--", counter_program, "2", "2"], stderr=subprocess.PIPE, text=True
+    ) as process:
+        try:
+            assert any("started run" in line for line in process.stderr)
+            run_heddle("cluster", "rotate", cluster.directory, exit_codes=(0,))
+            cluster.stop_nodes()
+            cluster.start_nodes()
+            assert process.wait(COMMAND_TIMEOUT_SECONDS) == 4
+            assert "certificate" in process.stderr.read()
+        finally:
+            process.kill()
 
 
 def test_rotation_leaves_a_bundle_unchanged(tmp_path):

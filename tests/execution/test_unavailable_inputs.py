@@ -1,5 +1,6 @@
 """A test whose real input is unavailable in a schedule does not pass without it."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -50,14 +51,14 @@ DECIDABLE_LOOKUPS = [
 
 
 def run_lookup(client, directory, lookup, **options):
-    arguments = ("run", "--baseline", "latest", "--", compile_text(SOURCE), lookup)
+    arguments = ("run", "--baseline", "latest", "--", "./test", lookup)
     return client.run_command(*arguments, cwd=directory / "build", **options)
 
 
 @pytest.mark.parametrize("lookup", ["beside_executable", "parent_listing", *DECIDABLE_LOOKUPS])
 def test_missing_input_is_no_pass(client, tmp_path, lookup):
     (tmp_path / "build").mkdir()
-    (tmp_path / "build/unrelated").touch()
+    shutil.copy(compile_text(SOURCE), tmp_path / "build/test")
     if lookup in DECIDABLE_LOOKUPS:
         run_lookup(client, tmp_path, lookup, stdin=subprocess.DEVNULL, exit_codes=(0,))
     for name in (".", "build", "build/cases", "notify"):
@@ -77,6 +78,18 @@ def test_removal_of_earlier_output_is_not_blocked(client, tmp_path):
           }
         }"""
     binary = compile_text(source, "program.cpp")
+    client.run_command("run", "--", binary, cwd=tmp_path, exit_codes=(0,))
+
+
+def test_listed_undeclared_file_can_be_removed(client, tmp_path):
+    (tmp_path / "old.log").touch()
+    binary = compile_text("""#include <glob.h>
+        #include <unistd.h>
+        int main(void) {
+          glob_t matches;
+          if (glob("*.log", 0, NULL, &matches) != 0 || unlink(matches.gl_pathv[0]) != 0) return 1;
+          return glob("*.log", 0, NULL, &matches) != GLOB_NOMATCH;
+        }""")
     client.run_command("run", "--", binary, cwd=tmp_path, exit_codes=(0,))
 
 

@@ -70,4 +70,5 @@ def test_run_without_root_leaves_no_work_files(user, binary_directories):
     directory = binary_directories["tarball"]
     user.run_command(directory / "heddle-cc", "modes.c", "-o", "modes")
     user.run_command(directory / "heddle", "run", "--executor=replay", "--", "./modes")
-    assert list((user.home / ".heddle/worker/work").iterdir()) == []
+    work_directory = user.home / ".heddle/worker/work"
+    assert list(work_directory.rglob("*")) == [work_directory / "files"]  # The empty file pool.

@@ -340,15 +340,18 @@ def test_lost_update_against_a_periodic_sweep_is_a_bug(client, failing_sweep_num
     assert "bugs" in list_verdicts(explore_beside_sweeper(client, sweep_statement, statements))
 
 
-def test_late_reading_prolongs_a_stall(client):
+@pytest.mark.parametrize(
+    ("sleep_us", "outcome"), [(900_000, "pass"), (1_000_000, "timing_assumption")]
+)
+def test_late_reading_prolongs_a_stall(client, sleep_us, outcome):
     binary = compile_text(f"""{HEADER}
         static void set_count(void) {{ count = 1; }}
         int main(void) {{
           const long end_us = read_time_us() + 3 * kSecondUs / 2;
           start_thread(set_count);
-          usleep(900000);
+          usleep({sleep_us});
           assert(read_time_us() < end_us || count == 1);
         }}""")
     records = client.explore_program(binary).list_records()
     late_stalls = [record for record in records if re.search("stall0.*late0", record["prefix"])]
-    assert {record["outcome"] for record in late_stalls} == {"timing_assumption"}
+    assert {record["outcome"] for record in late_stalls} == {outcome}

@@ -88,6 +88,8 @@ void prepare_global_red_zones() {
     request_red_zone(variable);
     mark_addressable(variable);
     resolve_unique_section(variable, 0, 1);
+    // Without the suffix, a variable named "rel" would be in the shared section .data.rel.
+    set_decl_section_name(variable, (std::string(DECL_SECTION_NAME(variable)) + "_heddle").c_str());
     tree end = fold_build_pointer_plus(fold_convert(ptr_type_node, build_fold_addr_expr(variable)),
                                        DECL_SIZE_UNIT(variable));
     append_to_statement_list(build_call_expr(callee, 2, end, size_int(kRedZoneSize)), &statements);

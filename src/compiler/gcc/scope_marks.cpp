@@ -91,6 +91,15 @@ class ScopeMarker : private VariableMentions {
         if (needs_red_zone(variable)) arrays_.add_variable(variable);
       }
     }
+    // A scope whose end is unreachable has no clobber.
+    unsigned index = 0;
+    tree variable = NULL_TREE;
+    FOR_EACH_LOCAL_DECL(body_, index, variable) {
+      if (needs_red_zone(variable) && !is_global_var(variable) &&
+          !DECL_HAS_VALUE_EXPR_P(variable)) {
+        arrays_.add_variable(variable);
+      }
+    }
   }
 
   // Updates the variables that are certainly `live`, and returns those that it adds.

@@ -51,6 +51,25 @@ class ScopeEnds : public VariableMentions {
     return numbers;
   }
 
+  // Returns the variables whose address is stored. After unrolling, GCC removes a repeated store,
+  // which may be an iteration's only mention.
+  Numbers find_stored_addresses() const {
+    Numbers numbers;
+    basic_block block = nullptr;
+    FOR_EACH_BB_FN(block, body_) {
+      for (gimple* statement : list_statements(block)) {
+        if (!gimple_assign_single_p(statement) || !gimple_store_p(statement) ||
+            gimple_assign_load_p(statement)) {
+          continue;
+        }
+        Numbers stored = list_mentioned_variables(statement);
+        stored.erase(get_number(get_base_address(gimple_assign_lhs(statement))));
+        numbers.merge(stored);
+      }
+    }
+    return numbers;
+  }
+
   // Each path from the end of the scope to its next start passes one of these blocks. Returns none
   // if a loop has several entries. Needs find_late_mentions and the dominators.
   std::vector<basic_block> list_start_blocks(unsigned number) {
@@ -102,7 +121,9 @@ void insert_scope_starts(function* body) {
   ScopeEnds ends(body);
   if (ends.get_variables().empty() || body->calls_setjmp || body->has_nonlocal_label) return;
   ends.find_derived_values(body);
-  for (const unsigned number : ends.find_late_mentions(may_use_address)) {
+  auto numbers = ends.find_late_mentions(may_use_address);
+  if (optimize != 0) numbers.merge(ends.find_stored_addresses());
+  for (const unsigned number : numbers) {
     tree variable = ends.get_variables()[number - 1];
     if (lookup_attribute(kIrregularAttribute, DECL_ATTRIBUTES(variable)) != NULL_TREE) continue;
     tree callee = declare_leaf_function(

@@ -53,6 +53,8 @@ ControlSchedules::Verdict ControlSchedules::classify_failure(
   const bool has_stall = failure.jumps.front().cause != TimeJump::Cause::kWork;
   const Verdict verdict = has_stall ? classify_stalls(failure) : Verdict::kBug;
   if (verdict == Verdict::kTimingAssumption || !has_long_work(failure.jumps)) return verdict;
+  // Only a stall excuses SIGPIPE.
+  if (result.findings.front().message.starts_with("terminated by signal 13 ")) return verdict;
   return std::max(verdict, classify_work(failure));
 }
 

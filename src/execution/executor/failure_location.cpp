@@ -91,7 +91,7 @@ std::string remove_numbers(const std::string& line) {
 }
 
 // A framework reports an exception, or an unexpected call of a mock, with no line or with that of
-// an earlier check. Without the `stack` of a throw, only its message tells such failures apart.
+// an earlier check. The `stack` of a throw and the message tell such failures apart.
 FindingLocation locate_framework_failure(const runtime_api::RawFinding& raw,
                                          std::span<const Frame> stack, Symbolizer& symbolizer) {
   static const std::regex kException("unexpected exception with messages?:|THREW exception:");
@@ -114,6 +114,7 @@ FindingLocation locate_framework_failure(const runtime_api::RawFinding& raw,
   if (raw.sites.front().description == "throw" && !throw_site.text.empty()) {
     append_callers(throw_site, stack, ", ", kMaxFailureFrameCount);
     throw_site.exception_message = message;
+    throw_site.text += ": " + message.substr(0, kMaxMessageSize);
     return throw_site;
   }
   return {location.text + ": " + message.substr(0, kMaxMessageSize)};

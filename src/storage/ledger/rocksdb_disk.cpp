@@ -96,7 +96,9 @@ class RocksDbDisk final : public Disk {
         return replace_database();
       }
       check_status(status, "open");
-      if (sequence_.may_lack_unnumbered_writes()) {
+      // The store may be intact, so a salvage that cannot fit must not make it unreadable.
+      if (sequence_.may_lack_unnumbered_writes() &&
+          std::filesystem::space(path_).available >= 2 * get_used_bytes() + get_reserve_bytes()) {
         reader.reset();
         return replace_database();
       }

@@ -86,15 +86,17 @@ int64_t run_modelled_call(const SystemCall& call, bool is_direct_call) {
   const auto& calls = call_index.calls_by_number;
   const ModelledCall* model = call.number < calls.size() ? calls[call.number] : nullptr;
   if (model == nullptr) return kNotModelled;
-  if (get_guest_thread().is_cancelled && (is_direct_call || is_cancellation_point(call.number))) {
-    pthread_testcancel();
-  }
   KernelThread& thread = get_kernel_thread();
+  const bool is_cancellable =
+      is_direct_call || thread.is_in_cancellation_point || is_cancellation_point(call.number);
+  thread.is_in_cancellation_point = false;
   const bool is_stream_write = !is_direct_call && call.number == SYS_write;
   int64_t result = 0;
   do {
     thread.has_made_step = false;
-    if (!begin_call(model->scope, call.arguments, is_stream_write)) return kNotModelled;
+    const bool is_modelled = begin_call(model->scope, call.arguments, is_stream_write);
+    if (is_cancellable && get_guest_thread().is_cancelled) pthread_testcancel();
+    if (!is_modelled) return kNotModelled;
     thread.call_name = model->name;
     thread.is_direct_call = is_direct_call;
     result = model->handler(call.arguments);

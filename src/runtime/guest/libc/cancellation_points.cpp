@@ -1,15 +1,15 @@
 // Cancellation points whose system calls libc also makes where it cannot be cancelled. The kernel
 // model has the others.
 
+#include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/libc/libc_wrapper.h"
-#include "runtime/guest/sync/cancellation.h"
 
 namespace heddle::runtime {
 
 // Each of these functions has at most four integer arguments.
 #define HEDDLE_CANCELLATION_POINT(name)                                                         \
   HEDDLE_WRAPPER(int, name, uint64_t first, uint64_t second, uint64_t third, uint64_t fourth) { \
-    if (get_guest_thread().is_cancelled) pthread_testcancel();                                  \
+    get_kernel_thread().is_in_cancellation_point = true;                                        \
     return HEDDLE_LIBC(name)(first, second, third, fourth);                                     \
   }
 

@@ -11,7 +11,7 @@ namespace heddle::runtime {
 namespace {
 
 // The part of the stack that unmark_live_frames covers.
-constexpr uint64_t kMaxUnwoundBytes = 8 * kPageSize;
+constexpr uint64_t kMaxUnwoundBytes = 4 * kScopeEntryCount;
 
 bool has_scope_table(uint64_t frame_address) {
   return kThreadAreas.get_range().contains(frame_address);

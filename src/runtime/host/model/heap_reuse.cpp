@@ -27,7 +27,7 @@ void HeapReuse::apply_next_deviation(ThreadId thread) {
   for (ThreadId donor = 0; donor < sync_.thread_count; ++donor) {
     indexes.insert(donor + 1);
     const uint64_t freed_classes =
-        single_frees_.freed_classes_by_thread[donor] | bulk_frees_.freed_classes_by_thread[donor];
+        single_frees_.threads[donor].freed_classes | bulk_frees_.threads[donor].freed_classes;
     if (freed_classes != 0) sampled_indexes.insert(donor + 1);
   }
   const std::optional<uint32_t> index =
@@ -54,10 +54,14 @@ void HeapReuse::collect_offers(ThreadId thread, const HeapActivity& activity) {
   has_reused_block_ |= activity.reused_classes != 0 && has_offered_suspension_ == 0;
   is_step_relevant_ |= has_reused_block_;
   if (activity.is_bulk()) return;
-  const uint64_t single_classes = offer_donors(single_frees_, thread, activity.allocated_classes);
-  offered_bulk_classes_ |= offer_donors(
-      bulk_frees_, thread, activity.allocated_classes & ~bulk_offers_by_thread_[thread]);
-  is_step_relevant_ |= (single_classes | offered_bulk_classes_) != 0;
+  const auto get_open_classes = [&](const DonorTable& table, size_t max_offer_count) {
+    return activity.allocated_classes &
+           ~table.threads[thread].classes_by_offer_count[max_offer_count - 1];
+  };
+  offered_single_classes_ |=
+      offer_donors(single_frees_, thread, get_open_classes(single_frees_, kMaxOfferCount));
+  offered_bulk_classes_ |= offer_donors(bulk_frees_, thread, get_open_classes(bulk_frees_, 1));
+  is_step_relevant_ |= (offered_single_classes_ | offered_bulk_classes_) != 0;
 }
 
 uint64_t HeapReuse::offer_donors(const DonorTable& table, ThreadId thread, uint64_t classes) {
@@ -83,10 +87,10 @@ void HeapReuse::add_activity(ThreadId thread, const HeapActivity& activity) {
 
 void HeapReuse::update_donor(DonorTable& table, ThreadId thread, uint64_t reused_classes,
                              uint64_t added_classes) {
-  uint64_t& old_classes = table.freed_classes_by_thread[thread];
-  const uint64_t freed_classes = (old_classes & ~reused_classes) | added_classes;
-  if (freed_classes != old_classes) {
-    sync_.undo_log.modify(old_classes) = freed_classes;
+  ThreadState& state = table.threads[thread];
+  const uint64_t freed_classes = (state.freed_classes & ~reused_classes) | added_classes;
+  if (freed_classes != state.freed_classes) {
+    sync_.undo_log.modify(state.freed_classes) = freed_classes;
     sync_.undo_log.modify(table.all_freed_classes) |= freed_classes;
   }
   for_each_bit(added_classes, [&](uint64_t size_class) {
@@ -111,9 +115,8 @@ void HeapReuse::finish_relevant_step(ThreadId thread) {
   if (offers_suspension) offered_indexes_.insert(thread + 1);
   if (can_offer) deviations.add_children(ChoiceKind::kOtherReuse, offered_indexes_);
   offered_indexes_ = {};
-  if (const uint64_t classes = std::exchange(offered_bulk_classes_, 0)) {
-    sync_.undo_log.modify(bulk_offers_by_thread_[thread]) |= classes;
-  }
+  count_offers(single_frees_, thread, std::exchange(offered_single_classes_, 0));
+  count_offers(bulk_frees_, thread, std::exchange(offered_bulk_classes_, 0));
   const bool is_suspended = has_deviated && is_taken && applied_index == thread + 1;
   if (is_suspended) {
     sync_.machine.write_word({.value = 1,
@@ -126,9 +129,16 @@ void HeapReuse::finish_relevant_step(ThreadId thread) {
 std::optional<ThreadId> HeapReuse::DonorTable::find_donor(ThreadId thread,
                                                           uint64_t size_class) const {
   for (const ThreadId donor : donors_by_class[size_class]) {
-    if (donor != thread && (freed_classes_by_thread[donor] >> size_class & 1) != 0) return donor;
+    if (donor != thread && (threads[donor].freed_classes >> size_class & 1) != 0) return donor;
   }
   return std::nullopt;
+}
+
+void HeapReuse::count_offers(DonorTable& table, ThreadId thread, uint64_t classes) {
+  if (classes == 0) return;
+  for (uint64_t& counted : sync_.undo_log.modify(table.threads[thread].classes_by_offer_count)) {
+    classes &= std::exchange(counted, counted | classes);
+  }
 }
 
 void HeapReuse::write_donor_number(ThreadId thread, uint64_t value) const {

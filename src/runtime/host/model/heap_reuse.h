@@ -50,13 +50,22 @@ class HeapReuse {
   }
 
  private:
+  // Another thread's block is offered at this many steps per thread and size class, so that the
+  // offers do not grow with the length of a test.
+  static constexpr size_t kMaxOfferCount = 16;
+
+  struct ThreadState {
+    uint64_t freed_classes;  // Those of which the thread has freed a block since it reused one.
+    // Element N has the classes with more than N offers of another thread's block.
+    std::array<uint64_t, kMaxOfferCount> classes_by_offer_count;
+  };
+
   // The last two threads that freed a block of one size class, the last one first.
   using RecentDonors = std::array<uint32_t, 2>;
 
-  // The threads that have freed blocks in one kind of segment.
+  // The threads that have freed blocks in one kind of segment, and the offers of those blocks.
   struct DonorTable {
-    // Those of which the thread has freed a block since it reused one.
-    std::array<uint64_t, kMaxThreadCount> freed_classes_by_thread;
+    std::array<ThreadState, kMaxThreadCount> threads;
     std::array<RecentDonors, 64> donors_by_class;
     uint64_t all_freed_classes;
 
@@ -73,14 +82,13 @@ class HeapReuse {
   uint64_t offer_donors(const DonorTable& table, ThreadId thread, uint64_t classes);
   void update_donor(DonorTable& table, ThreadId thread, uint64_t reused_classes,
                     uint64_t added_classes);
+  void count_offers(DonorTable& table, ThreadId thread, uint64_t classes);
   // `value` is as in ThreadHeap::donor_number.
   void write_donor_number(ThreadId thread, uint64_t value) const;
 
   SyncState& sync_;
   DonorTable single_frees_{};
   DonorTable bulk_frees_{};  // Of segments with HeapActivity::is_bulk.
-  // A thread gets one offer from `bulk_frees_` per size class.
-  std::array<uint64_t, kMaxThreadCount> bulk_offers_by_thread_{};
   uint64_t has_offered_suspension_ = 0;
 
   size_t deviation_count_ = 0;  // Of the step, at the end of begin_step or resume_step.
@@ -93,6 +101,7 @@ class HeapReuse {
   bool has_allocated_ = false;      // Only if applied_index_ is not 0.
   ThreadSet offered_indexes_;
   bool has_reused_block_ = false;
+  uint64_t offered_single_classes_ = 0;
   uint64_t offered_bulk_classes_ = 0;
 };
 

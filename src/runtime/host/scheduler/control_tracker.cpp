@@ -9,7 +9,10 @@ ControlTracker::ControlTracker(Scheduler& scheduler, const runtime_api::ControlP
       followed_plan_(followed_plan),
       pending_default_steps_(followed_plan.default_steps) {
   if (scheduler.get_time_control() == runtime_api::TimeControl::kAdvanceStalledClocks) {
-    scheduler.set_clock_lead(followed_plan.clock_lead);
+    // A test must tolerate a stall of max_stall after its reading.
+    runtime_api::ClockLead lead = followed_plan.clock_lead;
+    lead.duration_ns -= std::min(lead.duration_ns, scheduler.get_settings().get_max_stall_ns());
+    scheduler.set_clock_lead(lead);
   }
 }
 

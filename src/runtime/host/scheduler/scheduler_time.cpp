@@ -23,7 +23,11 @@ Word Scheduler::read_program_clock(const Context& context, bool can_begin_step) 
   // Main's start is no step, and a schedule that deviates in the first creation is not memoized.
   if (can_begin_step && (progress_.step_count == 0 || is_first_creation_)) return kNeedsStepReply;
   if (offer_at_first_call(ChoiceKind::kLateReading, context)) {
-    const uint64_t delay_ns = std::min(settings_.get_max_stall_ns(), kMaxReadingDelayNs);
+    // The delay prolongs a pending stall below max_stall only up to that limit.
+    const uint64_t max_stall_ns = settings_.get_max_stall_ns();
+    const uint64_t stall_ns = deadlines_.find_longest_stall_ns(sync_.unfinished_threads);
+    const uint64_t delay_ns =
+        std::min(max_stall_ns - (stall_ns < max_stall_ns ? stall_ns : 0), kMaxReadingDelayNs);
     if (!add_time_jump(TimeJumps::Cause::kDelay, delay_ns, context)) {
       deadlines_.advance_time(sync_.clock.get_time_ns() + delay_ns);
     }

@@ -63,9 +63,10 @@ struct KernelThread {
   uint64_t remaining_sleep_ns;   // Of the last sleep that a signal has interrupted.
   AddressRange alternate_stack;  // From sigaltstack, or empty.
   uint32_t used_port_count;
-  bool is_interrupted;  // Its next step runs its signal handlers.
-  bool is_direct_call;  // The current read, write or close is not one of libc's streams.
-  bool has_made_step;   // In the current call.
+  bool is_interrupted;            // Its next step runs its signal handlers.
+  bool is_in_cancellation_point;  // Applies to the next modelled call.
+  bool is_direct_call;            // The current read, write or close is not one of libc's streams.
+  bool has_made_step;             // In the current call.
   bool is_waiting;
   bool is_resolving_name;
   bool may_probe_ring;  // It has created an epoll instance, and libuv's probe has not followed yet.

@@ -69,9 +69,14 @@ int remove_entry(int base, const char* path, int flags) {
     return resolved.name == "." ? -EINVAL : -ENOTEMPTY;
   }
   if (resolved.inode == nullptr) {
+    if (!is_undeclared_entry(*resolved.directory, resolved.name)) return -ENOENT;
+    const bool is_listed = resolved.directory->has_listed_undeclared_entry;
+    if (is_listed && (is_directory || !is_undeclared_file(*resolved.directory, resolved.name))) {
+      refuse_undeclared_path(path);
+    }
     // The file is now missing on a real machine too, so later lookups are not refused.
-    if (is_undeclared_entry(*resolved.directory, resolved.name)) resolved.set_entry(nullptr);
-    return -ENOENT;
+    resolved.set_entry(nullptr);
+    return is_listed ? 0 : -ENOENT;
   }
   if (!is_directory && resolved.has_trailing_slash)
     return resolved.inode->is_directory() ? -EISDIR : -ENOTDIR;
@@ -150,18 +155,32 @@ int read_link(int base, const char* path, char* buffer, int capacity) {
   return copy_to_user(buffer, inode->text.data(), size) != 0 ? -EFAULT : size;
 }
 
-std::optional<DirectoryEntry> find_entry_at_offset(Inode& directory, uint64_t offset) {
-  if (offset == 0) return DirectoryEntry{0, ".", &directory};
-  if (offset == 1) return DirectoryEntry{1, "..", directory.parent};
-  if (&directory == file_system.descriptor_directory) return find_next_descriptor_entry(offset);
+struct ListedEntry {
+  uint64_t hash;
+  std::string_view name;
+  uint64_t inode_number;
+  uint64_t mode;
+};
+
+ListedEntry describe_entry(const DirectoryEntry& entry) {
+  return {entry.hash, entry.name, entry.inode->get_number(), entry.inode->mode};
+}
+
+std::optional<ListedEntry> find_entry_at_offset(Inode& directory, uint64_t offset) {
+  if (offset == 0) return describe_entry({0, ".", &directory});
+  if (offset == 1) return describe_entry({1, "..", directory.parent});
+  if (&directory == file_system.descriptor_directory) {
+    const std::optional<DirectoryEntry> entry = find_next_descriptor_entry(offset);
+    return entry ? std::optional(describe_entry(*entry)) : std::nullopt;
+  }
   const DirectoryEntry* entry = directory.find_next_entry(offset);
   const UndeclaredEntry* undeclared = find_next_undeclared_entry(directory, offset);
   if (undeclared != nullptr && (entry == nullptr || undeclared->key.second < entry->hash)) {
     directory.has_listed_undeclared_entry = true;
-    return DirectoryEntry{undeclared->key.second, undeclared->name, create_inode(undeclared->type)};
+    const uint64_t hash = undeclared->key.second;
+    return ListedEntry{hash, undeclared->name, hash, undeclared->type};
   }
-  if (entry == nullptr) return std::nullopt;
-  return DirectoryEntry{entry->hash, entry->name, entry->inode};
+  return entry != nullptr ? std::optional(describe_entry(*entry)) : std::nullopt;
 }
 
 // The buffer is not checked for races, since readdir protects it by an invisible lock.
@@ -182,10 +201,10 @@ int64_t list_entries(int descriptor, char* buffer, uint32_t capacity) {
     if (size + length > capacity) return size != 0 ? size : -EINVAL;
     auto* record = reinterpret_cast<dirent64*>(buffer + size);
     clear_bytes(record, length);
-    record->d_ino = entry->inode->get_number();
+    record->d_ino = entry->inode_number;
     record->d_off = file->offset = entry->hash + 1;
     record->d_reclen = length;
-    record->d_type = IFTODT(entry->inode->mode);
+    record->d_type = IFTODT(entry->mode);
     copy_bytes(record->d_name, entry->name.data(), entry->name.size());
     size += length;
   }
