@@ -11,3 +11,6 @@
 
 **Cost.** Programs with a timerfd have one more deviation per thread and call stack. A race between the code before a close and the code after
 the reuse of its number needs a schedule without that reuse, and so up to one preemption more.
+
+**Changed test.** unrelated_descriptors.c requires its race in every schedule, but its threads reused each other's numbers. That form still has the
+race without a preemption, and in 456 of 1,127 schedules. The test now closes its files with `dup2`.

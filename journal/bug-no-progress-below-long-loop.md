@@ -10,4 +10,5 @@ the sweep. Each lease ended while it was still running the ancestors of its rang
 
 **Fix.** After four reversals of the limit, the time between two reversals doubles (`ReversalBackoff`). Progress no longer depends on the estimates.
 
-**Tests.** That case, and `DeepeningTest.ContradictoryEstimatesDoNotStopTheProgress`.
+**Tests.** That case, and `DeepeningTest.ContradictoryEstimatesDoNotStopTheProgress`. Its run takes twice the time of its schedules, and without the fix
+is unfinished after four times that time.

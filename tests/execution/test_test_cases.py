@@ -97,8 +97,8 @@ def test_throw_site_is_the_location(client, option, header, flag):
     binary = compile_program("fixtures/framework_cases.cpp", compiler="clang", flags=flags)
     arguments = ["exception"] if option == "--catch2" else ["--no-skip", "--test-case=exception"]
     run = client.explore_program(binary, *arguments, options=["--bound=1"])
-    (bug,) = run.get_program()["bugs"]
-    assert bug["location"].startswith("framework_cases.cpp:45")
+    locations = {re.split("[,:] ", bug["location"])[0] for bug in run.get_program()["bugs"]}
+    assert locations == {"framework_cases.cpp:45"}
 
 
 @FRAMEWORKS

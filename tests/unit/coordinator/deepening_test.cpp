@@ -90,9 +90,10 @@ void make_overestimated_record(Execution& execution) {
 }
 
 TEST(DeepeningTest, ContradictoryEstimatesDoNotStopTheProgress) {
-  constexpr int64_t kScheduleTimeMs = 400;
+  constexpr int64_t kScheduleTimeMs = 1'000;
   constexpr int64_t kScheduleCount = 451;
-  SimulatedCluster cluster({.worker_count = 1, .worker = {.slot_count = 1}});
+  SimulatedCluster cluster(
+      {.storage_count = 1, .coordinator_count = 1, .worker_count = 1, .worker = {.slot_count = 1}});
   cluster.get_environment(cluster.worker_names[0]).change_execution = make_overestimated_record;
   const std::string run_id = cluster.submit_run({{{}, {1}, 1'000 * kScheduleTimeMs}});
   cluster.simulation.run_for(3 * kScheduleCount * kScheduleTimeMs);

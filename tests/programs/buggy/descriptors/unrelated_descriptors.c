@@ -12,7 +12,8 @@ int counter;
 static void transfer_byte(int input, int output) {
   char byte;
   assert(write(output, "x", 1) == 1 && read(input, &byte, 1) == 1);
-  assert(close(input) == 0 && close(output) == 0);
+  // This closes the files and keeps their numbers, whose reuse would order the threads.
+  assert(dup2(STDIN_FILENO, input) == input && dup2(STDIN_FILENO, output) == output);
 }
 
 static void use_descriptors(const char* path) {
