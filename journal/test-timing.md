@@ -38,3 +38,6 @@ case had no other long computation. It passed only when a context switch had cle
 the assertions are unchanged.
 
 Six tests assert that schedules were memoized, which measured CPU times could prevent. They now set `HEDDLE_IGNORE_MEMOIZATION_COST`.
+
+The storage defects had not run by default, and three expectations were outdated. Release c361bf4 gives the present ones too: a race on the closed
+descriptor in two, and a crash at the destroyed condition variable in the third.

@@ -1,5 +1,6 @@
 """A cluster of real processes, each with a network namespace and a disk of its own."""
 
+import glob
 import os
 import re
 import subprocess
@@ -104,7 +105,9 @@ class FaultCluster(LocalCluster):
         """Returns the workers that now have a cache of segments in common with another worker."""
         names = {str(process.pid): name for name, process in self._processes.items()}
         names_by_program = defaultdict(set)
-        for link in (self.directory / "shared_cache").glob("*/*.*"):
+        cache_directory = self.directory / "shared_cache"
+        # Unlike Path.glob, this ignores a directory that a worker removes meanwhile.
+        for link in map(cache_directory.joinpath, glob.glob("*/*.*", root_dir=cache_directory)):
             with suppress(FileNotFoundError, KeyError):
                 names_by_program[link.with_suffix("")].add(names[link.readlink().parts[2]])
         return {name for group in names_by_program.values() if len(group) > 1 for name in group}

@@ -140,12 +140,24 @@ bool may_end_before_old_bugs(const ProgramDifference& difference) {
           !always_ends_in_bug(*difference.old_program.result));
 }
 
+// Returns the first global variable that a race's message names, or an empty string.
+std::string find_raced_variable(const BugGroup& bug) {
+  static const std::regex kVariable(R"( bytes? \(([^+)]+))");
+  std::smatch match;
+  const bool is_named =
+      bug.kind == Outcome::kDataRace && std::regex_search(bug.message, match, kVariable);
+  return is_named ? match.str(1) : "";
+}
+
 // A step reports only its first access to a byte, and a schedule only the first use after free
 // between two threads.
 bool may_follow_new_memory_bug(const ProgramDifference& difference, const BugGroup& bug) {
+  const std::string variable = find_raced_variable(bug);
   return bug.kind >= Outcome::kDataRace &&
-         std::ranges::any_of(difference.new_bugs, [](const IdentifiedBug& other) {
-           return other.group->kind >= Outcome::kDataRace;
+         std::ranges::any_of(difference.new_bugs, [&](const IdentifiedBug& other) {
+           const std::string other_variable = find_raced_variable(*other.group);
+           return other.group->kind >= Outcome::kDataRace &&
+                  (variable.empty() || other_variable.empty() || variable == other_variable);
          });
 }
 

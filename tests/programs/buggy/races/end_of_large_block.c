@@ -8,15 +8,16 @@
 enum { kSize = 6 << 20 };
 _Atomic(char*) zeroed_block;
 _Atomic(char*) resized_block;
-char* initial_block;
+_Atomic(char*) initial_block;
 volatile char sink;
 
 static void publish_blocks(void) {
-  char* block = calloc(kSize, 1);  // finding
-  atomic_store_explicit(&zeroed_block, block, memory_order_relaxed);
-  // After this move, the thread resizes in place.
+  // After these moves, the thread resizes initial_block in place.
   void* volatile moved_block = malloc(4 << 20);
   moved_block = realloc(moved_block, 4 << 20);
+  initial_block = realloc(initial_block, 100000);
+  char* block = calloc(kSize, 1);  // finding
+  atomic_store_explicit(&zeroed_block, block, memory_order_relaxed);
   const volatile uintptr_t initial_address = (uintptr_t)initial_block;
   block = realloc(initial_block, 100001);  // finding
   assert((uintptr_t)block == initial_address);
@@ -27,7 +28,7 @@ static void read_blocks(void) {
   char* block = atomic_load_explicit(&zeroed_block, memory_order_relaxed);
   if (block != NULL) sink = block[kSize - 1];  // finding
   block = atomic_load_explicit(&resized_block, memory_order_relaxed);
-  if (block != NULL) sink = block[50000];  // finding
+  if (block == initial_block) sink = block[50000];  // finding
 }
 
 int main(void) {
