@@ -104,6 +104,7 @@ def test_timeline_of_a_diverged_replay_has_a_warning(browser, client, tmp_path):
 def test_bug_with_a_long_prefix_has_a_timeline(browser, start_dashboard):
     browser.get(start_dashboard(SYNTHETIC_REPORTS, "text", "serve") + "#runs/long_prefix")
     assert "hash:" in read_texts(browser, ".command")[0]
+    browser.execute_script("document.querySelector('.bug').scrollIntoView(false)")
     assert read_texts(browser, ".bug:first-child .timeline")
 
 

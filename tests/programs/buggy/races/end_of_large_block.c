@@ -14,7 +14,7 @@ volatile char sink;
 static void publish_blocks(void) {
   // After these moves, the thread resizes initial_block in place.
   void* volatile moved_block = malloc(4 << 20);
-  moved_block = realloc(moved_block, 4 << 20);
+  for (int index = 0; index < 2; ++index) moved_block = realloc(moved_block, 4 << 20);
   initial_block = realloc(initial_block, 100000);
   char* block = calloc(kSize, 1);  // finding
   atomic_store_explicit(&zeroed_block, block, memory_order_relaxed);
