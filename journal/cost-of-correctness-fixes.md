@@ -10,3 +10,6 @@ the plugins, the executors, the control schedules, the streams, the mappings and
 
 Every program kept its schedule count, and every run was complete with no bug. The median cost per schedule is 19% higher, and the best 6% higher. The median lies inside
 the release's range, and the slow runs are those in which the host was busy, so these runs cannot separate a cost of that size from noise. Nothing was tuned.
+
+With the later checks of scopes, red zones and reuse, commit df96f13 has 614,100 schedules, 14% more. One run on a cluster on another 32-core VM was complete with
+no bug, in 17.3 s and at 0.825 core-ms per schedule. It did not alternate with the release.
