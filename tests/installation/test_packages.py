@@ -71,4 +71,6 @@ def test_run_without_root_leaves_no_work_files(user, binary_directories):
     user.run_command(directory / "heddle-cc", "modes.c", "-o", "modes")
     user.run_command(directory / "heddle", "run", "--executor=replay", "--", "./modes")
     work_directory = user.home / ".heddle/worker/work"
-    assert list(work_directory.rglob("*")) == [work_directory / "files"]  # The empty file pool.
+    assert list(work_directory.iterdir()) == [work_directory / "files"]
+    # The pool may keep only links to the cached libraries, which take no space.
+    assert [path for path in work_directory.glob("files/*") if path.stat().st_nlink == 1] == []
