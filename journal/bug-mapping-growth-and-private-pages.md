@@ -7,4 +7,4 @@
   written and keeps them. One with equal bytes may have been written too, as a snapshot does on purpose, so an access to it is refused.
   Stores through a shared mapping are invisible to the model and still do not reach a private page; that has an expected failure in
   tests/semantics/test_model_limits.py.
-- **Tests:** `mremap_in_place.c` and `k26_private_mapping.c` in tests/regressions; `private_mapping_of_changed_file.c`.
+- **Tests:** `mremap_in_place.c` and `private_mapping.c` in tests/regressions; `private_mapping_of_changed_file.c`.

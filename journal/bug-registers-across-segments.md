@@ -8,4 +8,4 @@
   saves that state on the guest's stack, where it is an input of the next segment. `fegetenv` and `feholdexcept` store no instruction
   pointer. Any other `fnstenv` needs a replay if it would store one; a static rule would have ended the memoization of `swapcontext`.
 - **Cost:** An `xrstor` per executed segment, and `fnstenv` and `fldenv` per step of inline assembly. Not measured.
-- **Tests:** `x87_*.c`, `registers_across_syscall.c` and `k28_mmx_register.c` in tests/regressions; `live_registers.c`, `x87_environment.c`.
+- **Tests:** `x87_*.c`, `registers_across_syscall.c` and `mmx_register.c` in tests/regressions; `live_registers.c`, `x87_environment.c`.
