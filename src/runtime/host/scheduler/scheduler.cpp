@@ -87,6 +87,11 @@ runtime_api::Step Scheduler::execute_step(ThreadId thread) {
     earlier_waiters = list_threads_awaiting_wakeup();
   }
   const bool is_wakeup_choice = sync_.pending_wakeup.count != 0;
+  if (!is_wakeup_choice && thread != progress_.previous_thread) {
+    const bool is_preemptive = step.is_preemption || sync_.deviations.is_taken(ChoiceKind::kStall);
+    progress_.deferred_end_step =
+        is_preemptive ? progress_.step_count - 1 + spins_.count_deferred_steps(thread) : 0;
+  }
   if (slices_.has_period() || ineffective_yields_.is_active()) record_step_site(thread);
   const bool does_run =
       !is_wakeup_choice && (thread == progress_.previous_thread || switch_threads(thread));
@@ -210,8 +215,7 @@ Word Scheduler::execute_operation(ThreadId thread, runtime_api::Step* step) {
       slices_.note_change(thread, operation.object.observers & sync_.unfinished_threads);
     }
     const ThreadSet& spinning = spins_.get_spinning_threads();
-    const ThreadSet starved =
-        spinning.empty() ? ThreadSet() : spins_.list_starved_threads(settings_.max_loop_iterations);
+    const ThreadSet starved = spinning.empty() ? ThreadSet() : spins_.list_starved_threads();
     spins_.note_change(thread, request.object, operation.object);
     if (!(starved - spinning).empty()) {
       force_yield(Fairness::Yield::kToAll);

@@ -51,6 +51,7 @@ class Scheduler {
     uint32_t sequential_step_count;  // As defined by StepLimits.
     uint32_t prefix_entry_count;
     uint32_t preemption_count;
+    uint32_t deferred_end_step;  // Of a deferred iteration that a preemption or stall has started.
     ThreadId previous_thread;
     bool wrote_since_lock;  // Whether a shared write followed the last lock operation.
     // Whether only one thread has run since its deadline ended while other threads were working.
@@ -224,7 +225,7 @@ class Scheduler {
   TimeJumps time_jumps_{undo_log_, detector_, settings_.get_max_stall_ns()};
   runtime_api::TimeControl time_control_ = runtime_api::TimeControl::kNone;
 
-  SpinDetector spins_{sync_};
+  SpinDetector spins_{sync_, settings_.max_loop_iterations};
   Fairness fairness_{undo_log_};
   StarvationCheck starvation_check_{undo_log_, settings_.max_loop_iterations};
   PollingLoops polling_loops_{undo_log_, settings_, [this] { return locate_loop(); }};

@@ -58,7 +58,9 @@ const StepOptions* Scheduler::prepare_step() {
     const ThreadSet preferred = slices_.select_preferred(schedulable);
     progress_.has_limited_loop |= std::exchange(schedulable, preferred) != preferred;
   }
-  if (extensions_.is_preemption_free(previous) && schedulable.contains(previous)) {
+  // The switches to and from a deferred iteration stand for one preemption of that iteration.
+  const bool is_deferred = progress_.step_count < progress_.deferred_end_step;
+  if ((is_deferred || extensions_.is_preemption_free(previous)) && schedulable.contains(previous)) {
     options_.is_preemptive = false;
   }
   options_.excluded = enabled_ - schedulable;

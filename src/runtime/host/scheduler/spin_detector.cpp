@@ -34,6 +34,9 @@ __int128 to_signed_rank(Word state, uint32_t size) {
 
 }  // namespace
 
+SpinDetector::SpinDetector(SyncState& sync, uint32_t max_loop_iterations)
+    : sync_(sync), max_futile_round_count_(std::max(kMaxFutileRoundCount, max_loop_iterations)) {}
+
 SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_count,
                                                  const Context& context, const Request& request) {
   UndoLog& undo_log = sync_.undo_log;
@@ -51,9 +54,7 @@ SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_
   if (verdict == Verdict::kRunning) {
     if (history.advanced_step_count != 0) undo_log.modify(history.advanced_step_count) = 0;
     if (history.granted_step_count != 0) undo_log.modify(history.granted_step_count) = 0;
-    if (!sets_.writers.empty() && request.header.size != 0 && is_typical_of_spin(request.header)) {
-      resume_writers(request.object);
-    }
+    if (!sets_.spinning.empty() && request.header.size != 0) resume_conflicting_loops(request);
     return verdict;
   }
 
@@ -71,11 +72,10 @@ SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_
   return disable_thread(thread, request) ? verdict : Verdict::kRunning;
 }
 
-ThreadSet SpinDetector::list_starved_threads(uint32_t min_round_count) const {
-  const uint32_t max_round_count = std::max(kMaxFutileRoundCount, min_round_count);
+ThreadSet SpinDetector::list_starved_threads() const {
   ThreadSet threads;
   for (ThreadId thread : sets_.spinning) {
-    if (histories_[thread].repeated_spin_count >= max_round_count) threads.insert(thread);
+    if (histories_[thread].repeated_spin_count >= max_futile_round_count_) threads.insert(thread);
   }
   return threads;
 }
@@ -88,12 +88,12 @@ bool SpinDetector::is_livelock(uint32_t step_count) const {
 
 bool SpinDetector::disable_thread(ThreadId thread, const Request& request) {
   ThreadHistory& history = histories_[thread];
-  bool has_object = false;
+  uint32_t access_count = 0;
   bool has_write = false;
   for (uint32_t number = history.loop_begin; number < history.end; ++number) {
     const Visit& visit = get_visit(thread, number);
     if (visit.is_sleep && !is_relative_sleep(request)) return false;
-    has_object |= visit.size != 0;
+    access_count += visit.size != 0 ? 1 : 0;
     has_write |= visit.is_changed || visit.is_store;
   }
   if (history.counter_stops_left != 0) {
@@ -105,9 +105,14 @@ bool SpinDetector::disable_thread(ThreadId thread, const Request& request) {
   sync_.undo_log.modify(history.repeated_spin_count) =
       hash == history.spin_hash ? history.repeated_spin_count + 1 : 1;
   sync_.undo_log.modify(history.spin_hash) = hash;
+  sync_.undo_log.modify(history.disabled_time_ns) = sync_.clock.get_time_ns();
   sync_.undo_log.set_membership(sets_.writers, thread, has_write);
   sync_.undo_log.insert_thread(sets_.spinning, thread);
-  sync_.undo_log.set_membership(sets_.without_objects, thread, !has_object);
+  sync_.undo_log.set_membership(sets_.without_objects, thread, access_count == 0);
+  // A thread that may be starved must stay disabled until the change, for list_starved_threads.
+  sync_.undo_log.set_membership(
+      sets_.interruptible, thread,
+      access_count > 1 && history.repeated_spin_count < max_futile_round_count_);
   return true;
 }
 
@@ -282,9 +287,7 @@ void SpinDetector::note_new_waiter(uint64_t address) {
 void SpinDetector::note_kernel_write(ThreadId thread, AddressRange range) {
   for (ThreadId observer : sync_.unfinished_threads) {
     if (observer == thread) continue;
-    drop_visits(observer, [&](const Visit& visit) {
-      return visit.address < range.end && visit.address + visit.size > range.begin;
-    });
+    drop_visits(observer, [&](const Visit& visit) { return visit.overlaps(range); });
   }
 }
 
@@ -294,15 +297,22 @@ void SpinDetector::note_thread_end() {
   }
 }
 
-void SpinDetector::resume_writers(uint64_t address) {
-  const ThreadSet writers = sets_.writers;
-  for (ThreadId writer : writers) {
-    ThreadHistory& history = histories_[writer];
+void SpinDetector::resume_conflicting_loops(const Request& request) {
+  const ThreadSet writers = is_typical_of_spin(request.header) ? sets_.writers : ThreadSet();
+  const ThreadSet interruptible =
+      request.header.operation != OperationKind::kAtomicLoad ? sets_.interruptible : ThreadSet();
+  const ThreadSet candidates = writers | interruptible;
+  for (ThreadId thread : candidates) {
+    ThreadHistory& history = histories_[thread];
     for (uint32_t number = history.loop_begin; number < history.end; ++number) {
-      const Visit& visit = get_visit(writer, number);
-      if (visit.address != address || !(visit.is_changed || visit.is_store)) continue;
+      const Visit& visit = get_visit(thread, number);
+      const bool is_conflict = interruptible.contains(thread) || visit.is_changed || visit.is_store;
+      if (!is_conflict || !visit.overlaps({request.object, request.object + request.header.size})) {
+        continue;
+      }
       sync_.undo_log.modify(history.granted_step_count) = history.end - history.loop_begin;
-      enable_thread(writer);
+      sync_.undo_log.modify(history.grant_time_ns) = sync_.clock.get_time_ns();
+      enable_thread(thread);
       break;
     }
   }
@@ -370,8 +380,8 @@ bool SpinDetector::start_confirmation() {
 }
 
 void SpinDetector::enable_thread(ThreadId thread) {
-  for (ThreadSet* set :
-       {&sets_.spinning, &sets_.confirmed, &sets_.without_objects, &sets_.writers}) {
+  for (ThreadSet* set : {&sets_.spinning, &sets_.confirmed, &sets_.without_objects, &sets_.writers,
+                         &sets_.interruptible}) {
     sync_.undo_log.erase_thread(*set, thread);
   }
 }

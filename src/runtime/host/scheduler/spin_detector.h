@@ -7,7 +7,9 @@
 // thread needs that object, the loop advances step by step until it has changed the object.
 //
 // If another thread arrives at a read of an object that the loop writes, the loop gets one more
-// iteration: that thread may see its intermediate values, or acquire its accesses so far.
+// iteration: that thread may see its intermediate values, or acquire its accesses so far. So does
+// a loop with several accesses if another thread may be about to change one of its objects: that
+// change may fall between two of them.
 //
 // Loops that raise a counter and restore it enable each other, so they are never all disabled. To
 // let a third thread see the counter at rest, such a loop is disabled before its first update once
@@ -35,7 +37,7 @@ class SpinDetector {
     kLeftLoop,             // It was disabled as spinning, but has left its loop unaided.
   };
 
-  explicit SpinDetector(SyncState& sync) : sync_(sync) {}
+  SpinDetector(SyncState& sync, uint32_t max_loop_iterations);
 
   // `thread` has reached its next visible operation. A spinning thread is disabled unless it is
   // being confirmed.
@@ -76,7 +78,16 @@ class SpinDetector {
   bool start_confirmation();
 
   // The spinning threads that changes have enabled very often, each time too briefly to proceed.
-  ThreadSet list_starved_threads(uint32_t min_round_count) const;
+  ThreadSet list_starved_threads() const;
+
+  // A granted iteration is deferred if time has passed while `thread` was disabled. Returns its
+  // remaining steps, or 0.
+  uint32_t count_deferred_steps(ThreadId thread) const {
+    const ThreadHistory& history = histories_[thread];
+    const bool is_deferred =
+        history.begin <= history.loop_begin && history.grant_time_ns != history.disabled_time_ns;
+    return is_deferred ? history.granted_step_count : 0;
+  }
 
   const ThreadSet& get_spinning_threads() const { return sets_.spinning; }
   // Whether the last steps before `step_count` were those of spinning threads that enable each
@@ -105,6 +116,10 @@ class SpinDetector {
     bool is_wake;
     bool is_sleep;
     bool is_robust_lock;
+
+    bool overlaps(AddressRange range) const {
+      return address < range.end && address + size > range.begin;
+    }
   };
 
   // The visits since the thread's last side effect are numbered from `begin` to `end`, which is the
@@ -119,6 +134,8 @@ class SpinDetector {
     uint64_t confirmation_steps_left;
     uint64_t advanced_step_count;  // By limited calls of advance_obstructing_threads in this spin.
     uint64_t granted_step_count;   // The arrivals for which it stays enabled although it spins.
+    uint64_t disabled_time_ns;
+    uint64_t grant_time_ns;
     // How often in a row it has been disabled with spin_hash, without changing an object.
     uint64_t repeated_spin_count;
     uint64_t spin_hash;
@@ -145,6 +162,7 @@ class SpinDetector {
     ThreadSet confirmed;
     ThreadSet without_objects;  // Spinning threads whose loop only yields or sleeps.
     ThreadSet writers;          // Spinning threads whose loop changes or stores to an object.
+    ThreadSet interruptible;    // Spinning threads that get an iteration before a change.
     ThreadSet wakers;           // The threads that have ever made a signal or futex wake.
   };
 
@@ -160,13 +178,14 @@ class SpinDetector {
   bool stops_at_counter(ThreadId thread);
   // Returns the lowest address that the loop changes only by updates, or UINT64_MAX.
   uint64_t find_counter_address(ThreadId thread) const;
-  void resume_writers(uint64_t address);
+  void resume_conflicting_loops(const Request& request);
   void drop_other_observers(ThreadId thread, uint64_t address, SyncObject& object);
   // Drops the visits of `thread` up to the last one for which `is_outdated` holds.
   void drop_visits(ThreadId thread, auto is_outdated);
   void enable_thread(ThreadId thread);
 
   SyncState& sync_;
+  const uint32_t max_futile_round_count_;
   ThreadSets sets_;
   SpinSeries spin_series_{};
   std::array<ThreadHistory, kMaxThreadCount> histories_{};
