@@ -8,6 +8,7 @@ namespace {
 
 // The spaces keep a program from using these names.
 constexpr const char* kStartFunction = "heddle scope start";
+constexpr const char* kMentionFunction = "heddle scope mention";
 constexpr const char* kIrregularAttribute = "heddle irregular scope";
 
 // Finds the statements that follow the end of a scope within one iteration of each loop.
@@ -51,25 +52,6 @@ class ScopeEnds : public VariableMentions {
     return numbers;
   }
 
-  // Returns the variables whose address is stored. After unrolling, GCC removes a repeated store,
-  // which may be an iteration's only mention.
-  Numbers find_stored_addresses() const {
-    Numbers numbers;
-    basic_block block = nullptr;
-    FOR_EACH_BB_FN(block, body_) {
-      for (gimple* statement : list_statements(block)) {
-        if (!gimple_assign_single_p(statement) || !gimple_store_p(statement) ||
-            gimple_assign_load_p(statement)) {
-          continue;
-        }
-        Numbers stored = list_mentioned_variables(statement);
-        stored.erase(get_number(get_base_address(gimple_assign_lhs(statement))));
-        numbers.merge(stored);
-      }
-    }
-    return numbers;
-  }
-
   // Each path from the end of the scope to its next start passes one of these blocks. Returns none
   // if a loop has several entries. Needs find_late_mentions and the dominators.
   std::vector<basic_block> list_start_blocks(unsigned number) {
@@ -105,6 +87,33 @@ bool may_use_address(gimple* statement) {
   return is_gimple_call(statement) || gimple_store_p(statement) || gimple_assign_load_p(statement);
 }
 
+void insert_placeholder(gimple_stmt_iterator iterator, const char* name, tree variable) {
+  tree callee = declare_leaf_function(
+      name, build_function_type_list(void_type_node, ptr_type_node, NULL_TREE));
+  gsi_insert_before(&iterator, gimple_build_call(callee, 1, build_fold_addr_expr(variable)),
+                    GSI_SAME_STMT);
+}
+
+bool is_placeholder(const gimple* statement, const char* name) {
+  tree callee = is_gimple_call(statement) ? gimple_call_fndecl(statement) : NULL_TREE;
+  return callee != NULL_TREE && DECL_NAME(callee) == get_identifier(name);
+}
+
+// After unrolling, GCC removes a repeated store of an address, which may be an iteration's only
+// mention of the variable. It cannot remove a call.
+void preserve_stored_mentions(function* body, const VariableMentions& mentions) {
+  basic_block block = nullptr;
+  FOR_EACH_BB_FN(block, body) {
+    for (gimple* statement : list_statements(block)) {
+      if (!gimple_assign_single_p(statement) || !gimple_store_p(statement)) continue;
+      for (const unsigned number : mentions.list_origins(gimple_assign_rhs1(statement))) {
+        insert_placeholder(gsi_for_stmt(statement), kMentionFunction,
+                           mentions.get_variables()[number - 1]);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void flag_irregular_scopes(function* body) {
@@ -121,26 +130,21 @@ void insert_scope_starts(function* body) {
   ScopeEnds ends(body);
   if (ends.get_variables().empty() || body->calls_setjmp || body->has_nonlocal_label) return;
   ends.find_derived_values(body);
-  auto numbers = ends.find_late_mentions(may_use_address);
-  if (optimize != 0) numbers.merge(ends.find_stored_addresses());
+  const auto numbers = ends.find_late_mentions(may_use_address);
+  if (optimize != 0) preserve_stored_mentions(body, ends);
   for (const unsigned number : numbers) {
     tree variable = ends.get_variables()[number - 1];
     if (lookup_attribute(kIrregularAttribute, DECL_ATTRIBUTES(variable)) != NULL_TREE) continue;
-    tree callee = declare_leaf_function(
-        kStartFunction, build_function_type_list(void_type_node, ptr_type_node, NULL_TREE));
     calculate_dominance_info(CDI_DOMINATORS);
     for (basic_block block : ends.list_start_blocks(number)) {
-      gimple_stmt_iterator iterator = gsi_after_labels(block);
-      gsi_insert_before(&iterator, gimple_build_call(callee, 1, build_fold_addr_expr(variable)),
-                        GSI_SAME_STMT);
+      insert_placeholder(gsi_after_labels(block), kStartFunction, variable);
     }
   }
   free_dominance_info(CDI_DOMINATORS);
 }
 
 tree get_started_variable(const gimple* statement) {
-  tree callee = is_gimple_call(statement) ? gimple_call_fndecl(statement) : NULL_TREE;
-  if (callee == NULL_TREE || DECL_NAME(callee) != get_identifier(kStartFunction)) return NULL_TREE;
+  if (!is_placeholder(statement, kStartFunction)) return NULL_TREE;
   return TREE_OPERAND(gimple_call_arg(statement, 0), 0);
 }
 
@@ -148,7 +152,10 @@ void remove_scope_starts(function* body) {
   basic_block block = nullptr;
   FOR_EACH_BB_FN(block, body) {
     for (gimple* statement : list_statements(block)) {
-      if (get_started_variable(statement) != NULL_TREE) remove_statement(statement);
+      if (is_placeholder(statement, kStartFunction) ||
+          is_placeholder(statement, kMentionFunction)) {
+        remove_statement(statement);
+      }
     }
   }
 }

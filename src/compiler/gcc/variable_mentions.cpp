@@ -52,6 +52,15 @@ void VariableMentions::find_derived_values(function* body) {
   }
 }
 
+VariableMentions::Numbers VariableMentions::list_origins(tree value) const {
+  if (TREE_CODE(value) == ADDR_EXPR) {
+    if (const unsigned number = get_number(get_base_address(TREE_OPERAND(value, 0))))
+      return {number};
+  }
+  const auto entry = value_origins_.find(value);
+  return entry != value_origins_.end() ? entry->second : Numbers{};
+}
+
 VariableMentions::Numbers VariableMentions::list_mentioned_variables(gimple* statement) const {
   std::vector<tree> operands;
   const auto add_base = [](gimple* /*statement*/, tree base, tree /*operand*/, void* list) {

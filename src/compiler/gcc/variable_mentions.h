@@ -23,6 +23,8 @@ class VariableMentions {
   // Must follow the last add_variable.
   void find_derived_values(function* body);
   Numbers list_mentioned_variables(gimple* statement) const;
+  // Returns the variables from whose address `value` is computed.
+  Numbers list_origins(tree value) const;
 
  private:
   std::vector<tree> variables_;
