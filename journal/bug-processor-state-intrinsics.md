@@ -4,5 +4,7 @@
 - **Symptom:** Two threads saved their state to one buffer without a finding.
 - **Cause:** The operands are `void*`, and the plugins knew no size.
 - **Fix:** A table gives the extents of `fxsave`, `fxrstor` and `movdir64b`. For `xsave` and `xrstor` it has the header, since the rest depends on a mask and the CPU.
-- **Not attempted:** AMX, Key Locker, and assembly relative to `%rsp` or `%fs`. Only the two saving instructions have a test.
+- **AMX is refused:** Linux permits tile data only after an `arch_prctl`, which blocks the schedule. GCC's tile intrinsics are inline assembly, which the submission refuses, and
+  Clang's are blocked as an instruction that the CPU lacks. All three were run, on a CPU without AMX.
+- **Not checked:** the 64 bytes of a tile configuration under Clang, and Key Locker. No CPU at hand runs them. Only the two saving instructions have a test.
 - **Test:** `test_race_on_saved_processor_state` in `tests/semantics/test_instrumentation.py`.

@@ -60,7 +60,9 @@ OperandLocation get_access_location(const AssemblyStatement& statement, const As
   }
   const bool is_string_instruction = line.operands.find_first_not_of(' ') == std::string::npos &&
                                      starts_with_any(line.mnemonic, {"movs", "stos", "lods"});
-  const bool has_address = line.has_address_modifier ||
+  const bool names_thread_local =
+      contains_any(line.operands, {"fs:"}) && contains_any(line.operands, {"@"});
+  const bool has_address = line.has_address_modifier || names_thread_local ||
                            (contains_any(line.operands, {"(", "["}) && !has_stack_address(line) &&
                             !contains_any(line.operands, {"%st("}));
   if (is_string_instruction || has_address || is_fence(line)) return OperandLocation::kMemory;

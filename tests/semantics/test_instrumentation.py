@@ -49,3 +49,40 @@ def test_race_on_saved_processor_state(client, compiler, call):
     binary = compile_text(source, compiler=compiler, flags=["-O1", "-mxsave"])
     bugs = client.explore_program(binary).get_program()["bugs"]
     assert [bug["kind"] for bug in bugs] == ["data_race"]
+
+
+@pytest.mark.parametrize(
+    ("file_name", "standard"),
+    [
+        ("program.c", "c11"),
+        ("program.cpp", "c++14"),
+        pytest.param("program.cpp", "c++11", marks=pytest.mark.xfail(reason="no generic lambda")),
+    ],
+)
+def test_weak_exchange_with_a_comma_in_an_argument(client, file_name, standard):
+    desired = "&(Triple){1, 2}" if standard == "c11" else "get_triple<1, 2>()"
+    source = f"""typedef struct {{ int first, second, third; }} Triple;
+        Triple object, expected;
+        #ifdef __cplusplus
+        template <int kFirst, int kSecond> Triple* get_triple() {{ return &expected; }}
+        #endif
+        int main(int argc, char** argv) {{
+          return !__atomic_compare_exchange(&object, &expected, {desired}, argc > 1, 5, 5);
+        }}"""
+    binary = compile_text(source, file_name, flags=["-O1", f"-std={standard}"])
+    assert client.explore_program(binary).exit_code == 0
+    assert client.explore_program(binary, "weak").exit_code == 1
+
+
+def test_race_through_assembly_relative_to_the_thread_pointer(client):
+    binary = compile_text("""#include "test_threads.h"
+        _Thread_local int value;
+        int* volatile pointer;
+        static void write_value(void) { *pointer = 1; }
+        int main(void) {
+          pointer = &value;
+          const pthread_t thread = start_thread(write_value);
+          asm volatile("incl %fs:value@tpoff");
+          join_thread(thread);
+        }""")
+    assert client.explore_program(binary).exit_code == 1
