@@ -14,13 +14,7 @@ Each of these gave "complete, no bugs":
 An inline accessor leaves the check of its parameter to its callers, since `&ring[size]` is common. The first version did that for
 accessors with several return statements too, and the new test showed a false bug in one that tests its index.
 
-**Still open**, as expected failures in `test_overflow_into_valid_memory`:
-
-- A pointer that has passed through memory or a call, and one that jumps a heap red zone. The access has the address of a live neighbour,
-  so only bounds that travel with each pointer could tell it from a valid one, and those would break calls of uninstrumented libraries.
-  Red zones around whole globals and locals would find a part of these; they were not built.
-- An index past the last member of a structure behind a pointer. The valid accesses of the same test, to a structure that was allocated with
-  more elements, compile to the same code.
+[bug-overflow-into-valid-memory.md](bug-overflow-into-valid-memory.md) has the overflows that still pass.
 
 **Cost.** More checks remain in optimized code; their time was not measured.
 

@@ -1,9 +1,9 @@
-# Uses of dead stack variables that are still missed
+# Uses of dead stack variables that are still missed (F14, open)
 
 **Found by** the independent tester of the verdicts (the first), and a stated limit (the second). **Both are open.**
 
 - Another thread reads a variable of a function that has returned, after a later frame of the owner has covered the address.
-- A thread uses its own variable after the end of its scope or function.
+- A thread does the same with its own variable.
 
 **Cause.** The address is that of a live frame, or the access is known only as part of a segment's set, in which a scope may start and end
 many times. Only an address that is not reused could tell the stale pointer from a valid one.
@@ -19,7 +19,8 @@ It reported the first case, and a use after return by the owner. But 3 of the 44
 The prototype also leaks the blocks of frames that `longjmp` or an exception skips. A fix therefore needs a second stack per thread with delayed
 reuse, with the lifetime rules of the detector and with support in the spin detector and both executors. That was not built.
 
-**Tests.** The expected failures `dangling_capture_in_batch.cpp` in `tests/regressions`, and `same_thread` in
+**Tests.** The expected failures `dangling_capture_in_batch.cpp` in `tests/regressions`, and `under_later_frame` in
 `tests/semantics/test_variable_lifetimes.py`.
 
-**Later.** [bug-own-use-after-scope.md](bug-own-use-after-scope.md) fixes `same_thread`. The use after return stays open, as `test_use_after_return_by_the_owner`.
+The uses that no later frame of the program covers are fixed: [after the scope](bug-own-use-after-scope.md), [after the return](bug-own-use-after-return.md), and
+[under the runtime's frames](bug-runtime-frames-hide-dead-variables.md).

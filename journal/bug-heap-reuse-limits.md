@@ -9,8 +9,5 @@
 | After 4 MiB of moves, every `realloc` of the thread stayed in place. | The budget was per thread. | A block's first resize within a size class always moves it. | At most twice the copies | `tests/semantics/test_heap_blocks.py` |
 | An uninitialized mutex beyond a block's first 512 bytes was valid. | The rest was zeros. | The pattern covers 16 KiB at each end, and so all of a block up to 32 KiB. | New blocks touch those pages. | the same |
 
-A later resize within the class still stays in place. No limit would make an array that grows by single bytes to 1 MiB copy 512 GiB.
-
-**A failed attempt: reuse within one step** (`stale_pointer_in_one_step.c`, an expected failure). Counting every freed block as shared found that bug.
-But temporaries then trigger the suspension and take its memory. A program that frees 700,000 temporaries before a use after free across a step,
-which is found today, was incomplete at a deadline of 10 s, and of 20 s with a smaller memory limit. A spin loop with temporary strings had 7 schedules instead of 5.
+What remains: [reuse within one step](bug-reuse-within-one-step.md), [a 17th reuse](bug-seventeenth-reuse.md), [repeated `realloc`](bug-repeated-realloc.md), and
+[the middle of a large block](bug-uninitialized-middle-of-block.md).

@@ -10,4 +10,4 @@
 
 **Cost.** One or two steps per result that is set at a thread's exit.
 
-**Not attempted:** `clear` against `good`, the `error_code` of `std::filesystem`, floating-point `to_chars` and `from_chars`, and a shared `directory_iterator`.
+[bug-operands-of-direct-calls.md](bug-operands-of-direct-calls.md) covers stream flags, error codes and `to_chars`, and [bug-shared-directory-stream.md](bug-shared-directory-stream.md) the `readdir` of a directory iterator.

@@ -5,6 +5,5 @@
 - **Cause:** The edge from `munmap` to `mmap` had no step, so its other order had no schedule. Plain anonymous mappings always got new addresses.
 - **Fix:** `munmap` is a step once a thread exists. A thread's `mmap` of the size that it last unmapped offers those pages as the deviation `reuse0`, three times per thread.
 - **Cost:** `anonymous_mapping.c` has 32 schedules instead of 15. A schedule with the deviation makes a real `mmap`, so it is replayed.
-- **Still open:** pages that another thread has unmapped are not offered. Nor is the address of a finished thread's thread-local storage
-  (`thread_local_address_reuse.c`; not attempted: the `%fs` base, the runtime's thread state and the owner of an address all follow from the thread's number).
+- **Related:** [another thread's pages](bug-mapping-of-other-thread.md), and [thread-local storage](bug-thread-local-address-reuse.md).
 - **Tests:** `unmapping_hides_race.c` and `mapping_aba.c` in tests/regressions.

@@ -8,5 +8,7 @@
   local only after all optimizations. It takes the size of a whole-object copy from the declaration, so those operands become `MEM_REF`s first.
 - **Against false bugs:** A global that the linker may replace has no red zone. A copy relocation would move it next to other variables.
 - **Cost:** 64 bytes per array, a stack slot of its own for each local one, and two helper calls per activation.
-- **Still open:** the three cases of [bug-array-indexes.md](bug-array-indexes.md), which end in valid memory.
+  20 million calls of a small function with `int values[2]` took a median of 0.82 s, against 0.19 s with a structure of two integers: 4.3 times as long, or 31 ns more per call
+  (GCC -O2, the program run by itself, three runs on a loaded machine). A tester measured about 6 times on another small function.
+- **Still open:** the three cases of [bug-overflow-into-valid-memory.md](bug-overflow-into-valid-memory.md).
 - **Test:** `test_red_zones_of_global_and_local_arrays` in `tests/semantics/test_array_indexes.py`.

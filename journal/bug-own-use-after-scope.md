@@ -11,8 +11,7 @@
   GCC starts a scope where the variable is mentioned; without `-fno-ipa-modref -fno-ipa-reference` it could remove a loop's repeated
   `pointer = &value`, the only mention (from reading; not reproduced).
 - **Cost:** Two helper calls per scope of an escaping variable, and one call per return of its function.
-- **Still open:** a use after the function has returned, and variables on a `ucontext` stack (K4; no attempt: the table belongs to a thread's
-  stack, and a coroutine can end a scope on one thread and restart it on another).
+- **Related:** [a use after the return](bug-own-use-after-return.md), and [variables on other stacks](bug-variables-on-other-stacks.md).
 - **Tests:** `same_thread` and `test_exactly_the_late_uses_of_the_owner_are_reported` in `tests/semantics/test_variable_lifetimes.py`.
 
 Three examples, each run once for 15 s at bound 1 on a loaded machine, had no bug and no replayed schedule. Their CPU time per schedule, before and after all

@@ -83,8 +83,11 @@ struct Configuration {
   InputTree inputs;
   // What a memoizing process may use beyond the program's own memory. No record depends on it.
   uint64_t memory_budget_bytes = 0;
+  bool has_race_rules = false;  // Whether a suppression of the program can match a race.
 
-  void visit_fields(auto& visit) { visit(mode, settings, inputs, memory_budget_bytes); }
+  void visit_fields(auto& visit) {
+    visit(mode, settings, inputs, memory_budget_bytes, has_race_rules);
+  }
 };
 
 enum class TraceDetail : uint8_t { kNone, kSteps, kStepsAndStacks };

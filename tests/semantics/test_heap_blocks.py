@@ -1,5 +1,7 @@
 """Memory errors that depend on how the runtime's allocator treats a block."""
 
+import pytest
+
 from support.compiler import compile_text
 
 HEADER = '#include "test_threads.h"\n'
@@ -42,3 +44,13 @@ def test_allocation_by_nothrow_new_is_a_write(client):
       }
       int main() { RUN_THREADS(publish_block, fill_block); }"""
     assert list_bug_kinds(client, source, "program.cpp") == ["data_race"]
+
+
+@pytest.mark.xfail(reason="only 16 KiB at each end of a new block have a pattern")
+def test_uninitialized_mutex_between_large_members(client):
+    source = """struct Log { char input[100000]; pthread_mutex_t mutex; char output[100000]; };
+      int main(void) {
+        struct Log* log = malloc(sizeof *log);
+        pthread_mutex_lock(&log->mutex);
+      }"""
+    assert list_bug_kinds(client, source) == ["crash"]

@@ -3,11 +3,16 @@
 from support.compiler import compile_text
 from support.executors import compare_executors
 
-DECLARATIONS = """#include <dlfcn.h>
+DECLARATIONS = """#include <dirent.h>
+#include <dlfcn.h>
 #include <err.h>
+#include <execinfo.h>
 #include <semaphore.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
+#include <sys/eventfd.h>
+#include <ucontext.h>
 #include "test_threads.h"
 FILE* stream;
 fpos_t position;
@@ -19,12 +24,18 @@ sem_t semaphore;
 sigset_t signals;
 struct timespec deadline;
 Dl_info symbol;
+DIR* directory;
+jmp_buf jump_buffer;
+ucontext_t context;
+eventfd_t event_count;
+void* frames[4];
 char text[8];
 int number, case_index;
 """
 MAIN = """int main(int argc, char** argv) {
   case_index = atoi(argv[1]);
   stream = tmpfile();
+  directory = opendir("/tmp");
   main_thread = pthread_self();
   pthread_attr_init(&attributes);
   RUN_THREADS(run_side_0, run_side_1);
@@ -45,6 +56,13 @@ RACING_CALLS = [
     (GET_POLICY.format("&number"),) * 2,
     ("pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &number)",) * 2,
     ("sem_timedwait(&semaphore, &deadline)", "deadline.tv_nsec = 1"),
+    ("nanosleep(&deadline, NULL)", "deadline.tv_nsec = 1"),
+    ("eventfd_read(eventfd(1, 0), &event_count)", "number = event_count"),
+    ("readdir(directory)",) * 2,
+    ("dlsym(RTLD_DEFAULT, text)", "text[0] = 0"),
+    ("backtrace(frames, 4)", "frames[0] = NULL"),
+    ("setjmp(jump_buffer)",) * 2,
+    ("getcontext(&context)", "number = context.uc_mcontext.gregs[REG_RIP]"),
 ]
 VALID_CALLS = [
     ("fseek(stream, 0, SEEK_SET)", "fputc(1, stream); ftell(stream)"),
@@ -53,6 +71,8 @@ VALID_CALLS = [
     ("pthread_attr_getstacksize(&attributes, &(size_t){0})",) * 2,
     ("pthread_sigmask(SIG_BLOCK, &signals, NULL)",) * 2,
     ('warnx("%d", number)',) * 2,
+    ('assert(dlsym(RTLD_NEXT, "malloc") == malloc)',) * 2,
+    ("for (int n = 0; n < 2; ++n) { jmp_buf own; if (!setjmp(own)) longjmp(own, 1); }",) * 2,
 ]
 
 

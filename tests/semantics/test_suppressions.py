@@ -2,7 +2,9 @@
 
 import pytest
 
+from semantics.finding_lines import check_finding_lines
 from support.compiler import compile_text
+from support.executors import explore_with_both_executors
 
 SOURCE = """#include <string.h>
     #include "test_threads.h"
@@ -78,6 +80,7 @@ def explore_with_rule(client, tmp_path, statements, rule):
     binary = compile_text(f"""#include "test_threads.h"
         volatile long hit_count, balance;
         __attribute__((noinline)) void increment_counter(volatile long* counter) {{ ++*counter; }}
+        static void count_event(volatile long* counter) {{ increment_counter(counter); }}
         static void update_counters(void) {{ {statements} }}
         int main(void) {{ RUN_THREADS(update_counters, update_counters); }}""")
     (tmp_path / "rules").write_text(rule)
@@ -92,7 +95,50 @@ def test_rule_for_a_variable_keeps_the_races_on_others(client, tmp_path):
     assert "(balance)" in bug["message"]
 
 
-@pytest.mark.xfail(reason="only a step's first read and first write of a byte are reported")
 def test_suppressed_access_does_not_hide_a_later_one(client, tmp_path):
     statements = "increment_counter(&balance); ++balance;"
     assert explore_with_rule(client, tmp_path, statements, "race:increment_counter").exit_code == 1
+
+
+MIXED_ACCESSES_SOURCE = """#include "test_threads.h"
+#define REPEAT_6(statement) statement statement statement statement statement statement
+volatile long counters[5];
+atomic_int step_count;
+__attribute__((noinline)) void clear_counter(int index) { counters[index] = 0; }
+__attribute__((noinline)) void store_at_depth(int depth) {
+  depth == 0 ? (void)(counters[4] = 1) : store_at_depth(depth - 1);
+}
+__attribute__((noinline)) void clear_deep_counter(void) { store_at_depth(200); }
+static void update_counters(void) {
+  REPEAT_6(REPEAT_6(REPEAT_6(clear_counter(0);)))
+  for (int index = 0; index < 10000; ++index) clear_counter(1);
+  counters[1] = 1;  // finding
+  clear_counter(1);
+  counters[2] = 1;  // finding
+  atomic_fetch_add_explicit(&step_count, 1, memory_order_relaxed);
+  clear_counter(2);
+  clear_deep_counter();
+}
+int main(void) { RUN_THREADS(update_counters, update_counters); }"""
+
+
+def test_rule_hides_exactly_the_races_of_its_accesses(client, tmp_path):
+    (tmp_path / "rules").write_text("race:^clear_")
+    binary = compile_text(MIXED_ACCESSES_SOURCE, flags=["-O0"])
+    entry = {"command": [binary], "bound": 0, "suppressions": "rules"}
+    run = explore_with_both_executors(client, tmp_path, entry)
+    check_finding_lines(run, MIXED_ACCESSES_SOURCE, "data_race")
+
+
+@pytest.mark.xfail(reason="a step reports only 131,072 repetitions of one access")
+def test_long_suppressed_loop_does_not_hide_a_later_access(client, tmp_path):
+    statements = "for (int n = 0; n < 1 << 17; ++n) increment_counter(&balance); ++balance;"
+    assert explore_with_rule(client, tmp_path, statements, "race:increment_counter").exit_code == 1
+
+
+@pytest.mark.xfail(reason="after 1,024 findings, replaced accesses count per instruction")
+def test_many_suppressed_stacks_do_not_hide_another_caller(client, tmp_path):
+    statements = (
+        "count_event(&hit_count);" * 24 + "increment_counter(&balance); count_event(&balance);"
+    )
+    assert explore_with_rule(client, tmp_path, statements, "race:count_event").exit_code == 1

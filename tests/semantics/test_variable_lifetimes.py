@@ -152,10 +152,98 @@ def test_exactly_the_late_uses_of_the_owner_are_reported(client, tmp_path, compi
     check_finding_lines(run, OWN_VARIABLES_SOURCE, "use_after_free")
 
 
-@pytest.mark.xfail(reason="the marks of a frame end with it, since later frames reuse its bytes")
 def test_use_after_return_by_the_owner(client):
     source = f"""{DECLARATIONS}
         __attribute__((noinline)) void publish_variable(void) PUBLISH_VARIABLE()
         int main(void) {{ publish_variable(); read_variable(); }}"""
     bugs = client.explore_program(compile_text(source)).get_program()["bugs"]
+    assert [bug["kind"] for bug in bugs] == USE_AFTER_SCOPE
+
+
+RETURNED_FRAME_SOURCE = f"""{DECLARATIONS}#include <string.h>
+ucontext_t caller, coroutine;
+__attribute__((noinline)) void publish_array(void) {{ int values[256]; pointer = values; }}
+void use_returned_frame(void) {{
+  publish_array();
+  *pointer = 1;  // finding
+  *pointer = 2;  // finding
+  result = *pointer;  // finding
+  memset(pointer, 0, result != 0);  // finding
+  __atomic_fetch_add(pointer, 1, __ATOMIC_SEQ_CST);  // finding
+}}
+__attribute__((noinline)) void read_from_coroutine(stack_t stack) {{
+  int variable = 1;
+  pointer = &variable;
+  getcontext(&coroutine);
+  coroutine.uc_stack = stack;
+  coroutine.uc_link = &caller;
+  makecontext(&coroutine, read_variable, 0);
+  swapcontext(&caller, &coroutine);
+}}
+void use_frame_below_coroutine(void) {{
+  char stack[1 << 16];
+  read_from_coroutine((stack_t){{.ss_sp = stack, .ss_size = sizeof stack}});
+}}
+int main(void) {{
+  RUN_THREADS(use_frame_below_coroutine);
+  RUN_THREADS(use_returned_frame);
+}}"""
+
+
+def test_exactly_the_uses_of_returned_frames_are_reported(client, tmp_path):
+    binary = compile_text(RETURNED_FRAME_SOURCE, flags=["-O2"])
+    run = explore_with_both_executors(client, tmp_path, {"command": [binary], "bound": 0})
+    check_finding_lines(run, RETURNED_FRAME_SOURCE, "use_after_free")
+
+
+ON_SUPPLIED_STACK = """pthread_t thread;
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstack(&attributes, valloc(1 << 20), 1 << 20);
+  pthread_create(&thread, &attributes, call_thread_function, use_after_scope);
+  join_thread(thread);"""
+
+
+@pytest.mark.xfail(reason="the address is not known to be outside the live variables")
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "publish_variable(); call_at_depth(8, read_variable);",
+        "call_at_depth(1100, use_after_scope);",
+        ON_SUPPLIED_STACK,
+    ],
+    ids=["under_later_frame", "beyond_frame_limit", "supplied_stack"],
+)
+def test_use_of_a_variable_without_a_known_frame(client, statements):
+    source = f"""{DECLARATIONS}
+        __attribute__((noinline)) void publish_variable(void) PUBLISH_VARIABLE()
+        int main(void) {{ {statements} }}"""
+    bugs = client.explore_program(compile_text(source)).get_program()["bugs"]
+    assert [bug["kind"] for bug in bugs] == USE_AFTER_SCOPE
+
+
+NO_LIFETIME_MARKERS = pytest.mark.xfail(reason="Clang emits no lifetime markers for the variable")
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        pytest.param("start_with_variable();", id="returned_frame"),
+        pytest.param("{ int values[result + 1]; start_reader(values); }", id="variable_length"),
+        pytest.param("{ start_reader(&(int){1}); }", id="literal", marks=NO_LIFETIME_MARKERS),
+        pytest.param(
+            "{ if (result) goto end; int variable; start_reader(&variable); end:; }",
+            id="bypassed_declaration",
+            marks=NO_LIFETIME_MARKERS,
+        ),
+    ],
+)
+def test_variable_that_ends_before_the_join(client, statements):
+    source = f"""{DECLARATIONS}
+        pthread_t reader;
+        void start_reader(int* input) {{ pthread_create(&reader, NULL, read_argument, input); }}
+        void start_with_variable(void) {{ int variable = 1; start_reader(&variable); }}
+        int main(void) {{ {statements} pthread_join(reader, NULL); }}"""
+    binary = compile_text(source, compiler="clang", flags=["-O0"])
+    bugs = client.explore_program(binary).get_program()["bugs"]
     assert [bug["kind"] for bug in bugs] == USE_AFTER_SCOPE

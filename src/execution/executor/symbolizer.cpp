@@ -11,7 +11,7 @@ namespace heddle {
 namespace {
 
 constexpr size_t kMaxCachedAddressCount = 50'000;
-constexpr size_t kMaxStackDepth = 64;
+constexpr size_t kMaxStackDepth = 256;  // The runtime reports at most this many frames.
 
 }  // namespace
 

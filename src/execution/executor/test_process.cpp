@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "execution/executor/memory_budget.h"
 #include "execution/executor/response_validation.h"
+#include "execution/program/suppressions.h"
 #include "execution/sandbox/process_activity.h"
 #include "runtime_api/shared_cache_layout.h"
 #include "runtime_api/snapshot_mismatch.h"
@@ -149,9 +150,10 @@ pid_t TestProcess::start_process() {
 bool TestProcess::send_configuration() const {
   const Manifest& manifest = image_.get_manifest();
   const int memoizer_count = manifest.monitored_code.empty() ? 1 : 2;
-  const runtime_api::Configuration configuration{mode_, manifest.settings,
-                                                 describe_input_tree(manifest),
-                                                 get_job_memory_budget_bytes() / memoizer_count};
+  const runtime_api::Configuration configuration{
+      mode_, manifest.settings, describe_input_tree(manifest),
+      get_job_memory_budget_bytes() / memoizer_count,
+      std::ranges::any_of(manifest.suppressions, is_race_rule)};
   if (!runtime_api::send_message(socket_.get(), configuration)) return false;
   if (!runtime_api::is_monitor_mode(mode_)) return true;
   std::vector<runtime_api::MonitoredModule> modules;

@@ -105,11 +105,15 @@ std::vector<std::string> parse_suppressions(std::string_view text, std::string_v
   return {rules.begin(), rules.end()};
 }
 
+bool is_race_rule(std::string_view rule) {
+  return rule.starts_with(kRaceRule) || rule.starts_with(kTopFrameRaceRule);
+}
+
 bool matches_suppression(std::string_view rule, std::span<const Frame> stack,
                          std::string_view variable_name) {
   const std::string_view pattern = rule.substr(rule.find(':') + 1);
   const bool is_top_rule = rule.starts_with(kTopFrameRaceRule);
-  if (!is_top_rule && !rule.starts_with(kRaceRule)) return false;
+  if (!is_race_rule(rule)) return false;
   return std::ranges::any_of(list_top_frames(stack), std::bind_front(matches_frame, pattern)) ||
          (!is_top_rule &&
           (matches_pattern(pattern, variable_name) || matches_stack(pattern, stack)));

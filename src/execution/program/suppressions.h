@@ -24,6 +24,9 @@ inline constexpr std::string_view kTimingRule = "timing:";
 // `file_name` and the line number.
 std::vector<std::string> parse_suppressions(std::string_view text, std::string_view file_name);
 
+// Whether `rule` has a type that applies to races.
+bool is_race_rule(std::string_view rule);
+
 // Whether `rule` suppresses a race or use after free in which one access has the frames `stack` and
 // touches the global variable `variable_name`, which may be empty.
 bool matches_suppression(std::string_view rule, std::span<const Frame> stack,

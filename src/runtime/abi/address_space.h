@@ -60,6 +60,9 @@ struct ThreadRegion {
 };
 
 inline constexpr ThreadRegion kThreadAreas{0x6000'0000'0000, 128 * kMebibyte};
+static_assert(kThreadAreas.begin == uint64_t{HEDDLE_THREAD_AREAS_PREFIX}
+                                        << HEDDLE_THREAD_AREAS_SHIFT &&
+              kThreadAreas.get_range().size() >> HEDDLE_THREAD_AREAS_SHIFT == 0);
 inline constexpr ThreadRegion kHeaps{0x6100'0000'0000, 32 * kGibibyte};
 // For the blocks that libc allocates, which its own locks protect.
 inline constexpr ThreadRegion kLibcHeaps{0x6900'0000'0000, 4 * kGibibyte};

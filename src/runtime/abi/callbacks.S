@@ -5,6 +5,10 @@
 .balign 8
 .Lnegated_shadow_base:
   .quad -(1 << 46)
+
+.data
+.balign 8
+internal heddle_callback_marks
 .irp width, 1, 2, 4, 8
 .Lmarks_read\width:
   .fill \width, 1, HEDDLE_MARK_CHECKED_READ
@@ -55,6 +59,11 @@ internal heddle_access_callbacks
   .endif
   decq HEDDLE_ACCESS_BUDGET
   js .Laccess_limit
+  lea -8(%rdi), %r10
+  sub %rsp, %r10
+  cmp $-HEDDLE_RETURNED_FRAMES_SIZE, %r10
+  jae 3f
+2:
   lea -HEDDLE_SHADOW_SKEW(%rdi), %r10
   add .Lnegated_shadow_base(%rip), %r10  // For a low address the result is not mapped.
   \load (%r10), %\loaded
@@ -74,6 +83,10 @@ internal heddle_access_callbacks
 1:
   xor %r10d, %r10d
   ret
+3:
+  lea 2b(%rip), %r10
+  mov $(\mark << 8 | \size), %r11d
+  jmp .Laccess_below_stack_pointer
   .cfi_endproc
 .endm
 
@@ -100,6 +113,17 @@ internal heddle_access_callbacks
 internal heddle_callbacks_begin
   access_callbacks read, HEDDLE_MARK_CHECKED_READ
   access_callbacks write, HEDDLE_MARK_CHECKED_WRITE
+
+// Continues at r10.
+.Laccess_below_stack_pointer:
+  mov %r10, HEDDLE_JUMP_TARGET
+  mov %rsp, %r10
+  shr $HEDDLE_THREAD_AREAS_SHIFT, %r10
+  cmp $HEDDLE_THREAD_AREAS_PREFIX, %r10
+  jne 1f
+  call_on_helper_stack .Lrun_access_below_stack_pointer
+1:
+  jmp *HEDDLE_JUMP_TARGET
 
 .Lfirst_access_to_page:
   mov %r10, HEDDLE_HELPER_ARGUMENT
@@ -198,6 +222,9 @@ internal heddle_run_touch_page
 
 .Lrun_watched_access:
   call_preserving_all heddle_on_watched_access, avx_state
+
+.Lrun_access_below_stack_pointer:
+  call_preserving_all heddle_on_access_below_stack_pointer, avx_state
 
 internal heddle_run_translator_exit
   call_preserving_all heddle_on_translator_exit, vector_state

@@ -32,5 +32,11 @@
 #define HEDDLE_MARK_CHECKED_READ 0x04
 #define HEDDLE_MARK_CHECKED_WRITE 0x20
 
+// An access up to this far below the stack pointer may be a use after return.
+#define HEDDLE_RETURNED_FRAMES_SIZE 0x1000000
+// Each address of kThreadAreas has this prefix after this shift to the right.
+#define HEDDLE_THREAD_AREAS_PREFIX 0xc00
+#define HEDDLE_THREAD_AREAS_SHIFT 35
+
 // There is a callback for each size up to this one, which is at most a line.
 #define HEDDLE_MAX_CALLBACK_SIZE 64

@@ -4,6 +4,7 @@
 // the host. Native and translated execution are therefore equal bit for bit, dead values included.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -101,6 +102,8 @@ extern const char heddle_leave_guest[], heddle_end_part[], heddle_begin_part[],
     heddle_callback_return[], heddle_read_range_callback[], heddle_write_range_callback[];
 // Those for reads, then those for writes, by ascending size.
 extern const AccessCallback heddle_access_callbacks[2 * HEDDLE_MAX_CALLBACK_SIZE];
+// The marks that they set, as a word for each of 2 kinds and 4 widths. Unused bytes are 0.
+extern std::array<uint8_t, sizeof(uint64_t) * 2 * 4> heddle_callback_marks;
 
 // Nonzero while guest code runs. The kernel then turns system calls into SIGSYS.
 extern volatile uint8_t heddle_is_in_guest;

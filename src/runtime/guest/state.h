@@ -93,6 +93,7 @@ struct GuestThread {
   std::array<char, 16> name;
   uint32_t noted_exception_count;
   AddressRange supplied_stack;                  // From pthread_attr_setstack, or empty.
+  uint64_t requested_stack_size;                // From pthread_attr_setstacksize, or 0.
   std::array<OutputLine, 2> last_output_lines;  // Of the standard output and the standard error.
   ThreadHeap heap;
   std::array<AcquiredOnce, kOnceSlotCount> acquired_onces;
@@ -135,6 +136,7 @@ struct alignas(kPageSize) GuestConfiguration {
   LibcFunctions libc;
   ScheduleSettings settings;
   bool is_sandboxed;
+  bool has_race_rules;      // As in runtime_api::Configuration. Only the host reads it.
   uint8_t failure_formats;  // From detect_failure_formats.
   pthread_t main_thread;
   std::array<AddressRange, 8> system_libraries;
@@ -150,7 +152,8 @@ struct alignas(kPageSize) GuestProcess {
   std::array<bool, 3> is_stream_redirected;
   std::array<SignalAction, 64> signal_actions;
   FreeLists shared_free_lists;
-  bool is_reuse_suspended;  // The host sets it; see host/model/heap_reuse.h.
+  AddressRange unmapped_pages;  // As in ThreadHeap, but of any thread.
+  bool is_reuse_suspended;      // The host sets it; see host/model/heap_reuse.h.
   std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
   void (*make_future_ready)(ThreadExitAction*);
   std::array<uint64_t, kOnceSlotCount> once_completion_counts;

@@ -4,8 +4,6 @@
 #include <sys/single_threaded.h>
 #include <sys/syscall.h>
 
-#include <utility>
-
 #include "runtime/guest/host_calls.h"
 
 namespace heddle::runtime {
@@ -17,13 +15,18 @@ constexpr uint64_t kMaxMappingOfferCount = 3;
 // stale pointers, so it is a deviation.
 std::optional<int64_t> offer_unmapped_pages(SystemCall call) {
   ThreadHeap& heap = get_guest_thread().heap;
-  if (heap.unmapped_pages.size() != align_up(call.arguments[1], kPageSize) ||
-      heap.mapping_offer_count == kMaxMappingOfferCount) {
+  const uint64_t size = align_up(call.arguments[1], kPageSize);
+  const AddressRange pages =
+      heap.unmapped_pages.size() == size ? heap.unmapped_pages : guest_process.unmapped_pages;
+  if (pages.size() != size || heap.mapping_offer_count == kMaxMappingOfferCount) {
     return std::nullopt;
   }
   ++heap.mapping_offer_count;
   if (!offer_deviation(ChoiceKind::kOtherReuse)) return std::nullopt;
-  call.arguments[0] = std::exchange(heap.unmapped_pages, {}).begin;
+  for (AddressRange* unmapped : {&heap.unmapped_pages, &guest_process.unmapped_pages}) {
+    if (*unmapped == pages) *unmapped = {};
+  }
+  call.arguments[0] = pages.begin;
   call.arguments[3] |= MAP_FIXED_NOREPLACE;
   const auto address = static_cast<int64_t>(call_service(Service::kSystemCall, &call));
   return address >= 0 ? std::optional(address) : std::nullopt;
@@ -96,7 +99,7 @@ void check_revoked_accesses(AddressRange range, int protection) {
 
 void note_unmapped_pages(AddressRange range) {
   if (__libc_single_threaded == 0 && kAnonymousMappings.get_range().contains(range.begin)) {
-    get_guest_thread().heap.unmapped_pages = range;
+    get_guest_thread().heap.unmapped_pages = guest_process.unmapped_pages = range;
   }
 }
 

@@ -11,7 +11,7 @@ namespace heddle::runtime {
 // A call that discards pages is a write to them.
 std::optional<int64_t> emulate_mapping_call(const SystemCall& call);
 
-// Lets a later mmap of the thread reuse the addresses. Must follow the step of the munmap.
+// Lets a later mmap reuse the addresses. Must follow the step of the munmap.
 void note_unmapped_pages(AddressRange range);
 
 // Makes an mprotect race with the unordered plain accesses that `protection` forbids.

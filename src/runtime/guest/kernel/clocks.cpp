@@ -110,6 +110,7 @@ HEDDLE_EXPORT time_t time(time_t* result) noexcept {
 
 HEDDLE_EXPORT int clock_nanosleep(clockid_t clock, int flags, const timespec* time,
                                   timespec* remaining) {
+  check_array_read(time);
   if (time->tv_sec < 0 || time->tv_nsec < 0 || time->tv_nsec >= kSecondNs) return EINVAL;
   if (!is_valid_clock(clock) || clock == CLOCK_THREAD_CPUTIME_ID) return EINVAL;
   if (is_cpu_clock(clock)) refuse_feature("clock_nanosleep on a CPU clock");

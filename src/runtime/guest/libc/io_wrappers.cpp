@@ -1,5 +1,7 @@
 // The caller's buffers in unformatted input and output. The kernel model checks those of its calls.
 
+#include <unistd.h>
+
 #include <cstdio>
 
 #include "runtime/guest/libc/libc_wrapper.h"
@@ -17,6 +19,12 @@ ssize_t check_filled_buffer(char* buffer, ssize_t size) {
 void* check_unlocked_input_stream(void* stream) {
   note_hidden_change();
   return check_unlocked_stream(stream);
+}
+
+// readdir may overwrite the entry that an earlier call on `directory` has returned.
+void* check_directory_read(void* directory) {
+  note_hidden_change();
+  return check_array_write(static_cast<char*>(directory));
 }
 
 }  // namespace
@@ -90,8 +98,8 @@ HEDDLE_STREAM_FUNCTIONS(_unlocked, check_unlocked_input_stream, check_unlocked_s
 HEDDLE_OFFSET_FUNCTIONS()
 HEDDLE_OFFSET_FUNCTIONS(64)
 HEDDLE_STREAM_OPERATION(int, getw, begin_input_call)
-HEDDLE_STREAM_OPERATION(void*, readdir, check_input_stream)
-HEDDLE_STREAM_OPERATION(void*, readdir64, check_input_stream)
+HEDDLE_STREAM_OPERATION(void*, readdir, check_directory_read)
+HEDDLE_STREAM_OPERATION(void*, readdir64, check_directory_read)
 HEDDLE_STREAM_OPERATION(long, ftell, StreamCall)
 HEDDLE_STREAM_OPERATION(void, rewind, StreamCall)
 HEDDLE_CHARACTER_OPERATION(putw, StreamCall)
@@ -144,6 +152,15 @@ HEDDLE_REPLACEMENT(ssize_t, getline, char** line, size_t* capacity, void* stream
 
 HEDDLE_WRAPPER(ssize_t, getrandom, char* buffer, size_t size, unsigned flags) {
   return check_filled_buffer(buffer, HEDDLE_LIBC(getrandom)(buffer, size, flags));
+}
+
+// libc's versions bypass the runtime's read and write, which check their buffers.
+HEDDLE_REPLACEMENT(int, eventfd_read, int descriptor, uint64_t* value) {
+  return read(descriptor, value, sizeof *value) == sizeof *value ? 0 : -1;
+}
+
+HEDDLE_REPLACEMENT(int, eventfd_write, int descriptor, uint64_t value) {
+  return write(descriptor, &value, sizeof value) == sizeof value ? 0 : -1;
 }
 
 HEDDLE_WRAPPER(char*, getcwd, char* buffer, size_t capacity) {

@@ -84,10 +84,4 @@ struct alignas(kPageSize) LibcVariable {
 // Detects a use of `stream` that does not happen before fclose.
 inline void* check_stream(void* stream) { return check_array_read(static_cast<char*>(stream)); }
 
-// For a call whose effect on the stream can change the result of a later one.
-inline void* check_input_stream(void* stream) {
-  note_hidden_change();
-  return check_stream(stream);
-}
-
 }  // namespace heddle::runtime

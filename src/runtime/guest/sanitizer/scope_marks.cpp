@@ -6,6 +6,7 @@
 
 #include "runtime/abi/scope_table.h"
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/sync/stack_limit.h"
 
 namespace heddle::runtime {
 namespace {
@@ -70,6 +71,7 @@ HEDDLE_EXPORT void __heddle_add_frame_red_zone(uint64_t frame_address, uint32_t 
                                                uint32_t size) {
   if (!has_scope_table(frame_address)) return;
   add_entry(frame_address, number, entry_count, address, size, __builtin_return_address(0));
+  check_stack_depth();
   heddle_mark_frame_red_zone(address, size);
 }
 

@@ -19,6 +19,7 @@
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/sanitizer/scope_marks.h"
 #include "runtime/guest/sync/cancellation.h"
+#include "runtime/guest/sync/stack_limit.h"
 #include "runtime/guest/sync/thread_keys.h"
 
 // Interfaces of glibc that no installed header declares for C++.
@@ -95,6 +96,7 @@ void run_routine(GuestThread& thread) {
 
 [[noreturn]] void finish_thread() {
   destroy_key_values();
+  check_stack_guard();
   call_service(Service::kEndThread);
   std::exit(0);
 }
@@ -105,13 +107,19 @@ void run_routine(GuestThread& thread) {
   finish_thread();
 }
 
-// Returns an empty range unless pthread_attr_setstack was called.
-AddressRange get_supplied_stack(const pthread_attr_t* attributes) {
+// The range ends at 0 unless pthread_attr_setstack was called, and is empty unless a size was set.
+AddressRange get_requested_stack(const pthread_attr_t* attributes) {
   void* begin = nullptr;
   size_t size = 0;
   if (attributes != nullptr) pthread_attr_getstack(attributes, &begin, &size);
-  const uint64_t end = to_address(begin) + size;
-  return end != 0 ? AddressRange{to_address(begin), end} : AddressRange{};
+  return {to_address(begin), to_address(begin) + size};
+}
+
+AddressRange get_usable_stack(const GuestThread& thread) {
+  if (thread.supplied_stack.size() != 0) return thread.supplied_stack;
+  const AddressRange stack = get_stack_range(thread.id);
+  if (thread.requested_stack_size == 0) return stack;
+  return {(stack.end - thread.requested_stack_size) / kPageSize * kPageSize, stack.end};
 }
 
 pthread_t get_handle(const GuestThread& thread) {
@@ -224,13 +232,11 @@ HEDDLE_EXPORT int __libc_start_main(int (*main)(int, char**, char**), int argume
 HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attributes,
                                  void* (*routine)(void*), void* argument) noexcept {
   int detach_state = PTHREAD_CREATE_JOINABLE;
-  size_t stack_size = 0;
-  if (attributes != nullptr) {
+  if (attributes != nullptr)
     pthread_attr_getdetachstate(check_array_read(attributes), &detach_state);
-    pthread_attr_getstacksize(attributes, &stack_size);
-  }
-  const AddressRange supplied_stack = get_supplied_stack(attributes);
-  if (stack_size > get_stack_range(0).size() && supplied_stack.size() == 0) {
+  const AddressRange stack = get_requested_stack(attributes);
+  const bool is_stack_supplied = stack.end != 0;
+  if (stack.size() > get_stack_range(0).size() && !is_stack_supplied) {
     end_schedule(Service::kRefuse, "pthread_create with a stack of more than 64 MiB");
   }
   const ThreadId id = call_operation(OperationKind::kThreadCreate, nullptr, 0);
@@ -246,7 +252,8 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   thread.is_detached = detach_state == PTHREAD_CREATE_DETACHED;
   thread.routine = routine;
   thread.argument = argument;
-  thread.supplied_stack = supplied_stack;
+  thread.supplied_stack = is_stack_supplied ? stack : AddressRange{};
+  thread.requested_stack_size = is_stack_supplied ? 0 : stack.size();
   inherit_thread_attributes(id, attributes);
   thread.blocked_signals = get_guest_thread().blocked_signals;
   offer_handle_reuse(thread);
@@ -311,8 +318,7 @@ HEDDLE_EXPORT int pthread_getname_np(pthread_t handle, char* name, size_t size) 
 
 HEDDLE_EXPORT int pthread_getattr_np(pthread_t handle, pthread_attr_t* attributes) noexcept {
   const GuestThread& thread = resolve_handle(handle);
-  const AddressRange stack =
-      thread.supplied_stack.size() != 0 ? thread.supplied_stack : get_stack_range(thread.id);
+  const AddressRange stack = get_usable_stack(thread);
   pthread_attr_init(check_array_write(attributes));
   if (thread.is_detached) pthread_attr_setdetachstate(attributes, PTHREAD_CREATE_DETACHED);
   return pthread_attr_setstack(attributes, to_pointer(stack.begin), stack.size());

@@ -10,6 +10,12 @@
 
 namespace heddle::runtime {
 
+void Detector::report_findings(const Context& context, auto add_findings) {
+  const size_t finding_count = get_findings().size();
+  add_findings();
+  if (get_findings().size() > finding_count) notify_debugger(heddle_on_failure, context);
+}
+
 void Detector::watch_page(uint64_t page) {
   page_tracker->statuses[page].is_watched = true;
   watched_.insert(page, kAllGranules);
@@ -54,15 +60,18 @@ void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, Add
     const StackTable::KnownTrace& stack = stacks_.read_trace(accessor.thread, context);
     return access_handler_({kind, stack.index, range}, stack);
   }
-  const size_t finding_count = get_findings().size();
-  report_access(accessor, {kind, stacks_.find_stack_index(accessor.thread, context), range});
-  if (get_findings().size() != finding_count) notify_debugger(heddle_on_failure, context);
+  report_findings(context, [&] {
+    report_access(accessor, {kind, stacks_.find_stack_index(accessor.thread, context), range});
+  });
 }
 
 void Detector::report_access(const Accessor& accessor, const WatchedAccess& watched_access) {
   RaceReporter::Access access{watched_access, accessor.thread, accessor.time,
                               accessor.fenced_write};
   if (FrameMarks::is_event(access.kind)) return frame_marks_.add_event(access, watched_);
+  if (access.kind == AccessKind::kReadAfterReturn) access.kind = AccessKind::kRead;
+  if (access.kind == AccessKind::kWriteAfterReturn) access.kind = AccessKind::kWrite;
+  const bool is_after_return = access.kind != watched_access.kind;
   const bool is_plain = access.kind == AccessKind::kRead || access.kind == AccessKind::kWrite;
   if (ignore_depths_[accessor.thread] > 0) {
     if (is_plain) return;
@@ -75,7 +84,7 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
                                         : frame_marks_.is_in_stack(*mark, access.stack_index));
   if (is_marked && mark->is_red_zone) {
     reporter_.add_frame_overflow(access, mark->address);
-  } else if (owner ? is_dead_address(*owner, address) : is_marked) {
+  } else if (owner ? is_dead_address(*owner, address) : is_marked || is_after_return) {
     reporter_.add_use_after_return(access, owner.value_or(accessor.thread));
   } else {
     reporter_.add_access(access, watched_);
@@ -90,6 +99,12 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
     filter_host_access(accessor, access);
   }
   add_watched_access(accessor, kind, range, context);
+  const ThreadId thread = accessor.thread;
+  if (get_dead_range(thread, &context).contains(range.begin) &&
+      stacks_.find_live_frames(thread, context) != nullptr) {
+    const WatchedAccess access{kind, stacks_.find_stack_index(thread, context), range};
+    report_findings(context, [&] { reporter_.add_use_after_return({access, thread}, thread); });
+  }
 }
 
 void Detector::add_kernel_access(const Accessor& accessor, bool is_write, AddressRange range,
@@ -118,9 +133,9 @@ void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, Address
 
 void Detector::add_invalid_index(ThreadId thread, int64_t index, uint64_t length,
                                  const Context& context) {
-  const size_t finding_count = get_findings().size();
-  reporter_.add_invalid_index(thread, index, length, stacks_.find_stack_index(thread, context));
-  if (get_findings().size() != finding_count) notify_debugger(heddle_on_failure, context);
+  report_findings(context, [&] {
+    reporter_.add_invalid_index(thread, index, length, stacks_.find_stack_index(thread, context));
+  });
 }
 
 void Detector::filter_host_access(const Accessor& accessor, const PageAccess& access) {
@@ -163,20 +178,21 @@ void Detector::filter_stack_access(ThreadId owner, const PageAccess& access) {
     }
   }
   if (first_address < get_dead_range(owner, context).end ||
-      (area.frames != nullptr && intersects_variables(access, area.frames->ended_variables))) {
+      (area.frames != nullptr && (first_address < area.frames->program_stack_pointer ||
+                                  intersects_variables(access, area.frames->ended_variables)))) {
     filter_.get_suspects().push_back({access.get_pages(), get_granules(access.bytes)});
   }
 }
 
 bool Detector::is_dead_address(ThreadId owner, uint64_t address) {
   const Context* context = find_context_(owner);
-  const bool is_outside_frames = get_dead_range(owner, context).contains(address);
-  if (context == nullptr) return is_outside_frames;
+  if (context == nullptr) return get_dead_range(owner, nullptr).contains(address);
   const LiveFrames* frames =
       has_shared_stack(owner) ? areas_[owner].frames : stacks_.find_live_frames(owner, *context);
   const auto contains_address = [&](AddressRange variable) { return variable.contains(address); };
   return frames != nullptr &&
-         (is_outside_frames || std::ranges::any_of(frames->ended_variables, contains_address));
+         (contains_address({get_stack_range(owner).begin, frames->program_stack_pointer}) ||
+          std::ranges::any_of(frames->ended_variables, contains_address));
 }
 
 void Detector::update_frames(ThreadId thread, const Context& context) {
@@ -203,9 +219,7 @@ void Detector::check_lifetime_end(ThreadId owner, AddressRange range, const Cont
   }
   collect_suspects();
   if (watched_.empty()) return;
-  const size_t finding_count = get_findings().size();
-  reporter_.add_lifetime_end(owner, range, watched_);
-  if (get_findings().size() != finding_count) notify_debugger(heddle_on_failure, context);
+  report_findings(context, [&] { reporter_.add_lifetime_end(owner, range, watched_); });
 }
 
 }  // namespace heddle::runtime

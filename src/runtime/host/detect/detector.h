@@ -100,6 +100,8 @@ class Detector {
   void update_frames(ThreadId thread, const Context& context);
   void check_lifetime_end(ThreadId owner, AddressRange range, const Context& context);
   void collect_suspects();
+  // Stops a debugger at `context` if `add_findings` adds one.
+  void report_findings(const Context& context, auto add_findings);
   void report_access(const Accessor& accessor, const WatchedAccess& watched_access);
   void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
   void filter_host_access(const Accessor& accessor, const PageAccess& access);

@@ -28,6 +28,10 @@ bool is_heap_address(uint64_t address) {
 // A schedule with more findings reports each pair of stacks for only one address.
 constexpr size_t kMaxRepeatedFindingCount = 256;
 
+// A schedule with more findings reports the races of replaced accesses for only one pair of stacks
+// per pair of instructions. The number of all pairs is quadratic, and would reach kMaxFindingCount.
+constexpr size_t kMaxReplacedFindingCount = 1024;
+
 bool may_be_global_variable(uint64_t address) {
   return !AddressRange{kAnonymousMappings.begin, kSpareCanonicalAddresses.end}.contains(address);
 }
@@ -37,6 +41,12 @@ bool is_in_nothrow_new(uint64_t code_address) {
   const uint64_t function = find_function_address(code_address);
   return function != 0 &&
          std::ranges::count(guest_configuration.nothrow_new_operators, function) != 0;
+}
+
+// check(is_replaced) returns whether it has found a conflict. Without one among the accesses that
+// are not replaced, the others have none either.
+void check_unreplaced_accesses_first(auto check) {
+  if (check(false)) check(true);
 }
 
 // Calls visit(address, byte mask) for each watched word that `range` touches.
@@ -111,16 +121,40 @@ RaceReporter::WordAccess RaceReporter::make_word_access(const Access& access) {
           .access_size = access.range.size()};
 }
 
-// The caller must add a finding if the result is true.
-bool RaceReporter::is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index) {
-  if (findings_.size() == kMaxFindingCount) return false;
-  const uint64_t key =
-      uint64_t{stacks_.get_group(stack_index)} << 32 |
-      (earlier_stack_index == UINT32_MAX ? UINT32_MAX : stacks_.get_group(earlier_stack_index));
-  if (!reported_keys_.insert(key).second) return false;
+// For these three, the caller must add a finding if the result is true.
+bool RaceReporter::is_new_key(uint64_t key) {
+  if (findings_.size() == kMaxFindingCount || !reported_keys_.insert(key).second) return false;
   keys_of_findings_.push_back(key);
   ++undo_log_.modify(finding_count_);
   return true;
+}
+
+bool RaceReporter::is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index) {
+  return is_new_key(
+      uint64_t{stacks_.get_group(stack_index)} << 32 |
+      (earlier_stack_index == UINT32_MAX ? UINT32_MAX : stacks_.get_group(earlier_stack_index)));
+}
+
+bool RaceReporter::is_new_conflict(const WordAccess& current, const WordAccess& earlier,
+                                   uint64_t address) {
+  const bool is_replaced = (earlier.replaced_mask >> address % sizeof(uint64_t) & 1) != 0;
+  if (is_replaced && findings_.size() >= kMaxReplacedFindingCount) {
+    return is_new_key(
+        hash_words(std::array<uint64_t, 4>{find_access_instruction(current.stack_index),
+                                           find_access_instruction(earlier.stack_index)}));
+  }
+  if (is_new_finding(current.stack_index, earlier.stack_index)) return true;
+  // A suppression may name only the global variable of the first finding with these stacks.
+  return may_be_global_variable(address) && findings_.size() < kMaxRepeatedFindingCount &&
+         is_new_key(
+             hash_words(std::array<uint64_t, 4>{stacks_.get_group(current.stack_index),
+                                                stacks_.get_group(earlier.stack_index), address}));
+}
+
+uint64_t RaceReporter::find_access_instruction(uint32_t stack_index) const {
+  const runtime_api::Stack& stack = stacks_.get_stack(stack_index);
+  const auto frame = std::ranges::find_if_not(stack, is_runtime_code);
+  return frame != stack.end() ? *frame : 0;
 }
 
 void RaceReporter::add_use_after_return(const Access& access, ThreadId owner) {
@@ -146,14 +180,19 @@ void RaceReporter::add_invalid_index(ThreadId thread, int64_t index, uint64_t le
 void RaceReporter::add_lifetime_end(ThreadId owner, AddressRange range, const GranuleSet& watched) {
   for_each_watched_word(range, watched, [&](uint64_t word_address, uint8_t byte_mask) {
     const std::span<const WordAccess> accesses = get_history(word_address).get_accesses();
-    for (size_t index = 0; index < accesses.size(); ++index) {
-      const uint8_t common_bytes = accesses[index].byte_mask & byte_mask;
-      const uint64_t address = word_address + std::countr_zero(common_bytes);
-      if (common_bytes != 0 && is_unordered(accesses[index], owner) && !is_ignored(address) &&
-          !is_ordered_by_coherence(accesses.subspan(index), owner)) {
-        report_lifetime_error(accesses[index], address, owner, " does not happen before");
+    check_unreplaced_accesses_first([&](bool is_replaced) {
+      bool has_conflict = false;
+      for (size_t index = 0; index < accesses.size(); ++index) {
+        const uint8_t common_bytes = accesses[index].select_bytes(is_replaced) & byte_mask;
+        const uint64_t address = word_address + std::countr_zero(common_bytes);
+        if (common_bytes != 0 && is_unordered(accesses[index], owner) && !is_ignored(address) &&
+            !is_ordered_by_coherence(accesses.subspan(index), owner)) {
+          report_lifetime_error(accesses[index], address, owner, " does not happen before");
+          has_conflict = true;
+        }
       }
-    }
+      return has_conflict;
+    });
   });
 }
 
@@ -220,34 +259,27 @@ inline bool RaceReporter::is_unordered(const WordAccess& earlier, ThreadId threa
 
 inline void RaceReporter::check_word(uint64_t word_address, const WordHistory& history,
                                      const WordAccess& current) {
-  bool has_conflict = false;
-  for (const WordAccess& earlier : history.get_accesses()) {
-    const uint8_t common_bytes = earlier.byte_mask & current.byte_mask;
-    // The race with the preceding free is the same bug.
-    if (common_bytes == 0 || (has_conflict && earlier.kind == AccessKind::kAllocate)) continue;
-    const bool is_race =
-        are_conflicting(earlier.kind, current.kind) && is_unordered(earlier, current.thread);
-    const uint64_t address = word_address + std::countr_zero(common_bytes);
-    if (is_invalidation(earlier.kind) || (is_race && !is_ignored(address))) {
-      report_conflict(current, earlier, address);
-      has_conflict = true;
+  check_unreplaced_accesses_first([&](bool is_replaced) {
+    bool has_conflict = false;
+    for (const WordAccess& earlier : history.get_accesses()) {
+      const uint8_t common_bytes = earlier.select_bytes(is_replaced) & current.byte_mask;
+      // The race with the preceding free is the same bug.
+      if (common_bytes == 0 || (has_conflict && earlier.kind == AccessKind::kAllocate)) continue;
+      const bool is_race =
+          are_conflicting(earlier.kind, current.kind) && is_unordered(earlier, current.thread);
+      const uint64_t address = word_address + std::countr_zero(common_bytes);
+      if (is_invalidation(earlier.kind) || (is_race && !is_ignored(address))) {
+        report_conflict(current, earlier, address);
+        has_conflict = true;
+      }
     }
-  }
+    return has_conflict;
+  });
 }
 
 void RaceReporter::report_conflict(const WordAccess& current, const WordAccess& earlier,
                                    uint64_t address) {
-  if (!is_new_finding(current.stack_index, earlier.stack_index)) {
-    // A suppression may name only the global variable of the first finding with these stacks.
-    const uint64_t key = hash_words(std::array<uint64_t, 4>{
-        stacks_.get_group(current.stack_index), stacks_.get_group(earlier.stack_index), address});
-    if (!may_be_global_variable(address) || findings_.size() >= kMaxRepeatedFindingCount ||
-        !reported_keys_.insert(key).second) {
-      return;
-    }
-    keys_of_findings_.push_back(key);
-    ++undo_log_.modify(finding_count_);
-  }
+  if (!is_new_conflict(current, earlier, address)) return;
   runtime_api::RawFinding finding{
       .kind = Outcome::kDataRace,
       .message = "data race",
@@ -287,10 +319,17 @@ inline void RaceReporter::record_word(WordHistory& history, const WordAccess& cu
   update_accesses(history, byte_mask, [&](WordAccess& earlier) {
     if (is_invalidation(earlier.kind) && !is_invalidation(current.kind)) {
       byte_mask &= ~earlier.byte_mask;
-    } else if (is_invalidation(current.kind) ||
-               ((current.kind == earlier.kind || current.kind == AccessKind::kWrite) &&
-                happens_before_.is_ordered(earlier.thread, earlier.time, current.thread))) {
+    } else if (is_invalidation(current.kind)) {
       earlier.byte_mask &= ~byte_mask;
+    } else if ((current.kind == earlier.kind || current.kind == AccessKind::kWrite) &&
+               happens_before_.is_ordered(earlier.thread, earlier.time, current.thread)) {
+      // As in ThreadSanitizer, a rule for a block's initialization covers its allocation too.
+      if (guest_configuration.has_race_rules && earlier.kind <= AccessKind::kAtomicWrite &&
+          stacks_.get_group(earlier.stack_index) != stacks_.get_group(current.stack_index)) {
+        earlier.replaced_mask |= byte_mask;
+      } else {
+        earlier.byte_mask &= ~byte_mask;
+      }
     }
   });
   if (byte_mask != 0) (history.elements[history.size++] = current).byte_mask = byte_mask;

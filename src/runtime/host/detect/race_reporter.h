@@ -54,7 +54,14 @@ class RaceReporter {
     uint16_t thread;
     AccessKind kind;
     uint8_t byte_mask;
-    uint64_t access_size;
+    uint64_t access_size : 56;
+    // The bytes of `byte_mask` for which a later access with another stack stands. They are kept
+    // only with race rules, which may suppress the findings of that access but not of this one.
+    uint64_t replaced_mask : 8;
+
+    uint8_t select_bytes(bool is_replaced) const {
+      return byte_mask & (is_replaced ? replaced_mask : ~replaced_mask);
+    }
   };
 
   struct IgnoredRange {
@@ -80,7 +87,11 @@ class RaceReporter {
   // Passes each access that shares a byte with `byte_mask` to `update`, and removes those that then
   // have no byte. Afterwards `history` may be modified, and has the capacity for another access.
   void update_accesses(WordHistory& history, uint8_t byte_mask, auto update);
+  bool is_new_key(uint64_t key);
   bool is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index);
+  bool is_new_conflict(const WordAccess& current, const WordAccess& earlier, uint64_t address);
+  // Returns the innermost frame outside the runtime, or 0.
+  uint64_t find_access_instruction(uint32_t stack_index) const;
   bool is_ignored(uint64_t address) const;
   bool is_unordered(const WordAccess& earlier, ThreadId thread) const;
   // Returns whether the first of a word's `accesses` is atomic, and is or precedes an atomic write

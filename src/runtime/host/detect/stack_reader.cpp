@@ -1,5 +1,6 @@
 #include "runtime/host/detect/stack_reader.h"
 
+#include "runtime/guest/state.h"
 #include "runtime/host/detect/stack_lifetime.h"
 #include "runtime/host/support/word_hash.h"
 
@@ -22,6 +23,15 @@ std::vector<AddressRange> compute_ended_ranges(const LiveFrames* previous,
       find_common_frame(*previous->trace, *current.trace).lower_stack_pointer};
   if (frames.begin < frames.end) ranges.push_back(frames);
   return ranges;
+}
+
+uint64_t find_program_stack_pointer(const StackTrace& trace) {
+  for (size_t frame = 0; frame < trace.addresses.size(); ++frame) {
+    const uint64_t address = trace.addresses[frame];
+    if (!is_runtime_code(address) && !is_in_system_library(address))
+      return trace.stack_pointers[frame];
+  }
+  return trace.stack_pointers.front();
 }
 
 }  // namespace
@@ -74,7 +84,8 @@ const LiveFrames* StackReader::read_live_frames(ThreadId thread, const Context& 
     std::unique_ptr<LiveFrames>& frames = frames_by_hash_[key];
     if (frames == nullptr) {
       frames = std::make_unique<LiveFrames>(
-          LiveFrames{&trace, std::vector(variables.begin(), variables.end())});
+          LiveFrames{&trace, std::vector(variables.begin(), variables.end()),
+                     find_program_stack_pointer(trace)});
     }
     if (frames->trace == &trace && std::ranges::equal(frames->ended_variables, variables)) {
       return frames.get();

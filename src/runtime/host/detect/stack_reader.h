@@ -15,6 +15,9 @@ namespace heddle::runtime {
 struct LiveFrames {
   const StackTrace* trace;
   std::vector<AddressRange> ended_variables;
+  // Of the innermost frame outside the runtime and the system libraries. The frames below it share
+  // no variable with other threads.
+  uint64_t program_stack_pointer;
 };
 
 class StackReader {

@@ -6,10 +6,12 @@
 #include <csignal>
 
 #include "runtime/guest/kernel/modelled_calls.h"
+#include "runtime/guest/libc/operand_checks.h"
 #include "runtime/guest/libstdcxx/library_hooks.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/machine/native/virtual_cpu.h"
+#include "runtime/host/machine/native/watched_accesses.h"
 #include "runtime/host/server/guest_state.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/shadow/marks.h"
@@ -105,11 +107,14 @@ void receive_monitored_code(runtime_api::Mode mode) {
     configuration.settings.race_check = true;
   }
   configure_guest(configuration.settings, true);
+  guest_configuration.has_race_rules = configuration.has_race_rules;
+  if (configuration.has_race_rules) enable_repeated_callbacks();
   initialize_kernel_model(configuration.inputs);
   remove_process_randomness();
   replace_machine_dependent_instructions();
   redirect_libc_imports();
   install_library_hooks();
+  install_operand_checks();
   runtime_api::BatchRequest request;
   if (!runtime_api::receive_message(kControlDescriptor, request)) exit_process(0);
   const std::unique_ptr<ScheduleRunner> runner =

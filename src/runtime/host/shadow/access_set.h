@@ -69,6 +69,9 @@ enum class AccessKind : uint8_t {
   kFree,
   kUseAfterFree,  // Known without any history: a double free, or a use within the freeing segment.
   kRedZone,       // The bytes become a red zone. Only in a WatchedAccess; a PageAccess has kFree.
+  // A thread's accesses to its own returned frames, also only in a WatchedAccess.
+  kReadAfterReturn,
+  kWriteAfterReturn,
   // The events of host/detect/frame_marks.h, also only in a WatchedAccess. A PageAccess has kFree
   // for the first two, and kAllocate for the last.
   kScopeEnd,

@@ -16,12 +16,15 @@ enum Mark : uint8_t {
   kInput = 0x02,  // Read before any write: set together with kTouched, by a read.
   kWritten = 0x10,
 
-  // What the instrumentation and the allocator report. Translated code also sets the unused bit
-  // 0x08 with kCheckedRead.
+  // What the instrumentation and the allocator report.
   kCheckedRead = HEDDLE_MARK_CHECKED_READ,
   kCheckedWrite = HEDDLE_MARK_CHECKED_WRITE,
   kFreed = 0x40,
   kAllocated = 0x80,
+
+  // With race rules, a callback returns early only if the bytes have this mark too. Translated code
+  // sets it with kCheckedRead, to no effect.
+  kNeedsNoReport = 0x08,
 };
 
 struct PageContent;
@@ -37,7 +40,7 @@ struct PageTracker {
   struct PageStatus {
     uint32_t list_number;      // 0, or 1 + the page's index in `touched_pages`.
     uint8_t whole_page_marks;  // Set on all bytes before any mark in the shadow.
-    bool has_use_after_free;   // Of a block that the segment then allocated again.
+    bool has_use_after_free;   // Of a returned frame, or of a block that is allocated again.
     bool is_watched;           // Accesses go to the RaceReporter as well.
   };
 

@@ -26,7 +26,8 @@ std::vector<ProgramObject> list_objects(bool is_standard_library) {
     };
     if (std::ranges::none_of(kInfrastructureStems, is_in_path) &&
         std::ranges::any_of(kStandardLibraryStems, is_in_path) == is_standard_library) {
-      objects.push_back({object.dlpi_addr, {object.dlpi_phdr, object.dlpi_phnum}});
+      objects.push_back(
+          {object.dlpi_addr, {object.dlpi_phdr, object.dlpi_phnum}, object.dlpi_name});
     }
   }
   return objects;

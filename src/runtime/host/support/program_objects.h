@@ -22,6 +22,7 @@ struct SymbolRelocation {
 struct ProgramObject {
   uint64_t load_bias;
   std::span<const Elf64_Phdr> headers;
+  const char* path;  // Empty for the executable.
 
   // Returns the loaded segments whose PF_W and PF_X flags are `flags`.
   std::vector<AddressRange> list_segments(uint32_t flags) const;

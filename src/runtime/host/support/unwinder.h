@@ -10,7 +10,8 @@
 
 namespace heddle::runtime {
 
-inline constexpr size_t kMaxFrameCount = 48;
+// As in ThreadSanitizer's reports, so that a suppression matches the same frames.
+inline constexpr size_t kMaxFrameCount = 256;
 
 struct StackTrace {
   runtime_api::Stack addresses;

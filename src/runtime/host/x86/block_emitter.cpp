@@ -169,11 +169,38 @@ class BlockEmitter {
     if (index >= counted_end_) emit_budget_check(index);
     deferred_.state |= instruction.kills & ~kAllFlags;
     if ((instruction.kills & kReturnSlot) != 0) deferred_.return_address = instruction.next;
+    emit_returned_frame_check(instruction);
     if (planned.marks[0] != 0) {
       const MemoryOperand operand{.memory = {kRdi},
                                   .size = static_cast<uint8_t>(instruction.callback->size)};
       emit_marks(cache_, operand, planned.marks[0], instruction.kills);
     }
+  }
+
+  // Suspects the page of rdi if is_below_stack_pointer holds. A callback kills r10, r11 and the
+  // flags.
+  void emit_returned_frame_check(const Instruction& callback) {
+    using PageStatus = PageTracker::PageStatus;
+    static_assert(sizeof(PageStatus) == 8, "the size must be a scale of an index register");
+    const bool is_return_address_pushed = (callback.kills & kReturnSlot) == 0;
+    Assembler& cold = cache_.cold;
+    hot_.emit_load_address(kR10, {kRdi, is_return_address_pushed ? -8 : 0});
+    hot_.emit_bytes({0x49, 0x29, 0xe2, 0x49, 0x81, 0xfa});  // sub r10, rsp; cmp r10
+    hot_.emit_integer(-HEDDLE_RETURNED_FRAMES_SIZE, 4);
+    const uint64_t next_code = hot_.emit_branch(kNotBelow, cold.get_address());
+
+    cold.emit_load_address(kR10, {kRsp});
+    cold.emit_shift_right(kR10, HEDDLE_THREAD_AREAS_SHIFT);
+    cold.emit_bytes({0x49, 0x81, 0xfa});  // cmp r10
+    cold.emit_integer(HEDDLE_THREAD_AREAS_PREFIX, 4);
+    cold.emit_branch(kNotZero, next_code);
+    cold.emit_load_address(kR10, {kRdi});
+    cold.emit_shift_right(kR10, std::countr_zero(kPageSize));
+    const uint64_t first_flag =
+        to_address(&page_tracker->statuses[kPageFlags.begin].has_use_after_free);
+    cold.emit_move_immediate(kR11, first_flag - kPageFlags.begin * sizeof(PageStatus));
+    cold.emit_store_immediate({kR11, 0, kR10, sizeof(PageStatus)}, 1, 1);
+    cold.emit_jump(next_code);
   }
 
   // Counts the callbacks from `index` to the next exit at once.

@@ -7,6 +7,7 @@
 
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/native/segment.h"
+#include "runtime/host/machine/native/watched_accesses.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/shadow/range_marks.h"
 
@@ -19,9 +20,22 @@ constexpr uint8_t kCopyWriteMarks = kTouched | kWritten | kCheckedWrite;
 Scheduler* attached_scheduler = nullptr;
 std::string* attached_output = nullptr;
 
+// `function` is as in track_any_range.
+Context get_access_context(uint64_t function) {
+  if (function == 0) return get_helper_caller();
+  Context context = get_control_block().helper_context;
+  context.rip = function + 1;
+  return context;
+}
+
 [[gnu::always_inline]] inline void track_access(const void* pointer, uint64_t size, uint8_t marks,
                                                 AccessKind kind, uint64_t function = 0) {
-  track_range({to_address(pointer), to_address(pointer) + size}, marks, kind, function);
+  const AddressRange range{to_address(pointer), to_address(pointer) + size};
+  track_range(range, marks, kind, function);
+  const uint64_t stack_pointer = get_control_block().helper_context.rsp + sizeof(uint64_t);
+  if (is_below_stack_pointer(range.begin, stack_pointer) && size != 0) [[unlikely]] {
+    check_returned_frame(kind, range, get_access_context(function));
+  }
   count_accesses(size);
 }
 
@@ -59,10 +73,7 @@ bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks) {
 void track_any_range(AddressRange range, uint8_t marks, AccessKind kind, uint64_t function) {
   if (monitor_marking == MonitorMarking::kExclusive) marks &= ~(kTouched | kInput | kWritten);
   if (mark_guest_range(range.begin, range.size(), marks)) {
-    Context context = get_control_block().helper_context;
-    context.rip = function + 1;
-    attached_scheduler->report_watched_access(kind, range,
-                                              function != 0 ? context : get_helper_caller());
+    report_helper_access(kind, range, get_access_context(function));
   }
   // As in the memoizing monitor, where they are checked writes, a free erases the monitored writes.
   if (monitor_marking == MonitorMarking::kExclusive && marks == kFreed) erase_written_marks(range);
@@ -115,14 +126,6 @@ uint64_t heddle_on_write_output(const char* data, uint64_t size) {
   // A loop that only prints must reach the access limit about as soon as one that computes.
   count_accesses(256 * (size + kLineSize));
   return 0;
-}
-
-// r11 holds the callback's mark above its size.
-void heddle_on_watched_access(const ScratchRegisters* registers) {
-  const AccessKind kind =
-      registers->r11 >> 8 == kCheckedRead ? AccessKind::kRead : AccessKind::kWrite;
-  attached_scheduler->report_watched_access(
-      kind, {registers->rdi, registers->rdi + (registers->r11 & 0xff)}, get_helper_caller());
 }
 }
 

@@ -6,6 +6,7 @@
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/native/segment_parts.h"
 #include "runtime/host/machine/native/watchdog.h"
+#include "runtime/host/machine/native/watched_accesses.h"
 
 namespace heddle::runtime {
 namespace {
@@ -51,6 +52,7 @@ SegmentResult execute_segment(ThreadId thread, const Context& context, Word repl
   block.thread_pointer = thread == 0 ? guest_configuration.main_thread : get_thread_pointer(thread);
   asm volatile("wrfsbase %0" : : "r"(block.thread_pointer));
   block.heap_activity = {};
+  clear_reported_accesses();
   reset_watchdog();
   heddle_enter_guest(code, reply);
   defer_access_budget(INT64_MAX);

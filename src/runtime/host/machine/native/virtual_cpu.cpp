@@ -8,11 +8,13 @@
 #include <array>
 #include <cstring>
 #include <map>
+#include <set>
 
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/native/helpers.h"
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/shadow/marks.h"
+#include "runtime/host/support/code_symbols.h"
 #include "runtime/host/support/hash.h"
 #include "runtime/host/support/program_objects.h"
 
@@ -48,23 +50,87 @@ void replace_instruction(const ProgramObject& object, uint64_t address,
       instruction.operand_width};
 }
 
-// Decodes each function that contains `opcode`, from its start.
-void replace_instructions(const ProgramObject& object, AddressRange code, std::string_view opcode) {
+// Returns 0 if `address` has no unwind information.
+uint64_t find_unwindable_function(uint64_t address) {
+  return to_address(_Unwind_FindEnclosingFunction(to_pointer(address + 1)));
+}
+
+// Returns false unless `code` has a valid instruction at `address`.
+bool decode_program_instruction(AddressRange code, uint64_t address,
+                                ZydisDecodedInstruction& instruction) {
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
-  uint64_t address = 0;
-  for (size_t offset = 0; (offset = to_text(code).find(opcode, offset)) != std::string_view::npos;
-       ++offset) {
-    const uint64_t candidate = code.begin + offset;
-    const uint64_t function = to_address(_Unwind_FindEnclosingFunction(to_pointer(candidate + 1)));
-    if (function == 0) continue;
-    ZydisDecodedInstruction instruction;
-    for (address = std::max(address, function);
-         address <= candidate &&
+  return code.contains(address) &&
          ZYAN_SUCCESS(ZydisDecoderDecodeInstruction(&decoder, nullptr, to_pointer(address),
                                                     code.end - address, &instruction));
+}
+
+// Calls visit(address) for each occurrence of `opcode` in `code`.
+void for_each_opcode(AddressRange code, std::string_view opcode, auto visit) {
+  for (size_t offset = 0; (offset = to_text(code).find(opcode, offset)) != std::string_view::npos;
+       ++offset) {
+    visit(code.begin + offset);
+  }
+}
+
+// Decodes each function with unwind information that contains `opcode`, from its start. Returns
+// false if `opcode` also occurs outside those.
+bool replace_instructions(const ProgramObject& object, AddressRange code, std::string_view opcode) {
+  bool is_complete = true;
+  uint64_t address = 0;
+  for_each_opcode(code, opcode, [&](uint64_t candidate) {
+    const uint64_t function = find_unwindable_function(candidate);
+    is_complete &= function != 0;
+    if (function == 0) return;
+    ZydisDecodedInstruction instruction;
+    for (address = std::max(address, function);
+         address <= candidate && decode_program_instruction(code, address, instruction);
          address += instruction.length) {
       replace_instruction(object, address, instruction);
+    }
+  });
+  return is_complete;
+}
+
+// A label without a type counts as a function if a direct call leads to it.
+std::vector<uint64_t> list_function_entries(const ProgramObject& object, AddressRange code) {
+  constexpr uint64_t kCallLength = 5;
+  std::vector<uint64_t> entries;
+  std::set<uint64_t> labels;
+  for (const CodeSymbol& symbol : list_code_symbols(object, code)) {
+    if (symbol.is_function) {
+      entries.push_back(symbol.address);
+    } else {
+      labels.insert(symbol.address);
+    }
+  }
+  for_each_opcode(code, "\xe8", [&](uint64_t call) {
+    if (call + kCallLength > code.end) return;
+    const uint64_t target = call + kCallLength + *to_pointer<int32_t>(call + 1);
+    if (labels.erase(target) != 0) entries.push_back(target);
+  });
+  return entries;
+}
+
+// Assembly code may have data between its instructions, so this follows the direct branches.
+void replace_assembly_instructions(const ProgramObject& object, AddressRange code) {
+  std::set<uint64_t> visited;
+  for (std::vector<uint64_t> pending = list_function_entries(object, code); !pending.empty();) {
+    const uint64_t address = pending.back();
+    pending.pop_back();
+    ZydisDecodedInstruction instruction;
+    if (find_unwindable_function(address) != 0 || !visited.insert(address).second ||
+        !decode_program_instruction(code, address, instruction)) {
+      continue;
+    }
+    replace_instruction(object, address, instruction);
+    const uint64_t next = address + instruction.length;
+    const auto& immediate = instruction.raw.imm[0];
+    if (immediate.is_relative != 0) pending.push_back(next + immediate.value.s);
+    if (instruction.meta.category != ZYDIS_CATEGORY_RET &&
+        instruction.meta.category != ZYDIS_CATEGORY_UNCOND_BR &&
+        instruction.mnemonic != ZYDIS_MNEMONIC_UD2 && instruction.mnemonic != ZYDIS_MNEMONIC_HLT) {
+      pending.push_back(next);
     }
   }
 }
@@ -129,8 +195,10 @@ void replace_machine_dependent_instructions() {
   replaced_instructions = new std::map<uint64_t, ReplacedInstruction>;
   for (const ProgramObject& object : list_program_objects()) {
     for (const AddressRange& code : object.list_segments(PF_X)) {
+      bool is_complete = true;
       for (const char* opcode : {"\x0f\xa2", "\x0f\xc7"})
-        replace_instructions(object, code, opcode);
+        is_complete &= replace_instructions(object, code, opcode);
+      if (!is_complete) replace_assembly_instructions(object, code);
     }
   }
 }

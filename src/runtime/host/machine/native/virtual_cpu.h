@@ -7,8 +7,8 @@
 
 namespace heddle::runtime {
 
-// Call once, before the program runs. Patches only functions that have unwind information: other
-// bytes of a code segment may be data.
+// Call once, before the program runs. Patches only functions that have unwind information or a
+// symbol: other bytes of a code segment may be data.
 void replace_machine_dependent_instructions();
 
 // The translator has copied the instruction at `address` to `copy_address`.

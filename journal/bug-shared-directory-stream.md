@@ -1,0 +1,7 @@
+# Unordered calls of readdir on one DIR passed (K8)
+
+- **Found by:** a lead of an independent tester.
+- **Symptom:** Two threads listed one stream without a lock, and without a finding.
+- **Cause:** Each call was a read of the stream, although it may overwrite the entry that another call has returned.
+- **Fix:** It is a write.
+- **Test:** tests/semantics/test_libc_races.py.

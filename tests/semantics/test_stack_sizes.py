@@ -1,0 +1,43 @@
+"""A thread that passes its requested stack size is refused, and one that stays within it is not."""
+
+import pytest
+
+from support.compiler import compile_text
+
+SOURCE = """#include <stdio.h>
+#include "test_threads.h"
+char* volatile escaped;
+__attribute__((noinline)) static void recurse_to_address(char* limit) {
+  if ((char*)__builtin_frame_address(0) > limit) recurse_to_address(limit);
+  escaped = limit;
+}
+__attribute__((noinline)) static void use_start_of_buffer(void) {
+  char buffer[1 << 20];
+  *(escaped = buffer) = 1;
+}
+static void* use_stack(void* mode) {
+  pthread_attr_t attributes;
+  void* limit;
+  size_t size;
+  pthread_getattr_np(pthread_self(), &attributes);
+  pthread_attr_getstack(&attributes, &limit, &size);
+  if (*(char*)mode == 'f') recurse_to_address((char*)limit + 1024);
+  if (*(char*)mode == 'r') recurse_to_address((char*)&size - (128 << 10));
+  if (*(char*)mode == 'b') use_start_of_buffer();
+  fclose(fopen("/tmp/file", "w"));
+  return NULL;
+}
+int main(int argc, char** argv) {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, 16 << 10);
+  pthread_t thread;
+  pthread_create(&thread, &attributes, use_stack, argv[1]);
+  join_thread(thread);
+}"""
+
+
+@pytest.mark.parametrize(("mode", "exit_code"), [("fitting", 0), ("recursion", 3), ("buffer", 3)])
+def test_requested_stack_size(client, mode, exit_code):
+    result = client.run_command("run", "--", compile_text(SOURCE), mode, exit_codes=(exit_code,))
+    assert ("a possible stack overflow" in result.stdout) == (exit_code == 3)
