@@ -1,5 +1,7 @@
 """Fixtures of the end-to-end tests."""
 
+import os
+
 import pytest
 
 from support.client import Client
@@ -11,6 +13,15 @@ LONGEST_TEST_FILES = ("test_programs.py", "test_scenarios.py", "test_cases.py")
 def pytest_collection_modifyitems(items):
     """Starts with the longest files, since one process runs all tests of a file."""
     items.sort(key=lambda item: item.path.name not in LONGEST_TEST_FILES)
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    """Fails a skipped test in CI, whose machine must meet every requirement."""
+    report = (yield).get_result()
+    if "CI" in os.environ and report.skipped and not hasattr(report, "wasxfail"):
+        report.outcome = "failed"
+        report.longrepr = f"CI is set, so no test may be skipped: {report.longrepr}"
 
 
 @pytest.fixture

@@ -59,6 +59,7 @@ def test_schedule_larger_than_cache_ends_no_process(client, tmp_path, monkeypatc
     assert causes - {"replay is faster"} == {"a schedule that does not fit into the cache"}
 
 
+@pytest.mark.usefixtures("unconditional_memoization")
 def test_finished_initializations_do_not_overflow_the_cache(client):
     binary = compile_program("fixtures/frequent_library_calls.cpp")
     program = client.explore_program(binary, options=["--jobs", 1]).get_program()

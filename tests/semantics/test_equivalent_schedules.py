@@ -72,7 +72,7 @@ def test_predictions_change_no_record(client, tmp_path, job_memory_mib, batch_in
     assert any(read_profile_column(tmp_path, "evictions")) == (filled_page_count != 0)
 
 
-@pytest.mark.usefixtures("job_memory_mib")
+@pytest.mark.usefixtures("job_memory_mib", "unconditional_memoization")
 @pytest.mark.parametrize(
     "check", ["structures", "heap", "x87_stack", "x87_flags", *FALLBACK_CAUSES_BY_OUTCOME]
 )

@@ -22,7 +22,7 @@ def test_fixed_seeds_keep_the_promises(tmp_path):
     assert len(run_simulator(tmp_path, 1, 200)) == 200
 
 
-def test_former_leader_does_not_truncate_retries_of_blocked_ranges(tmp_path):
+def test_formerly_failing_seeds_keep_the_promises(tmp_path):
     for seed in (1111, 3017, 6259, 7375, 7528, 8329, 8762):
         assert "passed" in run_simulator(tmp_path, seed, seed)[-1]
 
