@@ -97,6 +97,19 @@ def test_invalid_arguments(tmp_path, arguments, cause):
     assert cause in result.stderr
 
 
+def test_generator_expression_keeps_its_value(tmp_path):
+    value = "a\\tb \"c\" 'd'"
+    text = f"""{PROJECT_HEADER}add_executable(program main.c)
+        set_property(TARGET program PROPERTY PATTERN [=[{value}]=])
+        set(pattern "$<TARGET_PROPERTY:program,PATTERN>")
+        heddle_add_test(program ARGS "${{pattern}}" "$<0:x>" ENVIRONMENT "PATTERN=${{pattern}}")"""
+    result = configure_project(tmp_path, {"CMakeLists.txt": text, "main.c": ""})
+    assert (result.returncode, result.stderr) == (0, "")
+    for name in ("heddle.toml", "heddle-tests/program.toml"):
+        (program,) = tomllib.loads((tmp_path / "build" / name).read_text())["program"]
+        assert (program["command"][1:], program["env"]) == ([value, ""], {"PATTERN": value})
+
+
 def test_arguments_and_environment_keep_their_text(tmp_path):
     argument_lists = [[""], ["", "a;b", "[", "c;;", "\\", "]", 'd"\t\x1b', "é", "OFF", ""]]
     text = f"{PROJECT_HEADER}add_executable(program main.c)\n"
