@@ -16,7 +16,6 @@ namespace {
 
 using ValueHandler = std::function<void(const std::string&)>;
 
-// Calls `on_value` for each occurrence of the option, and adds its name to any Error.
 // Returns "--max-steps" for the suite file key "max_steps".
 std::string get_option_name(std::string_view key) {
   std::string name = fmt::format("--{}", key);
@@ -24,6 +23,7 @@ std::string get_option_name(std::string_view key) {
   return name;
 }
 
+// Calls `on_value` for each occurrence of the option, and adds its name to any Error.
 CLI::Option* add_value_option(CLI::App& app, const std::string& name, const std::string& type_name,
                               const std::string& description, const ValueHandler& on_value) {
   const CLI::callback_t handle_values = [name, on_value](const CLI::results_t& values) {
@@ -94,7 +94,7 @@ class CommandLineParser {
   heddle replay --prefix 7:2,11:1 -- ./queue_test
 
 Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or input;
-3 incomplete with no bug; 4 the cluster is unavailable or refused the request.)");
+3 incomplete with no bug; 4 the cluster or this machine is unavailable or refused the request.)");
   }
 
   Command parse_words(std::vector<std::string> words) {
