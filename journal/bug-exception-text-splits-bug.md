@@ -15,4 +15,9 @@ in the host's table.
 **Test.** `test_throw_site_is_the_location`; `test_google_test_exceptions_are_grouped_by_their_throw_sites`.
 
 **Partly undone.** The tester of this fix showed that a new error text at a known `throw` vanished from the report. That is worse than several bugs for
-one cause, so the text is part of the location again, and `test_schedule_dependent_exception_text_is_one_bug` is an expected failure.
+one cause, so the text is part of the location again.
+
+**Second fix.** No single schedule shows whether a text varies with the order or names another error, so the records keep the text. The verifier merges
+the groups of one throw site when it builds a result. The merged bug lists every further text with a prefix, and keeps every signature. It is `known` only if
+the baseline has all of its texts, and absent only if all are gone. The cost is that a new order of the same error makes the bug `new`.
+The tests are `test_schedule_dependent_exception_text_is_one_bug` and `test_further_exception_text_makes_a_bug_new`.

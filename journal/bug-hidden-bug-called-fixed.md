@@ -12,7 +12,3 @@ so the second took the first one's ID. The ID had the expression as written.
 The cost is more `unverified`.
 
 **Test.** `test_bug_that_another_one_hides_is_not_fixed`; `test_bug_stays_known_after_an_unrelated_change`.
-
-**Open.** An assertion is `fixed` if `-DNDEBUG` removes it while other code still calls `assert`. Requiring its expression in the new binary
-was considered and not built: a real fix that lets the compiler remove the check, as in `test_replaced_bug_is_new_and_removed_bug_is_fixed`,
-would never be `fixed`. The plugins would have to record `NDEBUG` per file. `test_assertion_that_one_file_compiles_out_is_not_fixed` is expected to fail.

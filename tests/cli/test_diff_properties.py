@@ -1,5 +1,6 @@
 """One change at a time: `diff` calls no present bug fixed, and no other bug known."""
 
+import itertools
 import json
 import random
 import subprocess
@@ -7,7 +8,7 @@ import subprocess
 import pytest
 
 from support.client import write_suite
-from support.compiler import compile_program, compile_text
+from support.compiler import COMPILERS, compile_program, compile_text
 from support.paths import BINARY_DIRECTORY
 
 SEED = 1
@@ -228,6 +229,29 @@ def test_bug_stays_known_in_another_checkout(client, tmp_path):
     assert classify_bugs(client, tmp_path, [pair]) == [{"known"}]
 
 
+def test_bug_in_a_copied_header_stays_known_in_another_checkout(client, tmp_path):
+    header = "#include <assert.h>\nstatic void use_size(int size) { assert(size > 0); }\n"
+    for name in ("library", "job-1", "job-2"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "queue.h").write_text(header)
+    library = tmp_path / "library/library.c"
+    library.write_text('#include "queue.h"\nvoid use_library(int size) { use_size(size); }')
+
+    def make_checkout_entry(name, function):
+        source = tmp_path / name / "test.c"
+        source.write_text(f"""#include "queue.h"
+            void use_library(int);
+            int main(void) {{ use_size(1), {function}(0); }}""")
+        return {"command": [compile_program(source, library, flags=["-O0"])]}
+
+    old_entries, new_entries = (
+        [make_checkout_entry(name, function) for function in ("use_size", "use_library")]
+        for name in ("job-1", "job-2")
+    )
+    classes = classify_bugs(client, tmp_path, itertools.product(old_entries, new_entries))
+    assert classes == [{"known"}, {"new", "unverified"}, {"new", "unverified"}, {"known"}]
+
+
 def test_other_silent_exit_code_is_not_known(client, tmp_path):
     def make_exit_entry(expression, padding="", flag="-O1"):
         source = f"{padding}int size, capacity;\nint main(void) {{ return {expression}; }}"
@@ -277,7 +301,8 @@ def make_edited_pair(source, *edit):
 
 def test_bug_that_another_one_hides_is_not_fixed(client, tmp_path):
     race = """#include "test_threads.h"
-        int balance;
+        int balance, fee;
+        static void clamp_amount(int* amount) { *amount %= 100; }
         static void clamp_balance(void) { balance %= 100; }
         static void add_interest(void) {
           /*call*/
@@ -310,17 +335,57 @@ def test_bug_that_another_one_hides_is_not_fixed(client, tmp_path):
         }"""
     pairs = [
         make_edited_pair(race, "/*call*/", "clamp_balance();"),
+        make_edited_pair(race, "/*call*/", "clamp_amount(&fee), clamp_amount(&balance);"),
         make_edited_pair(use_after_free, "/*call*/", "write_header();"),
         make_edited_pair(equal_lines, "count++", "", 1),
     ]
     assert classify_bugs(client, tmp_path, pairs) == [
         {"new", "unverified"},
         {"new", "unverified"},
+        {"new", "unverified"},
         {"known", "unverified"},
     ]
 
 
-@pytest.mark.xfail(reason="a run records only whether any of its code calls assert")
+def test_known_race_may_hide_another_if_it_has_several_variables(client, tmp_path):
+    source = """#include "test_threads.h"
+        int balance, fee;
+        atomic_int is_started;
+        static void reset_amount(int* amount) { *amount = 0; }
+        static void run_worker(void) {
+          is_started = 1;
+          fee = balance = 1;
+        }
+        int main(void) {
+          const pthread_t worker = start_thread(run_worker);
+          const int is_late = is_started;
+          reset_amount(&fee);
+          if (is_late) balance = 2;
+          pthread_join(worker, NULL);
+        }"""
+    edits = [
+        ("(&fee);", "(&fee), reset_amount(&balance);"),
+        ("(&fee);", "(is_late ? &balance : &fee);"),  # Each schedule has only one of the two.
+        ("if (is_late) balance = 2;", ""),
+    ]
+    pairs = [
+        [entry | {"max_switches": 1} for entry in make_edited_pair(source, *edit)] for edit in edits
+    ]
+    classes = classify_bugs(client, tmp_path, pairs)
+    assert "known" in classes[0] & classes[1]  # The ID for `fee` is the lower one.
+    assert [names - {"new", "known"} for names in classes] == [{"unverified"}] * 2 + [{"fixed"}]
+
+
+def test_race_on_two_variables_stays_known_in_another_order(client, tmp_path):
+    source = """#include "test_threads.h"
+        int fee, balance;
+        static void reset_amount(int* amount) { *amount = 0; }
+        static void run_worker(void) { reset_amount(&fee), reset_amount(&balance); }
+        int main(void) { RUN_THREADS(run_worker, run_worker); }"""
+    pair = make_edited_pair(source, "fee), reset_amount(&balance", "balance), reset_amount(&fee")
+    assert classify_bugs(client, tmp_path, [pair]) == [{"known"}]
+
+
 def test_assertion_that_one_file_compiles_out_is_not_fixed(client, tmp_path):
     library = compile_text(
         "#include <assert.h>\nvoid check_size(int size) { assert(size); }",
@@ -333,3 +398,38 @@ def test_assertion_that_one_file_compiles_out_is_not_fixed(client, tmp_path):
         for flag in ("-UNDEBUG", "-DNDEBUG")
     ]
     assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_only_a_change_of_ndebug_prevents_a_fix(client, tmp_path, compiler):
+    def make_mixed_entry(statement, flag="-UNDEBUG", prologue="", object_count=2):
+        objects = [
+            compile_text(
+                f"#include <assert.h>\nvoid check_{index}(int size) {{ assert(size); }}",
+                f"library_{index}.c",
+                flags=["-c", "-DNDEBUG" if index else "-UNDEBUG"],
+                output_name="library.o",
+            )
+            for index in range(object_count)
+        ]
+        source = f"""#include <stdlib.h>
+            {prologue}
+            #include <assert.h>
+            int size;
+            int main(void) {{
+              {statement}
+            }}"""
+        return {"command": [compile_text(source, compiler=compiler, flags=[*objects, flag])]}
+
+    check = "assert(size);"
+    own_check = "#ifndef NDEBUG\nif (!size) abort();\n#endif"
+    pairs = [
+        (make_mixed_entry(own_check), make_mixed_entry(own_check, "-DNDEBUG")),
+        (make_mixed_entry(check), make_mixed_entry(check, prologue="#define NDEBUG")),
+        (make_mixed_entry(check, "-DNDEBUG", "#undef NDEBUG"), make_mixed_entry(check, "-DNDEBUG")),
+        (
+            make_mixed_entry(check, object_count=4),
+            make_mixed_entry(f"size = 1;\n{check}", object_count=5),
+        ),
+    ]
+    assert classify_bugs(client, tmp_path, pairs) == [{"unverified"}] * 3 + [{"fixed"}]

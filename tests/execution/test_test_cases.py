@@ -1,5 +1,6 @@
 """A binary of GoogleTest, Catch2 or doctest becomes one program per test case."""
 
+import json
 import re
 from xml.etree import ElementTree
 
@@ -289,10 +290,64 @@ def test_google_test_exceptions_are_grouped_by_their_throw_sites(client):
     bugs = auto_run.get_program()["bugs"]
     locations = {tuple(re.findall(r"log.cpp:\d+", bug["location"])[:2]) for bug in bugs}
     assert locations == {("log.cpp:6", "log.cpp:10"), ("log.cpp:6", "log.cpp:7")}
-    assert len(bugs) > len(locations)  # No text hides another.
 
 
-@pytest.mark.xfail(reason="each text of an exception is a bug of its own")
 def test_schedule_dependent_exception_text_is_one_bug(client):
-    run = client.explore_program(compile_throwing_test(), options=["--bound=1"])
-    assert len(run.get_program()["bugs"]) == 2
+    binary = compile_throwing_test()
+    program = client.explore_program(binary, options=["--bound=1"]).get_program()
+    assert len(program["bugs"]) == 2
+    assert sum(bug["schedule_count"] for bug in program["bugs"]) == program["schedule_count"]
+    (bug,) = (bug for bug in program["bugs"] if "log.cpp:7" in bug["location"])
+    assert '"ee"' in bug["message"]
+    (prefix,) = re.findall(r'with prefix (\S+): .*"e"', bug["message"])
+    replay = client.run_command("replay", f"--prefix={prefix}", "--", binary, exit_codes=(1,))
+    assert 'description "e"' in replay.stdout
+
+
+def test_further_exception_text_makes_a_bug_new(client):
+    binary = compile_throwing_test()
+    run_ids = [
+        client.explore_program(binary, options=[f"--bound={bound}"]).run_id for bound in (0, 1)
+    ]
+
+    def classify_stored_error(*run_ids):
+        result = client.run_command("diff", "--format=json", *run_ids)
+        (program,) = json.loads(result.stdout)["programs"]
+        names = ("new", "known", "fixed", "unverified")
+        return [name for name in names for bug in program[name] if "log.cpp:7" in bug["location"]]
+
+    assert classify_stored_error(*run_ids) == ["new"]
+    assert classify_stored_error(*reversed(run_ids)) == ["known"]
+
+
+def test_source_line_in_an_exception_counts_by_its_text(client):
+    runner = compile_text(
+        """#include <gtest/gtest.h>
+        extern "C" void run_checks();
+        void throw_error(const std::string& text) { throw std::runtime_error(text); }
+        void raise_error(const std::string& text) { throw_error(text); }
+        extern "C" void fail_check(const char* file, int line) {
+          raise_error(file + (":" + std::to_string(line)));
+        }
+        TEST(Log, Append) { run_checks(); }""",
+        "runner.cpp",
+        flags=["-c", "-O0"],
+        output_name="runner.o",
+    )
+
+    def find_baseline_status(padding, size):
+        source = f"""{padding}void fail_check(const char*, int);
+            int size = {size};
+            void run_checks(void) {{
+              if (size < 1) fail_check(__FILE__, __LINE__);
+              if (size > 1) fail_check(__FILE__, __LINE__);
+            }}"""
+        binary = compile_text(
+            source, flags=["-O0", runner, "-lgtest_main", "-lgtest", "-lstdc++", "-lm"]
+        )
+        run = client.explore_program(binary, options=["--baseline=latest"])
+        (bug,) = run.get_program()["bugs"]
+        return bug["baseline_status"]
+
+    statuses = list(map(find_baseline_status, ["", "\n", "\n"], [0, 0, 2]))
+    assert statuses == [None, "known", "new"]

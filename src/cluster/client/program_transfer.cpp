@@ -77,7 +77,8 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
       const std::string manifest_id = compute_content_hash(manifest_bytes);
       run.programs.push_back({name, limits, manifest_id, manifest.settings,
                               manifest.uninstrumented_functions, is_skipped});
-      run.programs.back().configuration_id = compute_configuration_id(manifest);
+      run.programs.back().configuration_id =
+          compute_configuration_id(manifest, program.assertion_modes);
       run.programs.back().has_assertions = program.has_assertions;
       if (!manifest.undeclared_paths.empty()) {
         run.programs.back().program_id = compute_program_identity(manifest);

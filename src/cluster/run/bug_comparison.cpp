@@ -33,10 +33,39 @@ bool has_exact_signature(const BugGroup& bug) {
   return get_signature_part(bug, kSignatureLength + 1, 1).starts_with(kExactMark);
 }
 
+// Two failures are the same if they have one of their two keys in common.
+using ComparisonKeys = std::array<std::string, 2>;
+
+// Returns the hash and the alias of each signature of `bug`. Without an alias, they are equal.
+std::vector<ComparisonKeys> list_id_hashes(const BugGroup& bug) {
+  std::vector<ComparisonKeys> hashes;
+  for (size_t offset = 0; offset <= bug.signature.size();) {
+    const std::string signature =
+        bug.signature.substr(offset, bug.signature.find(kSignatureSeparator, offset) - offset);
+    hashes.push_back({signature.substr(0, kSignatureLength),
+                      signature.substr(signature.find(kAliasMark) + 1, kSignatureLength)});
+    offset += signature.size() + 1;
+  }
+  return hashes;
+}
+
+std::set<std::string> collect_id_hashes(const BugGroup& bug) {
+  std::set<std::string> hashes;
+  for (const ComparisonKeys& keys : list_id_hashes(bug)) hashes.insert(keys.begin(), keys.end());
+  return hashes;
+}
+
+bool has_any_id_hash(const BugGroup& bug, const std::set<std::string>& hashes) {
+  return std::ranges::any_of(collect_id_hashes(bug),
+                             [&](const std::string& hash) { return hashes.contains(hash); });
+}
+
+// Returns those of the example.
 std::vector<std::string_view> list_property_hashes(const BugGroup& bug) {
+  const size_t end = std::min(bug.signature.find_first_of({kAliasMark, kThrowSiteMark, kMixedMark}),
+                              bug.signature.size());
   std::vector<std::string_view> hashes;
-  for (size_t offset = kSignatureLength + 2; offset < bug.signature.size();
-       offset += kPropertyHashLength) {
+  for (size_t offset = kSignatureLength + 2; offset < end; offset += kPropertyHashLength) {
     hashes.push_back(get_signature_part(bug, offset, kPropertyHashLength));
   }
   return hashes;
@@ -72,14 +101,56 @@ std::vector<std::string> list_bug_ids(const std::vector<BugGroup>& bugs) {
   return ids;
 }
 
-// Returns what must be equal for `bug` to be known from another run.
-std::string make_comparison_key(const BugGroup& bug, const std::string& id, bool compares_ids) {
-  const std::string key = compares_ids ? id
-                                       : fmt::format("{}\n{}\n{}", get_outcome_name(bug.kind),
-                                                     bug.location, bug.message);
+// Returns the keys for each signature of `bug`.
+std::vector<ComparisonKeys> list_comparison_keys(const BugGroup& bug, const std::string& id,
+                                                 bool compares_ids) {
   const bool compares_output =
       compares_ids ? !has_exact_signature(bug) : bug.kind == Outcome::kExitCode;
-  return compares_output ? key + "\n" + bug.output : key;
+  const std::string output_hash = compares_output ? compute_content_hash(bug.output) : "";
+  if (!compares_ids) {
+    const std::string key = fmt::format("{}\n{}\n{}\n{}", get_outcome_name(bug.kind), bug.location,
+                                        bug.message, output_hash);
+    return {ComparisonKeys{key, key}};
+  }
+  const std::string suffix = id.substr(kSignatureLength) + "\n" + output_hash;
+  std::vector<ComparisonKeys> keys = list_id_hashes(bug);
+  for (ComparisonKeys& alternatives : keys) {
+    for (std::string& key : alternatives) key += suffix;
+  }
+  return keys;
+}
+
+// How many texts of an exception the other run must have.
+enum class RequiredTexts : uint8_t { kAll, kAny };
+
+std::vector<IdentifiedBug> match_bugs(const std::vector<BugGroup>& bugs,
+                                      const std::vector<BugGroup>& other_run_bugs,
+                                      RequiredTexts required_texts) {
+  const bool compares_ids = std::ranges::all_of(bugs, has_current_signature) &&
+                            std::ranges::all_of(other_run_bugs, has_current_signature);
+  const std::vector<std::string> other_ids = list_bug_ids(other_run_bugs);
+  std::set<std::string> other_keys;
+  for (size_t index = 0; index < other_run_bugs.size(); ++index) {
+    for (const ComparisonKeys& keys :
+         list_comparison_keys(other_run_bugs[index], other_ids[index], compares_ids)) {
+      other_keys.insert(keys.begin(), keys.end());
+    }
+  }
+  const auto is_in_other_run = [&](const ComparisonKeys& keys) {
+    return other_keys.contains(keys[0]) || other_keys.contains(keys[1]);
+  };
+  const std::vector<std::string> ids = list_bug_ids(bugs);
+  std::vector<IdentifiedBug> identified_bugs;
+  identified_bugs.reserve(bugs.size());
+  for (size_t index = 0; index < bugs.size(); ++index) {
+    const std::vector<ComparisonKeys> keys =
+        list_comparison_keys(bugs[index], ids[index], compares_ids);
+    identified_bugs.push_back({ids[index], &bugs[index],
+                               required_texts == RequiredTexts::kAll
+                                   ? std::ranges::all_of(keys, is_in_other_run)
+                                   : std::ranges::any_of(keys, is_in_other_run)});
+  }
+  return identified_bugs;
 }
 
 // Only the differences that are listed here are known to check at least as much.
@@ -140,25 +211,29 @@ bool may_end_before_old_bugs(const ProgramDifference& difference) {
           !always_ends_in_bug(*difference.old_program.result));
 }
 
-// Returns the first global variable that a race's message names, or an empty string.
+// Returns the global variable of all races of `bug`, or an empty string.
 std::string find_raced_variable(const BugGroup& bug) {
   static const std::regex kVariable(R"( bytes? \(([^+)]+))");
   std::smatch match;
-  const bool is_named =
-      bug.kind == Outcome::kDataRace && std::regex_search(bug.message, match, kVariable);
-  return is_named ? match.str(1) : "";
+  const bool is_named = bug.kind == Outcome::kDataRace && !bug.signature.ends_with(kMixedMark) &&
+                        std::regex_search(bug.message, match, kVariable);
+  // A suffix such as ".2" numbers the static variables of a file.
+  return is_named ? match.str(1).substr(0, match.str(1).find('.')) : "";
 }
 
 // A step reports only its first access to a byte, and a schedule only the first use after free
-// between two threads.
-bool may_follow_new_memory_bug(const ProgramDifference& difference, const BugGroup& bug) {
+// between two threads. A known bug may have gained such an access too.
+bool may_follow_other_memory_bug(const ProgramDifference& difference, const BugGroup& bug) {
+  if (bug.kind < Outcome::kDataRace) return false;
   const std::string variable = find_raced_variable(bug);
-  return bug.kind >= Outcome::kDataRace &&
-         std::ranges::any_of(difference.new_bugs, [&](const IdentifiedBug& other) {
-           const std::string other_variable = find_raced_variable(*other.group);
-           return other.group->kind >= Outcome::kDataRace &&
-                  (variable.empty() || other_variable.empty() || variable == other_variable);
-         });
+  const auto may_hide_bug = [&](const IdentifiedBug& other) {
+    const Outcome kind = other.group->kind;
+    if (other.is_in_other_run ? kind != bug.kind : kind < Outcome::kDataRace) return false;
+    const std::string other_variable = find_raced_variable(*other.group);
+    return variable.empty() || other_variable.empty() || variable == other_variable;
+  };
+  return std::ranges::any_of(difference.new_bugs, may_hide_bug) ||
+         std::ranges::any_of(difference.known_bugs, may_hide_bug);
 }
 
 // Returns whether the later run may have `bug` under another ID, or as a timing assumption.
@@ -175,7 +250,8 @@ bool may_be_reclassified(const ProgramDifference& difference, const BugGroup& bu
   // A timing assumption has the signature that it would have as a bug. A new one may also end the
   // schedules in which the bug would follow.
   const auto may_hide_bug = [&](const IdentifiedBug& assumption) {
-    return !assumption.is_in_other_run || assumption.group->signature == bug.signature;
+    return !assumption.is_in_other_run ||
+           has_any_id_hash(bug, collect_id_hashes(*assumption.group));
   };
   return std::ranges::any_of(difference.new_bugs, may_be_same_bug) ||
          std::ranges::any_of(difference.known_bugs, has_equal_lines) ||
@@ -187,7 +263,7 @@ bool may_be_reclassified(const ProgramDifference& difference, const BugGroup& bu
 bool proves_fix(const ProgramDifference& difference, const BugGroup& bug) {
   const ProgramResult* result = difference.new_program.result;
   if (result == nullptr || !checks_as_much(difference, bug) ||
-      may_end_before_old_bugs(difference) || may_follow_new_memory_bug(difference, bug) ||
+      may_end_before_old_bugs(difference) || may_follow_other_memory_bug(difference, bug) ||
       may_be_reclassified(difference, bug)) {
     return false;
   }
@@ -217,7 +293,7 @@ void classify_bugs(ProgramDifference& difference) {
   for (const IdentifiedBug& bug : identify_bugs(current_bugs, old_bugs)) {
     (bug.is_in_other_run ? difference.known_bugs : difference.new_bugs).push_back(bug);
   }
-  for (const IdentifiedBug& bug : identify_bugs(old_bugs, current_bugs)) {
+  for (const IdentifiedBug& bug : match_bugs(old_bugs, current_bugs, RequiredTexts::kAny)) {
     if (bug.is_in_other_run) continue;
     (proves_fix(difference, *bug.group) ? difference.fixed_bugs : difference.unverified_bugs)
         .push_back(bug);
@@ -226,17 +302,19 @@ void classify_bugs(ProgramDifference& difference) {
 
 // The name of a test case may have its index, so an inserted case gives that name to another one.
 void unverify_moved_bugs(std::vector<ProgramDifference>& differences) {
-  const auto make_key = [](const ProgramDifference& difference, const IdentifiedBug& bug) {
-    return std::pair(difference.name.substr(0, difference.name.find('/')), bug.group->signature);
+  const auto get_binary_name = [](const ProgramDifference& difference) {
+    return difference.name.substr(0, difference.name.find('/'));
   };
-  std::set<std::pair<std::string, std::string>> new_keys;
+  std::map<std::string, std::set<std::string>> new_hashes_by_binary;
   for (const ProgramDifference& difference : differences) {
-    for (const IdentifiedBug& bug : difference.new_bugs) new_keys.insert(make_key(difference, bug));
+    for (const IdentifiedBug& bug : difference.new_bugs) {
+      new_hashes_by_binary[get_binary_name(difference)].merge(collect_id_hashes(*bug.group));
+    }
   }
   for (ProgramDifference& difference : differences) {
+    const std::set<std::string>& new_hashes = new_hashes_by_binary[get_binary_name(difference)];
     for (const IdentifiedBug& bug : std::exchange(difference.fixed_bugs, {})) {
-      (new_keys.contains(make_key(difference, bug)) ? difference.unverified_bugs
-                                                    : difference.fixed_bugs)
+      (has_any_id_hash(*bug.group, new_hashes) ? difference.unverified_bugs : difference.fixed_bugs)
           .push_back(bug);
     }
   }
@@ -246,22 +324,7 @@ void unverify_moved_bugs(std::vector<ProgramDifference>& differences) {
 
 std::vector<IdentifiedBug> identify_bugs(const std::vector<BugGroup>& bugs,
                                          const std::vector<BugGroup>& other_run_bugs) {
-  const bool compares_ids = std::ranges::all_of(bugs, has_current_signature) &&
-                            std::ranges::all_of(other_run_bugs, has_current_signature);
-  const std::vector<std::string> other_ids = list_bug_ids(other_run_bugs);
-  std::set<std::string> other_keys;
-  for (size_t index = 0; index < other_run_bugs.size(); ++index) {
-    other_keys.insert(make_comparison_key(other_run_bugs[index], other_ids[index], compares_ids));
-  }
-  const std::vector<std::string> ids = list_bug_ids(bugs);
-  std::vector<IdentifiedBug> identified_bugs;
-  identified_bugs.reserve(bugs.size());
-  for (size_t index = 0; index < bugs.size(); ++index) {
-    identified_bugs.push_back(
-        {ids[index], &bugs[index],
-         other_keys.contains(make_comparison_key(bugs[index], ids[index], compares_ids))});
-  }
-  return identified_bugs;
+  return match_bugs(bugs, other_run_bugs, RequiredTexts::kAll);
 }
 
 bool is_output_compared(const BugGroup& bug) {

@@ -11,3 +11,19 @@
 #pragma redefine_extname memset_explicit __tsan_memset
 #endif
 #endif
+
+/* Records each state that NDEBUG has in this translation unit, for
+   execution/program/assertion_modes.h. Each inclusion of <assert.h> includes this file again. */
+#ifndef __ASSEMBLER__
+#define __HEDDLE_QUOTE(text) #text
+#define __HEDDLE_RECORD_ASSERTION_MODE(mode, path)                              \
+  __asm__(".pushsection .heddle_assertion_modes,\"\",@progbits\n.ascii \"" mode \
+          "\"\n.string " __HEDDLE_QUOTE(path) "\n.popsection")
+#if defined(NDEBUG) && !defined(__HEDDLE_RECORDED_DISABLED_ASSERTIONS)
+#define __HEDDLE_RECORDED_DISABLED_ASSERTIONS
+__HEDDLE_RECORD_ASSERTION_MODE("-", __BASE_FILE__);
+#elif !defined(NDEBUG) && !defined(__HEDDLE_RECORDED_ENABLED_ASSERTIONS)
+#define __HEDDLE_RECORDED_ENABLED_ASSERTIONS
+__HEDDLE_RECORD_ASSERTION_MODE("+", __BASE_FILE__);
+#endif
+#endif

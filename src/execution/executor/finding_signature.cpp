@@ -24,6 +24,9 @@ struct FrameIdentity {
   std::string function;
   std::string line;       // Tells equal lines apart.
   std::string line_hash;  // Empty if the text of the line is unknown.
+  // Both are empty unless other files of the same name have that line.
+  std::string directory;
+  std::string duplicate_directories;
 };
 
 FrameIdentity identify_frame(const Frame& frame, Symbolizer& symbolizer) {
@@ -36,15 +39,18 @@ FrameIdentity identify_frame(const Frame& frame, Symbolizer& symbolizer) {
   const bool has_name =
       !frame.qualified_name.empty() && frame.qualified_name.find("operator()") == std::string::npos;
   // A directory's name may be that of the checkout, so it counts only where the text is ambiguous.
-  const std::string directory = symbolizer.get_source_files().has_duplicate_line(*file, frame.line)
-                                    ? file->directory_prefix
-                                    : "";
+  std::string duplicates;
+  for (const std::string& directory :
+       symbolizer.get_source_files().list_duplicate_directories(*file, frame.line)) {
+    duplicates += directory + "\n";
+  }
   return {has_name
               ? fmt::format("{} {}", frame.qualified_name, file->get_line_hash(frame.function_line))
               : std::string(file->identify_definition(frame.line)),
-          directory + file->path.filename().string() + ":" +
+          file->path.filename().string() + ":" +
               file->identify_line(frame.line, has_name ? frame.function_line : 0),
-          std::string(file->get_line_hash(frame.line))};
+          std::string(file->get_line_hash(frame.line)),
+          duplicates.empty() ? "" : file->directory_prefix, duplicates};
 }
 
 // Returns the asserted expression and the global variables. Other messages hold values, which
@@ -64,13 +70,33 @@ std::string identify_subject(const runtime_api::RawFinding& raw, Symbolizer& sym
   return fmt::format("{}", fmt::join(parts, ","));
 }
 
+// Replaces each source line in `text`, such as "/src/log.cpp:40", by its identity, and removes the
+// directories of other source files.
+std::string identify_exception_text(const std::string& text, Symbolizer& symbolizer) {
+  static const std::regex kSourceLine(
+      R"(([\w#./+@~-]{1,400}\.(?:c|cc|cpp|cxx|h|hh|hpp|hxx))\b(?:[:(](\d{1,9}))?)");
+  std::string result;
+  auto rest = text.begin();
+  for (std::sregex_iterator match(text.begin(), text.end(), kSourceLine), end; match != end;
+       ++match) {
+    const Frame frame{.file = match->str(1), .line = std::stoi("0" + match->str(2))};
+    const FrameIdentity identity = identify_frame(frame, symbolizer);
+    result +=
+        fmt::format("{}{} {} {}", match->prefix().str(),
+                    frame.file.substr(frame.file.rfind('/') + 1), identity.function, identity.line);
+    rest = (*match)[0].second;
+  }
+  return result.append(rest, text.end());
+}
+
 }  // namespace
 
 std::string compute_finding_signature(const runtime_api::RawFinding& raw,
                                       const FindingLocation& location, Symbolizer& symbolizer) {
-  const std::string subject =
-      remove_generated_names(identify_subject(raw, symbolizer)) + location.exception_message;
+  const std::string subject = remove_generated_names(identify_subject(raw, symbolizer)) +
+                              identify_exception_text(location.exception_message, symbolizer);
   std::multiset<std::string> lines;
+  std::multiset<std::string> alias_lines;
   std::set<std::string> property_hashes;
   const auto add_property = [&](const std::string& text) {
     property_hashes.insert(compute_content_hash(text).substr(0, kPropertyHashLength));
@@ -78,17 +104,28 @@ std::string compute_finding_signature(const runtime_api::RawFinding& raw,
   bool is_exact = !location.frames.empty();
   for (const Frame& frame : location.frames) {
     const FrameIdentity identity = identify_frame(frame, symbolizer);
-    lines.insert(remove_generated_names(identity.function) + " " + identity.line);
+    const std::string function = remove_generated_names(identity.function);
+    lines.insert(fmt::format("{} {}{}", function, identity.directory, identity.line));
+    alias_lines.insert(
+        fmt::format("{} {}{}", function, identity.duplicate_directories, identity.line));
     is_exact &= !identity.line_hash.empty();
     add_property(identity.line_hash);
-    add_property(remove_generated_names(identity.function) + " " + subject);
+    add_property(fmt::format("{} {}", function, subject));
   }
+  const bool has_alias = alias_lines != lines;
   if (location.frames.empty()) lines.insert(remove_line_numbers(location.text));
-  const std::string hash = compute_content_hash(
-      fmt::format("{}\n{}\n{}\n{}", get_outcome_name(raw.kind), fmt::join(lines, ","), subject,
-                  is_exact ? "" : symbolizer.get_code_hash()));
-  return fmt::format("{}{}{}{}", hash.substr(0, kSignatureLength), kSignatureVersion,
-                     is_exact ? kExactMark : kInexactMark, fmt::join(property_hashes, ""));
+  const auto hash_lines = [&](const std::multiset<std::string>& texts) {
+    return compute_content_hash(fmt::format("{}\n{}\n{}\n{}", get_outcome_name(raw.kind),
+                                            fmt::join(texts, ","), subject,
+                                            is_exact ? "" : symbolizer.get_code_hash()))
+        .substr(0, kSignatureLength);
+  };
+  std::string signature =
+      fmt::format("{}{}{}{}", hash_lines(lines), kSignatureVersion,
+                  is_exact ? kExactMark : kInexactMark, fmt::join(property_hashes, ""));
+  if (has_alias) signature += kAliasMark + hash_lines(alias_lines);
+  if (!location.exception_message.empty()) signature += kThrowSiteMark;
+  return signature;
 }
 
 }  // namespace heddle

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/error.h"
@@ -13,6 +14,7 @@
 #include "execution/program/suppressions.h"
 #include "runtime_api/wire.h"
 #include "search/schedule/outcome.h"
+#include "search/schedule/signature.h"
 
 namespace heddle {
 namespace {
@@ -262,7 +264,7 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
     record.restricted_loops = locate_loops(result.restricted_loops);
   }
   std::set<std::string> premature_free_keys;
-  std::set<std::pair<Outcome, std::string>> bug_keys;
+  std::map<std::pair<Outcome, std::string>, size_t> indexes_by_bug;
   const auto is_consequence = [&](const runtime_api::RawFinding& raw) {
     const std::optional<std::string> key = make_premature_free_key(raw);
     return key && !premature_free_keys.insert(*key).second;
@@ -271,9 +273,14 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
     const ResolvedFinding& resolved = resolve_finding(raw);
     if (!resolved.suppression.empty()) {
       matched_rules.insert(resolved.suppression);
-    } else if (!is_consequence(raw) &&
-               bug_keys.emplace(resolved.finding.kind, resolved.finding.location).second) {
-      record.findings.push_back(resolved.finding);
+    } else if (!is_consequence(raw)) {
+      const Finding& finding = resolved.finding;
+      const auto [entry, is_new] =
+          indexes_by_bug.try_emplace({finding.kind, finding.location}, record.findings.size());
+      if (is_new) record.findings.push_back(finding);
+      if (finding.kind == Outcome::kDataRace) {
+        merge_race_signature(record.findings[entry->second].signature, finding.signature);
+      }
     }
   }
   record.matched_suppressions.assign(matched_rules.begin(), matched_rules.end());

@@ -147,7 +147,7 @@ std::string compute_program_identity(Manifest manifest) {
   return compute_content_hash(encode_manifest(manifest));
 }
 
-std::string compute_configuration_id(const Manifest& manifest) {
+std::string compute_configuration_id(const Manifest& manifest, const std::string& assertion_modes) {
   constexpr size_t kIdLength = 12;
   // The ID is compared only between runs of equal rules.
   Manifest configuration{.input_files = manifest.input_files,
@@ -155,7 +155,8 @@ std::string compute_configuration_id(const Manifest& manifest) {
                          .environment = manifest.environment,
                          .monitored_code = manifest.monitored_code};
   for (MonitoredCode& code : configuration.monitored_code) code.boundaries.clear();
-  return compute_content_hash(encode_manifest(configuration)).substr(0, kIdLength);
+  return compute_content_hash(encode_manifest(configuration) + assertion_modes)
+      .substr(0, kIdLength);
 }
 
 std::vector<std::string> list_file_hashes(const Manifest& manifest) {

@@ -69,8 +69,9 @@ Manifest decode_manifest(std::string_view bytes);
 std::string compute_program_identity(Manifest manifest);
 
 // Returns a short hash of what decides how much of the program's code runs and is checked, apart
-// from the settings: the arguments, the environment, the input files and the monitored code.
-std::string compute_configuration_id(const Manifest& manifest);
+// from the settings: the arguments, the environment, the input files, the monitored code and
+// Program::assertion_modes.
+std::string compute_configuration_id(const Manifest& manifest, const std::string& assertion_modes);
 
 // Returns the distinct hashes of the executable, the libraries and the input files.
 std::vector<std::string> list_file_hashes(const Manifest& manifest);

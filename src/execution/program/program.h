@@ -26,7 +26,9 @@ struct ProgramSource {
 struct Program {
   Manifest manifest;
   std::map<std::string, std::filesystem::path> paths_by_hash;
-  bool has_assertions = false;  // Whether a binary calls assert. It is set only for a submission.
+  // These are set only for a submission.
+  bool has_assertions = false;  // Whether a binary calls assert.
+  std::string assertion_modes;  // Changes if a translation unit gains or loses NDEBUG.
 };
 
 // Resolves, checks and hashes the files of `source`. Throws kInvalidInput, with the cause and the

@@ -98,16 +98,18 @@ const SourceFile* SourceFiles::find_file(const std::filesystem::path& path) cons
   });
 }
 
-bool SourceFiles::has_duplicate_line(const SourceFile& file, int line) const {
+std::set<std::string> SourceFiles::list_duplicate_directories(const SourceFile& file,
+                                                              int line) const {
+  std::set<std::string> directories;
   for (const SourceFile& other : files_by_name_.at(file.path.filename())) {
     for (int number = 1; &other != &file && !other.get_line_hash(number).empty(); ++number) {
       if (other.get_line_hash(number) == file.get_line_hash(line) &&
           other.identify_definition(number) == file.identify_definition(line)) {
-        return true;
+        directories.insert(other.directory_prefix);
       }
     }
   }
-  return false;
+  return directories;
 }
 
 std::string SourceFiles::compute_source_hash() const {

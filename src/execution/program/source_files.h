@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,8 +31,9 @@ class SourceFiles {
   void add_section(std::string_view section);
   // Returns the file that has the name and the most trailing directories of `path`, or null.
   const SourceFile* find_file(const std::filesystem::path& path) const;
-  // Whether another file with the name of `file` has the text of `line` in an equal definition.
-  bool has_duplicate_line(const SourceFile& file, int line) const;
+  // Returns the directory prefix of each other file with the name of `file` that has the text of
+  // `line` in an equal definition.
+  std::set<std::string> list_duplicate_directories(const SourceFile& file, int line) const;
   // Returns a hash of all lines that have code, or an empty string if their text is unknown.
   std::string compute_source_hash() const;
 

@@ -2,15 +2,13 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <functional>
 
 #include "base/parallel.h"
 #include "base/subprocess.h"
 #include "base/text.h"
 #include "execution/executor/test_cases.h"
-#include "execution/program/elf_file.h"
-#include "execution/program/shared_libraries.h"
+#include "execution/program/assertion_modes.h"
 
 namespace heddle {
 namespace {
@@ -30,12 +28,6 @@ ScheduleSettings make_schedule_settings(const ProgramOptions& options) {
   return settings;
 }
 
-bool calls_assert(const Program& program, const ProgramFile& binary) {
-  return !is_system_library(binary.name) &&
-         std::ranges::count(ElfFile(program.paths_by_hash.at(binary.hash)).get_imported_names(),
-                            "__assert_fail") > 0;
-}
-
 Program load_entry(const SuiteProgram& entry) {
   const ProgramOptions& options = entry.options;
   Program program = load_program({.base_directory = entry.base_directory,
@@ -46,9 +38,7 @@ Program load_entry(const SuiteProgram& entry) {
                                   .suppressions_file = options.suppressions.value(),
                                   .allow_uninstrumented = options.allow_uninstrumented,
                                   .inherits_standard_input = entry.location.empty()});
-  program.has_assertions = calls_assert(program, program.manifest.executable) ||
-                           std::ranges::any_of(program.manifest.libraries,
-                                               std::bind_front(calls_assert, std::cref(program)));
+  read_assertion_modes(program);
   return program;
 }
 

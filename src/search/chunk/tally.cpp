@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <set>
 #include <tuple>
+#include <utility>
 
 #include "search/chunk/span_codec.h"
 #include "search/schedule/binary_codec.h"
+#include "search/schedule/signature.h"
 
 namespace heddle {
 namespace {
@@ -29,13 +31,16 @@ BugGroup& get_bug_group(Tally& tally, Outcome kind, const std::string& location)
 // `finding` is a Finding or a BugGroup. Returns whether a real example was replaced.
 bool improve_example(BugGroup& group, uint32_t preemption_count, const Prefix& prefix,
                      uint64_t fingerprint, const auto& finding) {
+  const bool is_race = group.kind == Outcome::kDataRace;
   if (std::tie(preemption_count, prefix) >= std::tie(group.preemption_count, group.prefix)) {
+    if (is_race) merge_race_signature(group.signature, finding.signature);
     return false;
   }
   group.prefix = prefix;
   group.fingerprint = fingerprint;
   group.message = finding.message;
-  group.signature = finding.signature;
+  const std::string previous_signature = std::exchange(group.signature, finding.signature);
+  if (is_race) merge_race_signature(group.signature, previous_signature);
   return std::exchange(group.preemption_count, preemption_count) != UINT32_MAX;
 }
 

@@ -11,11 +11,31 @@ namespace heddle {
 // - One character for the version. Hashes of different versions are not comparable.
 // - kExactMark if the text of source lines identifies the failure, else kInexactMark.
 // - The hashes of single properties, of which an edit that changes the ID usually keeps one.
+// - If the hash covers a directory's name: kAliasMark, and a hash that has the directories of the
+//   file's other copies in its place. Renaming one directory changes only one of the two.
+// - kThrowSiteMark if the location is a throw site, ": " and the exception's text.
+// - kMixedMark if the races of one location differ in their signatures, as in their variables.
+// A result joins the signatures of one throw site with kSignatureSeparator, the example's first.
 inline constexpr size_t kSignatureLength = 12;
 inline constexpr char kSignatureVersion = '3';
 inline constexpr char kExactMark = '=';
 inline constexpr char kInexactMark = '~';
 inline constexpr size_t kPropertyHashLength = 4;
+inline constexpr char kAliasMark = '@';
+inline constexpr char kThrowSiteMark = '!';
+inline constexpr char kSignatureSeparator = ' ';
+inline constexpr char kMixedMark = '*';
+
+// Updates `signature`, that of a data race, to stand also for `other` of the same location. The
+// result does not depend on the order of the races, which an unrelated edit may change.
+inline void merge_race_signature(std::string& signature, const std::string& other) {
+  if (signature.size() <= kSignatureLength || signature[kSignatureLength] != kSignatureVersion ||
+      other.empty() || other == signature) {
+    return;
+  }
+  signature = std::min(signature, other);
+  if (!signature.ends_with(kMixedMark)) signature += kMixedMark;
+}
 
 // Turns "log2.h:88, log2.c:4" into "log2.h:, log2.c:".
 inline std::string remove_line_numbers(std::string location) {

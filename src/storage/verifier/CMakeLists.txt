@@ -1,6 +1,6 @@
 # The part that does no I/O.
 heddle_add_component(audit
-  SOURCES chunk_set.cpp listing_writer.cpp record_merger.cpp tree_auditor.cpp
+  SOURCES chunk_set.cpp exception_groups.cpp listing_writer.cpp record_merger.cpp tree_auditor.cpp
   LIBRARIES heddle_chunk)
 
 heddle_add_component(verifier

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/verifier/bug_outputs.h"
+#include "storage/verifier/exception_groups.h"
 
 namespace heddle {
 
@@ -372,6 +373,8 @@ ProgramResult ProgramCoverage::make_result(ProgramResult counts, Tally tally) co
     (group.kind == Outcome::kTimingAssumption ? result.timing_assumptions : result.bugs)
         .push_back(std::move(group));
   }
+  merge_exception_groups(result.bugs);
+  merge_exception_groups(result.timing_assumptions);
   for (const auto& [location, count] : tally.restricted_loop_counts) {
     result.restricted_loops.push_back(location);
   }

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "search/chunk/bug_group.h"
+
+namespace heddle {
+
+// An exception's text may depend on the schedule, so the `groups` that differ only in that text
+// become one. A text may also be all that tells two errors apart, so the merged group keeps each
+// signature, and its message lists each further text with a prefix. `groups` must be ordered by
+// kind and location.
+void merge_exception_groups(std::vector<BugGroup>& groups);
+
+}  // namespace heddle
