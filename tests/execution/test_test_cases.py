@@ -242,7 +242,8 @@ int main(int count, char** arguments) {
   for (int index = 2; index < count; ++index) {
     const char* argument = arguments[index];
     if (!strcmp(argument, "--list-test-names-only"))
-      return printf("Unrecognised token: %s\n", argument);
+      return fprintf(stderr, "Unrecognised token: %s\n", argument);
+    if (!strcmp(argument, "--out=list.txt")) freopen("list.txt", "w", stdout);
     is_listing |= !strcmp(argument, "--list-tests");
     allows_no_tests |= !strcmp(argument, "--allow-running-no-tests");
     if (argument[0] != '-' && strcmp(argument, "quiet")) filter = argument;
@@ -260,6 +261,12 @@ def test_catch2_version_3_with_a_silent_reporter_and_an_own_argument(client):
     run = client.explore_program(binary, "host1,host2", options=["--catch2"])
     assert [program["skipped"] for program in run.report["programs"]] == [False, True]
     assert list_locations_by_case(run) == {"push": [], "slow": []}
+
+
+def test_refusal_names_the_catch2_options_that_prevent_a_listing(client):
+    command = (compile_text(CATCH2_VERSION_3), "host1,host2", "--out=list.txt")
+    result = client.run_command("run", "--catch2", "--", *command, exit_codes=(2,))
+    assert "-o (--out)" in result.stderr
 
 
 def compile_throwing_test():

@@ -314,7 +314,12 @@ std::vector<TestCaseProgram> split_catch2_cases(const Program& program) {
   }
   const std::string empty_listing =
       read_listing(restrict_catch2_filter(program, {kUnusedCaseName}), list_arguments);
-  if (listing == empty_listing) return {};
+  if (listing == empty_listing) {
+    if (!is_version_3) return {};
+    reject_binary(program,
+                  "lists no enabled test case, or has an option that prevents the listing, such as "
+                  "-o (--out) or -v (--verbosity)");
+  }
   Program base = remove_catch2_filter_warnings(program);
   if (is_version_3) base.manifest.arguments.emplace_back(kCatch2NoTestsOption);
   std::vector<TestCaseProgram> cases;
