@@ -141,6 +141,15 @@ def disk_directory(tmp_path):
         yield directory
 
 
+@pytest.fixture
+def old_store_disk(runs, store_directory, tmp_path):
+    """A small file system with the store of `runs`, as an earlier release would have left it."""
+    (store_directory / "SYNCED").unlink()
+    original = store_directory.parent.rename(tmp_path / "original")
+    with mount_file_system(store_directory.parent, 256) as directory:
+        yield shutil.copytree(original, directory, dirs_exist_ok=True)
+
+
 def test_full_disk_ends_the_run_and_deletion_frees_space(
     disk_directory, client, counter_program, tmp_path
 ):
@@ -229,6 +238,60 @@ def test_deletion_of_the_oldest_run_frees_space_if_level_0_exceeds_it(
         for run in stored_runs[1:]:
             assert client.read_report("report", run.run_id).report == run.report
             client.run_command("export", run.run_id, tmp_path / run.run_id, exit_codes=(0,))
+
+
+@pytest.mark.parametrize(
+    "kept_mib",
+    [0, pytest.param(6, marks=pytest.mark.xfail(reason="RocksDB changes no table file in place"))],
+)
+def test_deletion_frees_space_in_a_table_that_exceeds_the_free_space(
+    client, counter_program, tmp_path, kept_mib
+):
+    (tmp_path / "kept").write_bytes(random.Random(1).randbytes(kept_mib << 20))
+    (tmp_path / "deleted").write_bytes(random.Random(2).randbytes((10 - kept_mib) << 20))
+    stored_runs = []
+    for files in (["kept", "deleted"], ["kept"]):
+        program = {"name": "large", "command": [counter_program, 1, 1], "files": files}
+        stored_runs.append(client.explore_suite(write_suite(tmp_path / "suite.toml", [program])))
+    original = (tmp_path / "data/storage").rename(tmp_path / "original")
+    with mount_file_system(tmp_path / "data/storage", 40) as disk:
+        shutil.copytree(original, disk, dirs_exist_ok=True)
+        fill_file_system(disk)
+        used_bytes = shutil.disk_usage(disk).used
+        client.run_command("delete", stored_runs[0].run_id, exit_codes=(0,))
+        assert client.read_report("report", stored_runs[1].run_id).report == stored_runs[1].report
+        assert used_bytes - shutil.disk_usage(disk).used > 3 << 20
+
+
+@pytest.mark.parametrize(
+    ("damage_store", "intact_count"),
+    [(damage_manifest_length, 3), (damage_log_record, 2), (remove_log, 2)],
+)
+def test_lost_writes_of_an_earlier_release_are_reported_on_a_full_disk(
+    old_store_disk, client, runs, store_directory, damage_store, intact_count
+):
+    damage_store(store_directory)
+    files = read_files(store_directory)
+    fill_file_system(old_store_disk)
+    assert "the store was damaged" in client.run_command("list", exit_codes=(0,)).stderr
+    kept_files = read_files(store_directory) | read_files(
+        store_directory.with_name("store.salvaged")
+    )
+    assert all(kept_files[name] == files[name] for name in files if name.endswith((".log", ".sst")))
+
+    (old_store_disk / "filler").unlink()
+    for run in runs[:intact_count]:
+        assert client.read_report("report", run.run_id).report == run.report
+
+
+def test_torn_write_of_an_earlier_release_blocks_no_deletion(
+    old_store_disk, client, runs, store_directory
+):
+    for path in (*store_directory.glob("*.log"), *store_directory.glob("MANIFEST-*")):
+        path.write_bytes(path.read_bytes() + b"abc")
+    fill_file_system(old_store_disk, 2 * shutil.disk_usage(old_store_disk).used)
+    client.run_command("delete", runs[0].run_id, exit_codes=(0,))
+    assert client.read_report("report", runs[2].run_id).report == runs[2].report
 
 
 def test_salvage_is_repeated_after_a_full_disk(disk_directory, client, runs, store_directory):

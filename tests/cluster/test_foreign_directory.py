@@ -2,6 +2,9 @@
 
 import shutil
 
+import pytest
+
+from compatibility.test_stored_runs import load_fixture, restore_store
 from support.client import run_heddle
 from support.local_cluster import start_cluster
 
@@ -21,6 +24,29 @@ def test_directory_of_another_cluster_is_refused(tmp_path):
         shutil.copytree(tmp_path / "other/storage-0/data", data_directory)
         result = run_heddle("cluster", "up", cluster.directory, exit_codes=(4,))
         assert "belongs to another cluster" in result.stderr
+
+
+IS_RESTORE = pytest.mark.xfail(reason="a majority of unmarked directories looks like a restore")
+
+
+@pytest.mark.parametrize("foreign_count", [1, pytest.param(2, marks=IS_RESTORE)])
+def test_unmarked_directory_of_another_cluster_is_refused(tmp_path, foreign_count):
+    with start_cluster(tmp_path, "--workers=0", "--coordinators=1") as cluster:
+        cluster.stop_nodes()
+        directories = [tmp_path / f"storage-{index}/data" for index in range(foreign_count)]
+        for directory, lines in zip(
+            directories, load_fixture("c361bf4_cluster")["stores"], strict=False
+        ):
+            shutil.rmtree(directory)
+            restore_store(lines, directory)
+        result = run_heddle("cluster", "up", cluster.directory, exit_codes=(4,))
+        assert "belongs to another cluster" in result.stderr
+
+        for directory in directories:
+            assert not list(directory.glob("cluster-*"))
+            shutil.rmtree(directory)
+        cluster.start_nodes()
+        assert [node["object_count"] for node in cluster.get_status()["storage_nodes"]] == [0] * 3
 
 
 def test_bundles_of_storage_nodes_have_the_cluster_id(tmp_path):

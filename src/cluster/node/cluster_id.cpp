@@ -18,6 +18,26 @@ std::filesystem::path get_cluster_id_path(const ClusterConfig& config) {
   return config.certificate_directory / "cluster_id";
 }
 
+// Returns "" if the cluster has no ID.
+std::string read_cluster_mark(const ClusterConfig& config) {
+  const std::filesystem::path id_path = get_cluster_id_path(config);
+  if (!std::filesystem::exists(id_path)) return "";
+  return kClusterMarkPrefix + read_file(id_path).substr(0, kClusterIdLength);
+}
+
+Error make_foreign_directory_error(const ClusterConfig& config,
+                                   const std::filesystem::path& data_directory,
+                                   const std::string& evidence) {
+  return {
+      ErrorCode::kInvalidInput,
+      fmt::format(
+          "{0} belongs to another cluster, since {1}; start the node on its own directory or an "
+          "empty one; to merge these runs into this cluster permanently, remove {0}/{2}* and "
+          "create the empty file {0}/{2}ID, with the ID that `heddle cluster init` writes to {3}",
+          data_directory.string(), evidence, kClusterMarkPrefix,
+          get_cluster_id_path(config).string())};
+}
+
 }  // namespace
 
 void create_cluster_id(const ClusterConfig& config) {
@@ -31,25 +51,26 @@ void export_cluster_id(const ClusterConfig& config, const ClusterConfig& bundle)
   write_file_atomically(get_cluster_id_path(bundle), read_file(get_cluster_id_path(config)));
 }
 
-void claim_data_directory(const ClusterConfig& config,
-                          const std::filesystem::path& data_directory) {
-  const std::filesystem::path id_path = get_cluster_id_path(config);
-  const std::string mark = std::filesystem::exists(id_path)
-                               ? kClusterMarkPrefix + read_file(id_path).substr(0, kClusterIdLength)
-                               : "";
+bool check_cluster_mark(const ClusterConfig& config, const std::filesystem::path& data_directory) {
+  const std::string mark = read_cluster_mark(config);
   for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
     const std::string name = entry.path().filename();
-    if (!name.starts_with(kClusterMarkPrefix) ||
-        name.size() != kClusterMarkPrefix.size() + kClusterIdLength || name == mark)
-      continue;
-    throw Error(
-        ErrorCode::kInvalidInput,
-        fmt::format("{} belongs to another cluster than {}; start the node on its own directory or "
-                    "an empty one, or remove {} to merge these runs into this cluster permanently",
-                    data_directory.string(), id_path.string(), entry.path().string()));
+    if (name.starts_with(kClusterMarkPrefix) &&
+        name.size() == kClusterMarkPrefix.size() + kClusterIdLength && name != mark) {
+      throw make_foreign_directory_error(config, data_directory, "it has the mark " + name);
+    }
   }
-  if (!mark.empty() && !std::filesystem::exists(data_directory / mark))
-    write_file_durably(data_directory / mark, "");
+  return !mark.empty() && std::filesystem::exists(data_directory / mark);
+}
+
+void claim_data_directory(const ClusterConfig& config, const std::filesystem::path& data_directory,
+                          bool is_foreign) {
+  if (is_foreign) {
+    throw make_foreign_directory_error(config, data_directory,
+                                       "a majority of the storage nodes knows none of its runs");
+  }
+  const std::string mark = read_cluster_mark(config);
+  if (!mark.empty()) write_file_durably(data_directory / mark, "");
 }
 
 }  // namespace heddle

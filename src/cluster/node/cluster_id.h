@@ -11,8 +11,12 @@ void create_cluster_id(const ClusterConfig& config);
 
 void export_cluster_id(const ClusterConfig& config, const ClusterConfig& bundle);
 
-// Marks a storage node's `data_directory` as this cluster's. Throws kInvalidInput if it has the
-// mark of another.
-void claim_data_directory(const ClusterConfig& config, const std::filesystem::path& data_directory);
+// Whether a storage node's `data_directory` has this cluster's mark. Throws kInvalidInput if it has
+// the mark of another.
+bool check_cluster_mark(const ClusterConfig& config, const std::filesystem::path& data_directory);
+
+// Marks an unmarked `data_directory` as this cluster's. Throws kInvalidInput if it `is_foreign`.
+void claim_data_directory(const ClusterConfig& config, const std::filesystem::path& data_directory,
+                          bool is_foreign);
 
 }  // namespace heddle

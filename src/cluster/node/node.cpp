@@ -45,10 +45,20 @@ class NodeProcess {
   }
 
   void run_storage_node() {
-    claim_data_directory(config_, node_.directory / "data");
+    const std::filesystem::path directory = node_.directory / "data";
     const std::vector<std::string> names = config_.list_node_names(NodeRole::kStorage);
-    const auto disk = make_rocksdb_disk(node_.directory / "data", names.size() == 1);
-    const StorageNode storage(loop_, transport_, disk, {node_.name, names});
+    StorageNodeOptions options{node_.name, names};
+    std::optional<bool> is_foreign;
+    if (!check_cluster_mark(config_, directory)) {
+      options.on_origin_verdict = [&](bool verdict) { is_foreign = verdict; };
+    }
+    const StorageNode storage(loop_, transport_, make_rocksdb_disk(directory, names.size() == 1),
+                              options);
+    if (options.on_origin_verdict) {
+      log_info("checking a directory without a cluster mark", {{"path", directory.string()}});
+      loop_.run_until([&] { return is_foreign.has_value(); });
+      claim_data_directory(config_, directory, *is_foreign);
+    }
     run_loop();
   }
 

@@ -2,7 +2,7 @@ pkg_check_modules(absl_flat_hash_set REQUIRED IMPORTED_TARGET absl_flat_hash_set
 heddle_add_component(ledger
   SOURCES artifact_transfer.cpp catalog_client.cpp catalog_feed.cpp catalog_replica.cpp
           chunk_copy.cpp chunk_feed.cpp epoch.cpp ledger_client.cpp local_replica.cpp
-          object.cpp object_fetch.cpp object_store.cpp peer_merger.cpp
+          object.cpp object_fetch.cpp object_store.cpp origin_check.cpp peer_merger.cpp
           quorum_write.cpp storage_node.cpp storage_status.cpp store_salvage.cpp
           store_verification.cpp summary_codec.cpp
   LIBRARIES heddle_base heddle_chunk heddle_proto)
@@ -10,6 +10,7 @@ target_link_libraries(heddle_ledger PRIVATE ${absl_flat_hash_set_LINK_LIBRARIES}
 
 pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
 heddle_add_component(rocksdb_disk
-  SOURCES incremental_compaction.cpp rocksdb_disk.cpp table_salvage.cpp write_sequence.cpp
+  SOURCES incremental_compaction.cpp rocksdb_disk.cpp table_salvage.cpp unverified_store.cpp
+          write_sequence.cpp
   LIBRARIES heddle_base)
 target_link_libraries(heddle_rocksdb_disk PRIVATE ${rocksdb_LINK_LIBRARIES})

@@ -80,10 +80,16 @@ bool can_compact_level_0(rocksdb::DB& database) {
 rocksdb::Status compact_level_0_incrementally(rocksdb::DB& database) {
   rocksdb::Status status = merge_newest_files(database);
   if (status.ok()) status = compact_oversized_levels(database);
-  const rocksdb::LevelMetaData level = get_level(database, 0);
+  std::vector<rocksdb::SstFileMetaData> files = get_level(database, 0).files;
   // A file must not move below an older one.
-  for (size_t index = level.files.size(); status.ok() && index-- > 0;) {
-    status = compact_files(database, {level.files[index].name}, 1);
+  while (status.ok() && !files.empty()) {
+    // A file that exceeds the free space can fit only with the deletions in the newer files.
+    const size_t remaining_count =
+        files.back().size > get_available_bytes(database) ? 0 : files.size() - 1;
+    std::vector<std::string> file_names;
+    for (; files.size() > remaining_count; files.pop_back())
+      file_names.push_back(files.back().name);
+    status = compact_files(database, file_names, 1);
     if (status.ok()) status = compact_oversized_levels(database);
   }
   return status;

@@ -18,6 +18,7 @@
 #include "storage/ledger/disk.h"
 #include "storage/ledger/incremental_compaction.h"
 #include "storage/ledger/table_salvage.h"
+#include "storage/ledger/unverified_store.h"
 #include "storage/ledger/write_sequence.h"
 
 namespace heddle {
@@ -26,6 +27,8 @@ namespace {
 constexpr uint64_t kMaxReserveBytes = uint64_t{256} << 20;
 // A compaction rewrites about 11 files before it removes any, and must fit in the reserve.
 constexpr uint64_t kFilesPerReserve = 16;
+// A salvage needs twice the uncompressed size of a batch, which may end with a chunk of 16 MiB.
+constexpr uint64_t kSalvageMarginBytes = uint64_t{64} << 20;
 
 // Replaces RocksDB's log file, whose writer aborts the process after an I/O error in Debian's
 // build.
@@ -96,11 +99,19 @@ class RocksDbDisk final : public Disk {
         return replace_database();
       }
       check_status(status, "open");
-      // The store may be intact, so a salvage that cannot fit must not make it unreadable.
-      if (sequence_.may_lack_unnumbered_writes() &&
-          std::filesystem::space(path_).available >= 2 * get_used_bytes() + get_reserve_bytes()) {
-        reader.reset();
-        return replace_database();
+      if (sequence_.may_lack_unnumbered_writes()) {
+        log_warning("the store may have lost writes", {{"old_files", get_salvaged_path()}});
+        if (std::filesystem::space(path_).available >=
+            2 * (get_used_bytes() + get_reserve_bytes()) + kSalvageMarginBytes) {
+          reader.reset();
+          return replace_database();
+        }
+        // The store may be intact, so a salvage that cannot fit must not make it unreadable.
+        write_status_ = keep_discardable_files(*reader, get_salvaged_path());
+        if (!write_status_.ok()) {
+          database_ = std::move(reader);
+          return;
+        }
       }
     }
     open_database(std::move(reader));
@@ -121,9 +132,8 @@ class RocksDbDisk final : public Disk {
           {damaged_path, path_.string() + ".logs", make_database_options(),
            [&](const rocksdb::Status& status) { damaged.check_status(status, "salvage"); }},
           salvage);
-      const std::string salvaged_path = path_.string() + ".salvaged";
-      std::filesystem::remove_all(salvaged_path);
-      std::filesystem::rename(damaged_path, salvaged_path);
+      std::filesystem::remove_all(get_salvaged_path());
+      std::filesystem::rename(damaged_path, get_salvaged_path());
     }
   }
 
@@ -284,6 +294,8 @@ class RocksDbDisk final : public Disk {
   std::string get_damaged_path(size_t index) const {
     return fmt::format("{}.damaged.{}", path_.string(), index);
   }
+
+  std::string get_salvaged_path() const { return path_.string() + ".salvaged"; }
 
   size_t count_damaged_stores() const {
     size_t count = 0;

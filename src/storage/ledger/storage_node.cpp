@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "storage/ledger/chunk_copy.h"
+#include "storage/ledger/origin_check.h"
 #include "storage/ledger/peer_merger.h"
 #include "storage/ledger/storage_methods.h"
 
@@ -72,6 +73,7 @@ class StorageNode::Service {
     OperationQueue transfers;
     std::optional<CatalogReplica> catalog;
     std::list<PeerMerger> mergers;
+    std::optional<OriginCheck> origin_check;
   };
 
   // Requests that arrive before the first attempt to open the store has ended wait for it.
@@ -120,11 +122,21 @@ class StorageNode::Service {
                                      [this](const Error& error) { handle_disk_failure(error); }),
                         OperationQueue(loop, 1)});
     incarnation_->catalog.emplace(loop, incarnation_->replica, std::move(contents.catalog_records));
+    if (is_origin_accepted_) return start_mergers();
+    incarnation_->origin_check.emplace(loop, transport_, options_, node_index_,
+                                       incarnation_->replica.get_runs(), [this](bool is_foreign) {
+                                         is_origin_accepted_ = !is_foreign;
+                                         if (is_origin_accepted_) start_mergers();
+                                         options_.on_origin_verdict(is_foreign);
+                                       });
+  }
+
+  void start_mergers() {
     for (size_t peer_index = 0; peer_index < names_.size(); ++peer_index) {
       if (peer_index == node_index_) continue;
-      incarnation_->mergers.emplace_back(loop, transport_, options_, incarnation_->replica,
-                                         *incarnation_->catalog, incarnation_->transfers,
-                                         peer_index);
+      incarnation_->mergers.emplace_back(scope_.get_loop(), transport_, options_,
+                                         incarnation_->replica, *incarnation_->catalog,
+                                         incarnation_->transfers, peer_index);
     }
   }
 
@@ -169,9 +181,16 @@ class StorageNode::Service {
 
   bool is_catalog_caught_up() const { return is_caught_up(&PeerMerger::get_catalog_state); }
 
-  LocalReplica& get_open_replica() {
+  LocalReplica& get_unchecked_replica() {
     if (incarnation_) return incarnation_->replica;
     throw Error(ErrorCode::kUnavailable, is_starting_ ? "the store is being opened" : disk_error_);
+  }
+
+  LocalReplica& get_open_replica() {
+    LocalReplica& replica = get_unchecked_replica();
+    if (is_origin_accepted_) return replica;
+    throw Error(ErrorCode::kUnavailable,
+                "no peer has confirmed yet that its directory belongs to this cluster");
   }
 
   LocalReplica& get_serving_replica() {
@@ -319,7 +338,8 @@ class StorageNode::Service {
       throw Error(ErrorCode::kInvalidInput,
                   "the lists of storage nodes differ; use the same cluster file on all nodes");
     }
-    LocalReplica& replica = get_open_replica();
+    LocalReplica& replica =
+        OriginCheck::is_check_request(request) ? get_unchecked_replica() : get_open_replica();
     if (request.expected_peer_incarnation() == replica.get_incarnation() &&
         request.expected_own_incarnation() == replica.get_epoch()[peer_index]) {
       replica.adopt_incarnation(peer_index, request.incarnation());
@@ -340,7 +360,7 @@ class StorageNode::Service {
     response.set_is_serving(is_serving());
     response.set_is_caught_up(is_caught_up());
     response.set_error(disk_error_);
-    if (!incarnation_) return response;
+    if (!incarnation_ || !is_origin_accepted_) return response;
     for (const auto& [run_id, run] : incarnation_->replica.get_runs()) {
       if (!run.is_deleted()) *response.add_runs() = run;
     }
@@ -349,7 +369,7 @@ class StorageNode::Service {
 
   void report_status(v1::StorageStatusRequest& request,
                      const Callback<v1::StorageStatusResponse>& respond) {
-    if (!incarnation_) return respond(make_status_response());
+    if (!incarnation_ || !is_origin_accepted_) return respond(make_status_response());
     LocalReplica& replica = incarnation_->replica;
     using Measurement = std::pair<DiskUsage, bool>;
     const auto on_usage = [this, &replica, respond,
@@ -383,6 +403,7 @@ class StorageNode::Service {
   const std::shared_ptr<ObjectStore> store_;
   std::unique_ptr<Incarnation> incarnation_;  // Null while the store is not open.
   bool is_starting_ = true;
+  bool is_origin_accepted_ = !options_.on_origin_verdict;
   std::vector<EventLoop::Task> deferred_requests_;
   std::string disk_error_;
   TaskScope scope_;

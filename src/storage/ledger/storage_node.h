@@ -20,6 +20,8 @@ struct StorageNodeOptions {
   uint64_t max_queued_bytes = uint64_t{128} << 20;  // Writes beyond this are refused.
   // Optional. It runs if the store is damaged or does not open. The node then tries again.
   std::function<void(const Error&)> on_store_failure;
+  // If set, the node serves and merges nothing before an OriginCheck has accepted its store.
+  std::function<void(bool is_foreign)> on_origin_verdict;
 };
 
 // One replica of the ledger. The constructor registers the handlers, then the node opens `disk`
