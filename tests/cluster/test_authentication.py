@@ -103,9 +103,11 @@ def test_init_gives_each_host_only_its_own_keys(tmp_path):
     assert (tmp_path / "hosts/f.invalid/certificates/ca.crt").read_text() == authority
 
 
-def move_storage_node(directory, host):
+def move_storage_node(directory, host, removed_path=None):
     """Moves storage-2 of a new cluster from db3 to `host`, and returns the result of `init`."""
     run_heddle("cluster", "init", directory, "db1", "db2", "db3", exit_codes=(0,))
+    if removed_path:
+        shutil.rmtree(directory / removed_path)
     cluster_file = directory / "cluster.toml"
     sections = [
         text.replace("db3", host).replace(":740", ":750") if '"storage-2"' in text else text
@@ -119,6 +121,27 @@ def test_init_removes_the_key_of_a_moved_node_from_its_former_bundle(tmp_path):
     assert "revoked" in move_storage_node(tmp_path, "db4").stderr
     assert list_keys(tmp_path / "hosts/db3") == {"etcd/etcd-2", "worker-2"}
     assert list_keys(tmp_path / "hosts/db4") == {"storage-2"}
+
+
+# Earlier releases wrote no certificates/exported.
+@pytest.mark.parametrize("removed_path", ["hosts/db3", "certificates/exported"])
+def test_init_revokes_a_moved_key_without_its_bundle_or_its_record(tmp_path, removed_path):
+    assert move_storage_node(tmp_path, "db4", removed_path).stderr.count("revoked") == 1
+    revoked = (tmp_path / "client/certificates/revoked.pem").read_text()
+    assert b"storage-2" in ssl.PEM_cert_to_DER_cert(revoked)
+    assert revoked != (tmp_path / "hosts/db4/certificates/storage-2.crt").read_text()
+    assert "revoked" not in run_heddle("cluster", "init", tmp_path, exit_codes=(0,)).stderr
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+def test_init_revokes_no_key_of_a_copied_bundle(tmp_path, has_record):
+    run_heddle("cluster", "init", tmp_path, "db1", "db2", "db3", exit_codes=(0,))
+    copy = shutil.copytree(tmp_path / "hosts/db1", tmp_path / "hosts/db1.backup")
+    if not has_record:
+        shutil.rmtree(tmp_path / "certificates/exported", ignore_errors=True)
+    run_heddle("cluster", "init", tmp_path, exit_codes=(0,))
+    assert not list(tmp_path.rglob("revoked.pem"))
+    assert list_keys(copy) == list_keys(tmp_path / "hosts/db1")
 
 
 def test_init_refuses_a_move_to_the_host_of_another_replica(tmp_path):

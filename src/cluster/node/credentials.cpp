@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "base/text.h"
 #include "cluster/node/cluster_id.h"
+#include "cluster/node/exported_certificates.h"
 #include "rpc/handler_table.h"
 
 namespace heddle {
@@ -47,25 +48,39 @@ ClusterConfig create_bundle(const BundleLayout& layout, const std::filesystem::p
   return {.certificate_directory = directory / layout.certificate_directory};
 }
 
-// Returns the keys in the bundles of `hosts_directory` whose nodes are not on the bundle's host.
-std::vector<std::filesystem::path> list_foreign_keys(const ClusterConfig& config,
-                                                     const std::filesystem::path& hosts_directory) {
-  std::vector<std::filesystem::path> paths;
-  if (!std::filesystem::exists(hosts_directory)) return paths;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(
-           hosts_directory, std::filesystem::directory_options::skip_permission_denied)) {
-    const std::string name = entry.path().stem();
-    if (entry.path().extension() != ".key" || name == kClientCertificateName) continue;
-    const bool is_issued =
-        std::filesystem::exists(get_cluster_authority(config).get_key_path(name)) ||
-        std::filesystem::exists(get_etcd_authority(config).get_key_path(name));
-    const std::string host = *entry.path().lexically_relative(hosts_directory).begin();
-    const auto node = std::ranges::find(config.nodes, name, &NodeConfig::name);
-    if (is_issued && (node == config.nodes.end() || node->host != host)) {
-      paths.push_back(entry.path());
+// A copy of a bundle under another name is no bundle, since its cluster file lacks that host.
+bool is_host_bundle(const std::filesystem::path& directory) try {
+  const ClusterConfig bundle = load_cluster_config(directory / kClusterFileName);
+  return std::ranges::count(bundle.nodes, directory.filename().string(), &NodeConfig::host) > 0;
+} catch (const Error&) {
+  return false;
+}
+
+struct BundleKey {
+  std::string host;
+  std::filesystem::path key_path;
+  std::filesystem::path certificate_path;
+};
+
+// Returns the nodes' keys in the bundles of `hosts_directory`.
+std::vector<BundleKey> list_bundle_keys(const ClusterConfig& config,
+                                        const std::filesystem::path& hosts_directory) {
+  std::vector<BundleKey> keys;
+  if (!std::filesystem::exists(hosts_directory)) return keys;
+  for (const auto& bundle : std::filesystem::directory_iterator(hosts_directory)) {
+    if (!is_host_bundle(bundle.path())) continue;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(
+             bundle.path(), std::filesystem::directory_options::skip_permission_denied)) {
+      const std::string name = entry.path().stem();
+      if (entry.path().extension() != ".key" || name == kClientCertificateName) continue;
+      if (std::filesystem::exists(get_cluster_authority(config).get_key_path(name)) ||
+          std::filesystem::exists(get_etcd_authority(config).get_key_path(name))) {
+        keys.push_back({bundle.path().filename(), entry.path(),
+                        std::filesystem::path(entry.path()).replace_extension(".crt")});
+      }
     }
   }
-  return paths;
+  return keys;
 }
 
 }  // namespace
@@ -98,32 +113,38 @@ void issue_missing_certificates(const ClusterConfig& config) {
   }
 }
 
-std::vector<std::filesystem::path> export_bundles(const ClusterConfig& config,
-                                                  const std::filesystem::path& directory) {
-  std::vector<std::filesystem::path> foreign_keys = list_foreign_keys(config, directory / "hosts");
-  for (const std::filesystem::path& key_path : foreign_keys) {
-    const auto certificate_path = std::filesystem::path(key_path).replace_extension(".crt");
-    get_cluster_authority(config).revoke_certificate(certificate_path);
-    get_etcd_authority(config).revoke_certificate(certificate_path);
-    std::filesystem::remove(key_path);
-    std::filesystem::remove(certificate_path);
+std::set<std::string> export_bundles(const ClusterConfig& config,
+                                     const std::filesystem::path& directory) {
+  if (!has_export_record(config)) {
+    for (const BundleKey& key : list_bundle_keys(config, directory / "hosts")) {
+      if (std::filesystem::exists(key.certificate_path))
+        record_export(config, key.host, key.certificate_path);
+    }
   }
-  if (!foreign_keys.empty()) issue_missing_certificates(config);
+  std::set<std::string> revocations = revoke_stale_exports(config);
+  if (!revocations.empty()) issue_missing_certificates(config);
   const BundleLayout layout = plan_bundle(config);
   get_cluster_authority(config).export_identity(
       kClientCertificateName, get_cluster_authority(create_bundle(layout, directory / "client")));
   for (const NodeConfig& node : config.nodes) {
     if (node.host.empty()) continue;
     const ClusterConfig bundle = create_bundle(layout, directory / "hosts" / node.host);
-    if (node.role != NodeRole::kEtcd) {
-      get_cluster_authority(config).export_identity(node.name, get_cluster_authority(bundle));
-    }
+    const auto export_identity = [&](auto get_authority) {
+      record_export(config, node.host, get_authority(config).get_certificate_path(node.name));
+      get_authority(config).export_identity(node.name, get_authority(bundle));
+    };
+    if (node.role != NodeRole::kEtcd) export_identity(get_cluster_authority);
     if (node.role == NodeRole::kStorage) export_cluster_id(config, bundle);
     if (node.role == NodeRole::kEtcd || node.role == NodeRole::kCoordinator) {
-      get_etcd_authority(config).export_identity(node.name, get_etcd_authority(bundle));
+      export_identity(get_etcd_authority);
     }
   }
-  return foreign_keys;
+  for (const BundleKey& key : list_bundle_keys(config, directory / "hosts")) {
+    if (is_node_on_host(config, key.key_path.stem(), key.host)) continue;
+    std::filesystem::remove(key.key_path);
+    std::filesystem::remove(key.certificate_path);
+  }
+  return revocations;
 }
 
 }  // namespace heddle

@@ -2,6 +2,8 @@
 // to its members and to coordinators, so no other role can connect to it.
 #pragma once
 
+#include <set>
+
 #include "cluster/node/certificate_authority.h"
 #include "cluster/node/cluster_config.h"
 
@@ -16,9 +18,9 @@ CertificateAuthority get_etcd_authority(const ClusterConfig& config);
 void issue_missing_certificates(const ClusterConfig& config);
 
 // Writes `directory`/client and `directory`/hosts/HOST. Each gets the cluster file and only the
-// keys that its holder needs. Returns the keys that it has revoked and removed, of nodes that left
-// a host.
-std::vector<std::filesystem::path> export_bundles(const ClusterConfig& config,
-                                                  const std::filesystem::path& directory);
+// keys that its holder needs. Revokes the keys of nodes that left a host, and returns "NAME on
+// HOST" for each.
+std::set<std::string> export_bundles(const ClusterConfig& config,
+                                     const std::filesystem::path& directory);
 
 }  // namespace heddle

@@ -50,10 +50,10 @@ ExitCode execute_cluster_init(const Arguments& arguments) {
   const ClusterConfig config = load_cluster_config(path);
   check_replica_hosts(config.nodes);
   issue_missing_certificates(config);
-  for (const std::filesystem::path& key_path : export_bundles(config, path.parent_path())) {
-    print_message(
-        fmt::format("revoked {}; each node refuses it once it has restarted with its new bundle",
-                    key_path.string()));
+  for (const std::string& holder : export_bundles(config, path.parent_path())) {
+    print_message(fmt::format(
+        "revoked the key of {}; each node refuses it once it has restarted with its new bundle",
+        holder));
   }
   TextTable rows = {{"NODE", "HOST", "ADDRESS"}};
   for (const NodeConfig& node : config.nodes) rows.push_back({node.name, node.host, node.address});
