@@ -9,10 +9,12 @@
 #include <array>
 #include <climits>
 #include <fstream>
+#include <future>
 #include <optional>
 #include <set>
 #include <sstream>
 
+#include "base/duration.h"
 #include "base/error.h"
 #include "base/text.h"
 #include "execution/program/elf_file.h"
@@ -23,6 +25,7 @@ namespace heddle {
 namespace {
 
 constexpr size_t kMaxLoaderOutputBytes = size_t{64} << 20;
+constexpr int64_t kLoaderWaitIntervalMs = 100;
 constexpr std::string_view kMissingLibraryPath = "not found";
 
 struct LoaderTrace {
@@ -61,8 +64,11 @@ void parse_loader_line(std::string line, LoaderTrace& trace) {
   }
 }
 
+// Subtracts each started wait interval from `remaining_ms`, so a pause of this process costs only
+// one.
 LoaderTrace run_loader(const LibraryQuery& query,
-                       const std::set<std::filesystem::path>& readable_paths) {
+                       const std::set<std::filesystem::path>& readable_paths,
+                       int64_t& remaining_ms) {
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) throw_system_error("create a pipe");
   const FileDescriptor reader(pipe_ends[0]);
@@ -78,11 +84,26 @@ LoaderTrace run_loader(const LibraryQuery& query,
        .has_fixed_addresses = false,
        .keeps_read_capability = true});
   writer.reset();
-  std::istringstream lines(
-      read_descriptor(reader.get(), "the dynamic loader's output", kMaxLoaderOutputBytes));
-  LoaderTrace trace{.exit_code = process.wait_for_exit().exit_code};
-  for (std::string line; std::getline(lines, line);) parse_loader_line(line, trace);
-  return trace;
+  std::future<LoaderTrace> result = std::async(std::launch::async, [&] {
+    std::istringstream lines(
+        read_descriptor(reader.get(), "the dynamic loader's output", kMaxLoaderOutputBytes));
+    LoaderTrace trace{.exit_code = process.wait_for_exit().exit_code};
+    for (std::string line; std::getline(lines, line);) parse_loader_line(line, trace);
+    return trace;
+  });
+  while (remaining_ms > 0) {
+    remaining_ms -= kLoaderWaitIntervalMs;
+    if (result.wait_for(std::chrono::milliseconds(kLoaderWaitIntervalMs)) ==
+        std::future_status::ready) {
+      return result.get();
+    }
+  }
+  process.kill_process();
+  throw Error(ErrorCode::kInvalidInput,
+              fmt::format("the dynamic loader {} has not listed the libraries of {} within {}; "
+                          "check the program's interpreter and audit libraries",
+                          quote_text(query.loader.string()), query.executable.string(),
+                          format_duration(query.timeout_ms)));
 }
 
 // The program selects the loader and its audit libraries, so they must not read the user's files.
@@ -90,8 +111,9 @@ LoaderTrace run_loader(const LibraryQuery& query,
 LoaderTrace trace_dependencies(const LibraryQuery& query) {
   std::set<std::filesystem::path> readable_paths{query.executable,
                                                  query.working_directory / query.loader};
+  int64_t remaining_ms = query.timeout_ms;
   while (true) {
-    LoaderTrace trace = run_loader(query, readable_paths);
+    LoaderTrace trace = run_loader(query, readable_paths, remaining_ms);
     const size_t previous_count = readable_paths.size();
     for (const std::filesystem::path& tried_path : trace.tried_paths) {
       const std::filesystem::path path = query.working_directory / tried_path;

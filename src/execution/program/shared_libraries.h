@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -16,11 +17,13 @@ struct LibraryQuery {
   std::filesystem::path executable;
   std::filesystem::path loader;
   std::filesystem::path working_directory;
-  std::string search_path;  // The value of LD_LIBRARY_PATH.
+  std::string search_path;      // The value of LD_LIBRARY_PATH.
+  int64_t timeout_ms = 60'000;  // For all runs of the loader together.
 };
 
 // Asks the dynamic loader, in a sandbox, for all direct and indirect dependencies.
-// The loader itself is last, as kLoaderName. Throws kInvalidInput if a library is missing.
+// The loader itself is last, as kLoaderName. Throws kInvalidInput if a library is missing, or after
+// the timeout.
 std::vector<SharedLibrary> list_shared_libraries(const LibraryQuery& query);
 
 // Whether `name` is the Heddle runtime or a part of the C or C++ implementation that it models.

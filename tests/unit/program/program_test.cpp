@@ -1,11 +1,14 @@
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <set>
 
 #include "base/error.h"
+#include "base/file.h"
 #include "base/hash.h"
 #include "execution/program/instruction_scan.h"
 #include "execution/program/manifest.h"
+#include "execution/program/shared_libraries.h"
 #include "execution/program/suppressions.h"
 
 namespace heddle {
@@ -149,6 +152,23 @@ TEST(SuppressionTest, ParsesCommentsAndWindowsText) {
             expected);
   EXPECT_THROW(parse_suppressions("leak:allocate", "file"), Error);
   EXPECT_THROW(parse_suppressions("race:", "file"), Error);
+}
+
+TEST(SharedLibrariesTest, ALoaderThatHangsIsKilledAtTheTimeout) {
+  const TemporaryDirectory directory;
+  // The loader blocks when it opens the FIFO.
+  const LibraryQuery query{.executable = directory.get_path() / "fifo",
+                           .loader = "/lib64/ld-linux-x86-64.so.2",
+                           .timeout_ms = 200};
+  ASSERT_EQ(mkfifo(query.executable.c_str(), 0600), 0);
+  try {
+    list_shared_libraries(query);
+    FAIL() << "the loader has ended";
+  } catch (const Error& error) {
+    EXPECT_NE(std::string_view(error.what()).find("has not listed the libraries"),
+              std::string_view::npos)
+        << error.what();
+  }
 }
 
 }  // namespace
