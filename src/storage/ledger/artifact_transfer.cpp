@@ -1,6 +1,4 @@
 // The artifact methods of LedgerClient.
-#include <fmt/core.h>
-
 #include "base/hash.h"
 #include "search/schedule/binary_codec.h"
 #include "storage/ledger/replica_set.h"
@@ -20,11 +18,6 @@ struct ArtifactLayout {
 };
 
 ArtifactLayout compute_layout(std::string_view bytes) {
-  if (bytes.size() > kMaxArtifactBytes) {
-    throw Error(ErrorCode::kInvalidInput,
-                fmt::format("a file of {} bytes exceeds the artifact limit of {} bytes",
-                            bytes.size(), kMaxArtifactBytes));
-  }
   ArtifactLayout layout{compute_content_hash(bytes)};
   if (bytes.size() <= kBlockBytes) return {layout.artifact_id, {layout.artifact_id}};
   for (size_t offset = 0; offset < bytes.size(); offset += kBlockBytes) {

@@ -13,6 +13,7 @@
 
 namespace heddle {
 
+// The limit for a file of a program. A result may be larger.
 inline constexpr uint64_t kMaxArtifactBytes = uint64_t{1} << 30;
 
 // A part of the error with which a node refuses a write while its queue is full.

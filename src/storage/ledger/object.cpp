@@ -28,8 +28,7 @@ bool is_object_intact(ObjectKind kind, const ObjectId& id, std::string_view cont
     case ObjectKind::kBlock:
       return content.size() <= kBlockBytes && compute_content_hash(content) == id;
     case ObjectKind::kBlockIndex:
-      return content.size() > kObjectIdLength &&
-             content.size() <= (kMaxArtifactBytes / kBlockBytes + 1) * kObjectIdLength &&
+      return content.size() > kObjectIdLength && content.size() <= kMaxChunkBytes &&
              encode_block_index(id, decode_block_index(content)) == content;
   }
   return false;

@@ -14,8 +14,8 @@ namespace {
 constexpr size_t kMaxConcurrentOverlaps = 16;
 constexpr size_t kMaxConcurrentAudits = 16;
 constexpr size_t kMaxConcurrentChunkSetUploads = 8;
+constexpr size_t kMaxRunOutputBytes = size_t{256} << 20;
 
-// The result must fit in an artifact, or its run could never be sealed.
 void limit_run_outputs(RunResult& result) {
   std::vector<BugOutput> outputs;
   for (ProgramResult& program : result.programs) {
@@ -23,7 +23,7 @@ void limit_run_outputs(RunResult& result) {
       for (BugGroup& group : *groups) outputs.push_back({&group, group.output});
     }
   }
-  assign_bug_outputs(outputs, kMaxArtifactBytes / 4);
+  assign_bug_outputs(outputs, kMaxRunOutputBytes);
 }
 
 }  // namespace

@@ -2,7 +2,9 @@
 #include <algorithm>
 #include <random>
 
+#include "base/hash.h"
 #include "search/chunk/chunk.h"
+#include "storage/ledger/object.h"
 #include "storage/verifier/bug_outputs.h"
 #include "unit/coordinator/report_checks.h"
 
@@ -111,6 +113,50 @@ TEST_F(SizeLimitTest, ARunWithTheLargestDescriptionCanBeResumed) {
   cluster_.wait_for_run(run_id);
   cluster_.resume_run(run_id);
   expect_complete(cluster_.wait_for_run(run_id), records_.size());
+}
+
+TEST(LargeResultTest, StorageAcceptsTheIndexOfAResultOf4GiB) {
+  const ObjectId id = compute_content_hash("");
+  const std::string index =
+      encode_block_index(id, std::vector((size_t{4} << 30) / kBlockBytes, id));
+  EXPECT_TRUE(is_object_intact(ObjectKind::kBlockIndex, id, index));
+}
+
+TEST(LargeResultTest, SegmentsKeepEveryGroupInOrder) {
+  RunResult result{std::vector<ProgramResult>(3), {"a", "b", "c"}};
+  for (uint64_t index = 0; index < 40; ++index) {
+    result.programs[1].bugs.push_back(
+        {.schedule_count = index, .message = std::string(1 << 20, 'x')});
+    result.programs[index % 3].timing_assumptions.push_back({.schedule_count = index});
+    result.programs[index % 2].blocked_groups.push_back({"cause", index});
+    result.programs[index % 3].schedule_count = index;
+  }
+  const std::string bytes = encode_run_result(result);
+  EXPECT_TRUE(bytes.starts_with("HDLR\x03"));
+  const RunResult decoded = decode_run_result(bytes);
+  EXPECT_TRUE(decoded.programs == result.programs);
+  EXPECT_EQ(decoded.chunk_set_ids, result.chunk_set_ids);
+}
+
+// It needs too much time and memory for every build; run it with --gtest_also_run_disabled_tests.
+TEST_F(SizeLimitTest, DISABLED_AResultAbove1GiBIsSealed) {
+  constexpr size_t kBugCount = 90;
+  program_.limits = {2, 2};
+  const std::vector<Record> records = enumerate_synthetic_records(program_.model, program_.limits);
+  std::set<Prefix> failing_prefixes;
+  for (const Record& record : records) {
+    if (record.prefix.size() == 2 && failing_prefixes.size() < kBugCount)
+      failing_prefixes.insert(record.prefix);
+  }
+  ASSERT_EQ(failing_prefixes.size(), kBugCount);
+  const RunReport report = explore_program([&](Execution& execution) {
+    const Prefix& prefix = execution.record.prefix;
+    if (!failing_prefixes.contains(prefix)) return;
+    execution.record.findings = {
+        {Outcome::kAssertion, format_prefix(prefix), std::string(12 << 20, 'x')}};
+  });
+  expect_complete(report, records.size());
+  EXPECT_EQ(report.result.programs[0].bugs.size(), kBugCount);
 }
 
 TEST(BugOutputsTest, TheLongestOutputsKeepTheirEnds) {
