@@ -102,6 +102,35 @@ def fill_worker_disks(harness):
     wait_until(lambda: client.record_final_report(run_id))
 
 
+def fill_worker_disks_with_cached_files(harness):
+    """The workers evict the libraries that the run does not need, and complete it on full disks."""
+    cluster = harness.cluster
+    suite_path = write_small_suite(harness)
+    names = cluster.list_names("worker")
+    cached_paths = [
+        path for name in names for path in (cluster.disks[name].directory / "artifacts").iterdir()
+    ]
+    with fill_disks(cluster, names):
+        finish_run(harness, suite_path)
+    assert not all(path.exists() for path in cached_paths)
+
+
+def cut_isolated_worker_power(harness):
+    cluster, client = harness.cluster, harness.client
+    suite_path = harness.write_suite("endless", [(12, 5)], bound=5)
+    run_id = wait_until(lambda: client.submit_run(suite_path, *SLOW_EXECUTION))
+    client.poll_status(run_id, lambda status: status["counts"][1] > 100)
+    spool = cluster.disks["worker-0"].directory / "spool"
+    with partition_nodes(cluster, ["worker-0"]):
+        chunks = wait_until(lambda: {path: path.read_bytes() for path in spool.glob("*.chunk")})
+        wait_until(lambda: set(spool.glob("*.chunk")) - chunks.keys())
+        # An acknowledgement from before the partition may have removed a chunk since.
+        chunks = {path: content for path, content in chunks.items() if path.exists()}
+        with cut_power(cluster, ["worker-0"]):
+            assert {path: path.read_bytes() for path in chunks} == chunks
+    client.repeat_command("cancel", run_id)
+
+
 def cut_storage_power(harness):
     """All storage nodes lose power at once. Their disks are read before they can repair them."""
     cluster = harness.cluster
@@ -310,6 +339,8 @@ SCENARIOS = {
         stop_storage_majority,
         fill_storage_majority,
         fill_worker_disks,
+        fill_worker_disks_with_cached_files,
+        cut_isolated_worker_power,
         cut_storage_power,
         replace_storage_disks,
         restart_with_full_disks,

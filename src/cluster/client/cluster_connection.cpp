@@ -52,7 +52,14 @@ void ClusterConnection::send_attempt(const std::shared_ptr<Call>& call) {
       message += "; " + (cause.find(name) == std::string::npos ? name + ": " : "") + cause;
     }
     call->is_finished = true;
-    call->on_response(Error(ErrorCode::kUnavailable, message));
+    // After `cluster rotate`, this client's authority verifies no coordinator again.
+    const size_t unverified_count =
+        std::ranges::count_if(call->causes_by_coordinator, [](const auto& entry) {
+          return entry.second.find("certificate verify failed") != std::string::npos;
+        });
+    call->on_response(Error(unverified_count == coordinator_count ? ErrorCode::kPermissionDenied
+                                                                  : ErrorCode::kUnavailable,
+                            message));
   };
   // With several coordinators, one that hangs must leave time for another.
   const int64_t timeout_ms =

@@ -37,11 +37,8 @@ struct RunWait {
 void poll_run(const std::shared_ptr<RunWait>& wait) {
   ClusterConnection& connection = wait->connection;
   const Callback<RunReport> finish_or_retry = [wait, &connection](Result<RunReport> report) {
-    // After `cluster rotate`, this client's authority verifies no node again.
     const bool is_outage =
-        !report.is_ok() && report.get_error().get_code() == ErrorCode::kUnavailable &&
-        std::string_view(report.get_error().what()).find("certificate verify failed") ==
-            std::string_view::npos;
+        !report.is_ok() && report.get_error().get_code() == ErrorCode::kUnavailable;
     if (!is_outage || !wait->last_contact_time_ms ||
         connection.scope.get_time_ms() - *wait->last_contact_time_ms > wait->outage_timeout_ms) {
       return wait->on_report(std::move(report));

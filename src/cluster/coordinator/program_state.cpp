@@ -13,6 +13,7 @@ constexpr int64_t kWarmUpTimeMs = 10'000;
 constexpr double kMinInterruptedSweepMs = 500;
 constexpr int64_t kWorkerExclusionMs = 60'000;
 constexpr int64_t kFirstRetryDelayMs = 1'000;
+constexpr int64_t kFirstEarlyRetryDelayMs = 10'000;
 // Each failed lease stores a chunk, so a costly round of attempts is repeated less often.
 constexpr int64_t kRetryDelayPerFailureMs = 100;
 // If this many workers fail and none runs any schedule, the program is at fault.
@@ -131,6 +132,12 @@ uint32_t ProgramState::get_min_length(PassId pass) const {
 uint64_t ProgramState::get_partition_number(const Prefix& key) const {
   return assignment_.program().program_index() +
          (std::ranges::upper_bound(partition_keys_, key) - partition_keys_.begin());
+}
+
+void PassState::reset_attempts() {
+  attempts_by_worker.clear();
+  abandoned = {};
+  transient_failure_count = 0;
 }
 
 void PassState::record_continuation(const std::string& worker_name, const v1::LeaseReport& lease) {
@@ -254,12 +261,27 @@ bool ProgramState::retry_abandoned_ranges() {
 
   last_retry_ms = elapsed_ms;
   for (auto& [id, pass] : passes) {
-    if (id.max_length != sweep_length || pass.transient_failure_count == 0) continue;
-    pass.attempts_by_worker.clear();
-    pass.abandoned = {};
-    pass.transient_failure_count = 0;
+    if (id.max_length == sweep_length && pass.transient_failure_count > 0) pass.reset_attempts();
   }
   return true;
+}
+
+void ProgramState::retry_ranges_during_work() {
+  int64_t failure_count = 0;
+  for (const auto& [id, pass] : passes) {
+    if (pass.has_retryable_range()) failure_count += pass.transient_failure_count;
+  }
+  if (failure_count == 0) return early_retry_age_ms_.reset();
+  if (!early_retry_age_ms_) {
+    early_retry_age_ms_ = age_ms + std::max({kFirstEarlyRetryDelayMs, early_retry_delay_ms_,
+                                             failure_count * kRetryDelayPerFailureMs});
+  }
+  if (age_ms < *early_retry_age_ms_) return;
+  early_retry_age_ms_.reset();
+  early_retry_delay_ms_ = 2 * std::max(kFirstEarlyRetryDelayMs, early_retry_delay_ms_);
+  for (auto& [id, pass] : passes) {
+    if (pass.has_retryable_range()) pass.reset_attempts();
+  }
 }
 
 void ProgramState::record_open_passes(PassId first_open_pass, double leased_ms, bool is_all_work) {

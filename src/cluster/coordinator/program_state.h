@@ -32,6 +32,9 @@ struct PassState {
   RangeSet abandoned;                                  // Blocked on enough workers.
   int64_t transient_failure_count = 0;                 // Among the leases of attempts_by_worker.
 
+  bool has_retryable_range() const { return transient_failure_count > 0 && !abandoned.empty(); }
+  void reset_attempts();
+
   // Notes the key at which the slot of a finished lease reuses the most: the next subtree of its
   // chain (see subtree_selector.h), or else the end of its range.
   void record_continuation(const std::string& worker_name, const v1::LeaseReport& lease);
@@ -101,6 +104,9 @@ class ProgramState {
   // further round of attempts, and frees them once that is due. The rounds follow a transient
   // failure with exponential backoff, until kRetryPeriodMs have passed without a new record.
   bool retry_abandoned_ranges();
+  // Call this while other keys are open. It frees the ranges that were abandoned after a transient
+  // failure, with exponential backoff, since a deadline may end the run before its other work.
+  void retry_ranges_during_work();
 
   // `leased_ms` is the known work in the open passes, of which `first_open_pass` is the first.
   // `is_all_work`: the size of every remaining range is known.
@@ -148,6 +154,8 @@ class ProgramState {
   bool has_executed_schedule_ = false;
   uint64_t initial_stored_count_ = 0;  // When service_core_ms was 0.
   std::optional<RetryPeriod> retry_period_;
+  std::optional<int64_t> early_retry_age_ms_;  // When retry_ranges_during_work next frees ranges.
+  int64_t early_retry_delay_ms_ = 0;
 };
 
 }  // namespace heddle

@@ -231,7 +231,9 @@ void survey_program(ProgramSurvey& survey, const RoundContext& context) {
       break;
     }
   }
-  if (survey.open_passes.empty() && program.retry_abandoned_ranges()) {
+  if (!survey.open_passes.empty()) {
+    program.retry_ranges_during_work();
+  } else if (program.retry_abandoned_ranges()) {
     // An open last pass without a free range delays the seal and holds no slot.
     survey.open_passes.push_back({passes.back()});
   }

@@ -22,8 +22,8 @@ namespace {
 
 class DirectoryStore final : public FileStore {
  public:
-  DirectoryStore(std::filesystem::path directory, mode_t file_mode)
-      : directory_(std::move(directory)), file_mode_(file_mode) {
+  DirectoryStore(std::filesystem::path directory, mode_t file_mode, bool is_durable = false)
+      : directory_(std::move(directory)), file_mode_(file_mode), is_durable_(is_durable) {
     std::filesystem::create_directories(directory_);
   }
 
@@ -45,7 +45,8 @@ class DirectoryStore final : public FileStore {
     // Either directory may have been removed.
     mkdir(directory_.parent_path().c_str(), S_IRWXU);
     std::filesystem::create_directory(directory_);
-    write_file_atomically(directory_ / name, bytes, file_mode_);
+    (is_durable_ ? write_file_durably : write_file_atomically)(directory_ / name, bytes,
+                                                               file_mode_);
   }
   void remove_file(const std::string& name) override { std::filesystem::remove(directory_ / name); }
   uint64_t get_available_bytes() override { return std::filesystem::space(directory_).available; }
@@ -53,6 +54,7 @@ class DirectoryStore final : public FileStore {
  private:
   std::filesystem::path directory_;
   mode_t file_mode_;
+  bool is_durable_;
 };
 
 // By default, malloc returns the buffers of each batch of results to the kernel, and the next batch
@@ -67,7 +69,7 @@ class SystemEnvironment final : public WorkerEnvironment {
  public:
   SystemEnvironment(const std::filesystem::path& data_directory,
                     std::filesystem::path shared_cache_directory)
-      : spool_(data_directory / "spool", 0600),
+      : spool_(data_directory / "spool", 0600, /*is_durable=*/true),
         artifacts_(data_directory / "artifacts", 0500),
         work_directory_(data_directory / "work"),
         shared_cache_directory_(std::move(shared_cache_directory)) {

@@ -1,4 +1,6 @@
 // The effects of a fault end with the fault. All times in these tests are simulated.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "base/hash.h"
@@ -47,6 +49,24 @@ TEST(RecoveryTest, OneFaultyWorkerLeavesUnexploredPrefixesPending) {
   const std::string listing = cluster.read_listing(report.run.run_id, ListingKind::kUnexplored);
   EXPECT_NE(listing.find("pending"), std::string::npos);
   EXPECT_EQ(listing.find("blocked"), std::string::npos);
+}
+
+TEST(RecoveryTest, TheOnlyWorkerRetriesAFailedScheduleBeforeItsOtherWorkEnds) {
+  SimulatedCluster cluster({.storage_count = 1, .coordinator_count = 1, .worker_count = 1});
+  std::optional<Prefix> failing_prefix;
+  bool has_fault = true;
+  cluster.get_environment("worker-0").is_unrunnable = [&](const Prefix& prefix) {
+    if (!failing_prefix && prefix.size() == 2) failing_prefix = prefix;
+    return has_fault && prefix == failing_prefix;
+  };
+  const SimulatedProgram program{{.thread_count = 12}, {2, 2}, 100'000};
+  const std::string run_id = cluster.submit_run({program}, {.deadline_ms = 120'000});
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return failing_prefix.has_value(); }, 60'000));
+  cluster.simulation.run_for(20'000);
+  has_fault = false;
+  const RunReport report = cluster.wait_for_run(run_id);
+  ASSERT_EQ(report.run.stop_reason, StopReason::kDeadline);
+  EXPECT_TRUE(report.result.programs[0].blocked_groups.empty());
 }
 
 TEST(RecoveryTest, ARootThatNoWorkerCanReplayBlocksItsDescendantsUntilAResume) {
@@ -258,6 +278,65 @@ TEST(RecoveryTest, TheBlocksOfAnArtifactTimeOutTogether) {
   const auto start =
       std::bind_front(&LedgerClient::put_artifact, &ledger, "run", std::string(4 << 20, 'x'));
   EXPECT_FALSE(cluster.simulation.await_result<std::string>(start, 10'100).is_ok());
+}
+
+TEST(RecoveryTest, WaitingOutlastsAnOutageBesideACoordinatorWithOldCertificates) {
+  SimulatedCluster cluster({.coordinator_count = 2, .worker_count = 1});
+  const std::string run_id = cluster.submit_run({kTinyProgram});
+  for (const std::string& name : cluster.coordinator_names) cluster.crash_node(name);
+  SimulatedNode stale_node(cluster.simulation, "coordinator-1");
+  serve_method(stale_node, kGetRunMethod,
+               [](const v1::GetRunRequest&, const Callback<v1::GetRunResponse>& respond) {
+                 respond(Error(ErrorCode::kUnavailable, "certificate verify failed"));
+               });
+  stale_node.post_task(30'000, [&] { cluster.start_node("coordinator-0"); });
+  expect_complete(cluster.wait_for_run(run_id), kTinyCount);
+}
+
+// Expected failure. The run's only slot stays on a worker that one partition's owner cannot reach.
+TEST(RecoveryTest, ARunWithOneSlotEndsDespiteOneCutLink) {
+  bool is_always_sealed = true;
+  for (const char* coordinator : {"coordinator-0", "coordinator-1"}) {
+    SimulatedCluster cluster({.coordinator_count = 2, .worker_count = 2});
+    const std::string run_id = cluster.submit_run({kSmallProgram}, {.max_slots = 1});
+    cluster.simulation.run_for(2'000);
+    const char* worker =
+        cluster.get_environment("worker-0").executed_count > 0 ? "worker-0" : "worker-1";
+    cluster.simulation.drops_request = [=](const std::string& source,
+                                           const std::string& destination, const std::string&) {
+      return source == worker && destination == coordinator;
+    };
+    cluster.simulation.run_for(90'000);
+    is_always_sealed &= cluster.get_status(run_id).run.is_sealed();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_always_sealed), "is_always_sealed");
+}
+
+class ExhaustibleDisk final : public MemoryDisk {
+ public:
+  void write_batch(const std::vector<DiskMutation>& mutations) override {
+    if (is_exhausted) throw Error(ErrorCode::kUnavailable, "No space left on device");
+    MemoryDisk::write_batch(mutations);
+  }
+
+  bool is_exhausted = false;
+};
+
+// Expected failure. The failed deletion leaves a catalog record that the other nodes cannot copy.
+TEST(RecoveryTest, RunsStayReadableAfterADeletionFailedWithoutAnyFreeSpace) {
+  SimulatedClusterOptions options{.worker_count = 1};
+  std::vector<std::shared_ptr<ExhaustibleDisk>> disks;
+  options.make_disk = [&](const std::string&) {
+    return disks.emplace_back(std::make_shared<ExhaustibleDisk>());
+  };
+  SimulatedCluster cluster(options);
+  const std::string run_id = cluster.wait_for_run(cluster.submit_run({kTinyProgram})).run.run_id;
+  cluster.simulation.run_for(5'000);
+  disks[0]->is_exhausted = disks[1]->is_exhausted = true;
+  ASSERT_EQ(list_run_ids(cluster).size(), 1U);
+  ASSERT_EQ(get_error_code([&] { delete_run(cluster, run_id); }), ErrorCode::kUnavailable);
+  const bool is_readable = !get_error_code([&] { list_run_ids(cluster); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 
 }  // namespace
