@@ -15,4 +15,4 @@ RocksDB's file sizes follow the reserve, and a store without any space opens rea
 **Cost.** Table files and write buffers have 16 MiB instead of 32; the effect on throughput was not measured. An object needs twice its size free.
 If no majority can catch up, `cancel` stops the run and [ends without its report](bug-cancel-waits-for-seal.md).
 
-**Test.** `FullDiskTest`, the fault scenario `restart_with_full_disks`, and the last two tests of `test_local_storage_faults.py`.
+**Test.** `FullDiskTest`, the fault scenario `restart_with_full_disks`, and `test_full_disk_ends_the_run_and_deletion_frees_space`.

@@ -16,3 +16,4 @@ it evicts every unused file and the slot tries again at once.
 **A fault test changed.** After this fix, the worker of `fill_worker_disks` evicted its unused libraries and completed the run, so the scenario waited for a failure
 that never came. It now empties the caches before it fills the disks. That is a harder fault: the worker can neither make space nor download the program. Its
 waits and its checks are unchanged.
+`fill_worker_disks_with_cached_files` covers the earlier set-up, and requires the run to complete on the full disks.

@@ -9,6 +9,6 @@
 **Fix.** Such a store opens without automatic compactions, whose failure would stop manual ones too, and enables them once they fit. A deletion first merges
 the newest files that fit. It then moves level 0 down file by file, oldest first, and keeps the lower levels within their target sizes.
 
-**Cost.** The whole of level 0 is rewritten once. A single table file that exceeds the free space cannot be rewritten, since RocksDB changes no file in place.
+**Cost.** The whole of level 0 is rewritten once. For a single table file that exceeds the free space, see bug-table-exceeds-free-space.md.
 
 **Tests.** `test_deletion_frees_space_if_level_0_exceeds_the_free_space`, which was an expected failure, and the test after it.

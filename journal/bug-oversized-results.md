@@ -17,7 +17,7 @@ the chunk, so the range was granted again. The same loop followed any permanent 
 
 **Cost.** Reports with more output than that lose the beginnings of the longest outputs.
 
-**Not fixed**, by calculation only: the bugs' other fields are not limited. About 3 million distinct bugs in one run exceed the 1 GiB of a seal.
+The bugs' other fields are not limited; see bug-result-above-artifact-limit.md.
 For `status`, see bug-large-live-results.md.
 
 **Tests.** tests/cli/test_large_results.py and tests/unit/coordinator/size_limit_test.cpp.

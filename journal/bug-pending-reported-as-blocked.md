@@ -15,3 +15,6 @@ listings agree with the report. Sets of earlier releases count as marked, and re
 
 **Tests.** `RecoveryTest.OneFaultyWorkerLeavesUnexploredPrefixesPending` and `ARootThatNoWorkerCanReplayBlocksItsDescendantsUntilAResume`.
 The verifier's property test now draws both states.
+
+**The tester's script no longer sets up its fault.** It renames the worker's cache directory, which the worker now [creates again](bug-removed-worker-directory.md),
+so renaming it back fails with "Directory not empty". The first test above has another trigger: one worker fails every schedule, and the test asserts that it did.

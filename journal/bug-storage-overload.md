@@ -25,3 +25,5 @@ Nothing was refused. The workers saturate the same cores, so the waits say littl
 
 At commit df96f13, on one 32-core VM, `bench/synthetic_load.py` ran for 45 s with 1,000 workers and a chunk per 300 ms, and with 600 and one per 30 ms. None of
 12 short runs was refused; each took 11 to 15 s. `status` took at most 1.3 s.
+
+**State of K39 and K41.** Not reproducible on one machine, and unverified on 1,000. They have no expected failure, since no known load shows them.

@@ -10,7 +10,4 @@ Test: `SandboxTest.IsKilledFirstWhenMemoryRunsOut`, which checks the score; no r
 With `memory.oom.group` the kernel kills every process regardless. A worker cannot prevent that without a delegated control group: Linux has no limit on
 one process's resident memory, the runtime needs unlimited address space, and a test can allocate any reserve between two checks. No stored result is lost.
 
-**K42: not reproduced.** Two machines vanished, and the cause is unknown. If it was memory, the fix above and that of whole-night.md apply.
-
-**K44: not reproduced** with LevelDB. A failure of the memoizing process changes no record, since `AutoExecutor` replays that schedule.
-`test_schedule_larger_than_cache_ends_no_process` and `BlockHeapTest.JoinsAndDiscardsFreeBlocks` cover the presumed cause.
+See also [`memory.oom.group`](bug-oom-group.md), [K42](bug-lost-machines.md) and [K44](bug-memoizing-process-exit.md).

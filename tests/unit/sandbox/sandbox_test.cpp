@@ -1,5 +1,6 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -69,6 +70,14 @@ TEST_F(SandboxTest, IsKilledFirstWhenMemoryRunsOut) {
   EXPECT_EQ(read_file("/proc/" + std::to_string(process.get_process_id()) + "/oom_score_adj"),
             "1000\n");
   EXPECT_EQ(read_file("/proc/self/oom_score_adj"), own_score);
+}
+
+// Expected failure. memory.oom.group kills every process in the control group of the victim.
+TEST_F(SandboxTest, HasItsOwnControlGroup) {
+  const SandboxedProcess process(make_options("pause"));
+  const std::string groups =
+      read_file("/proc/" + std::to_string(process.get_process_id()) + "/cgroup");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(groups, read_file("/proc/self/cgroup")), "groups");
 }
 
 TEST_F(SandboxTest, WritesNoFile) {
