@@ -48,10 +48,22 @@ class FaultCluster(LocalCluster):
             + re.sub(r"(?m)^retention_age.*\n", "", self.cluster_file.read_text())
         )
         history.record_event("configuration", retention_seconds=retention_seconds)
-        self.disks = {name: Disk(directory / name / "data") for name in self.node_names}
+        self.disks = {name: self._create_disk(name) for name in self.node_names}
         self._processes = {}
         self.start_processes(*self.node_names)
         self.wait_until_healthy()
+
+    def _create_disk(self, name):
+        """Workers after the second share segments, so their work files need one file system."""
+        data_directory = self.directory / name / "data"
+        if name not in self.list_names("worker")[2:]:
+            return Disk(data_directory)
+        disk = Disk(data_directory.with_name("disk"))
+        data_directory.mkdir(mode=0o700)
+        for store_name in ("spool", "artifacts"):
+            (disk.directory / store_name).mkdir()
+            (data_directory / store_name).symlink_to(Path("../disk", store_name))
+        return disk
 
     def list_names(self, role):
         return [name for name in self.node_names if name.startswith(role)]
