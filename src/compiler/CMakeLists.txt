@@ -50,7 +50,8 @@ execute_process(COMMAND clang -print-resource-dir COMMAND_ERROR_IS_FATAL ANY
 cmake_path(SET llvm_include_directory NORMALIZE ${clang_resource_directory}/../../../include)
 heddle_add_compiler_plugin(clang clang ${llvm_include_directory}
   clang/plugin.cpp clang/access_rewriter.cpp clang/index_checks.cpp clang/instruction_checks.cpp
-  clang/red_zones.cpp clang/scope_marks.cpp clang/speculated_loads.cpp clang/structure_layout.cpp)
+  clang/lexical_scopes.cpp clang/red_zones.cpp clang/scope_marks.cpp clang/speculated_loads.cpp
+  clang/structure_layout.cpp)
 
 heddle_add_component(plugin_cache SOURCES wrapper/plugin_cache.cpp LIBRARIES heddle_base)
 heddle_add_component(compiler_arguments SOURCES wrapper/arguments.cpp LIBRARIES heddle_base)

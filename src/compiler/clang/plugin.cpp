@@ -16,6 +16,7 @@
 #include "compiler/clang/access_rewriter.h"
 #include "compiler/clang/index_checks.h"
 #include "compiler/clang/instruction_checks.h"
+#include "compiler/clang/lexical_scopes.h"
 #include "compiler/clang/red_zones.h"
 #include "compiler/clang/scope_marks.h"
 #include "compiler/clang/speculated_loads.h"
@@ -58,7 +59,8 @@ struct InstrumentationPass : llvm::PassInfoMixin<InstrumentationPass> {
     for (llvm::Function& function : unit) {
       if (function.isDeclarationForLinker()) continue;
       function.setPrologueData(marker);
-      heddle::compiler::mark_variable_scopes(function);
+      heddle::compiler::call_with_lifetime_markers(function,
+                                                   heddle::compiler::mark_variable_scopes);
       heddle::compiler::rewrite_accesses(function);
       for (llvm::Instruction& instruction : make_early_inc_range(instructions(function))) {
         heddle::compiler::instrument_instruction(instruction);
@@ -94,6 +96,7 @@ struct SourcePass : llvm::PassInfoMixin<SourcePass> {
       function.removeFnAttr(llvm::Attribute::DisableSanitizerInstrumentation);
       function.addFnAttr(llvm::Attribute::SanitizeThread);
       heddle::compiler::announce_sync_builtins(function);
+      heddle::compiler::insert_scope_placeholders(function);
     }
     return llvm::PreservedAnalyses::none();
   }

@@ -23,32 +23,6 @@ struct VariableScope {
 
 using VariableScopes = llvm::MapVector<llvm::AllocaInst*, VariableScope>;
 
-bool may_access_memory(const llvm::Instruction& instruction) {
-  return instruction.mayReadOrWriteMemory() && !instruction.isLifetimeStartOrEnd() &&
-         !llvm::isa_and_nonnull<llvm::AllocaInst>(llvm::getLoadStorePointerOperand(&instruction));
-}
-
-// plugin.cpp turns LLVM's own capture analysis off.
-bool may_escape(const llvm::Value* variable) {
-  for (std::vector pointers = {variable}; !pointers.empty();) {
-    const llvm::Value* pointer = pointers.back();
-    pointers.pop_back();
-    for (const llvm::Use& use : pointer->uses()) {
-      const llvm::User* user = use.getUser();
-      if (llvm::isa<llvm::BitCastInst, llvm::GetElementPtrInst>(user)) {
-        pointers.push_back(user);
-      } else if (const auto* store = llvm::dyn_cast<llvm::StoreInst>(user)) {
-        if (store->getValueOperand() == pointer) return true;
-      } else if (const auto* call = llvm::dyn_cast<llvm::CallBase>(user)) {
-        if (!call->isArgOperand(&use) || !call->doesNotCapture(use.getOperandNo())) return true;
-      } else if (!llvm::isa<llvm::LoadInst, llvm::ICmpInst>(user)) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
 // Returns nothing if a marker may refer to several variables.
 std::optional<VariableScopes> find_scopes(llvm::Function& function) {
   llvm::df_iterator_default_set<llvm::BasicBlock*> blocks_before_access;
@@ -156,6 +130,31 @@ void insert_scope_marks(llvm::Function& function, const VariableScopes& scopes,
 }
 
 }  // namespace
+
+bool may_access_memory(const llvm::Instruction& instruction) {
+  return instruction.mayReadOrWriteMemory() && !instruction.isLifetimeStartOrEnd() &&
+         !llvm::isa_and_nonnull<llvm::AllocaInst>(llvm::getLoadStorePointerOperand(&instruction));
+}
+
+bool may_escape(const llvm::Value* variable) {
+  for (std::vector pointers = {variable}; !pointers.empty();) {
+    const llvm::Value* pointer = pointers.back();
+    pointers.pop_back();
+    for (const llvm::Use& use : pointer->uses()) {
+      const llvm::User* user = use.getUser();
+      if (llvm::isa<llvm::BitCastInst, llvm::GetElementPtrInst>(user)) {
+        pointers.push_back(user);
+      } else if (const auto* store = llvm::dyn_cast<llvm::StoreInst>(user)) {
+        if (store->getValueOperand() == pointer) return true;
+      } else if (const auto* call = llvm::dyn_cast<llvm::CallBase>(user)) {
+        if (!call->isArgOperand(&use) || !call->doesNotCapture(use.getOperandNo())) return true;
+      } else if (!llvm::isa<llvm::LoadInst, llvm::ICmpInst>(user)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
 
 void mark_variable_scopes(llvm::Function& function) {
   const std::optional<VariableScopes> all_scopes = find_scopes(function);
