@@ -6,5 +6,5 @@
 - **Fix:** A table gives the extents of `fxsave`, `fxrstor` and `movdir64b`. For `xsave` and `xrstor` it has the header, since the rest depends on a mask and the CPU.
 - **AMX is refused:** Linux permits tile data only after an `arch_prctl`, which blocks the schedule. GCC's tile intrinsics are inline assembly, which the submission refuses, and
   Clang's are blocked as an instruction that the CPU lacks. All three were run, on a CPU without AMX.
-- **Not checked:** the 64 bytes of a tile configuration under Clang, and Key Locker. No CPU at hand runs them. Only the two saving instructions have a test.
-- **Test:** `test_race_on_saved_processor_state` in `tests/semantics/test_instrumentation.py`.
+- **See also:** [bug-key-locker-and-tile-configuration.md](bug-key-locker-and-tile-configuration.md).
+- **Test:** `test_race_on_saved_processor_state` in `tests/semantics/test_instrumentation.py`, for the two saving instructions only.

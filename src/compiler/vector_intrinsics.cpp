@@ -46,7 +46,12 @@ constexpr FixedAccess kFixedAccesses[] = {
     {.name_prefix = "xsave", .is_write = true, .offset = 512, .size = 8},
     {.name_prefix = "xrstor", .offset = 512, .size = 24},
     {.name_prefix = "movdir64b", .pointer = 1, .size = 64},
-    {.name_prefix = "movdir64b", .is_write = true, .size = 64}};
+    {.name_prefix = "movdir64b", .is_write = true, .size = 64},
+    {.name_prefix = "ldtilecfg", .size = 64},
+    {.name_prefix = "sttilecfg", .is_write = true, .size = 64},
+    // LLVM's forms of these return the handle by value.
+    {.name_prefix = "encodekey128_u32", .is_write = true, .pointer = 2, .size = 48},
+    {.name_prefix = "encodekey256_u32", .is_write = true, .pointer = 3, .size = 64}};
 
 bool has_name_part(std::string_view name, std::string_view part) {
   return name.find(part) != std::string_view::npos;
@@ -62,6 +67,17 @@ bool accesses_first_lane_only(std::string_view name) {
   return name.ends_with("ss_mask") || name.ends_with("sd_mask") || name.ends_with("sh_mask");
 }
 
+// `name` is such as aesenc128kl or aesdecwide256kl. GCC's functions end with _u8, and their wide
+// forms take the eight blocks by address.
+std::vector<FixedAccess> list_key_locker_accesses(std::string_view name) {
+  const unsigned handle_size = has_name_part(name, "256") ? 64 : 48;
+  const bool is_wide = has_name_part(name, "wide");
+  if (!name.ends_with("_u8")) return {{.pointer = is_wide ? 0U : 1U, .size = handle_size}};
+  const FixedAccess handle{.pointer = 2, .size = handle_size};
+  if (!is_wide) return {handle};
+  return {handle, {.pointer = 1, .size = 128}, {.is_write = true, .size = 128}};
+}
+
 }  // namespace
 
 const IntrinsicSignature* find_intrinsic_signature(std::string_view name) {
@@ -75,7 +91,10 @@ const IntrinsicSignature* find_intrinsic_signature(std::string_view name) {
 }
 
 std::vector<FixedAccess> list_fixed_accesses(std::string_view name) {
-  name.remove_prefix(name.find_last_of("._") + 1);
+  for (const std::string_view prefix : {"llvm.x86.", "__builtin_ia32_"}) {
+    if (name.starts_with(prefix)) name.remove_prefix(prefix.size());
+  }
+  if (name.starts_with("aes") && has_name_part(name, "kl")) return list_key_locker_accesses(name);
   std::vector<FixedAccess> accesses;
   for (const FixedAccess& access : kFixedAccesses) {
     if (name.starts_with(access.name_prefix)) accesses.push_back(access);

@@ -52,6 +52,39 @@ def test_race_on_saved_processor_state(client, compiler, call):
 
 
 @pytest.mark.parametrize(
+    ("compiler", "call"),
+    [
+        ("gcc", "aesenc128kl_u8(output, input[0], state + 16)"),
+        ("gcc", "aesdecwide256kl_u8(output, input, state)"),
+        ("gcc", "encodekey256_u32(0, input[0], input[1], state)"),
+        ("clang", "aesenc128kl_u8(output, input[0], state + 16)"),
+        ("clang", "aesdecwide256kl_u8(output, input, state)"),
+        ("clang", "tile_loadconfig(state)"),
+        ("clang", "tile_storeconfig(state)"),
+    ],
+)
+def test_race_on_key_handle_or_tile_configuration(client, compiler, call):
+    """The program exits between the check and the instruction, which the CPU may lack."""
+    source = f"""#include "test_threads.h"
+        char state[64];
+        long long __attribute__((vector_size(16))) input[8], output[8];
+        #define EXIT_AFTER(check) void __real_##check(char*, size_t); \
+          void __wrap_##check(char* address, size_t size) {{ \
+            __real_##check(address, size); \
+            if ((size_t)address - (size_t)state < sizeof state) exit(0); \
+          }}
+        EXIT_AFTER(__tsan_read_range)
+        EXIT_AFTER(__tsan_write_range)
+        static void write_last_byte(void) {{ state[63] = 0; }}
+        static void use_state(void) {{ __builtin_ia32_{call}; }}
+        int main(void) {{ RUN_THREADS(write_last_byte, use_state); }}"""
+    flags = ["-mwidekl", "-mamx-tile", "-Wl,--wrap=__tsan_read_range,--wrap=__tsan_write_range"]
+    binary = compile_text(source, compiler=compiler, flags=flags)
+    result = client.run_command("run", "--bound=0", "--", binary, exit_codes=(1,))
+    assert "data race" in result.stdout
+
+
+@pytest.mark.parametrize(
     ("file_name", "standard"),
     [
         ("program.c", "c11"),
