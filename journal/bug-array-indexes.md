@@ -14,7 +14,7 @@ Each of these gave "complete, no bugs":
 An inline accessor leaves the check of its parameter to its callers, since `&ring[size]` is common. The first version did that for
 accessors with several return statements too, and the new test showed a false bug in one that tests its index.
 
-[bug-overflow-into-valid-memory.md](bug-overflow-into-valid-memory.md) has the overflows that still pass.
+[bug-overflow-into-valid-memory.md](bug-overflow-into-valid-memory.md) has the overflows that still pass, and a failed attempt to find them.
 
 **Cost.** More checks remain in optimized code; their time was not measured.
 

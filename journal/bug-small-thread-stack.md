@@ -8,5 +8,6 @@
 - **Fallback:** The schedule is blocked as "a possible stack overflow" if a thread passes its requested size by 32 KiB, which is for the runtime's frames.
   A function with a red zone checks its depth, and an ending thread checks that the page below that limit still holds zeros. `pthread_getattr_np` returns the requested size.
 - **Cost:** A correct program whose instrumented frames pass the limit is blocked until it requests more.
-- **Still missed:** an excess below 32 KiB, a recursion without arrays in a thread that never ends, and a stack of the default size, which depends on `ulimit`.
+- **Still missed:** an excess below 32 KiB (the expected failure `small_excess`), and a stack of the default size, which depends on `ulimit`.
+- **A failed attempt:** A build without the margin blocked a correct program: 150 native frames of 32 bytes, each with two small arrays, on a stack of 16 KiB.
 - **Tests:** tests/semantics/test_stack_sizes.py. `small_thread_stack.c` in tests/regressions expects a crash, and stays an expected failure.

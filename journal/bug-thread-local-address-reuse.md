@@ -1,8 +1,11 @@
-# A new thread never gets the address of a finished thread's TLS (K5, open)
+# A new thread never got the address of a finished thread's TLS (K5)
 
 - **Found by:** an independent tester of the core.
-- **Symptom:** A slot that identifies its owner by the address of a thread-local variable, and is not released, passes. glibc reuses that address.
-- **Cause:** The `%fs` base follows from the thread's number.
-- **Why it is open:** No fix was built; one is possible. The base would have to enter the key of each memoized segment and the shared cache, and the detector, the predictor and the
-  libc interpreter would need a table for the owner of an address. Otherwise each access to the reused storage is a use after the first thread's end.
-- **Test:** the expected failure `thread_local_address_reuse.c` in tests/regressions.
+- **Symptom:** A slot that identifies its owner by the address of a thread-local variable, and is not released, passed. glibc reuses that address.
+- **Cause:** The `%fs` base followed from the thread's number.
+- **Fix:** The deviation that reused a joined thread's `pthread_t` now reuses its descriptor and TLS, as glibc does. The donor is part of the
+  thread's `Context`, and thus of each segment's key and each prediction. The detector takes the storage for live until the new thread ends.
+- **Cost:** In a program that defines a thread-local variable, a creation after a join has one more deviation.
+- **Still open, and not tried:** the address of a local variable; that of `errno` if the program has no TLS of its own; the TLS of a detached thread, or of any but the
+  last joined one. An offer without the condition on TLS would add schedules to every program that creates a thread after a join.
+- **Tests:** `thread_local_address_reuse.c` in tests/regressions, and tests/semantics/test_thread_local_reuse.py, with expected failures for `errno` and a local variable.

@@ -1,7 +1,7 @@
-# Dead variables on other stacks and in deep stacks pass (K4, open)
+# Dead variables on other stacks pass (K4, open)
 
 - **Found by:** a stated limit.
-- **Symptom:** No finding for a use after scope on a `ucontext` stack or a supplied thread stack, or beyond 1,024 frames.
+- **Symptom:** No finding for a use after scope on a `ucontext` stack or a supplied thread stack.
 - **Cause:** Only the runtime's own stacks have a scope table and an owner, whose live frames tell a current mark from a stale one.
 
 **A failed attempt.** A prototype marked the scopes of every stack in the running thread's table, and trusted the marks outside the runtime's stacks.
@@ -14,6 +14,6 @@ It found the bug on a coroutine's stack, but reported two correct programs:
 
 Clearing the marks in `makecontext` would repair only the second, and not for a library that switches stacks in assembly.
 
-**Depth.** The detector retains a trace per depth, so memory is quadratic in the limit: by calculation, over 12 MB at 1,024 frames and over 3 GB at 16,384. It was not raised.
+[bug-dead-variables-in-deep-stacks.md](bug-dead-variables-in-deep-stacks.md) covers deep stacks.
 
-**Tests:** the expected failures `coroutine`, `supplied_stack` and `beyond_frame_limit` in tests/semantics/test_variable_lifetimes.py.
+**Tests:** the expected failures `coroutine` and `supplied_stack` in tests/semantics/test_variable_lifetimes.py.

@@ -5,6 +5,7 @@ import pytest
 from support.compiler import compile_text
 
 SOURCE = """#include <stdio.h>
+#include <unistd.h>
 #include "test_threads.h"
 char* volatile escaped;
 __attribute__((noinline)) static void recurse_to_address(char* limit) {
@@ -23,6 +24,8 @@ static void* use_stack(void* mode) {
   pthread_attr_getstack(&attributes, &limit, &size);
   if (*(char*)mode == 'f') recurse_to_address((char*)limit + 1024);
   if (*(char*)mode == 'r') recurse_to_address((char*)&size - (128 << 10));
+  if (*(char*)mode == 's') recurse_to_address((char*)limit - (16 << 10));
+  if (*(char*)mode == 'e') { recurse_to_address((char*)&size - (128 << 10)); pause(); }
   if (*(char*)mode == 'b') use_start_of_buffer();
   fclose(fopen("/tmp/file", "w"));
   return NULL;
@@ -33,11 +36,20 @@ int main(int argc, char** argv) {
   pthread_attr_setstacksize(&attributes, 16 << 10);
   pthread_t thread;
   pthread_create(&thread, &attributes, use_stack, argv[1]);
-  join_thread(thread);
+  if (*argv[1] != 'e') join_thread(thread);
 }"""
 
 
-@pytest.mark.parametrize(("mode", "exit_code"), [("fitting", 0), ("recursion", 3), ("buffer", 3)])
+@pytest.mark.parametrize(
+    ("mode", "exit_code"),
+    [
+        ("fitting", 0),
+        ("recursion", 3),
+        ("buffer", 3),
+        ("endless_thread", 3),
+        pytest.param("small_excess", 3, marks=pytest.mark.xfail(reason="the runtime has a margin")),
+    ],
+)
 def test_requested_stack_size(client, mode, exit_code):
     result = client.run_command("run", "--", compile_text(SOURCE), mode, exit_codes=(exit_code,))
     assert ("a possible stack overflow" in result.stdout) == (exit_code == 3)

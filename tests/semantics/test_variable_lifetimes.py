@@ -171,27 +171,45 @@ void use_returned_frame(void) {{
   memset(pointer, 0, result != 0);  // finding
   __atomic_fetch_add(pointer, 1, __ATOMIC_SEQ_CST);  // finding
 }}
+void read_in_both_threads(void) {{ read_variable(); RUN_THREADS(read_variable); }}
+void read_at_depth(void) {{ call_at_depth(DEPTH, read_in_both_threads); }}
 __attribute__((noinline)) void read_from_coroutine(stack_t stack) {{
   int variable = 1;
   pointer = &variable;
   getcontext(&coroutine);
   coroutine.uc_stack = stack;
   coroutine.uc_link = &caller;
-  makecontext(&coroutine, read_variable, 0);
+  makecontext(&coroutine, read_at_depth, 0);
   swapcontext(&caller, &coroutine);
 }}
 void use_frame_below_coroutine(void) {{
-  char stack[1 << 16];
+  char stack[1 << 17];
   read_from_coroutine((stack_t){{.ss_sp = stack, .ss_size = sizeof stack}});
 }}
+void write_returned_frame(void) {{ *pointer = 3; }}  // finding
+void write_ended_variable(void) {{ *pointer = 4; }}  // finding
+void share_ended_variables(void) {{
+  publish_array();
+  RUN_THREADS(write_returned_frame);
+  PUBLISH_VARIABLE();
+  RUN_THREADS(write_ended_variable);
+}}
+ThreadFunction deep_function;
+void call_deep_function(void) {{ call_at_depth(DEPTH, deep_function); }}
+void run_at_depth(ThreadFunction function) {{
+  deep_function = function;
+  RUN_THREADS(call_deep_function);
+}}
 int main(void) {{
-  RUN_THREADS(use_frame_below_coroutine);
-  RUN_THREADS(use_returned_frame);
+  run_at_depth(use_frame_below_coroutine);
+  run_at_depth(use_returned_frame);
+  run_at_depth(share_ended_variables);
 }}"""
 
 
-def test_exactly_the_uses_of_returned_frames_are_reported(client, tmp_path):
-    binary = compile_text(RETURNED_FRAME_SOURCE, flags=["-O2"])
+@pytest.mark.parametrize("depth", [0, 1100])
+def test_exactly_the_uses_of_returned_frames_are_reported(client, tmp_path, depth):
+    binary = compile_text(RETURNED_FRAME_SOURCE, flags=["-O2", f"-DDEPTH={depth}"])
     run = explore_with_both_executors(client, tmp_path, {"command": [binary], "bound": 0})
     check_finding_lines(run, RETURNED_FRAME_SOURCE, "use_after_free")
 
@@ -209,7 +227,7 @@ ON_SUPPLIED_STACK = """pthread_t thread;
     "statements",
     [
         "publish_variable(); call_at_depth(8, read_variable);",
-        "call_at_depth(1100, use_after_scope);",
+        "PUBLISH_VARIABLE(); call_at_depth(1100, read_in_other_thread);",
         ON_SUPPLIED_STACK,
     ],
     ids=["under_later_frame", "beyond_frame_limit", "supplied_stack"],
@@ -217,12 +235,10 @@ ON_SUPPLIED_STACK = """pthread_t thread;
 def test_use_of_a_variable_without_a_known_frame(client, statements):
     source = f"""{DECLARATIONS}
         __attribute__((noinline)) void publish_variable(void) PUBLISH_VARIABLE()
+        void read_in_other_thread(void) {{ RUN_THREADS(read_variable); }}
         int main(void) {{ {statements} }}"""
     bugs = client.explore_program(compile_text(source)).get_program()["bugs"]
     assert [bug["kind"] for bug in bugs] == USE_AFTER_SCOPE
-
-
-NO_LIFETIME_MARKERS = pytest.mark.xfail(reason="Clang emits no lifetime markers for the variable")
 
 
 @pytest.mark.parametrize(
@@ -230,11 +246,10 @@ NO_LIFETIME_MARKERS = pytest.mark.xfail(reason="Clang emits no lifetime markers 
     [
         pytest.param("start_with_variable();", id="returned_frame"),
         pytest.param("{ int values[result + 1]; start_reader(values); }", id="variable_length"),
-        pytest.param("{ start_reader(&(int){1}); }", id="literal", marks=NO_LIFETIME_MARKERS),
+        pytest.param("{ start_reader(&(int){1}); }", id="literal"),
         pytest.param(
             "{ if (result) goto end; int variable; start_reader(&variable); end:; }",
             id="bypassed_declaration",
-            marks=NO_LIFETIME_MARKERS,
         ),
     ],
 )

@@ -34,7 +34,6 @@ internal heddle_leave_guest
   fnstsw %ax
   and $0x3f, %eax
   or %eax, HEDDLE_CONTEXT + HEDDLE_CONTEXT_MXCSR
-  movl $0, HEDDLE_CONTEXT + HEDDLE_CONTEXT_X87_CONTROL
   fnstcw HEDDLE_CONTEXT + HEDDLE_CONTEXT_X87_CONTROL
   .cfi_endproc
 internal heddle_abandon_segment

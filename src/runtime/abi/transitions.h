@@ -18,7 +18,9 @@ namespace heddle::runtime {
 struct Context {
   uint64_t rbx = 0, rbp = 0, r12 = 0, r13 = 0, r14 = 0, r15 = 0, rsp = 0, rip = 0;
   uint32_t mxcsr = 0x1f80;
-  uint32_t x87_control = 0x37f;
+  uint16_t x87_control = 0x37f;
+  // The joined thread whose descriptor and TLS this thread reuses, or 0. It selects the %fs base.
+  uint16_t tls_donor = 0;
 
   bool operator==(const Context&) const = default;
 };

@@ -9,6 +9,7 @@
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/libcxx/libcxx_wrapper.h"
 #include "runtime/host/support/modules.h"
+#include "runtime/host/support/program_objects.h"
 #include "runtime/host/support/system.h"
 
 namespace heddle::runtime {
@@ -23,6 +24,10 @@ void resolve_addresses(std::array<uint64_t, 4>& addresses,
                        const std::array<const char*, 4>& names) {
   std::ranges::transform(names, addresses.begin(),
                          [](const char* name) { return to_address(dlsym(RTLD_DEFAULT, name)); });
+}
+
+bool has_tls_segment(const ProgramObject& object) {
+  return std::ranges::count(object.headers, Elf64_Word{PT_TLS}, &Elf64_Phdr::p_type) != 0;
 }
 
 }  // namespace
@@ -77,6 +82,8 @@ void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
   verify_glibc(is_sandboxed);
   guest_configuration.settings = settings;
   guest_configuration.is_sandboxed = is_sandboxed;
+  guest_configuration.has_program_tls =
+      std::ranges::any_of(list_program_objects(), has_tls_segment);
   guest_configuration.failure_formats = is_sandboxed ? detect_failure_formats() : 0;
   guest_configuration.main_thread = to_address(__builtin_thread_pointer());
   std::vector<AddressRange> libraries = list_system_library_ranges();

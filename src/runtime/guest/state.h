@@ -80,9 +80,9 @@ struct GuestThread {
   uint8_t created_thread_count;
   bool has_seeded_generator;  // The thread has called srand since its last call of rand.
   bool has_read_handle;       // The thread has called pthread_self.
-  pthread_t reused_handle;    // That of a joined thread, or 0 if the thread has its own.
+  ThreadId tls_donor;         // As in Context.
   ThreadId handle_successor;  // The last thread that reused this one's own handle, or 0.
-  pthread_t reusable_handle;  // Of the last thread that this one joined and that read it, or 0.
+  ThreadId reusable_thread;   // The joined thread whose descriptor the next child may get, or 0.
   void* (*routine)(void*);
   void* argument;
   void* result;
@@ -137,6 +137,7 @@ struct alignas(kPageSize) GuestConfiguration {
   ScheduleSettings settings;
   bool is_sandboxed;
   bool has_race_rules;      // As in runtime_api::Configuration. Only the host reads it.
+  bool has_program_tls;     // The program defines a thread-local variable.
   uint8_t failure_formats;  // From detect_failure_formats.
   pthread_t main_thread;
   std::array<AddressRange, 8> system_libraries;
@@ -167,6 +168,7 @@ struct alignas(kPageSize) GuestProcess {
   FailedCheck failed_check;
   FrameworkState framework;
   OutputLine first_failure_line;  // The first line of any thread that reports a failed check.
+  ThreadId last_sized_thread;     // The last thread with a requested_stack_size, or 0.
   uint8_t last_cpu_number;        // 1 + the last result of sched_getcpu in any thread, or 0.
 };
 
@@ -178,6 +180,12 @@ extern constinit thread_local ThreadId current_thread_id;
 inline GuestThread& get_guest_thread(ThreadId thread = current_thread_id) {
   static_assert(sizeof(GuestThread) < 14 * kPageSize);
   return *to_pointer<GuestThread>(get_thread_pointer(thread) + kPageSize);
+}
+
+// Returns the %fs base of `thread`, which is also its pthread_t.
+inline uint64_t get_descriptor_address(ThreadId thread, ThreadId tls_donor) {
+  if (thread == 0) return guest_configuration.main_thread;
+  return get_thread_pointer(tls_donor != 0 ? tls_donor : thread);
 }
 
 inline bool is_in_system_library(uint64_t address) {

@@ -21,6 +21,7 @@
 #include "runtime/guest/kernel/core/scheduling.h"
 #include "runtime/guest/kernel/machine_identity.h"
 #include "runtime/guest/kernel/modelled_calls.h"
+#include "runtime/guest/sync/stack_limit.h"
 
 namespace heddle::runtime {
 namespace {
@@ -96,6 +97,7 @@ CallResult emulate_scheduling_call(const SystemCall& call) {
     case SYS_sched_yield:
       return sched_yield();
     case SYS_exit_group:
+      if ((first & 0xff) == 0) check_unjoined_stack_guards();
       return call_operation(OperationKind::kProcessExit, nullptr, 0, first & 0xff);
     case SYS_nanosleep:
       return -clock_nanosleep(CLOCK_MONOTONIC, 0, get_pointer<timespec>(call, 0),

@@ -8,10 +8,10 @@ namespace {
 // For the frames of the runtime, such as those of the kernel model.
 constexpr uint64_t kRuntimeStackBytes = uint64_t{32} << 10;
 
-// Returns the part of the thread's stack that exceeds the requested size, which may be empty.
-AddressRange get_excess_stack() {
-  const uint64_t size = get_guest_thread().requested_stack_size;
-  const AddressRange stack = get_stack_range(current_thread_id);
+// Returns the part of the stack of `thread` that exceeds the requested size, which may be empty.
+AddressRange get_excess_stack(ThreadId thread) {
+  const uint64_t size = get_guest_thread(thread).requested_stack_size;
+  const AddressRange stack = get_stack_range(thread);
   if (size == 0 || size + kRuntimeStackBytes + kPageSize > stack.size()) return {};
   return {stack.begin, stack.end - size - kRuntimeStackBytes};
 }
@@ -22,19 +22,35 @@ AddressRange get_excess_stack() {
                "more stack than pthread_attr_setstacksize has requested");
 }
 
+void for_each_unjoined_sized_thread(auto visit) {
+  for (ThreadId thread = 1; thread <= guest_process.last_sized_thread; ++thread) {
+    if (!get_guest_thread(thread).is_joined && get_excess_stack(thread).size() != 0) visit(thread);
+  }
+}
+
 }  // namespace
 
 void check_stack_depth() {
-  if (get_excess_stack().contains(to_address(__builtin_frame_address(0)))) refuse_excess_stack();
+  if (get_excess_stack(current_thread_id).contains(to_address(__builtin_frame_address(0))))
+    refuse_excess_stack();
 }
 
-void check_stack_guard() {
-  const AddressRange excess = get_excess_stack();
+void check_stack_guard(ThreadId thread) {
+  const AddressRange excess = get_excess_stack(thread);
   if (excess.size() == 0) return;
   // A new stack holds zeros.
   for (uint64_t offset = sizeof(uint64_t); offset <= kPageSize; offset += sizeof(uint64_t)) {
     if (*to_pointer<volatile uint64_t>(excess.end - offset) != 0) refuse_excess_stack();
   }
+}
+
+void check_unjoined_stack_guards() {
+  bool has_unjoined_thread = false;
+  for_each_unjoined_sized_thread([&](ThreadId /*thread*/) { has_unjoined_thread = true; });
+  if (!has_unjoined_thread) return;
+  // Whatever other threads can do before the exit, they can also do before this step.
+  call_operation(OperationKind::kFileOperation, nullptr, 0, kNeedsStepReply, kNoWait);
+  for_each_unjoined_sized_thread(check_stack_guard);
 }
 
 }  // namespace heddle::runtime

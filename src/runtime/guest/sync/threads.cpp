@@ -69,20 +69,24 @@ VectorEntry* create_dynamic_thread_vector() {
   return entries + 1;
 }
 
-void create_descriptor(ThreadId thread) {
-  const uint64_t address = get_thread_pointer(thread);
-  if (get_static_tls_range(thread).begin < get_scope_table(thread).end) {
-    end_schedule(Service::kRefuse, "more than 32 MiB of thread-local storage");
-  }
+// The descriptor at `address` must hold zeros.
+void initialize_descriptor(uint64_t address, ThreadId thread, VectorEntry* dynamic_thread_vector) {
   auto* descriptor = to_pointer<DescriptorHeader>(address);
   *descriptor = {.thread_pointer = descriptor,
-                 .dynamic_thread_vector = create_dynamic_thread_vector(),
+                 .dynamic_thread_vector = dynamic_thread_vector,
                  .self = descriptor,
                  .multiple_threads = 1,
                  .stack_guard = get_own_descriptor().stack_guard,
                  .pointer_guard = get_own_descriptor().pointer_guard};
   set_kernel_thread_id(address, thread);
   _dl_allocate_tls_init(descriptor, false);
+}
+
+void create_descriptor(ThreadId thread) {
+  if (get_static_tls_range(thread).begin < get_scope_table(thread).end) {
+    end_schedule(Service::kRefuse, "more than 32 MiB of thread-local storage");
+  }
+  initialize_descriptor(get_thread_pointer(thread), thread, create_dynamic_thread_vector());
 }
 
 // Returns when the thread's routine returns or pthread_exit has unwound it.
@@ -96,7 +100,7 @@ void run_routine(GuestThread& thread) {
 
 [[noreturn]] void finish_thread() {
   destroy_key_values();
-  check_stack_guard();
+  check_stack_guard(current_thread_id);
   call_service(Service::kEndThread);
   std::exit(0);
 }
@@ -123,18 +127,34 @@ AddressRange get_usable_stack(const GuestThread& thread) {
 }
 
 pthread_t get_handle(const GuestThread& thread) {
-  if (thread.reused_handle != 0) return thread.reused_handle;
-  return thread.id == 0 ? guest_configuration.main_thread : get_thread_pointer(thread.id);
+  return get_descriptor_address(thread.id, thread.tls_donor);
 }
 
-// glibc gives a new thread the pthread_t of a joined one. That is a deviation, and is offered if
-// the joined thread may have stored its ID.
-void offer_handle_reuse(GuestThread& thread) {
-  pthread_t& handle = get_guest_thread().reusable_handle;
-  if (handle == 0 || !offer_deviation(ChoiceKind::kOtherReuse)) return;
-  get_guest_thread(kThreadAreas.get_slot_index(handle)).handle_successor = thread.id;
-  set_kernel_thread_id(handle, thread.id);
-  thread.reused_handle = std::exchange(handle, 0);
+// A thread may have stored its pthread_t, or the address of a thread-local variable. Only the first
+// is observable, so it takes precedence.
+void note_reusable_thread(const GuestThread& joined) {
+  ThreadId& reusable = get_guest_thread().reusable_thread;
+  const bool has_preferred_thread = reusable != 0 && get_guest_thread(reusable).has_read_handle;
+  if (joined.has_read_handle || (guest_configuration.has_program_tls && !has_preferred_thread)) {
+    reusable = joined.id;
+  }
+}
+
+// glibc gives a new thread the descriptor of a joined one, and thus its pthread_t and the addresses
+// of its thread-local variables. That is a deviation.
+void offer_descriptor_reuse(GuestThread& thread) {
+  ThreadId& reusable = get_guest_thread().reusable_thread;
+  if (reusable == 0 || !offer_deviation(ChoiceKind::kOtherReuse)) return;
+  const uint64_t address = get_handle(get_guest_thread(std::exchange(reusable, 0)));
+  thread.tls_donor = kThreadAreas.get_slot_index(address);
+  get_guest_thread(thread.tls_donor).handle_successor = thread.id;
+  // memset would be a checked write.
+  for (uint64_t offset = 0; offset < _thread_db_sizeof_pthread; offset += sizeof(uint64_t)) {
+    *to_pointer<volatile uint64_t>(address + offset) = 0;
+  }
+  const auto& unused = *to_pointer<DescriptorHeader>(get_thread_pointer(thread.id));
+  initialize_descriptor(address, thread.id, unused.dynamic_thread_vector);
+  call_service(Service::kReuseTls, nullptr, thread.id, thread.tls_donor);
 }
 
 // Returns null if `handle` is not a thread.
@@ -161,9 +181,7 @@ int join_thread(pthread_t handle, void** result, Wait wait) {
   if (error == 0 && std::exchange(thread.is_joined, true)) {
     end_schedule(Service::kCrash, "join of a thread that has been joined");
   }
-  if (error == 0 && thread.has_read_handle && thread.id != 0) {
-    get_guest_thread().reusable_handle = get_handle(thread);
-  }
+  if (error == 0 && thread.id != 0) note_reusable_thread(thread);
   if (error == 0 && result != nullptr) *check_array_write(result) = thread.result;
   return exit_if_cancelled(error);
 }
@@ -254,9 +272,10 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   thread.argument = argument;
   thread.supplied_stack = is_stack_supplied ? stack : AddressRange{};
   thread.requested_stack_size = is_stack_supplied ? 0 : stack.size();
+  if (thread.requested_stack_size != 0) guest_process.last_sized_thread = id;
   inherit_thread_attributes(id, attributes);
   thread.blocked_signals = get_guest_thread().blocked_signals;
-  offer_handle_reuse(thread);
+  offer_descriptor_reuse(thread);
   *check_array_write(handle) = get_handle(thread);
   call_service(Service::kRelease, to_pointer(id));  // The start of the thread acquires its TLS.
   return 0;

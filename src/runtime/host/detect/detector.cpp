@@ -101,7 +101,7 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
   add_watched_access(accessor, kind, range, context);
   const ThreadId thread = accessor.thread;
   if (get_dead_range(thread, &context).contains(range.begin) &&
-      stacks_.find_live_frames(thread, context) != nullptr) {
+      stacks_.is_dead_below_frames(thread, context, stacks_.find_live_frames(thread, context))) {
     const WatchedAccess access{kind, stacks_.find_stack_index(thread, context), range};
     report_findings(context, [&] { reporter_.add_use_after_return({access, thread}, thread); });
   }
@@ -171,28 +171,36 @@ void Detector::filter_stack_access(ThreadId owner, const PageAccess& access) {
   const uint64_t first_address = access.page * kPageSize + first_line * kLineSize +
                                  std::countr_zero(access.bytes.get_mask(first_line));
   ThreadArea& area = areas_[owner];
-  if (context != nullptr && first_address < area.lowest_shared_address) {
+  if (first_address < area.lowest_shared_address) {
     undo_log_.modify(area).lowest_shared_address = first_address;
-    if (area.frames == nullptr && has_shared_stack(owner)) {
+    if (context != nullptr && area.frames == nullptr && has_shared_stack(owner)) {
       area.frames = stacks_.find_live_frames(owner, *context);
     }
   }
-  if (first_address < get_dead_range(owner, context).end ||
+  if (first_address < find_dead_range(owner, context).end ||
       (area.frames != nullptr && (first_address < area.frames->program_stack_pointer ||
                                   intersects_variables(access, area.frames->ended_variables)))) {
     filter_.get_suspects().push_back({access.get_pages(), get_granules(access.bytes)});
   }
 }
 
+AddressRange Detector::find_dead_range(ThreadId owner, const Context* context) const {
+  const ThreadId successor = areas_[owner].tls_successor;
+  const bool is_tls_reused = successor != 0 && find_context_(successor) != nullptr;
+  return is_tls_reused ? get_stack_range(owner) : get_dead_range(owner, context);
+}
+
 bool Detector::is_dead_address(ThreadId owner, uint64_t address) {
   const Context* context = find_context_(owner);
-  if (context == nullptr) return get_dead_range(owner, nullptr).contains(address);
+  if (context == nullptr) return find_dead_range(owner, nullptr).contains(address);
   const LiveFrames* frames =
       has_shared_stack(owner) ? areas_[owner].frames : stacks_.find_live_frames(owner, *context);
   const auto contains_address = [&](AddressRange variable) { return variable.contains(address); };
-  return frames != nullptr &&
-         (contains_address({get_stack_range(owner).begin, frames->program_stack_pointer}) ||
-          std::ranges::any_of(frames->ended_variables, contains_address));
+  if (frames == nullptr) return false;
+  if (contains_address({get_stack_range(owner).begin, frames->program_stack_pointer})) {
+    return stacks_.is_dead_below_frames(owner, *context, frames);
+  }
+  return std::ranges::any_of(frames->ended_variables, contains_address);
 }
 
 void Detector::update_frames(ThreadId thread, const Context& context) {
@@ -202,12 +210,22 @@ void Detector::update_frames(ThreadId thread, const Context& context) {
   undo_log_.modify(areas_[thread].frames) = current;
   if (current == nullptr) return;
   for (const AddressRange& range : stacks_.list_ended_ranges(previous, *current)) {
-    check_lifetime_end(thread, range, context);
+    check_lifetime_end(thread, areas_[thread], range, context);
   }
 }
 
-void Detector::check_lifetime_end(ThreadId owner, AddressRange range, const Context& context) {
-  range.begin = std::max(range.begin, areas_[owner].lowest_shared_address);
+void Detector::check_ended_thread(ThreadId thread) {
+  const Context& context = *find_context_(thread);
+  check_lifetime_end(thread, areas_[thread], get_dead_range(thread, nullptr), context);
+  if (const ThreadId donor = context.tls_donor; donor != 0) {
+    check_lifetime_end(thread, areas_[donor],
+                       {get_stack_range(donor).end, get_thread_pointer(donor)}, context);
+  }
+}
+
+void Detector::check_lifetime_end(ThreadId owner, const ThreadArea& area, AddressRange range,
+                                  const Context& context) {
+  range.begin = std::max(range.begin, area.lowest_shared_address);
   if (range.begin >= range.end) return;
   // The filter checks these writes without recording them.
   for (AddressRange rest = range; rest.size() != 0;) {

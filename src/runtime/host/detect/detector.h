@@ -70,8 +70,10 @@ class Detector {
   void check_returned_frames(ThreadId thread, const Context& context) {
     if (has_shared_stack(thread)) update_frames(thread, context);
   }
-  void check_ended_thread(ThreadId thread) {
-    check_lifetime_end(thread, get_dead_range(thread, nullptr), *find_context_(thread));
+  void check_ended_thread(ThreadId thread);
+  // The TLS of the ended thread `donor` is live again until `successor` ends.
+  void transfer_tls(ThreadId donor, ThreadId successor) {
+    undo_log_.modify(areas_[donor]).tls_successor = successor;
   }
 
   // The program's ThreadSanitizer annotations. While a thread's depth is positive, its plain reads
@@ -92,13 +94,15 @@ class Detector {
   struct ThreadArea {
     uint64_t lowest_shared_address = UINT64_MAX;  // Of the other threads' accesses.
     const LiveFrames* frames = nullptr;           // Current while has_shared_stack holds.
+    ThreadId tls_successor = 0;                   // Of the last transfer_tls, or 0.
   };
 
   bool has_shared_stack(ThreadId thread) const {
     return areas_[thread].lowest_shared_address < get_stack_range(thread).end;
   }
   void update_frames(ThreadId thread, const Context& context);
-  void check_lifetime_end(ThreadId owner, AddressRange range, const Context& context);
+  void check_lifetime_end(ThreadId owner, const ThreadArea& area, AddressRange range,
+                          const Context& context);
   void collect_suspects();
   // Stops a debugger at `context` if `add_findings` adds one.
   void report_findings(const Context& context, auto add_findings);
@@ -106,6 +110,7 @@ class Detector {
   void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
   void filter_host_access(const Accessor& accessor, const PageAccess& access);
   void filter_stack_access(ThreadId owner, const PageAccess& access);
+  AddressRange find_dead_range(ThreadId owner, const Context* context) const;
   bool is_dead_address(ThreadId owner, uint64_t address);
 
   UndoLog& undo_log_;

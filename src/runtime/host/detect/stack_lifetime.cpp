@@ -8,6 +8,12 @@ bool is_whole_trace(ThreadId thread, const StackTrace& trace) {
   return trace.stack_pointers.back() == get_stack_range(thread).end;
 }
 
+bool unwinds_to_stack_end(ThreadId thread, const Context& context) {
+  constexpr uint64_t kMinFrameSize = 16;
+  const StackTrace trace = unwind_stack(context, get_stack_range(thread).size() / kMinFrameSize);
+  return !trace.addresses.empty() && is_whole_trace(thread, trace);
+}
+
 CommonFrame find_common_frame(const StackTrace& left, const StackTrace& right) {
   size_t left_index = left.addresses.size() - 1;
   size_t right_index = right.addresses.size() - 1;

@@ -28,6 +28,8 @@ constexpr AddressRange get_dead_range(ThreadId thread, const Context* context) {
 // Returns false if `trace` is truncated, or is on a coroutine's stack. That may be a local array of
 // `thread`, with live frames below it.
 bool is_whole_trace(ThreadId thread, const StackTrace& trace);
+// Returns whether the trace of `context` is whole without a limit on its length. This is slow.
+bool unwinds_to_stack_end(ThreadId thread, const Context& context);
 
 // Of the innermost function activation that two whole traces of one thread share. The frames below
 // belong to only one of them.

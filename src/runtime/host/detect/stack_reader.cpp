@@ -8,6 +8,8 @@ namespace heddle::runtime {
 namespace {
 
 constexpr size_t kMaxFramePairCount = 1 << 16;
+// A recursion retains a trace per depth, so the memory is quadratic in this limit.
+constexpr size_t kMaxLiveFrameCount = 1024;
 
 std::vector<AddressRange> compute_ended_ranges(const LiveFrames* previous,
                                                const LiveFrames& current) {
@@ -18,6 +20,7 @@ std::vector<AddressRange> compute_ended_ranges(const LiveFrames* previous,
       ranges.push_back(variable);
     }
   }
+  if (previous->is_truncated || current.is_truncated) return ranges;
   const AddressRange frames{
       previous->trace->stack_pointers.front(),
       find_common_frame(*previous->trace, *current.trace).lower_stack_pointer};
@@ -36,6 +39,8 @@ uint64_t find_program_stack_pointer(const StackTrace& trace) {
 
 }  // namespace
 
+StackReader::StackReader(GuestMemory& memory) : memory_(memory), deep_table_(kMaxLiveFrameCount) {}
+
 uint32_t StackReader::find_stack_index(ThreadId thread, const Context& context) {
   return memory_.evaluate_query(hash_words(context),
                                 [&] { return read_trace(thread, context).index; });
@@ -45,6 +50,18 @@ const LiveFrames* StackReader::find_live_frames(ThreadId thread, const Context& 
   if (!get_stack_range(thread).contains(context.rsp - 1)) return nullptr;
   return to_pointer<const LiveFrames>(memory_.evaluate_query(
       ~hash_words(context), [&] { return to_address(read_live_frames(thread, context)); }));
+}
+
+bool StackReader::is_dead_below_frames(ThreadId thread, const Context& context,
+                                       const LiveFrames* frames) {
+  const auto unwind_all_frames = [&]() -> uint64_t {
+    memory_.load_stack(thread, context);
+    memory_.note_query_input(GuestMemory::get_used_stack(thread, context));
+    return unwinds_to_stack_end(thread, context) ? 1 : 0;
+  };
+  return frames != nullptr &&
+         (!frames->is_truncated ||
+          memory_.evaluate_query(hash_words(context) + 1, unwind_all_frames) != 0);
 }
 
 std::span<const AddressRange> StackReader::list_ended_ranges(const LiveFrames* previous,
@@ -74,10 +91,13 @@ const StackTable::KnownTrace& StackReader::read_trace(StackTable& table, ThreadI
 
 const LiveFrames* StackReader::read_live_frames(ThreadId thread, const Context& context) {
   const StackTable::KnownTrace& innermost = read_trace(thread, context);
-  const bool is_truncated = innermost.trace.addresses.size() == kMaxFrameCount;
-  const auto& [trace, index, is_retained, frame_pointers] =
-      is_truncated ? read_trace(deep_table_, thread, context) : innermost;
-  if (!is_retained || !is_whole_trace(thread, trace)) return nullptr;
+  const StackTable::KnownTrace& longest = innermost.trace.addresses.size() == kMaxFrameCount
+                                              ? read_trace(deep_table_, thread, context)
+                                              : innermost;
+  const bool is_truncated = longest.trace.addresses.size() == kMaxLiveFrameCount &&
+                            get_stack_range(thread).contains(innermost.trace.stack_pointers.back());
+  const auto& [trace, index, is_retained, frame_pointers] = is_truncated ? innermost : longest;
+  if (!is_retained || (!is_truncated && !is_whole_trace(thread, trace))) return nullptr;
   const std::span<const AddressRange> variables = ended_scopes_.list_variables(trace);
   for (uint64_t key = hash_bytes(variables.data(), variables.size_bytes(), to_address(&trace));;
        ++key) {
@@ -85,7 +105,7 @@ const LiveFrames* StackReader::read_live_frames(ThreadId thread, const Context& 
     if (frames == nullptr) {
       frames = std::make_unique<LiveFrames>(
           LiveFrames{&trace, std::vector(variables.begin(), variables.end()),
-                     find_program_stack_pointer(trace)});
+                     find_program_stack_pointer(trace), is_truncated});
     }
     if (frames->trace == &trace && std::ranges::equal(frames->ended_variables, variables)) {
       return frames.get();

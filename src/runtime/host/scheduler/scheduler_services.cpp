@@ -34,6 +34,10 @@ std::optional<Word> Scheduler::execute_service(ThreadId thread) {
       spins_.note_thread_end();
       blocked_.invalidate_threads(blocked_.get_threads());
       return std::nullopt;
+    case Service::kReuseTls:
+      undo_log_.modify(threads_[request.value].context).tls_donor = request.operand;
+      detector_.transfer_tls(request.operand, request.value);
+      return 0;
     case Service::kFence:
       execute_fence(sync_, thread, request.header.order);
       return 0;

@@ -84,8 +84,10 @@ void check_returned_frame(AccessKind kind, AddressRange range, const Context& co
   status.has_use_after_free = true;
   if (!status.is_watched) return;
   const auto is_below_all_frames = [&](const StackTrace& trace) {
-    return !trace.stack_pointers.empty() && is_whole_trace(get_running_thread(), trace) &&
-           range.begin < std::ranges::min(trace.stack_pointers);
+    return !trace.stack_pointers.empty() && range.begin < std::ranges::min(trace.stack_pointers) &&
+           (trace.addresses.size() == kMaxFrameCount
+                ? unwinds_to_stack_end(get_running_thread(), context)
+                : is_whole_trace(get_running_thread(), trace));
   };
   report_once_per_stack(
       kind == AccessKind::kRead ? AccessKind::kReadAfterReturn : AccessKind::kWriteAfterReturn,
