@@ -307,6 +307,22 @@ AtomicResult execute_atomic_access(Operation& operation, const AtomicOperands& o
   return execute_on_cells(operation, list_atomic_cells(operation.sync, range, buffer), operands);
 }
 
+bool may_change_object(SyncState& sync, const Request& request) {
+  const RequestHeader& header = request.header;
+  const OperationKind kind = header.operation;
+  if (kind == OperationKind::kAtomicLoad) return false;
+  Word state = 0;
+  if (!(is_atomic_operation(kind) || kind == OperationKind::kSemaphoreWait) ||
+      (header.atomic_flags & kLargeObjectFlag) != 0 ||
+      !sync.machine.read_word(request.object, header.size, state)) {
+    return true;
+  }
+  if (kind == OperationKind::kSemaphoreWait) return state != 0;
+  if (kind == OperationKind::kAtomicCompareExchange && state != request.operand) return false;
+  return compute_stored_value(header, AtomicValue(state), AtomicValue(request.value)).get_word() !=
+         state;
+}
+
 void add_visibility_fence(SyncState& sync, ThreadId thread) {
   sync.visibility.order_after_step(thread, sync.deviations.get_step());
   add_fence_to_total_order(sync, thread);

@@ -25,6 +25,9 @@ struct AtomicResult {
 
 AtomicResult execute_atomic_access(Operation& operation, const AtomicOperands& operands);
 
+// Returns false if `request` would leave the current state of its object unchanged.
+bool may_change_object(SyncState& sync, const Request& request);
+
 // For a request with kLargeObjectFlag. Returns the reply.
 Word execute_large_atomic(Operation& operation);
 

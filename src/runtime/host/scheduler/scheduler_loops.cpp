@@ -142,7 +142,15 @@ void Scheduler::note_arrival() {
   const auto verdict =
       spins_.note_arrival(thread, progress_.step_count, suspended.context, suspended.request);
   if (suspended.request.header.wait_mode == WaitMode::kTimed) start_wait(thread);
-  if (verdict == SpinDetector::Verdict::kRunning) return;
+  if (verdict == SpinDetector::Verdict::kRunning) {
+    if (suspended.request.header.operation != OperationKind::kConditionSignal) return;
+    // A woken waiter locks its mutex without another arrival.
+    for (ThreadId waiter : suspended.object->waiters) {
+      spins_.resume_conflicting_loops({{.operation = OperationKind::kMutexLock, .size = 1},
+                                       static_cast<uint64_t>(threads_[waiter].request.value)});
+    }
+    return;
+  }
   polling_loops_.note_wait();
   // Two such threads enable each other, and would starve a third. One that is being confirmed would
   // starve the waiters of its lock.

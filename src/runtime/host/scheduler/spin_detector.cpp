@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "runtime/host/model/atomic.h"
 #include "runtime/host/support/word_hash.h"
 
 namespace heddle::runtime {
@@ -53,7 +54,12 @@ SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_
   }
   if (verdict == Verdict::kRunning) {
     if (history.advanced_step_count != 0) undo_log.modify(history.advanced_step_count) = 0;
-    if (history.granted_step_count != 0) undo_log.modify(history.granted_step_count) = 0;
+    // find_loop recognizes a lock or store only at its third visit, so an intact loop keeps its
+    // grant.
+    if (history.granted_step_count != 0) {
+      undo_log.modify(history.granted_step_count) =
+          history.begin <= history.loop_begin ? history.granted_step_count - 1 : 0;
+    }
     if (!sets_.spinning.empty() && request.header.size != 0) resume_conflicting_loops(request);
     return verdict;
   }
@@ -306,10 +312,11 @@ void SpinDetector::resume_conflicting_loops(const Request& request) {
     ThreadHistory& history = histories_[thread];
     for (uint32_t number = history.loop_begin; number < history.end; ++number) {
       const Visit& visit = get_visit(thread, number);
-      const bool is_conflict = interruptible.contains(thread) || visit.is_changed || visit.is_store;
-      if (!is_conflict || !visit.overlaps({request.object, request.object + request.header.size})) {
-        continue;
-      }
+      if (!visit.overlaps({request.object, request.object + request.header.size})) continue;
+      const bool is_conflict =
+          visit.is_changed || (visit.is_store && writers.contains(thread)) ||
+          (interruptible.contains(thread) && may_change_object(sync_, request));
+      if (!is_conflict) continue;
       sync_.undo_log.modify(history.granted_step_count) = history.end - history.loop_begin;
       sync_.undo_log.modify(history.grant_time_ns) = sync_.clock.get_time_ns();
       enable_thread(thread);

@@ -59,6 +59,8 @@ class SpinDetector {
   void note_thread_end();
   // A thread has started to wait at `address`, so a signal or futex wake there has an effect.
   void note_new_waiter(uint64_t address);
+  // Grants an iteration to the disabled loops whose accesses conflict with `request`.
+  void resume_conflicting_loops(const Request& request);
   // `thread` has done something that an iteration of a spin cannot do.
   void note_side_effect(ThreadId thread) {
     VisitNumbers& numbers = histories_[thread];
@@ -178,7 +180,6 @@ class SpinDetector {
   bool stops_at_counter(ThreadId thread);
   // Returns the lowest address that the loop changes only by updates, or UINT64_MAX.
   uint64_t find_counter_address(ThreadId thread) const;
-  void resume_conflicting_loops(const Request& request);
   void drop_other_observers(ThreadId thread, uint64_t address, SyncObject& object);
   // Drops the visits of `thread` up to the last one for which `is_outdated` holds.
   void drop_visits(ThreadId thread, auto is_outdated);
