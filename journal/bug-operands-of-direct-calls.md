@@ -5,6 +5,5 @@
   `std::filesystem` call, or the operands of floating-point `to_chars` and `from_chars`.
 - **Cause:** The C functions return twice or inspect their caller, so a wrapper's frame would change them. The C++ functions are in the uninstrumented library.
 - **Fix:** Their relocations lead to stubs that check the operands and jump to the function. One word stands for a context, a backtrace or an error code.
-- **Against false bugs:** `setjmp` and `getcontext` do not check a buffer on the thread's own stack, since GCC can start its scope only after the call.
 - **Cost:** Another scan of the relocations at the start of each process.
 - **Tests:** tests/semantics/test_libc_races.py and test_library_operands.py. The entries for libc++ were checked only against its symbols and headers.

@@ -24,6 +24,8 @@ inline constexpr const char* kReportIndexFunction = "__heddle_report_index";
 
 // A variable that is an array, or ends with one, is followed by a red zone of this size.
 inline constexpr uint64_t kRedZoneSize = 64;
+// PTHREAD_STACK_MIN. The runtime compares a larger local array with the size of its stack.
+inline constexpr uint64_t kMinStackSize = 16384;
 // The priority of the constructor that reports the red zones of a unit's global variables.
 inline constexpr int kRedZoneConstructorPriority = 99;
 

@@ -48,6 +48,10 @@ bool has_stack_address(const AssemblyLine& line) {
   return contains_any(line.operands, {"rsp)", "[rsp"});
 }
 
+bool names_thread_local(const AssemblyLine& line) {
+  return contains_any(line.operands, {"fs:"}) && contains_any(line.operands, {"@"});
+}
+
 // A locked instruction on a stack slot is the usual substitute for mfence.
 bool is_fence(const AssemblyLine& line) {
   return starts_with_any(line.mnemonic, {"mfence", "lfence", "sfence"}) ||
@@ -60,9 +64,7 @@ OperandLocation get_access_location(const AssemblyStatement& statement, const As
   }
   const bool is_string_instruction = line.operands.find_first_not_of(' ') == std::string::npos &&
                                      starts_with_any(line.mnemonic, {"movs", "stos", "lods"});
-  const bool names_thread_local =
-      contains_any(line.operands, {"fs:"}) && contains_any(line.operands, {"@"});
-  const bool has_address = line.has_address_modifier || names_thread_local ||
+  const bool has_address = line.has_address_modifier || names_thread_local(line) ||
                            (contains_any(line.operands, {"(", "["}) && !has_stack_address(line) &&
                             !contains_any(line.operands, {"%st("}));
   if (is_string_instruction || has_address || is_fence(line)) return OperandLocation::kMemory;
@@ -125,7 +127,11 @@ bool is_synchronization(const std::vector<AssemblyLine>& lines,
   const auto is_exchange = [](const MemoryLine& memory_line) {
     return memory_line.line->mnemonic.starts_with("xchg");
   };
-  return std::ranges::count(memory_lines, OperandLocation::kMemory, &MemoryLine::location) == 1 ||
+  const auto is_shared_access = [](const MemoryLine& memory_line) {
+    return memory_line.location == OperandLocation::kMemory &&
+           !names_thread_local(*memory_line.line);
+  };
+  return std::ranges::count_if(memory_lines, is_shared_access) == 1 ||
          std::ranges::any_of(lines, is_ordering) || std::ranges::any_of(memory_lines, is_exchange);
 }
 

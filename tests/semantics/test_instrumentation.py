@@ -119,3 +119,20 @@ def test_race_through_assembly_relative_to_the_thread_pointer(client):
           join_thread(thread);
         }""")
     assert client.explore_program(binary).exit_code == 1
+
+
+@pytest.mark.parametrize(
+    "address",
+    [
+        "&array",
+        pytest.param(
+            "(Array*[]){&array, 0}[0]", marks=pytest.mark.xfail(reason="the macro splits it")
+        ),
+    ],
+)
+def test_exchange_of_an_array_with_a_comma_compiles(address):
+    compile_text(f"""typedef char Array[4];
+        Array array, expected;
+        int main(void) {{
+          return __atomic_compare_exchange({address}, &expected, &(Array){{1, 2}}, 0, 5, 5);
+        }}""")

@@ -13,8 +13,14 @@ __attribute__((noinline)) static void recurse_to_address(char* limit) {
   escaped = limit;
 }
 __attribute__((noinline)) static void use_start_of_buffer(void) {
-  char buffer[1 << 20];
-  *(escaped = buffer) = 1;
+  volatile char buffer[20 << 10];
+  buffer[0] = 1;
+}
+__attribute__((noinline)) static void recurse_with_arrays(int depth) {
+  char a[1], b[1], c[1], d[1], e[1], f[1], g[1], h[1];
+  escaped = a, escaped = b, escaped = c, escaped = d;
+  if (depth != 0) recurse_with_arrays(depth - 1);
+  escaped = e, escaped = f, escaped = g, escaped = h;
 }
 static void* use_stack(void* mode) {
   pthread_attr_t attributes;
@@ -23,9 +29,10 @@ static void* use_stack(void* mode) {
   pthread_getattr_np(pthread_self(), &attributes);
   pthread_attr_getstack(&attributes, &limit, &size);
   if (*(char*)mode == 'f') recurse_to_address((char*)limit + 1024);
-  if (*(char*)mode == 'r') recurse_to_address((char*)&size - (128 << 10));
+  if (*(char*)mode == 'r') recurse_to_address((char*)&size - (256 << 10));
   if (*(char*)mode == 's') recurse_to_address((char*)limit - (16 << 10));
-  if (*(char*)mode == 'e') { recurse_to_address((char*)&size - (128 << 10)); pause(); }
+  if (*(char*)mode == 'e') { recurse_to_address((char*)&size - (256 << 10)); pause(); }
+  if (*(char*)mode == 'q') recurse_with_arrays(128);
   if (*(char*)mode == 'b') use_start_of_buffer();
   fclose(fopen("/tmp/file", "w"));
   return NULL;
@@ -44,6 +51,7 @@ int main(int argc, char** argv) {
     ("mode", "exit_code"),
     [
         ("fitting", 0),
+        ("quarter", 0),
         ("recursion", 3),
         ("buffer", 3),
         ("endless_thread", 3),

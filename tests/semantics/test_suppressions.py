@@ -142,3 +142,17 @@ def test_many_suppressed_stacks_do_not_hide_another_caller(client, tmp_path):
         "count_event(&hit_count);" * 24 + "increment_counter(&balance); count_event(&balance);"
     )
     assert explore_with_rule(client, tmp_path, statements, "race:count_event").exit_code == 1
+
+
+def test_suppressed_counter_with_many_call_paths_passes(client, tmp_path):
+    levels = "".join(f"void call{n + 1}(void) {{ {f'call{n}(); ' * 4}}}\n" for n in range(7))
+    binary = compile_text(
+        f"""#include "test_threads.h"
+        volatile int hit_count;
+        void call0(void) {{ ++hit_count; }}
+        {levels}int main(void) {{ RUN_THREADS(call7, call7); }}""",
+        flags=["-O0"],
+    )
+    rules = tmp_path / "rules"
+    rules.write_text("race:hit_count\n")
+    client.run_command("run", "--bound=0", "--suppressions", rules, "--", binary, exit_codes=(0,))

@@ -175,7 +175,12 @@ void mark_variable_scopes(llvm::Function& function) {
   }
   size_t number = scopes.size();
   for (llvm::AllocaInst* array : arrays) {
+    const uint64_t size =
+        function.getParent()->getDataLayout().getTypeAllocSize(array->getAllocatedType());
     llvm::Instruction* red_zone = add_local_red_zone(*array);
+    if (size > kMinStackSize) {
+      insert_mark(*red_zone->getNextNode(), "__heddle_check_large_array", {size});
+    }
     insert_mark(*red_zone->getNextNode(), "__heddle_add_frame_red_zone", {++number, entry_count},
                 red_zone, kRedZoneSize);
   }

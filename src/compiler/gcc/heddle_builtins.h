@@ -28,7 +28,7 @@
 #else
 #define __HEDDLE_EXCHANGE_WITH_COMMAS(object, ...)                                               \
   __extension__({                                                                                \
-    typedef __typeof__((void)0, *(object)) __heddle_type;                                        \
+    typedef char __heddle_type[sizeof *(object)];                                                \
     const struct {                                                                               \
       const volatile void *__expected, *__desired;                                               \
       int __is_weak, __order, __failure_order;                                                   \

@@ -38,6 +38,7 @@ class ScopeMarker : private VariableMentions {
   }
 
   void mark_scopes() {
+    check_large_variables();
     find_variables();
     if (count_entries() == 0) return;
     find_derived_values(body_);
@@ -133,12 +134,13 @@ class ScopeMarker : private VariableMentions {
 
   void insert_marks(basic_block block, Numbers& live) const {
     for (gimple* statement : list_statements(block)) {
-      const Numbers started = apply_statement(statement, live);
+      for (const unsigned number : apply_statement(statement, live)) {
+        begin_scope_before(statement, number);
+      }
       if (is_target_of_longjmp(statement)) {
         begin_all_scopes_after(statement);
         continue;
       }
-      for (const unsigned number : started) insert_mark(statement, build_begin_mark(number));
       tree variable = gimple_clobber_p(statement) ? gimple_assign_lhs(statement) : NULL_TREE;
       if (leaves_frame(statement)) {
         insert_mark(statement, build_mark("__heddle_leave_frame", {size_int(count_entries())}));
@@ -151,6 +153,18 @@ class ScopeMarker : private VariableMentions {
                                 build_fold_addr_expr(variable), DECL_SIZE_UNIT(variable)}));
       }
       remove_statement(statement);
+    }
+  }
+
+  // A call that returns twice must stay first in a block with an abnormal edge.
+  static void begin_scope_before(gimple* statement, unsigned number) {
+    if (!is_target_of_longjmp(statement) || !bb_has_abnormal_pred(gimple_bb(statement))) {
+      return insert_mark(statement, build_begin_mark(number));
+    }
+    for (edge entry : gimple_bb(statement)->preds) {
+      if ((entry->flags & EDGE_COMPLEX) == 0) {
+        gsi_insert_seq_on_edge(entry, build_begin_mark(number));
+      }
     }
   }
 
@@ -202,6 +216,19 @@ class ScopeMarker : private VariableMentions {
     gasm* mention = gimple_build_asm_vec("", nullptr, outputs, nullptr, nullptr);
     gimple_asm_set_volatile(mention, true);
     gsi_insert_on_edge(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(body_)), mention);
+  }
+
+  void check_large_variables() const {
+    unsigned index = 0;
+    tree variable = NULL_TREE;
+    FOR_EACH_LOCAL_DECL(body_, index, variable) {
+      if (VAR_P(variable) && !is_global_var(variable) && !DECL_HAS_VALUE_EXPR_P(variable) &&
+          int_size_in_bytes(TREE_TYPE(variable)) > static_cast<int64_t>(kMinStackSize)) {
+        gsi_insert_seq_on_edge(
+            single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(body_)),
+            build_mark("__heddle_check_large_array", {DECL_SIZE_UNIT(variable)}));
+      }
+    }
   }
 
   void add_red_zone(tree array) const {

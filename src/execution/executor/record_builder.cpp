@@ -72,6 +72,18 @@ Record make_diverged_record(Prefix prefix, Divergence divergence) {
                                    make_record_text(divergence.actual)}};
 }
 
+// Findings pair the sites, so there can be far more findings than sites.
+bool RecordBuilder::matches_site(const std::string& rule, const runtime_api::FindingSite& site) {
+  if (rule_matches_.size() == kMaxCachedFindingCount) rule_matches_.clear();
+  const auto [entry, is_new] = rule_matches_[{site.stack, site.object}].try_emplace(rule);
+  if (is_new) {
+    const std::string variable = symbolizer_.find_symbol_name(site.object);
+    entry->second = matches_suppression(rule, symbolizer_.resolve_stack(site.stack),
+                                        variable.substr(0, variable.rfind('+')));
+  }
+  return entry->second;
+}
+
 std::string RecordBuilder::find_suppression(const runtime_api::RawFinding& raw) {
   if (raw.kind != Outcome::kDataRace && raw.kind != Outcome::kUseAfterFree) return "";
   std::vector<std::string> rules = suppressions_;
@@ -80,12 +92,7 @@ std::string RecordBuilder::find_suppression(const runtime_api::RawFinding& raw) 
   }
   for (const std::string& rule : rules) {
     for (size_t index = 0; index < raw.sites.size() && is_grouping_site(raw, index); ++index) {
-      const runtime_api::FindingSite& site = raw.sites[index];
-      const std::string variable = symbolizer_.find_symbol_name(site.object);
-      if (matches_suppression(rule, symbolizer_.resolve_stack(site.stack),
-                              variable.substr(0, variable.rfind('+')))) {
-        return make_record_text(rule);
-      }
+      if (matches_site(rule, raw.sites[index])) return make_record_text(rule);
     }
   }
   return "";
@@ -270,6 +277,11 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
     return key && !premature_free_keys.insert(*key).second;
   };
   for (const runtime_api::RawFinding& raw : result.findings) {
+    // A finding that a rule of the user suppresses needs no message, location or signature.
+    if (std::string rule = suppressions_.empty() ? "" : find_suppression(raw); !rule.empty()) {
+      matched_rules.insert(std::move(rule));
+      continue;
+    }
     const ResolvedFinding& resolved = resolve_finding(raw);
     if (!resolved.suppression.empty()) {
       matched_rules.insert(resolved.suppression);

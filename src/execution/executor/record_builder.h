@@ -48,6 +48,7 @@ class RecordBuilder {
   Record make_blocked_record(Prefix prefix, std::string cause,
                              const runtime_api::ScheduleResult& result);
   ResolvedFinding symbolize_finding(const runtime_api::RawFinding& raw);
+  bool matches_site(const std::string& rule, const runtime_api::FindingSite& site);
   std::string find_suppression(const runtime_api::RawFinding& raw);
   std::string describe_long_schedule(bool is_root, const runtime_api::ScheduleResult& result);
   std::vector<std::string> locate_loops(const std::vector<runtime_api::Stack>& stacks);
@@ -56,6 +57,8 @@ class RecordBuilder {
   const std::vector<std::string>& suppressions_;
   ControlSchedules control_schedules_;
   std::unordered_map<std::string, ResolvedFinding> findings_by_encoding_;
+  // By the stack and the object of a site, and then by the rule.
+  std::map<std::pair<runtime_api::Stack, uint64_t>, std::map<std::string, bool>> rule_matches_;
   std::map<runtime_api::Stack, std::string> loop_locations_;
   std::optional<uint8_t> root_approached_limits_;
 };

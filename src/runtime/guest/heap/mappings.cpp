@@ -11,17 +11,19 @@ namespace {
 
 constexpr uint64_t kMaxMappingOfferCount = 3;
 
+// As ThreadHeap::mapping_offer_count, for the pages of other threads.
+constinit thread_local uint64_t foreign_mapping_offer_count = 0;
+
 // Linux usually gives a new mapping the address of the last unmapped one of its size. That hides
 // stale pointers, so it is a deviation.
 std::optional<int64_t> offer_unmapped_pages(SystemCall call) {
   ThreadHeap& heap = get_guest_thread().heap;
   const uint64_t size = align_up(call.arguments[1], kPageSize);
-  const AddressRange pages =
-      heap.unmapped_pages.size() == size ? heap.unmapped_pages : guest_process.unmapped_pages;
-  if (pages.size() != size || heap.mapping_offer_count == kMaxMappingOfferCount) {
-    return std::nullopt;
-  }
-  ++heap.mapping_offer_count;
+  const bool is_own = heap.unmapped_pages.size() == size;
+  const AddressRange pages = is_own ? heap.unmapped_pages : guest_process.unmapped_pages;
+  uint64_t& offer_count = is_own ? heap.mapping_offer_count : foreign_mapping_offer_count;
+  if (pages.size() != size || offer_count == kMaxMappingOfferCount) return std::nullopt;
+  ++offer_count;
   if (!offer_deviation(ChoiceKind::kOtherReuse)) return std::nullopt;
   for (AddressRange* unmapped : {&heap.unmapped_pages, &guest_process.unmapped_pages}) {
     if (*unmapped == pages) *unmapped = {};

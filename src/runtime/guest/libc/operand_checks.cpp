@@ -1,5 +1,6 @@
 #include "runtime/guest/libc/operand_checks.h"
 
+#include <dlfcn.h>
 #include <ucontext.h>
 
 #include <charconv>
@@ -27,24 +28,25 @@ struct CheckedCall {
 
 using OperandCheck = void (*)(CheckedCall&);
 
-// A plugin can start the scope of a local buffer only after a call that returns twice.
-template <typename Registers>
-void check_resumption_point(Registers* registers) {
-  if (kThreadAreas.get_slot_index(runtime::to_address(registers)) != current_thread_id) {
-    check_array_write(registers);
-  }
-}
+struct StubTarget {
+  uint64_t function;  // 0 for an unused stub.
+  OperandCheck check;
+};
+
+constinit LibcVariable<std::array<StubTarget, HEDDLE_OPERAND_STUB_COUNT>> stub_targets{};
+
+OperandCheck find_operand_check(std::string_view symbol);
 
 greg_t* get_saved_instruction_pointer(uint64_t context) {
   return &to_pointer<ucontext_t>(context)->uc_mcontext.gregs[REG_RIP];
 }
 
 void check_setjmp(CheckedCall& call) {
-  check_resumption_point(to_pointer<__jmp_buf>(call.arguments[0]));
+  check_array_write(to_pointer<__jmp_buf>(call.arguments[0]));
 }
 
 void check_getcontext(CheckedCall& call) {
-  check_resumption_point(get_saved_instruction_pointer(call.arguments[0]));
+  check_array_write(get_saved_instruction_pointer(call.arguments[0]));
 }
 
 void check_makecontext(CheckedCall& call) {
@@ -60,7 +62,26 @@ void check_swapcontext(CheckedCall& call) {
   check_array_read(get_saved_instruction_pointer(call.arguments[1]));
 }
 
-void check_dlsym(CheckedCall& call) { check_string_read(to_pointer<char>(call.arguments[1])); }
+// Returns the address that the program's relocations have for the symbol.
+uint64_t look_up_stub(void* handle, const char* name, const char* version, uint64_t /*unused*/,
+                      uint64_t /*unused*/,
+                      uint64_t (*look_up_symbol)(void*, const char*, const char*)) {
+  const uint64_t function = look_up_symbol(handle, name, version);
+  const auto& targets = stub_targets.value;
+  const size_t index =
+      std::ranges::find(targets, function, &StubTarget::function) - targets.begin();
+  return function != 0 && index < targets.size() ? to_address(heddle_operand_stubs[index])
+                                                 : function;
+}
+
+void check_dlsym(CheckedCall& call) {
+  const char* name = to_pointer<char>(call.arguments[1]);
+  check_string_read(name);
+  // The result for RTLD_NEXT depends on the caller.
+  if (to_pointer<void>(call.arguments[0]) != RTLD_NEXT && find_operand_check(name) != nullptr) {
+    call.redirect_call(look_up_stub);
+  }
+}
 
 void check_dlvsym(CheckedCall& call) {
   check_dlsym(call);
@@ -205,13 +226,6 @@ OperandCheck find_operand_check(std::string_view symbol) {
   }
   return nullptr;
 }
-
-struct StubTarget {
-  uint64_t function;  // 0 for an unused stub.
-  OperandCheck check;
-};
-
-constinit LibcVariable<std::array<StubTarget, HEDDLE_OPERAND_STUB_COUNT>> stub_targets{};
 
 // All pointers to one function stay equal.
 uint64_t get_operand_stub(uint64_t function, OperandCheck check) {

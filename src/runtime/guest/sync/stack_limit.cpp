@@ -7,10 +7,12 @@ namespace {
 
 // For the frames of the runtime, such as those of the kernel model.
 constexpr uint64_t kRuntimeStackBytes = uint64_t{32} << 10;
+// Red zones and unshared slots make instrumented frames larger than native ones.
+constexpr uint64_t kFrameGrowthFactor = 8;
 
-// Returns the part of the stack of `thread` that exceeds the requested size, which may be empty.
+// Returns the part of the stack of `thread` that exceeds its limit, which may be empty.
 AddressRange get_excess_stack(ThreadId thread) {
-  const uint64_t size = get_guest_thread(thread).requested_stack_size;
+  const uint64_t size = kFrameGrowthFactor * get_guest_thread(thread).requested_stack_size;
   const AddressRange stack = get_stack_range(thread);
   if (size == 0 || size + kRuntimeStackBytes + kPageSize > stack.size()) return {};
   return {stack.begin, stack.end - size - kRuntimeStackBytes};
@@ -18,8 +20,8 @@ AddressRange get_excess_stack(ThreadId thread) {
 
 [[noreturn]] void refuse_excess_stack() {
   end_schedule(Service::kRefuse,
-               "a possible stack overflow: with its instrumentation, a thread uses over 32 KiB "
-               "more stack than pthread_attr_setstacksize has requested");
+               "a possible stack overflow: with its instrumentation, a thread uses over 8 times "
+               "the stack that pthread_attr_setstacksize has requested");
 }
 
 void for_each_unjoined_sized_thread(auto visit) {
@@ -29,6 +31,17 @@ void for_each_unjoined_sized_thread(auto visit) {
 }
 
 }  // namespace
+
+// The plugins call this on entry into a function for each array above kMinStackSize.
+HEDDLE_EXPORT void __heddle_check_large_array(uint64_t frame_address, uint32_t size) {
+  const uint64_t stack_size = get_guest_thread().requested_stack_size;
+  if (stack_size != 0 && size > stack_size &&
+      get_stack_range(current_thread_id).contains(frame_address)) {
+    end_schedule(Service::kRefuse,
+                 "a possible stack overflow: a local array is larger than the stack that "
+                 "pthread_attr_setstacksize has requested");
+  }
+}
 
 void check_stack_depth() {
   if (get_excess_stack(current_thread_id).contains(to_address(__builtin_frame_address(0))))

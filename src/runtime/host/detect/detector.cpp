@@ -100,8 +100,10 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
   }
   add_watched_access(accessor, kind, range, context);
   const ThreadId thread = accessor.thread;
-  if (get_dead_range(thread, &context).contains(range.begin) &&
-      stacks_.is_dead_below_frames(thread, context, stacks_.find_live_frames(thread, context))) {
+  if (!get_dead_range(thread, &context).contains(range.begin)) return;
+  const LiveFrames* frames = stacks_.find_live_frames(thread, context);
+  if (frames != nullptr && range.begin < frames->program_stack_pointer &&
+      stacks_.is_dead_below_frames(thread, context, frames)) {
     const WatchedAccess access{kind, stacks_.find_stack_index(thread, context), range};
     report_findings(context, [&] { reporter_.add_use_after_return({access, thread}, thread); });
   }

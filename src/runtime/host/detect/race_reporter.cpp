@@ -32,6 +32,9 @@ constexpr size_t kMaxRepeatedFindingCount = 256;
 // per pair of instructions. The number of all pairs is quadratic, and would reach kMaxFindingCount.
 constexpr size_t kMaxReplacedFindingCount = 1024;
 
+// Each access is compared with all replaced accesses of its word.
+constexpr size_t kMaxReplacedAccessCount = 256;
+
 bool may_be_global_variable(uint64_t address) {
   return !AddressRange{kAnonymousMappings.begin, kSpareCanonicalAddresses.end}.contains(address);
 }
@@ -316,6 +319,8 @@ void RaceReporter::record_allocation(WordHistory& history, const WordAccess& all
 inline void RaceReporter::record_word(WordHistory& history, const WordAccess& current) {
   if (current.kind == AccessKind::kUseAfterFree) return;
   uint8_t byte_mask = current.byte_mask;
+  const bool keeps_replaced_accesses =
+      guest_configuration.has_race_rules && history.size < kMaxReplacedAccessCount;
   update_accesses(history, byte_mask, [&](WordAccess& earlier) {
     if (is_invalidation(earlier.kind) && !is_invalidation(current.kind)) {
       byte_mask &= ~earlier.byte_mask;
@@ -324,7 +329,7 @@ inline void RaceReporter::record_word(WordHistory& history, const WordAccess& cu
     } else if ((current.kind == earlier.kind || current.kind == AccessKind::kWrite) &&
                happens_before_.is_ordered(earlier.thread, earlier.time, current.thread)) {
       // As in ThreadSanitizer, a rule for a block's initialization covers its allocation too.
-      if (guest_configuration.has_race_rules && earlier.kind <= AccessKind::kAtomicWrite &&
+      if (keeps_replaced_accesses && earlier.kind <= AccessKind::kAtomicWrite &&
           stacks_.get_group(earlier.stack_index) != stacks_.get_group(current.stack_index)) {
         earlier.replaced_mask |= byte_mask;
       } else {

@@ -11,7 +11,8 @@ bool is_whole_trace(ThreadId thread, const StackTrace& trace) {
 bool unwinds_to_stack_end(ThreadId thread, const Context& context) {
   constexpr uint64_t kMinFrameSize = 16;
   const StackTrace trace = unwind_stack(context, get_stack_range(thread).size() / kMinFrameSize);
-  return !trace.addresses.empty() && is_whole_trace(thread, trace);
+  return !trace.addresses.empty() && is_whole_trace(thread, trace) &&
+         std::ranges::is_sorted(trace.stack_pointers);
 }
 
 CommonFrame find_common_frame(const StackTrace& left, const StackTrace& right) {

@@ -31,8 +31,10 @@ std::vector<AddressRange> compute_ended_ranges(const LiveFrames* previous,
 uint64_t find_program_stack_pointer(const StackTrace& trace) {
   for (size_t frame = 0; frame < trace.addresses.size(); ++frame) {
     const uint64_t address = trace.addresses[frame];
-    if (!is_runtime_code(address) && !is_in_system_library(address))
-      return trace.stack_pointers[frame];
+    if (!is_runtime_code(address) && !is_in_system_library(address)) {
+      // An outer frame is lower if the program has switched to a stack in a local array.
+      return std::ranges::min(std::span(trace.stack_pointers).subspan(frame));
+    }
   }
   return trace.stack_pointers.front();
 }

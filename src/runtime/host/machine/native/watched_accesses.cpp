@@ -13,6 +13,16 @@ namespace {
 
 // Later repetitions of an access in one segment are not reported, so an endless loop stays fast.
 constexpr uint32_t kMaxReportedRepetitionCount = 1 << 17;
+// A loop over a table has many accesses. After this many repetitions of all of them, the limit
+// falls.
+constexpr uint64_t kLongSegmentRepetitionCount = 1 << 20;
+constexpr uint32_t kMaxLateRepetitionCount = 16;
+// Each stack can add findings, and too many findings block a schedule.
+constexpr size_t kMaxReportedStackCount = 256;
+
+uint64_t segment_repetition_count = 0;
+// Of the segment's last access below a coroutine's stack, or 0.
+uint64_t coroutine_stack_pointer = 0;
 
 struct Repetitions {
   uint32_t count = 0;
@@ -34,11 +44,17 @@ StackReader& get_stack_reader() {
 }
 
 // Reports the access if `is_reportable` accepts its trace, and the segment has not reported it with
-// that stack. Returns false if the access has reached kMaxReportedRepetitionCount.
+// that stack. Returns false if the access has reached one of the limits above.
 bool report_once_per_stack(AccessKind kind, AddressRange range, const Context& context,
                            auto is_reportable) {
   Repetitions& repetitions = get_repetition_table()[{range.begin, range.end, kind}];
-  if (repetitions.count == kMaxReportedRepetitionCount) return false;
+  const uint32_t max_count = segment_repetition_count < kLongSegmentRepetitionCount
+                                 ? kMaxReportedRepetitionCount
+                                 : kMaxLateRepetitionCount;
+  if (repetitions.count >= max_count || repetitions.stack_groups.size() == kMaxReportedStackCount) {
+    return false;
+  }
+  ++segment_repetition_count;
   ++repetitions.count;
   const StackTable::KnownTrace& stack =
       get_stack_reader().read_trace(get_running_thread(), context);
@@ -72,7 +88,10 @@ void enable_repeated_callbacks() {
   }
 }
 
-void clear_reported_accesses() { get_repetition_table().clear(); }
+void clear_reported_accesses() {
+  get_repetition_table().clear();
+  segment_repetition_count = coroutine_stack_pointer = 0;
+}
 
 void report_helper_access(AccessKind kind, AddressRange range, const Context& context) {
   if (kind != AccessKind::kRead && kind != AccessKind::kWrite) erase_repetitions(range);
@@ -82,12 +101,14 @@ void report_helper_access(AccessKind kind, AddressRange range, const Context& co
 void check_returned_frame(AccessKind kind, AddressRange range, const Context& context) {
   PageTracker::PageStatus& status = page_tracker->statuses[range.begin / kPageSize];
   status.has_use_after_free = true;
-  if (!status.is_watched) return;
+  if (!status.is_watched || context.rsp == coroutine_stack_pointer) return;
   const auto is_below_all_frames = [&](const StackTrace& trace) {
-    return !trace.stack_pointers.empty() && range.begin < std::ranges::min(trace.stack_pointers) &&
-           (trace.addresses.size() == kMaxFrameCount
-                ? unwinds_to_stack_end(get_running_thread(), context)
-                : is_whole_trace(get_running_thread(), trace));
+    if (trace.stack_pointers.empty()) return false;
+    const bool is_whole = trace.addresses.size() == kMaxFrameCount
+                              ? unwinds_to_stack_end(get_running_thread(), context)
+                              : is_whole_trace(get_running_thread(), trace);
+    if (!is_whole) coroutine_stack_pointer = context.rsp;
+    return is_whole && range.begin < std::ranges::min(trace.stack_pointers);
   };
   report_once_per_stack(
       kind == AccessKind::kRead ? AccessKind::kReadAfterReturn : AccessKind::kWriteAfterReturn,
