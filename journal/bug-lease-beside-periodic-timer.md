@@ -11,7 +11,4 @@
   sweep's deadline comes from a reading of the stalled thread after that timer thread's creation. Such a program has the shape of the lease.
 - **Tests:** `test_expiry_beside_a_periodic_timer_is_a_timing_assumption`, and `test_lost_update_against_a_periodic_sweep_is_a_bug` for the other direction.
 
-## What remains
-
-That test's `fixed_delay` variant is an expected failure, as it was before this fix. Its bug needs a second sweep, whose deadline comes from a reading in the first. Run 3
-shows the second tick's time before that reading, so the sweep is skipped. No fix was tried.
+Such a race is now `blocked`; see bug-race-with-expiry.md.

@@ -25,6 +25,23 @@ struct ClockLead {
   uint64_t timer_thread = 0;  // The thread that the first one has woken.
 };
 
+// The steps before the last stall beyond max_stall. Both lists have the latest step first.
+struct StallHistory {
+  static constexpr size_t kMaxStepCount = 64;
+
+  struct Reading {
+    StepIdentity step;
+    uint64_t later_step_count = 0;  // Those of `thread` between `step` and the stall.
+  };
+
+  ThreadId thread = 0;  // The default choice at the stall.
+  StepIdentity next_step;
+  std::vector<StepIdentity> earlier_steps;  // Of `thread`.
+  std::vector<Reading> readings;            // The steps of any thread that have read the clock.
+
+  void visit_fields(auto& visit) { visit(thread, next_step, earlier_steps, readings); }
+};
+
 struct ControlPlan {
   static constexpr uint32_t kNoStep = UINT32_MAX;
 
@@ -42,10 +59,17 @@ struct ControlPlan {
   // steps may only report the failure.
   StepIdentity last_shared_read;
   ThreadSet clock_readers;  // The threads that have read the clock since the first long stall.
+  StallHistory stall_history;
+
+  // The executor sets these two. The clock is clock_lead.duration_ns ahead at this many of the
+  // latest stall_history.readings.
+  uint64_t advanced_reading_count = 0;
+  uint64_t max_reading_delay_ns = UINT64_MAX;  // For each ChoiceKind::kLateReading.
 
   void visit_fields(auto& visit) {
     visit(entries, default_steps, long_stalls, first_indirect_timeout_step, clock_lead,
-          failing_thread, failing_step, last_shared_read, clock_readers);
+          failing_thread, failing_step, last_shared_read, clock_readers, stall_history,
+          advanced_reading_count, max_reading_delay_ns);
   }
 };
 
@@ -55,6 +79,8 @@ struct ControlFidelity {
 
   uint32_t first_missed_step = ControlPlan::kNoStep;  // Of the plan's entries.
   Progress progress = Progress::kBeforeLastSharedRead;
+  // Of the segments of all threads but stall_history.thread, until its next_step.
+  uint64_t segments_hash = 0;
 };
 
 }  // namespace heddle::runtime_api

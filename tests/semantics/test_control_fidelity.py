@@ -293,7 +293,7 @@ def test_latency_check_beside_a_periodic_timer_is_a_timing_assumption(client):
     assert list_verdicts(run) == ["timing_assumptions"]
 
 
-def explore_beside_sweeper(client, sweep_statement, statements):
+def explore_beside_sweeper(client, sweep_statement, statements, bound=2):
     """A timer wakes a thread that runs `sweep_statement` if expiry_us has passed."""
     binary = compile_text(f"""{HEADER}
         static atomic_long expiry_us;
@@ -309,7 +309,7 @@ def explore_beside_sweeper(client, sweep_statement, statements):
         }}
         static void start_sweeper(void) {{ start_thread(post_ticks); start_thread(sweep_entry); }}
         int main(void) {{ {statements} }}""")
-    return client.explore_program(binary, options=["--bound", 2])
+    return client.explore_program(binary, options=["--bound", bound])
 
 
 @pytest.mark.parametrize("pause", ["usleep(1000);", ""], ids=["waiting_timer", "starting_timer"])
@@ -319,7 +319,7 @@ def test_expiry_beside_a_periodic_timer_is_a_timing_assumption(client, pause):
     assert list_verdicts(run) == ["timing_assumptions"]
 
 
-RESEMBLES_LEASE = pytest.mark.xfail(reason="no time elapses between the sweeps of the third run")
+RESEMBLES_LEASE = pytest.mark.xfail(reason="a race with the expiry of a lease is only blocked")
 
 
 @pytest.mark.parametrize(
@@ -338,6 +338,122 @@ def test_lost_update_against_a_periodic_sweep_is_a_bug(client, failing_sweep_num
         if (++sweep_count == {failing_sweep_number} && count == 1) count = 0;"""
     statements = "renew_lease(); start_sweeper(); usleep(1000); ++count; assert(++count == 2);"
     assert "bugs" in list_verdicts(explore_beside_sweeper(client, sweep_statement, statements))
+
+
+RACY_INCREMENTS = "++count; assert(++count == 2);"
+LOCK, UNLOCK = "pthread_mutex_lock(&mutex);", "pthread_mutex_unlock(&mutex);"
+
+
+@pytest.mark.parametrize(
+    ("sweep_statement", "statements"),
+    [
+        (
+            "static int index; renew_lease(); if (++index == 2 && count == 1) count = 0;",
+            f"renew_lease(); start_sweeper(); usleep(1000); {RACY_INCREMENTS}",
+        ),
+        (
+            "if (count == 1) count = 0;",
+            f"start_sweeper(); renew_lease(); usleep(1000); {RACY_INCREMENTS}",
+        ),
+        (
+            f"{LOCK} *(int*)&count = 0; {UNLOCK}",
+            f"start_sweeper(); usleep(1000); renew_lease(); {LOCK} ++*(int*)&count; {UNLOCK}"
+            f"read_time_us(); {LOCK} assert(*(int*)&count == 1);",
+        ),
+    ],
+    ids=["second_sweep", "long_lease", "locked_plain_accesses_and_later_reading"],
+)
+def test_race_with_an_expiry_is_blocked(client, sweep_statement, statements):
+    run = explore_beside_sweeper(client, sweep_statement, statements)
+    assert run.exit_code != 0
+    assert "assertion failed" in run.get_program()["blocked"][0]["cause"]
+
+
+def test_expiry_of_a_renewed_lease_is_a_timing_assumption(client):
+    """The test tolerates the expiry of the first lease, but not that of the second."""
+    statements = f"start_sweeper(); renew_lease(); {LOCK} renew_lease(); {UNLOCK}"
+    statements += "assert(expiry_us != 0);"
+    sweep_statement = f"{LOCK} if (time_us == expiry_us) expiry_us = 0; {UNLOCK}"
+    assert list_verdicts(explore_beside_sweeper(client, sweep_statement, statements)) == [
+        "timing_assumptions"
+    ]
+
+
+def test_expiry_after_two_short_stalls_is_a_timing_assumption(client):
+    binary = compile_text(f"""{HEADER}
+        static long expiry_us;
+        static void post_ticks(void) {{ for (;; sem_post(&ticked)) sleep(1); }}
+        static void sweep_entry(void) {{
+          while (sem_wait(&ticked) == 0) {{
+            {LOCK} if (read_time_us() >= expiry_us) expiry_us = 0; {UNLOCK}
+          }}
+        }}
+        int main(void) {{
+          start_thread(post_ticks);
+          start_thread(sweep_entry);
+          usleep(1000);
+          {LOCK} expiry_us = read_time_us() + 3 * kSecondUs / 2; {UNLOCK}
+          {LOCK} assert(expiry_us != 0);
+        }}""")
+    # Only in this order does one thread wait for both stalls, so that they pass max_stall.
+    records = client.explore_program(binary).list_records()
+    outcomes = {record["prefix"]: record["outcome"] for record in records}
+    assert outcomes["7:stall1,9:2,12:stall1,14:2"] == "timing_assumption"
+
+
+@pytest.mark.parametrize(
+    ("statements", "lease_us", "verdict"),
+    [
+        ("start_thread(increment_count); usleep(1000); assert(count == 1);", 100_000, "bugs"),
+        ("assert(read_time_us() < time_us + kLeaseUs);", 100_000, "bugs"),
+        ("assert(read_time_us() < time_us + kLeaseUs);", 600_000, "timing_assumptions"),
+    ],
+    ids=["stall", "short_delays", "long_delays"],
+)
+def test_late_reading_does_not_excuse_a_later_short_jump(client, statements, lease_us, verdict):
+    source = f"""
+        int main(void) {{
+          enum {{ kLeaseUs = {lease_us} }};
+          const long begin_us = read_time_us(), time_us = read_time_us();
+          if (time_us > begin_us + kLeaseUs) {{ {statements} }}
+        }}"""
+    assert list_verdicts(client.explore_program(compile_text(HEADER + source))) == [verdict]
+
+
+@pytest.mark.xfail(reason="the shorter delays of a control schedule are equal")
+def test_unequal_delays_within_max_stall_are_a_bug(client):
+    source = """
+        int main(void) {
+          const long begin_us = read_time_us(), time_us = read_time_us();
+          if (time_us > begin_us + 700000) assert(read_time_us() < time_us + 100000);
+        }"""
+    assert list_verdicts(client.explore_program(compile_text(HEADER + source))) == ["bugs"]
+
+
+@pytest.mark.xfail(reason="a control plan has only the last 64 readings")
+def test_race_with_the_expiry_of_an_old_lease_is_not_excused(client):
+    statements = "start_sweeper(); renew_lease();"
+    statements += "for (int index = 0; index < 64; ++index) { count = -index - 1; read_time_us(); }"
+    statements += f"count = 0; usleep(1000); {RACY_INCREMENTS}"
+    run = explore_beside_sweeper(client, "if (count == 1) count = 0;", statements, bound=1)
+    assert run.exit_code != 0
+
+
+def test_sigpipe_after_finite_work_is_blocked(client):
+    source = """
+        static int descriptors[2];
+        static void close_later(void) { sleep(5); close(descriptors[0]); }
+        static void send_heartbeats(void) { for (;; ++count) usleep(499000); }
+        int main(void) {
+          pipe(descriptors);
+          start_thread(close_later);
+          start_thread(send_heartbeats);
+          usleep(1000);
+          static volatile int row;
+          for (; row < 20000; pthread_mutex_unlock(&mutex)) { pthread_mutex_lock(&mutex); ++row; }
+          write(descriptors[1], "x", 1);
+        }"""
+    assert list_verdicts(explore_source(client, source, "--max-switches", 0)) == ["blocked"]
 
 
 @pytest.mark.parametrize(

@@ -49,13 +49,16 @@ ControlSchedules::Verdict ControlSchedules::classify_failure(
   // A prefix whose stall is at its first possible step is its own control schedule.
   if (failed_checks_by_prefix_.size() >= kMaxCachedControlCount) failed_checks_by_prefix_.clear();
   failed_checks_by_prefix_[prefix] = {failure.check, true};
+  if (fails_after_shorter_delays(failure)) return Verdict::kBug;
   if (fails_after_earliest_stall(failure)) return Verdict::kTimingAssumption;
   const bool has_stall = failure.jumps.front().cause != TimeJump::Cause::kWork;
   const Verdict verdict = has_stall ? classify_stalls(failure) : Verdict::kBug;
   if (verdict == Verdict::kTimingAssumption || !has_long_work(failure.jumps)) return verdict;
-  // Only a stall excuses SIGPIPE.
-  if (result.findings.front().message.starts_with("terminated by signal 13 ")) return verdict;
-  return std::max(verdict, classify_work(failure));
+  const Verdict work_verdict = classify_work(failure);
+  // SIGPIPE is a crash, so it stays a bug unless a control schedule passes.
+  const bool is_sigpipe = result.findings.front().message.starts_with("terminated by signal 13 ");
+  return is_sigpipe && work_verdict == Verdict::kUnknown ? verdict
+                                                         : std::max(verdict, work_verdict);
 }
 
 std::optional<ControlSchedules::Check> ControlSchedules::find_failed_check(
@@ -67,6 +70,26 @@ std::optional<ControlSchedules::Check> ControlSchedules::find_failed_check(
   const runtime_api::RawFinding& finding = result.findings.front();
   if (!finding.location.empty() || finding.sites.empty()) return Check{finding.location};
   return Check{.stack = finding.sites.front().stack};
+}
+
+// A late reading takes up to the whole of max_stall, so any later jump passes that limit. The check
+// may need much less time: here the delays share what the longest other jump leaves of max_stall.
+bool ControlSchedules::fails_after_shorter_delays(Failure& failure) {
+  uint64_t delay_count = 0;
+  uint64_t stall_ns = 0;
+  for (const TimeJump& jump : failure.jumps) {
+    if (jump.cause == TimeJump::Cause::kDelay) {
+      ++delay_count;
+    } else {
+      stall_ns = std::max(stall_ns, jump.duration_ns);
+    }
+  }
+  if (delay_count == 0 || stall_ns >= max_stall_ns_) return false;
+  runtime_api::BatchRequest request{
+      .prefixes = {Prefix{}}, .tracks_control_plan = true, .control_plan = get_plan(failure)};
+  request.control_plan.max_reading_delay_ns = (max_stall_ns_ - stall_ns) / delay_count;
+  const runtime_api::ScheduleResult result = replay_schedule(request);
+  return find_failed_check(result) == failure.check && result.time_jumps.empty();
 }
 
 // A test must tolerate short stalls, and a poll of the clock is no choice of the prefix. So a stall
@@ -98,12 +121,12 @@ ControlSchedules::Verdict ControlSchedules::classify_stalls(Failure& failure) {
 
   const ControlResult early = run_control(failure, TimeControl::kShowStallsEarly);
   switch (early.outcome) {
-    case kPassesCheck:
-      return Verdict::kTimingAssumption;
     case kAvoidsCheck:
       // The time of a poll passes in every real execution too, and lets that check run.
-      return std::ranges::any_of(failure.jumps, is_long_clock_poll) ? Verdict::kUnknown
-                                                                    : Verdict::kTimingAssumption;
+      if (std::ranges::any_of(failure.jumps, is_long_clock_poll)) return Verdict::kUnknown;
+      [[fallthrough]];
+    case kPassesCheck:
+      return woken.outcome == kFailsCheck ? classify_expiry(failure) : Verdict::kTimingAssumption;
     case kMissesEntry:
       return classify_by_ancestor(failure, early.missed_step);
     case kFailsCheck:
@@ -127,8 +150,49 @@ ControlSchedules::Verdict ControlSchedules::classify_stalled_readings(Failure& f
   if (control.outcome == ControlOutcome::kMissesEntry) {
     return classify_by_ancestor(failure, control.missed_step);
   }
-  return control.outcome == ControlOutcome::kPassesCheck ? Verdict::kTimingAssumption
-                                                         : Verdict::kBug;
+  return control.outcome == ControlOutcome::kPassesCheck ? classify_expiry(failure) : Verdict::kBug;
+}
+
+// The check fails because a lease expires: a woken thread compares the time with an earlier
+// reading. If the check passes after an earlier expiry of that lease, the failure depends on the
+// moment of the expiry. A race with the expiry and a test that relies on the lease both do that.
+ControlSchedules::Verdict ControlSchedules::classify_expiry(const Failure& failure) {
+  const runtime_api::StallHistory& history = failure.plan.value().stall_history;
+  size_t reading_count = 0;
+  size_t max_step_count = history.earlier_steps.size();
+  for (size_t step_count = 1; step_count <= max_step_count; step_count += 1 + step_count / 4) {
+    const ControlResult expired = run_earlier_stall(failure, step_count, 0);
+    // The schedule with that earlier stall has a verdict of its own.
+    if (expired.outcome == ControlOutcome::kFailsCheck) break;
+    if (expired.outcome != ControlOutcome::kPassesCheck || expired.segments_hash == 0) continue;
+    if (reading_count == 0) {
+      reading_count = count_readings_since_lease(failure);
+      if (reading_count > history.readings.size()) break;
+      max_step_count =
+          std::min(max_step_count, history.readings[reading_count - 1].later_step_count);
+      if (step_count > max_step_count) break;
+    }
+    // If the other threads do the same without the expiry, they could not see the lease yet.
+    const ControlResult valid = run_earlier_stall(failure, step_count, reading_count);
+    if (valid.segments_hash != expired.segments_hash) return Verdict::kUnknown;
+  }
+  return Verdict::kTimingAssumption;
+}
+
+// Returns the least advanced_reading_count with which the check does not fail, or else a value
+// above the number of readings in the plan.
+size_t ControlSchedules::count_readings_since_lease(const Failure& failure) {
+  size_t min_count = 1;
+  size_t max_count = failure.plan.value().stall_history.readings.size() + 1;
+  while (min_count < max_count) {
+    const size_t count = (min_count + max_count) / 2;
+    if (run_earlier_stall(failure, 0, count).outcome == ControlOutcome::kFailsCheck) {
+      min_count = count + 1;
+    } else {
+      max_count = count;
+    }
+  }
+  return min_count;
 }
 
 ControlSchedules::Verdict ControlSchedules::classify_work(Failure& failure) {
@@ -246,12 +310,11 @@ ControlSchedules::ControlResult ControlSchedules::run_control(Failure& failure,
                                                               TimeControl control) {
   using enum ControlOutcome;
   using enum runtime_api::ControlFidelity::Progress;
-  if (!failure.plan) failure.plan = record_plan(failure.prefix).control_plan;
   const runtime_api::ScheduleResult result = replay_schedule({.prefixes = {Prefix{}},
                                                               .time_control = control,
                                                               .tracks_control_plan = true,
-                                                              .control_plan = *failure.plan});
-  const auto [missed_step, progress] = result.control_fidelity;
+                                                              .control_plan = get_plan(failure)});
+  const auto [missed_step, progress, segments_hash] = result.control_fidelity;
   const std::optional<Check> check = find_failed_check(result);
   if (check == failure.check) return {kFailsCheck};
   // How the schedule ends after that check is ignored, unless the check may fail later: a framework
@@ -269,8 +332,26 @@ ControlSchedules::ControlResult ControlSchedules::run_control(Failure& failure,
   const uint32_t required_step_count = control == TimeControl::kFinishWork
                                            ? runtime_api::ControlPlan::kNoStep
                                            : failure.plan->first_indirect_timeout_step;
-  if (missed_step < required_step_count) return {kMissesEntry, missed_step};
-  return {progress == kBeforeLastSharedRead ? kAvoidsCheck : kPassesCheck};
+  if (missed_step < required_step_count) return {kMissesEntry, missed_step, segments_hash};
+  return {progress == kBeforeLastSharedRead ? kAvoidsCheck : kPassesCheck, 0, segments_hash};
+}
+
+// Takes the entries at the last long stall `step_count` steps of the stalled thread earlier.
+ControlSchedules::ControlResult ControlSchedules::run_earlier_stall(Failure failure,
+                                                                    size_t step_count,
+                                                                    size_t advanced_reading_count) {
+  runtime_api::ControlPlan& plan = failure.plan.value();
+  plan.advanced_reading_count = advanced_reading_count;
+  if (step_count != 0) {
+    std::ranges::replace(plan.default_steps, plan.stall_history.next_step,
+                         plan.stall_history.earlier_steps[step_count - 1]);
+  }
+  return run_control(failure, TimeControl::kShowStallsAfterWakeups);
+}
+
+const runtime_api::ControlPlan& ControlSchedules::get_plan(Failure& failure) {
+  if (!failure.plan) failure.plan = record_plan(failure.prefix).control_plan;
+  return *failure.plan;
 }
 
 runtime_api::ScheduleResult ControlSchedules::record_plan(const Prefix& prefix) {

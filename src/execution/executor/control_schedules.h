@@ -26,7 +26,8 @@ class ControlSchedules {
   using ScheduleRunner = std::function<runtime_api::ScheduleResult(const Prefix&)>;
 
   // `replay_process` has Mode::kReplay, and must outlive this object.
-  explicit ControlSchedules(TestProcess& replay_process) : replay_process_(replay_process) {}
+  ControlSchedules(TestProcess& replay_process, uint64_t max_stall_ns)
+      : replay_process_(replay_process), max_stall_ns_(max_stall_ns) {}
 
   // Control schedules without a TimeControl then use `runner`, unless it does not execute them.
   void set_memoizing_runner(ScheduleRunner runner) { memoizing_runner_ = std::move(runner); }
@@ -63,7 +64,8 @@ class ControlSchedules {
 
   struct ControlResult {
     ControlOutcome outcome;
-    uint32_t missed_step = 0;  // For kMissesEntry.
+    uint32_t missed_step = 0;    // For kMissesEntry.
+    uint64_t segments_hash = 0;  // As in runtime_api::ControlFidelity, if no check fails.
   };
 
   struct StallResult {
@@ -73,9 +75,12 @@ class ControlSchedules {
 
   static std::optional<Check> find_failed_check(const runtime_api::ScheduleResult& result);
 
+  bool fails_after_shorter_delays(Failure& failure);
   bool fails_after_earliest_stall(const Failure& failure);
   Verdict classify_stalls(Failure& failure);
   Verdict classify_stalled_readings(Failure& failure);
+  Verdict classify_expiry(const Failure& failure);
+  size_t count_readings_since_lease(const Failure& failure);
   Verdict classify_work(Failure& failure);
   Verdict classify_endless_work(const Failure& failure);
   Verdict classify_by_ancestor(const Failure& failure, uint32_t missed_step);
@@ -84,13 +89,17 @@ class ControlSchedules {
                                              runtime_api::TimeJump wait);
   bool shares_endless_work_with_root(const Failure& failure);
   const std::vector<runtime_api::TimeJump>& list_jumps_of_passing_root();
-  // These two run a control schedule.
+  // These three run a control schedule.
   StallResult run_earliest_stall(const Prefix& prefix, const runtime_api::TimeJump& jump);
   ControlResult run_control(Failure& failure, runtime_api::TimeControl control);
+  ControlResult run_earlier_stall(Failure failure, size_t step_count,
+                                  size_t advanced_reading_count);
+  const runtime_api::ControlPlan& get_plan(Failure& failure);
   runtime_api::ScheduleResult record_plan(const Prefix& prefix);
   runtime_api::ScheduleResult replay_schedule(const runtime_api::BatchRequest& request);
 
   TestProcess& replay_process_;
+  const uint64_t max_stall_ns_;
   ScheduleRunner memoizing_runner_;
   std::map<Prefix, StallResult> failed_checks_by_prefix_;
   std::optional<bool> is_root_control_cut_;

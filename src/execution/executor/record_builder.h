@@ -26,9 +26,10 @@ struct ResolvedFinding {
 class RecordBuilder {
  public:
   // The arguments must outlive this object. `replay_process` runs the control schedules.
-  RecordBuilder(Symbolizer& symbolizer, const std::vector<std::string>& suppressions,
-                TestProcess& replay_process)
-      : symbolizer_(symbolizer), suppressions_(suppressions), control_schedules_(replay_process) {}
+  RecordBuilder(Symbolizer& symbolizer, const Manifest& manifest, TestProcess& replay_process)
+      : symbolizer_(symbolizer),
+        suppressions_(manifest.suppressions),
+        control_schedules_(replay_process, manifest.settings.get_max_stall_ns()) {}
 
   // Moves the switch points out of `result`, and gives its findings their verdict on timing. Throws
   // kUnavailable unless its status is kExecuted, kDiverged or kRefused. A schedule that exceeds a

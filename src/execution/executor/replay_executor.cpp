@@ -19,7 +19,7 @@ constexpr size_t kMaxDivergedRecordCount = 1024;
 ReplayExecutor::ReplayExecutor(const ProgramImage& image)
     : process_(image, runtime_api::Mode::kReplay),
       symbolizer_(image, process_.get_modules()),
-      record_builder_(symbolizer_, image.get_manifest().suppressions, process_),
+      record_builder_(symbolizer_, image.get_manifest(), process_),
       max_batch_size_(kMaxReplayBatchStepCount / (image.get_manifest().settings.max_steps + 1UL) +
                       1) {}
 

@@ -25,7 +25,7 @@ ShrinkingExecutor::ShrinkingExecutor(const ProgramImage& image, std::unique_ptr<
     : executor_(std::move(executor)),
       process_(image, runtime_api::Mode::kReplay),
       symbolizer_(image, process_.get_modules()),
-      record_builder_(symbolizer_, image.get_manifest().suppressions, process_) {}
+      record_builder_(symbolizer_, image.get_manifest(), process_) {}
 
 Execution ShrinkingExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
   Execution sample = executor_->sample_schedule(seed, depth);

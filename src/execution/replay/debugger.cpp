@@ -24,7 +24,7 @@ namespace {
 std::vector<uint64_t> find_watched_addresses(const ProgramImage& image, const Prefix& prefix) {
   TestProcess process(image, runtime_api::Mode::kReplay);
   Symbolizer symbolizer(image, process.get_modules());
-  RecordBuilder builder(symbolizer, image.get_manifest().suppressions, process);
+  RecordBuilder builder(symbolizer, image.get_manifest(), process);
   const runtime_api::ScheduleResult result =
       process.run_schedule(prefix, runtime_api::TraceDetail::kNone);
   std::vector<uint64_t> addresses;

@@ -144,7 +144,7 @@ Trace capture_trace(const Program& program, const Prefix& prefix,
   const ProgramImage image(program, std::filesystem::temp_directory_path());
   TestProcess process(image, runtime_api::Mode::kReplay);
   Symbolizer symbolizer(image, process.get_modules());
-  RecordBuilder builder(symbolizer, program.manifest.suppressions, process);
+  RecordBuilder builder(symbolizer, program.manifest, process);
 
   runtime_api::ScheduleResult first =
       process.run_schedule(prefix, runtime_api::TraceDetail::kSteps);

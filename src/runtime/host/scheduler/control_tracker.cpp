@@ -8,6 +8,7 @@ ControlTracker::ControlTracker(Scheduler& scheduler, const runtime_api::ControlP
     : scheduler_(scheduler),
       followed_plan_(followed_plan),
       pending_default_steps_(followed_plan.default_steps) {
+  scheduler.set_max_reading_delay(followed_plan.max_reading_delay_ns);
   if (scheduler.get_time_control() == runtime_api::TimeControl::kAdvanceStalledClocks) {
     // A test must tolerate a stall of max_stall after its reading.
     runtime_api::ClockLead lead = followed_plan.clock_lead;
@@ -18,6 +19,7 @@ ControlTracker::ControlTracker(Scheduler& scheduler, const runtime_api::ControlP
 
 std::span<const PrefixEntry> ControlTracker::begin_step(const StepOptions& options) {
   earlier_long_jump_count_ = scheduler_.get_time_jumps().get_long_jump_count();
+  default_thread_ = options.default_thread;
   default_step_ = identify_next_step(options.default_thread);
   runnable_threads_ = options.enabled | options.excluded;
   earlier_time_ns_ = scheduler_.get_sync_state().clock.get_time_ns();
@@ -41,13 +43,18 @@ std::span<const PrefixEntry> ControlTracker::begin_step(const StepOptions& optio
 
 void ControlTracker::note_chosen_thread(ThreadId thread) {
   const SyncState& sync = scheduler_.get_sync_state();
-  if (sync.pending_wakeup.count != 0) {
+  is_wakeup_choice_ = sync.pending_wakeup.count != 0;
+  if (is_wakeup_choice_) {
     ++step_counts_by_site_hash_[default_step_.site_hash];
     return;
   }
   earlier_cpu_time_ns_ = sync.clock.get_thread_cpu_time_ns(thread);
   const StepIdentity step = last_steps_[thread] = identify_next_step(thread);
   ++step_counts_by_site_hash_[step.site_hash];
+  for (size_t index = 0; index < followed_plan_.advanced_reading_count; ++index) {
+    if (followed_plan_.stall_history.readings.at(index).step != step) continue;
+    scheduler_.raise_clock_offset(thread, followed_plan_.clock_lead.duration_ns);
+  }
 
   const Request& request = scheduler_.get_thread(thread).request;
   const OperationKind kind = request.header.operation;
@@ -61,18 +68,28 @@ void ControlTracker::note_chosen_thread(ThreadId thread) {
 }
 
 void ControlTracker::end_step(std::span<const PrefixEntry> prefix_entries) {
-  if (!is_recording_) return;
-  const TimeJumps& time_jumps = scheduler_.get_time_jumps();
   const ThreadId thread = scheduler_.get_progress().previous_thread;
+  record_segments(thread);
+  if (!is_recording_) return;
+
+  const TimeJumps& time_jumps = scheduler_.get_time_jumps();
   for (const PrefixEntry& entry : prefix_entries) {
     recorded_plan_.entries.push_back(entry);
     recorded_plan_.default_steps.push_back(default_step_);
     if (entry.choice.get_kind() == ChoiceKind::kStall &&
         time_jumps.get_long_jump_count() != earlier_long_jump_count_) {
       recorded_plan_.long_stalls.push_back(last_steps_[thread]);
+      record_stall_history();
     }
   }
-  if (time_jumps.get_long_jump_count() != 0) record_clock_lead(thread);
+  if (time_jumps.get_long_jump_count() != earlier_long_jump_count_) record_clock_lead(thread);
+  if (!is_wakeup_choice_) {
+    add_recent_step(recent_steps_by_thread_[thread]);
+    if (scheduler_.get_sync_state().clock.get_thread_cpu_time_ns(thread) != earlier_cpu_time_ns_) {
+      add_recent_step(recent_readings_);
+      if (time_jumps.get_long_jump_count() != 0) recorded_plan_.clock_readers.insert(thread);
+    }
+  }
   recorded_plan_.failing_thread = thread;
   recorded_plan_.failing_step = last_steps_[thread];
   recorded_plan_.last_shared_read = last_shared_reads_[thread];
@@ -82,15 +99,44 @@ void ControlTracker::end_step(std::span<const PrefixEntry> prefix_entries) {
 // `thread` has run the step.
 void ControlTracker::record_clock_lead(ThreadId thread) {
   const VirtualClock& clock = scheduler_.get_sync_state().clock;
-  if (clock.get_thread_cpu_time_ns(thread) != earlier_cpu_time_ns_) {
-    recorded_plan_.clock_readers.insert(thread);
-  }
-  if (scheduler_.get_time_jumps().get_long_jump_count() == earlier_long_jump_count_) return;
   runtime_api::ClockLead& lead = recorded_plan_.clock_lead;
   if (earlier_long_jump_count_ == 0) lead.timer_thread = thread;
-  lead.duration_ns += clock.get_time_ns() - earlier_time_ns_;
+  // The first long stall may continue several short ones.
+  lead.duration_ns = std::max(lead.duration_ns + clock.get_time_ns() - earlier_time_ns_,
+                              scheduler_.find_longest_stall_ns());
   lead.threads = lead.threads | runnable_threads_ | scheduler_.get_due_threads();
   lead.threads.erase(static_cast<ThreadId>(lead.timer_thread));
+}
+
+void ControlTracker::record_segments(ThreadId thread) {
+  const runtime_api::StallHistory& history = followed_plan_.stall_history;
+  const uint64_t segments_hash = scheduler_.take_segments_hash();
+  if (thread == history.thread || has_executed(history.next_step)) return;
+  segments_hash_ += segments_hash;
+  const OperationKind kind = scheduler_.get_thread(thread).request.header.operation;
+  threads_at_lock_.erase(thread);
+  if (is_lock_operation(kind) && kind != OperationKind::kSemaphoreWait &&
+      scheduler_.get_time_jumps().get_long_jump_count() != 0) {
+    threads_at_lock_.insert(thread);
+  }
+}
+
+void ControlTracker::add_recent_step(std::deque<ExecutedStep>& steps) const {
+  const Scheduler::Progress& progress = scheduler_.get_progress();
+  steps.push_front({last_steps_[progress.previous_thread], progress.step_count - 1});
+  if (steps.size() > runtime_api::StallHistory::kMaxStepCount) steps.pop_back();
+}
+
+void ControlTracker::record_stall_history() {
+  runtime_api::StallHistory& history = recorded_plan_.stall_history;
+  history = {default_thread_, default_step_};
+  const std::deque<ExecutedStep>& steps = recent_steps_by_thread_[default_thread_];
+  for (const ExecutedStep& step : steps) history.earlier_steps.push_back(step.identity);
+  for (const ExecutedStep& reading : recent_readings_) {
+    const uint64_t later_step_count = std::ranges::count_if(
+        steps, [&](const ExecutedStep& step) { return step.index > reading.index; });
+    history.readings.push_back({reading.identity, later_step_count});
+  }
 }
 
 void ControlTracker::describe_schedule(runtime_api::ScheduleResult& result) const {
@@ -99,7 +145,9 @@ void ControlTracker::describe_schedule(runtime_api::ScheduleResult& result) cons
   result.control_plan.first_indirect_timeout_step =
       scheduler_.get_time_jumps().get_first_indirect_timeout_step();
 
-  runtime_api::ControlFidelity& fidelity = result.control_fidelity = {first_missed_step_};
+  runtime_api::ControlFidelity& fidelity =
+      result.control_fidelity = {.first_missed_step = first_missed_step_,
+                                 .segments_hash = threads_at_lock_.empty() ? segments_hash_ : 0};
   for (size_t index = 0; index < pending_default_steps_.size(); ++index) {
     if (pending_default_steps_[index].ordinal == 0) continue;
     fidelity.first_missed_step =

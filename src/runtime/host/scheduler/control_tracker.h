@@ -5,6 +5,7 @@
 #include <tsl/robin_map.h>
 
 #include <array>
+#include <deque>
 #include <span>
 
 #include "runtime/host/scheduler/scheduler.h"
@@ -33,7 +34,15 @@ class ControlTracker {
  private:
   using StepIdentity = runtime_api::StepIdentity;
 
+  struct ExecutedStep {
+    StepIdentity identity;
+    uint32_t index;
+  };
+
   void record_clock_lead(ThreadId thread);
+  void record_stall_history();
+  void record_segments(ThreadId thread);
+  void add_recent_step(std::deque<ExecutedStep>& steps) const;
   StepIdentity identify_next_step(ThreadId thread) const;
   uint64_t get_step_count(uint64_t site_hash) const;
   bool has_executed(const StepIdentity& step) const {
@@ -44,6 +53,8 @@ class ControlTracker {
   const runtime_api::ControlPlan& followed_plan_;
   std::vector<StepIdentity> pending_default_steps_;  // An element is cleared when it is reached.
   uint32_t first_missed_step_ = runtime_api::ControlPlan::kNoStep;
+  uint64_t segments_hash_ = 0;  // As in runtime_api::ControlFidelity.
+  ThreadSet threads_at_lock_;   // Those whose last hashed segment ends at a lock, after a stall.
 
   runtime_api::ControlPlan recorded_plan_;
   bool is_recording_ = true;  // Until a check has failed.
@@ -52,8 +63,13 @@ class ControlTracker {
   tsl::robin_map<uint64_t, ThreadId, AddressHash> object_users_;
   std::array<StepIdentity, kMaxThreadCount> last_steps_;
   std::array<StepIdentity, kMaxThreadCount> last_shared_reads_;
+  // These have the latest step first.
+  tsl::robin_map<ThreadId, std::deque<ExecutedStep>> recent_steps_by_thread_;
+  std::deque<ExecutedStep> recent_readings_;
 
   // These last for one step.
+  ThreadId default_thread_ = 0;
+  bool is_wakeup_choice_ = false;
   StepIdentity default_step_;
   ThreadSet runnable_threads_;
   uint64_t earlier_long_jump_count_ = 0;

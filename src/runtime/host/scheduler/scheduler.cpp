@@ -327,6 +327,11 @@ bool Scheduler::run_segments(ThreadId thread, Word reply) {
       progress_.wrote_since_lock = true;
     }
     note_segment(segment);
+    if (is_control_schedule()) {
+      segments_hash_ +=
+          hash_words(std::array<uint64_t, 4>{segment.context.rip, segment.access_hash,
+                                             segment.access_count, has_shared_write ? 1U : 0U});
+    }
 
     const RequestHeader header = segment.request.header;
     restore_displaced_value(sync_);
@@ -351,7 +356,8 @@ bool Scheduler::run_segments(ThreadId thread, Word reply) {
 const SegmentResult& Scheduler::join_parts(ThreadId thread, const SegmentResult& first_part) {
   SegmentResult& joined = joined_segment_ = first_part;
   const auto add_to_union = [&](const PageAccess& access) { joined_accesses_.add_access(access); };
-  const bool needs_access_hash = polling_loops_.is_repeating_without_progress();
+  const bool needs_access_hash =
+      polling_loops_.is_repeating_without_progress() || is_control_schedule();
   while (true) {
     if (needs_access_hash && !sync_.machine.is_predicted()) {
       std::ranges::for_each(joined.accesses, add_to_union);

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "runtime/host/detect/detector.h"
 #include "runtime/host/detect/stack_table.h"
@@ -88,6 +89,14 @@ class Scheduler {
            time_control_ == runtime_api::TimeControl::kAdvanceStalledClocks;
   }
   void set_clock_lead(const runtime_api::ClockLead& lead) { deadlines_.set_clock_lead(lead); }
+  void raise_clock_offset(ThreadId thread, uint64_t offset_ns);
+  void set_max_reading_delay(uint64_t delay_ns) { max_reading_delay_ns_ = delay_ns; }
+  uint64_t find_longest_stall_ns() const {
+    return deadlines_.find_longest_stall_ns(sync_.unfinished_threads);
+  }
+  // In a control schedule, returns a hash of the end addresses and the accessed addresses of the
+  // segments since the last call.
+  uint64_t take_segments_hash() { return std::exchange(segments_hash_, 0); }
   const ThreadSet& get_due_threads() const { return deadlines_.get_due_threads(); }
   // In a control schedule, all threads from now on read at least the deadline of the waiting
   // `thread`. No wait ends by that.
@@ -224,6 +233,9 @@ class Scheduler {
   Deadlines deadlines_{undo_log_, sync_.clock};
   TimeJumps time_jumps_{undo_log_, detector_, settings_.get_max_stall_ns()};
   runtime_api::TimeControl time_control_ = runtime_api::TimeControl::kNone;
+  // Only a control schedule, which is never undone, changes these two.
+  uint64_t max_reading_delay_ns_ = UINT64_MAX;
+  uint64_t segments_hash_ = 0;
 
   SpinDetector spins_{sync_, settings_.max_loop_iterations};
   Fairness fairness_{undo_log_};

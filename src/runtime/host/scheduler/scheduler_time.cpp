@@ -25,9 +25,9 @@ Word Scheduler::read_program_clock(const Context& context, bool can_begin_step) 
   if (offer_at_first_call(ChoiceKind::kLateReading, context)) {
     // The delay prolongs a pending stall below max_stall only up to that limit.
     const uint64_t max_stall_ns = settings_.get_max_stall_ns();
-    const uint64_t stall_ns = deadlines_.find_longest_stall_ns(sync_.unfinished_threads);
-    const uint64_t delay_ns =
-        std::min(max_stall_ns - (stall_ns < max_stall_ns ? stall_ns : 0), kMaxReadingDelayNs);
+    const uint64_t stall_ns = find_longest_stall_ns();
+    const uint64_t delay_ns = std::min({max_stall_ns - (stall_ns < max_stall_ns ? stall_ns : 0),
+                                        kMaxReadingDelayNs, max_reading_delay_ns_});
     if (!add_time_jump(TimeJumps::Cause::kDelay, delay_ns, context)) {
       deadlines_.advance_time(sync_.clock.get_time_ns() + delay_ns);
     }
@@ -85,6 +85,10 @@ void Scheduler::set_time_control(runtime_api::TimeControl control) {
   // Only the ending of a control schedule counts, and no finding of the detector ends a schedule.
   if (is_control_schedule()) is_detecting_ = false;
   if (control == runtime_api::TimeControl::kFinishWork) sync_.clock.keep_readings_short();
+}
+
+void Scheduler::raise_clock_offset(ThreadId thread, uint64_t offset_ns) {
+  deadlines_.raise_clock_offsets(make_singleton(thread), offset_ns);
 }
 
 void Scheduler::show_deadline(ThreadId thread) {
@@ -176,10 +180,10 @@ bool Scheduler::add_time_jump(TimeJumps::Cause cause, uint64_t duration_ns,
   // The caller advances the time of a delay afterwards.
   const bool is_delay = cause == TimeJumps::Cause::kDelay;
   const uint64_t end_ns = sync_.clock.get_time_ns() + (is_delay ? duration_ns : 0);
-  const bool is_long = time_jumps_.add_jump(
-      {cause, thread, control_step, intern_call_stack(context), progress_.prefix_entry_count,
-       duration_ns},
-      end_ns, is_delay ? deadlines_.find_longest_stall_ns(sync_.unfinished_threads) : 0);
+  const bool is_long =
+      time_jumps_.add_jump({cause, thread, control_step, intern_call_stack(context),
+                            progress_.prefix_entry_count, duration_ns},
+                           end_ns, is_delay ? find_longest_stall_ns() : 0);
   return is_long && is_control_schedule() && time_control_ != runtime_api::TimeControl::kFinishWork;
 }
 
