@@ -3,13 +3,12 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <algorithm>
-
 #include "runtime/guest/heap/mappings.h"
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
 #include "runtime/guest/kernel/files/initial_files.h"
 #include "runtime/guest/kernel/signals.h"
+#include "runtime/guest/libc/cancellation_points.h"
 #include "runtime/guest/sync/cancellation.h"
 
 namespace heddle::runtime {
@@ -23,18 +22,6 @@ struct alignas(kPageSize) CallIndex {
 };
 
 constinit CallIndex call_index{};
-
-// libc makes none of these on its own, when it could not be cancelled.
-bool is_cancellation_point(uint64_t number) {
-  constexpr std::array kNumbers{SYS_pread64,      SYS_pwrite64,    SYS_readv,          SYS_fsync,
-                                SYS_fdatasync,    SYS_poll,        SYS_ppoll,          SYS_pselect6,
-                                SYS_epoll_wait,   SYS_epoll_pwait, SYS_accept,         SYS_accept4,
-                                SYS_sendto,       SYS_sendmsg,     SYS_recvfrom,       SYS_recvmsg,
-                                SYS_writev,       SYS_preadv,      SYS_pwritev,        SYS_preadv2,
-                                SYS_pwritev2,     SYS_sendmmsg,    SYS_recvmmsg,       SYS_select,
-                                SYS_epoll_pwait2, SYS_msync,       SYS_sync_file_range};
-  return std::ranges::count(kNumbers, static_cast<int>(number)) != 0;
-}
 
 // Makes the call's step, if it has one. Returns false if the real kernel must execute the call.
 bool begin_call(CallScope scope, const uint64_t* arguments, bool is_stream_write) {
@@ -87,9 +74,7 @@ int64_t run_modelled_call(const SystemCall& call, bool is_direct_call) {
   const ModelledCall* model = call.number < calls.size() ? calls[call.number] : nullptr;
   if (model == nullptr) return kNotModelled;
   KernelThread& thread = get_kernel_thread();
-  const bool is_cancellable =
-      is_direct_call || thread.is_in_cancellation_point || is_cancellation_point(call.number);
-  thread.is_in_cancellation_point = false;
+  const bool is_cancellable = is_direct_call || is_cancellation_point(call.number);
   const bool is_stream_write = !is_direct_call && call.number == SYS_write;
   int64_t result = 0;
   do {

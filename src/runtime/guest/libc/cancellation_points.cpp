@@ -1,16 +1,44 @@
-// Cancellation points whose system calls libc also makes where it cannot be cancelled. The kernel
-// model has the others.
+#include "runtime/guest/libc/cancellation_points.h"
+
+#include <sys/syscall.h>
+
+#include <utility>
 
 #include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 
 namespace heddle::runtime {
 
-// Each of these functions has at most four integer arguments.
-#define HEDDLE_CANCELLATION_POINT(name)                                                         \
-  HEDDLE_WRAPPER(int, name, uint64_t first, uint64_t second, uint64_t third, uint64_t fourth) { \
-    get_kernel_thread().is_in_cancellation_point = true;                                        \
-    return HEDDLE_LIBC(name)(first, second, third, fourth);                                     \
+bool is_cancellation_point(uint64_t system_call_number) {
+  static constexpr std::array kScopedNumbers{SYS_open, SYS_openat, SYS_creat, SYS_read,
+                                             SYS_connect};
+  static constexpr std::array kNumbers{
+      SYS_pread64,  SYS_pwrite64,        SYS_readv,    SYS_fsync,      SYS_fdatasync,
+      SYS_poll,     SYS_ppoll,           SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait,
+      SYS_accept,   SYS_accept4,         SYS_sendto,   SYS_sendmsg,    SYS_recvfrom,
+      SYS_recvmsg,  SYS_writev,          SYS_preadv,   SYS_pwritev,    SYS_preadv2,
+      SYS_pwritev2, SYS_sendmmsg,        SYS_recvmmsg, SYS_select,     SYS_epoll_pwait2,
+      SYS_msync,    SYS_sync_file_range, SYS_write,    SYS_fallocate};
+  const auto number = static_cast<int>(system_call_number);
+  return std::ranges::count(kScopedNumbers, number) != 0
+             ? get_kernel_thread().is_in_cancellation_point
+             : std::ranges::count(kNumbers, number) != 0;
+}
+
+CancellationScope::CancellationScope(bool is_active) : is_active_(is_active) {
+  if (is_active_) get_kernel_thread().is_in_cancellation_point = true;
+}
+
+CancellationScope::~CancellationScope() {
+  if (is_active_) get_kernel_thread().is_in_cancellation_point = false;
+}
+
+// Each of these functions has at most four integer arguments, and an integer result.
+#define HEDDLE_CANCELLATION_POINT(name)                                          \
+  HEDDLE_WRAPPER(int64_t, name, uint64_t first, uint64_t second, uint64_t third, \
+                 uint64_t fourth) {                                              \
+    const CancellationScope scope;                                               \
+    return HEDDLE_LIBC(name)(first, second, third, fourth);                      \
   }
 
 HEDDLE_CANCELLATION_POINT(connect)
@@ -20,5 +48,24 @@ HEDDLE_CANCELLATION_POINT(open)
 HEDDLE_CANCELLATION_POINT(open64)
 HEDDLE_CANCELLATION_POINT(openat)
 HEDDLE_CANCELLATION_POINT(openat64)
+// A library that was built with _FORTIFY_SOURCE calls these.
+HEDDLE_CANCELLATION_POINT(__open_2)
+HEDDLE_CANCELLATION_POINT(__open64_2)
+HEDDLE_CANCELLATION_POINT(__openat_2)
+HEDDLE_CANCELLATION_POINT(__openat64_2)
+HEDDLE_CANCELLATION_POINT(__read_chk)
+
+// This function is no cancellation point, whatever its `number`.
+HEDDLE_WRAPPER(int64_t, syscall, uint64_t number, uint64_t first, uint64_t second, uint64_t third,
+               uint64_t fourth, uint64_t fifth, uint64_t sixth) {
+  if (!is_cancellation_point(number)) {
+    return HEDDLE_LIBC(syscall)(number, first, second, third, fourth, fifth, sixth);
+  }
+  bool& is_disabled = get_guest_thread().is_cancellation_disabled;
+  const bool was_disabled = std::exchange(is_disabled, true);
+  const int64_t result = HEDDLE_LIBC(syscall)(number, first, second, third, fourth, fifth, sixth);
+  is_disabled = was_disabled;
+  return result;
+}
 
 }  // namespace heddle::runtime

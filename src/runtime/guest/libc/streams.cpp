@@ -90,7 +90,8 @@ void begin_stream_lock_step(FILE* stream) {
 
 }  // namespace
 
-StreamCall::StreamCall(void* stream) : stream_(static_cast<FILE*>(check_stream(stream))) {
+StreamCall::StreamCall(void* stream, bool is_input)
+    : stream_(static_cast<FILE*>(check_stream(stream))), cancellation_scope_(is_input) {
   if (stream_ == nullptr) return;
   // A stream without a descriptor can fill up, so a loop of calls on it is no spin.
   if (stream_->_fileno < 0) note_hidden_change();
@@ -117,7 +118,7 @@ StreamCall::~StreamCall() {
 
 StreamCall begin_input_call(void* stream) {
   note_hidden_change();
-  return StreamCall(stream);
+  return StreamCall(stream, true);
 }
 
 void* check_unlocked_stream(void* stream) {
@@ -127,6 +128,7 @@ void* check_unlocked_stream(void* stream) {
 
 #define HEDDLE_OPEN_FUNCTIONS(suffix)                                                  \
   HEDDLE_WRAPPER(FILE*, fopen##suffix, const char* path, const char* mode) {           \
+    const CancellationScope scope;                                                     \
     return note_new_stream(HEDDLE_LIBC(fopen##suffix)(path, check_string_read(mode))); \
   }                                                                                    \
   HEDDLE_WRAPPER(FILE*, tmpfile##suffix, void) {                                       \

@@ -3,6 +3,8 @@
 
 #include <cstdio>
 
+#include "runtime/guest/libc/cancellation_points.h"
+
 namespace heddle::runtime {
 
 // A temporary that replaces the stream in the argument list of such a call. If the call is a step,
@@ -10,7 +12,7 @@ namespace heddle::runtime {
 class StreamCall {
  public:
   // `stream` may be null.
-  explicit StreamCall(void* stream);
+  explicit StreamCall(void* stream, bool is_input = false);
   StreamCall(const StreamCall&) = delete;
   StreamCall& operator=(const StreamCall&) = delete;
   ~StreamCall();
@@ -19,6 +21,7 @@ class StreamCall {
 
  private:
   FILE* stream_;
+  CancellationScope cancellation_scope_;
   bool is_step_ = false;
   bool has_callbacks_ = false;
 };

@@ -64,7 +64,7 @@ struct KernelThread {
   AddressRange alternate_stack;  // From sigaltstack, or empty.
   uint32_t used_port_count;
   bool is_interrupted;            // Its next step runs its signal handlers.
-  bool is_in_cancellation_point;  // Applies to the next modelled call.
+  bool is_in_cancellation_point;  // See libc/cancellation_points.h.
   bool is_direct_call;            // The current read, write or close is not one of libc's streams.
   bool has_made_step;             // In the current call.
   bool is_waiting;

@@ -1,0 +1,23 @@
+// Decides which system calls of libc act on a pending cancellation request.
+#pragma once
+
+#include <cstdint>
+
+namespace heddle::runtime {
+
+bool is_cancellation_point(uint64_t system_call_number);
+
+// libc also opens, reads and connects for its own use, where it cannot be cancelled. These calls
+// are cancellation points only while the thread has an active CancellationScope.
+class CancellationScope {
+ public:
+  explicit CancellationScope(bool is_active = true);
+  CancellationScope(const CancellationScope&) = delete;
+  CancellationScope& operator=(const CancellationScope&) = delete;
+  ~CancellationScope();
+
+ private:
+  const bool is_active_;
+};
+
+}  // namespace heddle::runtime
