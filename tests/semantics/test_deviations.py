@@ -281,12 +281,32 @@ def test_read_tears_at_each_page_boundary(client, tmp_path, old_size):
     assert collect_exit_codes(run.list_records()) == {0, 1, 2, 3, 4}
 
 
-BEYOND_INDEX_LIMIT = pytest.mark.xfail(reason="a load has at most 256 stale reads")
+@pytest.mark.xfail(reason="a thread saves 256 KiB of the bytes that it has overwritten")
+def test_read_tears_behind_many_later_writes(client):
+    binary = compile_text("""#include <fcntl.h>
+        #include <string.h>
+        #include <unistd.h>
+        #include "test_threads.h"
+        static int descriptor;
+        static char new_bytes[1 << 19], buffer[8192];
+        static void write_pages(void) {
+          pwrite(descriptor, new_bytes, sizeof buffer, 0);
+          pwrite(descriptor, new_bytes, sizeof new_bytes, sizeof buffer);
+        }
+        int main(void) {
+          descriptor = open("pages", O_CREAT | O_RDWR, 0600);
+          ftruncate(descriptor, 1 << 20);
+          memset(new_bytes, 'n', sizeof new_bytes);
+          start_thread(write_pages);
+          pread(descriptor, buffer, sizeof buffer, 0);
+          assert(buffer[0] == buffer[sizeof buffer - 1]);
+        }""")
+    assert client.explore_program(binary, options=["--bound", 2]).exit_code == 1
 
 
 @pytest.mark.parametrize(
     ("loaded_member", "store_count"),
-    [("low_half", 20), ("word", 200), pytest.param("word", 300, marks=BEYOND_INDEX_LIMIT)],
+    [("low_half", 20), ("word", 200)],
 )
 def test_stale_read_reaches_an_old_store(client, loaded_member, store_count):
     binary = compile_text(f"""#include "test_orders.h"
@@ -301,6 +321,35 @@ def test_stale_read_reaches_an_old_store(client, loaded_member, store_count):
         }}
         int main(void) {{ RUN_THREADS(store_counts, check_count); }}""")
     assert client.explore_program(binary, options=["--max-switches", 1]).exit_code == 1
+
+
+def test_stale_reads_beyond_the_indexes_of_one_entry(client):
+    """A second entry selects a pair of the omitted stores, and a third one the newer of the two."""
+    store_count = 400
+    binary = compile_text(f"""#include <stdio.h>
+        #include "test_orders.h"
+        static int count, flag;
+        static void store_counts(void) {{
+          for (int value = 1; value <= {store_count}; ++value) STORE(count, value, RELAXED);
+          STORE(flag, 1, RELAXED);
+        }}
+        int main(void) {{
+          start_thread(store_counts);
+          while (!LOAD(flag, RELAXED)) {{}}
+          char text[16];
+          sprintf(text, "%d", LOAD(count, RELAXED));
+          __assert_fail(text, __FILE__, __LINE__, __func__);
+        }}""")
+    run = client.explore_program(binary, options=["--max-switches", 2])
+    prefixes_by_value = {
+        int(record["findings"][0]["message"].split()[-1]): record["prefix"]
+        for record in run.list_records()
+    }
+    assert set(prefixes_by_value) == {0, *range(1, 145, 2), *range(145, store_count + 1)}
+    prefix = prefixes_by_value[1]
+    prefix += f",{prefix.split(':')[0]}:stale127"
+    result = client.run_command("replay", "--prefix", prefix, run.run_id, exit_codes=(1,))
+    assert "assertion failed: 2\n" in result.stdout
 
 
 @pytest.mark.xfail(reason="a signal handler runs only before a visible operation")

@@ -19,6 +19,28 @@ std::optional<uint32_t> DeviationOffers::offer(ChoiceKind kind, uint32_t count) 
   return offer(kind, make_index_range(0, count));
 }
 
+std::optional<uint32_t> DeviationOffers::offer_unbounded(ChoiceKind kind, uint32_t count) {
+  constexpr uint32_t kLastIndex = Choice::kIndexLimit - 1;
+  constexpr uint32_t kMaxPartCount = kLastIndex / 2;
+  std::optional<uint32_t> number = offer(kind, count);
+  if (number != kLastIndex) return number;
+
+  // Each further entry selects a part of the numbers from `begin` to below `end`, and stands for
+  // its last one. Consecutive entries must differ, so they alternate between two ranges of indexes.
+  uint32_t begin = kLastIndex;
+  uint32_t end = count - 1;
+  for (uint32_t first_index = 0; begin < end; first_index = kMaxPartCount - first_index) {
+    const uint32_t part_size = (end - begin - 1) / kMaxPartCount + 1;
+    offered_kinds_ &= ~get_kind_bit(kind);
+    number = offer(kind, make_index_range(first_index, (end - begin - 1) / part_size + 1));
+    if (!number) break;
+    begin += (*number - first_index) * part_size;
+    end = std::min(begin + part_size, end) - 1;
+  }
+  offered_indexes_[static_cast<size_t>(kind)] = make_index_range(0, Choice::kIndexLimit);
+  return end;
+}
+
 std::optional<uint32_t> DeviationOffers::append_offer(ChoiceKind kind, uint32_t count) {
   const uint32_t first_index = get_offered_indexes(kind).size();
   const std::optional<uint32_t> index = offer(kind, make_index_range(first_index, count));
@@ -84,9 +106,11 @@ std::optional<uint32_t> DeviationOffers::choose_index(ChoiceKind kind, const Thr
 }
 
 void DeviationOffers::set_store_steps(uint32_t older_store_step, uint32_t newer_store_step) {
-  runtime_api::Deviation& deviation = taken_.back();
-  deviation.older_store_step = older_store_step;
-  deviation.newer_store_step = newer_store_step;
+  for (runtime_api::Deviation& deviation : taken_) {
+    if (deviation.choice.get_kind() != taken_.back().choice.get_kind()) continue;
+    deviation.older_store_step = older_store_step;
+    deviation.newer_store_step = newer_store_step;
+  }
 }
 
 void DeviationOffers::append_spans(std::vector<SwitchPointSpan>& spans) const {

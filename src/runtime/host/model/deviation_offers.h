@@ -22,6 +22,9 @@ class DeviationOffers {
   // Only a step's first offer of each kind and index counts.
   std::optional<uint32_t> offer(ChoiceKind kind, uint32_t count = 1);
   std::optional<uint32_t> offer(ChoiceKind kind, const ThreadSet& indexes);
+  // As `offer`, for any `count`, and returns a number below it. If the indexes do not suffice, the
+  // last one stands for `count` - 1, and further entries select one of the omitted numbers instead.
+  std::optional<uint32_t> offer_unbounded(ChoiceKind kind, uint32_t count);
   // Offers `count` more deviations of `kind`, whose indexes follow those of the step's earlier
   // offers. Returns a number below `count`. Requires can_append_offer.
   std::optional<uint32_t> append_offer(ChoiceKind kind, uint32_t count);
@@ -46,7 +49,7 @@ class DeviationOffers {
     });
   }
   std::span<const runtime_api::Deviation> get_taken_deviations() const { return taken_; }
-  // Describes the deviation that was taken last.
+  // Describes the deviation that was taken last, in all of its entries.
   void set_store_steps(uint32_t older_store_step, uint32_t newer_store_step);
 
   // The remaining functions are for the schedule driver. `forced` has the step's deviations.

@@ -27,31 +27,32 @@ Store* offer_successors(const Operation& operation, Store& newest, ChoiceKind ki
   StoreVisibility& visibility = operation.sync.visibility;
   const ThreadId thread = operation.thread;
   std::array<Store*, Choice::kIndexLimit> candidates;
+  std::vector<Store*> further_candidates;
   uint32_t count = 0;
   Store* store = &newest;
   const auto add_candidates = [&](const StoreVisibility::View& view, uint64_t step_limit) {
     for (; !visibility.is_visible(*store, view); store = store->older) {
       if (store->step >= step_limit || !is_candidate(*store)) continue;
-      // Of too many candidates, the last index stands for the oldest one.
-      count = std::min(count + 1, Choice::kIndexLimit);
-      candidates[count - 1] = store;
+      (count < candidates.size() ? candidates[count] : further_candidates.emplace_back()) = store;
+      ++count;
     }
   };
   const StoreVisibility::View view =
       visibility.get_view(thread, order, is_x86_instruction(operation));
   add_candidates(view, UINT64_MAX);
   // The candidates from this index on need an earlier position in the total order.
-  const uint32_t first_reordered_index = std::min(count, Choice::kIndexLimit - 1);
+  const uint32_t first_reordered_index = count;
   const uint64_t min_position = visibility.get_min_position(thread);
   const uint64_t unsynchronized_step = visibility.get_unsynchronized_step(thread);
   if (min_position < unsynchronized_step && !is_x86_instruction(operation)) {
     add_candidates({.thread = thread, .step_count = min_position}, unsynchronized_step);
   }
   if (count == 0) return nullptr;
-  const std::optional<uint32_t> index = operation.sync.deviations.offer(kind, count);
+  const std::optional<uint32_t> index = operation.sync.deviations.offer_unbounded(kind, count);
   if (!index) return nullptr;
 
-  Store& successor = *candidates[*index];
+  Store& successor = *index < candidates.size() ? *candidates[*index]
+                                                : *further_candidates[*index - candidates.size()];
   const bool is_reordered = *index >= first_reordered_index;
   const bool moves_only_loads =
       is_reordered && kind == ChoiceKind::kStaleRead && visibility.moves_only_loads(thread) &&
