@@ -7,3 +7,8 @@
   finding would let a run be "complete" although the schedule never ended, and exit with 0 under a baseline that knows the race.
 - **Cost:** None. The exit code stays 3, and the finding has no bug ID; that needs a stored record that is both blocked and failing.
 - **Tests:** tests/semantics/test_blocked_findings.py.
+
+## What remains
+
+`test_race_before_a_refused_call_is_a_bug` is an expected failure. A chunk stores either a cause or findings in a record's details, so a fix changes the chunk format, the
+summaries and the reports. It was not attempted.

@@ -15,7 +15,9 @@ SOURCE = """#include <dirent.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 static int read_first_match(const char* pattern) {
   glob_t matches;
   return glob(pattern, 0, NULL, &matches) == 0 && fopen(matches.gl_pathv[0], "r") != NULL;
@@ -39,6 +41,10 @@ int main(int count, char** arguments) {
   if (strcmp(lookup, "no_follow") == 0) return open("a.scenario", O_NOFOLLOW) >= 0;
   if (strcmp(lookup, "standard_input") == 0) return getchar() != EOF;
   if (strcmp(lookup, "input_device") == 0) return getc(fopen("/dev/stdin", "r")) != EOF;
+  struct stat status = {0};
+  if (strcmp(lookup, "input_size") == 0) return fstat(0, &status) == 0 && !S_ISCHR(status.st_mode);
+  if (strcmp(lookup, "input_offset") == 0) return lseek(0, 0, SEEK_END) != 0;
+  if (strcmp(lookup, "input_count") == 0) return ioctl(0, FIONREAD, &(int){0}) == 0;
   if (strcmp(lookup, "sibling") == 0) return fopen("../notify/a.scenario", "r") != NULL;
   sprintf(path, "%s/%s", dirname(arguments[0]), "a.scenario");
   return fopen(path, "r") != NULL;
@@ -46,7 +52,7 @@ int main(int count, char** arguments) {
 """
 DECIDABLE_LOOKUPS = [
     *("listing", "tree_walk", "lstat", "realpath", "no_follow"),
-    *("standard_input", "input_device", "sibling"),
+    *("standard_input", "input_device", "input_size", "input_offset", "input_count", "sibling"),
 ]
 
 
@@ -65,6 +71,14 @@ def test_missing_input_is_no_pass(client, tmp_path, lookup):
         (tmp_path / name).mkdir(exist_ok=True)
         (tmp_path / name / "a.scenario").write_text("2")
     run_lookup(client, tmp_path, lookup, input="2", exit_codes=(3,))
+
+
+@pytest.mark.xfail(reason="the root directory stands for every directory above the inputs")
+def test_absent_absolute_path_ignores_ancestors_of_the_working_directory(client, tmp_path):
+    for name in ("build", "foo"):
+        (tmp_path / name).mkdir()
+    binary = compile_text('#include <unistd.h>\nint main(void) { return !access("/foo/bar", 0); }')
+    client.run_command("run", "--", binary, cwd=tmp_path / "build", exit_codes=(0,))
 
 
 def test_removal_of_earlier_output_is_not_blocked(client, tmp_path):

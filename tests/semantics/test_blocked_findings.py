@@ -25,3 +25,13 @@ def test_blocked_cause_names_an_earlier_race(client, tmp_path, statement):
         (racy,), (suppressed,) = (run.get_program(entry["name"])["blocked"] for entry in entries)
         note = "; before that, the schedule has a data_race at program.c:5"
         assert racy["cause"].startswith(suppressed["cause"] + note)
+
+
+@pytest.mark.xfail(reason="a blocked record stores a cause instead of findings")
+def test_race_before_a_refused_call_is_a_bug(client):
+    binary = compile_text("""#include <unistd.h>
+        #include "test_threads.h"
+        int value;
+        static void increment_value(void) { ++value; }
+        int main(void) { RUN_THREADS(increment_value, increment_value); fork(); }""")
+    assert client.explore_program(binary).exit_code == 1

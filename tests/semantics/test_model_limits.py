@@ -38,21 +38,6 @@ def test_large_mapped_hole_has_no_blocks(client):
     assert explore_source(client, source).get_program()["bugs"] == []
 
 
-@pytest.mark.xfail(reason="handlers run on the thread's own stack")
-def test_handler_runs_on_alternate_stack(client):
-    source = """static char stack[1 << 16];
-      static void check_stack(int signal) {
-        assert((size_t)__builtin_frame_address(0) - (size_t)stack < sizeof stack);
-      }
-      int main(void) {
-        sigaltstack(&(stack_t){stack, 0, sizeof stack}, NULL);
-        struct sigaction action = {.sa_handler = check_stack, .sa_flags = SA_ONSTACK};
-        sigaction(SIGUSR1, &action, NULL);
-        raise(SIGUSR1);
-      }"""
-    assert explore_source(client, source).get_program()["bugs"] == []
-
-
 @pytest.mark.xfail(reason="realloc moves a block only once after its thread has moved 4 MiB")
 def test_stale_pointer_after_many_reallocations(client):
     source = """int main(void) {

@@ -209,7 +209,10 @@ int list_pending_signals(uint64_t* set) {
   return store_to_user(set, get_kernel_thread().pending_signals | process_signals.pending);
 }
 
-// Handlers run on the thread's own stack, which is large enough.
+bool is_on_alternate_stack() {
+  return get_kernel_thread().alternate_stack.contains(to_address(__builtin_frame_address(0)));
+}
+
 int exchange_alternate_stack(const stack_t* pointer, stack_t* old_stack) {
   constexpr size_t kMinStackSize = 2048;  // The kernel's MINSIGSTKSZ.
   KernelThread& thread = get_kernel_thread();
@@ -217,6 +220,7 @@ int exchange_alternate_stack(const stack_t* pointer, stack_t* old_stack) {
   if (pointer != nullptr) {
     stack_t stack{};
     if (const int error = load_from_user(stack, pointer)) return error;
+    if (is_on_alternate_stack()) return -EPERM;
     if (stack.ss_flags < 0) refuse_feature("sigaltstack with SS_AUTODISARM");
     if (stack.ss_flags > SS_DISABLE) return -EINVAL;
     if (stack.ss_flags != SS_DISABLE && stack.ss_size < kMinStackSize) return -ENOMEM;
@@ -224,10 +228,27 @@ int exchange_alternate_stack(const stack_t* pointer, stack_t* old_stack) {
     thread.alternate_stack =
         stack.ss_flags == SS_DISABLE ? AddressRange{} : AddressRange{begin, begin + stack.ss_size};
   }
-  const int flags = previous.size() == 0 ? SS_DISABLE : 0;
+  const int flags = (previous.size() == 0 ? SS_DISABLE : 0) |
+                    (pointer == nullptr && is_on_alternate_stack() ? SS_ONSTACK : 0);
   return old_stack != nullptr
              ? store_to_user(old_stack, {to_pointer(previous.begin), flags, previous.size()})
              : 0;
+}
+
+// Calls `handler` with the first three arguments. `stack_end` is a multiple of 16.
+[[gnu::naked, gnu::noinline]] void call_on_stack(int /*signal*/, siginfo_t* /*information*/,
+                                                 void* /*context*/, uint64_t /*handler*/,
+                                                 uint64_t /*stack_end*/) {
+  asm(R"(push %rbp
+         .cfi_def_cfa_offset 16
+         .cfi_offset %rbp, -16
+         mov %rsp, %rbp
+         .cfi_def_cfa_register %rbp
+         mov %r8, %rsp
+         call *%rcx
+         leave
+         .cfi_def_cfa %rsp, 8
+         ret)");
 }
 
 // Returns whether a call that ended with `result` restarts.
@@ -245,7 +266,12 @@ int exchange_alternate_stack(const stack_t* pointer, stack_t* old_stack) {
     blocked |= (action.mask & ~kUnblockableSignals) |
                ((action.flags & SA_NODEFER) != 0 ? 0 : to_mask(signal));
     ucontext_t context{};
-    to_pointer<void(int, siginfo_t*, void*)>(action.handler)(signal, &information, &context);
+    const AddressRange stack = get_kernel_thread().alternate_stack;
+    if ((action.flags & SA_ONSTACK) != 0 && stack.size() != 0 && !is_on_alternate_stack()) {
+      call_on_stack(signal, &information, &context, action.handler, stack.end & -16);
+    } else {
+      to_pointer<void(int, siginfo_t*, void*)>(action.handler)(signal, &information, &context);
+    }
     blocked = previous;
   }
   return is_restarted;

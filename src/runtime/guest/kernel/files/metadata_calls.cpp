@@ -12,6 +12,7 @@
 #include "runtime/guest/kernel/descriptors/open_file.h"
 #include "runtime/guest/kernel/files/file_mappings.h"
 #include "runtime/guest/kernel/files/file_order.h"
+#include "runtime/guest/kernel/files/missing_files.h"
 #include "runtime/guest/kernel/files/path_resolution.h"
 #include "runtime/guest/kernel/machine_identity.h"
 
@@ -34,6 +35,7 @@ int read_status(int base, const char* path, int flags, struct stat& status) {
   if ((flags & ~(kLookupFlags | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE)) != 0) return -EINVAL;
   Inode* inode = nullptr;
   if (const int error = find_inode(base, path, flags, inode)) return error;
+  check_standard_input(*inode);
   observe_file(*inode, kSizeProperty | kAttributeProperty);
   status.st_dev = kDeviceNumber;
   status.st_ino = inode->get_number();

@@ -86,12 +86,13 @@ const UndeclaredEntry* find_next_undeclared_entry(const Inode& directory, uint64
   return nullptr;
 }
 
-void check_standard_input() {
+void check_standard_input(const Inode& inode) {
+  if (&inode != file_system.standard_input) return;
   call_service(Service::kReportPathQuery, nullptr,
                runtime_api::get_name_mask(runtime_api::kStandardInputPath));
   if (!file_system.has_undeclared_standard_input) return;
   refuse_feature(
-      "reading a redirected standard input (read the data from an input file, or redirect it from "
+      "using a redirected standard input (read the data from an input file, or redirect it from "
       "/dev/null)");
 }
 

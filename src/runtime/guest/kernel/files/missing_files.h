@@ -18,8 +18,9 @@ bool is_undeclared_file(const Inode& directory, std::string_view name);
 // Returns such an entry with the lowest hash that is at least `hash`, or null.
 const UndeclaredEntry* find_next_undeclared_entry(const Inode& directory, uint64_t hash);
 
-// Ends the schedule as refused if a native run would have data on its standard input.
-void check_standard_input();
+// Ends the schedule as refused if `inode` is the standard input, and a native run would have data
+// there.
+void check_standard_input(const Inode& inode);
 
 [[noreturn]] void refuse_undeclared_path(std::string_view path);
 

@@ -98,7 +98,7 @@ struct DeviceFile final : OpenFile {
                  flags) {}
 
   int64_t read_bytes(Transfer& transfer) override {
-    if (inode == file_system.standard_input) check_standard_input();
+    check_standard_input(*inode);
     if (inode->device == Device::kNull) return 0;
     if (inode->device != Device::kRandom)
       transfer.store_bytes(nullptr, transfer.get_remaining_size());
@@ -119,6 +119,11 @@ struct DeviceFile final : OpenFile {
       write_program_output({buffer.data(), size}, inode->device == Device::kErrorOutput);
     }
     return 0;
+  }
+
+  int64_t count_readable_bytes() override {
+    check_standard_input(*inode);
+    return OpenFile::count_readable_bytes();
   }
 
   uint32_t get_events() override {
@@ -212,6 +217,7 @@ int64_t seek_file(int descriptor, int64_t offset, uint32_t origin) {
   OpenFile* file = find_file(descriptor);
   if (file == nullptr) return -EBADF;
   if (origin > SEEK_HOLE) return -EINVAL;
+  check_standard_input(*file->inode);
   if (S_ISFIFO(file->inode->mode) || file->kind == FileKind::kSocket) return -ESPIPE;
   if (file->kind != FileKind::kFile && file->kind != FileKind::kDirectory) return 0;
   if (origin >= SEEK_END) observe_file(*file->inode, kSizeProperty);
