@@ -9,6 +9,5 @@
 
 ## What remains
 
-A prefix entry has an index below 256, so a load offers its newest 255 candidates and the oldest; the test's variant with 300 stores is an expected
-failure. More need another stored format. On paper, a second entry as a high digit avoids that, but costs a preemption and takes half of the indexes from the first, so it was not built.
+[bug-stale-read-index-limit.md](bug-stale-read-index-limit.md) covers more than 256 candidates.
 [bug-weak-exchange-with-commas.md](bug-weak-exchange-with-commas.md) covers the weak compare-exchange of odd sizes.
