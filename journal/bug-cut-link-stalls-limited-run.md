@@ -6,6 +6,9 @@
 
 **Cause.** Only a partition's owner grants its ranges. The leader does not know of the failing link, and keeps the run's only slot on that worker.
 
-**Open.** No fix was attempted, for lack of time. Heartbeats could name the failing links, so that the leader prefers workers that reach every owner.
+**Fix.** Heartbeats name the failing links. Until a program has a slot on a worker that reaches every owner, the leader gives it none on another worker,
+and takes its idle ones away. A coordinator that hears only drained workers gives up its partitions.
 
-**Test.** `RecoveryTest.ARunWithOneSlotEndsDespiteOneCutLink`, an expected failure.
+**Cost.** One new field in the heartbeat. If no worker reaches all owners, placement is as before, so such a run can still stall.
+
+**Tests.** `RecoveryTest.ARunWithOneSlotEndsDespiteOneCutLink` and `RecoveryTest.ACoordinatorThatHearsOnlyADrainedWorkerOwnsNoPartition`.

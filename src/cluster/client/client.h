@@ -71,7 +71,7 @@ class Client {
   void wait_for_run(const std::string& run_id, ProgressHandler on_progress,
                     Callback<RunReport> on_report);
   // The same after cancel_run. Fails with the cause if an outage or the seal's failures last longer
-  // than options.timeout_ms.
+  // than options.timeout_ms. Yields the live status if the run has been resumed since.
   void wait_for_cancelled_run(const std::string& run_id, Callback<RunReport> on_report);
 
   // Streams `heddle schedules` or `heddle unexplored` for the program request.program_name. The

@@ -28,6 +28,7 @@ struct RunWait {
   Client::ProgressHandler on_progress;
   Callback<RunReport> on_report;
   int64_t outage_timeout_ms = connection.options.reconnect_timeout_ms;
+  EventLoop::Task on_exploring;  // If set, it ends the wait when the run is exploring.
   // Initially that of the connection, which has usually just submitted or changed the run.
   std::optional<int64_t> last_contact_time_ms = connection.last_contact_time_ms;
   bool has_seen_run = false;
@@ -55,6 +56,7 @@ void poll_run(const std::shared_ptr<RunWait>& wait) {
       return load_stored_result(connection, std::move(report),
                                 add_baseline_bugs(connection, finish_or_retry));
     }
+    if (wait->on_exploring && report.run.phase == RunPhase::kExploring) return wait->on_exploring();
     poll_run(wait);
     // The coordinators build no live result of a stopping run.
     if (include_live_result && report.run.phase == RunPhase::kExploring)
@@ -210,6 +212,7 @@ void Client::wait_for_run(const std::string& run_id, ProgressHandler on_progress
 }
 
 void Client::wait_for_cancelled_run(const std::string& run_id, Callback<RunReport> on_report) {
+  const auto on_resumed = [=, this] { get_status(run_id, on_report); };
   const auto explain_outage = [on_report = std::move(on_report)](Result<RunReport> report) {
     if (report.is_ok() || report.get_error().get_code() != ErrorCode::kUnavailable) {
       return on_report(std::move(report));
@@ -218,8 +221,8 @@ void Client::wait_for_cancelled_run(const std::string& run_id, Callback<RunRepor
                                                  "; the run has stopped: `heddle wait` waits for "
                                                  "its report, and `heddle delete` discards it"));
   };
-  poll_run(std::make_shared<RunWait>(
-      RunWait{*connection_, run_id, {}, explain_outage, connection_->options.timeout_ms}));
+  poll_run(std::make_shared<RunWait>(RunWait{
+      *connection_, run_id, {}, explain_outage, connection_->options.timeout_ms, on_resumed}));
 }
 
 void Client::stream_listing(const std::string& run_id, ListingRequest request, Callback<> on_done) {

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/housekeeper.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/log.h"
 
@@ -13,6 +14,9 @@ constexpr int64_t kUploadMemoryMs = 600'000;
 constexpr int64_t kRetentionIntervalMs = 60'000;
 constexpr int64_t kFirstRetentionDelayMs = 1'000;
 constexpr int64_t kDiskCheckIntervalMs = 500;
+// The disk limit deletes no run this soon after its seal, so that waiting clients get its report.
+// It exceeds the timeout of one lost request.
+constexpr int64_t kReportGracePeriodMs = 15'000;
 constexpr size_t kMaxRetainedRunCount = 5'000;  // Bounds the size of the catalog.
 
 }  // namespace
@@ -189,7 +193,11 @@ void Housekeeper::enforce_disk_limit() {
     catalog_.refresh_copy([this, nodes = std::move(status.get_value())](const Result<>& refreshed) {
       if (!refreshed.is_ok() || !record_disk_usage(nodes) || !list_expired_runs().empty()) return;
       const std::vector<const RunInfo*> runs = list_sealed_runs();
-      if (runs.size() > 1) delete_expired_run(*runs.back());
+      if (runs.size() <= 1) return;
+      // After a backward jump of the wall clock, the age is negative.
+      const int64_t age_ms =
+          scope_.get_loop().get_unix_time_ms() - runs.back()->seal.finish_unix_time_ms;
+      if (std::abs(age_ms) >= kReportGracePeriodMs) delete_expired_run(*runs.back());
     });
   };
   ledger_.get_storage_status(on_status, retention_.max_stored_bytes);

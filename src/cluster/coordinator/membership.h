@@ -22,6 +22,7 @@ class Membership {
 
   // While the metadata store is unreachable, the last known owners remain.
   bool owns_partition(uint64_t partition_number) const;
+  const std::vector<std::string>& get_owner_names() const { return owner_names_; }
   // The leader places slots on programs, seals runs and applies retention.
   bool is_leader() const { return owns_partition(0); }
 

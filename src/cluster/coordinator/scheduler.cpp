@@ -87,6 +87,27 @@ PlacementProgram describe_program(const ProgramSurvey& survey, size_t run_index,
   return description;
 }
 
+// Only a partition's owner grants its ranges, so a program needs one slot on a worker that reaches
+// all owners. Until it has one, this excludes the other workers, unless no such worker can run it.
+// Returns whether it has excluded them.
+bool exclude_partly_connected_workers(const ProgramSurvey& survey,
+                                      const std::map<std::string, WorkerState>& workers,
+                                      std::set<std::string>& excluded_names) {
+  const auto is_connected = [](const SlotHandle& slot) { return slot.worker->reaches_all_owners; };
+  const auto is_candidate = [&](const auto& entry) {
+    return entry.second.accepts_work() && entry.second.reaches_all_owners &&
+           !excluded_names.contains(entry.first);
+  };
+  if (std::ranges::any_of(survey.slots, is_connected) ||
+      std::ranges::none_of(workers, is_candidate)) {
+    return false;
+  }
+  for (const auto& [name, worker] : workers) {
+    if (!worker.reaches_all_owners) excluded_names.insert(name);
+  }
+  return true;
+}
+
 void assign_slot(const SlotHandle& slot, const v1::AssignCommand& assignment, int64_t now_ms) {
   if (!slot.worker->accepts_commands() ||
       (is_same_program(slot.get_report().program(), assignment.program()) &&
@@ -252,6 +273,9 @@ RoundContext Scheduler::update_workers() {
   RoundContext context{scope_.get_loop(), membership_, scope_.get_time_ms(),
                        options_.lease_timeout_ms};
   const bool is_member = membership_.is_member();
+  const bool is_cluster_drained = std::ranges::all_of(
+      options_.worker_names,
+      [&](const std::string& name) { return catalog_.get_drained_workers().contains(name); });
   bool has_live_worker = false;
   slot_count_ = 0;
   int64_t spare_slot_count = 0;
@@ -262,7 +286,15 @@ RoundContext Scheduler::update_workers() {
     // Without its metadata lease this coordinator may be stale, and yields to any that has one.
     worker.is_commandable = (is_member || !worker.get_heartbeat().has_member_coordinator()) &&
                             !worker.get_heartbeat().is_link_failing();
-    has_live_worker |= worker.is_live && !worker.get_heartbeat().is_link_failing();
+    worker.reaches_all_owners = std::ranges::none_of(
+        membership_.get_owner_names(),
+        [&failing_names =
+             worker.get_heartbeat().failing_coordinator_names()](const std::string& owner) {
+          return std::find(failing_names.begin(), failing_names.end(), owner) !=
+                 failing_names.end();
+        });
+    has_live_worker |= worker.is_live && !worker.get_heartbeat().is_link_failing() &&
+                       (!worker.is_drained || is_cluster_drained);
     if (worker.accepts_work()) {
       slot_count_ += worker.get_heartbeat().slots_size();
       spare_slot_count += std::ranges::count_if(worker.get_heartbeat().slots(), is_spare_slot);
@@ -360,6 +392,10 @@ void Scheduler::assign_programs(const RunSurveyMap& surveys, const RoundContext&
   PlacementProblem problem;
   std::vector<const ProgramState*> programs;
   std::map<const ProgramState*, size_t> program_indexes;
+  const bool has_failing_link = std::ranges::any_of(workers_.get_workers(), [](const auto& entry) {
+    return entry.second.accepts_work() && !entry.second.reaches_all_owners;
+  });
+  std::set<size_t> disconnected_program_indexes;
   for (const auto& [run_id, run_survey] : surveys) {
     if (!is_exploring(*run_survey.run)) continue;
     PlacementRun run = describe_run(run_survey.run->get_info(), slot_count_);
@@ -371,6 +407,11 @@ void Scheduler::assign_programs(const RunSurveyMap& surveys, const RoundContext&
       program_indexes[survey.program] = programs.size();
       programs.push_back(survey.program);
       problem.programs.push_back(describe_program(survey, problem.runs.size(), context));
+      if (has_failing_link &&
+          exclude_partly_connected_workers(survey, workers_.get_workers(),
+                                           problem.programs.back().excluded_workers)) {
+        disconnected_program_indexes.insert(programs.size() - 1);
+      }
     }
     problem.runs.push_back(run);
   }
@@ -385,7 +426,11 @@ void Scheduler::assign_programs(const RunSurveyMap& surveys, const RoundContext&
     for (int index = 0; index < worker.get_heartbeat().slots_size(); ++index) {
       const SlotHandle slot{&worker, static_cast<uint32_t>(index)};
       const v1::SlotReport& report = slot.get_report();
-      const std::optional<size_t> program_index = find_program_index(report.program());
+      std::optional<size_t> program_index = find_program_index(report.program());
+      if (program_index && report.is_idle() &&
+          disconnected_program_indexes.contains(*program_index)) {
+        program_index.reset();
+      }
       const bool is_assigned = program_index.has_value();
       if (worker.accepts_work()) {
         const SlotHistory& history = worker.get_slot_history(index);

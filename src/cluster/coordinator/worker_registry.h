@@ -55,6 +55,7 @@ class WorkerState {
   bool is_live = true;
   bool is_drained = false;
   bool is_commandable = true;
+  bool reaches_all_owners = true;  // Of partitions.
 
  private:
   friend class WorkerRegistry;

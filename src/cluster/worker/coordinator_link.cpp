@@ -24,6 +24,8 @@ CoordinatorLink::CoordinatorLink(EventLoop& loop, Transport& transport,
   request_heartbeat();
 }
 
+bool CoordinatorLink::is_failing() const { return backoff_ms_ > kMinReconnectBackoffMs; }
+
 void CoordinatorLink::request_heartbeat() {
   has_urgent_change_ = true;
   schedule_heartbeat();
@@ -47,7 +49,7 @@ void CoordinatorLink::send_heartbeat() {
   v1::HeartbeatRequest request = handlers_.build_heartbeat();
   request.set_sequence(++last_sequence_);
   request.set_is_renewal(!std::exchange(has_urgent_change_, false));
-  request.set_is_link_failing(backoff_ms_ > kMinReconnectBackoffMs);
+  request.set_is_link_failing(is_failing());
   for (const uint64_t sequence : unanswered_sequences_) request.add_unanswered_sequences(sequence);
   for (const v1::WorkerEvent& event : unconfirmed_events_) *request.add_events() = event;
   unanswered_sequences_.insert(last_sequence_);

@@ -25,6 +25,9 @@ class CoordinatorLink {
 
   bool is_connected() const { return is_connected_; }
   bool is_member() const { return is_connected_ && is_member_; }
+  // Whether the coordinator has not answered the recent heartbeats.
+  bool is_failing() const;
+  const std::string& get_coordinator_name() const { return coordinator_name_; }
 
  private:
   void schedule_heartbeat();

@@ -120,6 +120,9 @@ class Worker::Service final : public SlotObserver {
     if (spool_.is_stalled()) request.set_fault("storage does not acknowledge its chunks");
     request.set_is_upload_stalled(spool_.is_stalled());
     request.set_has_member_coordinator(std::ranges::any_of(links_, &CoordinatorLink::is_member));
+    for (const CoordinatorLink& link : links_) {
+      if (link.is_failing()) request.add_failing_coordinator_names(link.get_coordinator_name());
+    }
     request.set_spool_bytes(spool_.get_size_bytes());
     request.set_executed_count(executed_count_);
     request.set_uptime_ms(get_time_ms() - start_time_ms_);

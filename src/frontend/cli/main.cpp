@@ -1,3 +1,4 @@
+#include <cerrno>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -7,6 +8,12 @@
 
 namespace heddle {
 namespace {
+
+// A retry may succeed after such an error, and systemd restarts no node after kInvalidInput.
+bool is_resource_error(int error_number) {
+  return error_number == ENOSPC || error_number == EDQUOT || error_number == EIO ||
+         error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM;
+}
 
 ExitCode run_command_line(const std::vector<std::string>& words) {
   try {
@@ -20,7 +27,8 @@ ExitCode run_command_line(const std::vector<std::string>& words) {
     return is_input_error ? ExitCode::kInvalidInput : ExitCode::kUnavailable;
   } catch (const std::filesystem::filesystem_error& error) {
     print_message("cannot use " + error.path1().string() + ": " + error.code().message());
-    return ExitCode::kInvalidInput;
+    return is_resource_error(error.code().value()) ? ExitCode::kUnavailable
+                                                   : ExitCode::kInvalidInput;
   } catch (const std::exception& error) {
     print_message(error.what());
     return ExitCode::kUnavailable;

@@ -39,7 +39,12 @@ RunReport supervise_run(Connection& connection, const Arguments& arguments,
   bool is_interrupted = false;
   const auto cancel_if_interrupted = [&] {
     if (!is_interrupted || run_id.empty()) return;
-    connection.get_client().cancel_run(run_id, [](Result<> result) { result.get_value(); });
+    connection.get_client().cancel_run(run_id, [run_id](const Result<>& result) {
+      if (result.is_ok()) return;
+      throw Error(result.get_error().get_code(),
+                  fmt::format("{0}; run {1} may still be running: stop it with `heddle cancel {1}`",
+                              result.get_error().what(), run_id));
+    });
   };
   const InterruptHandler interrupt_handler(connection.get_loop(), [&] {
     display.show_notice("stopping the run; interrupt again to exit without its report");
@@ -119,8 +124,10 @@ ExitCode execute_wait(const Arguments& arguments) {
 ExitCode execute_cancel(const Arguments& arguments) {
   Connection connection = open_connection(arguments);
   connection.call_client(&Client::cancel_run, arguments.run_id);
-  print_status(arguments, connection.call_client<RunReport>(&Client::wait_for_cancelled_run,
-                                                            arguments.run_id));
+  const auto report =
+      connection.call_client<RunReport>(&Client::wait_for_cancelled_run, arguments.run_id);
+  if (!report.run.is_sealed()) print_message("another command has resumed run " + arguments.run_id);
+  print_status(arguments, report);
   return ExitCode::kSuccess;
 }
 

@@ -1,5 +1,7 @@
 #include "storage/ledger/catalog_client.h"
 
+#include <algorithm>
+
 #include "storage/ledger/storage_methods.h"
 
 namespace heddle {
@@ -34,20 +36,36 @@ CatalogClient::CatalogClient(LedgerClient& ledger, CatalogFeed::CommitHandler on
       updates_(ledger.get_loop(), 1),
       scope_(ledger.get_loop()) {}
 
+bool CatalogClient::has_current_values(const std::string& prefix, uint64_t refresh_number) const {
+  return std::ranges::all_of(feed_.list_uncommitted_values(prefix), [&](const auto& entry) {
+    return entry.first == kPromiseKey || feed_.is_absent_from_majority(entry.first, refresh_number);
+  });
+}
+
+// A read writes only if it must, since a majority with full disks accepts no write.
 void CatalogClient::read_values(const std::string& prefix, const Callback<>& on_done) {
-  feed_.refresh_records({}, chain_callback(on_done, [=, this](std::monostate) {
-                          if (feed_.list_uncommitted_values(prefix).empty())
-                            return on_done(std::monostate());
-                          update_values(
-                              prefix, [] { return CatalogValues(); }, on_done);
-                        }));
+  const uint64_t refresh_number = feed_.get_next_refresh_number();
+  const auto finish_or_rewrite = [=, this] {
+    if (has_current_values(prefix, refresh_number)) return on_done(std::monostate());
+    queue_operation({.prefix = prefix, .on_done = on_done, .read_refresh_number = refresh_number});
+  };
+  const auto on_refresh = [=, this](std::monostate) {
+    if (has_current_values(prefix, refresh_number)) return on_done(std::monostate());
+    // The answers of the remaining nodes may suffice.
+    scope_.post_task(replicas_.choose_retry_delay_ms(0), finish_or_rewrite);
+  };
+  feed_.refresh_records({}, chain_callback(on_done, on_refresh));
 }
 
 void CatalogClient::update_values(const std::string& prefix, Updater update, Callback<> on_done) {
-  const auto operation = std::make_shared<Operation>(
-      Operation{prefix, std::move(update), nullptr, scope_.get_time_ms() + replicas_.timeout_ms});
+  queue_operation({prefix, std::move(update), std::move(on_done)});
+}
+
+void CatalogClient::queue_operation(Operation request) {
+  const auto operation = std::make_shared<Operation>(std::move(request));
+  operation->deadline_ms = scope_.get_time_ms() + replicas_.timeout_ms;
   updates_.add_operation(
-      [this, operation, on_done = std::move(on_done)](const EventLoop::Task& release) {
+      [this, operation, on_done = operation->on_done](const EventLoop::Task& release) {
         operation->on_done = [release, on_done](const Result<>& result) {
           release();
           on_done(result);
@@ -67,6 +85,10 @@ void CatalogClient::start_attempt(const OperationHandle& operation) {
 // An uncommitted record may have been reported by its writer, or may never be seen again. So it is
 // written anew in this client's epoch before anything depends on it.
 void CatalogClient::continue_attempt(const OperationHandle& operation) {
+  if (operation->read_refresh_number &&
+      has_current_values(operation->prefix, *operation->read_refresh_number)) {
+    return operation->on_done(std::monostate());
+  }
   const bool has_epoch = epoch_ == feed_.get_highest_epoch();
   CatalogValues values = feed_.list_uncommitted_values(operation->prefix);
   const bool is_rewrite = !values.empty();

@@ -35,9 +35,13 @@ class CatalogClient {
     Callback<> on_done;
     int64_t deadline_ms = 0;
     uint32_t retry_count = 0;
+    std::optional<uint64_t> read_refresh_number;  // Set for a read: its first refresh.
   };
   using OperationHandle = std::shared_ptr<Operation>;
 
+  // Whether the delivered values include all that were committed before refresh `refresh_number`.
+  bool has_current_values(const std::string& prefix, uint64_t refresh_number) const;
+  void queue_operation(Operation request);
   void start_attempt(const OperationHandle& operation);
   void continue_attempt(const OperationHandle& operation);
   void retry_operation(const OperationHandle& operation, const Error& cause);

@@ -71,7 +71,10 @@ void CatalogFeed::handle_page(size_t node, uint64_t refresh_number,
   if (page.epoch(static_cast<int>(node)) != epochs_[node][node]) {
     // A new incarnation may have lost what the previous one listed.
     listing = {};
-    for (auto& [key, record] : uncommitted_records_) record.acceptors &= ~(1U << node);
+    for (auto& [key, record] : uncommitted_records_) {
+      record.acceptors &= ~(1U << node);
+      record.holders &= ~(1U << node);
+    }
   }
   epochs_[node].assign(page.epoch().begin(), page.epoch().end());
   errors_[node] =
@@ -91,7 +94,8 @@ CatalogValues CatalogFeed::add_records(size_t node, const v1::ListCatalogRespons
     highest_epoch_ = std::max(highest_epoch_, version.epoch);
     if (version <= committed_versions_[record.key()]) continue;
     UncommittedRecord& highest = uncommitted_records_[record.key()];
-    if (version > highest.version) highest = {version, record.value()};
+    if (version > highest.version) highest = {version, record.value(), 0, highest.holders};
+    highest.holders |= 1U << node;
     if (version == highest.version && !record.is_copy()) highest.acceptors |= 1U << node;
   }
   CatalogValues values;
@@ -131,6 +135,14 @@ void CatalogFeed::record_commit(const CatalogValues& values, RecordVersion versi
     new_values[key] = value;
   }
   if (!new_values.empty()) on_commit_(new_values);
+}
+
+bool CatalogFeed::is_absent_from_majority(const std::string& key, uint64_t refresh_number) const {
+  NodeMask nodes = 0;
+  for (size_t node = 0; node < listings_.size(); ++node) {
+    if (listings_[node].answered_refresh_number >= refresh_number) nodes |= 1U << node;
+  }
+  return contains_quorum(epochs_, nodes & ~uncommitted_records_.at(key).holders);
 }
 
 CatalogValues CatalogFeed::list_uncommitted_values(const std::string& prefix) const {

@@ -35,6 +35,10 @@ class CatalogFeed {
 
   // The keys that start with `prefix` and whose highest record is not known to be committed.
   CatalogValues list_uncommitted_values(const std::string& prefix) const;
+  // Whether a caught-up majority has answered refresh `refresh_number`, or a later one, without any
+  // uncommitted record of `key`. None of those was then committed when that refresh began.
+  bool is_absent_from_majority(const std::string& key, uint64_t refresh_number) const;
+  uint64_t get_next_refresh_number() const { return last_refresh_number_ + 1; }
   WriterEpoch get_highest_epoch() const { return highest_epoch_; }
   // Whether a majority, caught up or not, has ever been listed to its end.
   bool has_listed_majority() const;
@@ -51,6 +55,7 @@ class CatalogFeed {
     RecordVersion version;
     std::string value;
     NodeMask acceptors = 0;
+    NodeMask holders = 0;  // They list some uncommitted record of the key, or a copy of one.
   };
 
   struct Refresh {

@@ -49,12 +49,22 @@ void CatalogReplica::commit_records(std::vector<v1::CatalogRecord> records,
   std::vector<StoreWrite> writes;
   writes.reserve(records.size());
   for (const v1::CatalogRecord& record : records) writes.push_back({.catalog_record = record});
-  replica_.write_objects(std::move(writes), chain_callback<WriteStatus>(
-                                                on_done, [this, records, on_done](WriteStatus) {
-                                                  for (const v1::CatalogRecord& record : records)
-                                                    add_record(record);
-                                                  on_done(std::monostate());
-                                                }));
+  const auto on_status = [this, records, on_done](WriteStatus status) {
+    if (status != WriteStatus::kStored) {
+      return on_done(
+          Error(ErrorCode::kUnavailable, "the disk is full, so remove other files or add space"));
+    }
+    for (const v1::CatalogRecord& record : records) add_record(record);
+    on_done(std::monostate());
+  };
+  replica_.write_objects(std::move(writes), chain_callback<WriteStatus>(on_done, on_status));
+}
+
+std::vector<v1::CatalogRecord> CatalogReplica::copy_records() const {
+  std::vector<v1::CatalogRecord> records;
+  records.reserve(records_by_sequence_.size());
+  for (const auto& [sequence, record] : records_by_sequence_) records.push_back(record);
+  return records;
 }
 
 void CatalogReplica::add_record(v1::CatalogRecord record) {

@@ -21,9 +21,10 @@ class CatalogReplica {
   // Sets the records, last_sequence and is_end of one page.
   v1::ListCatalogResponse list_records(uint64_t after_sequence) const;
   uint64_t get_last_sequence() const { return last_sequence_; }
+  std::vector<v1::CatalogRecord> copy_records() const;
+  bool supersedes_stored_record(const v1::CatalogRecord& record) const;
 
  private:
-  bool supersedes_stored_record(const v1::CatalogRecord& record) const;
   void commit_records(std::vector<v1::CatalogRecord> records, const Callback<>& on_done);
   void add_record(v1::CatalogRecord record);
 

@@ -65,6 +65,8 @@ class Disk : public DiskReader {
   // Compresses the write buffers if only they put the live bytes above `max_live_bytes`.
   virtual void flush_excess_buffers(uint64_t /*max_live_bytes*/) {}
   virtual FreeSpace get_free_space() = 0;
+  // Whether the store is open only for reading for lack of space, and no space was freed since.
+  virtual bool is_exhausted() { return false; }
 };
 
 // A RocksDB database under `directory`. Nothing is accessed before open_store.

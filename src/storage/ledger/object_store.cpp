@@ -139,7 +139,7 @@ StoreContents ObjectStore::open_store(bool is_damaged) {
   // A crashed process can leave writes that are readable but not yet durable.
   if (version) disk_->sync_writes();
   disk_->salvage_damaged_stores([this](DiskReader& damaged) { salvage_objects(damaged); });
-  StoreContents contents{runs_};
+  StoreContents contents{.runs = runs_, .is_exhausted = disk_->is_exhausted()};
   disk_->scan_range("k", "l", [&](std::string_view, std::string_view value) {
     contents.catalog_records.push_back(
         parse_message<v1::CatalogRecord>(std::string(value)).get_value());
@@ -154,7 +154,13 @@ CommitResult ObjectStore::commit_writes(const std::vector<StoreWrite>& writes) {
   if (!has_current_version_)
     transaction.mutations.push_back({.key = kVersionKey, .value = kStoreVersion});
   bool changes_catalog = false;
+  const bool is_exhausted = disk_->is_exhausted();
+  if (is_exhausted) transaction.free_space = {};
   for (const StoreWrite& write : writes) {
+    if (is_exhausted && !write.object) {
+      result.statuses.push_back(WriteStatus::kDiskFull);
+      continue;
+    }
     if (const auto& record = write.catalog_record) {
       transaction.mutations.push_back(
           {.key = "k" + record->key(), .value = record->SerializeAsString()});

@@ -29,6 +29,7 @@ struct StoreWrite {
 struct StoreContents {
   RunStates runs;
   std::vector<v1::CatalogRecord> catalog_records;
+  bool is_exhausted = false;  // As Disk::is_exhausted.
 };
 
 // A stored object is its kind in one byte, then its content. Throws kCorruptData.

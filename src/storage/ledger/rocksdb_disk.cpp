@@ -87,6 +87,7 @@ class RocksDbDisk final : public Disk {
   void open_store() override {
     const std::unique_lock lock(mutex_);
     database_.reset();
+    insufficient_bytes_.reset();
     is_read_error_damage_ = has_read_error_.exchange(false);
     // Opening for writing removes the files that the MANIFEST does not name, so the check is first.
     std::unique_ptr<rocksdb::DB> reader;
@@ -252,6 +253,11 @@ class RocksDbDisk final : public Disk {
     return {available_bytes, free_bytes - available_bytes};
   }
 
+  bool is_exhausted() override {
+    const auto lock = begin_access();
+    return insufficient_bytes_ && std::filesystem::space(path_).available <= *insufficient_bytes_;
+  }
+
  private:
   // This and the next method need begin_access.
   void flush_buffers() {
@@ -313,6 +319,7 @@ class RocksDbDisk final : public Disk {
 
   void replace_database() {
     database_.reset();
+    insufficient_bytes_.reset();
     has_read_error_ = is_read_error_damage_ = false;
     if (std::filesystem::exists(path_)) {
       std::filesystem::rename(path_, get_damaged_path(count_damaged_stores()));
@@ -330,9 +337,11 @@ class RocksDbDisk final : public Disk {
     rocksdb::Options options = make_store_options();
     // A compaction that does not fit fills the disk, and then stops all others.
     options.disable_auto_compactions = reader && !can_compact_level_0(*reader);
+    const uintmax_t available_bytes = std::filesystem::space(path_).available;
     write_status_ = rocksdb::DB::Open(options, path_, &database);
     defers_compactions_ = write_status_.ok() && options.disable_auto_compactions;
     if (write_status_.IsNoSpace() && reader) {
+      insufficient_bytes_ = std::min(available_bytes, std::filesystem::space(path_).available);
       database_ = std::move(reader);
       return;
     }
@@ -371,7 +380,8 @@ class RocksDbDisk final : public Disk {
   std::shared_mutex mutex_;  // Held exclusively while database_ is replaced.
   std::unique_ptr<rocksdb::DB> database_;
   WriteSequence sequence_;
-  rocksdb::Status write_status_;  // If not OK, why database_ is read-only.
+  rocksdb::Status write_status_;                // If not OK, why database_ is read-only.
+  std::optional<uint64_t> insufficient_bytes_;  // The free space with which opening has failed.
   std::atomic<bool> defers_compactions_ = false;
   std::atomic<bool> has_read_error_ = false;  // Since the store was last opened.
   bool is_read_error_damage_ = false;         // A read error preceded that opening.

@@ -74,6 +74,16 @@ class StorageNode::Service {
     std::optional<CatalogReplica> catalog;
     std::list<PeerMerger> mergers;
     std::optional<OriginCheck> origin_check;
+    // Inherited from the previous incarnation. See inherit_recovery_state.
+    bool was_caught_up = false;
+    bool was_catalog_caught_up = false;
+  };
+
+  // What an incarnation had synced when its disk failed.
+  struct FailedIncarnation {
+    StoreContents contents;
+    bool is_caught_up = false;
+    bool is_catalog_caught_up = false;
   };
 
   // Requests that arrive before the first attempt to open the store has ended wait for it.
@@ -122,6 +132,10 @@ class StorageNode::Service {
                                      [this](const Error& error) { handle_disk_failure(error); }),
                         OperationQueue(loop, 1)});
     incarnation_->catalog.emplace(loop, incarnation_->replica, std::move(contents.catalog_records));
+    if (const auto previous = std::exchange(failed_incarnation_, {});
+        previous && contents.is_exhausted) {
+      inherit_recovery_state(*previous);
+    }
     if (is_origin_accepted_) return start_mergers();
     incarnation_->origin_check.emplace(loop, transport_, options_, node_index_,
                                        incarnation_->replica.get_runs(), [this](bool is_foreign) {
@@ -129,6 +143,19 @@ class StorageNode::Service {
                                          if (is_origin_accepted_) start_mergers();
                                          options_.on_origin_verdict(is_foreign);
                                        });
+  }
+
+  // An exhausted store can copy nothing from its peers. It needs no recovery if it still has every
+  // write that `previous` had synced.
+  void inherit_recovery_state(const FailedIncarnation& previous) {
+    for (const auto& [run_id, run] : previous.contents.runs) {
+      if (incarnation_->replica.get_run(run_id).last_sequence() < run.last_sequence()) return;
+    }
+    for (const v1::CatalogRecord& record : previous.contents.catalog_records) {
+      if (incarnation_->catalog->supersedes_stored_record(record)) return;
+    }
+    incarnation_->was_caught_up = previous.is_caught_up;
+    incarnation_->was_catalog_caught_up = previous.is_catalog_caught_up;
   }
 
   void start_mergers() {
@@ -152,6 +179,14 @@ class StorageNode::Service {
                 {{"error", error.what()}});
     }
     disk_error_ = error.what();
+    if (error.get_code() == ErrorCode::kCorruptData) {
+      failed_incarnation_.reset();
+    } else if (incarnation_) {
+      failed_incarnation_ = FailedIncarnation{
+          {incarnation_->replica.get_runs(), incarnation_->catalog->copy_records()},
+          is_caught_up(),
+          is_catalog_caught_up()};
+    }
     incarnation_.reset();
     scope_.post_task(kReopenDelayMs, [this, is_damaged] { open_store(is_damaged); });
   }
@@ -164,6 +199,7 @@ class StorageNode::Service {
 
   // The node has merged from every peer that is up, and forms a majority with those.
   bool is_serving(MergeStateGetter get_state = &PeerMerger::get_object_state) const {
+    if (incarnation_ && incarnation_->was_caught_up) return true;
     return incarnation_ &&
            std::ranges::all_of(incarnation_->mergers, &PeerMerger::has_finished_round) &&
            count_peers(get_state, &MergeState::has_merged) + 1 >= get_majority_count(names_.size());
@@ -173,13 +209,17 @@ class StorageNode::Service {
   // up may have lost its disk too, so it counts only together with all others.
   bool is_caught_up(MergeStateGetter get_state = &PeerMerger::get_object_state) const {
     if (!is_serving(get_state)) return false;
+    if (incarnation_->was_caught_up) return true;
     const size_t merged_count = count_peers(get_state, &MergeState::has_merged);
     const size_t caught_up_count = count_peers(get_state, &MergeState::has_merged_caught_up_peer);
     return caught_up_count >= get_majority_count(names_.size()) ||
            merged_count == names_.size() - 1;
   }
 
-  bool is_catalog_caught_up() const { return is_caught_up(&PeerMerger::get_catalog_state); }
+  bool is_catalog_caught_up() const {
+    return (incarnation_ && incarnation_->was_catalog_caught_up) ||
+           is_caught_up(&PeerMerger::get_catalog_state);
+  }
 
   LocalReplica& get_unchecked_replica() {
     if (incarnation_) return incarnation_->replica;
@@ -402,6 +442,7 @@ class StorageNode::Service {
   const size_t node_index_;
   const std::shared_ptr<ObjectStore> store_;
   std::unique_ptr<Incarnation> incarnation_;  // Null while the store is not open.
+  std::optional<FailedIncarnation> failed_incarnation_;
   bool is_starting_ = true;
   bool is_origin_accepted_ = !options_.on_origin_verdict;
   std::vector<EventLoop::Task> deferred_requests_;

@@ -116,7 +116,15 @@ std::vector<StoreWrite> read_intact_objects(DiskReader& damaged, std::string& cu
 }  // namespace
 
 void ObjectStore::salvage_objects(DiskReader& damaged) {
-  commit_writes(read_deletions(damaged));
+  const auto commit_all_writes = [this](const std::vector<StoreWrite>& writes) {
+    for (const WriteStatus status : commit_writes(writes).statuses) {
+      if (status != WriteStatus::kDiskFull) continue;
+      throw Error(ErrorCode::kUnavailable,
+                  "the disk is too full to copy the damaged store; add space, and keep the "
+                  "directories store.damaged.*, which may have the only copy of some runs");
+    }
+  };
+  commit_all_writes(read_deletions(damaged));
   std::vector<StoreWrite> records = read_catalog_records(damaged);
   std::erase_if(records, [this](const StoreWrite& write) {
     const auto value = disk_->read_value("k" + write.catalog_record->key());
@@ -124,14 +132,9 @@ void ObjectStore::salvage_objects(DiskReader& damaged) {
     return value && stored.ParseFromString(*value) &&
            get_record_version(stored) >= get_record_version(*write.catalog_record);
   });
-  commit_writes(records);
+  commit_all_writes(records);
   for (std::string cursor = "d"; !cursor.empty();) {
-    for (const WriteStatus status : commit_writes(read_intact_objects(damaged, cursor)).statuses) {
-      if (status != WriteStatus::kDiskFull) continue;
-      throw Error(ErrorCode::kUnavailable,
-                  "the disk is too full to copy the damaged store; add space, and keep the "
-                  "directories store.damaged.*, which may have the only copy of some runs");
-    }
+    commit_all_writes(read_intact_objects(damaged, cursor));
   }
 }
 

@@ -293,9 +293,7 @@ TEST(RecoveryTest, WaitingOutlastsAnOutageBesideACoordinatorWithOldCertificates)
   expect_complete(cluster.wait_for_run(run_id), kTinyCount);
 }
 
-// Expected failure. The run's only slot stays on a worker that one partition's owner cannot reach.
 TEST(RecoveryTest, ARunWithOneSlotEndsDespiteOneCutLink) {
-  bool is_always_sealed = true;
   for (const char* coordinator : {"coordinator-0", "coordinator-1"}) {
     SimulatedCluster cluster({.coordinator_count = 2, .worker_count = 2});
     const std::string run_id = cluster.submit_run({kSmallProgram}, {.max_slots = 1});
@@ -307,22 +305,63 @@ TEST(RecoveryTest, ARunWithOneSlotEndsDespiteOneCutLink) {
       return source == worker && destination == coordinator;
     };
     cluster.simulation.run_for(90'000);
-    is_always_sealed &= cluster.get_status(run_id).run.is_sealed();
+    EXPECT_TRUE(cluster.get_status(run_id).run.is_sealed()) << coordinator;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_always_sealed), "is_always_sealed");
+}
+
+TEST(RecoveryTest, ACoordinatorThatHearsOnlyADrainedWorkerOwnsNoPartition) {
+  SimulatedCluster cluster({.coordinator_count = 2, .worker_count = 2});
+  cluster.simulation
+      .await_result(std::bind_front(&Client::drain_worker, &cluster.get_client(), "worker-1", true))
+      .get_value();
+  cluster.simulation.drops_request = [](const std::string& source, const std::string& destination,
+                                        const std::string&) {
+    return source == "worker-0" && destination == "coordinator-0";
+  };
+  const std::string run_id = cluster.submit_run({kTinyProgram});
+  cluster.simulation.run_for(30'000);
+  EXPECT_TRUE(cluster.get_status(run_id).run.is_sealed());
+}
+
+TEST(RecoveryTest, ACancellationDoesNotWaitForTheGenerationOfALaterResume) {
+  SimulatedCluster cluster({.worker_count = 0});
+  const std::string run_id = cluster.submit_run({kTinyProgram});
+  cluster.cancel_run(run_id);
+  cluster.resume_run(run_id);
+  const auto wait = std::bind_front(&Client::wait_for_cancelled_run, &cluster.get_client(), run_id);
+  EXPECT_EQ(cluster.simulation.await_result<RunReport>(wait, 20'000).get_value().run.phase,
+            RunPhase::kExploring);
+}
+
+TEST(RecoveryTest, TheDiskLimitDeletesNoRunBeforeItsWaitingClientHasTheReport) {
+  SimulatedCluster cluster(
+      {.worker_count = 2, .coordinator = {.retention = {.max_stored_bytes = 1}}});
+  const std::string run_id = cluster.submit_run({kTinyProgram});
+  const std::string newer_id = cluster.submit_run({kLargeProgram}, {.deadline_ms = 2'000});
+  cluster.simulation.drops_request = [](const std::string& source, const std::string&,
+                                        const std::string& path) {
+    return source == "client" && path.ends_with("GetBlocks");
+  };
+  cluster.simulation.schedule_event(4'000'000, [&] { cluster.simulation.drops_request = nullptr; });
+  expect_complete(cluster.wait_for_run(run_id), kTinyCount);
+  cluster.simulation.run_for(15'000);
+  EXPECT_EQ(list_run_ids(cluster), std::vector{newer_id});
 }
 
 class ExhaustibleDisk final : public MemoryDisk {
  public:
   void write_batch(const std::vector<DiskMutation>& mutations) override {
-    if (is_exhausted) throw Error(ErrorCode::kUnavailable, "No space left on device");
+    if (is_full || is_read_only) throw Error(ErrorCode::kUnavailable, "No space left on device");
     MemoryDisk::write_batch(mutations);
   }
+  void open_store() override { is_read_only = is_full; }
+  bool is_exhausted() override { return is_read_only && is_full; }
 
-  bool is_exhausted = false;
+  bool is_full = false;
+  bool is_read_only = false;
 };
 
-// Expected failure. The failed deletion leaves a catalog record that the other nodes cannot copy.
+// The failed deletion leaves a catalog record that the other nodes cannot copy.
 TEST(RecoveryTest, RunsStayReadableAfterADeletionFailedWithoutAnyFreeSpace) {
   SimulatedClusterOptions options{.worker_count = 1};
   std::vector<std::shared_ptr<ExhaustibleDisk>> disks;
@@ -332,11 +371,24 @@ TEST(RecoveryTest, RunsStayReadableAfterADeletionFailedWithoutAnyFreeSpace) {
   SimulatedCluster cluster(options);
   const std::string run_id = cluster.wait_for_run(cluster.submit_run({kTinyProgram})).run.run_id;
   cluster.simulation.run_for(5'000);
-  disks[0]->is_exhausted = disks[1]->is_exhausted = true;
+  disks[0]->is_full = disks[1]->is_full = true;
   ASSERT_EQ(list_run_ids(cluster).size(), 1U);
   ASSERT_EQ(get_error_code([&] { delete_run(cluster, run_id); }), ErrorCode::kUnavailable);
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_EQ(list_run_ids(cluster), std::vector{run_id});
+    expect_complete(cluster.get_status(run_id), kTinyCount);
+    EXPECT_FALSE(cluster.read_listing(run_id, ListingKind::kSchedules).empty());
+    cluster.simulation.run_for(5'000);
+  }
+
+  // Expected failure. A restarted node cannot know that it never accepted the record.
+  cluster.start_node("storage-0");
   const bool is_readable = !get_error_code([&] { list_run_ids(cluster); });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+
+  disks[0]->is_full = disks[1]->is_full = false;
+  cluster.simulation.run_for(15'000);
+  expect_complete(cluster.wait_for_run(cluster.submit_run({kTinyProgram})), kTinyCount);
 }
 
 }  // namespace
