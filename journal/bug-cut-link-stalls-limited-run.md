@@ -9,6 +9,9 @@
 **Fix.** Heartbeats name the failing links. Until a program has a slot on a worker that reaches every owner, the leader gives it none on another worker,
 and takes its idle ones away. A coordinator that hears only drained workers gives up its partitions.
 
-**Cost.** One new field in the heartbeat. If no worker reaches all owners, placement is as before, so such a run can still stall.
+**Cost.** One new field in the heartbeat.
+
+**Open.** If several cuts leave no worker that reaches all owners, a run with `--jobs` can stall until a link returns. No fix was attempted, for lack of time.
+`RecoveryTest.ARunEndsAlthoughNoWorkerReachesAllCoordinators` is an expected failure.
 
 **Tests.** `RecoveryTest.ARunWithOneSlotEndsDespiteOneCutLink` and `RecoveryTest.ACoordinatorThatHearsOnlyADrainedWorkerOwnsNoPartition`.

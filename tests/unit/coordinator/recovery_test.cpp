@@ -309,6 +309,20 @@ TEST(RecoveryTest, ARunWithOneSlotEndsDespiteOneCutLink) {
   }
 }
 
+// Expected failure. Each coordinator hears a worker, and so keeps its partitions.
+TEST(RecoveryTest, ARunEndsAlthoughNoWorkerReachesAllCoordinators) {
+  SimulatedCluster cluster({.coordinator_count = 2, .worker_count = 2});
+  cluster.simulation.drops_request = [](const std::string& source, const std::string& destination,
+                                        const std::string&) {
+    return (source == "worker-0" && destination == "coordinator-1") ||
+           (source == "worker-1" && destination == "coordinator-0");
+  };
+  const std::string run_id = cluster.submit_run({kSmallProgram}, {.max_slots = 1});
+  cluster.simulation.run_for(90'000);
+  const bool is_sealed = cluster.get_status(run_id).run.is_sealed();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_sealed), "is_sealed");
+}
+
 TEST(RecoveryTest, ACoordinatorThatHearsOnlyADrainedWorkerOwnsNoPartition) {
   SimulatedCluster cluster({.coordinator_count = 2, .worker_count = 2});
   cluster.simulation
