@@ -9,7 +9,12 @@
 # Sets `output` to `value` as a TOML string.
 function(_heddle_quote_string value output)
   # The result of a generator expression cannot be escaped. TOML drops the first newline.
-  if(value MATCHES "\\$<")
+  # An expression that spans several list elements needs equal quotes at both of its ends.
+  set(remainder "${value}")
+  while(remainder MATCHES "\\$<[^<>]*>")
+    string(REGEX REPLACE "\\$<[^<>]*>" "" remainder "${remainder}")
+  endwhile()
+  if(value MATCHES "\\$<" AND NOT remainder MATCHES "\\$<|>")
     set(${output} "'''\n${value}'''" PARENT_SCOPE)
     return()
   endif()

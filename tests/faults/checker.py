@@ -4,7 +4,6 @@ The requests for one run must not overlap, and its programs must be deterministi
 `time` is when its answer arrived.
 """
 
-import copy
 import math
 from collections import Counter, defaultdict
 from itertools import pairwise, zip_longest
@@ -86,31 +85,10 @@ def _check_final_reports(run):
     if run.references and not run.list_events("report"):
         yield "was accepted, but has no final report"
     for event in run.list_events("report"):
-        reference = run.references[event["variant"]]
-        if event["variant"] == "sample":
-            reference = _adopt_replayed_examples(run, event["report"], reference)
         for key in ("report", "record_count", "record_digest"):
-            if event[key] != reference[key]:
-                yield f"has the {key} {event[key]}; expected {reference[key]}"
-
-
-def _adopt_replayed_examples(run, report, reference):
-    """Returns `reference` with the examples of `report` that a replay has confirmed.
-
-    Which samples of a bug are shortened depends on the workers.
-    """
-    reference = copy.deepcopy(reference)
-    replayed = [
-        (event["program"], event["bug"], event["prefix"], event["preemption_count"])
-        for event in run.list_events("replay")
-    ]
-    for program, expected in zip(report["programs"], reference["report"]["programs"], strict=False):
-        for bug, expected_bug in zip(program["bugs"], expected["bugs"], strict=False):
-            identity = [bug["kind"], bug["location"]]
-            example = (program["name"], identity, bug["prefix"], bug["preemption_count"])
-            if bug["prefix"] != expected_bug["prefix"] and example in replayed:
-                expected_bug.update({key: bug[key] for key in ("prefix", "preemption_count")})
-    return reference
+            expected = run.references[event["variant"]][key]
+            if event[key] != expected:
+                yield f"has the {key} {event[key]}; expected {expected}"
 
 
 def _check_counts_never_fall(run):

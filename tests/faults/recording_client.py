@@ -173,15 +173,11 @@ class RecordingClient:
         output = self.run_command("replay", run_id, *options)
         if output is None:
             return None
-        replay = json.loads(output)
         return self._history.record_event(
             "replay",
             run_id=run_id,
-            program=program_name,
-            prefix=replay["prefix"],
-            preemption_count=replay["preemption_count"],
             bug=[bug["kind"], bug["location"]],
-            findings=[[item["kind"], item["location"]] for item in replay["findings"]],
+            findings=[[item["kind"], item["location"]] for item in json.loads(output)["findings"]],
         )
 
     def _get_records(self, run_id):

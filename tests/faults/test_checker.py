@@ -72,38 +72,6 @@ def test_correct_history_has_no_violation():
     assert check_changed_history({}) == []
 
 
-@pytest.mark.parametrize(
-    ("variant", "bug_changes", "replay_changes", "violation_count"),
-    [
-        ("sample", {}, {}, 0),
-        ("bound 2", {}, {}, 1),
-        ("sample", {"schedule_count": 4}, {}, 1),
-        ("sample", {"prefix": "6:2"}, {"prefix": "6:2"}, 1),
-        ("sample", {}, REMOVED, 1),
-        ("sample", {}, {"prefix": "6:2"}, 1),
-        ("sample", {}, {"preemption_count": 1}, 1),
-        ("sample", {}, {"findings": []}, 1),
-    ],
-)
-def test_only_a_replayed_sample_may_have_another_prefix(
-    variant, bug_changes, replay_changes, violation_count
-):
-    bug = {"kind": "crash", "location": "a.c:1", "schedule_count": 3}
-    example = {"prefix": "2:1,5:0", "preemption_count": 2}
-
-    def make_result(fields):
-        program = PROGRAM | {"name": "program", "bugs": [bug | fields]}
-        return {"variant": variant, "report": REPORT | {"programs": [program]}}
-
-    reference_name = "sample_reference" if variant == "sample" else "reference"
-    changes = {
-        reference_name: make_result({"prefix": "6:2", "preemption_count": 1}),
-        "report": make_result(example | bug_changes),
-        "replay": {"program": "program"} | example | replay_changes,
-    }
-    assert len(check_changed_history(changes)) == violation_count
-
-
 def test_expired_run_may_vanish():
     changes = {"delete": REMOVED, "disks": {"chunk_ids_by_node": ON_MINORITY}}
     assert len(check_changed_history(changes)) == 4

@@ -115,11 +115,13 @@ void issue_missing_certificates(const ClusterConfig& config) {
 
 std::set<std::string> export_bundles(const ClusterConfig& config,
                                      const std::filesystem::path& directory) {
-  if (!has_export_record(config)) {
-    for (const BundleKey& key : list_bundle_keys(config, directory / "hosts")) {
-      if (std::filesystem::exists(key.certificate_path))
-        record_export(config, key.host, key.certificate_path);
-    }
+  const bool has_record = has_export_record(config);
+  for (const BundleKey& key : list_bundle_keys(config, directory / "hosts")) {
+    // An earlier release may have rewritten the bundle since the record was created.
+    const auto bundle = load_cluster_config(directory / "hosts" / key.host / kClusterFileName);
+    if (has_record && !is_node_on_host(bundle, key.key_path.stem(), key.host)) continue;
+    if (std::filesystem::exists(key.certificate_path))
+      record_export(config, key.host, key.certificate_path);
   }
   std::set<std::string> revocations = revoke_stale_exports(config);
   if (!revocations.empty()) issue_missing_certificates(config);

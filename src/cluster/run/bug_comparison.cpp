@@ -62,8 +62,9 @@ bool has_any_id_hash(const BugGroup& bug, const std::set<std::string>& hashes) {
 
 // Returns those of the example.
 std::vector<std::string_view> list_property_hashes(const BugGroup& bug) {
-  const size_t end = std::min(bug.signature.find_first_of({kAliasMark, kThrowSiteMark, kMixedMark}),
-                              bug.signature.size());
+  const size_t end =
+      std::min(bug.signature.find_first_of({kAliasMark, kThrowSiteMark, kSignatureSeparator}),
+               bug.signature.size());
   std::vector<std::string_view> hashes;
   for (size_t offset = kSignatureLength + 2; offset < end; offset += kPropertyHashLength) {
     hashes.push_back(get_signature_part(bug, offset, kPropertyHashLength));
@@ -215,7 +216,7 @@ bool may_end_before_old_bugs(const ProgramDifference& difference) {
 std::string find_raced_variable(const BugGroup& bug) {
   static const std::regex kVariable(R"( bytes? \(([^+)]+))");
   std::smatch match;
-  const bool is_named = bug.kind == Outcome::kDataRace && !bug.signature.ends_with(kMixedMark) &&
+  const bool is_named = bug.kind == Outcome::kDataRace && list_id_hashes(bug).size() == 1 &&
                         std::regex_search(bug.message, match, kVariable);
   // A suffix such as ".2" numbers the static variables of a file.
   return is_named ? match.str(1).substr(0, match.str(1).find('.')) : "";

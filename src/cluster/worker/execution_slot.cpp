@@ -15,6 +15,9 @@ constexpr int64_t kWarmUpDelayMs = 30;
 constexpr int64_t kRetentionCheckIntervalMs = 100;
 // An executor is cancelled instead of retained if its call delays the next program this long.
 constexpr int64_t kLastCallTimeoutMs = 2'000;
+// A cancellation stores a failing sample unshortened. This is well below the flush timeout of a
+// run.
+constexpr int64_t kLastSampleTimeoutMs = 1'000;
 // Per slot; about what a test process can allocate between two checks.
 constexpr uint64_t kMinAvailableBytesPerSlot = uint64_t{192} << 20;
 // A retained executor and its successor each have a whole job's budget, so together they can use
@@ -35,13 +38,22 @@ void ExecutionSlot::assign_program(const v1::AssignCommand& assignment) {
   assignment_.set_deepening_limit(assignment.deepening_limit());
   if (is_same_program(assignment.program(), assignment_.program())) return;
   update_retained_session(assignment.program());
+  const bool is_sampling = range_ && assignment_.has_sample_depth();
   assignment_ = assignment;
   assignment_time_ms_ = scope_.get_time_ms();
-  is_session_stale_ = true;
+  const bool was_session_stale = std::exchange(is_session_stale_, true);
   is_warm_ = is_warm_up_due_ = false;
   estimate_budget_ms_.reset();
   if (range_) range_->truncate_range({});
-  if (!retained_ || retained_->session != session_) cancel_executor();
+  if (!retained_ || retained_->session != session_) {
+    if (is_sampling) {
+      scope_.post_task(kLastSampleTimeoutMs, [this, session = std::weak_ptr(session_)] {
+        if (session_ && session_ == session.lock()) cancel_executor();
+      });
+    } else if (!was_session_stale || !range_) {
+      cancel_executor();
+    }
+  }
   start_next_step();
 }
 

@@ -14,7 +14,12 @@
 
 /* Records each state that NDEBUG has in this translation unit, for
    execution/program/assertion_modes.h. Each inclusion of <assert.h> includes this file again. */
-#ifndef __ASSEMBLER__
+#if defined(__clang__) && !defined(HEDDLE_NO_ASSERTION_MODES)
+#if !__has_extension(gnu_asm)
+#define HEDDLE_NO_ASSERTION_MODES
+#endif
+#endif
+#if !defined(__ASSEMBLER__) && !defined(HEDDLE_NO_ASSERTION_MODES)
 #define __HEDDLE_QUOTE(text) #text
 #define __HEDDLE_RECORD_ASSERTION_MODE(mode, path)                              \
   __asm__(".pushsection .heddle_assertion_modes,\"\",@progbits\n.ascii \"" mode \

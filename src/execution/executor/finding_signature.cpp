@@ -80,9 +80,10 @@ std::string identify_exception_text(const std::string& text, Symbolizer& symboli
   for (std::sregex_iterator match(text.begin(), text.end(), kSourceLine), end; match != end;
        ++match) {
     const Frame frame{.file = match->str(1), .line = std::stoi("0" + match->str(2))};
+    if (frame.line == 0 && symbolizer.find_source_file(frame) == nullptr) continue;
     const FrameIdentity identity = identify_frame(frame, symbolizer);
     result +=
-        fmt::format("{}{} {} {}", match->prefix().str(),
+        fmt::format("{}{} {} {}", std::string(rest, (*match)[0].first),
                     frame.file.substr(frame.file.rfind('/') + 1), identity.function, identity.line);
     rest = (*match)[0].second;
   }

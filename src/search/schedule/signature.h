@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
+#include <sstream>
 #include <string>
 
 namespace heddle {
@@ -14,7 +16,7 @@ namespace heddle {
 // - If the hash covers a directory's name: kAliasMark, and a hash that has the directories of the
 //   file's other copies in its place. Renaming one directory changes only one of the two.
 // - kThrowSiteMark if the location is a throw site, ": " and the exception's text.
-// - kMixedMark if the races of one location differ in their signatures, as in their variables.
+// The signatures of the races of one location are sorted and joined with kSignatureSeparator.
 // A result joins the signatures of one throw site with kSignatureSeparator, the example's first.
 inline constexpr size_t kSignatureLength = 12;
 inline constexpr char kSignatureVersion = '3';
@@ -24,17 +26,20 @@ inline constexpr size_t kPropertyHashLength = 4;
 inline constexpr char kAliasMark = '@';
 inline constexpr char kThrowSiteMark = '!';
 inline constexpr char kSignatureSeparator = ' ';
-inline constexpr char kMixedMark = '*';
 
 // Updates `signature`, that of a data race, to stand also for `other` of the same location. The
 // result does not depend on the order of the races, which an unrelated edit may change.
 inline void merge_race_signature(std::string& signature, const std::string& other) {
   if (signature.size() <= kSignatureLength || signature[kSignatureLength] != kSignatureVersion ||
-      other.empty() || other == signature) {
+      signature.find(other) != std::string::npos) {
     return;
   }
-  signature = std::min(signature, other);
-  if (!signature.ends_with(kMixedMark)) signature += kMixedMark;
+  std::istringstream stream(signature + kSignatureSeparator + other);
+  std::set<std::string> parts;
+  for (std::string part; std::getline(stream, part, kSignatureSeparator);) parts.insert(part);
+  signature.clear();
+  for (const std::string& part : parts) signature += part + kSignatureSeparator;
+  signature.pop_back();
 }
 
 // Turns "log2.h:88, log2.c:4" into "log2.h:, log2.c:".

@@ -33,6 +33,7 @@ void OriginCheck::start_round() {
   request.set_node_index(node_index_);
   pending_peer_count_ = options_.storage_node_names.size() - 1;
   unrelated_peer_count_ = 0;
+  has_peer_results_ = false;
   for (const std::string& name : options_.storage_node_names) {
     if (name == options_.node_name) continue;
     call_method(transport_, name, storage_methods::kExchangeEpoch, request,
@@ -46,12 +47,14 @@ void OriginCheck::handle_response(Result<v1::ExchangeEpochResponse> response) {
   if (response.is_ok()) {
     for (const v1::StoredRunState& run : response.get_value().runs()) {
       if (runs_.contains(run.run_id())) return report_verdict(/*is_foreign=*/false);
+      has_peer_results_ |= run.chunk_count() > 0 || run.is_deleted();
     }
     ++unrelated_peer_count_;
   }
   if (--pending_peer_count_ > 0) return;
   if (unrelated_peer_count_ >= get_majority_count(options_.storage_node_names.size())) {
-    return report_verdict(/*is_foreign=*/true);
+    // An empty peer may have missed every run or lost its disk.
+    return report_verdict(/*is_foreign=*/has_peer_results_);
   }
   scope_.post_task(kOriginCheckRetryMs, [this] { start_round(); });
 }

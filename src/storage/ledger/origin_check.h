@@ -12,7 +12,7 @@ namespace heddle {
 //
 // Run IDs are random, a run has chunks only after a majority has stored its program, and a node
 // keeps the ID of a deleted run. So a store is foreign if no peer that answers knows any of its
-// runs, and those peers are a majority of the nodes.
+// runs, those peers are a majority of the nodes, and one of them has stored results.
 class OriginCheck {
  public:
   // Asks the peers until their answers suffice. `on_verdict` runs in a task of its own.
@@ -36,6 +36,7 @@ class OriginCheck {
   std::function<void(bool)> on_verdict_;  // Null once the verdict is known.
   size_t pending_peer_count_ = 0;
   size_t unrelated_peer_count_ = 0;
+  bool has_peer_results_ = false;
   TaskScope scope_;
 };
 

@@ -110,6 +110,14 @@ class RocksDbDisk final : public Disk {
         // The store may be intact, so a salvage that cannot fit must not make it unreadable.
         write_status_ = keep_discardable_files(*reader, get_salvaged_path());
         if (!write_status_.ok()) {
+          // Only a salvage makes this store writable, and a small store has small batches.
+          const uint64_t used_bytes = get_used_bytes();
+          const uint64_t margin_bytes = std::min(kSalvageMarginBytes, 8 * used_bytes);
+          if (std::filesystem::space(path_).available >=
+              2 * used_bytes + get_reserve_bytes() + margin_bytes) {
+            reader.reset();
+            return replace_database();
+          }
           database_ = std::move(reader);
           return;
         }

@@ -46,8 +46,8 @@ rocksdb::Status keep_discardable_files(rocksdb::DB& reader,
   }
   if (!error && !needs_salvage) return rocksdb::Status::OK();
   return rocksdb::Status::NoSpace(
-      "the store may have lost writes, and is read-only until twice its size is free for a "
-      "salvage");
+      "the store may have lost writes, and is read-only until twice its size plus up to 320 MiB "
+      "is free for a salvage");
 }
 
 }  // namespace heddle
