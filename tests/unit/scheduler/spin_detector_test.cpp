@@ -64,7 +64,7 @@ class SpinDetectorTest : public testing::Test {
   UndoLog undo_log_;
   HappensBefore happens_before_{undo_log_};
   SyncState sync_{machine_, undo_log_, happens_before_};
-  SpinDetector spins_{sync_};
+  SpinDetector spins_{sync_, /*max_loop_iterations=*/3};
 };
 
 TEST_F(SpinDetectorTest, SpinnerIsDisabledUntilItsObjectChanges) {
