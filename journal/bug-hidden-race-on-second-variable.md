@@ -8,7 +8,7 @@ whether the helper's race was new or known.
 **Cause.** Only a new race on the same variable counted as [hiding](bug-hidden-bug-called-fixed.md) the old one. But the helper's two races are one bug,
 whose message names only `calls`.
 
-**Fix.** A race's signature gets a mark if its location has another signature, in one schedule or across them. Such a bug counts as a race on any variable, and
+**Fix.** A race keeps every signature of its location, in one schedule or across them. A bug with several counts as a race on any variable, and
 known bugs count too. Dropping the comparison of variables would have been simpler, but no race would then be `fixed` until the program's last one is.
 
 **Cost.** That still happens on the heap, where a race has no variable, and among uses after free or overflows: a real fix beside a remaining one is `unverified`.

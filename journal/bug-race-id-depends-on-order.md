@@ -6,6 +6,6 @@
 
 **Cause.** The ID had the variable of the example's first race.
 
-**Fix.** The bug has the lowest ID among its races. A further variable can still make it `new`, as it is a further race.
+**Fix.** The bug has the lowest ID among its races, and [is compared by all of them](bug-race-id-depends-on-bound.md). A further variable makes it `new`, as it is a further race.
 
 **Test.** `test_race_on_two_variables_stays_known_in_another_order`.

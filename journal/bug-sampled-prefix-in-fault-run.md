@@ -8,5 +8,6 @@ that it then accepted 500 preemptions for every sampled bug, and reproduced the 
 
 A stop cancelled the executor at once, and the sample that it was shortening was stored as it was. Leaving that sample pending would hide a found bug from the stopped report.
 Instead, a worker now lets its last sample go on for 1 s, so a sampling run can stop that much later.
+The test is `test_deadline_does_not_leave_a_sample_unshortened`.
 
 Still open: a shortening that needs more than that second is lost, also after `resume`. Repeating it needs a mark in the stored chunk, which was not built.

@@ -7,6 +7,6 @@
 **Cause.** The ID covered the text with its line number and its directory.
 
 **Fix.** A source line in the text counts as a line of the location does. Removing the number would have made another check `known`, if a helper
-throws from more than three frames below it.
+throws from more than three frames below it. [Other paths](bug-exception-path-called-known.md) keep their directories.
 
 **Test.** `test_source_line_in_an_exception_counts_by_its_text`.

@@ -6,6 +6,6 @@
 
 **Cause.** The package escapes a value for TOML before CMake evaluates it.
 
-**Fix.** A value with `$<` is written as a literal string. That cannot hold three apostrophes in a row, or control characters other than tabs and line ends.
+**Fix.** A value with `$<`, or [with `>`](bug-generator-expression-with-list.md), is written as a literal string. That cannot hold three apostrophes in a row, or control characters other than tabs and line ends.
 
 **Test.** `test_generator_expression_keeps_its_value`.

@@ -6,7 +6,8 @@
 
 **Cause.** Such a directory has no cluster mark, and the node gave it its own.
 
-**Fix.** `OriginCheck` compares the run IDs with the peers' before the node serves or merges anything. One shared ID accepts the directory, and a majority without any refuses it.
+**Fix.** `OriginCheck` compares the run IDs with the peers' before the node serves or merges anything. One shared ID accepts the directory, and a majority without any refuses it,
+[unless those peers are empty](bug-only-copy-refused.md).
 Refusing every unmarked directory would have stopped each upgrade.
 
 **Cost.** Restoring a whole cluster from one unmarked backup needs the mark created by hand.

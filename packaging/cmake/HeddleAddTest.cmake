@@ -8,16 +8,7 @@
 
 # Sets `output` to `value` as a TOML string.
 function(_heddle_quote_string value output)
-  # The result of a generator expression cannot be escaped. TOML drops the first newline.
-  # An expression that spans several list elements needs equal quotes at both of its ends.
-  set(remainder "${value}")
-  while(remainder MATCHES "\\$<[^<>]*>")
-    string(REGEX REPLACE "\\$<[^<>]*>" "" remainder "${remainder}")
-  endwhile()
-  if(value MATCHES "\\$<" AND NOT remainder MATCHES "\\$<|>")
-    set(${output} "'''\n${value}'''" PARENT_SCOPE)
-    return()
-  endif()
+  set(literal "${value}")
   string(REPLACE "\\" "\\\\" value "${value}")
   string(REPLACE "\"" "\\\"" value "${value}")
   foreach(code RANGE 1 127)
@@ -27,7 +18,13 @@ function(_heddle_quote_string value output)
       string(REPLACE "${character}" "\\u00${digits}" value "${value}")
     endif()
   endforeach()
-  set(${output} "\"${value}\"" PARENT_SCOPE)
+  # The result of a generator expression cannot be escaped. A value with ">" may end one that an
+  # earlier list element began, and then needs the same quotes. TOML drops the first newline.
+  if(literal MATCHES "\\$<" OR (literal MATCHES ">" AND NOT value MATCHES "'''|\\\\u00"))
+    set(${output} "'''\n${literal}'''" PARENT_SCOPE)
+  else()
+    set(${output} "\"${value}\"" PARENT_SCOPE)
+  endif()
 endfunction()
 
 # Sets `output` to the [[program]] table for `executable` and the variables of heddle_add_test.

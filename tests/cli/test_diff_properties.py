@@ -371,9 +371,34 @@ def test_known_race_may_hide_another_if_it_has_several_variables(client, tmp_pat
     pairs = [
         [entry | {"max_switches": 1} for entry in make_edited_pair(source, *edit)] for edit in edits
     ]
-    classes = classify_bugs(client, tmp_path, pairs)
-    assert "known" in classes[0] & classes[1]  # The ID for `fee` is the lower one.
-    assert [names - {"new", "known"} for names in classes] == [{"unverified"}] * 2 + [{"fixed"}]
+    # Here the baseline's helper already races on both variables.
+    both_source = source.replace("balance = 2;", "balance = 2;\nelse reset_amount(&balance);")
+    pairs.append(
+        [entry | {"max_switches": 1} for entry in make_edited_pair(both_source, *edits[0])]
+    )
+    assert classify_bugs(client, tmp_path, pairs) == [
+        {"new", "unverified"},
+        {"new", "unverified"},
+        {"known", "fixed"},
+        {"known", "unverified"},
+    ]
+
+
+def test_race_is_known_if_the_baseline_has_all_its_variables(client, tmp_path):
+    source = """#include "test_threads.h"
+        int fee, balance;
+        atomic_int is_started;
+        static void reset_amount(int* amount) { *amount = 0; }
+        static void run_worker(void) { is_started = 1, fee = balance = 1; }
+        int main(void) {
+          const pthread_t worker = start_thread(run_worker);
+          reset_amount(is_started ? &balance : &fee);
+          pthread_join(worker, NULL);
+        }"""
+    entries = make_edited_pair(source, "(is_started", "(!is_started")
+    pairs = [(entry | {"max_switches": 1}, entry) for entry in entries]
+    pairs += [pair[::-1] for pair in pairs]
+    assert classify_bugs(client, tmp_path, pairs) == [{"known"}] * 2 + [{"new"}] * 2
 
 
 def test_race_on_two_variables_stays_known_in_another_order(client, tmp_path):
@@ -433,3 +458,32 @@ def test_only_a_change_of_ndebug_prevents_a_fix(client, tmp_path, compiler):
         ),
     ]
     assert classify_bugs(client, tmp_path, pairs) == [{"unverified"}] * 3 + [{"fixed"}]
+
+
+@pytest.mark.xfail(reason="only a header of libc records the state of NDEBUG")
+def test_ndebug_after_the_last_header_prevents_a_fix(client, tmp_path):
+    source = """#include <stdlib.h>
+        /*definition*/
+        int main(void) {
+        #ifndef NDEBUG
+          abort();
+        #endif
+        }"""
+    pair = make_edited_pair(source, "/*definition*/", "#define NDEBUG")
+    assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
+
+
+NEEDS_FILE_SCOPE = pytest.mark.xfail(reason="the record of NDEBUG is an asm declaration")
+
+
+@pytest.mark.parametrize(
+    ("compiler", "flags"),
+    [
+        ("clang", ["-fno-gnu-inline-asm"]),
+        ("gcc", ["-DHEDDLE_NO_ASSERTION_MODES"]),
+        pytest.param("gcc", [], marks=NEEDS_FILE_SCOPE),
+    ],
+)
+def test_change_of_ndebug_inside_a_class_compiles(compiler, flags):
+    source = "#include <assert.h>\nstruct Queue {\n#define NDEBUG\n#include <assert.h>\n};"
+    assert compile_text(source, "queue.cpp", compiler=compiler, flags=["-c", *flags]).exists()

@@ -309,3 +309,27 @@ def test_runs_are_readable_without_any_free_space(disk_directory, client, counte
     assert shutil.disk_usage(disk_directory).free == 0
     assert run.run_id in client.run_command("list", exit_codes=(0,)).stdout
     assert client.read_report("report", run.run_id).report == run.report
+
+
+def test_small_store_of_an_earlier_release_is_salvaged_with_little_space(
+    old_store_disk, client, runs, store_directory
+):
+    damage_manifest_length(store_directory)
+    fill_file_system(old_store_disk, 48 << 20)
+    client.run_command("delete", runs[0].run_id, exit_codes=(0,))
+    for run in runs[1:]:
+        assert client.read_report("report", run.run_id).report == run.report
+
+
+def test_dropped_table_with_only_a_deletion_is_salvaged(
+    disk_directory, client, runs, store_directory
+):
+    client.run_command("delete", runs[0].run_id, exit_codes=(0,))
+    # Opening the store moves the deletion into a table file of its own.
+    expected_listing = client.run_command("list", exit_codes=(0,)).stdout
+    (store_directory / "SYNCED").unlink()
+    damage_manifest_length(store_directory)
+    fill_file_system(disk_directory)
+    assert "the store was damaged" in client.run_command("list", exit_codes=(0,)).stderr
+    (disk_directory / "filler").unlink()
+    assert client.run_command("list", exit_codes=(0,)).stdout == expected_listing

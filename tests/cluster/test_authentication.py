@@ -252,3 +252,18 @@ def test_the_former_keys_of_moved_nodes_are_refused(cluster, tmp_path):
             wait_until(lambda: "of storage-0 is revoked" in str(cluster.get_status()))
         finally:
             process.kill()
+
+
+def test_init_revokes_a_moved_key_that_an_earlier_release_rotated(tmp_path):
+    run_heddle("cluster", "init", tmp_path, "db1", "--workers=w1", exit_codes=(0,))
+    record_path = tmp_path / "certificates/exported"
+    old_record_path = shutil.copytree(record_path, tmp_path / "old_record")
+    run_heddle("cluster", "rotate", tmp_path, exit_codes=(0,))
+    shutil.rmtree(record_path)
+    old_record_path.rename(record_path)  # An earlier release does not update the record.
+    old_key = (tmp_path / "hosts/w1/certificates/worker-0.key").read_text()
+    cluster_file = tmp_path / "cluster.toml"
+    cluster_file.write_text(cluster_file.read_text().replace('"w1', '"w2'))
+    run_heddle("cluster", "init", tmp_path, exit_codes=(0,))
+    assert (tmp_path / "hosts/w2/certificates/worker-0.key").read_text() != old_key
+    assert "revoked" not in run_heddle("cluster", "init", tmp_path, exit_codes=(0,)).stderr

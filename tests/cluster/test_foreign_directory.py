@@ -27,11 +27,20 @@ def test_directory_of_another_cluster_is_refused(tmp_path):
 
 
 IS_RESTORE = pytest.mark.xfail(reason="a majority of unmarked directories looks like a restore")
+HAS_EMPTY_PEERS = pytest.mark.xfail(reason="empty peers may have lost their disks")
 
 
-@pytest.mark.parametrize("foreign_count", [1, pytest.param(2, marks=IS_RESTORE)])
-def test_unmarked_directory_of_another_cluster_is_refused(tmp_path, foreign_count):
-    with start_cluster(tmp_path, "--workers=0", "--coordinators=1") as cluster:
+@pytest.mark.parametrize(
+    ("foreign_count", "run_count"),
+    [(1, 1), pytest.param(2, 1, marks=IS_RESTORE), pytest.param(1, 0, marks=HAS_EMPTY_PEERS)],
+)
+def test_unmarked_directory_of_another_cluster_is_refused(
+    tmp_path, counter_program, foreign_count, run_count
+):
+    with start_cluster(tmp_path, f"--workers={run_count}", "--coordinators=1") as cluster:
+        for _ in range(run_count):
+            cluster.client.explore_program(counter_program, 2, 1)
+        expected_listing = cluster.client.run_command("list", exit_codes=(0,)).stdout
         cluster.stop_nodes()
         directories = [tmp_path / f"storage-{index}/data" for index in range(foreign_count)]
         for directory, lines in zip(
@@ -46,7 +55,19 @@ def test_unmarked_directory_of_another_cluster_is_refused(tmp_path, foreign_coun
             assert not list(directory.glob("cluster-*"))
             shutil.rmtree(directory)
         cluster.start_nodes()
-        assert [node["object_count"] for node in cluster.get_status()["storage_nodes"]] == [0] * 3
+        assert cluster.client.run_command("list", exit_codes=(0,)).stdout == expected_listing
+
+
+def test_only_unmarked_copy_is_accepted_beside_empty_peers(tmp_path, counter_program):
+    with start_cluster(tmp_path, "--workers=1", "--coordinators=1") as cluster:
+        cluster.signal_node("storage-1")
+        run = cluster.client.explore_program(counter_program, 2, 1)
+        cluster.stop_nodes()
+        for path in tmp_path.glob("storage-*/data/cluster-*"):
+            path.unlink()
+        shutil.rmtree(tmp_path / "storage-2/data")
+        cluster.start_nodes()
+        assert cluster.client.read_report("report", run.run_id).report == run.report
 
 
 def test_bundles_of_storage_nodes_have_the_cluster_id(tmp_path):

@@ -358,3 +358,17 @@ def test_source_line_in_an_exception_counts_by_its_text(client):
 
     statuses = list(map(find_baseline_status, ["", "\n", "\n"], [0, 0, 2]))
     assert statuses == [None, "known", "new"]
+
+
+IS_SOURCE_NAME = pytest.mark.xfail(reason="a source file's directory is not part of a bug's ID")
+
+
+@pytest.mark.parametrize("name", ["input.h", pytest.param("loader.cpp", marks=IS_SOURCE_NAME)])
+def test_exception_with_another_directory_is_new(client, name):
+    source = """#include <gtest/gtest.h>
+        TEST(Loader, Open) { throw std::runtime_error(getenv("INPUT")); }"""
+    binary = compile_text(source, "loader.cpp", flags=["-O0", "-g1", "-lgtest_main", "-lgtest"])
+    for directory in ("net", "disk"):
+        options = ["--baseline=latest", f"--env=INPUT={directory}/{name}"]
+        run = client.explore_program(binary, options=options)
+    assert [bug["baseline_status"] for bug in run.get_program()["bugs"]] == ["new"]

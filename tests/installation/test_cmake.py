@@ -126,3 +126,16 @@ def test_arguments_and_environment_keep_their_text(tmp_path):
         assert program["files"] == ["a.txt", "b.txt"]
         test_suite = tmp_path / f"build/heddle-tests/{program['name']}.toml"
         assert tomllib.loads(test_suite.read_text())["program"] == [program]
+
+
+def test_generator_expression_may_span_list_elements(tmp_path):
+    plain_values = ["a>\x1b", "b>" + "'" * 3, 'c>\\"']
+    words = " ".join(f"[=[{value}]=]" for value in plain_values)
+    text = f"""{PROJECT_HEADER}add_executable(program main.c)
+        set_property(TARGET program PROPERTY PATTERN [=[a\\tb]=])
+        heddle_add_test(program ARGS $<0:--level;1> $<1:--level;2>
+          "$<TARGET_PROPERTY:program,PATTERN>->c" {words})"""
+    result = configure_project(tmp_path, {"CMakeLists.txt": text, "main.c": ""})
+    assert (result.returncode, result.stderr) == (0, "")
+    (program,) = tomllib.loads((tmp_path / "build/heddle.toml").read_text())["program"]
+    assert program["command"][1:] == ["", "--level", "2", "a\\tb->c", *plain_values]
