@@ -3,7 +3,7 @@
 import pytest
 
 from support.client import run_heddle
-from support.compiler import compile_program
+from support.compiler import compile_program, compile_text
 
 
 @pytest.mark.parametrize(("seed", "executor"), [(1, "auto"), (2, "auto"), (3, "replay")])
@@ -15,3 +15,28 @@ def test_bug_of_three_preemptions_is_reported_with_at_most_five(client, seed, ex
     assert bug["prefix"].count(":") <= 10
     result = run_heddle("replay", "--prefix", bug["prefix"], "--", program, exit_codes=(1,))
     assert bug["location"] in result.stdout
+
+
+IS_SLOW = pytest.mark.xfail(reason="a stop cancels a shortening after 1 s")
+
+
+@pytest.mark.parametrize("iteration_count", [10**7, pytest.param(5 * 10**8, marks=IS_SLOW)])
+def test_deadline_does_not_leave_a_sample_unshortened(client, iteration_count):
+    source = """#include "test_threads.h"
+        atomic_int counter;
+        static void run_worker(void) { ++counter, ++counter, ++counter; }
+        int main(void) {
+          RUN_THREADS(run_worker, run_worker);
+          unsigned long hash = counter;
+          for (long index = 0; index < ITERATION_COUNT; ++index) hash = hash * hash + 1;
+          assert(hash == 0);
+        }"""
+    program = compile_text(source, flags=["-O1", f"-DITERATION_COUNT={iteration_count}"])
+    options = ("--jobs=1", "--count=1", "--seed=7", "--executor=replay", "--deadline=10ms")
+    run = client.read_report("sample", *options, "--", program)
+    # The first deadline that lets the sample finish expires during its shortening.
+    deadline_ms = iteration_count // 500_000
+    while not run.get_program()["bugs"]:
+        run = client.read_report("resume", f"--deadline={deadline_ms}ms", run.run_id)
+        deadline_ms += deadline_ms // 2
+    assert run.get_program()["bugs"][0]["preemption_count"] == 0
