@@ -1,5 +1,8 @@
 set(scheduler_sources deadlines.cpp fairness.cpp ineffective_yields.cpp polling_loops.cpp
   repeated_steps.cpp spin_detector.cpp time_slices.cpp ../detect/happens_before.cpp
+  ../model/atomic.cpp ../model/atomic_cells.cpp ../model/memory_deviations.cpp
+  ../model/mixed_size_history.cpp ../model/observed_stores.cpp ../model/deviation_offers.cpp
+  ../model/large_atomic.cpp
   ../model/store_visibility.cpp ../model/virtual_clock.cpp ../support/hash.cpp)
 list(TRANSFORM scheduler_sources PREPEND ${PROJECT_SOURCE_DIR}/src/runtime/host/scheduler/)
 heddle_add_unit_test(scheduler
