@@ -12,6 +12,12 @@
 
 namespace heddle {
 
+enum class Eligibility : uint8_t {
+  kStandby,
+  kFallback,  // It would be eligible, but hears only drained workers.
+  kEligible,
+};
+
 class Membership {
  public:
   Membership(EventLoop& loop, MetadataStore& metadata, const CoordinatorOptions& options,
@@ -26,8 +32,8 @@ class Membership {
   // The leader places slots on programs, seals runs and applies retention.
   bool is_leader() const { return owns_partition(0); }
 
-  // A member that is not eligible owns nothing, unless no member is eligible.
-  void set_eligible(bool is_eligible);
+  // Only the members with the highest eligibility own partitions.
+  void set_eligibility(Eligibility eligibility);
 
  private:
   void renew_lease();
@@ -42,7 +48,7 @@ class Membership {
 
   MetadataLeaseId lease_id_ = 0;
   int64_t lease_end_time_ms_ = 0;
-  bool is_eligible_ = false;
+  Eligibility eligibility_ = Eligibility::kStandby;
   bool is_publishing_ = false;
   MetadataEntries entries_;
   std::vector<std::string> owner_names_;

@@ -60,11 +60,13 @@ bool has_block_scoped_literals(const llvm::Function& function) {
   return language == llvm::dwarf::DW_LANG_C99 || language == llvm::dwarf::DW_LANG_C11;
 }
 
-// An unnamed object lives at most in the innermost block that contains all its mentions.
+// An unnamed object lives at most in the innermost block that contains all its mentions. A named
+// one has mentions outside its block if it shares the slot of the return value.
 const llvm::DIScope* find_variable_scope(const llvm::AllocaInst& variable) {
-  if (variable.isUsedByMetadata()) return find_declared_scope(variable);
-  if (!has_block_scoped_literals(*variable.getFunction())) return nullptr;
-  const llvm::DIScope* scope = get_instruction_scope(variable.user_back());
+  const bool is_named = variable.isUsedByMetadata();
+  if (!is_named && !has_block_scoped_literals(*variable.getFunction())) return nullptr;
+  const llvm::DIScope* scope =
+      is_named ? find_declared_scope(variable) : get_instruction_scope(variable.user_back());
   for (const llvm::User* user : variable.users()) {
     while (scope != nullptr && !is_nested_scope(get_instruction_scope(user), scope)) {
       scope = get_parent_scope(scope);

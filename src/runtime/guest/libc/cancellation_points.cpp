@@ -33,6 +33,14 @@ CancellationScope::~CancellationScope() {
   if (is_active_) get_kernel_thread().is_in_cancellation_point = false;
 }
 
+CancellationBlocker::CancellationBlocker(bool is_active)
+    : has_disabled_(is_active &&
+                    !std::exchange(get_guest_thread().is_cancellation_disabled, true)) {}
+
+CancellationBlocker::~CancellationBlocker() {
+  if (has_disabled_) get_guest_thread().is_cancellation_disabled = false;
+}
+
 // Each of these functions has at most four integer arguments, and an integer result.
 #define HEDDLE_CANCELLATION_POINT(name)                                          \
   HEDDLE_WRAPPER(int64_t, name, uint64_t first, uint64_t second, uint64_t third, \

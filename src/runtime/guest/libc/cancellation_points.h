@@ -20,4 +20,16 @@ class CancellationScope {
   const bool is_active_;
 };
 
+// Disables cancellation of the current thread for its lifetime, if `is_active`.
+class CancellationBlocker {
+ public:
+  explicit CancellationBlocker(bool is_active);
+  CancellationBlocker(const CancellationBlocker&) = delete;
+  CancellationBlocker& operator=(const CancellationBlocker&) = delete;
+  ~CancellationBlocker();
+
+ private:
+  const bool has_disabled_;
+};
+
 }  // namespace heddle::runtime

@@ -122,7 +122,10 @@ HEDDLE_REPLACEMENT(void, setbuf, void* stream, char* buffer) {
   wrap_setbuffer(stream, buffer, BUFSIZ);
 }
 
-HEDDLE_WRAPPER(int, fclose, char* stream) { return HEDDLE_LIBC(fclose)(check_array_write(stream)); }
+HEDDLE_WRAPPER(int, fclose, char* stream) {
+  const CancellationBlocker blocker(is_uncancellable_stream(check_array_write(stream)));
+  return HEDDLE_LIBC(fclose)(stream);
+}
 
 HEDDLE_WRAPPER(int, puts, const char* text) { return HEDDLE_LIBC(puts)(check_string_read(text)); }
 

@@ -88,6 +88,11 @@ void begin_stream_lock_step(FILE* stream) {
   if (is_scheduled_stream(stream)) report_stream_use(stream, false);
 }
 
+bool has_uncancellable_mode(const char* mode) {
+  while (*mode != 0 && *mode != ',' && *mode != 'c') ++mode;
+  return *mode == 'c';
+}
+
 }  // namespace
 
 StreamCall::StreamCall(void* stream, bool is_input)
@@ -128,6 +133,7 @@ void* check_unlocked_stream(void* stream) {
 
 #define HEDDLE_OPEN_FUNCTIONS(suffix)                                                  \
   HEDDLE_WRAPPER(FILE*, fopen##suffix, const char* path, const char* mode) {           \
+    const CancellationBlocker blocker(has_uncancellable_mode(mode));                   \
     const CancellationScope scope;                                                     \
     return note_new_stream(HEDDLE_LIBC(fopen##suffix)(path, check_string_read(mode))); \
   }                                                                                    \

@@ -7,6 +7,12 @@
 
 namespace heddle::runtime {
 
+// Whether `stream`, which may be null, was opened with glibc's mode "c".
+inline bool is_uncancellable_stream(const void* stream) {
+  constexpr int kNotCancelFlag = 2;  // _IO_FLAGS2_NOTCANCEL.
+  return stream != nullptr && (static_cast<const FILE*>(stream)->_flags2 & kNotCancelFlag) != 0;
+}
+
 // A temporary that replaces the stream in the argument list of such a call. If the call is a step,
 // this holds the stream's lock, and orders the call after the earlier ones on the stream.
 class StreamCall {
@@ -22,6 +28,7 @@ class StreamCall {
  private:
   FILE* stream_;
   CancellationScope cancellation_scope_;
+  CancellationBlocker cancellation_blocker_{is_uncancellable_stream(stream_)};
   bool is_step_ = false;
   bool has_callbacks_ = false;
 };
