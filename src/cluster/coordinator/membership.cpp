@@ -8,10 +8,7 @@ namespace {
 const std::string kMemberKeyPrefix = "/heddle/coordinators/";
 constexpr int64_t kMemberPollIntervalMs = 250;
 
-std::string encode_eligibility(Eligibility eligibility) {
-  if (eligibility == Eligibility::kEligible) return "eligible";
-  return eligibility == Eligibility::kFallback ? "fallback" : "standby";
-}
+std::string encode_eligibility(bool is_eligible) { return is_eligible ? "eligible" : "standby"; }
 
 }  // namespace
 
@@ -27,8 +24,8 @@ bool Membership::owns_partition(uint64_t partition_number) const {
          owner_names_[partition_number % owner_names_.size()] == options_.node_name;
 }
 
-void Membership::set_eligibility(Eligibility eligibility) {
-  if (std::exchange(eligibility_, eligibility) != eligibility) publish_eligibility();
+void Membership::set_eligible(bool is_eligible) {
+  if (std::exchange(is_eligible_, is_eligible) != is_eligible) publish_eligibility();
 }
 
 void Membership::renew_lease() {
@@ -82,15 +79,12 @@ void Membership::read_members(const EventLoop::Task& on_done) {
 
 void Membership::update_owners() {
   std::vector<std::string> eligible_names;
-  std::vector<std::string> fallback_names;
   std::vector<std::string> all_names;
   for (const auto& [key, entry] : entries_) {
     const std::string name = key.substr(kMemberKeyPrefix.size());
     all_names.push_back(name);
-    if (entry.value == encode_eligibility(Eligibility::kEligible)) eligible_names.push_back(name);
-    if (entry.value == encode_eligibility(Eligibility::kFallback)) fallback_names.push_back(name);
+    if (entry.value == encode_eligibility(true)) eligible_names.push_back(name);
   }
-  if (eligible_names.empty()) eligible_names = std::move(fallback_names);
   const std::vector<std::string>& owner_names = eligible_names.empty() ? all_names : eligible_names;
   if (owner_names.empty() || owner_names == owner_names_) return;
   owner_names_ = owner_names;

@@ -12,12 +12,6 @@
 
 namespace heddle {
 
-enum class Eligibility : uint8_t {
-  kStandby,
-  kFallback,  // It would be eligible, but hears only drained workers.
-  kEligible,
-};
-
 class Membership {
  public:
   Membership(EventLoop& loop, MetadataStore& metadata, const CoordinatorOptions& options,
@@ -32,8 +26,8 @@ class Membership {
   // The leader places slots on programs, seals runs and applies retention.
   bool is_leader() const { return owns_partition(0); }
 
-  // Only the members with the highest eligibility own partitions.
-  void set_eligibility(Eligibility eligibility);
+  // A member that is not eligible owns nothing, unless no member is eligible.
+  void set_eligible(bool is_eligible);
 
  private:
   void renew_lease();
@@ -48,7 +42,7 @@ class Membership {
 
   MetadataLeaseId lease_id_ = 0;
   int64_t lease_end_time_ms_ = 0;
-  Eligibility eligibility_ = Eligibility::kStandby;
+  bool is_eligible_ = false;
   bool is_publishing_ = false;
   MetadataEntries entries_;
   std::vector<std::string> owner_names_;

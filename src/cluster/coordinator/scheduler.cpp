@@ -273,7 +273,10 @@ RoundContext Scheduler::update_workers() {
   RoundContext context{scope_.get_loop(), membership_, scope_.get_time_ms(),
                        options_.lease_timeout_ms};
   const bool is_member = membership_.is_member();
-  Eligibility eligibility = Eligibility::kStandby;
+  const bool is_cluster_drained = std::ranges::all_of(
+      options_.worker_names,
+      [&](const std::string& name) { return catalog_.get_drained_workers().contains(name); });
+  bool has_live_worker = false;
   slot_count_ = 0;
   int64_t spare_slot_count = 0;
   auto absence = absent_round_counts_.begin();
@@ -290,10 +293,8 @@ RoundContext Scheduler::update_workers() {
           return std::find(failing_names.begin(), failing_names.end(), owner) !=
                  failing_names.end();
         });
-    if (worker.is_live && !worker.get_heartbeat().is_link_failing()) {
-      eligibility = std::max(eligibility,
-                             worker.is_drained ? Eligibility::kFallback : Eligibility::kEligible);
-    }
+    has_live_worker |= worker.is_live && !worker.get_heartbeat().is_link_failing() &&
+                       (!worker.is_drained || is_cluster_drained);
     if (worker.accepts_work()) {
       slot_count_ += worker.get_heartbeat().slots_size();
       spare_slot_count += std::ranges::count_if(worker.get_heartbeat().slots(), is_spare_slot);
@@ -308,11 +309,11 @@ RoundContext Scheduler::update_workers() {
   }
   has_spare_slot_ = spare_slot_count > 0;
   context.min_piece_ms = std::max(kMinPieceMs, (slot_count_ - spare_slot_count) / kMaxGrantsPerMs);
-  const bool reaches_storage =
-      catalog_.is_readable() && std::ranges::none_of(runs_, [](const auto& entry) {
-        return entry.second->is_recovering() || entry.second->get_storage_uptime_ms() == 0;
-      });
-  membership_.set_eligibility(reaches_storage ? eligibility : Eligibility::kStandby);
+  membership_.set_eligible(has_live_worker && catalog_.is_readable() &&
+                           std::ranges::none_of(runs_, [](const auto& entry) {
+                             return entry.second->is_recovering() ||
+                                    entry.second->get_storage_uptime_ms() == 0;
+                           }));
   return context;
 }
 

@@ -4,7 +4,6 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -80,18 +79,6 @@ bool is_read_error(const rocksdb::Status& status) {
          (contains("While pread") || contains("While reading"));
 }
 
-// The lack of either causes ENOSPC.
-struct FreeResources {
-  uint64_t block_count = 0;  // Includes the blocks that are reserved for root.
-  uint64_t inode_count = 0;
-};
-
-FreeResources read_free_resources(const std::filesystem::path& path) {
-  struct statvfs status = {};
-  if (statvfs(path.c_str(), &status) != 0) throw_system_error("measure " + path.string());
-  return {status.f_bfree, status.f_ffree};
-}
-
 class RocksDbDisk final : public Disk {
  public:
   explicit RocksDbDisk(std::filesystem::path path, bool is_only_copy = false)
@@ -100,7 +87,7 @@ class RocksDbDisk final : public Disk {
   void open_store() override {
     const std::unique_lock lock(mutex_);
     database_.reset();
-    insufficient_resources_.reset();
+    insufficient_bytes_.reset();
     is_read_error_damage_ = has_read_error_.exchange(false);
     // Opening for writing removes the files that the MANIFEST does not name, so the check is first.
     std::unique_ptr<rocksdb::DB> reader;
@@ -276,10 +263,7 @@ class RocksDbDisk final : public Disk {
 
   bool is_exhausted() override {
     const auto lock = begin_access();
-    if (!insufficient_resources_) return false;
-    const FreeResources current = read_free_resources(path_);
-    return current.block_count <= insufficient_resources_->block_count &&
-           current.inode_count <= insufficient_resources_->inode_count;
+    return insufficient_bytes_ && std::filesystem::space(path_).available <= *insufficient_bytes_;
   }
 
  private:
@@ -343,7 +327,7 @@ class RocksDbDisk final : public Disk {
 
   void replace_database() {
     database_.reset();
-    insufficient_resources_.reset();
+    insufficient_bytes_.reset();
     has_read_error_ = is_read_error_damage_ = false;
     if (std::filesystem::exists(path_)) {
       std::filesystem::rename(path_, get_damaged_path(count_damaged_stores()));
@@ -361,13 +345,11 @@ class RocksDbDisk final : public Disk {
     rocksdb::Options options = make_store_options();
     // A compaction that does not fit fills the disk, and then stops all others.
     options.disable_auto_compactions = reader && !can_compact_level_0(*reader);
-    const FreeResources before = read_free_resources(path_);
+    const uintmax_t available_bytes = std::filesystem::space(path_).available;
     write_status_ = rocksdb::DB::Open(options, path_, &database);
     defers_compactions_ = write_status_.ok() && options.disable_auto_compactions;
     if (write_status_.IsNoSpace() && reader) {
-      const FreeResources after = read_free_resources(path_);
-      insufficient_resources_ = FreeResources{std::min(before.block_count, after.block_count),
-                                              std::min(before.inode_count, after.inode_count)};
+      insufficient_bytes_ = std::min(available_bytes, std::filesystem::space(path_).available);
       database_ = std::move(reader);
       return;
     }
@@ -406,9 +388,8 @@ class RocksDbDisk final : public Disk {
   std::shared_mutex mutex_;  // Held exclusively while database_ is replaced.
   std::unique_ptr<rocksdb::DB> database_;
   WriteSequence sequence_;
-  rocksdb::Status write_status_;  // If not OK, why database_ is read-only.
-  // What was free when opening for writing failed.
-  std::optional<FreeResources> insufficient_resources_;
+  rocksdb::Status write_status_;                // If not OK, why database_ is read-only.
+  std::optional<uint64_t> insufficient_bytes_;  // The free space with which opening has failed.
   std::atomic<bool> defers_compactions_ = false;
   std::atomic<bool> has_read_error_ = false;  // Since the store was last opened.
   bool is_read_error_damage_ = false;         // A read error preceded that opening.
