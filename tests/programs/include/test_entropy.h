@@ -1,6 +1,7 @@
 #pragma once
 
-// Returns 32 bits that differ between runs. Heddle does not virtualize rdrand in a function without
-// unwind information.
-unsigned read_entropy(void) __asm__("read_entropy");
-__asm__(".pushsection .text; read_entropy: rdrand %eax; jnc read_entropy; ret; .popsection");
+// Returns 32 bits that differ between runs. Heddle does not virtualize rdrand in code that has
+// neither unwind information nor a function symbol, if it is only called indirectly.
+unsigned run_rdrand(void) __asm__("run_rdrand");
+__asm__(".pushsection .text; run_rdrand: rdrand %eax; jnc run_rdrand; ret; .popsection");
+static unsigned (*const volatile read_entropy)(void) = run_rdrand;
