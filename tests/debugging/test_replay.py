@@ -112,13 +112,14 @@ def test_stored_binary_replays_after_the_original_is_deleted(client, tmp_path):
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two CPUs")
 def test_bug_with_another_trace_than_the_stored_one_diverges(client):
     binary = compile_text("""
-        // Without unwind information, a function sees the real CPU.
+        // Without unwind information, an indirectly called function sees the real CPU.
         __asm__(".text; read_apic_id: push %rbx; mov $1, %eax; cpuid; mov %ebx, %eax;"
                 "shr $24, %eax; pop %rbx; ret");
         unsigned read_apic_id(void);
+        unsigned (*volatile read_cpu_id)(void) = read_apic_id;
         _Atomic unsigned stored_cpu;
         int main(void) {
-          stored_cpu = read_apic_id();
+          stored_cpu = read_cpu_id();
           return 1;
         }
     """)
