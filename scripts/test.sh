@@ -4,7 +4,15 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/build.sh all unit_tests
-scripts/install_toolchains.sh gcc-16 debian-13
-scripts/lint.sh
-ctest --test-dir build --parallel "$(nproc)" --output-on-failure --no-tests=error
-/usr/bin/python3 -m pytest --quiet --numprocesses "$(nproc)" --dist loadfile --durations 10
+exit_code=0
+
+scripts/install_toolchains.sh gcc-16 debian-13 &
+ctest --test-dir build --parallel "$(nproc)" --output-on-failure --no-tests=error || exit_code=1
+wait $!
+
+# At idle priority, the linters use only the CPU time that waiting tests leave.
+chrt --idle 0 scripts/lint.sh &
+/usr/bin/python3 -m pytest --quiet --numprocesses "$(nproc)" --dist loadfile --durations 10 ||
+  exit_code=1
+wait $!
+exit "$exit_code"
