@@ -93,8 +93,11 @@ bool may_point_into_scope(const llvm::Value* pointer, const llvm::DIScope* scope
     const auto* variable = llvm::dyn_cast<llvm::AllocaInst>(object);
     if (variable == nullptr) return false;
     const llvm::Value* marker = find_lifetime_start(*variable);
+    if (marker != nullptr) return is_nested_scope(get_instruction_scope(marker), scope);
+    // For find_variable_scope, the call of a destructor is a mention in the parent block.
+    const bool is_named = variable->isUsedByMetadata();
     return is_nested_scope(
-        marker != nullptr ? get_instruction_scope(marker) : find_variable_scope(*variable), scope);
+        is_named ? find_declared_scope(*variable) : find_variable_scope(*variable), scope);
   });
 }
 

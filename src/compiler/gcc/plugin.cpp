@@ -151,9 +151,14 @@ void select_function(tree declaration) {
   if (declaration != NULL_TREE && symtab->state == PARSING) optimize = 0;
 }
 
-// From GCC 15, this pass merges those loads instead.
-void disable_load_merging(void* is_enabled, void* /*user_data*/) {
-  if (strcmp(current_pass->name, "ifcombine") == 0) *static_cast<bool*>(is_enabled) = false;
+// From GCC 15, ifcombine merges those loads instead. ethread is the only pass before ScopeStartPass
+// that redirects the edges of a loop.
+void override_gate(void* is_enabled, void* /*user_data*/) {
+  const auto is_pass = [](const char* name) { return strcmp(current_pass->name, name) == 0; };
+  if ((GCCPLUGIN_VERSION_MAJOR >= 15 && is_pass("ifcombine")) ||
+      (is_pass("ethread") && heddle::compiler::may_repeat_scope(cfun))) {
+    *static_cast<bool*>(is_enabled) = false;
+  }
 }
 
 }  // namespace
@@ -177,9 +182,7 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
         register_pass_info{new RedZonePass, "optimized", 1, PASS_POS_INSERT_AFTER}}) {
     register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
   }
-  if (GCCPLUGIN_VERSION_MAJOR >= 15) {
-    register_callback(plugin_info->base_name, PLUGIN_OVERRIDE_GATE, disable_load_merging, nullptr);
-  }
+  register_callback(plugin_info->base_name, PLUGIN_OVERRIDE_GATE, override_gate, nullptr);
   register_callback(plugin_info->base_name, PLUGIN_FINISH_UNIT, finish_unit, nullptr);
   register_callback(plugin_info->base_name, PLUGIN_ALL_IPA_PASSES_END,
                     finish_interprocedural_passes, nullptr);

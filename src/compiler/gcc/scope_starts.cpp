@@ -126,6 +126,10 @@ void flag_irregular_scopes(function* body) {
   }
 }
 
+bool may_repeat_scope(function* body) {
+  return mark_dfs_back_edges() && !ScopeEnds(body).get_variables().empty();
+}
+
 void insert_scope_starts(function* body) {
   ScopeEnds ends(body);
   if (ends.get_variables().empty() || body->calls_setjmp || body->has_nonlocal_label) return;

@@ -11,6 +11,10 @@ namespace heddle::compiler {
 // enters the loop inside that scope. `body` must have just been converted to SSA form.
 void flag_irregular_scopes(function* body);
 
+// Whether `body` has a loop and the end of a scope. No pass may then copy or dissolve a part of a
+// loop before insert_scope_starts, which would take the next iteration's mentions for late ones.
+bool may_repeat_scope(function* body);
+
 // Must follow the inlining, and precede the passes that unroll and rotate loops.
 void insert_scope_starts(function* body);
 
