@@ -369,6 +369,37 @@ def test_race_with_an_expiry_is_blocked(client, sweep_statement, statements):
     assert "assertion failed" in run.get_program()["blocked"][0]["cause"]
 
 
+@pytest.mark.parametrize("variant", ["timer_reads", "main_reads"])
+def test_race_with_an_expiry_is_blocked_despite_other_readings(client, variant):
+    """The timer thread reads the clock after the lease has begun, or its creator before that."""
+    source = f"""{HEADER}
+        static atomic_long heartbeat_us;
+        static void post_tick(void) {{
+          if ({int(variant == "timer_reads")}) {{ usleep(100); read_time_us(); }}
+          sleep(10);
+          sem_post(&ticked);
+        }}
+        static void sweep_entry(void) {{
+          sem_wait(&ticked);
+          const long last_us = heartbeat_us;
+          if (last_us != 0 && read_time_us() - last_us > 5 * kSecondUs) count = 0;
+        }}
+        int main(void) {{
+          start_thread(sweep_entry);
+          for (int index = 0; index < {3 * (variant == "main_reads")}; ++index) {{
+            read_time_us();
+            usleep(1);
+          }}
+          start_thread(post_tick);
+          usleep(10);
+          heartbeat_us = read_time_us();
+          usleep(1000);
+          {RACY_INCREMENTS}
+        }}"""
+    run = client.explore_program(compile_text(source), options=["--bound", 1])
+    assert "assertion failed" in run.get_program()["blocked"][0]["cause"]
+
+
 def test_expiry_of_a_renewed_lease_is_a_timing_assumption(client):
     """The test tolerates the expiry of the first lease, but not that of the second."""
     statements = f"start_sweeper(); renew_lease(); {LOCK} renew_lease(); {UNLOCK}"

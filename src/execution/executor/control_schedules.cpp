@@ -180,19 +180,16 @@ ControlSchedules::Verdict ControlSchedules::classify_expiry(const Failure& failu
 }
 
 // Returns the least advanced_reading_count with which the check does not fail, or else a value
-// above the number of readings in the plan.
+// above the number of readings in the plan. A higher count may fail again: a thread passes its
+// advanced clock to the timer thread by creating or waking it.
 size_t ControlSchedules::count_readings_since_lease(const Failure& failure) {
-  size_t min_count = 1;
-  size_t max_count = failure.plan.value().stall_history.readings.size() + 1;
-  while (min_count < max_count) {
-    const size_t count = (min_count + max_count) / 2;
-    if (run_earlier_stall(failure, 0, count).outcome == ControlOutcome::kFailsCheck) {
-      min_count = count + 1;
-    } else {
-      max_count = count;
-    }
+  const size_t max_count = failure.plan.value().stall_history.readings.size();
+  size_t count = 1;
+  while (count <= max_count &&
+         run_earlier_stall(failure, 0, count).outcome == ControlOutcome::kFailsCheck) {
+    ++count;
   }
-  return min_count;
+  return count;
 }
 
 ControlSchedules::Verdict ControlSchedules::classify_work(Failure& failure) {

@@ -79,7 +79,7 @@ void ControlTracker::end_step(std::span<const PrefixEntry> prefix_entries) {
     if (entry.choice.get_kind() == ChoiceKind::kStall &&
         time_jumps.get_long_jump_count() != earlier_long_jump_count_) {
       recorded_plan_.long_stalls.push_back(last_steps_[thread]);
-      record_stall_history();
+      record_stall_history(thread);
     }
   }
   if (time_jumps.get_long_jump_count() != earlier_long_jump_count_) record_clock_lead(thread);
@@ -123,16 +123,19 @@ void ControlTracker::record_segments(ThreadId thread) {
 
 void ControlTracker::add_recent_step(std::deque<ExecutedStep>& steps) const {
   const Scheduler::Progress& progress = scheduler_.get_progress();
-  steps.push_front({last_steps_[progress.previous_thread], progress.step_count - 1});
+  steps.push_front(
+      {last_steps_[progress.previous_thread], progress.step_count - 1, progress.previous_thread});
   if (steps.size() > runtime_api::StallHistory::kMaxStepCount) steps.pop_back();
 }
 
-void ControlTracker::record_stall_history() {
+void ControlTracker::record_stall_history(ThreadId timer_thread) {
   runtime_api::StallHistory& history = recorded_plan_.stall_history;
   history = {default_thread_, default_step_};
   const std::deque<ExecutedStep>& steps = recent_steps_by_thread_[default_thread_];
   for (const ExecutedStep& step : steps) history.earlier_steps.push_back(step.identity);
   for (const ExecutedStep& reading : recent_readings_) {
+    // The stall adds to the timer thread's clock offset, so advancing it would undo the others.
+    if (reading.thread == timer_thread) continue;
     const uint64_t later_step_count = std::ranges::count_if(
         steps, [&](const ExecutedStep& step) { return step.index > reading.index; });
     history.readings.push_back({reading.identity, later_step_count});

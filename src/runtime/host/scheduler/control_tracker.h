@@ -37,10 +37,11 @@ class ControlTracker {
   struct ExecutedStep {
     StepIdentity identity;
     uint32_t index;
+    ThreadId thread;
   };
 
   void record_clock_lead(ThreadId thread);
-  void record_stall_history();
+  void record_stall_history(ThreadId timer_thread);
   void record_segments(ThreadId thread);
   void add_recent_step(std::deque<ExecutedStep>& steps) const;
   StepIdentity identify_next_step(ThreadId thread) const;
