@@ -3,4 +3,4 @@
 The tester of [bug-change-inside-idle-iteration.md](bug-change-inside-idle-iteration.md) found a silent "complete" where the changing thread gets the monitor's mutex by returning from `pthread_cond_wait`.
 
 That thread had arrived at its operation long before, and with the condition variable as its object. An arrival at a signal now counts as one at the mutex of each waiter.
-A wait that times out has no such arrival; the loop's iteration then follows the lock. The test is `idle_monitor_condition_wait.c` in tests/regressions.
+[A timeout or a cancellation](bug-timeout-grants-no-iteration.md) was fixed later. The test is `idle_monitor_condition_wait.c` in tests/regressions.

@@ -40,6 +40,13 @@ class Deadlines {
     undo_log_.erase_thread(timed_, thread);
     undo_log_.erase_thread(due_, thread);
     undo_log_.erase_thread(with_possible_stall_, thread);
+    undo_log_.erase_thread(known_due_, thread);
+  }
+  // Returns each due thread once per wait.
+  ThreadSet take_newly_due_threads() {
+    const ThreadSet threads = due_ - known_due_;
+    if (!threads.empty()) undo_log_.modify(known_due_) = known_due_ | threads;
+    return threads;
   }
 
   // A thread that is disabled as spinning at a sleep stands for one that repeats the sleep. When it
@@ -86,6 +93,7 @@ class Deadlines {
   runtime_api::ClockLead clock_lead_;  // Only a control schedule, which is never undone, has one.
   ThreadSet timed_;
   ThreadSet due_;
+  ThreadSet known_due_;  // Returned by take_newly_due_threads in their current wait.
   ThreadSet repeating_;
   ThreadSet with_possible_stall_;  // In their current wait.
   std::array<Wait, kMaxThreadCount> waits_{};

@@ -178,6 +178,8 @@ class Scheduler {
   void note_segment(const SegmentResult& segment);
   void limit_waiting_loop();
   void note_arrival();
+  // Returns whether it has enabled a thread.
+  bool resume_loops_before_relock(const ThreadSet& waiters);
   void note_yield(Fairness::Yield kind);
   void force_yield(Fairness::Yield kind);
   void offer_ineffective_yields();

@@ -43,6 +43,7 @@ const StepOptions* Scheduler::prepare_step() {
   if (slices_.has_period() ||
       !(deadlines_.get_timed_threads() | slices_.get_woken_threads()).empty()) {
     woken = update_period();
+    if (resume_loops_before_relock(deadlines_.take_newly_due_threads())) update_candidates();
     deadlines_.note_possible_stalls(progress_.step_count, waiting_);
   }
   is_sequential_step_ = slices_.has_period()

@@ -143,11 +143,11 @@ void Scheduler::note_arrival() {
       spins_.note_arrival(thread, progress_.step_count, suspended.context, suspended.request);
   if (suspended.request.header.wait_mode == WaitMode::kTimed) start_wait(thread);
   if (verdict == SpinDetector::Verdict::kRunning) {
-    if (suspended.request.header.operation != OperationKind::kConditionSignal) return;
-    // A woken waiter locks its mutex without another arrival.
-    for (ThreadId waiter : suspended.object->waiters) {
-      spins_.resume_conflicting_loops({{.operation = OperationKind::kMutexLock, .size = 1},
-                                       static_cast<uint64_t>(threads_[waiter].request.value)});
+    const Request& request = suspended.request;
+    if (request.header.operation == OperationKind::kConditionSignal) {
+      resume_loops_before_relock(suspended.object->waiters);
+    } else if (request.header.operation == OperationKind::kThreadCancel) {
+      resume_loops_before_relock(make_singleton(request.value) & sync_.unfinished_threads);
     }
     return;
   }
@@ -158,6 +158,19 @@ void Scheduler::note_arrival() {
     force_yield(Fairness::Yield::kToStarved);
   }
   if (verdict == SpinDetector::Verdict::kLeftLoop) restricted_loops_.add_loop(locate_loop());
+}
+
+// The waits of `waiters` are about to end. A condition wait then locks its mutex without an
+// arrival.
+bool Scheduler::resume_loops_before_relock(const ThreadSet& waiters) {
+  const ThreadSet spinning = spins_.get_spinning_threads();
+  for (ThreadId waiter : waiters) {
+    const Request& request = threads_[waiter].request;
+    if (request.header.operation != OperationKind::kConditionResume) continue;
+    spins_.resume_conflicting_loops({{.operation = OperationKind::kMutexLock, .size = 1},
+                                     static_cast<uint64_t>(request.value)});
+  }
+  return spins_.get_spinning_threads() != spinning;
 }
 
 // The program yields, sleeps, times out or polls the clock.
