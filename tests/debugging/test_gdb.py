@@ -59,6 +59,24 @@ def test_emulated_timestamp_counter_is_not_a_stop():
     assert "failure in thread 0" in stop
 
 
+def test_each_thread_has_its_own_or_its_reused_thread_local_storage():
+    binary = compile_text("""#include "test_threads.h"
+        _Thread_local volatile int variable;
+        volatile int* published;
+        static void publish_variable(void) { published = &variable; }
+        static void reuse_variable(void) { variable = 2; assert(published != &variable); }
+        int main(void) {
+          variable = 1;
+          RUN_THREADS(publish_variable);
+          RUN_THREADS(reuse_variable);
+        }""")
+    *_, own_value, main_value = run_gdb_commands(
+        "3:reuse0", [binary], "continue", "print variable", "thread apply 1 print variable"
+    )
+    assert own_value.endswith("= 2\n")
+    assert "= 1\n" in main_value
+
+
 def test_deadlock_has_a_backtrace_for_every_thread():
     command = [SCENARIOS.compile_binary(), "deadlock"]
     *_, backtraces = run_gdb_commands(ONE_PREEMPTION, command, "continue", "thread apply all bt")

@@ -3,10 +3,19 @@
 #include <linux/futex.h>
 #include <sched.h>
 
+#include "runtime/guest/state.h"
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/support/debugger_hooks.h"
 
 namespace heddle::runtime {
+namespace {
+
+// The debugger finds thread-local variables through the %fs base, which is main's after a segment.
+void select_guest_tls(ThreadId thread, const Context& context) {
+  asm volatile("wrfsbase %0" : : "r"(get_descriptor_address(thread, context.tls_donor)));
+}
+
+}  // namespace
 
 const SegmentResult& DebugMachine::run_segment(ThreadId thread, const Context& context,
                                                Word reply) {
@@ -14,13 +23,17 @@ const SegmentResult& DebugMachine::run_segment(ThreadId thread, const Context& c
   run_task(thread, [&] {
     result = &NativeMachine::run_segment(thread, context, reply);
     kernel_threads_[thread].context = result->context;
+    select_guest_tls(thread, context);
   });
   return *result;
 }
 
 void DebugMachine::call_hook(ThreadId thread, const Context& context, void (*hook)(void*)) {
   kernel_threads_[thread].context = context;
-  run_task(thread, [&] { notify_debugger(hook, context); });
+  run_task(thread, [&] {
+    select_guest_tls(thread, context);
+    notify_debugger(hook, context);
+  });
 }
 
 void DebugMachine::run_task(ThreadId thread, const std::function<void()>& task) {
