@@ -6,6 +6,4 @@
 - **Fix:** Every `write` of libc is a cancellation point, and so are the reads of locking stream calls, `fopen`, and the fortified forms of `open` and `read`. `syscall` is none.
 - **Tests:** tests/semantics/test_cancellation_points.py compares each call with a native run.
 
-## What remains
-
-`freopen`, `tmpfile` and the `_unlocked` reads of a file have no `CancellationScope`; that was not attempted. The variant `fgets_unlocked` is an expected failure.
+[The remaining stream calls](bug-unlocked-calls-ignore-cancellation.md) were fixed later.

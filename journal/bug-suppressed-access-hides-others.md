@@ -12,11 +12,12 @@
 
 ## What remains
 
-Two limits keep the fix from stopping tests that work. Each has an expected failure in that file.
+Three limits keep the fix from stopping tests that work. Each has an expected failure in that file.
 
 | Limit | Without it (calculated) |
 |---|---|
 | A segment reports 131,072 repetitions of one access. | A loop that polls a suppressed flag would unwind its stack 4 billion times before `max_step_accesses` ends it. |
+| After 1,048,576 repetitions of all accesses, a segment reports 16 of one access. | A loop over a table would have the first limit for each element. |
 | After 1,024 findings, replaced accesses are reported once per pair of instructions, which matters if a rule names a caller. | A suppressed counter with 128 call stacks in each of two threads reaches the 16,384 findings that block a schedule. |
 
 Removing them needs a runtime that evaluates the rules, and so a symbolizer in the test process.

@@ -6,3 +6,4 @@
 - **Fix:** Rules are matched first, once per site. A segment reports 256 stacks of one access, and a word keeps about 256 replaced accesses.
 - **Cost:** Beyond those limits, a suppressed access can hide another one again. The two cases take 1.5 s and 0.7 s (single runs on a loaded machine).
 - **Test:** `test_suppressed_counter_with_many_call_paths_passes` in tests/semantics/test_suppressions.py.
+  `test_many_suppressed_stacks_do_not_hide_a_later_access` is the expected failure for the 256 stacks. Having no such limit is the failed attempt above.

@@ -7,13 +7,18 @@ import pytest
 from support.compiler import compile_text
 from support.executors import collect_exit_codes
 
-NO_SCOPE = pytest.mark.xfail(reason="an unlocked stream call has no CancellationScope")
 CALLS = {
     "fflush": 'fputs("x", stream); fflush(stream);',
     "fprintf": 'fprintf(stderr, "%d\\n", descriptor);',
     "fgets": "fgets(buffer, sizeof buffer, stream);",
     "fgets_unlocked": "fgets_unlocked(buffer, sizeof buffer, stream);",
+    "inline_getc": "getc_unlocked(stream);",
     "fopen": 'fopen("/dev/null", "r");',
+    "freopen": 'freopen("/dev/null", "r", stream);',
+    "tmpfile": "tmpfile();",
+    "mode_c": """FILE* file = fopen("/dev/null", "r+c");
+        getc_unlocked(file); setbuf(file, NULL);
+        putc_unlocked(0, file); fputs_unlocked(name, file);""",
     "fallocate": "fallocate(descriptor, 0, 0, 4096);",
     "fortified_open": '__open_2("/dev/null", O_RDONLY);',
     "fortified_read": "__read_chk(descriptor, buffer, 1, sizeof buffer);",
@@ -53,10 +58,7 @@ SOURCE = f"""#include <fcntl.h>
     }}"""
 
 
-@pytest.mark.parametrize(
-    "name",
-    [pytest.param(name, marks=[NO_SCOPE] if name == "fgets_unlocked" else []) for name in CALLS],
-)
+@pytest.mark.parametrize("name", CALLS)
 def test_call_is_cancelled_as_in_a_native_run(client, name):
     native_result = subprocess.run([compile_text(SOURCE, instrument=False), name])
     run = client.explore_program(compile_text(SOURCE), name, options=["--bound", 0])

@@ -16,6 +16,9 @@ __attribute__((noinline)) static void use_start_of_buffer(void) {
   volatile char buffer[20 << 10];
   buffer[0] = 1;
 }
+__attribute__((noinline)) static void skip_buffer(void) {
+  if (escaped != NULL) { char buffer[20 << 10]; escaped = buffer; usleep(1); }
+}
 __attribute__((noinline)) static void recurse_with_arrays(int depth) {
   char a[1], b[1], c[1], d[1], e[1], f[1], g[1], h[1];
   escaped = a, escaped = b, escaped = c, escaped = d;
@@ -34,6 +37,7 @@ static void* use_stack(void* mode) {
   if (*(char*)mode == 'e') { recurse_to_address((char*)&size - (256 << 10)); pause(); }
   if (*(char*)mode == 'q') recurse_with_arrays(128);
   if (*(char*)mode == 'b') use_start_of_buffer();
+  if (*(char*)mode == 'u') skip_buffer();
   fclose(fopen("/tmp/file", "w"));
   return NULL;
 }
@@ -55,6 +59,7 @@ int main(int argc, char** argv) {
         ("recursion", 3),
         ("buffer", 3),
         ("endless_thread", 3),
+        pytest.param("unused_buffer", 0, marks=pytest.mark.xfail(reason="it is checked on entry")),
         pytest.param("small_excess", 3, marks=pytest.mark.xfail(reason="the runtime has a margin")),
     ],
 )

@@ -76,7 +76,7 @@ def test_rule_hides_only_races_in_frames_of_the_program(client, tmp_path, rules,
     assert [bug["kind"] for bug in run.get_program()["bugs"]] == expected_kinds
 
 
-def explore_with_rule(client, tmp_path, statements, rule):
+def explore_with_rule(client, tmp_path, statements, rule, *options):
     binary = compile_text(f"""#include "test_threads.h"
         volatile long hit_count, balance;
         __attribute__((noinline)) void increment_counter(volatile long* counter) {{ ++*counter; }}
@@ -84,7 +84,7 @@ def explore_with_rule(client, tmp_path, statements, rule):
         static void update_counters(void) {{ {statements} }}
         int main(void) {{ RUN_THREADS(update_counters, update_counters); }}""")
     (tmp_path / "rules").write_text(rule)
-    return client.explore_program(binary, options=["--suppressions", tmp_path / "rules"])
+    return client.explore_program(binary, options=["--suppressions", tmp_path / "rules", *options])
 
 
 def test_rule_for_a_variable_keeps_the_races_on_others(client, tmp_path):
@@ -134,6 +134,23 @@ def test_rule_hides_exactly_the_races_of_its_accesses(client, tmp_path):
 def test_long_suppressed_loop_does_not_hide_a_later_access(client, tmp_path):
     statements = "for (int n = 0; n < 1 << 17; ++n) increment_counter(&balance); ++balance;"
     assert explore_with_rule(client, tmp_path, statements, "race:increment_counter").exit_code == 1
+
+
+@pytest.mark.xfail(reason="after 2**20 repetitions in all, a step reports only 16 of one access")
+def test_suppressed_loop_over_a_table_does_not_hide_a_later_access(client, tmp_path):
+    statements = """static volatile long table[8];
+        for (int n = 0; n < 1 << 19; ++n) increment_counter(&table[n % 8]);
+        for (int n = 0; n < 16; ++n) increment_counter(&balance);
+        ++balance;"""
+    run = explore_with_rule(client, tmp_path, statements, "race:increment_counter", "--bound=0")
+    assert run.exit_code == 1
+
+
+@pytest.mark.xfail(reason="a step reports only 256 call stacks of one access")
+def test_many_suppressed_stacks_do_not_hide_a_later_access(client, tmp_path):
+    statements = "increment_counter(&balance);" * 256 + "++balance;"
+    run = explore_with_rule(client, tmp_path, statements, "race:increment_counter", "--bound=0")
+    assert run.exit_code == 1
 
 
 @pytest.mark.xfail(reason="after 1,024 findings, replaced accesses count per instruction")

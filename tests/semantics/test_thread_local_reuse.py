@@ -62,6 +62,22 @@ def test_reused_storage_ends_with_its_thread(client, tmp_path, owner_statements,
     assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["use_after_free"]
 
 
+def test_storage_of_each_joined_thread_is_reused_in_reverse_order(client, tmp_path):
+    source = """#include "test_threads.h"
+        _Thread_local int variable;
+        size_t addresses[4];
+        #define SAVE(n) static void save##n(void) { addresses[n] = (size_t)&variable; }
+        SAVE(0) SAVE(1) SAVE(2) SAVE(3)
+        int main(void) {
+          RUN_THREADS(save0, save1);
+          RUN_THREADS(save2, save3);
+          return (addresses[2] == addresses[1]) + 2 * (addresses[3] == addresses[0]);
+        }"""
+    entry = {"command": [compile_text(source)], "bound": 2}
+    run = explore_with_both_executors(client, tmp_path, entry)
+    assert collect_exit_codes(run.list_records()) == {0, 1, 3}
+
+
 @pytest.mark.xfail(reason="the reuse of this address is not offered")
 @pytest.mark.parametrize("variable", ["errno", "local"])
 def test_reuse_of_other_addresses_of_a_thread(client, variable):

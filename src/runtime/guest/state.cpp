@@ -20,8 +20,9 @@ void resolve_function(Pointer& pointer, const char* name) {
   pointer = reinterpret_cast<Pointer>(dlsym(RTLD_NEXT, name));
 }
 
-void resolve_addresses(std::array<uint64_t, 4>& addresses,
-                       const std::array<const char*, 4>& names) {
+template <size_t kCount>
+void resolve_addresses(std::array<uint64_t, kCount>& addresses,
+                       const std::array<const char*, kCount>& names) {
   std::ranges::transform(names, addresses.begin(),
                          [](const char* name) { return to_address(dlsym(RTLD_DEFAULT, name)); });
 }
@@ -72,12 +73,15 @@ void configure_guest(const ScheduleSettings& settings, bool is_sandboxed) {
     resolve_function(libc.construct_output_sentry, HEDDLE_OUTPUT_SENTRY_SYMBOL);
     resolve_function(libc.construct_input_sentry, HEDDLE_INPUT_SENTRY_SYMBOL);
     resolve_addresses(guest_configuration.standard_streams,
-                      {"_ZSt3cin", "_ZSt4cout", "_ZSt4cerr", "_ZSt4clog"});
+                      {"_ZSt3cin", "_ZSt4cout", "_ZSt4cerr", "_ZSt4clog", "_ZSt4wcin", "_ZSt5wcout",
+                       "_ZSt5wcerr", "_ZSt5wclog"});
   }
   if (is_library_loaded("libc++.so")) {
     resolve_libcxx_functions();
-    resolve_addresses(guest_configuration.standard_streams,
-                      {"_ZNSt3__13cinE", "_ZNSt3__14coutE", "_ZNSt3__14cerrE", "_ZNSt3__14clogE"});
+    resolve_addresses(
+        guest_configuration.standard_streams,
+        {"_ZNSt3__13cinE", "_ZNSt3__14coutE", "_ZNSt3__14cerrE", "_ZNSt3__14clogE",
+         "_ZNSt3__14wcinE", "_ZNSt3__15wcoutE", "_ZNSt3__15wcerrE", "_ZNSt3__15wclogE"});
   }
   verify_glibc(is_sandboxed);
   guest_configuration.settings = settings;

@@ -82,7 +82,9 @@ struct GuestThread {
   bool has_read_handle;       // The thread has called pthread_self.
   ThreadId tls_donor;         // As in Context.
   ThreadId handle_successor;  // The last thread that reused this one's own handle, or 0.
-  ThreadId reusable_thread;   // The joined thread whose descriptor the next child may get, or 0.
+  // Heads a list of the threads that this one has joined, and whose descriptors it may reuse.
+  ThreadId reusable_thread;
+  ThreadId next_reusable_thread;
   void* (*routine)(void*);
   void* argument;
   void* result;
@@ -143,7 +145,7 @@ struct alignas(kPageSize) GuestConfiguration {
   std::array<AddressRange, 8> system_libraries;
   // The addresses of std::cin, cout, cerr and clog. Concurrent use of them is not a data race
   // ([iostream.objects.overview]).
-  std::array<uint64_t, 4> standard_streams;
+  std::array<uint64_t, 8> standard_streams;
   std::array<uint64_t, 4> nothrow_new_operators;
 };
 

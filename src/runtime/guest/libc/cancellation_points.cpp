@@ -25,12 +25,12 @@ bool is_cancellation_point(uint64_t system_call_number) {
              : std::ranges::count(kNumbers, number) != 0;
 }
 
-CancellationScope::CancellationScope(bool is_active) : is_active_(is_active) {
-  if (is_active_) get_kernel_thread().is_in_cancellation_point = true;
-}
+CancellationScope::CancellationScope(bool is_active)
+    : has_entered_(is_active &&
+                   !std::exchange(get_kernel_thread().is_in_cancellation_point, true)) {}
 
 CancellationScope::~CancellationScope() {
-  if (is_active_) get_kernel_thread().is_in_cancellation_point = false;
+  if (has_entered_) get_kernel_thread().is_in_cancellation_point = false;
 }
 
 CancellationBlocker::CancellationBlocker(bool is_active)
@@ -66,14 +66,8 @@ HEDDLE_CANCELLATION_POINT(__read_chk)
 // This function is no cancellation point, whatever its `number`.
 HEDDLE_WRAPPER(int64_t, syscall, uint64_t number, uint64_t first, uint64_t second, uint64_t third,
                uint64_t fourth, uint64_t fifth, uint64_t sixth) {
-  if (!is_cancellation_point(number)) {
-    return HEDDLE_LIBC(syscall)(number, first, second, third, fourth, fifth, sixth);
-  }
-  bool& is_disabled = get_guest_thread().is_cancellation_disabled;
-  const bool was_disabled = std::exchange(is_disabled, true);
-  const int64_t result = HEDDLE_LIBC(syscall)(number, first, second, third, fourth, fifth, sixth);
-  is_disabled = was_disabled;
-  return result;
+  const CancellationBlocker blocker(is_cancellation_point(number));
+  return HEDDLE_LIBC(syscall)(number, first, second, third, fourth, fifth, sixth);
 }
 
 }  // namespace heddle::runtime

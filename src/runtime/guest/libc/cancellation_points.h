@@ -17,7 +17,7 @@ class CancellationScope {
   ~CancellationScope();
 
  private:
-  const bool is_active_;
+  const bool has_entered_;  // False inside another active scope.
 };
 
 // Disables cancellation of the current thread for its lifetime, if `is_active`.

@@ -16,9 +16,9 @@ ssize_t check_filled_buffer(char* buffer, ssize_t size) {
   return size;
 }
 
-void* check_unlocked_input_stream(void* stream) {
+UnlockedStreamCall begin_unlocked_input_call(void* stream) {
   note_hidden_change();
-  return check_unlocked_stream(stream);
+  return UnlockedStreamCall(stream, true);
 }
 
 // readdir may overwrite the entry that an earlier call on `directory` has returned.
@@ -86,6 +86,8 @@ void* check_directory_read(void* directory) {
     return HEDDLE_LIBC(fsetpos##suffix)(StreamCall(stream), check_array_read(position));     \
   }                                                                                          \
   HEDDLE_WRAPPER(void*, freopen##suffix, const char* path, const char* mode, void* stream) { \
+    const CancellationBlocker blocker(has_uncancellable_mode(mode));                         \
+    const CancellationScope scope;                                                           \
     return HEDDLE_LIBC(freopen##suffix)(check_string_read(path), check_string_read(mode),    \
                                         StreamCall(stream));                                 \
   }                                                                                          \
@@ -94,7 +96,7 @@ void* check_directory_read(void* directory) {
 // NOLINTEND(bugprone-macro-parentheses)
 
 HEDDLE_STREAM_FUNCTIONS(, begin_input_call, StreamCall, StreamCall)
-HEDDLE_STREAM_FUNCTIONS(_unlocked, check_unlocked_input_stream, check_unlocked_stream, check_stream)
+HEDDLE_STREAM_FUNCTIONS(_unlocked, begin_unlocked_input_call, UnlockedStreamCall, check_stream)
 HEDDLE_OFFSET_FUNCTIONS()
 HEDDLE_OFFSET_FUNCTIONS(64)
 HEDDLE_STREAM_OPERATION(int, getw, begin_input_call)
@@ -105,6 +107,13 @@ HEDDLE_STREAM_OPERATION(void, rewind, StreamCall)
 HEDDLE_CHARACTER_OPERATION(putw, StreamCall)
 HEDDLE_CHARACTER_OPERATION(ungetc, begin_input_call)
 HEDDLE_CHARACTER_OPERATION(ungetwc, begin_input_call)
+
+// The inline getc_unlocked and putc_unlocked of optimized code call these at the end of the buffer.
+HEDDLE_STREAM_OPERATION(int, __uflow, begin_unlocked_input_call)
+HEDDLE_WRAPPER(int, __overflow, void* stream, int character) {
+  const CancellationBlocker blocker(is_uncancellable_stream(stream));
+  return HEDDLE_LIBC(__overflow)(stream, character);
+}
 
 HEDDLE_REPLACEMENT(int, fseek, void* stream, long offset, int origin) {
   return wrap_fseeko(stream, offset, origin);

@@ -9,6 +9,7 @@
 
 #include "runtime/abi/operand_stubs.h"
 #include "runtime/guest/libc/libc_wrapper.h"
+#include "runtime/guest/libstdcxx/stream_checks.h"
 #include "runtime/host/support/program_objects.h"
 #include "runtime/host/support/system.h"
 
@@ -103,6 +104,8 @@ uint32_t* get_stream_state(const CheckedCall& call) {
 void check_stream_state_read(CheckedCall& call) { check_array_read(get_stream_state(call)); }
 void check_stream_state_write(CheckedCall& call) { check_array_write(get_stream_state(call)); }
 
+void check_sentry(CheckedCall& call) { check_stream_operation(to_pointer(call.arguments[1])); }
+
 // An overload with fewer parameters ignores `format` and `precision`.
 template <typename Value>
 std::to_chars_result call_to_chars(char* begin, char* end, Value value, int format, int precision,
@@ -141,7 +144,18 @@ struct NamedCheck {
   OperandCheck check;
 };
 
-#define HEDDLE_BASIC_IOS "St9basic_iosIcSt11char_traitsIcEE"
+// clang-format off
+#define HEDDLE_STREAM_STATE_CHECKS(basic_ios) \
+    {"_ZNK" basic_ios "3badE", check_stream_state_read}, \
+    {"_ZNK" basic_ios "3eofE", check_stream_state_read}, \
+    {"_ZNK" basic_ios "4failE", check_stream_state_read}, \
+    {"_ZNK" basic_ios "4goodE", check_stream_state_read}, \
+    {"_ZNK" basic_ios "7rdstateE", check_stream_state_read}, \
+    {"_ZNK" basic_ios "cv", check_stream_state_read}, \
+    {"_ZNK" basic_ios "ntE", check_stream_state_read}, \
+    {"_ZN" basic_ios "5clearE", check_stream_state_write}, \
+    {"_ZN" basic_ios "8setstateE", check_stream_state_write}
+// clang-format on
 
 // A mangled name is a prefix, which covers the function's overloads.
 constexpr auto kFunctionChecks = std::to_array<NamedCheck>({
@@ -155,15 +169,10 @@ constexpr auto kFunctionChecks = std::to_array<NamedCheck>({
     {"dlsym", check_dlsym},
     {"dlvsym", check_dlvsym},
     {"backtrace", check_backtrace},
-    {"_ZNK" HEDDLE_BASIC_IOS "3badE", check_stream_state_read},
-    {"_ZNK" HEDDLE_BASIC_IOS "3eofE", check_stream_state_read},
-    {"_ZNK" HEDDLE_BASIC_IOS "4failE", check_stream_state_read},
-    {"_ZNK" HEDDLE_BASIC_IOS "4goodE", check_stream_state_read},
-    {"_ZNK" HEDDLE_BASIC_IOS "7rdstateE", check_stream_state_read},
-    {"_ZNK" HEDDLE_BASIC_IOS "cv", check_stream_state_read},
-    {"_ZNK" HEDDLE_BASIC_IOS "ntE", check_stream_state_read},
-    {"_ZN" HEDDLE_BASIC_IOS "5clearE", check_stream_state_write},
-    {"_ZN" HEDDLE_BASIC_IOS "8setstateE", check_stream_state_write},
+    HEDDLE_STREAM_STATE_CHECKS("St9basic_iosIcSt11char_traitsIcEE"),
+    HEDDLE_STREAM_STATE_CHECKS("St9basic_iosIwSt11char_traitsIwEE"),
+    {"_ZNSt13basic_istreamIwSt11char_traitsIwEE6sentryC", check_sentry},
+    {"_ZNSt13basic_ostreamIwSt11char_traitsIwEE6sentryC", check_sentry},
     {"_ZNSt3__18ios_base5clearE", check_stream_state_write},
     {"_ZSt8to_charsPcS_f", check_by_wrapper<call_to_chars<float>>},
     {"_ZSt8to_charsPcS_d", check_by_wrapper<call_to_chars<double>>},

@@ -88,12 +88,12 @@ void begin_stream_lock_step(FILE* stream) {
   if (is_scheduled_stream(stream)) report_stream_use(stream, false);
 }
 
+}  // namespace
+
 bool has_uncancellable_mode(const char* mode) {
   while (*mode != 0 && *mode != ',' && *mode != 'c') ++mode;
   return *mode == 'c';
 }
-
-}  // namespace
 
 StreamCall::StreamCall(void* stream, bool is_input)
     : stream_(static_cast<FILE*>(check_stream(stream))), cancellation_scope_(is_input) {
@@ -126,9 +126,10 @@ StreamCall begin_input_call(void* stream) {
   return StreamCall(stream, true);
 }
 
-void* check_unlocked_stream(void* stream) {
+UnlockedStreamCall::UnlockedStreamCall(void* stream, bool is_input)
+    : stream_(stream), cancellation_scope_(is_input) {
   if (stream != nullptr) check_array_write(get_checked_byte(stream));
-  return check_stream(stream);
+  check_stream(stream);
 }
 
 #define HEDDLE_OPEN_FUNCTIONS(suffix)                                                  \
@@ -138,6 +139,7 @@ void* check_unlocked_stream(void* stream) {
     return note_new_stream(HEDDLE_LIBC(fopen##suffix)(path, check_string_read(mode))); \
   }                                                                                    \
   HEDDLE_WRAPPER(FILE*, tmpfile##suffix, void) {                                       \
+    const CancellationScope scope;                                                     \
     return note_new_stream(HEDDLE_LIBC(tmpfile##suffix)());                            \
   }
 

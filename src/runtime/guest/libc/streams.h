@@ -13,6 +13,9 @@ inline bool is_uncancellable_stream(const void* stream) {
   return stream != nullptr && (static_cast<const FILE*>(stream)->_flags2 & kNotCancelFlag) != 0;
 }
 
+// Whether the `mode` of fopen, which is not checked, has that letter.
+bool has_uncancellable_mode(const char* mode);
+
 // A temporary that replaces the stream in the argument list of such a call. If the call is a step,
 // this holds the stream's lock, and orders the call after the earlier ones on the stream.
 class StreamCall {
@@ -36,7 +39,17 @@ class StreamCall {
 // For a call whose effect on the stream can change the result of a later one.
 StreamCall begin_input_call(void* stream);
 
-// For a call that takes no lock, which races with any unordered call. Returns `stream`.
-void* check_unlocked_stream(void* stream);
+// As StreamCall, for a call that takes no lock, and so races with any unordered call.
+class UnlockedStreamCall {
+ public:
+  explicit UnlockedStreamCall(void* stream, bool is_input = false);
+
+  operator void*() const { return stream_; }  // NOLINT(google-explicit-constructor)
+
+ private:
+  void* stream_;
+  CancellationScope cancellation_scope_;
+  CancellationBlocker cancellation_blocker_{is_uncancellable_stream(stream_)};
+};
 
 }  // namespace heddle::runtime

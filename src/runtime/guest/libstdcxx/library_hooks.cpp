@@ -87,6 +87,30 @@ constexpr Hook make_extraction_hook(std::string_view symbol) {
 
 using StringHeader = std::array<uint64_t, 2>;  // The pointer and the length of a std::string.
 
+// The parameters are mangled types. `result` is a second mention of `istream`.
+// clang-format off
+#define HEDDLE_NUMBER_HOOKS(istream, result) \
+    make_extraction_hook<int16_t>("_ZN" istream "rsERs"), \
+    make_extraction_hook<int32_t>("_ZN" istream "rsERi"), \
+    make_extraction_hook<bool>("_ZN" istream "10_M_extractIbEER" result "RT_"), \
+    make_extraction_hook<uint16_t>("_ZN" istream "10_M_extractItEER" result "RT_"), \
+    make_extraction_hook<uint32_t>("_ZN" istream "10_M_extractIjEER" result "RT_"), \
+    make_extraction_hook<int64_t>("_ZN" istream "10_M_extractIlEER" result "RT_"), \
+    make_extraction_hook<uint64_t>("_ZN" istream "10_M_extractImEER" result "RT_"), \
+    make_extraction_hook<int64_t>("_ZN" istream "10_M_extractIxEER" result "RT_"), \
+    make_extraction_hook<uint64_t>("_ZN" istream "10_M_extractIyEER" result "RT_"), \
+    make_extraction_hook<float>("_ZN" istream "10_M_extractIfEER" result "RT_"), \
+    make_extraction_hook<double>("_ZN" istream "10_M_extractIdEER" result "RT_"), \
+    make_extraction_hook<long double>("_ZN" istream "10_M_extractIeEER" result "RT_")
+#define HEDDLE_STRING_HOOKS(character) \
+    make_extraction_hook<StringHeader>( \
+        "_ZSt7getlineI" character "St11char_traitsI" character "ESaI" character "EERSt13basic_istream" \
+        "IT_T0_ES7_RNSt7__cxx1112basic_stringIS4_S5_T1_EES4_"), \
+    make_extraction_hook<StringHeader>( \
+        "_ZStrsI" character "St11char_traitsI" character "ESaI" character "EERSt13basic_istream" \
+        "IT_T0_ES7_RNSt7__cxx1112basic_stringIS4_S5_T1_EE")
+// clang-format on
+
 constexpr auto kHooks = std::to_array<Hook>({
     {"_ZTVNSt3pmr25monotonic_buffer_resourceE", check_memory_resource, 4},  // do_allocate
     {"_ZNSt3pmr28unsynchronized_pool_resource11do_allocateEmm", check_memory_resource},
@@ -109,22 +133,10 @@ constexpr auto kHooks = std::to_array<Hook>({
     {"_ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei", check_handle_write},
     {"_ZNSt12__basic_fileIcE5closeEv", check_handle_write},
     {"_ZNKSt12__basic_fileIcE7is_openEv", check_handle_read},
-    make_extraction_hook<int16_t>("_ZNSirsERs"),
-    make_extraction_hook<int32_t>("_ZNSirsERi"),
-    make_extraction_hook<bool>("_ZNSi10_M_extractIbEERSiRT_"),
-    make_extraction_hook<uint16_t>("_ZNSi10_M_extractItEERSiRT_"),
-    make_extraction_hook<uint32_t>("_ZNSi10_M_extractIjEERSiRT_"),
-    make_extraction_hook<int64_t>("_ZNSi10_M_extractIlEERSiRT_"),
-    make_extraction_hook<uint64_t>("_ZNSi10_M_extractImEERSiRT_"),
-    make_extraction_hook<int64_t>("_ZNSi10_M_extractIxEERSiRT_"),
-    make_extraction_hook<uint64_t>("_ZNSi10_M_extractIyEERSiRT_"),
-    make_extraction_hook<float>("_ZNSi10_M_extractIfEERSiRT_"),
-    make_extraction_hook<double>("_ZNSi10_M_extractIdEERSiRT_"),
-    make_extraction_hook<long double>("_ZNSi10_M_extractIeEERSiRT_"),
-    make_extraction_hook<StringHeader>("_ZSt7getlineIcSt11char_traitsIcESaIcEERSt13basic_istream"
-                                       "IT_T0_ES7_RNSt7__cxx1112basic_stringIS4_S5_T1_EES4_"),
-    make_extraction_hook<StringHeader>("_ZStrsIcSt11char_traitsIcESaIcEERSt13basic_istream"
-                                       "IT_T0_ES7_RNSt7__cxx1112basic_stringIS4_S5_T1_EE"),
+    HEDDLE_NUMBER_HOOKS("Si", "Si"),
+    HEDDLE_NUMBER_HOOKS("St13basic_istreamIwSt11char_traitsIwEE", "S2_"),
+    HEDDLE_STRING_HOOKS("c"),
+    HEDDLE_STRING_HOOKS("w"),
 });
 
 // Each of the functions has at most these parameters, and returns at most one word.

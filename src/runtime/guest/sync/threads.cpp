@@ -132,12 +132,13 @@ pthread_t get_handle(const GuestThread& thread) {
 
 // A thread may have stored its pthread_t, or the address of a thread-local variable. Only the first
 // is observable, so it takes precedence.
-void note_reusable_thread(const GuestThread& joined) {
-  ThreadId& reusable = get_guest_thread().reusable_thread;
-  const bool has_preferred_thread = reusable != 0 && get_guest_thread(reusable).has_read_handle;
-  if (joined.has_read_handle || (guest_configuration.has_program_tls && !has_preferred_thread)) {
-    reusable = joined.id;
+void note_reusable_thread(GuestThread& joined) {
+  if (!joined.has_read_handle && !guest_configuration.has_program_tls) return;
+  ThreadId* link = &get_guest_thread().reusable_thread;
+  while (!joined.has_read_handle && *link != 0 && get_guest_thread(*link).has_read_handle) {
+    link = &get_guest_thread(*link).next_reusable_thread;
   }
+  joined.next_reusable_thread = std::exchange(*link, joined.id);
 }
 
 // glibc gives a new thread the descriptor of a joined one, and thus its pthread_t and the addresses
@@ -145,7 +146,9 @@ void note_reusable_thread(const GuestThread& joined) {
 void offer_descriptor_reuse(GuestThread& thread) {
   ThreadId& reusable = get_guest_thread().reusable_thread;
   if (reusable == 0 || !offer_deviation(ChoiceKind::kOtherReuse)) return;
-  const uint64_t address = get_handle(get_guest_thread(std::exchange(reusable, 0)));
+  const GuestThread& joined = get_guest_thread(reusable);
+  reusable = joined.next_reusable_thread;
+  const uint64_t address = get_handle(joined);
   thread.tls_donor = kThreadAreas.get_slot_index(address);
   get_guest_thread(thread.tls_donor).handle_successor = thread.id;
   // memset would be a checked write.
