@@ -8,6 +8,6 @@
 
 **Fix.** A store that would otherwise be read-only needs twice its size, one reserve, and a margin of eight times its size, up to 64 MiB.
 
-**Cost.** Data that compresses very well may exceed that margin. Commands then exit with 4 until there is space to repeat the salvage.
+**Cost.** Data that compresses very well exceeded that margin, which now [follows the uncompressed size](bug-salvage-of-compressible-store.md).
 
 **Test.** `test_small_store_of_an_earlier_release_is_salvaged_with_little_space`.

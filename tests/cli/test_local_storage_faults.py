@@ -19,6 +19,7 @@ from support.store_faults import (
 )
 
 TIMEOUT_SECONDS = 90
+WRITE_NUMBER_KEY_PREFIX = "0x77"  # "w" in the output of `ldb dump --hex`.
 
 
 def read_files(directory):
@@ -333,3 +334,65 @@ def test_dropped_table_with_only_a_deletion_is_salvaged(
     assert "the store was damaged" in client.run_command("list", exit_codes=(0,)).stderr
     (disk_directory / "filler").unlink()
     assert client.run_command("list", exit_codes=(0,)).stdout == expected_listing
+
+
+def dump_store(directory):
+    """Returns the hexadecimal values by key, without the write numbers of this release."""
+    command = ["ldb", f"--db={directory}", "dump", "--hex"]
+    lines = subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()
+    entries = (line.split(" ==> ") for line in lines if " ==> " in line)
+    return {key: value for key, value in entries if not key.startswith(WRITE_NUMBER_KEY_PREFIX)}
+
+
+def load_store(directory, values):
+    """Writes to the log. The next call moves those writes into a table file."""
+    command = ["ldb", f"--db={directory}", "--create_if_missing", "load", "--hex"]
+    lines = "\n".join(f"{key} ==> {value}" for key, value in values.items())
+    subprocess.run(command, input=lines, text=True, check=True)
+
+
+@pytest.mark.parametrize("is_outdated", [False, True])
+def test_dropped_table_with_only_overwrites_is_salvaged_unless_outdated(
+    disk_directory, client, counter_program, store_directory, is_outdated
+):
+    run = client.explore_program(counter_program, 2, 1)
+    old_values = dump_store(store_directory)
+    client.run_command("delete", run.run_id, exit_codes=(0,))
+    new_values = dump_store(store_directory)
+    shutil.rmtree(store_directory)
+    stored_values, dropped_values = old_values, new_values
+    if is_outdated:
+        stored_values, dropped_values = new_values, old_values
+    load_store(store_directory, stored_values)
+    load_store(
+        store_directory, {key: dropped_values[key] for key in old_values.keys() & new_values}
+    )
+    load_store(store_directory, {})
+    damage_manifest_length(store_directory)
+    fill_file_system(disk_directory)
+
+    files = read_files(store_directory)
+    assert "the store was damaged" in client.run_command("list", exit_codes=(0,)).stderr
+    is_writable = read_files(store_directory) != files
+    (disk_directory / "filler").unlink()
+    assert run.run_id not in client.run_command("list", exit_codes=(0,)).stdout
+    assert is_writable == is_outdated
+
+
+def test_compressible_store_stays_readable_while_its_salvage_does_not_fit(
+    disk_directory, client, counter_program, store_directory, tmp_path
+):
+    (tmp_path / "input").write_bytes(b"".join(bytes([index]) * (1 << 20) for index in range(36)))
+    program = {"name": "large", "command": [counter_program, 1, 1], "files": ["input"]}
+    stored_runs = [client.explore_suite(write_suite(tmp_path / "suite.toml", [program]))]
+    stored_runs.append(client.explore_program(counter_program, 2, 1))
+    client.run_command("list", exit_codes=(0,))
+    (store_directory / "SYNCED").unlink()
+    damage_manifest_length(store_directory)
+    store_bytes = sum(map(len, read_files(store_directory).values()))
+    fill_file_system(disk_directory, 10 * store_bytes + (256 << 10))
+    assert stored_runs[0].run_id in client.run_command("list", exit_codes=(0,)).stdout
+
+    (disk_directory / "filler").unlink()
+    for run in stored_runs:
+        assert client.read_report("report", run.run_id).report == run.report

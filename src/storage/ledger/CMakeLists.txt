@@ -12,5 +12,5 @@ pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
 heddle_add_component(rocksdb_disk
   SOURCES incremental_compaction.cpp rocksdb_disk.cpp table_salvage.cpp unverified_store.cpp
           write_sequence.cpp
-  LIBRARIES heddle_base)
+  LIBRARIES heddle_base heddle_proto)
 target_link_libraries(heddle_rocksdb_disk PRIVATE ${rocksdb_LINK_LIBRARIES})

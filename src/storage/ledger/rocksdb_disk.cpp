@@ -4,12 +4,15 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdio>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <shared_mutex>
 
@@ -79,6 +82,16 @@ bool is_read_error(const rocksdb::Status& status) {
          (contains("While pread") || contains("While reading"));
 }
 
+// The blocks that any user may allocate, those that root may, and the free inodes. An increase of
+// any of them can end ENOSPC.
+using FreeCounts = std::array<uint64_t, 3>;
+
+FreeCounts read_free_counts(const std::filesystem::path& path) {
+  struct statvfs status = {};
+  if (statvfs(path.c_str(), &status) != 0) throw_system_error("measure " + path.string());
+  return {status.f_bavail, status.f_bfree, status.f_ffree};
+}
+
 class RocksDbDisk final : public Disk {
  public:
   explicit RocksDbDisk(std::filesystem::path path, bool is_only_copy = false)
@@ -87,7 +100,7 @@ class RocksDbDisk final : public Disk {
   void open_store() override {
     const std::unique_lock lock(mutex_);
     database_.reset();
-    insufficient_bytes_.reset();
+    insufficient_counts_.reset();
     is_read_error_damage_ = has_read_error_.exchange(false);
     // Opening for writing removes the files that the MANIFEST does not name, so the check is first.
     std::unique_ptr<rocksdb::DB> reader;
@@ -111,10 +124,10 @@ class RocksDbDisk final : public Disk {
         write_status_ = keep_discardable_files(*reader, get_salvaged_path());
         if (!write_status_.ok()) {
           // Only a salvage makes this store writable, and a small store has small batches.
-          const uint64_t used_bytes = get_used_bytes();
-          const uint64_t margin_bytes = std::min(kSalvageMarginBytes, 8 * used_bytes);
+          const uint64_t margin_bytes =
+              std::min(kSalvageMarginBytes, 3 * measure_uncompressed_bytes(*reader));
           if (std::filesystem::space(path_).available >=
-              2 * used_bytes + get_reserve_bytes() + margin_bytes) {
+              2 * get_used_bytes() + get_reserve_bytes() + margin_bytes) {
             reader.reset();
             return replace_database();
           }
@@ -263,7 +276,8 @@ class RocksDbDisk final : public Disk {
 
   bool is_exhausted() override {
     const auto lock = begin_access();
-    return insufficient_bytes_ && std::filesystem::space(path_).available <= *insufficient_bytes_;
+    return insufficient_counts_ &&
+           std::ranges::equal(read_free_counts(path_), *insufficient_counts_, std::less_equal());
   }
 
  private:
@@ -327,7 +341,7 @@ class RocksDbDisk final : public Disk {
 
   void replace_database() {
     database_.reset();
-    insufficient_bytes_.reset();
+    insufficient_counts_.reset();
     has_read_error_ = is_read_error_damage_ = false;
     if (std::filesystem::exists(path_)) {
       std::filesystem::rename(path_, get_damaged_path(count_damaged_stores()));
@@ -345,11 +359,13 @@ class RocksDbDisk final : public Disk {
     rocksdb::Options options = make_store_options();
     // A compaction that does not fit fills the disk, and then stops all others.
     options.disable_auto_compactions = reader && !can_compact_level_0(*reader);
-    const uintmax_t available_bytes = std::filesystem::space(path_).available;
+    FreeCounts free_counts = read_free_counts(path_);
     write_status_ = rocksdb::DB::Open(options, path_, &database);
     defers_compactions_ = write_status_.ok() && options.disable_auto_compactions;
     if (write_status_.IsNoSpace() && reader) {
-      insufficient_bytes_ = std::min(available_bytes, std::filesystem::space(path_).available);
+      std::ranges::transform(free_counts, read_free_counts(path_), free_counts.begin(),
+                             std::ranges::min);
+      insufficient_counts_ = free_counts;
       database_ = std::move(reader);
       return;
     }
@@ -388,8 +404,8 @@ class RocksDbDisk final : public Disk {
   std::shared_mutex mutex_;  // Held exclusively while database_ is replaced.
   std::unique_ptr<rocksdb::DB> database_;
   WriteSequence sequence_;
-  rocksdb::Status write_status_;                // If not OK, why database_ is read-only.
-  std::optional<uint64_t> insufficient_bytes_;  // The free space with which opening has failed.
+  rocksdb::Status write_status_;                   // If not OK, why database_ is read-only.
+  std::optional<FreeCounts> insufficient_counts_;  // Those with which opening has failed.
   std::atomic<bool> defers_compactions_ = false;
   std::atomic<bool> has_read_error_ = false;  // Since the store was last opened.
   bool is_read_error_damage_ = false;         // A read error preceded that opening.
