@@ -267,3 +267,16 @@ def test_init_revokes_a_moved_key_that_an_earlier_release_rotated(tmp_path):
     run_heddle("cluster", "init", tmp_path, exit_codes=(0,))
     assert (tmp_path / "hosts/w2/certificates/worker-0.key").read_text() != old_key
     assert "revoked" not in run_heddle("cluster", "init", tmp_path, exit_codes=(0,)).stderr
+
+
+@pytest.mark.parametrize("bundle_name", ["w2", "w1.old"])
+def test_init_revokes_a_moved_key_in_a_renamed_bundle_of_an_earlier_release(tmp_path, bundle_name):
+    run_heddle("cluster", "init", tmp_path, "db1", "--workers=w1", exit_codes=(0,))
+    shutil.rmtree(tmp_path / "certificates/exported")
+    old_key = (tmp_path / "hosts/w1/certificates/worker-0.key").read_text()
+    (tmp_path / "hosts/w1").rename(tmp_path / "hosts" / bundle_name)
+    cluster_file = tmp_path / "cluster.toml"
+    cluster_file.write_text(cluster_file.read_text().replace('"w1', '"w2'))
+    assert "worker-0 on w1" in run_heddle("cluster", "init", tmp_path, exit_codes=(0,)).stderr
+    assert (tmp_path / "hosts/w2/certificates/worker-0.key").read_text() != old_key
+    assert "revoked" not in run_heddle("cluster", "init", tmp_path, exit_codes=(0,)).stderr

@@ -1,6 +1,7 @@
 #include "cluster/node/credentials.h"
 
 #include <algorithm>
+#include <optional>
 #include <regex>
 
 #include "base/address.h"
@@ -48,16 +49,16 @@ ClusterConfig create_bundle(const BundleLayout& layout, const std::filesystem::p
   return {.certificate_directory = directory / layout.certificate_directory};
 }
 
-// A copy of a bundle under another name is no bundle, since its cluster file lacks that host.
-bool is_host_bundle(const std::filesystem::path& directory) try {
-  const ClusterConfig bundle = load_cluster_config(directory / kClusterFileName);
-  return std::ranges::count(bundle.nodes, directory.filename().string(), &NodeConfig::host) > 0;
+std::optional<ClusterConfig> load_bundle(const std::filesystem::path& directory) try {
+  return load_cluster_config(directory / kClusterFileName);
 } catch (const Error&) {
-  return false;
+  return std::nullopt;
 }
 
 struct BundleKey {
+  // The bundle's name. Empty for a copied or renamed bundle, whose cluster file lacks that host.
   std::string host;
+  std::string assigned_host;  // That of the key's node in the bundle's cluster file, if any.
   std::filesystem::path key_path;
   std::filesystem::path certificate_path;
 };
@@ -67,20 +68,49 @@ std::vector<BundleKey> list_bundle_keys(const ClusterConfig& config,
                                         const std::filesystem::path& hosts_directory) {
   std::vector<BundleKey> keys;
   if (!std::filesystem::exists(hosts_directory)) return keys;
-  for (const auto& bundle : std::filesystem::directory_iterator(hosts_directory)) {
-    if (!is_host_bundle(bundle.path())) continue;
+  for (const auto& directory : std::filesystem::directory_iterator(hosts_directory)) {
+    const std::optional<ClusterConfig> bundle = load_bundle(directory.path());
+    if (!bundle) continue;
+    std::string host = directory.path().filename();
+    if (std::ranges::count(bundle->nodes, host, &NodeConfig::host) == 0) host.clear();
     for (const auto& entry : std::filesystem::recursive_directory_iterator(
-             bundle.path(), std::filesystem::directory_options::skip_permission_denied)) {
+             directory.path(), std::filesystem::directory_options::skip_permission_denied)) {
       const std::string name = entry.path().stem();
       if (entry.path().extension() != ".key" || name == kClientCertificateName) continue;
       if (std::filesystem::exists(get_cluster_authority(config).get_key_path(name)) ||
           std::filesystem::exists(get_etcd_authority(config).get_key_path(name))) {
-        keys.push_back({bundle.path().filename(), entry.path(),
+        const auto node = std::ranges::find(bundle->nodes, name, &NodeConfig::name);
+        keys.push_back({host, node == bundle->nodes.end() ? "" : node->host, entry.path(),
                         std::filesystem::path(entry.path()).replace_extension(".crt")});
       }
     }
   }
   return keys;
+}
+
+// Whether `certificate_path` is a copy of a certificate that the cluster still uses.
+bool is_current_certificate(const ClusterConfig& config,
+                            const std::filesystem::path& certificate_path) {
+  const auto is_original = [&](const CertificateAuthority& authority) {
+    const std::string path = authority.get_certificate_path(certificate_path.stem());
+    return std::filesystem::exists(path) && read_file(path) == read_file(certificate_path);
+  };
+  return is_original(get_cluster_authority(config)) || is_original(get_etcd_authority(config));
+}
+
+// Earlier releases keep no record, and may have rewritten the bundles since it was created.
+void record_bundle_keys(const ClusterConfig& config, const std::filesystem::path& hosts_directory) {
+  const bool has_record = has_export_record(config);
+  for (const BundleKey& key : list_bundle_keys(config, hosts_directory)) {
+    if (!std::filesystem::exists(key.certificate_path)) continue;
+    if (!key.host.empty() && (!has_record || key.host == key.assigned_host)) {
+      record_export(config, key.host, key.certificate_path);
+    }
+    // A renamed bundle still names its former host.
+    if (!key.assigned_host.empty() && is_current_certificate(config, key.certificate_path)) {
+      record_export(config, key.assigned_host, key.certificate_path);
+    }
+  }
 }
 
 }  // namespace
@@ -115,14 +145,7 @@ void issue_missing_certificates(const ClusterConfig& config) {
 
 std::set<std::string> export_bundles(const ClusterConfig& config,
                                      const std::filesystem::path& directory) {
-  const bool has_record = has_export_record(config);
-  for (const BundleKey& key : list_bundle_keys(config, directory / "hosts")) {
-    // An earlier release may have rewritten the bundle since the record was created.
-    const auto bundle = load_cluster_config(directory / "hosts" / key.host / kClusterFileName);
-    if (has_record && !is_node_on_host(bundle, key.key_path.stem(), key.host)) continue;
-    if (std::filesystem::exists(key.certificate_path))
-      record_export(config, key.host, key.certificate_path);
-  }
+  record_bundle_keys(config, directory / "hosts");
   std::set<std::string> revocations = revoke_stale_exports(config);
   if (!revocations.empty()) issue_missing_certificates(config);
   const BundleLayout layout = plan_bundle(config);
@@ -142,7 +165,7 @@ std::set<std::string> export_bundles(const ClusterConfig& config,
     }
   }
   for (const BundleKey& key : list_bundle_keys(config, directory / "hosts")) {
-    if (is_node_on_host(config, key.key_path.stem(), key.host)) continue;
+    if (key.host.empty() || is_node_on_host(config, key.key_path.stem(), key.host)) continue;
     std::filesystem::remove(key.key_path);
     std::filesystem::remove(key.certificate_path);
   }
