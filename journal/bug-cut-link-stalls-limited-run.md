@@ -11,7 +11,6 @@ and takes its idle ones away. A coordinator that hears only drained workers give
 
 **Cost.** One new field in the heartbeat.
 
-**Open.** If several cuts leave no worker that reaches all owners, a run with `--jobs` can stall until a link returns. No fix was attempted, for lack of time.
-`RecoveryTest.ARunEndsAlthoughNoWorkerReachesAllCoordinators` is an expected failure.
+Several cuts that leave no such worker have [a fix of their own](bug-no-worker-reaches-all-owners.md).
 
 **Tests.** `RecoveryTest.ARunWithOneSlotEndsDespiteOneCutLink` and `RecoveryTest.ACoordinatorThatHearsOnlyADrainedWorkerOwnsNoPartition`.

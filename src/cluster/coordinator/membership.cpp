@@ -1,5 +1,8 @@
 #include "cluster/coordinator/membership.h"
 
+#include <algorithm>
+#include <array>
+
 #include "base/log.h"
 
 namespace heddle {
@@ -7,8 +10,19 @@ namespace {
 
 const std::string kMemberKeyPrefix = "/heddle/coordinators/";
 constexpr int64_t kMemberPollIntervalMs = 250;
+// The values of the member keys, indexed by Eligibility.
+constexpr std::array<std::string_view, 5> kEligibilityNames = {
+    "standby", "no_worker", "only_drained_workers", "only_partly_connected_workers", "eligible"};
 
-std::string encode_eligibility(bool is_eligible) { return is_eligible ? "eligible" : "standby"; }
+std::string encode_eligibility(Eligibility eligibility) {
+  return std::string(kEligibilityNames.at(static_cast<size_t>(eligibility)));
+}
+
+Eligibility decode_eligibility(std::string_view value) {
+  const auto* const name = std::ranges::find(kEligibilityNames, value);
+  if (name == kEligibilityNames.end()) return Eligibility::kStandby;
+  return static_cast<Eligibility>(name - kEligibilityNames.begin());
+}
 
 }  // namespace
 
@@ -24,8 +38,8 @@ bool Membership::owns_partition(uint64_t partition_number) const {
          owner_names_[partition_number % owner_names_.size()] == options_.node_name;
 }
 
-void Membership::set_eligible(bool is_eligible) {
-  if (std::exchange(is_eligible_, is_eligible) != is_eligible) publish_eligibility();
+void Membership::set_eligibility(Eligibility eligibility) {
+  if (std::exchange(eligibility_, eligibility) != eligibility) publish_eligibility();
 }
 
 void Membership::renew_lease() {
@@ -52,7 +66,7 @@ void Membership::renew_lease() {
 // After a failure, the next renewal retries.
 void Membership::publish_eligibility() {
   if (lease_id_ == 0 || is_publishing_) return;
-  const MetadataEntry entry{encode_eligibility(is_eligible_), lease_id_};
+  const MetadataEntry entry{encode_eligibility(eligibility_), lease_id_};
   const std::string key = kMemberKeyPrefix + options_.node_name;
   if (entries_.contains(key) && entries_.at(key) == entry) return;
   is_publishing_ = true;
@@ -78,14 +92,14 @@ void Membership::read_members(const EventLoop::Task& on_done) {
 }
 
 void Membership::update_owners() {
-  std::vector<std::string> eligible_names;
-  std::vector<std::string> all_names;
+  std::vector<std::string> owner_names;
+  Eligibility max_eligibility = Eligibility::kStandby;
   for (const auto& [key, entry] : entries_) {
-    const std::string name = key.substr(kMemberKeyPrefix.size());
-    all_names.push_back(name);
-    if (entry.value == encode_eligibility(true)) eligible_names.push_back(name);
+    const Eligibility eligibility = decode_eligibility(entry.value);
+    if (eligibility < max_eligibility) continue;
+    if (std::exchange(max_eligibility, eligibility) < eligibility) owner_names.clear();
+    owner_names.push_back(key.substr(kMemberKeyPrefix.size()));
   }
-  const std::vector<std::string>& owner_names = eligible_names.empty() ? all_names : eligible_names;
   if (owner_names.empty() || owner_names == owner_names_) return;
   owner_names_ = owner_names;
   log_info("partition owners changed",

@@ -12,6 +12,16 @@
 
 namespace heddle {
 
+// In ascending order. Every value above kStandby implies that the coordinator reaches the storage.
+enum class Eligibility : uint8_t {
+  kStandby,
+  kNoWorker,
+  kOnlyDrainedWorkers,
+  // Each of its undrained workers is cut off from an owner whose name precedes its own.
+  kOnlyPartlyConnectedWorkers,
+  kEligible,
+};
+
 class Membership {
  public:
   Membership(EventLoop& loop, MetadataStore& metadata, const CoordinatorOptions& options,
@@ -26,8 +36,8 @@ class Membership {
   // The leader places slots on programs, seals runs and applies retention.
   bool is_leader() const { return owns_partition(0); }
 
-  // A member that is not eligible owns nothing, unless no member is eligible.
-  void set_eligible(bool is_eligible);
+  // Only the members with the highest eligibility own partitions.
+  void set_eligibility(Eligibility eligibility);
 
  private:
   void renew_lease();
@@ -42,7 +52,7 @@ class Membership {
 
   MetadataLeaseId lease_id_ = 0;
   int64_t lease_end_time_ms_ = 0;
-  bool is_eligible_ = false;
+  Eligibility eligibility_ = Eligibility::kStandby;
   bool is_publishing_ = false;
   MetadataEntries entries_;
   std::vector<std::string> owner_names_;

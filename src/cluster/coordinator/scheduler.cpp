@@ -87,6 +87,15 @@ PlacementProgram describe_program(const ProgramSurvey& survey, size_t run_index,
   return description;
 }
 
+// Returns the first partition owner to which the link of `worker` fails, or null.
+const std::string* find_unreachable_owner(const WorkerState& worker, const Membership& membership) {
+  const auto& failing_names = worker.get_heartbeat().failing_coordinator_names();
+  const std::vector<std::string>& owner_names = membership.get_owner_names();
+  const auto owner = std::find_first_of(owner_names.begin(), owner_names.end(),
+                                        failing_names.begin(), failing_names.end());
+  return owner == owner_names.end() ? nullptr : &*owner;
+}
+
 // Only a partition's owner grants its ranges, so a program needs one slot on a worker that reaches
 // all owners. Until it has one, this excludes the other workers, unless no such worker can run it.
 // Returns whether it has excluded them.
@@ -273,10 +282,6 @@ RoundContext Scheduler::update_workers() {
   RoundContext context{scope_.get_loop(), membership_, scope_.get_time_ms(),
                        options_.lease_timeout_ms};
   const bool is_member = membership_.is_member();
-  const bool is_cluster_drained = std::ranges::all_of(
-      options_.worker_names,
-      [&](const std::string& name) { return catalog_.get_drained_workers().contains(name); });
-  bool has_live_worker = false;
   slot_count_ = 0;
   int64_t spare_slot_count = 0;
   auto absence = absent_round_counts_.begin();
@@ -286,15 +291,7 @@ RoundContext Scheduler::update_workers() {
     // Without its metadata lease this coordinator may be stale, and yields to any that has one.
     worker.is_commandable = (is_member || !worker.get_heartbeat().has_member_coordinator()) &&
                             !worker.get_heartbeat().is_link_failing();
-    worker.reaches_all_owners = std::ranges::none_of(
-        membership_.get_owner_names(),
-        [&failing_names =
-             worker.get_heartbeat().failing_coordinator_names()](const std::string& owner) {
-          return std::find(failing_names.begin(), failing_names.end(), owner) !=
-                 failing_names.end();
-        });
-    has_live_worker |= worker.is_live && !worker.get_heartbeat().is_link_failing() &&
-                       (!worker.is_drained || is_cluster_drained);
+    worker.reaches_all_owners = find_unreachable_owner(worker, membership_) == nullptr;
     if (worker.accepts_work()) {
       slot_count_ += worker.get_heartbeat().slots_size();
       spare_slot_count += std::ranges::count_if(worker.get_heartbeat().slots(), is_spare_slot);
@@ -309,12 +306,35 @@ RoundContext Scheduler::update_workers() {
   }
   has_spare_slot_ = spare_slot_count > 0;
   context.min_piece_ms = std::max(kMinPieceMs, (slot_count_ - spare_slot_count) / kMaxGrantsPerMs);
-  membership_.set_eligible(has_live_worker && catalog_.is_readable() &&
-                           std::ranges::none_of(runs_, [](const auto& entry) {
-                             return entry.second->is_recovering() ||
-                                    entry.second->get_storage_uptime_ms() == 0;
-                           }));
+  update_eligibility(context.now_ms);
   return context;
+}
+
+// A run with one slot needs a worker that reaches all owners. If there is none, the owner with the
+// last name yields. Each coordinator considers only the owners before it, so this converges.
+void Scheduler::update_eligibility(int64_t now_ms) {
+  Eligibility eligibility = Eligibility::kNoWorker;
+  for (const auto& [name, worker] : workers_.get_workers()) {
+    if (!worker.is_live || worker.get_heartbeat().is_link_failing()) continue;
+    const std::string* owner = find_unreachable_owner(worker, membership_);
+    const bool is_partly_connected = owner != nullptr && *owner < options_.node_name;
+    eligibility =
+        std::max(eligibility, worker.is_drained     ? Eligibility::kOnlyDrainedWorkers
+                              : is_partly_connected ? Eligibility::kOnlyPartlyConnectedWorkers
+                                                    : Eligibility::kEligible);
+  }
+  if (eligibility != Eligibility::kOnlyPartlyConnectedWorkers) {
+    partial_connection_start_ms_ = now_ms;
+  } else if (now_ms - partial_connection_start_ms_ <=
+             options_.lease_timeout_ms + options_.membership_ttl_ms) {
+    // An owner that has failed, or that no worker reaches, loses its partitions within this time.
+    eligibility = Eligibility::kEligible;
+  }
+  const bool reaches_storage =
+      catalog_.is_readable() && std::ranges::none_of(runs_, [](const auto& entry) {
+        return entry.second->is_recovering() || entry.second->get_storage_uptime_ms() == 0;
+      });
+  membership_.set_eligibility(reaches_storage ? eligibility : Eligibility::kStandby);
 }
 
 Scheduler::RunSurveyMap Scheduler::survey_runs(const RoundContext& context, bool is_periodic) {

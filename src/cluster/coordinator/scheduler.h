@@ -46,6 +46,7 @@ class Scheduler {
   // Only a periodic round takes work away from busy slots.
   void run_round(bool is_periodic);
   RoundContext update_workers();
+  void update_eligibility(int64_t now_ms);
   RunSurveyMap survey_runs(const RoundContext& context, bool is_periodic);
   void plan_run(RunSurvey& survey) const;
   void assign_programs(const RunSurveyMap& surveys, const RoundContext& context,
@@ -61,6 +62,7 @@ class Scheduler {
   bool is_round_scheduled_ = false;
   bool has_spare_slot_ = false;
   int64_t next_round_time_ms_ = 0;
+  int64_t partial_connection_start_ms_ = 0;  // Of Eligibility::kOnlyPartlyConnectedWorkers.
   uint32_t slot_count_ = 0;
   uint64_t grant_count_ = 0;
   Counter grant_counter_{"heddle_coordinator_grants_total", "Ranges leased to workers."};

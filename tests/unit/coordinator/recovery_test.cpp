@@ -309,18 +309,40 @@ TEST(RecoveryTest, ARunWithOneSlotEndsDespiteOneCutLink) {
   }
 }
 
-// Expected failure. Each coordinator hears a worker, and so keeps its partitions.
 TEST(RecoveryTest, ARunEndsAlthoughNoWorkerReachesAllCoordinators) {
-  SimulatedCluster cluster({.coordinator_count = 2, .worker_count = 2});
-  cluster.simulation.drops_request = [](const std::string& source, const std::string& destination,
-                                        const std::string&) {
-    return (source == "worker-0" && destination == "coordinator-1") ||
-           (source == "worker-1" && destination == "coordinator-0");
-  };
-  const std::string run_id = cluster.submit_run({kSmallProgram}, {.max_slots = 1});
-  cluster.simulation.run_for(90'000);
-  const bool is_sealed = cluster.get_status(run_id).run.is_sealed();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_sealed), "is_sealed");
+  for (const size_t count : {2, 3}) {
+    SimulatedCluster cluster({.coordinator_count = count, .worker_count = count});
+    // worker-N reaches only coordinator-N.
+    cluster.simulation.drops_request = [](const std::string& source, const std::string& destination,
+                                          const std::string&) {
+      return source.starts_with("worker") && destination.starts_with("coordinator") &&
+             source.back() != destination.back();
+    };
+    const std::string run_id = cluster.submit_run({kSmallProgram}, {.max_slots = 1});
+    cluster.simulation.run_for(90'000);
+    EXPECT_TRUE(cluster.get_status(run_id).run.is_sealed()) << count;
+  }
+}
+
+TEST(RecoveryTest, ALeaderWithoutStorageYieldsAlthoughNoWorkerAcceptsWork) {
+  for (const bool has_drained_worker : {true, false}) {
+    SimulatedCluster cluster({.coordinator_count = 2, .worker_count = 2});
+    cluster.crash_node("worker-1");
+    if (has_drained_worker) {
+      const auto drain =
+          std::bind_front(&Client::drain_worker, &cluster.get_client(), "worker-0", true);
+      cluster.simulation.await_result(drain).get_value();
+    } else {
+      cluster.crash_node("worker-0");
+    }
+    const std::string run_id = cluster.submit_run({kTinyProgram}, {.deadline_ms = 20'000});
+    cluster.simulation.drops_request = [](const std::string& source, const std::string& destination,
+                                          const std::string&) {
+      return source == "coordinator-0" && destination.starts_with("storage");
+    };
+    cluster.simulation.run_for(60'000);
+    EXPECT_TRUE(cluster.get_status(run_id).run.is_sealed()) << has_drained_worker;
+  }
 }
 
 TEST(RecoveryTest, ACoordinatorThatHearsOnlyADrainedWorkerOwnsNoPartition) {
