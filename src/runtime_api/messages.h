@@ -19,8 +19,9 @@
 
 namespace heddle::runtime_api {
 
-// An executor refuses a runtime with another version. The layout of Hello never changes.
-inline constexpr uint32_t kProtocolVersion = 4;
+// An executor refuses a runtime with another version, so each change of a message needs a new one.
+// The layout of Hello never changes.
+inline constexpr uint32_t kProtocolVersion = 5;
 inline constexpr int kControlDescriptor = 200;
 inline constexpr const char* kControlVariable = "HEDDLE_CONTROL";
 

@@ -89,6 +89,17 @@ TEST_P(ExecutorTest, BugHasPortableTextAndOutput) {
   EXPECT_EQ(executions_[kFaultIndex].output, "size is 1");
 }
 
+// The Configuration of version 4 has no has_race_rules.
+TEST_P(ExecutorTest, RuntimeWithAnotherMessageLayoutIsRefused) {
+  try {
+    execute_all("protocol_version_4");
+    ADD_FAILURE() << "the executor has accepted the runtime";
+  } catch (const Error& error) {
+    EXPECT_EQ(error.get_code(), ErrorCode::kPermissionDenied);
+    EXPECT_NE(std::string(error.what()).find("rebuild it"), std::string::npos) << error.what();
+  }
+}
+
 TEST_P(ExecutorTest, ExecutionBeforeAnEstimateIsNoBestExample) {
   start_executor("many_assertions");
   executor_->execute_schedules({&kPrefixes[1], 1}, 0);

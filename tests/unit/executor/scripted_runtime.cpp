@@ -58,7 +58,9 @@ ScheduleResult make_result(const Prefix& prefix, bool is_memoized, const std::st
 
 int main(int, char** arguments) {
   Configuration configuration;
-  send_message(kControlDescriptor, Hello{});
+  Hello hello;
+  if (arguments[1] == std::string_view("protocol_version_4")) hello.protocol_version = 4;
+  send_message(kControlDescriptor, hello);
   receive_message(kControlDescriptor, configuration);
   const bool is_memoized = configuration.mode == Mode::kMemoize;
 
