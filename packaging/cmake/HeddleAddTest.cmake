@@ -134,7 +134,10 @@ function(heddle_add_test target)
     set(argument_SUITE "${CMAKE_BINARY_DIR}/heddle${suite_suffix}")
   endif()
   foreach(path IN ITEMS argument_SUITE argument_WORKING_DIRECTORY)
-    get_filename_component(${path} "${${path}}" ABSOLUTE BASE_DIR "${CMAKE_CURRENT_BINARY_DIR}")
+    # Such an expression gives an absolute path.
+    if(NOT "${${path}}" MATCHES "^\\$<TARGET_[A-Z_]*DIR:")
+      get_filename_component(${path} "${${path}}" ABSOLUTE BASE_DIR "${CMAKE_CURRENT_BINARY_DIR}")
+    endif()
   endforeach()
 
   _heddle_copy_target(${target} executable)

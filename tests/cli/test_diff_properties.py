@@ -460,6 +460,24 @@ def test_only_a_change_of_ndebug_prevents_a_fix(client, tmp_path, compiler):
     assert classify_bugs(client, tmp_path, pairs) == [{"unverified"}] * 3 + [{"fixed"}]
 
 
+@pytest.mark.parametrize("flags", [["-pedantic-errors"], ["-include", "stdint.h"]])
+def test_clang_records_ndebug_under_any_option(client, tmp_path, flags):
+    def compile_object(name, function, flag):
+        options = {"compiler": "clang", "flags": ["-c", *flags, flag], "output_name": "file.o"}
+        return compile_text(f"#include <assert.h>\n{function}\n", name, **options)
+
+    objects = [
+        compile_object("checked.c", "void check_size(int size) { assert(size); }", "-UNDEBUG"),
+        compile_object("unchecked.c", "int get_size(void) { return 0; }", "-DNDEBUG"),
+    ]
+    main_function = "int size;\nint main(void) { assert(size); }"
+    pair = []
+    for flag in ("-UNDEBUG", "-DNDEBUG"):
+        main_object = compile_object("main.c", main_function, flag)
+        pair.append({"command": [compile_program(main_object, *objects, compiler="clang")]})
+    assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
+
+
 @pytest.mark.xfail(reason="only a header of libc records the state of NDEBUG")
 def test_ndebug_after_the_last_header_prevents_a_fix(client, tmp_path):
     source = """#include <stdlib.h>

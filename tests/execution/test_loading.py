@@ -89,6 +89,15 @@ def test_report_names_allowed_source_file(client):
     assert "flag.c" in client.run_command("run", *arguments, exit_codes=(0,)).stdout
 
 
+def test_empty_pattern_accepts_no_code(client, tmp_path):
+    options = {"flags": ("-c", "-O2"), "output_name": "add.o", "instrument": False}
+    plain_object = compile_text("void add(_Atomic int* count) { ++*count; }", "add.c", **options)
+    binary = compile_text(EMPTY_PROGRAM, flags=(plain_object,))
+    entry = {"command": [binary], "allow_uninstrumented": [""]}
+    suite = write_suite(tmp_path / "suite.toml", [entry])
+    assert "allow_uninstrumented" in client.run_command("run", suite, exit_codes=(2,)).stderr
+
+
 @pytest.mark.parametrize("compiler", COMPILERS)
 def test_report_names_allowed_functions(client, compiler):
     options = {"flags": ("-c", "-g0"), "output_name": "plain.o", "instrument": False}

@@ -327,6 +327,24 @@ def test_further_exception_text_makes_a_bug_new(client):
     assert classify_stored_error(*reversed(run_ids)) == ["known"]
 
 
+def test_exception_texts_with_a_long_common_start_differ(client):
+    source = """#include <gtest/gtest.h>
+        #include <pthread.h>
+        int is_set;
+        void* set_flag(void*) { __atomic_store_n(&is_set, 1, __ATOMIC_SEQ_CST); return nullptr; }
+        TEST(Log, Append) {
+          pthread_t thread;
+          pthread_create(&thread, nullptr, set_flag, nullptr);
+          const char* cause = __atomic_load_n(&is_set, __ATOMIC_SEQ_CST) ? "checksum" : "full";
+          pthread_join(thread, nullptr);
+          throw std::runtime_error(std::string(200, 'x') + cause);
+        }"""
+    binary = compile_text(source, "log.cpp", flags=["-O0", "-g1", "-lgtest_main", "-lgtest"])
+    for bound in (0, 1):
+        run = client.explore_program(binary, options=["--baseline=latest", f"--bound={bound}"])
+    assert [bug["baseline_status"] for bug in run.get_program()["bugs"]] == ["new"]
+
+
 def test_source_line_in_an_exception_counts_by_its_text(client):
     runner = compile_text(
         """#include <gtest/gtest.h>

@@ -110,6 +110,15 @@ def test_generator_expression_keeps_its_value(tmp_path):
         assert (program["command"][1:], program["env"]) == ([value, ""], {"PATTERN": value})
 
 
+def test_working_directory_may_be_that_of_a_target(tmp_path):
+    text = f"""{PROJECT_HEADER}add_executable(program main.c)
+        heddle_add_test(program WORKING_DIRECTORY $<TARGET_FILE_DIR:program>/data)"""
+    result = configure_project(tmp_path, {"CMakeLists.txt": text, "main.c": ""})
+    assert (result.returncode, result.stderr) == (0, "")
+    (program,) = tomllib.loads((tmp_path / "build/heddle.toml").read_text())["program"]
+    assert program["working_directory"] == str(tmp_path / "build/data")
+
+
 def test_arguments_and_environment_keep_their_text(tmp_path):
     argument_lists = [[""], ["", "a;b", "[", "c;;", "\\", "]", 'd"\t\x1b', "é", "OFF", ""]]
     text = f"{PROJECT_HEADER}add_executable(program main.c)\n"

@@ -15,7 +15,8 @@
 /* Records each state that NDEBUG has in this translation unit, for
    execution/program/assertion_modes.h. Each inclusion of <assert.h> includes this file again. */
 #if defined(__clang__) && !defined(HEDDLE_NO_ASSERTION_MODES)
-#if !__has_extension(gnu_asm)
+/* -pedantic-errors hides every extension, also overloadable_unmarked, which is always available. */
+#if !__has_extension(gnu_asm) && __has_extension(overloadable_unmarked)
 #define HEDDLE_NO_ASSERTION_MODES
 #endif
 #endif

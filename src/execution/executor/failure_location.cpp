@@ -5,6 +5,8 @@
 #include <map>
 #include <regex>
 
+#include "base/hash.h"
+
 namespace heddle {
 namespace {
 
@@ -115,6 +117,9 @@ FindingLocation locate_framework_failure(const runtime_api::RawFinding& raw,
     append_callers(throw_site, stack, ", ", kMaxFailureFrameCount);
     throw_site.exception_message = message;
     throw_site.text += ": " + message.substr(0, kMaxMessageSize);
+    if (message.size() > kMaxMessageSize) {
+      throw_site.text += "... (hash " + compute_content_hash(message).substr(0, 8) + ")";
+    }
     return throw_site;
   }
   return {location.text + ": " + message.substr(0, kMaxMessageSize)};

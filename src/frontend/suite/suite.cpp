@@ -62,6 +62,8 @@ ProgramOptions read_program_options(const TomlTable& table,
   options.suppressions = table.get_string(declare_key("suppressions"));
   options.files = table.get_strings(declare_key("files"));
   options.allow_uninstrumented = table.get_strings(declare_key("allow_uninstrumented"));
+  // An empty pattern, which a false condition of CMake gives, would match all code.
+  std::erase(options.allow_uninstrumented, "");
   options.environment = table.get_string_map(declare_key("env"));
   table.check_keys(keys);
   return options;
