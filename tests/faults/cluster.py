@@ -50,6 +50,7 @@ class FaultCluster(LocalCluster):
         history.record_event("configuration", retention_seconds=retention_seconds)
         self.disks = {name: self._create_disk(name) for name in self.node_names}
         self._processes = {}
+        self._log_offsets = {}  # Where the log of each node's current process begins.
         self.start_processes(*self.node_names)
         self.wait_until_healthy()
 
@@ -79,6 +80,7 @@ class FaultCluster(LocalCluster):
             command = [*self.network.get_command_prefix(name), BINARY_DIRECTORY / "heddle", "node"]
             command += ["--cluster", self.cluster_file, "--name", name]
             with (self.directory / name / "log").open("a") as log:
+                self._log_offsets[name] = len(self.read_log(name))
                 self._processes[name] = subprocess.Popen(
                     command, stdout=log, stderr=log, process_group=0
                 )
@@ -134,7 +136,18 @@ class FaultCluster(LocalCluster):
 
     def check_processes(self):
         for name, process in self._processes.items():
-            assert process.poll() is None, f"{name} exited with code {process.returncode}"
+            assert process.poll() is None or self._has_failed_to_start(name), (
+                f"{name} exited with code {process.returncode}"
+            )
+
+    def _has_failed_to_start(self, name):
+        """A node exits with 4, for systemd to restart it, if its disk fails while it starts."""
+        log = self.read_log(name)[self._log_offsets[name] :]
+        return (
+            self._processes[name].returncode == 4
+            and not self.disks[name].has_power
+            and 'message="node started"' not in log
+        )
 
     def wait_until_healthy(self):
         def is_healthy():

@@ -28,6 +28,7 @@ class Disk:
 
     def cut_power(self):
         """Fails all further I/O. The next remount discards everything that was not synced."""
+        self.has_power = False
         descriptor = os.open(self.directory, os.O_RDONLY)
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         os.close(descriptor)
@@ -77,3 +78,4 @@ class Disk:
         command = ["mount", "-o", "loop,noinit_itable", self._image_path, self.directory]
         subprocess.run(command, check=True)
         self.directory.chmod(0o700)
+        self.has_power = True
