@@ -15,7 +15,7 @@ section. The configuration ID covers the most frequent state and the names of th
 sees no macros. A list of files per program would pass the size limit of a run with many test cases. Objects of earlier wrappers have no such section.
 As for a deleted check, a check that another macro removes, or that an edit moves into a file with `NDEBUG`, looks like a fix.
 
-Files that get their first header of libc from one precompiled header, or from Clang's `-include`, count as one file.
-See also bug-ndebug-record-breaks-build.md and bug-ndebug-after-last-header.md.
+Files that get their first header of libc from one precompiled header count as one file.
+See also bug-ndebug-record-breaks-build.md, bug-ndebug-below-include-option.md and bug-ndebug-after-last-header.md.
 
 **Test.** `test_assertion_that_one_file_compiles_out_is_not_fixed`; `test_only_a_change_of_ndebug_prevents_a_fix`.

@@ -1,0 +1,11 @@
+# An exception whose text differed only after 200 characters was `known`
+
+**Found by** the independent tester of the clients and the operator's tools.
+
+**How it showed.** A higher bound reached a second text of one `throw`. The report did not list it, and the bug stayed `known`.
+
+**Cause.** A location has 200 characters of the text, and findings with one location keep only their example's signature.
+
+**Fix.** The location of a longer text ends with its hash. The bug's ID is unchanged.
+
+**Test.** `test_exception_texts_with_a_long_common_start_differ`.
