@@ -10,5 +10,8 @@
 
 ## What remains
 
-`test_race_before_a_refused_call_is_a_bug` is an expected failure. A chunk stores either a cause or findings in a record's details, so a fix changes the chunk format, the
-summaries and the reports. It was not attempted.
+`test_race_before_a_refused_call_is_a_bug` is an expected failure.
+
+**A failed attempt.** A prototype stored such a schedule as explored, with the race as its finding. The race got an ID, a replay and exit code 1. But `race(); fork(); assert(0);` was then
+"complete at bound 2: 1 schedule, 1 bug": the report named no refusal, missed the assertion, and a later run reused it as a complete baseline. That false "complete" is worse than exit code 3.
+A record holds either a cause or findings, so a sound fix changes the chunk format, the summaries, the verifier and the reports.

@@ -8,8 +8,13 @@ The cost: an endless loop without polls has one child of 750,000 steps per paren
 
 ## What remains
 
-A finite loop that polls more than `max_steps` / 60 times still counts as waiting, under the named limit. `for (n = 0; n < N && !flag; ++n)` and `for (n = 0; !flag; ++n)` have the same first N steps,
-so a scheduler that sees only steps must interrupt both at some count, or never end the second. A higher count was considered and not built: it moves the threshold by a factor of 45 at most, and
-every counting spin and stress test would pay that factor. An extended producer could also leave its consumers more than `max_steps` of work, which blocks a correct test.
+A finite loop that polls more than `max_steps` / 60 times still counts as waiting, under the named limit.
+
+**No scheduler can remove that limit.** Take `for (n = 0; !flag; ++n)`, beside a thread that sets `flag`. A schedule of this correct program must end, so a scheduler interrupts the loop after some
+count C of polls. `for (n = 0; n <= C && !flag; ++n); assert(flag);` makes the same C steps, so a scheduler that sees only steps interrupts it too, and misses its failure.
+Telling the two apart from their code is the halting problem.
+
+**A failed attempt.** A build with a limit of `max_steps` / 2 found the failure behind 20,000 polls, and missed the one behind 600,000. The root schedule of a correct counting spin took 6.8 s
+instead of 0.3 s (one run each, on a loaded machine), which every schedule that spins would pay. An extended producer could also leave its consumers more than `max_steps` of work, which blocks a correct test.
 
 Tests, with two expected failures, are in tests/semantics/test_loop_limit.py.

@@ -10,5 +10,4 @@
 
 ## What remains
 
-Data, connections and acknowledgements arrive at once (`test_sent_byte_may_arrive_late`, an expected failure). A delay was not attempted: it would be a new
-deviation, and would fail the many tests that read loopback data without waiting, which Linux nearly always allows. TCP's capacity stays approximate.
+[Data, connections and acknowledgements arrive at once.](bug-network-delay.md) TCP's capacity stays approximate.

@@ -410,6 +410,24 @@ def test_expiry_of_a_renewed_lease_is_a_timing_assumption(client):
     ]
 
 
+@pytest.mark.xfail(reason="the check fails if only the woken thread sees the time")
+def test_expiry_by_the_timer_thread_is_a_timing_assumption(client):
+    source = f"""{HEADER}
+        static long expiry_us;
+        static void sweep_entry(void) {{
+          sleep(100);
+          {LOCK} if (read_time_us() >= expiry_us) expiry_us = 0; {UNLOCK}
+        }}
+        int main(void) {{
+          start_thread(sweep_entry);
+          usleep(1000);
+          {LOCK} expiry_us = read_time_us() + 60 * kSecondUs; {UNLOCK}
+          {LOCK} assert(expiry_us != 0);
+        }}"""
+    run = client.explore_program(compile_text(source), options=["--bound", 1])
+    assert list_verdicts(run) == ["timing_assumptions"]
+
+
 def test_expiry_after_two_short_stalls_is_a_timing_assumption(client):
     binary = compile_text(f"""{HEADER}
         static long expiry_us;

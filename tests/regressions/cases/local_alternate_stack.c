@@ -1,4 +1,4 @@
-// The frames below an alternate stack in a local array stay live during a handler.
+// A handler runs on an alternate stack in a local array, and the frames below that stay live.
 #include <signal.h>
 
 #include "test_threads.h"
@@ -6,7 +6,12 @@
 static atomic_int* shared_count;
 
 static void increment_count(void) { ++*shared_count; }
-static void handle_signal(int signal_number) { *shared_count += signal_number == SIGUSR1; }
+
+static void handle_signal(int signal_number) {
+  stack_t stack;
+  assert(sigaltstack(NULL, &stack) == 0 && stack.ss_flags == SS_ONSTACK);
+  *shared_count += signal_number == SIGUSR1;
+}
 
 static __attribute__((noinline)) void raise_beside_thread(void) {
   atomic_int count = 0;

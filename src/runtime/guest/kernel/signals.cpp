@@ -267,9 +267,7 @@ int exchange_alternate_stack(const stack_t* pointer, stack_t* old_stack) {
                ((action.flags & SA_NODEFER) != 0 ? 0 : to_mask(signal));
     ucontext_t context{};
     const AddressRange stack = get_kernel_thread().alternate_stack;
-    // A stack in a local array is not used: the frames below it would count as returned.
-    if ((action.flags & SA_ONSTACK) != 0 && stack.size() != 0 && !is_on_alternate_stack() &&
-        !get_stack_range(current_thread_id).contains(stack.begin)) {
+    if ((action.flags & SA_ONSTACK) != 0 && stack.size() != 0 && !is_on_alternate_stack()) {
       call_on_stack(signal, &information, &context, action.handler, stack.end & -16);
     } else {
       to_pointer<void(int, siginfo_t*, void*)>(action.handler)(signal, &information, &context);
