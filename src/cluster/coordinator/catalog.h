@@ -56,6 +56,8 @@ class Catalog {
   void update_run(const std::string& run_id, RunMutator mutate, const Callback<>& on_done);
   // Makes every later create_run of `run_id` fail, unless the run exists.
   void revoke_run_id(const std::string& run_id, const Callback<>& on_done);
+  // As in CatalogClient. It changes no value.
+  void rewrite_copied_values(const Callback<>& on_done) { client_.rewrite_copied_values(on_done); }
 
   // The changes that clients request. Each is decided once, as catalog_entry.h describes. An
   // exception from `check_change` or `mutate` becomes its refusal.

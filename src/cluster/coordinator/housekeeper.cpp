@@ -11,6 +11,8 @@ namespace {
 constexpr int64_t kAuditIntervalMs = 1'000;
 // A coordinator that becomes the leader audits the uploads of this period.
 constexpr int64_t kUploadMemoryMs = 600'000;
+constexpr int64_t kRewriteIntervalMs = 1'000;
+constexpr int64_t kRewriteRetryDelayMs = 60'000;  // A failing rewrite delays the other changes.
 constexpr int64_t kRetentionIntervalMs = 60'000;
 constexpr int64_t kFirstRetentionDelayMs = 1'000;
 constexpr int64_t kDiskCheckIntervalMs = 500;
@@ -35,6 +37,16 @@ Housekeeper::Housekeeper(LedgerClient& ledger, Catalog& catalog, const Membershi
   scope_.post_task(kFirstRetentionDelayMs, [this] { apply_retention(); });
   disk_check_end_time_ms_ = scope_.get_time_ms() + kRetentionIntervalMs;
   if (retention_.max_stored_bytes > 0) enforce_disk_limit();
+  rewrite_copied_values_periodically();
+}
+
+void Housekeeper::rewrite_copied_values_periodically() {
+  const auto schedule_next = [this](const Result<>& result) {
+    scope_.post_task(result.is_ok() ? kRewriteIntervalMs : kRewriteRetryDelayMs,
+                     [this] { rewrite_copied_values_periodically(); });
+  };
+  if (!membership_.is_leader() || !catalog_.is_readable()) return schedule_next(std::monostate());
+  catalog_.rewrite_copied_values(scope_.bind_callback(schedule_next));
 }
 
 void Housekeeper::record_upload(const std::string& run_id) {

@@ -24,6 +24,7 @@ class Housekeeper {
   void free_deleted_run(const std::string& run_id, const EventLoop::Task& on_done);
 
  private:
+  void rewrite_copied_values_periodically();
   void start_next_audit();
   void audit_run(const RunInfo& run, const Callback<>& on_done);
   void find_unreported_uploads(const std::vector<StorageStatus>& storage_nodes);

@@ -61,6 +61,16 @@ void CatalogClient::update_values(const std::string& prefix, Updater update, Cal
   queue_operation({prefix, std::move(update), std::move(on_done)});
 }
 
+void CatalogClient::rewrite_copied_values(Callback<> on_done) {
+  const auto list_values = [this] {
+    CatalogValues values = feed_.list_copied_values();
+    values.erase(kPromiseKey);
+    return values;
+  };
+  if (list_values().empty()) return on_done(std::monostate());
+  update_values("", list_values, std::move(on_done));
+}
+
 void CatalogClient::queue_operation(Operation request) {
   const auto operation = std::make_shared<Operation>(std::move(request));
   operation->deadline_ms = scope_.get_time_ms() + replicas_.timeout_ms;

@@ -27,6 +27,9 @@ class CatalogClient {
   // Both concern the keys that start with `prefix`. An update of several keys is not atomic.
   void read_values(const std::string& prefix, const Callback<>& on_done);
   void update_values(const std::string& prefix, Updater update, Callback<> on_done);
+  // Writes the values of CatalogFeed::list_copied_values anew. A new client would otherwise have to
+  // do so before its first read, when the disks may be full.
+  void rewrite_copied_values(Callback<> on_done);
 
  private:
   struct Operation {

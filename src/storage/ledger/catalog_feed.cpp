@@ -75,6 +75,7 @@ void CatalogFeed::handle_page(size_t node, uint64_t refresh_number,
       record.acceptors &= ~(1U << node);
       record.holders &= ~(1U << node);
     }
+    for (auto& [key, record] : copied_records_) record.holders &= ~(1U << node);
   }
   epochs_[node].assign(page.epoch().begin(), page.epoch().end());
   errors_[node] =
@@ -92,6 +93,7 @@ CatalogValues CatalogFeed::add_records(size_t node, const v1::ListCatalogRespons
     const RecordVersion version = get_record_version(record);
     listings_[node].promised_epoch = std::max(listings_[node].promised_epoch, version.epoch);
     highest_epoch_ = std::max(highest_epoch_, version.epoch);
+    track_copy(node, record);
     if (version <= committed_versions_[record.key()]) continue;
     UncommittedRecord& highest = uncommitted_records_[record.key()];
     if (version > highest.version) highest = {version, record.value(), 0, highest.holders};
@@ -105,6 +107,33 @@ CatalogValues CatalogFeed::add_records(size_t node, const v1::ListCatalogRespons
     values[key] = std::move(record.value);
   }
   for (const auto& [key, value] : values) uncommitted_records_.erase(key);
+  return values;
+}
+
+void CatalogFeed::track_copy(size_t node, const v1::CatalogRecord& record) {
+  CopiedRecord& copied = copied_records_[record.key()];
+  copied.holders = record.is_copy() ? copied.holders | 1U << node : copied.holders & ~(1U << node);
+  if (copied.holders == 0) {
+    copied_records_.erase(record.key());
+  } else if (excludes_majority(copied.holders) && copied.version < get_record_version(record)) {
+    copied.version = get_record_version(record);
+    copied.value = record.value();
+  }
+}
+
+// Whether the nodes outside `nodes` are no majority.
+bool CatalogFeed::excludes_majority(NodeMask nodes) const {
+  return std::cmp_greater(std::popcount(nodes),
+                          listings_.size() - get_majority_count(listings_.size()));
+}
+
+CatalogValues CatalogFeed::list_copied_values() const {
+  CatalogValues values;
+  for (const auto& [key, record] : copied_records_) {
+    if (excludes_majority(record.holders) && record.version == committed_versions_.at(key)) {
+      values[key] = record.value;
+    }
+  }
   return values;
 }
 

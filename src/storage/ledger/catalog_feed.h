@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,8 +11,9 @@
 namespace heddle {
 
 namespace v1 {
+class CatalogRecord;
 class ListCatalogResponse;
-}
+}  // namespace v1
 
 using CatalogValues = std::map<std::string, std::string>;
 
@@ -35,6 +37,8 @@ class CatalogFeed {
 
   // The keys that start with `prefix` and whose highest record is not known to be committed.
   CatalogValues list_uncommitted_values(const std::string& prefix) const;
+  // The committed values of which no majority has its writer's record any more, only copies.
+  CatalogValues list_copied_values() const;
   // Whether a caught-up majority has answered refresh `refresh_number`, or a later one, without any
   // uncommitted record of `key`. None of those was then committed when that refresh began.
   bool is_absent_from_majority(const std::string& key, uint64_t refresh_number) const;
@@ -58,6 +62,13 @@ class CatalogFeed {
     NodeMask holders = 0;  // They list some uncommitted record of the key, or a copy of one.
   };
 
+  struct CopiedRecord {
+    NodeMask holders = 0;  // Their record of the key is a copy.
+    // Of the highest copy that was listed while the other nodes were no majority.
+    std::optional<RecordVersion> version;
+    std::string value;
+  };
+
   struct Refresh {
     WriterEpoch min_epoch;
     Callback<> on_done;
@@ -67,6 +78,8 @@ class CatalogFeed {
   void request_page(size_t node);
   void handle_page(size_t node, uint64_t refresh_number, const v1::ListCatalogResponse& page);
   CatalogValues add_records(size_t node, const v1::ListCatalogResponse& page);
+  void track_copy(size_t node, const v1::CatalogRecord& record);
+  bool excludes_majority(NodeMask nodes) const;
   void retry_refresh(uint64_t refresh_number, uint32_t retry_count, int64_t deadline_ms);
   void finish_refreshes();
 
@@ -81,6 +94,7 @@ class CatalogFeed {
 
   std::map<std::string, RecordVersion> committed_versions_;
   std::map<std::string, UncommittedRecord> uncommitted_records_;
+  std::map<std::string, CopiedRecord> copied_records_;
   std::map<uint64_t, Refresh> refreshes_;
   uint64_t last_refresh_number_ = 0;
   TaskScope scope_;

@@ -427,5 +427,26 @@ TEST(RecoveryTest, RunsStayReadableAfterADeletionFailedWithoutAnyFreeSpace) {
   expect_complete(cluster.wait_for_run(cluster.submit_run({kTinyProgram})), kTinyCount);
 }
 
+TEST(RecoveryTest, NewCoordinatorsReadReplacedDisksWithoutAnyFreeSpace) {
+  SimulatedClusterOptions options{.worker_count = 1};
+  std::vector<std::shared_ptr<ExhaustibleDisk>> disks;
+  options.make_disk = [&](const std::string&) {
+    return disks.emplace_back(std::make_shared<ExhaustibleDisk>());
+  };
+  SimulatedCluster cluster(options);
+  const std::string run_id = cluster.wait_for_run(cluster.submit_run({kTinyProgram})).run.run_id;
+  for (const char* name : {"storage-0", "storage-1"}) {
+    cluster.crash_node(name);
+    cluster.get_disk(name).restore_contents({});
+    cluster.start_node(name);
+    cluster.simulation.run_for(10'000);
+  }
+  for (const auto& disk : disks) disk->is_full = true;
+  for (const std::string& name : cluster.coordinator_names) cluster.start_node(name);
+  cluster.simulation.run_for(15'000);
+  EXPECT_EQ(list_run_ids(cluster), std::vector{run_id});
+  expect_complete(cluster.get_status(run_id), kTinyCount);
+}
+
 }  // namespace
 }  // namespace heddle
