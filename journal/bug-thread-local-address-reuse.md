@@ -6,6 +6,7 @@
 - **Fix:** The deviation that reused a joined thread's `pthread_t` now reuses its descriptor and TLS, as glibc does. The donor is part of the
   thread's `Context`, and thus of each segment's key and each prediction. The detector takes the storage for live until the new thread ends.
 - **Cost:** In a program that defines a thread-local variable, a creation after a join has one more deviation.
-- **Still open, and not tried:** the address of a local variable; that of `errno` if the program has no TLS of its own; the TLS of a detached thread.
-  An offer without the condition on TLS would add schedules to every program that creates a thread after a join.
+- **Still open:** the address of a local variable; that of `errno` if the program has no TLS of its own; the TLS of a detached thread.
+- **A failed attempt:** An offer without the condition on TLS found the bug on `errno`. But it adds schedules to every program that creates a thread after a join: eight threads
+  in sequence, which share nothing but a counter, went from 1 schedule to 29. The other two were not tried.
 - **Tests:** `thread_local_address_reuse.c` in tests/regressions, and tests/semantics/test_thread_local_reuse.py, with expected failures for `errno` and a local variable.

@@ -48,3 +48,31 @@ def test_stale_pointer_after_many_reallocations(client):
         *stale_pointer = 1;
       }"""
     assert explore_source(client, source).exit_code == 1
+
+
+@pytest.mark.parametrize(
+    ("statements", "kinds"),
+    [
+        ("free(buffer); write_text();", ["use_after_free"]),
+        ("write_text(); free(buffer); fclose(stream);", ["use_after_free"]),
+        ("RUN_THREADS(write_text, write_text); fflush(stream); free(buffer); fclose(stream);", []),
+        pytest.param(
+            "RUN_THREADS(write_text, change_buffer);",
+            ["data_race"],
+            marks=pytest.mark.xfail(reason="the first byte stands for the buffer"),
+        ),
+    ],
+    ids=["write", "close", "flushed", "race"],
+)
+def test_supplied_buffer_of_a_stream(client, statements, kinds):
+    source = f"""#include <stdio.h>
+        FILE* stream;
+        char* buffer;
+        static void write_text(void) {{ fputs("text", stream); }}
+        static void change_buffer(void) {{ buffer[2] = 0; }}
+        int main(void) {{
+          stream = fopen("/dev/null", "w");
+          setvbuf(stream, buffer = malloc(256), _IOFBF, 256);
+          {statements}
+        }}"""
+    assert [bug["kind"] for bug in explore_source(client, source).get_program()["bugs"]] == kinds

@@ -143,7 +143,7 @@ struct alignas(kPageSize) GuestConfiguration {
   uint8_t failure_formats;  // From detect_failure_formats.
   pthread_t main_thread;
   std::array<AddressRange, 8> system_libraries;
-  // The addresses of std::cin, cout, cerr and clog. Concurrent use of them is not a data race
+  // The addresses of std::cin, wcin and the others. Concurrent use of them is not a data race
   // ([iostream.objects.overview]).
   std::array<uint64_t, 8> standard_streams;
   std::array<uint64_t, 4> nothrow_new_operators;

@@ -131,8 +131,11 @@ HEDDLE_REPLACEMENT(void, setbuf, void* stream, char* buffer) {
   wrap_setbuffer(stream, buffer, BUFSIZ);
 }
 
-HEDDLE_WRAPPER(int, fclose, char* stream) {
-  const CancellationBlocker blocker(is_uncancellable_stream(check_array_write(stream)));
+HEDDLE_WRAPPER(int, fclose, FILE* stream) {
+  check_array_write(reinterpret_cast<char*>(stream));
+  if (stream != nullptr && stream->_IO_write_ptr > stream->_IO_write_base)
+    check_supplied_buffer(stream);
+  const CancellationBlocker blocker(is_uncancellable_stream(stream));
   return HEDDLE_LIBC(fclose)(stream);
 }
 

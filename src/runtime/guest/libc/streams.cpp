@@ -95,6 +95,16 @@ bool has_uncancellable_mode(const char* mode) {
   return *mode == 'c';
 }
 
+void check_supplied_buffer(const void* stream) {
+  // glibc's _IO_MAGIC, which a freed stream may lack, and _IO_USER_BUF.
+  constexpr uint32_t kFlagMask = 0xffff0001;
+  constexpr uint32_t kExpectedFlags = 0xfbad0001;
+  const auto* file = static_cast<const FILE*>(stream);
+  if (file != nullptr && (file->_flags & kFlagMask) == kExpectedFlags) {
+    check_array_read(file->_IO_buf_base);
+  }
+}
+
 StreamCall::StreamCall(void* stream, bool is_input)
     : stream_(static_cast<FILE*>(check_stream(stream))), cancellation_scope_(is_input) {
   if (stream_ == nullptr) return;
@@ -117,6 +127,7 @@ StreamCall::StreamCall(void* stream, bool is_input)
 }
 
 StreamCall::~StreamCall() {
+  check_supplied_buffer(stream_);  // After the call, which may replace the buffer.
   if (is_step_ || has_callbacks_) call_service(Service::kRelease, stream_->_lock);
   if (is_step_) _IO_funlockfile(stream_);
 }
@@ -129,7 +140,7 @@ StreamCall begin_input_call(void* stream) {
 UnlockedStreamCall::UnlockedStreamCall(void* stream, bool is_input)
     : stream_(stream), cancellation_scope_(is_input) {
   if (stream != nullptr) check_array_write(get_checked_byte(stream));
-  check_stream(stream);
+  check_supplied_buffer(check_stream(stream));
 }
 
 #define HEDDLE_OPEN_FUNCTIONS(suffix)                                                  \

@@ -16,6 +16,9 @@ inline bool is_uncancellable_stream(const void* stream) {
 // Whether the `mode` of fopen, which is not checked, has that letter.
 bool has_uncancellable_mode(const char* mode);
 
+// Detects a use of `stream`, which may be null, after the end of its buffer from setvbuf.
+void check_supplied_buffer(const void* stream);
+
 // A temporary that replaces the stream in the argument list of such a call. If the call is a step,
 // this holds the stream's lock, and orders the call after the earlier ones on the stream.
 class StreamCall {

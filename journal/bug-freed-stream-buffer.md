@@ -1,0 +1,8 @@
+# A stream could write to its freed buffer (K8)
+
+- **Found by:** the review of the manual's limits.
+- **Symptom:** `setvbuf(stream, buffer, ...); free(buffer); fputs(..., stream);` was "complete, no bugs".
+- **Cause:** libc is not instrumented, and no wrapper reported its accesses to the buffer.
+- **Fix:** A call on such a stream reads the buffer's first byte, and so does `fclose` if output is pending. A read cannot race with another call.
+- **Still open:** That attempt does not find the program's own race on another byte of the buffer. The C standard leaves the buffer's contents indeterminate while the stream uses it.
+- **Test:** `test_supplied_buffer_of_a_stream` in tests/semantics/test_model_limits.py, whose case `race` is an expected failure.
