@@ -9,4 +9,4 @@
 - **Still open:** the address of a local variable; that of `errno` if the program has no TLS of its own; the TLS of a detached thread.
 - **A failed attempt:** An offer without the condition on TLS found the bug on `errno`. But it adds schedules to every program that creates a thread after a join: eight threads
   in sequence, which share nothing but a counter, went from 1 schedule to 29. The other two were not tried.
-- **Tests:** `thread_local_address_reuse.c` in tests/regressions, and tests/semantics/test_thread_local_reuse.py, with expected failures for `errno` and a local variable.
+- **Tests:** `thread_local_address_reuse.c` in tests/regressions, and tests/semantics/test_thread_local_reuse.py, with expected failures for `errno`, a local variable and a detached thread.

@@ -78,6 +78,23 @@ def test_storage_of_each_joined_thread_is_reused_in_reverse_order(client, tmp_pa
     assert collect_exit_codes(run.list_records()) == {0, 1, 3}
 
 
+@pytest.mark.xfail(reason="only a joined thread's storage is offered")
+def test_reuse_of_the_storage_of_a_detached_thread(client):
+    source = """#include <unistd.h>
+        #include "test_threads.h"
+        _Thread_local int variable;
+        atomic_size_t owner;
+        static void claim_slot(void) {
+          assert(atomic_exchange(&owner, (size_t)&variable) != (size_t)&variable);
+        }
+        int main(void) {
+          pthread_detach(start_thread(claim_slot));
+          sleep(1);
+          RUN_THREADS(claim_slot);
+        }"""
+    assert client.explore_program(compile_text(source)).exit_code == 1
+
+
 @pytest.mark.xfail(reason="the reuse of this address is not offered")
 @pytest.mark.parametrize("variable", ["errno", "local"])
 def test_reuse_of_other_addresses_of_a_thread(client, variable):
