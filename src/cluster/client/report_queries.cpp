@@ -214,12 +214,14 @@ void Client::wait_for_run(const std::string& run_id, ProgressHandler on_progress
 void Client::wait_for_cancelled_run(const std::string& run_id, Callback<RunReport> on_report) {
   const auto on_resumed = [=, this] { get_status(run_id, on_report); };
   const auto explain_outage = [on_report = std::move(on_report)](Result<RunReport> report) {
-    if (report.is_ok() || report.get_error().get_code() != ErrorCode::kUnavailable) {
+    if (report.is_ok()) return on_report(std::move(report));
+    const ErrorCode code = report.get_error().get_code();
+    if (code != ErrorCode::kUnavailable && code != ErrorCode::kPermissionDenied) {
       return on_report(std::move(report));
     }
-    on_report(Error(ErrorCode::kUnavailable, std::string(report.get_error().what()) +
-                                                 "; the run has stopped: `heddle wait` waits for "
-                                                 "its report, and `heddle delete` discards it"));
+    on_report(Error(code, std::string(report.get_error().what()) +
+                              "; the run has stopped: `heddle wait` waits for its report, and "
+                              "`heddle delete` discards it"));
   };
   poll_run(std::make_shared<RunWait>(RunWait{
       *connection_, run_id, {}, explain_outage, connection_->options.timeout_ms, on_resumed}));

@@ -1,5 +1,5 @@
 // A system call without a model is refused by its number and source line.
-// cause: system call 294 at unknown_system_call.c:5
-#include <sys/inotify.h>
+// cause: system call 300 at unknown_system_call.c:5
+#include <sys/fanotify.h>
 
-int main(void) { return inotify_init1(0) < 0; }
+int main(void) { return fanotify_init(0, 0) < 0; }

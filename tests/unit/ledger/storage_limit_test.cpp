@@ -1,6 +1,9 @@
 // A cluster whose storage nodes are full or exceed the retention limit.
 #include <gtest/gtest-spi.h>
 
+#include <list>
+
+#include "cluster/run/control_protocol.h"
 #include "unit/coordinator/report_checks.h"
 
 namespace heddle {
@@ -142,6 +145,24 @@ TEST_F(FullDiskTest, NodesThatLackChunksSealNothingButServeTheCatalog) {
   for (const StorageStatus& node : cluster.get_cluster_status().storage_nodes) {
     EXPECT_TRUE(node.is_caught_up && node.available_bytes > 0) << node.node_name;
   }
+}
+
+TEST_F(FullDiskTest, ADenialAfterCancellingSaysThatTheRunHasStopped) {
+  cluster.cancel_run(running_id);
+  std::list<SimulatedNode> rotated_nodes;
+  for (const std::string& name : cluster.coordinator_names) {
+    cluster.crash_node(name);
+    serve_method(rotated_nodes.emplace_back(cluster.simulation, name), kGetRunMethod,
+                 [](const auto& /*request*/, const auto& respond) {
+                   respond(Error(ErrorCode::kPermissionDenied, "unknown certificate"));
+                 });
+  }
+  const Result<RunReport> report = cluster.simulation.await_result<RunReport>(
+      std::bind_front(&Client::wait_for_cancelled_run, &cluster.get_client(), running_id));
+  ASSERT_FALSE(report.is_ok());
+  EXPECT_EQ(report.get_error().get_code(), ErrorCode::kPermissionDenied);
+  const std::string message = report.get_error().what();
+  EXPECT_NE(message.find("the run has stopped"), std::string::npos) << message;
 }
 
 TEST_F(FullDiskTest, CancellingEndsWithTheCauseIfTheRunCannotBeSealed) {

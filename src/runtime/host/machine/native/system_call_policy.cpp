@@ -57,6 +57,8 @@ constexpr RefusedCall kRefusedCalls[] = {
     {SYS_rt_sigqueueinfo, "sigqueue"},
     {SYS_rt_tgsigqueueinfo, "pthread_sigqueue"},
     {SYS_signalfd4, "signalfd"},
+    {SYS_inotify_init, "inotify_init"},
+    {SYS_inotify_init1, "inotify_init1"},
     {SYS_shmget, "shmget"},
     {SYS_semget, "semget"},
     {SYS_io_setup, "io_setup"},
