@@ -6,6 +6,8 @@
 
 **Cause.** Below `-include`, Clang's `__BASE_FILE__` is `<built-in>`, so all files counted as one with both states.
 
-**Fix.** Each record with that name counts as a file of its own. Two such files that exchange their states in one change are still not noticed.
+**Fix.** Each record with that name counts as a file of its own.
 
-**Test.** `test_clang_records_ndebug_under_any_option`.
+**Open.** Two such files that exchange their states in one change are not noticed, since the preprocessor has no name for either.
+
+**Test.** `test_clang_records_ndebug_under_any_option`; the exchange is an expected failure.

@@ -460,21 +460,34 @@ def test_only_a_change_of_ndebug_prevents_a_fix(client, tmp_path, compiler):
     assert classify_bugs(client, tmp_path, pairs) == [{"unverified"}] * 3 + [{"fixed"}]
 
 
-@pytest.mark.parametrize("flags", [["-pedantic-errors"], ["-include", "stdint.h"]])
-def test_clang_records_ndebug_under_any_option(client, tmp_path, flags):
+HAS_NO_FILE_NAME = pytest.mark.xfail(reason="Clang has no __BASE_FILE__ below -include")
+
+
+@pytest.mark.parametrize(
+    ("flags", "later_library_flag"),
+    [
+        (["-pedantic-errors"], "-DNDEBUG"),
+        (["-include", "stdint.h"], "-DNDEBUG"),
+        pytest.param(["-include", "stdint.h"], "-UNDEBUG", marks=HAS_NO_FILE_NAME),
+    ],
+)
+def test_clang_records_ndebug_under_any_option(client, tmp_path, flags, later_library_flag):
     def compile_object(name, function, flag):
         options = {"compiler": "clang", "flags": ["-c", *flags, flag], "output_name": "file.o"}
         return compile_text(f"#include <assert.h>\n{function}\n", name, **options)
 
-    objects = [
-        compile_object("checked.c", "void check_size(int size) { assert(size); }", "-UNDEBUG"),
-        compile_object("unchecked.c", "int get_size(void) { return 0; }", "-DNDEBUG"),
-    ]
-    main_function = "int size;\nint main(void) { assert(size); }"
-    pair = []
-    for flag in ("-UNDEBUG", "-DNDEBUG"):
-        main_object = compile_object("main.c", main_function, flag)
-        pair.append({"command": [compile_program(main_object, *objects, compiler="clang")]})
+    def make_mixed_entry(main_flag, library_flag):
+        objects = [
+            compile_object("main.c", "int size;\nint main(void) { assert(size); }", main_flag),
+            compile_object("library.c", "int get_size(void) { return 0; }", library_flag),
+            compile_object("check.c", "void check_size(int size) { assert(size); }", "-UNDEBUG"),
+        ]
+        return {"command": [compile_program(*objects, compiler="clang")]}
+
+    pair = (
+        make_mixed_entry("-UNDEBUG", "-DNDEBUG"),
+        make_mixed_entry("-DNDEBUG", later_library_flag),
+    )
     assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
 
 
