@@ -4,5 +4,5 @@
 on a wiped disk, and `fail_disks` failed that disk 120 ms later. The node could not write its cluster mark, named that cause and exited with 4, after
 which systemd starts it again. It cannot serve without the mark, so the harness's rule that no node exits was wrong for this case.
 
-The harness now accepts an exit only if the code is 4, the node's disk has no power, and the process has not logged "node started". Any other exit still fails
-the run, also one on a full disk. The seed, the faults, their timing and the workload are unchanged.
+The harness now accepts an exit only if the code is 4, the node's disk has no power, and the process has logged an I/O error but not "node started". Any other exit still fails
+the run, also one on a full disk. An independent tester read the change, and asked for the check of the error and for a check just before each disk fails. The seed, the faults, their timing and the workload are unchanged.

@@ -127,6 +127,7 @@ class FaultCluster(LocalCluster):
         return {name for group in names_by_program.values() if len(group) > 1 for name in group}
 
     def cut_power(self, *names):
+        self.check_processes()
         self.history.record_event("power_loss", nodes=names)
         for name in names:
             self.disks[name].cut_power()
@@ -147,6 +148,7 @@ class FaultCluster(LocalCluster):
             self._processes[name].returncode == 4
             and not self.disks[name].has_power
             and 'message="node started"' not in log
+            and "Input/output error" in log
         )
 
     def wait_until_healthy(self):

@@ -70,6 +70,7 @@ def fill_disks(cluster, names):
 @contextmanager
 def fail_disks(cluster, names):
     """All I/O fails while the processes keep running."""
+    cluster.check_processes()
     for name in names:
         cluster.disks[name].cut_power()
     yield
