@@ -8,4 +8,8 @@
 
 **Fix.** The location of a longer text ends with its hash. The bug's ID is unchanged.
 
-**Test.** `test_exception_texts_with_a_long_common_start_differ`.
+Its tester found that a schedule-dependent text then gave a message of 99,519 bytes, so a message lists at most 20 further texts.
+
+**Open.** The runtime reads 1,024 bytes of a failure's text, so a later difference is still unnoticed. No fix was tried: it was found last.
+
+**Test.** `test_exception_texts_with_a_long_common_start_differ`, whose longer case is an expected failure, and `test_message_lists_at_most_20_further_texts`.

@@ -6,8 +6,7 @@
 
 **Cause.** Below `-include`, Clang's `__BASE_FILE__` is `<built-in>`, so all files counted as one with both states.
 
-**Fix.** Each record with that name counts as a file of its own.
+**Fix.** Clang's plugin puts the file's name into the record. A first fix counted each such record as a file of its own, and its tester showed that two
+files could then exchange their states unnoticed.
 
-**Open.** Two such files that exchange their states in one change are not noticed, since the preprocessor has no name for either.
-
-**Test.** `test_clang_records_ndebug_under_any_option`; the exchange is an expected failure.
+**Test.** `test_clang_records_ndebug_under_any_option`.

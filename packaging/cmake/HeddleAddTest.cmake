@@ -135,7 +135,7 @@ function(heddle_add_test target)
   endif()
   foreach(path IN ITEMS argument_SUITE argument_WORKING_DIRECTORY)
     # Such an expression gives an absolute path.
-    if(NOT "${${path}}" MATCHES "^\\$<TARGET_[A-Z_]*DIR:")
+    if(NOT "${${path}}" MATCHES "^\\$<TARGET_([A-Z_]*DIR:|PROPERTY:[^,]*,(SOURCE|BINARY)_DIR>)")
       get_filename_component(${path} "${${path}}" ABSOLUTE BASE_DIR "${CMAKE_CURRENT_BINARY_DIR}")
     endif()
   endforeach()

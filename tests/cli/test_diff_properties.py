@@ -460,15 +460,12 @@ def test_only_a_change_of_ndebug_prevents_a_fix(client, tmp_path, compiler):
     assert classify_bugs(client, tmp_path, pairs) == [{"unverified"}] * 3 + [{"fixed"}]
 
 
-HAS_NO_FILE_NAME = pytest.mark.xfail(reason="Clang has no __BASE_FILE__ below -include")
-
-
 @pytest.mark.parametrize(
     ("flags", "later_library_flag"),
     [
         (["-pedantic-errors"], "-DNDEBUG"),
         (["-include", "stdint.h"], "-DNDEBUG"),
-        pytest.param(["-include", "stdint.h"], "-UNDEBUG", marks=HAS_NO_FILE_NAME),
+        (["-include", "stdint.h"], "-UNDEBUG"),
     ],
 )
 def test_clang_records_ndebug_under_any_option(client, tmp_path, flags, later_library_flag):

@@ -327,22 +327,41 @@ def test_further_exception_text_makes_a_bug_new(client):
     assert classify_stored_error(*reversed(run_ids)) == ["known"]
 
 
-def test_exception_texts_with_a_long_common_start_differ(client):
+def compile_long_text_test():
+    """Its text has START_LENGTH equal characters, and then shows how many of 30 stores have run."""
     source = """#include <gtest/gtest.h>
         #include <pthread.h>
-        int is_set;
-        void* set_flag(void*) { __atomic_store_n(&is_set, 1, __ATOMIC_SEQ_CST); return nullptr; }
+        int count;
+        void* store_counts(void*) {
+          for (int index = 1; index <= 30; ++index) __atomic_store_n(&count, index, 5);
+          return nullptr;
+        }
         TEST(Log, Append) {
           pthread_t thread;
-          pthread_create(&thread, nullptr, set_flag, nullptr);
-          const char* cause = __atomic_load_n(&is_set, __ATOMIC_SEQ_CST) ? "checksum" : "full";
+          pthread_create(&thread, nullptr, store_counts, nullptr);
+          const std::string history(__atomic_load_n(&count, 5), 'y');
           pthread_join(thread, nullptr);
-          throw std::runtime_error(std::string(200, 'x') + cause);
+          throw std::runtime_error(std::string(atoi(getenv("START_LENGTH")), 'x') + history);
         }"""
-    binary = compile_text(source, "log.cpp", flags=["-O0", "-g1", "-lgtest_main", "-lgtest"])
+    return compile_text(source, "log.cpp", flags=["-O0", "-g1", "-lgtest_main", "-lgtest"])
+
+
+IS_CUT = pytest.mark.xfail(reason="the runtime reads 1,024 bytes of a failure's text")
+
+
+@pytest.mark.parametrize("start_length", [200, pytest.param(1100, marks=IS_CUT)])
+def test_exception_texts_with_a_long_common_start_differ(client, start_length):
     for bound in (0, 1):
-        run = client.explore_program(binary, options=["--baseline=latest", f"--bound={bound}"])
+        options = ["--baseline=latest", f"--bound={bound}", f"--env=START_LENGTH={start_length}"]
+        run = client.explore_program(compile_long_text_test(), options=options)
     assert [bug["baseline_status"] for bug in run.get_program()["bugs"]] == ["new"]
+
+
+def test_message_lists_at_most_20_further_texts(client):
+    run = client.explore_program(compile_long_text_test(), options=["--env=START_LENGTH=200"])
+    (bug,) = run.get_program()["bugs"]
+    assert bug["message"].count("with prefix") == 20
+    assert bug["message"].endswith("and 10 more")
 
 
 def test_source_line_in_an_exception_counts_by_its_text(client):

@@ -110,9 +110,10 @@ def test_generator_expression_keeps_its_value(tmp_path):
         assert (program["command"][1:], program["env"]) == ([value, ""], {"PATTERN": value})
 
 
-def test_working_directory_may_be_that_of_a_target(tmp_path):
+@pytest.mark.parametrize("expression", ["FILE_DIR:program", "PROPERTY:program,BINARY_DIR"])
+def test_working_directory_may_be_that_of_a_target(tmp_path, expression):
     text = f"""{PROJECT_HEADER}add_executable(program main.c)
-        heddle_add_test(program WORKING_DIRECTORY $<TARGET_FILE_DIR:program>/data)"""
+        heddle_add_test(program WORKING_DIRECTORY $<TARGET_{expression}>/data)"""
     result = configure_project(tmp_path, {"CMakeLists.txt": text, "main.c": ""})
     assert (result.returncode, result.stderr) == (0, "")
     (program,) = tomllib.loads((tmp_path / "build/heddle.toml").read_text())["program"]

@@ -36,6 +36,7 @@ SOURCE = """#include <sys/mman.h>
         ("map_page(MAP_PRIVATE)", False),
         ("map_page(MAP_SHARED)", False),
         ("malloc(8<<20)", False),
+        ("({static unsigned table[1<<27]; table + (1<<27) - 1;})", False),
         ("malloc(4)", True),
     ],
 )

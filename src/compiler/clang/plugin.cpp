@@ -1,5 +1,6 @@
 // A pass plugin for Clang that completes the instrumentation of LLVM's ThreadSanitizer pass.
 
+#include <llvm/ADT/StringExtras.h>
 #include <llvm/Config/llvm-config.h>
 #include <llvm/IR/DebugInfoMetadata.h>
 #include <llvm/IR/InstIterator.h>
@@ -7,6 +8,7 @@
 #include <llvm/Passes/PassBuilder.h>
 #include <llvm/Support/CommandLine.h>
 #include <llvm/Support/FileSystem.h>
+#include <llvm/Support/Path.h>
 #if LLVM_VERSION_MAJOR >= 22
 #include <llvm/Plugins/PassPlugin.h>
 #else
@@ -48,10 +50,25 @@ void append_source_section(llvm::Module& unit) {
   unit.appendModuleInlineAsm(section.format_assembly());
 }
 
+// The wrappers' features.h records __BASE_FILE__, which is "<built-in>" below -include. Hexadecimal
+// digits need no escapes.
+void name_assertion_modes(llvm::Module& unit) {
+  constexpr std::string_view kUnnamedRecord = ".string \"<built-in>\"";
+  const std::string& path = unit.getSourceFileName();
+  const std::string record =
+      ".string \"" + llvm::toHex(path) + "/" + llvm::toHex(llvm::sys::path::filename(path)) + "\"";
+  std::string assembly = unit.getModuleInlineAsm();
+  for (size_t index = 0; (index = assembly.find(kUnnamedRecord, index)) != std::string::npos;) {
+    assembly.replace(index, kUnnamedRecord.size(), record);
+  }
+  unit.setModuleInlineAsm(assembly);
+}
+
 struct InstrumentationPass : llvm::PassInfoMixin<InstrumentationPass> {
   static bool isRequired() { return true; }
 
   static llvm::PreservedAnalyses run(llvm::Module& unit, llvm::ModuleAnalysisManager& /*manager*/) {
+    name_assertion_modes(unit);
     append_source_section(unit);
     heddle::compiler::add_global_red_zones(unit);
     llvm::Constant* marker = llvm::ConstantDataArray::getString(

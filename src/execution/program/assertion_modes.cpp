@@ -42,11 +42,7 @@ void read_assertion_modes(Program& program) {
     program.has_assertions |= std::ranges::count(file.get_imported_names(), "__assert_fail") > 0;
     std::istringstream section(std::string(file.read_section(kAssertionModeSectionName)));
     for (std::string entry; std::getline(section, entry, '\0');) {
-      if (entry.empty()) continue;
-      std::string path = entry.substr(1);
-      // Clang gives this name to every file whose first header of libc comes from -include.
-      if (path == "<built-in>") path.insert(0, std::to_string(modes_by_path.size()) + "/");
-      modes_by_path[path].insert(entry.front());
+      if (!entry.empty()) modes_by_path[entry.substr(1)].insert(entry.front());
     }
   };
   read_binary(program.manifest.executable);

@@ -10,6 +10,8 @@
 namespace heddle {
 namespace {
 
+constexpr ptrdiff_t kMaxListedTextCount = 20;
+
 // Returns the part of the location before the exception's text, or an empty view if it has none.
 std::string_view get_throw_site(const BugGroup& group) {
   const size_t end = group.location.find(": ");
@@ -35,11 +37,16 @@ void merge_exception_groups(std::vector<BugGroup>& groups) {
              std::tie(right.preemption_count, right.prefix);
     });
     BugGroup& merged = merged_groups.emplace_back(std::move(*begin));
+    ptrdiff_t text_count = 0;
     while (++begin != end) {
       merged.schedule_count += begin->schedule_count;
       merged.signature += kSignatureSeparator + begin->signature;
+      if (++text_count > kMaxListedTextCount) continue;
       merged.message += fmt::format("\nwith prefix {}: {}", format_prefix(begin->prefix),
                                     begin->location.substr(get_throw_site(*begin).size()));
+    }
+    if (text_count > kMaxListedTextCount) {
+      merged.message += fmt::format("\nand {} more", text_count - kMaxListedTextCount);
     }
   }
   groups = std::move(merged_groups);

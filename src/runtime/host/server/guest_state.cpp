@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/state.h"
@@ -11,8 +12,38 @@
 #include "runtime/host/machine/native/mapping_addresses.h"
 #include "runtime/host/support/hash.h"
 #include "runtime/host/support/program_objects.h"
+#include "runtime/host/support/system.h"
 
 namespace heddle::runtime {
+namespace {
+
+// Omits the pages that are unmapped, protected or zero. Reading all of a large sparse table would
+// cost more than the schedule, so after the first batch it also omits those that are not resident.
+uint64_t hash_range(AddressRange range, uint64_t hash) {
+  constexpr size_t kBatchPageCount = 4096;
+  std::array<uint8_t, kBatchPageCount> residency{};
+  std::array<uint8_t, kPageSize> bytes{};
+  uint64_t page_index = 0;
+  for (uint64_t page = range.begin & -kPageSize; page < range.end;
+       page += kPageSize, ++page_index) {
+    if (page_index % kBatchPageCount == 0) {
+      const uint64_t batch_bytes = std::min(range.end - page, kBatchPageCount * kPageSize);
+      if (page_index == 0 || call_kernel(SYS_mincore, page, batch_bytes, residency.data()) != 0) {
+        residency.fill(1);
+      }
+    }
+    const uint64_t begin = std::max(page, range.begin);
+    const uint64_t size = std::min(page + kPageSize, range.end) - begin;
+    if ((residency[page_index % kBatchPageCount] & 1) != 0 &&
+        heddle_copy_or_fail(bytes.data(), to_pointer(begin), size) &&
+        std::any_of(bytes.data(), bytes.data() + size, std::identity())) {
+      hash = hash_bytes(bytes.data(), size, hash + page_index);
+    }
+  }
+  return hash;
+}
+
+}  // namespace
 
 // The runtime's static objects are never destroyed. In libc's list of exit handlers, which grows by
 // calloc, their entries would shift the program's heap addresses.
@@ -29,18 +60,9 @@ void remove_process_randomness() {
 }
 
 uint64_t hash_guest_state(const Context& main_context) {
-  // Reading the rest of a large sparse table would cost more than the schedule.
-  constexpr uint64_t kMaxRangeBytes = 16 * kMebibyte;
   uint64_t hash = hash_bytes(&main_context, sizeof main_context);
-  // Omits the pages that are unmapped or protected.
   const auto add_range = [&](uint64_t begin, uint64_t size) {
-    std::array<uint8_t, kPageSize> bytes{};
-    for (const uint64_t end = begin + std::min(size, kMaxRangeBytes); begin < end; begin += size) {
-      size = std::min(end, align_up(begin + 1, kPageSize)) - begin;
-      if (heddle_copy_or_fail(bytes.data(), to_pointer(begin), size)) {
-        hash = hash_bytes(bytes.data(), size, hash);
-      }
-    }
+    hash = hash_range({begin, begin + size}, hash);
   };
   for (const auto& objects : {list_program_objects(), list_standard_library_objects()}) {
     for (const ProgramObject& object : objects) {

@@ -1,5 +1,5 @@
 // A new mapping is zeroed and carries no race with an earlier one at the same address.
-// fallback: a change of .*mappings
+// fallback: a change of memory mappings
 #include <sys/mman.h>
 
 #include "test_threads.h"
