@@ -61,8 +61,13 @@ def test_stale_pointer_after_many_reallocations(client):
             ["data_race"],
             marks=pytest.mark.xfail(reason="the first byte stands for the buffer"),
         ),
+        pytest.param(
+            "setvbuf(stdout, buffer = malloc(256), _IOFBF, 256); free(buffer); putc(0, stdout);",
+            ["use_after_free"],
+            marks=pytest.mark.xfail(reason="the buffer of stdout is not checked"),
+        ),
     ],
-    ids=["write", "close", "flushed", "race"],
+    ids=["write", "close", "flushed", "race", "stdout"],
 )
 def test_supplied_buffer_of_a_stream(client, statements, kinds):
     source = f"""#include <stdio.h>
@@ -76,3 +81,14 @@ def test_supplied_buffer_of_a_stream(client, statements, kinds):
           {statements}
         }}"""
     assert [bug["kind"] for bug in explore_source(client, source).get_program()["bugs"]] == kinds
+
+
+def test_supplied_buffer_of_the_standard_output_gives_no_false_bug(client):
+    source = """#include <cstdio>
+        #include <iostream>
+        int main() {
+          char buffer[BUFSIZ];
+          setbuf(stdout, buffer);
+          std::cout << "text" << std::endl;
+        }"""
+    assert client.explore_program(compile_text(source, "program.cpp")).exit_code == 0

@@ -100,6 +100,8 @@ void check_supplied_buffer(const void* stream) {
   constexpr uint32_t kFlagMask = 0xffff0001;
   constexpr uint32_t kExpectedFlags = 0xfbad0001;
   const auto* file = static_cast<const FILE*>(stream);
+  // The calls on these two are not ordered, and libstdc++ flushes them after main has returned.
+  if (file == stdout || file == stderr) return;
   if (file != nullptr && (file->_flags & kFlagMask) == kExpectedFlags) {
     check_array_read(file->_IO_buf_base);
   }
