@@ -49,7 +49,9 @@ bool has_stack_address(const AssemblyLine& line) {
 }
 
 bool names_thread_local(const AssemblyLine& line) {
-  return contains_any(line.operands, {"fs:"}) && contains_any(line.operands, {"@"});
+  // A variable's offset is negative, and the thread descriptor is at the other offsets.
+  return (contains_any(line.operands, {"fs:"}) && contains_any(line.operands, {"@"})) ||
+         (contains_any(line.operands, {"fs:-"}) && !contains_any(line.operands, {"(", "["}));
 }
 
 // A locked instruction on a stack slot is the usual substitute for mfence.

@@ -89,7 +89,8 @@ def test_race_on_key_handle_or_tile_configuration(client, compiler, call):
     [
         ("program.c", "c11"),
         ("program.cpp", "c++14"),
-        pytest.param("program.cpp", "c++11", marks=pytest.mark.xfail(reason="no generic lambda")),
+        ("program.cpp", "c++11"),
+        pytest.param("program.cpp", "c++98", marks=pytest.mark.xfail(reason="no lambda")),
     ],
 )
 def test_weak_exchange_with_a_comma_in_an_argument(client, file_name, standard):
@@ -119,6 +120,31 @@ def test_race_through_assembly_relative_to_the_thread_pointer(client):
           join_thread(thread);
         }""")
     assert client.explore_program(binary).exit_code == 1
+
+
+@pytest.mark.parametrize(
+    ("address", "operand"),
+    [
+        pytest.param(
+            "mov %%rsp, %0", "(%rsp)", marks=pytest.mark.xfail(reason="a hook uses the stack")
+        ),
+        ("mov %%fs:0, %0; sub $4, %0", "%fs:-4"),
+    ],
+    ids=["stack_pointer", "thread_pointer"],
+)
+def test_race_through_assembly_with_a_numeric_offset(client, address, operand):
+    binary = compile_text(f"""#include "test_threads.h"
+        _Thread_local int value;
+        volatile int* volatile pointer;
+        static void rewrite_value(void) {{ *pointer = *pointer; }}
+        int main(void) {{
+          asm volatile("{address}" : "=r"(pointer));
+          const pthread_t thread = start_thread(rewrite_value);
+          asm volatile("orl $0, {operand}");
+          join_thread(thread);
+        }}""")
+    bugs = client.explore_program(binary).get_program()["bugs"]
+    assert [bug["kind"] for bug in bugs] == ["data_race"]
 
 
 @pytest.mark.parametrize(

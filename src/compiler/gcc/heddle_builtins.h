@@ -16,10 +16,12 @@
 
 /* A comma of template arguments or of a compound literal makes more than six macro arguments. A
    lambda or an initializer then separates them. A declaration here would precede `module;`. */
-#if defined(__cpp_generic_lambdas)
+#if defined(__cpp_lambdas)
+/* In C++11, GCC accepts template parameters of a lambda, but no `auto` parameters. */
 #define __HEDDLE_EXCHANGE_WITH_COMMAS(...)                                                 \
-  ([](auto __object, auto __expected, auto __desired, bool __is_weak, int __order,         \
-      int __failure_order) {                                                               \
+  (__extension__ []<class __Object, class __Expected, class __Desired>(                    \
+                     __Object __object, __Expected __expected, __Desired __desired,        \
+                     bool __is_weak, int __order, int __failure_order) {                   \
     return __HEDDLE_VARIABLE_EXCHANGE(__object, __expected, __desired, __is_weak, __order, \
                                       __failure_order);                                    \
   }(__VA_ARGS__))
