@@ -52,6 +52,26 @@ class ScopeEnds : public VariableMentions {
     return numbers;
   }
 
+  // Returns the variables whose address a local pointer keeps from the end of the scope until the
+  // next iteration. Needs find_late_mentions and find_derived_values.
+  Numbers find_loop_carried_addresses() {
+    Numbers numbers;
+    basic_block head = nullptr;
+    FOR_EACH_BB_FN(head, body_) {
+      for (edge entry : head->preds) {
+        if ((entry->flags & EDGE_DFS_BACK) == 0) continue;
+        for (auto iterator = gsi_start_phis(head); !gsi_end_p(iterator); gsi_next(&iterator)) {
+          tree value = gimple_phi_arg_def(iterator.phi(), entry->dest_idx);
+          if (!POINTER_TYPE_P(TREE_TYPE(value))) continue;
+          for (const unsigned number : list_origins(value)) {
+            if (has_ended(entry->src, number)) numbers.insert(number);
+          }
+        }
+      }
+    }
+    return numbers;
+  }
+
   // Each path from the end of the scope to its next start passes one of these blocks. Returns none
   // if a loop has several entries. Needs find_late_mentions and the dominators.
   std::vector<basic_block> list_start_blocks(unsigned number) {
@@ -114,6 +134,27 @@ void preserve_stored_mentions(function* body, const VariableMentions& mentions) 
   }
 }
 
+void flag_irregular_scope(tree variable) {
+  tree& attributes = DECL_ATTRIBUTES(variable);
+  attributes = tree_cons(get_identifier(kIrregularAttribute), NULL_TREE, attributes);
+}
+
+// `body` must be unoptimized, so that only statements inside the scope name `variable`.
+void insert_starts_at_mentions(function* body, tree variable) {
+  VariableMentions mentions;
+  mentions.add_variable(variable);
+  basic_block block = nullptr;
+  FOR_EACH_BB_FN(block, body) {
+    for (auto iterator = gsi_start_bb(block); !gsi_end_p(iterator); gsi_next(&iterator)) {
+      gimple* statement = gsi_stmt(iterator);
+      if (is_gimple_debug(statement) || gimple_clobber_p(statement)) continue;
+      if (!mentions.list_mentioned_variables(statement).empty()) {
+        insert_placeholder(iterator, kStartFunction, variable);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void flag_irregular_scopes(function* body) {
@@ -121,8 +162,13 @@ void flag_irregular_scopes(function* body) {
   if (ends.get_variables().empty()) return;
   // The source names a variable only inside its scope.
   for (const unsigned number : ends.find_late_mentions([](gimple*) { return true; })) {
-    tree& attributes = DECL_ATTRIBUTES(ends.get_variables()[number - 1]);
-    attributes = tree_cons(get_identifier(kIrregularAttribute), NULL_TREE, attributes);
+    flag_irregular_scope(ends.get_variables()[number - 1]);
+  }
+  if (body->calls_setjmp || body->has_nonlocal_label) return;
+  ends.find_derived_values(body);
+  for (const unsigned number : ends.find_loop_carried_addresses()) {
+    flag_irregular_scope(ends.get_variables()[number - 1]);
+    insert_starts_at_mentions(body, ends.get_variables()[number - 1]);
   }
 }
 

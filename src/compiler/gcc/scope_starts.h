@@ -8,7 +8,8 @@
 namespace heddle::compiler {
 
 // Excludes the variables whose scope can start again within one iteration of a loop, because a goto
-// enters the loop inside that scope. `body` must have just been converted to SSA form.
+// enters the loop inside that scope. Also excludes those whose address outlives an iteration, and
+// gives them an explicit start at each mention. `body` must have just been converted to SSA form.
 void flag_irregular_scopes(function* body);
 
 // Whether `body` has a loop and the end of a scope. No pass may then copy or dissolve a part of a
