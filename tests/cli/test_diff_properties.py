@@ -292,9 +292,9 @@ def test_bug_in_an_unreadable_source(client, tmp_path, second_member, expected_c
     assert classes & {"new", "known"} == {expected_class}
 
 
-def make_edited_pair(source, *edit):
+def make_edited_pair(source, *edit, compiler="gcc"):
     return [
-        {"command": [compile_text(text, flags=["-O0"])], "max_switches": 0}
+        {"command": [compile_text(text, compiler=compiler, flags=["-O0"])], "max_switches": 0}
         for text in (source, source.replace(*edit))
     ]
 
@@ -488,8 +488,11 @@ def test_clang_records_ndebug_under_any_option(client, tmp_path, flags, later_li
     assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
 
 
-@pytest.mark.xfail(reason="only a header of libc records the state of NDEBUG")
-def test_ndebug_after_the_last_header_prevents_a_fix(client, tmp_path):
+@pytest.mark.parametrize(
+    "compiler",
+    ["gcc", pytest.param("clang", marks=pytest.mark.xfail(reason="its plugin sees no macros"))],
+)
+def test_ndebug_after_the_last_header_prevents_a_fix(client, tmp_path, compiler):
     source = """#include <stdlib.h>
         /*definition*/
         int main(void) {
@@ -497,7 +500,7 @@ def test_ndebug_after_the_last_header_prevents_a_fix(client, tmp_path):
           abort();
         #endif
         }"""
-    pair = make_edited_pair(source, "/*definition*/", "#define NDEBUG")
+    pair = make_edited_pair(source, "/*definition*/", "#define NDEBUG", compiler=compiler)
     assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
 
 

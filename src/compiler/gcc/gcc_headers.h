@@ -31,6 +31,7 @@
 #include <attribs.h>
 #include <asan.h>
 #include <target.h>
+#include <cpplib.h>
 #include <diagnostic-core.h>
 #include <file-prefix-map.h>
 #include <output.h>

@@ -10,6 +10,9 @@
 #include "compiler/gcc/red_zones.h"
 #include "compiler/gcc/scope_starts.h"
 
+// Only the C and C++ front ends define this.
+extern cpp_reader* parse_in __attribute__((weak));
+
 namespace {
 
 constexpr pass_data kPassData = {.type = GIMPLE_PASS,
@@ -37,6 +40,26 @@ void write_source_section() {
   for (const char* path : source_paths)
     section.add_file(path, directory, remap_debug_filename(path));
   fputs(section.format_assembly().c_str(), asm_out_file);
+}
+
+bool is_macro_defined(std::string_view name) {
+  return cpp_defined(parse_in, reinterpret_cast<const unsigned char*>(name.data()),
+                     static_cast<int>(name.size())) != 0;
+}
+
+// Adds the last state of NDEBUG to the records of include/features.h, if those have only the other.
+void write_final_assertion_mode() {
+  if (&parse_in == nullptr || parse_in == nullptr) return;
+  const bool is_disabled = is_macro_defined("NDEBUG");
+  if (is_macro_defined("__HEDDLE_RECORDED_ENABLED_ASSERTIONS") != is_disabled ||
+      is_macro_defined("__HEDDLE_RECORDED_DISABLED_ASSERTIONS") == is_disabled) {
+    return;
+  }
+  const std::string entry =
+      std::string(is_disabled ? "-" : "+") + remap_macro_filename(main_input_filename);
+  fputs(".pushsection .heddle_assertion_modes,\"\",@progbits\n.string ", asm_out_file);
+  output_quoted_string(asm_out_file, entry.c_str());
+  fputs("\n.popsection\n", asm_out_file);
 }
 
 class InstrumentationPass final : public gimple_opt_pass {
@@ -130,6 +153,7 @@ void finish_interprocedural_passes(void* /*event_data*/, void* /*user_data*/) {
 void finish_unit(void* /*event_data*/, void* /*user_data*/) {
   heddle::compiler::write_global_red_zones();
   write_source_section();
+  write_final_assertion_mode();
 }
 
 void (*write_target_epilogue)(FILE*) = nullptr;
