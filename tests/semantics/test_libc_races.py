@@ -91,3 +91,19 @@ def test_verdict_of_each_pair_of_calls(client, tmp_path):
     for entry, pair in zip(entries, pairs, strict=True):
         outcomes = {record["outcome"] for record in comparison.check_program(entry["name"])}
         assert "data_race" in outcomes if pair in RACING_CALLS else outcomes == {"pass"}, pair
+
+
+def test_race_on_a_jump_buffer_on_the_stack_of_the_caller(client):
+    binary = compile_text("""#include <setjmp.h>
+        #include "test_threads.h"
+        volatile char* pointer;
+        static void read_buffer(void) { (void)*pointer; }
+        int main(void) {
+          jmp_buf buffer;
+          pointer = (char*)buffer;
+          const pthread_t thread = start_thread(read_buffer);
+          setjmp(buffer);
+          join_thread(thread);
+        }""")
+    bugs = client.explore_program(binary).get_program()["bugs"]
+    assert [bug["kind"] for bug in bugs] == ["data_race"]
