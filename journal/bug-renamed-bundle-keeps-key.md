@@ -10,4 +10,6 @@ the worker on w9 got the key that w1 still had, and nothing was revoked.
 **Fix.** A current certificate in any bundle below `hosts/` is recorded for the host to which that bundle's own cluster file assigns its node.
 A copy of a bundle therefore still revokes nothing, and a certificate that was replaced is not revoked again.
 
-**Test.** `test_init_revokes_a_moved_key_in_a_renamed_bundle_of_an_earlier_release`.
+The fix's tester found that a moved etcd node's certificate is reissued first, and so is never current. While there is no record yet, every certificate is recorded.
+
+**Tests.** `test_init_revokes_a_moved_key_in_a_renamed_bundle_of_an_earlier_release` and `test_init_revokes_the_etcd_key_in_a_renamed_bundle_of_an_earlier_release`.

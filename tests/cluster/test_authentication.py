@@ -269,6 +269,16 @@ def test_init_revokes_a_moved_key_that_an_earlier_release_rotated(tmp_path):
     assert "revoked" not in run_heddle("cluster", "init", tmp_path, exit_codes=(0,)).stderr
 
 
+def test_init_revokes_the_etcd_key_in_a_renamed_bundle_of_an_earlier_release(tmp_path):
+    run_heddle("cluster", "init", tmp_path, "db1", "db2", "db3", "--workers=w1", exit_codes=(0,))
+    shutil.rmtree(tmp_path / "certificates/exported")
+    (tmp_path / "hosts/db1").rename(tmp_path / "hosts/db9")
+    cluster_file = tmp_path / "cluster.toml"
+    cluster_file.write_text(cluster_file.read_text().replace('"db1', '"db9'))
+    assert "etcd-0 on db1" in run_heddle("cluster", "init", tmp_path, exit_codes=(0,)).stderr
+    assert "revoked" not in run_heddle("cluster", "init", tmp_path, exit_codes=(0,)).stderr
+
+
 @pytest.mark.parametrize("bundle_name", ["w2", "w1.old"])
 def test_init_revokes_a_moved_key_in_a_renamed_bundle_of_an_earlier_release(tmp_path, bundle_name):
     run_heddle("cluster", "init", tmp_path, "db1", "--workers=w1", exit_codes=(0,))

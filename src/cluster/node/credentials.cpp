@@ -106,8 +106,10 @@ void record_bundle_keys(const ClusterConfig& config, const std::filesystem::path
     if (!key.host.empty() && (!has_record || key.host == key.assigned_host)) {
       record_export(config, key.host, key.certificate_path);
     }
-    // A renamed bundle still names its former host.
-    if (!key.assigned_host.empty() && is_current_certificate(config, key.certificate_path)) {
+    // A renamed bundle still names its former host. The certificate of a moved etcd node is no
+    // longer current, since issue_missing_certificates has replaced it for the new address.
+    if (!key.assigned_host.empty() &&
+        (!has_record || is_current_certificate(config, key.certificate_path))) {
       record_export(config, key.assigned_host, key.certificate_path);
     }
   }

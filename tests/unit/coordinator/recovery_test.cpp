@@ -324,6 +324,16 @@ TEST(RecoveryTest, ARunEndsAlthoughNoWorkerReachesAllCoordinators) {
   }
 }
 
+// Expected failure. The worker's heartbeats show no fault, so it keeps the run's only slot.
+TEST(RecoveryTest, ARunWithOneSlotEndsAlthoughAWorkersDiskHangs) {
+  SimulatedCluster cluster({.worker_count = 2});
+  cluster.get_node("worker-0").max_blocking_delay_us = 1'000'000'000'000;
+  const std::string run_id = cluster.submit_run({kTinyProgram}, {.max_slots = 1});
+  cluster.simulation.run_for(90'000);
+  const bool is_sealed = cluster.get_status(run_id).run.is_sealed();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_sealed), "is_sealed");
+}
+
 TEST(RecoveryTest, ALeaderWithoutStorageYieldsAlthoughNoWorkerAcceptsWork) {
   for (const bool has_drained_worker : {true, false}) {
     SimulatedCluster cluster({.coordinator_count = 2, .worker_count = 2});
