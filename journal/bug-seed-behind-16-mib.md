@@ -11,4 +11,7 @@ If swapping or the page cache makes the processes differ, all schedules are repl
 
 **Cost.** One pass over the resident memory beyond 16 MiB when an executor starts.
 
-**Test.** The case of `test_seed_of_main_is_a_divergence` with a table of 512 MiB.
+**Open.** `mincore` stops at an unmapped page. The first form of the fix then read all of that 16 MiB batch, at one signal per unmapped page, and its tester's
+program with a hole of 8,000 MiB took 27 s instead of 0.2 s. So the rest of such a batch is omitted again.
+
+**Test.** The case of `test_seed_of_main_is_a_divergence` with a table of 512 MiB. The case behind a hole is an expected failure.

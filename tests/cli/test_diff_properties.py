@@ -292,9 +292,10 @@ def test_bug_in_an_unreadable_source(client, tmp_path, second_member, expected_c
     assert classes & {"new", "known"} == {expected_class}
 
 
-def make_edited_pair(source, *edit, compiler="gcc"):
+def make_edited_pair(source, *edit, compiler="gcc", flags=()):
+    options = {"compiler": compiler, "flags": ["-O0", *flags]}
     return [
-        {"command": [compile_text(text, compiler=compiler, flags=["-O0"])], "max_switches": 0}
+        {"command": [compile_text(text, **options)], "max_switches": 0}
         for text in (source, source.replace(*edit))
     ]
 
@@ -488,11 +489,20 @@ def test_clang_records_ndebug_under_any_option(client, tmp_path, flags, later_li
     assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
 
 
+SEES_NO_MACROS = pytest.mark.xfail(reason="the plugin sees no macros")
+
+
 @pytest.mark.parametrize(
-    "compiler",
-    ["gcc", pytest.param("clang", marks=pytest.mark.xfail(reason="its plugin sees no macros"))],
+    ("compiler", "flags"),
+    [
+        ("gcc", []),
+        # GCC then collects garbage, as it does in a large file.
+        ("gcc", ["--param=ggc-min-heapsize=0", "--param=ggc-min-expand=0"]),
+        pytest.param("gcc", ["-no-integrated-cpp"], marks=SEES_NO_MACROS),
+        pytest.param("clang", [], marks=SEES_NO_MACROS),
+    ],
 )
-def test_ndebug_after_the_last_header_prevents_a_fix(client, tmp_path, compiler):
+def test_ndebug_after_the_last_header_prevents_a_fix(client, tmp_path, compiler, flags):
     source = """#include <stdlib.h>
         /*definition*/
         int main(void) {
@@ -500,7 +510,9 @@ def test_ndebug_after_the_last_header_prevents_a_fix(client, tmp_path, compiler)
           abort();
         #endif
         }"""
-    pair = make_edited_pair(source, "/*definition*/", "#define NDEBUG", compiler=compiler)
+    pair = make_edited_pair(
+        source, "/*definition*/", "#define NDEBUG", compiler=compiler, flags=flags
+    )
     assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
 
 

@@ -279,6 +279,16 @@ def test_init_revokes_the_etcd_key_in_a_renamed_bundle_of_an_earlier_release(tmp
     assert "revoked" not in run_heddle("cluster", "init", tmp_path, exit_codes=(0,)).stderr
 
 
+def test_init_names_a_damaged_certificate_that_it_cannot_revoke(tmp_path):
+    run_heddle("cluster", "init", tmp_path, "db1", "--workers=w1", exit_codes=(0,))
+    damaged_path = tmp_path / "certificates/exported/w0/0/worker-0.pem"
+    damaged_path.parent.mkdir(parents=True)
+    damaged_path.touch()
+    assert str(damaged_path) in run_heddle("cluster", "init", tmp_path, exit_codes=(2,)).stderr
+    damaged_path.unlink()
+    run_heddle("cluster", "init", tmp_path, exit_codes=(0,))
+
+
 @pytest.mark.parametrize("bundle_name", ["w2", "w1.old"])
 def test_init_revokes_a_moved_key_in_a_renamed_bundle_of_an_earlier_release(tmp_path, bundle_name):
     run_heddle("cluster", "init", tmp_path, "db1", "--workers=w1", exit_codes=(0,))

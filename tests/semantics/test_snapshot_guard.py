@@ -21,11 +21,18 @@ SOURCE = """#include <sys/mman.h>
     static void* map_page(int flags) {
       return mmap(NULL, 4096, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS, -1, 0);
     }
+    static void* map_behind_hole(void) {
+      const int flags = MAP_PRIVATE | MAP_ANONYMOUS;
+      char* pages = mmap(NULL, 20 << 20, PROT_READ | PROT_WRITE, flags, -1, 0);
+      munmap(pages + (18 << 20), 1 << 20);
+      return pages + (19 << 20);
+    }
     int main(void) {
       seed = ADDRESS;
       *seed = read_entropy();
       RUN_THREADS(advance_phase, check_phase);
     }"""
+STOPS_AT_HOLE = pytest.mark.xfail(reason="mincore stops at an unmapped page")
 
 
 @pytest.mark.parametrize(
@@ -37,6 +44,7 @@ SOURCE = """#include <sys/mman.h>
         ("map_page(MAP_SHARED)", False),
         ("malloc(8<<20)", False),
         ("({static unsigned table[1<<27]; table + (1<<27) - 1;})", False),
+        pytest.param("map_behind_hole()", False, marks=STOPS_AT_HOLE),
         ("malloc(4)", True),
     ],
 )

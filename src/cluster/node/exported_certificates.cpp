@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "base/file.h"
 #include "base/hash.h"
 #include "cluster/node/credentials.h"
@@ -47,8 +48,12 @@ std::set<std::string> revoke_stale_exports(const ClusterConfig& config) {
     if (path.extension() != ".pem" || !std::filesystem::is_regular_file(path) ||
         is_node_on_host(config, path.stem(), host))
       continue;
-    get_cluster_authority(config).revoke_certificate(path);
-    get_etcd_authority(config).revoke_certificate(path);
+    try {
+      get_cluster_authority(config).revoke_certificate(path);
+      get_etcd_authority(config).revoke_certificate(path);
+    } catch (const Error& error) {
+      throw Error(error.get_code(), "cannot revoke " + path.string() + ": " + error.what());
+    }
     std::filesystem::remove_all(path.parent_path());
     descriptions.insert(path.stem().string() + " on " + host);
   }

@@ -49,7 +49,8 @@ bool is_macro_defined(std::string_view name) {
 
 // Adds the last state of NDEBUG to the records of include/features.h, if those have only the other.
 void write_final_assertion_mode() {
-  if (&parse_in == nullptr || parse_in == nullptr) return;
+  static bool has_run = false;
+  if (&parse_in == nullptr || parse_in == nullptr || std::exchange(has_run, true)) return;
   const bool is_disabled = is_macro_defined("NDEBUG");
   if (is_macro_defined("__HEDDLE_RECORDED_ENABLED_ASSERTIONS") != is_disabled ||
       is_macro_defined("__HEDDLE_RECORDED_DISABLED_ASSERTIONS") == is_disabled) {
@@ -156,6 +157,11 @@ void finish_unit(void* /*event_data*/, void* /*user_data*/) {
   write_final_assertion_mode();
 }
 
+// After parsing, GCC's garbage collector removes the identifiers of macros.
+void start_garbage_collection(void* /*event_data*/, void* /*user_data*/) {
+  if (symtab->state != PARSING) write_final_assertion_mode();
+}
+
 void (*write_target_epilogue)(FILE*) = nullptr;
 
 // The marker follows the function's last instruction, so it never runs.
@@ -207,6 +213,7 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
     register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
   }
   register_callback(plugin_info->base_name, PLUGIN_OVERRIDE_GATE, override_gate, nullptr);
+  register_callback(plugin_info->base_name, PLUGIN_GGC_START, start_garbage_collection, nullptr);
   register_callback(plugin_info->base_name, PLUGIN_FINISH_UNIT, finish_unit, nullptr);
   register_callback(plugin_info->base_name, PLUGIN_ALL_IPA_PASSES_END,
                     finish_interprocedural_passes, nullptr);

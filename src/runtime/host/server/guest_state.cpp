@@ -28,9 +28,9 @@ uint64_t hash_range(AddressRange range, uint64_t hash) {
        page += kPageSize, ++page_index) {
     if (page_index % kBatchPageCount == 0) {
       const uint64_t batch_bytes = std::min(range.end - page, kBatchPageCount * kPageSize);
-      if (page_index == 0 || call_kernel(SYS_mincore, page, batch_bytes, residency.data()) != 0) {
-        residency.fill(1);
-      }
+      // mincore stops at an unmapped page, so the rest of that batch is omitted too.
+      residency.fill(page_index == 0 ? 1 : 0);
+      if (page_index != 0) call_kernel(SYS_mincore, page, batch_bytes, residency.data());
     }
     const uint64_t begin = std::max(page, range.begin);
     const uint64_t size = std::min(page + kPageSize, range.end) - begin;
