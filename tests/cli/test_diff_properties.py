@@ -516,6 +516,18 @@ def test_ndebug_after_the_last_header_prevents_a_fix(client, tmp_path, compiler,
     assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
 
 
+@pytest.mark.xfail(reason="only a header of libc starts the record of NDEBUG")
+def test_ndebug_without_a_libc_header_prevents_a_fix(client, tmp_path):
+    source = """/*definition*/
+        int main(void) {
+        #ifndef NDEBUG
+          __builtin_abort();
+        #endif
+        }"""
+    pair = make_edited_pair(source, "/*definition*/", "#define NDEBUG")
+    assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
+
+
 NEEDS_FILE_SCOPE = pytest.mark.xfail(reason="the record of NDEBUG is an asm declaration")
 
 
