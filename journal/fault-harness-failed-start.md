@@ -6,3 +6,5 @@ which systemd starts it again. It cannot serve without the mark, so the harness'
 
 The harness now accepts an exit only if the code is 4, the node's disk has no power, and the process has logged an I/O error but not "node started". Any other exit still fails
 the run, also one on a full disk. An independent tester read the change, and asked for the check of the error and for a check just before each disk fails. The seed, the faults, their timing and the workload are unchanged.
+
+The same command then passed on commits f264df3 and d87c889.
