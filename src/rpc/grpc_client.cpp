@@ -1,19 +1,24 @@
 #include "rpc/grpc_client.h"
 
+#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/security/credentials.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <mutex>
 #include <set>
 #include <thread>
 
+#include "base/address.h"
 #include "rpc/grpc_support.h"
 
 namespace heddle {
 namespace {
+
+constexpr int64_t kChannelReplacementIntervalMs = 1'000;
 
 grpc::ChannelArguments make_channel_arguments(const std::string& node_name,
                                               const std::string& address,
@@ -40,12 +45,66 @@ grpc::ChannelArguments make_channel_arguments(const std::string& node_name,
   return arguments;
 }
 
+// Runs once per connection, after the check of the authority's signature and before any request.
+class NodeCertificateVerifier final : public grpc::experimental::ExternalCertificateVerifier {
+ public:
+  explicit NodeCertificateVerifier(RevocationList revoked_certificates)
+      : revoked_certificates_(std::move(revoked_certificates)) {}
+
+  bool Verify(grpc::experimental::TlsCustomVerificationCheckRequest* request,
+              std::function<void(grpc::Status)> /*callback*/, grpc::Status* status) override {
+    const std::string node_name(request->target_name().data(), request->target_name().size());
+    const grpc::string_ref certificate = request->peer_cert();
+    if (std::ranges::count(request->dns_names(), request->target_name()) == 0) {
+      *status = {grpc::UNAUTHENTICATED, "the server's certificate does not name " + node_name};
+    } else if (revoked_certificates_.is_revoked({certificate.data(), certificate.size()})) {
+      *status = {grpc::UNAUTHENTICATED, "the certificate of " + node_name +
+                                            " is revoked; restart it with the current bundle"};
+    }
+    return true;
+  }
+
+  void Cancel(grpc::experimental::TlsCustomVerificationCheckRequest* /*request*/) override {}
+
+ private:
+  RevocationList revoked_certificates_;
+};
+
 std::shared_ptr<grpc::ChannelCredentials> make_channel_credentials(
     const std::optional<TlsIdentity>& identity) {
   if (!identity) return grpc::InsecureChannelCredentials();
-  return grpc::SslCredentials(
-      {identity->authority_certificate, identity->private_key, identity->certificate});
+  grpc::experimental::TlsChannelCredentialsOptions options;
+  std::vector<grpc::experimental::IdentityKeyCertPair> key_pairs;
+  if (!identity->private_key.empty()) {
+    key_pairs.push_back({identity->private_key, identity->certificate});
+    options.watch_identity_key_cert_pairs();
+  }
+  options.set_certificate_provider(
+      std::make_shared<grpc::experimental::StaticDataCertificateProvider>(
+          identity->authority_certificate, key_pairs));
+  options.watch_root_certs();
+  options.set_certificate_verifier(
+      grpc::experimental::ExternalCertificateVerifier::Create<NodeCertificateVerifier>(
+          identity->revoked_certificates));
+  options.set_check_call_host(false);
+  return grpc::experimental::TlsCredentials(options);
 }
+
+bool needs_name_resolution(const std::string& address) {
+  if (address.starts_with("unix:") || address.starts_with('[')) return false;
+  const std::optional<NetworkAddress> parsed = parse_network_address(address);
+  in_addr number{};
+  return !parsed || inet_pton(AF_INET, parsed->host.c_str(), &number) != 1;
+}
+
+// After a failed lookup, the resolver of a channel waits for up to 120 s, which no argument
+// changes. So while a channel fails, new ones try to connect beside it, and the first that does
+// replaces it. Calls keep failing at once meanwhile.
+struct NodeChannel {
+  std::shared_ptr<grpc::Channel> current;
+  std::shared_ptr<grpc::Channel> replacement;
+  int64_t next_replacement_time_ms = 0;
+};
 
 struct UnaryCall {
   grpc::ClientContext context;
@@ -59,14 +118,34 @@ struct UnaryCall {
 struct GrpcClient::State : std::enable_shared_from_this<State> {
   explicit State(EventLoop& loop) : loop(loop) {}
 
+  std::shared_ptr<grpc::Channel> create_channel(const std::string& node_name) const {
+    const std::string& address = addresses.at(node_name);
+    return grpc::CreateCustomChannel(
+        address, credentials,
+        make_channel_arguments(node_name, address, keeps_idle_connections_alive));
+  }
+
   const std::shared_ptr<grpc::Channel>& get_channel(const std::string& node_name) {
-    std::shared_ptr<grpc::Channel>& channel = channels[node_name];
-    if (!channel) {
-      channel = grpc::CreateCustomChannel(
-          addresses.at(node_name), credentials,
-          make_channel_arguments(node_name, addresses.at(node_name), keeps_idle_connections_alive));
+    NodeChannel& channel = channels[node_name];
+    if (!channel.current) channel.current = create_channel(node_name);
+    if (needs_name_resolution(addresses.at(node_name))) replace_failing_channel(node_name, channel);
+    return channel.current;
+  }
+
+  void replace_failing_channel(const std::string& node_name, NodeChannel& channel) const {
+    const grpc_connectivity_state state = channel.current->GetState(/*try_to_connect=*/false);
+    if (state == GRPC_CHANNEL_READY) channel.replacement.reset();
+    if (state != GRPC_CHANNEL_TRANSIENT_FAILURE) return;
+    if (channel.replacement) {
+      const grpc_connectivity_state replacement_state =
+          channel.replacement->GetState(/*try_to_connect=*/true);
+      if (replacement_state == GRPC_CHANNEL_READY) channel.current = std::move(channel.replacement);
+      if (replacement_state != GRPC_CHANNEL_TRANSIENT_FAILURE) return;
     }
-    return channel;
+    if (loop.get_monotonic_time_ms() < channel.next_replacement_time_ms) return;
+    channel.next_replacement_time_ms = loop.get_monotonic_time_ms() + kChannelReplacementIntervalMs;
+    channel.replacement = create_channel(node_name);
+    channel.replacement->GetState(/*try_to_connect=*/true);
   }
 
   void begin_call(grpc::ClientContext& context) {
@@ -95,10 +174,6 @@ struct GrpcClient::State : std::enable_shared_from_this<State> {
   }
 
   Result<std::string> take_result(const std::string& node_name, UnaryCall& call) const {
-    if (is_peer_revoked(call.context, revoked_certificates)) {
-      return Error(ErrorCode::kUnavailable, "the certificate of " + node_name +
-                                                " is revoked; restart it with the current bundle");
-    }
     if (call.status.ok()) return drain_byte_buffer(call.response);
     for (const auto& [error_code, status_code] : kStatusCodes) {
       if (call.status.error_code() == status_code) {
@@ -113,11 +188,10 @@ struct GrpcClient::State : std::enable_shared_from_this<State> {
   EventLoop& loop;
   NodeAddresses addresses;
   Headers headers;
-  std::string revoked_certificates;
   bool keeps_idle_connections_alive = false;  // etcd closes a connection that pings while idle.
   std::shared_ptr<grpc::ChannelCredentials> credentials;
   grpc::CompletionQueue queue;
-  std::map<std::string, std::shared_ptr<grpc::Channel>> channels;
+  std::map<std::string, NodeChannel> channels;
   std::thread polling_thread;
 
   std::mutex mutex;
@@ -132,7 +206,6 @@ GrpcClient::GrpcClient(EventLoop& loop, NodeAddresses addresses,
   state_->addresses = std::move(addresses);
   state_->headers = std::move(headers);
   state_->credentials = make_channel_credentials(identity);
-  if (identity) state_->revoked_certificates = identity->revoked_certificates;
   state_->polling_thread = std::thread(poll_completions, std::ref(state_->queue));
 }
 

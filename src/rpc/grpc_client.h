@@ -15,8 +15,9 @@ namespace heddle {
 // The address ("host:port" or "unix:path") of each node, by name.
 using NodeAddresses = std::map<std::string, std::string>;
 
-// Connects on first use and reconnects within about a second. Calls to a node that refuses
-// connections fail at once. Use it on the loop only; destruction drops the pending callbacks.
+// Connects on first use and reconnects within about a second, also after failed name lookups. Calls
+// to a node that refuses connections fail at once. Use it on the loop only; destruction drops the
+// pending callbacks.
 class GrpcClient {
  public:
   using Headers = std::map<std::string, std::string>;

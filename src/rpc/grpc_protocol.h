@@ -3,6 +3,8 @@
 
 #include <string>
 
+#include "rpc/revocation_list.h"
+
 namespace heddle {
 
 // Sent with every call. A server refuses any other version, so increase it with each change that
@@ -18,7 +20,7 @@ struct TlsIdentity {
   std::string authority_certificate;
   std::string certificate;
   std::string private_key;
-  std::string revoked_certificates;  // Concatenated. A peer with one of them is refused.
+  RevocationList revoked_certificates;  // A peer with one of them is refused.
 };
 
 }  // namespace heddle

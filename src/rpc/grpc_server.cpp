@@ -10,15 +10,19 @@
 #include <atomic>
 #include <mutex>
 #include <thread>
+#include <unordered_set>
 
 #include "base/metrics.h"
 #include "rpc/grpc_support.h"
+#include "rpc/socket_listener.h"
 
 namespace heddle {
 namespace {
 
 // gRPC limits trailers to 8 KiB, and percent-encodes the message in them.
 constexpr size_t kMaxErrorMessageBytes = 2'000;
+// Until its handshake ends, a peer without a certificate holds a descriptor. Callers wait 8 s.
+constexpr int kHandshakeTimeoutMs = 20'000;
 
 struct PendingLoad {
   std::atomic<size_t> call_count = 0;
@@ -111,6 +115,20 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
                         make_step_tag(&State::read_request, call));
   }
 
+  // A refusal in the handshake could not tell the caller its cause, so the first call with each
+  // certificate is checked instead.
+  bool is_caller_revoked(const grpc::ServerContext& context) {
+    if (revoked_certificates.get_serial_numbers().empty()) return false;
+    const auto values =
+        context.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+    if (values.empty()) return true;
+    std::string certificate(values[0].data(), values[0].size());
+    if (accepted_certificates.contains(certificate)) return false;
+    if (revoked_certificates.is_revoked(certificate)) return true;
+    accepted_certificates.insert(std::move(certificate));
+    return false;
+  }
+
   void read_request(const Call& call) {
     accept_call();
     call->start_time_ms = loop.get_monotonic_time_ms();
@@ -121,7 +139,7 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
                                                 "version {}; install the same Heddle on both",
                                                 version, kRpcProtocolVersion)));
     }
-    if (is_peer_revoked(call->context, revoked_certificates)) {
+    if (is_caller_revoked(call->context)) {
       return send_error(call, Error(ErrorCode::kPermissionDenied,
                                     "the caller's certificate is revoked; use the current bundle"));
     }
@@ -178,12 +196,14 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
   EventLoop& loop;
   const HandlerTable& handlers;
   bool uses_tls = false;
-  std::string revoked_certificates;
-  int port = 0;
+  RevocationList revoked_certificates;
+  std::unordered_set<std::string> accepted_certificates;
   PendingLoad load;
   grpc::AsyncGenericService service;
   std::unique_ptr<grpc::ServerCompletionQueue> queue;
   std::unique_ptr<grpc::Server> server;
+  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor;
+  std::optional<SocketListener> listener;
   std::thread polling_thread;
 
   std::mutex mutex;
@@ -204,13 +224,17 @@ GrpcServer::GrpcServer(EventLoop& loop, const HandlerTable& handlers,
   configure_grpc();
   state_->uses_tls = identity.has_value();
   if (identity) state_->revoked_certificates = identity->revoked_certificates;
+  state_->listener.emplace(listen_address);
   grpc::ServerBuilder builder;
-  builder.AddListeningPort(listen_address, make_server_credentials(identity), &state_->port);
+  state_->acceptor = builder.experimental().AddExternalConnectionAcceptor(
+      grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
+      make_server_credentials(identity));
   builder.RegisterAsyncGenericService(&state_->service);
   builder.SetMaxReceiveMessageSize(kMaxMessageBytes);
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  if (identity)
+    builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS,
                              listen_address.starts_with("unix:") ? INT32_MAX : 60'000);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
@@ -218,15 +242,22 @@ GrpcServer::GrpcServer(EventLoop& loop, const HandlerTable& handlers,
   state_->queue = builder.AddCompletionQueue();
   state_->server = builder.BuildAndStart();
   if (!state_->server) {
-    throw Error(ErrorCode::kUnavailable,
-                "cannot listen on " + listen_address +
-                    "; check that the address belongs to this host and that the port is free");
+    throw Error(ErrorCode::kInvalidInput,
+                "cannot serve " + listen_address + "; check the node's certificate and key");
   }
   state_->accept_call();
   state_->polling_thread = std::thread(poll_completions, std::ref(*state_->queue));
+  state_->listener->start_accepting(
+      [state = state_.get()](int listener_descriptor, int descriptor) {
+        grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
+        parameters.listener_fd = listener_descriptor;
+        parameters.fd = descriptor;
+        state->acceptor->HandleNewConnection(&parameters);
+      });
 }
 
 GrpcServer::~GrpcServer() {
+  state_->listener.reset();
   {
     const std::lock_guard lock(state_->mutex);
     state_->is_stopping = true;
@@ -237,6 +268,6 @@ GrpcServer::~GrpcServer() {
   state_->polling_thread.join();
 }
 
-int GrpcServer::get_port() const { return state_->port; }
+int GrpcServer::get_port() const { return state_->listener->get_port(); }
 
 }  // namespace heddle

@@ -2,10 +2,8 @@
 #pragma once
 
 #include <absl/synchronization/mutex.h>
-#include <grpc/grpc_security_constants.h>
 #include <grpc/support/log.h>
 #include <grpcpp/completion_queue.h>
-#include <grpcpp/security/auth_context.h>
 #include <grpcpp/support/byte_buffer.h>
 #include <grpcpp/support/status.h>
 
@@ -65,16 +63,6 @@ inline std::string drain_byte_buffer(grpc::ByteBuffer& buffer) {
   }
   buffer.Clear();
   return bytes;
-}
-
-// `context` is the client's or the server's context of a call.
-bool is_peer_revoked(const auto& context, std::string_view revoked_certificates) {
-  if (revoked_certificates.empty()) return false;
-  const std::shared_ptr<const grpc::AuthContext> peer = context.auth_context();
-  if (!peer) return false;
-  const auto values = peer->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
-  return !values.empty() &&
-         revoked_certificates.find(values[0].data(), 0, values[0].size()) != std::string_view::npos;
 }
 
 // The gRPC status of each ErrorCode. Every other status is read as kUnavailable.

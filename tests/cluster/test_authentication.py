@@ -228,6 +228,8 @@ def test_the_former_keys_of_moved_nodes_are_refused(cluster, tmp_path):
         cluster.cluster_file.write_text(text.replace("[[node]]", f'[[node]]\nhost = "{host}"'))
         run_heddle("cluster", "init", cluster.directory, exit_codes=(0,))
         shutil.copytree(cluster.directory / "hosts" / host, tmp_path / host)
+    for path in (cluster.directory / "certificates").rglob("revoked.pem"):
+        path.write_bytes(path.read_bytes().replace(b"\n", b"\r\n"))
     cluster.start_nodes()
 
     for node, key in list_ports(cluster):
@@ -300,3 +302,24 @@ def test_init_revokes_a_moved_key_in_a_renamed_bundle_of_an_earlier_release(tmp_
     assert "worker-0 on w1" in run_heddle("cluster", "init", tmp_path, exit_codes=(0,)).stderr
     assert (tmp_path / "hosts/w2/certificates/worker-0.key").read_text() != old_key
     assert "revoked" not in run_heddle("cluster", "init", tmp_path, exit_codes=(0,)).stderr
+
+
+def test_init_extends_a_converted_revocation_list_and_refuses_a_damaged_one(tmp_path):
+    def move_worker(host, new_host):
+        cluster_file = tmp_path / "cluster.toml"
+        cluster_file.write_text(cluster_file.read_text().replace(f'"{host}', f'"{new_host}'))
+        return run_heddle("cluster", "init", tmp_path)
+
+    run_heddle("cluster", "init", tmp_path, "db1", "--workers=w1", exit_codes=(0,))
+    assert move_worker("w1", "w2").returncode == 0
+    for path in (tmp_path / "certificates").rglob("*.pem"):
+        path.write_bytes(path.read_bytes().replace(b"\n", b"\r\n").rstrip())
+    old_key = (tmp_path / "hosts/w2/certificates/worker-0.key").read_text()
+    assert move_worker("w2", "w3").returncode == 0
+    assert (tmp_path / "hosts/w3/certificates/worker-0.key").read_text() != old_key
+
+    list_path = tmp_path / "certificates/revoked.pem"
+    list_path.write_bytes(list_path.read_bytes()[:-100])
+    assert str(list_path) in move_worker("w3", "w4").stderr
+    result = run_heddle("list", "--cluster", tmp_path / "cluster.toml", exit_codes=(2,))
+    assert str(list_path) in result.stderr

@@ -2,6 +2,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 
 import pytest
 
@@ -56,3 +57,24 @@ def test_members_without_data_never_reuse_an_id(tmp_path, member_count):
         last_ids = {value for name in names for value in read_etcd_ids(cluster, name)}
         assert len(last_ids) == member_count + 1
         assert last_ids.isdisjoint({*first_ids, *second_ids})
+
+
+@pytest.mark.parametrize("keeps_data", [False, True])
+def test_a_moved_member_replaces_its_former_address(tmp_path, keeps_data):
+    options = ("--etcd=3", "--storage=1", "--coordinators=1", "--workers=0")
+    with start_cluster(tmp_path, *options) as cluster:
+        node = cluster.list_nodes()[0]
+        assert node["name"] == "etcd-0"
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            new_address = f"127.0.0.1:{listener.getsockname()[1]}"
+        cluster.signal_node("etcd-0")
+        if not keeps_data:
+            shutil.rmtree((tmp_path / "etcd-0/data").rename(tmp_path / "removed"))
+        text = cluster.cluster_file.read_text()
+        cluster.cluster_file.write_text(text.replace(node["peer_address"], new_address))
+
+        cluster.start_nodes()  # The other members keep running with the former cluster file.
+        wait_until(lambda: new_address in (tmp_path / "etcd-1/log").read_text())
+        # With a fourth member, the remaining two would have no quorum.
+        cluster.signal_node("etcd-2")
+        wait_until(lambda: list(cluster.get_health().values()).count("healthy") == 4)

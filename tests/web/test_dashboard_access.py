@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import shutil
 import ssl
 import subprocess
 from urllib.parse import urlsplit
@@ -74,3 +75,7 @@ def test_tls_requires_a_certificate_with_the_client_role(cluster, start_dashboar
     status, body = request_nodes("client")
     assert status == 200
     assert [worker["name"] for worker in json.loads(body)["workers"]] == ["worker-0"]
+
+    shutil.copy(other_key.with_suffix(".crt"), other_key.with_name("revoked.pem"))
+    url = urlsplit(start_dashboard(*command, "--tls-certificate", certificate, "--tls-key", key))
+    assert request_nodes("client")[0] == 403

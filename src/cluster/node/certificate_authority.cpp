@@ -1,5 +1,6 @@
 #include "cluster/node/certificate_authority.h"
 
+#include <fmt/core.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -123,21 +124,23 @@ bool is_issued_by(const std::string& certificate_path, const std::string& author
          1;
 }
 
-// Returns the DER form. `certificates` are concatenated, in PEM form.
-std::string encode_revocation_list(const std::string& certificates,
+// Returns the DER form.
+std::string encode_revocation_list(const RevocationList& revoked_certificates,
                                    const std::string& authority_path,
                                    const std::string& authority_key_path) {
   const auto list = take_ownership(X509_CRL_new(), X509_CRL_free);
   const auto now = take_ownership(X509_gmtime_adj(nullptr, 0), ASN1_TIME_free);
-  const auto input = take_ownership(BIO_new_mem_buf(certificates.c_str(), -1), BIO_free_all);
-  while (!BIO_eof(input.get())) {
-    const auto certificate =
-        take_ownership(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
+  for (const std::string& octets : revoked_certificates.get_serial_numbers()) {
+    const auto number =
+        take_ownership(BN_bin2bn(reinterpret_cast<const unsigned char*>(octets.data()),
+                                 static_cast<int>(octets.size()), nullptr),
+                       BN_free);
+    const auto serial_number =
+        take_ownership(BN_to_ASN1_INTEGER(number.get(), nullptr), ASN1_INTEGER_free);
     auto entry = take_ownership(X509_REVOKED_new(), X509_REVOKED_free);
-    check_openssl(
-        X509_REVOKED_set_serialNumber(entry.get(), X509_get_serialNumber(certificate.get())) &&
-        X509_REVOKED_set_revocationDate(entry.get(), now.get()) &&
-        X509_CRL_add0_revoked(list.get(), entry.release()));
+    check_openssl(X509_REVOKED_set_serialNumber(entry.get(), serial_number.get()) &&
+                  X509_REVOKED_set_revocationDate(entry.get(), now.get()) &&
+                  X509_CRL_add0_revoked(list.get(), entry.release()));
   }
   const auto authority = read_pem(authority_path, PEM_read_bio_X509, X509_free);
   const auto key = read_pem(authority_key_path, PEM_read_bio_PrivateKey, EVP_PKEY_free);
@@ -148,11 +151,11 @@ std::string encode_revocation_list(const std::string& certificates,
   return encode_object([&](BIO* output) { return i2d_X509_CRL_bio(output, list.get()); });
 }
 
-}  // namespace
-
 std::string format_certificate(const X509* certificate) {
   return encode_object([&](BIO* output) { return PEM_write_bio_X509(output, certificate); });
 }
+
+}  // namespace
 
 std::string CertificateAuthority::get_certificate_path(const std::string& name) const {
   return directory_ / (name + ".crt");
@@ -195,18 +198,46 @@ std::string CertificateAuthority::read_revoked_certificates() const {
   return std::filesystem::exists(get_revoked_path()) ? read_file(get_revoked_path()) : "";
 }
 
-void CertificateAuthority::revoke_certificate(const std::filesystem::path& path) const {
-  const std::string key_path = get_key_path(kAuthorityName);
-  if (!std::filesystem::exists(path) || !is_issued_by(path, key_path)) return;
-  const std::string certificate = read_file(path);
-  const std::string revoked = read_revoked_certificates() + certificate;
-  write_file_durably(get_revoked_path(), revoked);
-  write_file_durably(get_revocation_list_path(),
-                     encode_revocation_list(revoked, get_authority_path(), key_path));
+RevocationList CertificateAuthority::load_revocation_list() const try {
+  return RevocationList(read_revoked_certificates());
+} catch (const Error& error) {
+  throw Error(ErrorCode::kInvalidInput,
+              fmt::format("cannot load the revoked certificates in {}: {}; restore the file from "
+                          "another bundle of this cluster",
+                          get_revoked_path(), error.what()));
+}
+
+bool CertificateAuthority::is_current_certificate(const std::filesystem::path& path) const {
   const std::string current_path = get_certificate_path(path.stem());
-  if (std::filesystem::exists(current_path) && read_file(current_path) == certificate) {
-    std::filesystem::remove(current_path);
+  return std::filesystem::exists(current_path) &&
+         read_serial_number(read_file(current_path)) == read_serial_number(read_file(path));
+}
+
+void CertificateAuthority::revoke_certificates(
+    const std::vector<std::filesystem::path>& paths) const {
+  const std::string key_path = get_key_path(kAuthorityName);
+  const auto key = read_pem(key_path, PEM_read_bio_PrivateKey, EVP_PKEY_free);
+  std::string new_text;
+  std::vector<std::string> current_paths;
+  for (const std::filesystem::path& path : paths) {
+    try {
+      const auto certificate = read_pem(path, PEM_read_bio_X509, X509_free);
+      if (X509_verify(certificate.get(), key.get()) != 1) continue;
+      new_text += format_certificate(certificate.get());
+      if (is_current_certificate(path)) current_paths.push_back(get_certificate_path(path.stem()));
+    } catch (const Error& error) {
+      throw Error(error.get_code(), "cannot revoke " + path.string() + ": " + error.what());
+    }
   }
+  if (new_text.empty()) return;
+  load_revocation_list();
+  std::string text = read_revoked_certificates();
+  if (!text.empty() && !text.ends_with('\n')) text += '\n';
+  text += new_text;
+  write_file_durably(get_revoked_path(), text);
+  write_file_durably(get_revocation_list_path(),
+                     encode_revocation_list(RevocationList(text), get_authority_path(), key_path));
+  for (const std::string& path : current_paths) std::filesystem::remove(path);
 }
 
 // ca.key stays until it is replaced, so that an interrupted rotation can be repeated.
@@ -227,9 +258,15 @@ void CertificateAuthority::discard_certificates() const {
 }
 
 TlsIdentity CertificateAuthority::load_identity(const std::string& name) const {
+  TlsIdentity identity = read_key_files(name);
+  identity.revoked_certificates = load_revocation_list();
+  return identity;
+}
+
+TlsIdentity CertificateAuthority::read_key_files(const std::string& name) const {
   try {
     return {read_file(get_authority_path()), read_file(get_certificate_path(name)),
-            read_file(get_key_path(name)), read_revoked_certificates()};
+            read_file(get_key_path(name))};
   } catch (const Error& error) {
     throw Error(ErrorCode::kPermissionDenied,
                 std::string(error.what()) + "; the cluster requires the certificate of " + name +
@@ -237,15 +274,19 @@ TlsIdentity CertificateAuthority::load_identity(const std::string& name) const {
   }
 }
 
-void CertificateAuthority::export_identity(const std::string& name,
-                                           const CertificateAuthority& destination) const {
-  const TlsIdentity identity = load_identity(name);
+void CertificateAuthority::export_identities(const std::vector<std::string>& names,
+                                             const CertificateAuthority& destination) const {
+  if (names.empty()) return;
   std::filesystem::create_directories(destination.directory_);
-  write_file_atomically(destination.get_authority_path(), identity.authority_certificate);
-  write_file_atomically(destination.get_certificate_path(name), identity.certificate);
-  write_file_atomically(destination.get_key_path(name), identity.private_key, 0600);
-  if (identity.revoked_certificates.empty()) return;
-  write_file_atomically(destination.get_revoked_path(), identity.revoked_certificates);
+  write_file_atomically(destination.get_authority_path(), read_file(get_authority_path()));
+  for (const std::string& name : names) {
+    const TlsIdentity identity = read_key_files(name);
+    write_file_atomically(destination.get_certificate_path(name), identity.certificate);
+    write_file_atomically(destination.get_key_path(name), identity.private_key, 0600);
+  }
+  const std::string revoked_text = read_revoked_certificates();
+  if (revoked_text.empty()) return;
+  write_file_atomically(destination.get_revoked_path(), revoked_text);
   write_file_atomically(destination.get_revocation_list_path(),
                         read_file(get_revocation_list_path()));
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <openssl/types.h>
-
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -9,9 +7,6 @@
 #include "rpc/grpc_protocol.h"
 
 namespace heddle {
-
-// Returns the PEM form.
-std::string format_certificate(const X509* certificate);
 
 // A directory with an authority's ca.crt and ca.key, and NAME.crt and NAME.key of each holder.
 // Only issuing needs ca.key.
@@ -30,14 +25,20 @@ class CertificateAuthority {
   // issue_certificate creates a new authority. Throws kInvalidInput if ca.key is absent.
   void discard_certificates() const;
 
-  // Revokes `path`, a copy of some NAME.crt, if this authority has issued it. If that is the
-  // current certificate of NAME, issue_certificate then creates a new key.
-  void revoke_certificate(const std::filesystem::path& path) const;
+  // Revokes those of `paths`, each a copy of some NAME.crt, that this authority has issued. If one
+  // is the current certificate of NAME, issue_certificate then creates a new key.
+  void revoke_certificates(const std::vector<std::filesystem::path>& paths) const;
 
+  // Whether `path`, a copy of some NAME.crt, is the current certificate of NAME.
+  bool is_current_certificate(const std::filesystem::path& path) const;
+
+  // Throws kInvalidInput if the list is damaged.
+  RevocationList load_revocation_list() const;
   TlsIdentity load_identity(const std::string& name) const;
 
-  // Copies what load_identity(name) reads, and so no other private key.
-  void export_identity(const std::string& name, const CertificateAuthority& destination) const;
+  // Copies what load_identity reads for `names`, and so no other private key.
+  void export_identities(const std::vector<std::string>& names,
+                         const CertificateAuthority& destination) const;
 
   std::string get_authority_path() const { return get_certificate_path(kAuthorityName); }
   std::string get_certificate_path(const std::string& name) const;
@@ -50,6 +51,8 @@ class CertificateAuthority {
 
   std::string get_revoked_path() const { return directory_ / "revoked.pem"; }
   std::string read_revoked_certificates() const;
+  // Omits the revoked certificates.
+  TlsIdentity read_key_files(const std::string& name) const;
   void create_certificate(const std::string& name, const std::string& common_name,
                           const std::vector<std::string>& server_names) const;
 

@@ -1,7 +1,7 @@
 #include "cluster/node/credentials.h"
 
 #include <algorithm>
-#include <optional>
+#include <map>
 #include <regex>
 
 #include "base/address.h"
@@ -49,11 +49,25 @@ ClusterConfig create_bundle(const BundleLayout& layout, const std::filesystem::p
   return {.certificate_directory = directory / layout.certificate_directory};
 }
 
-std::optional<ClusterConfig> load_bundle(const std::filesystem::path& directory) try {
-  return load_cluster_config(directory / kClusterFileName);
-} catch (const Error&) {
-  return std::nullopt;
-}
+// Most bundles have the same cluster file, which lists all nodes, so each content is parsed once.
+class BundleLoader {
+ public:
+  // Returns null if `directory` has no valid cluster file.
+  const std::vector<NodeConfig>* load_nodes(const std::filesystem::path& directory) try {
+    const std::filesystem::path path = directory / kClusterFileName;
+    std::string content = read_file(path);
+    auto entry = nodes_by_content_.find(content);
+    if (entry == nodes_by_content_.end()) {
+      entry = nodes_by_content_.emplace(std::move(content), load_cluster_config(path).nodes).first;
+    }
+    return &entry->second;
+  } catch (const Error&) {
+    return nullptr;
+  }
+
+ private:
+  std::map<std::string, std::vector<NodeConfig>> nodes_by_content_;
+};
 
 struct BundleKey {
   // The bundle's name. Empty for a copied or renamed bundle, whose cluster file lacks that host.
@@ -68,19 +82,20 @@ std::vector<BundleKey> list_bundle_keys(const ClusterConfig& config,
                                         const std::filesystem::path& hosts_directory) {
   std::vector<BundleKey> keys;
   if (!std::filesystem::exists(hosts_directory)) return keys;
+  BundleLoader loader;
   for (const auto& directory : std::filesystem::directory_iterator(hosts_directory)) {
-    const std::optional<ClusterConfig> bundle = load_bundle(directory.path());
-    if (!bundle) continue;
+    const std::vector<NodeConfig>* nodes = loader.load_nodes(directory.path());
+    if (nodes == nullptr) continue;
     std::string host = directory.path().filename();
-    if (std::ranges::count(bundle->nodes, host, &NodeConfig::host) == 0) host.clear();
+    if (std::ranges::count(*nodes, host, &NodeConfig::host) == 0) host.clear();
     for (const auto& entry : std::filesystem::recursive_directory_iterator(
              directory.path(), std::filesystem::directory_options::skip_permission_denied)) {
       const std::string name = entry.path().stem();
       if (entry.path().extension() != ".key" || name == kClientCertificateName) continue;
       if (std::filesystem::exists(get_cluster_authority(config).get_key_path(name)) ||
           std::filesystem::exists(get_etcd_authority(config).get_key_path(name))) {
-        const auto node = std::ranges::find(bundle->nodes, name, &NodeConfig::name);
-        keys.push_back({host, node == bundle->nodes.end() ? "" : node->host, entry.path(),
+        const auto node = std::ranges::find(*nodes, name, &NodeConfig::name);
+        keys.push_back({host, node == nodes->end() ? "" : node->host, entry.path(),
                         std::filesystem::path(entry.path()).replace_extension(".crt")});
       }
     }
@@ -91,11 +106,8 @@ std::vector<BundleKey> list_bundle_keys(const ClusterConfig& config,
 // Whether `certificate_path` is a copy of a certificate that the cluster still uses.
 bool is_current_certificate(const ClusterConfig& config,
                             const std::filesystem::path& certificate_path) {
-  const auto is_original = [&](const CertificateAuthority& authority) {
-    const std::string path = authority.get_certificate_path(certificate_path.stem());
-    return std::filesystem::exists(path) && read_file(path) == read_file(certificate_path);
-  };
-  return is_original(get_cluster_authority(config)) || is_original(get_etcd_authority(config));
+  return get_cluster_authority(config).is_current_certificate(certificate_path) ||
+         get_etcd_authority(config).is_current_certificate(certificate_path);
 }
 
 // Earlier releases keep no record, and may have rewritten the bundles since it was created.
@@ -108,10 +120,29 @@ void record_bundle_keys(const ClusterConfig& config, const std::filesystem::path
     }
     // A renamed bundle still names its former host. The certificate of a moved etcd node is no
     // longer current, since issue_missing_certificates has replaced it for the new address.
-    if (!key.assigned_host.empty() &&
+    if (!key.assigned_host.empty() && key.assigned_host != key.host &&
         (!has_record || is_current_certificate(config, key.certificate_path))) {
       record_export(config, key.assigned_host, key.certificate_path);
     }
+  }
+}
+
+void export_host_bundle(const ClusterConfig& config, const std::vector<const NodeConfig*>& nodes,
+                        const ClusterConfig& bundle) {
+  const auto export_identities = [&](auto get_authority, std::set<NodeRole> roles) {
+    std::vector<std::string> names;
+    for (const NodeConfig* node : nodes) {
+      if (!roles.contains(node->role)) continue;
+      record_export(config, node->host, get_authority(config).get_certificate_path(node->name));
+      names.push_back(node->name);
+    }
+    get_authority(config).export_identities(names, get_authority(bundle));
+  };
+  export_identities(get_cluster_authority,
+                    {NodeRole::kStorage, NodeRole::kCoordinator, NodeRole::kWorker});
+  export_identities(get_etcd_authority, {NodeRole::kEtcd, NodeRole::kCoordinator});
+  if (std::ranges::count(nodes, NodeRole::kStorage, &NodeConfig::role) > 0) {
+    export_cluster_id(config, bundle);
   }
 }
 
@@ -147,24 +178,21 @@ void issue_missing_certificates(const ClusterConfig& config) {
 
 std::set<std::string> export_bundles(const ClusterConfig& config,
                                      const std::filesystem::path& directory) {
+  // A damaged list must not replace the bundles' copies.
+  get_cluster_authority(config).load_revocation_list();
+  get_etcd_authority(config).load_revocation_list();
   record_bundle_keys(config, directory / "hosts");
   std::set<std::string> revocations = revoke_stale_exports(config);
   if (!revocations.empty()) issue_missing_certificates(config);
   const BundleLayout layout = plan_bundle(config);
-  get_cluster_authority(config).export_identity(
-      kClientCertificateName, get_cluster_authority(create_bundle(layout, directory / "client")));
+  get_cluster_authority(config).export_identities(
+      {kClientCertificateName}, get_cluster_authority(create_bundle(layout, directory / "client")));
+  std::map<std::string, std::vector<const NodeConfig*>> nodes_by_host;
   for (const NodeConfig& node : config.nodes) {
-    if (node.host.empty()) continue;
-    const ClusterConfig bundle = create_bundle(layout, directory / "hosts" / node.host);
-    const auto export_identity = [&](auto get_authority) {
-      record_export(config, node.host, get_authority(config).get_certificate_path(node.name));
-      get_authority(config).export_identity(node.name, get_authority(bundle));
-    };
-    if (node.role != NodeRole::kEtcd) export_identity(get_cluster_authority);
-    if (node.role == NodeRole::kStorage) export_cluster_id(config, bundle);
-    if (node.role == NodeRole::kEtcd || node.role == NodeRole::kCoordinator) {
-      export_identity(get_etcd_authority);
-    }
+    if (!node.host.empty()) nodes_by_host[node.host].push_back(&node);
+  }
+  for (const auto& [host, nodes] : nodes_by_host) {
+    export_host_bundle(config, nodes, create_bundle(layout, directory / "hosts" / host));
   }
   for (const BundleKey& key : list_bundle_keys(config, directory / "hosts")) {
     if (key.host.empty() || is_node_on_host(config, key.key_path.stem(), key.host)) continue;

@@ -1,5 +1,6 @@
 #include "cluster/node/etcd_member.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "base/file.h"
@@ -11,12 +12,19 @@ std::string get_etcd_peer_url(const NodeConfig& node) { return "https://" + node
 
 std::vector<std::string> make_etcd_command(const ClusterConfig& config, const NodeConfig& node,
                                            const std::string& cluster_token,
-                                           const std::vector<std::string>& existing_member_names) {
-  const bool is_new_cluster = existing_member_names.empty();
+                                           const std::vector<std::string>& existing_peer_urls) {
+  const bool is_new_cluster = existing_peer_urls.empty();
   std::vector<std::string> members;
-  for (const std::string& name :
-       is_new_cluster ? config.list_node_names(NodeRole::kEtcd) : existing_member_names) {
-    members.push_back(name + "=" + get_etcd_peer_url(config.get_node(name)));
+  if (is_new_cluster) {
+    for (const std::string& name : config.list_node_names(NodeRole::kEtcd)) {
+      members.push_back(name + "=" + get_etcd_peer_url(config.get_node(name)));
+    }
+  }
+  // A joining member matches the others by URL, and learns their names from them.
+  for (const std::string& url : existing_peer_urls) {
+    members.push_back(url == get_etcd_peer_url(node)
+                          ? node.name + "=" + url
+                          : fmt::format("peer_{}={}", members.size(), url));
   }
   const auto bundled_etcd = get_executable_path().parent_path() / "../libexec/heddle/etcd";
   std::vector<std::string> command = {
@@ -47,7 +55,8 @@ std::vector<std::string> make_etcd_command(const ClusterConfig& config, const No
     command.push_back(prefix + "cert-file=" + authority.get_certificate_path(node.name));
     command.push_back(prefix + "key-file=" + authority.get_key_path(node.name));
   }
-  if (std::filesystem::exists(authority.get_revocation_list_path())) {
+  if (!authority.load_revocation_list().get_serial_numbers().empty()) {
+    open_file(authority.get_revocation_list_path(), O_RDONLY);  // etcd would refuse every peer.
     command.push_back("--client-crl-file=" + authority.get_revocation_list_path());
     command.push_back("--peer-crl-file=" + authority.get_revocation_list_path());
   }

@@ -52,6 +52,7 @@ struct ChildState {
   bool is_paused = false;
   bool is_killed = false;  // By the supervisor.
   bool has_ended = false;
+  bool has_current_peer_url = false;
   std::optional<int> exit_code;
 };
 
@@ -177,16 +178,44 @@ class EtcdSupervisor {
     }
   }
 
-  bool is_member_of_node(const etcd::Member& member, const std::string& name) const {
+  bool has_peer_url(const etcd::Member& member, const std::string& name) const {
     return std::ranges::count(member.peer_urls(), get_etcd_peer_url(config_.get_node(name))) > 0;
   }
 
-  // A member must not forget its votes, so the node gets a new member ID. Returns all members.
+  // Whether `member` is this node at any address, or no node of the cluster file. A member that has
+  // only another address than its node may be alive, since this node's file can be the older one.
+  bool is_obsolete_member(const etcd::Member& member) const {
+    if (member.name() == node_.name || has_peer_url(member, node_.name)) return true;
+    return std::ranges::none_of(member_names_, [&](const std::string& name) {
+      return member.name() == name || has_peer_url(member, name);
+    });
+  }
+
+  etcd::MemberListResponse list_members(const std::string& name) {
+    return parse_message<etcd::MemberListResponse>(
+               call_member(name, "/etcdserverpb.Cluster/MemberList", ""))
+        .get_value();
+  }
+
+  // A member that has moved with its data can reach its peers, but they still dial its former URL.
+  void update_peer_url() {
+    const etcd::MemberListResponse list = list_members(node_.name);
+    for (const etcd::Member& member : list.members()) {
+      if (member.name() != node_.name || has_peer_url(member, node_.name)) continue;
+      log_info("updating the peer URL of the etcd member", {{"url", get_etcd_peer_url(node_)}});
+      etcd::MemberUpdateRequest update;
+      update.set_id(member.id());
+      update.add_peer_urls(get_etcd_peer_url(node_));
+      call_member(node_.name, "/etcdserverpb.Cluster/MemberUpdate", update.SerializeAsString());
+    }
+  }
+
+  // A member must not forget its votes, so the node gets a new member ID. An added member counts
+  // toward the quorum at once, so the obsolete ones are removed first. Returns all peer URLs.
   std::vector<std::string> replace_member(const std::string& peer_name) {
-    auto list = parse_message<etcd::MemberListResponse>(
-        call_member(peer_name, "/etcdserverpb.Cluster/MemberList", ""));
-    for (const etcd::Member& member : list.get_value().members()) {
-      if (!is_member_of_node(member, node_.name)) continue;
+    const etcd::MemberListResponse list = list_members(peer_name);
+    for (const etcd::Member& member : list.members()) {
+      if (!is_obsolete_member(member)) continue;
       etcd::MemberRemoveRequest removal;
       removal.set_id(member.id());
       call_member(peer_name, "/etcdserverpb.Cluster/MemberRemove", removal.SerializeAsString());
@@ -195,13 +224,11 @@ class EtcdSupervisor {
     addition.add_peer_urls(get_etcd_peer_url(node_));
     auto added = parse_message<etcd::MemberAddResponse>(
         call_member(peer_name, "/etcdserverpb.Cluster/MemberAdd", addition.SerializeAsString()));
-    std::vector<std::string> names = member_names_;
-    std::erase_if(names, [&](const std::string& name) {
-      return std::ranges::none_of(added.get_value().members(), [&](const etcd::Member& member) {
-        return is_member_of_node(member, name);
-      });
-    });
-    return names;
+    std::vector<std::string> urls;
+    for (const etcd::Member& member : added.get_value().members()) {
+      urls.insert(urls.end(), member.peer_urls().begin(), member.peer_urls().end());
+    }
+    return urls;
   }
 
   // Waits until this node can join a quorum or start a new cluster, and returns etcd's command.
@@ -270,6 +297,9 @@ class EtcdSupervisor {
       if (is_member_healthy()) {
         // etcd keeps answering from open files that have been removed, but could not restart.
         if (!has_write_ahead_log()) break;
+        if (!process_.has_current_peer_url) {
+          process_.has_current_peer_url = capture_result([this] { update_peer_url(); }).is_ok();
+        }
         unhealthy_ms = failed_start_count_ = 0;
         unhealthy_timeout_ms_ = kMinUnhealthyTimeoutMs;
       } else if (!process_.is_paused && is_replaceable()) {

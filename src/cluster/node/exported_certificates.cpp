@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/error.h"
 #include "base/file.h"
 #include "base/hash.h"
 #include "cluster/node/credentials.h"
@@ -43,20 +42,19 @@ std::set<std::string> revoke_stale_exports(const ClusterConfig& config) {
   const std::set<std::filesystem::path> paths(
       std::filesystem::recursive_directory_iterator(get_export_record_path(config)),
       std::filesystem::recursive_directory_iterator{});
+  std::vector<std::filesystem::path> stale_paths;
   for (const std::filesystem::path& path : paths) {
     const std::string host = path.parent_path().parent_path().filename();
     if (path.extension() != ".pem" || !std::filesystem::is_regular_file(path) ||
         is_node_on_host(config, path.stem(), host))
       continue;
-    try {
-      get_cluster_authority(config).revoke_certificate(path);
-      get_etcd_authority(config).revoke_certificate(path);
-    } catch (const Error& error) {
-      throw Error(error.get_code(), "cannot revoke " + path.string() + ": " + error.what());
-    }
-    std::filesystem::remove_all(path.parent_path());
+    stale_paths.push_back(path);
     descriptions.insert(path.stem().string() + " on " + host);
   }
+  if (stale_paths.empty()) return descriptions;
+  get_cluster_authority(config).revoke_certificates(stale_paths);
+  get_etcd_authority(config).revoke_certificates(stale_paths);
+  for (const auto& path : stale_paths) std::filesystem::remove_all(path.parent_path());
   return descriptions;
 }
 

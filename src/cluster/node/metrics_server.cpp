@@ -12,10 +12,9 @@ void start_metrics_server(const ClusterConfig& config, const NodeConfig& node) {
       authority.get_certificate_path(node.name).c_str(), authority.get_key_path(node.name).c_str(),
       authority.get_authority_path().c_str());
   server->new_task_queue = [] { return new httplib::ThreadPool(2); };
-  server->Get("/metrics", [revoked = authority.load_identity(node.name).revoked_certificates](
+  server->Get("/metrics", [revoked = authority.load_revocation_list()](
                               const httplib::Request& request, httplib::Response& response) {
-    if (revoked.find(format_certificate(SSL_get0_peer_certificate(request.ssl))) !=
-        std::string::npos) {
+    if (revoked.is_revoked(SSL_get0_peer_certificate(request.ssl))) {
       response.status = 403;
       return;
     }

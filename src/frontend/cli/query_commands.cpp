@@ -78,7 +78,8 @@ ExitCode execute_dashboard(const Arguments& arguments) {
   if (!arguments.tls_certificate_path.empty()) {
     const ClusterConfig config = load_cluster_config(arguments.cluster_file);
     options.tls = {arguments.tls_certificate_path, arguments.tls_key_path,
-                   get_cluster_authority(config).get_authority_path()};
+                   get_cluster_authority(config).get_authority_path(),
+                   get_cluster_authority(config).load_revocation_list()};
   }
   Connection connection = open_connection(arguments);
   serve_dashboard(connection.get_loop(), connection.get_client(),

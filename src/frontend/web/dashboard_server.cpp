@@ -35,10 +35,10 @@ bool has_token(const Request& request, const std::string& expected_token) {
 }
 
 // The handshake has verified the certificate. Its common name is its holder's role.
-bool has_client_certificate(const Request& request) {
+bool has_client_certificate(const Request& request, const DashboardTls& tls) {
   const X509* certificate = SSL_get0_peer_certificate(request.ssl);
   std::array<char, 64> common_name{};
-  return certificate != nullptr &&
+  return certificate != nullptr && !tls.revoked_certificates.is_revoked(certificate) &&
          X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
                                    common_name.data(), common_name.size()) > 0 &&
          std::string_view(common_name.data()) == "client";
@@ -122,12 +122,13 @@ DashboardServer::DashboardServer(const DashboardBackend& backend, const Dashboar
   const bool uses_tls = options.tls.has_value();
   const std::string token = generate_token();
   server_->set_pre_routing_handler([=](const Request& request, Response& response) {
-    if (uses_tls ? has_client_certificate(request) : has_token(request, token)) {
+    if (uses_tls ? has_client_certificate(request, *options.tls) : has_token(request, token)) {
       return httplib::Server::HandlerResponse::Unhandled;
     }
     response.status = 403;
-    response.set_content(uses_tls ? "The certificate does not have the client role.\n"
-                                  : "Invalid token. Open the URL that heddle dashboard printed.\n",
+    response.set_content(uses_tls
+                             ? "The certificate is revoked, or does not have the client role.\n"
+                             : "Invalid token. Open the URL that heddle dashboard printed.\n",
                          kPlainTextType);
     return httplib::Server::HandlerResponse::Handled;
   });

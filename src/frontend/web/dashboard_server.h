@@ -9,6 +9,7 @@
 
 #include "cluster/run/cluster_status.h"
 #include "frontend/report/format.h"
+#include "rpc/revocation_list.h"
 
 namespace httplib {
 class Server;
@@ -22,6 +23,7 @@ struct DashboardTls {
   std::string certificate_path;
   std::string key_path;
   std::string client_authority_path;  // The cluster's ca.crt.
+  RevocationList revoked_certificates;
 };
 
 struct DashboardOptions {

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <unordered_set>
+
+namespace heddle {
+
+// Returns the content octets of the serial number of the first certificate in `pem_text`. Throws
+// kInvalidInput.
+std::string read_serial_number(std::string_view pem_text);
+
+// The revoked certificates of one authority. They are identified by serial number, because anyone
+// can encode the signature of a certificate in a second valid way. Copies share the set.
+class RevocationList {
+ public:
+  using SerialNumbers = std::unordered_set<std::string>;
+
+  RevocationList() = default;
+  // Throws kInvalidInput unless `pem_text` is blank or a sequence of intact certificates.
+  explicit RevocationList(std::string_view pem_text);
+
+  const SerialNumbers& get_serial_numbers() const { return *serial_numbers_; }
+
+  // Unless the list is empty, an absent or unreadable certificate counts as revoked.
+  bool is_revoked(std::string_view pem_certificate) const;
+  bool is_revoked(const X509* certificate) const;
+
+ private:
+  std::shared_ptr<const SerialNumbers> serial_numbers_ = std::make_shared<SerialNumbers>();
+};
+
+}  // namespace heddle
