@@ -1,5 +1,6 @@
 #!/bin/bash
 # Checks formatting and runs the linters. Needs a build: scripts/build.sh all unit_tests.
+# Usage: scripts/lint.sh [--quick]    --quick omits clang-tidy
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -26,4 +27,4 @@ else
   echo "lint.sh: skipping ruff; install ruff or micromamba to run it" >&2
 fi
 
-/usr/bin/python3 scripts/run_clang_tidy.py build
+[[ ${1:-} == --quick ]] || /usr/bin/python3 scripts/run_clang_tidy.py build

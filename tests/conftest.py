@@ -6,13 +6,15 @@ import pytest
 
 from support.client import Client
 from support.compiler import compile_program
+from support.local_cluster import enter_network_namespace
 
-LONGEST_TEST_FILES = ("test_programs.py", "test_scenarios.py", "test_cases.py")
+pytest_plugins = ["support.scheduling"]
 
 
-def pytest_collection_modifyitems(items):
-    """Starts with the longest files, since one process runs all tests of a file."""
-    items.sort(key=lambda item: item.path.name not in LONGEST_TEST_FILES)
+@pytest.fixture(scope="session", autouse=True)
+def private_network():
+    """Lets the clusters of several test processes run at once."""
+    enter_network_namespace()
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)

@@ -2,7 +2,7 @@
 
 | Key | Meaning |
 |---|---|
-| `expected` | The accepted bug kinds, "pass", "no_bug" (a pass or a refusal) or "same_as_replay" |
+| `expected` | The kind of each bug, "pass", "no_bug" (a pass or a refusal) or "same_as_replay" |
 | `has_fix` | The variant with -DFIXED passes |
 | `may_refuse` | A blocked schedule is right too |
 | `known_issue` | The verdict is still wrong, for this reason |
@@ -45,7 +45,7 @@ def explore_case(client, case, flags=(), options=()):
 @pytest.mark.parametrize("case", list_case_parameters())
 def test_verdict(client, case):
     run = explore_case(client, case)
-    kinds = {bug["kind"] for program in run.report["programs"] for bug in program["bugs"]}
+    kinds = sorted(bug["kind"] for program in run.report["programs"] for bug in program["bugs"])
     expected = case["expected"]
     if case.get("may_refuse") and run.exit_code == 3:
         assert "blocked" in dict(run.list_unexplored()).values()
@@ -55,9 +55,9 @@ def test_verdict(client, case):
     elif expected == "pass":
         assert run.exit_code == 0, run.report
     elif expected == "no_bug":
-        assert kinds == set(), run.report
+        assert kinds == [], run.report
     else:
-        assert kinds & set(expected), run.report
+        assert kinds == sorted(expected), run.report
     if case.get("has_fix"):
         fixed_run = explore_case(client, case, flags=["-DFIXED"])
         assert fixed_run.exit_code == 0, fixed_run.report

@@ -89,6 +89,11 @@ def require_toolchain(name):
     return pytest.mark.skipif(is_skipped, reason=f"{name} is not installed")
 
 
+def make_parameter(case, test_id, *marks):
+    """One process runs the cases of a suite, since they share the fixture `comparison`."""
+    return pytest.param(case, id=test_id, marks=[pytest.mark.xdist_group(case.suite_name), *marks])
+
+
 def parametrize_programs(directory_name):
     """Passes `case` for each program below tests/programs/`directory_name` and each compiler.
 
@@ -107,10 +112,10 @@ def parametrize_programs(directory_name):
                 levels = []
             for level in range(4) if "HEDDLE_ALL_OPTIMIZATION_LEVELS" in os.environ else levels:
                 case = ProgramCase(source, compiler, level)
-                parameters.append(pytest.param(case, id=f"{name}-{compiler}-O{level}"))
+                parameters.append(make_parameter(case, f"{name}-{compiler}-O{level}"))
         for toolchain, stems in TOOLCHAIN_SAMPLES.items():
             if source.stem in stems and not SELECTED_TOOLCHAINS:
                 case = ProgramCase(source, toolchain, 2)
                 mark = require_toolchain(toolchain)
-                parameters.append(pytest.param(case, id=f"{name}-{toolchain}-O2", marks=mark))
+                parameters.append(make_parameter(case, f"{name}-{toolchain}-O2", mark))
     return pytest.mark.parametrize("case", parameters)

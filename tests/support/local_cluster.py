@@ -1,14 +1,18 @@
 """A cluster of processes on loopback, started by `heddle cluster up`."""
 
+import ctypes
 import fcntl
 import json
 import os
 import signal
+import subprocess
 import tomllib
 from contextlib import contextmanager
 
 from support.client import Client, run_heddle
 from support.paths import BUILD_DIRECTORY
+
+CLONE_NEWNET = 0x40000000
 
 
 class LocalCluster:
@@ -46,11 +50,21 @@ class LocalCluster:
         return {node["name"]: node["health"] for role in roles for node in status[role]}
 
 
+def enter_network_namespace():
+    """Gives the calling thread and its later children a loopback device of their own.
+
+    Without CAP_SYS_ADMIN it has no effect, and reserve_loopback_ports serializes the clusters.
+    """
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
 @contextmanager
 def reserve_loopback_ports():
-    """Excludes the clusters of other test processes, which could take a stopped node's port."""
+    """Excludes the network namespace's other clusters, which could take a stopped node's port."""
+    namespace_id = os.stat("/proc/thread-self/ns/net").st_ino
     with open(BUILD_DIRECTORY / "loopback_ports.lock", "w") as lock_file:
-        fcntl.lockf(lock_file, fcntl.LOCK_EX)
+        fcntl.lockf(lock_file, fcntl.LOCK_EX, 1, namespace_id)  # One byte per namespace.
         yield
 
 
