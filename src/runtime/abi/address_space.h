@@ -83,7 +83,7 @@ constexpr AddressRange get_stack_range(ThreadId thread) {
   return {begin, begin + 64 * kMebibyte - thread % 8 * 256};
 }
 
-// The %fs base of a thread other than main, unless it has a Context::tls_donor.
+// The %fs base of a thread other than main, unless it has a Context::tls_source_thread.
 constexpr uint64_t get_thread_pointer(ThreadId thread) {
   return kThreadAreas.get_slot(thread).end - 16 * kPageSize - get_thread_offset(thread);
 }

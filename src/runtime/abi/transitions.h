@@ -20,7 +20,7 @@ struct Context {
   uint32_t mxcsr = 0x1f80;
   uint16_t x87_control = 0x37f;
   // The joined thread whose descriptor and TLS this thread reuses, or 0. It selects the %fs base.
-  uint16_t tls_donor = 0;
+  uint16_t tls_source_thread = 0;
 
   bool operator==(const Context&) const = default;
 };

@@ -50,7 +50,7 @@ inline bool is_valid_deadline(clockid_t clock, const timespec* deadline) {
          (deadline == nullptr || (deadline->tv_nsec >= 0 && deadline->tv_nsec < 1'000'000'000));
 }
 
-inline Wait wait_until(clockid_t clock, const timespec* deadline) {
+inline Wait make_timed_wait(clockid_t clock, const timespec* deadline) {
   if (deadline == nullptr) return {};
   heddle_check_read(deadline, sizeof *deadline);
   const uint64_t deadline_ns = to_virtual_time(clock, *deadline);

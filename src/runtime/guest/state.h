@@ -1,6 +1,6 @@
 // The state of the runtime's guest half. It lives in guest memory, so snapshots include it. State
 // that a thread changes often is per thread: a shared counter would make segments depend on the
-// order in which threads ran.
+// order in which threads ran. Each subsystem declares its own part, in its directory.
 #pragma once
 
 #include <pthread.h>
@@ -9,9 +9,11 @@
 #include <climits>
 #include <cstdint>
 
-#include "runtime/abi/size_class.h"
 #include "runtime/abi/transitions.h"
+#include "runtime/guest/heap/heap_state.h"
+#include "runtime/guest/kernel/signal_state.h"
 #include "runtime/guest/sanitizer/output_observer.h"
+#include "runtime/guest/sync/thread_state.h"
 #include "search/schedule/settings.h"
 
 // Marks a function that replaces the one in libc, libstdc++, libatomic or libtsan.
@@ -27,89 +29,30 @@ inline constexpr int kVirtualProcessId = 1000;
 inline constexpr int kVirtualCpuCount = 8;
 
 struct ThreadExitAction;
-using FreeLists = std::array<uint64_t, kSizeClassCount>;  // The first block of each, or 0.
-
-struct HeapArena {
-  uint64_t used_bytes;
-  uint64_t block_bytes;  // The sizes of the blocks that the thread has created, without headers.
-  FreeLists free_lists;
-};
-
-struct ThreadHeap {
-  // 0, or 1 + the donor of host/model/heap_reuse.h. The host sets it for the length of one step.
-  uint64_t donor_number;
-  uint64_t used_huge_page_bytes;
-  uint64_t used_mapping_bytes;
-  AddressRange unmapped_pages;  // Of the thread's last munmap, until it maps them again.
-  uint64_t mapping_offer_count;
-  uint64_t cached_large_bytes;  // In the free lists of `program_arena`.
-  uint64_t quarantined_bytes;   // Of the new blocks that `is_reuse_suspended` has caused.
-  uint64_t moved_bytes;  // That realloc has moved needlessly since the thread last created one.
-  HeapArena program_arena;
-  HeapArena libc_arena;
-
-  HeapArena& get_arena(bool is_for_libc) { return is_for_libc ? libc_arena : program_arena; }
-};
-
-struct KeyValue {
-  void* value;
-  uint64_t generation;
-};
-
-// Once objects map to these slots by address.
-inline constexpr size_t kOnceSlotCount = 127;
-
-// A finished initialization with which a thread has synchronized.
-struct AcquiredOnce {
-  const void* state;
-  uint64_t completion_count;  // Of its slot. It changes if the object is reset and used again.
-};
 
 struct GuestThread {
   ThreadId id;
   bool is_detached;
   bool is_joined;
-  bool is_cancelled;
-  bool is_cancellation_disabled;
-  bool is_cancellation_asynchronous;
   char hidden_state;  // See note_hidden_change.
-  // Between __heddle_begin_weak_exchange and __heddle_end_weak_exchange.
-  bool is_exchange_weak;
-  bool has_exchange_failed_spuriously;
-  uint8_t announced_sync_builtin_count;  // See __heddle_announce_sync_builtin.
   uint8_t created_thread_count;
   bool has_seeded_generator;  // The thread has called srand since its last call of rand.
-  bool has_read_handle;       // The thread has called pthread_self.
-  ThreadId tls_donor;         // As in Context.
-  ThreadId handle_successor;  // The last thread that reused this one's own handle, or 0.
-  // Heads a list of the threads that this one has joined, and whose descriptors it may reuse.
-  ThreadId reusable_thread;
-  ThreadId next_reusable_thread;
+  uint8_t cpu_number;         // 1 + the CPU that sched_getcpu prefers, or 0 before the first call.
+  CancellationState cancellation;
+  AtomicCallState atomics;
+  DescriptorReuse descriptor;
   void* (*routine)(void*);
   void* argument;
   void* result;
   uint64_t random_counter;
-  uint64_t blocked_signals;
-  bool is_signal_before_call;  // See Interruption::kBeforeCall.
-  uint8_t cpu_number;          // 1 + the CPU that sched_getcpu prefers, or 0 before the first call.
+  ThreadSignals signals;
   std::array<char, 16> name;
-  uint32_t noted_exception_count;
-  AddressRange supplied_stack;                  // From pthread_attr_setstack, or empty.
-  uint64_t requested_stack_size;                // From pthread_attr_setstacksize, or 0.
-  std::array<OutputLine, 2> last_output_lines;  // Of the standard output and the standard error.
+  StackAttributes stack;
+  ThreadOutput output;
   ThreadHeap heap;
   std::array<AcquiredOnce, kOnceSlotCount> acquired_onces;
-  uint32_t key_limit;  // Keys from here up have no value.
-  std::array<KeyValue, PTHREAD_KEYS_MAX> key_values;
+  KeyValues keys;
 };
-
-struct ThreadKey {
-  void (*destructor)(void*);
-  uint64_t generation;  // Odd while the key exists.
-};
-
-// The kernel's struct sigaction starts with the handler and has four words.
-using SignalAction = std::array<uint64_t, 4>;
 
 // The system libraries' versions of the functions that the runtime wraps.
 struct LibcFunctions {
@@ -154,24 +97,14 @@ static_assert(offsetof(GuestConfiguration, libc_range) == HEDDLE_LIBC_RANGE_OFFS
 struct alignas(kPageSize) GuestProcess {
   std::array<bool, 3> is_stream_redirected;
   std::array<SignalAction, 64> signal_actions;
-  FreeLists shared_free_lists;
-  AddressRange unmapped_pages;  // As in ThreadHeap, but of any thread.
-  bool is_reuse_suspended;      // The host sets it; see host/model/heap_reuse.h.
+  ProcessHeap heap;
   std::array<ThreadKey, PTHREAD_KEYS_MAX> keys;
   void (*make_future_ready)(ThreadExitAction*);
   std::array<uint64_t, kOnceSlotCount> once_completion_counts;
-
-  // The arguments of __libc_start_main.
-  int (*main)(int, char**, char**);
-  int argument_count;
-  char** arguments;
-  void* loader_finalizer;
-
-  FailedCheck failed_check;
-  FrameworkState framework;
-  OutputLine first_failure_line;  // The first line of any thread that reports a failed check.
-  ThreadId last_sized_thread;     // The last thread with a requested_stack_size, or 0.
-  uint8_t last_cpu_number;        // 1 + the last result of sched_getcpu in any thread, or 0.
+  StartArguments start;
+  ProcessOutput output;
+  ThreadId last_sized_thread;  // The last thread with a requested_stack_size, or 0.
+  uint8_t last_cpu_number;     // 1 + the last result of sched_getcpu in any thread, or 0.
 };
 
 extern GuestConfiguration guest_configuration asm("heddle_guest_configuration");
@@ -185,9 +118,9 @@ inline GuestThread& get_guest_thread(ThreadId thread = current_thread_id) {
 }
 
 // Returns the %fs base of `thread`, which is also its pthread_t.
-inline uint64_t get_descriptor_address(ThreadId thread, ThreadId tls_donor) {
+inline uint64_t get_descriptor_address(ThreadId thread, ThreadId tls_source_thread) {
   if (thread == 0) return guest_configuration.main_thread;
-  return get_thread_pointer(tls_donor != 0 ? tls_donor : thread);
+  return get_thread_pointer(tls_source_thread != 0 ? tls_source_thread : thread);
 }
 
 inline bool is_in_system_library(uint64_t address) {

@@ -100,7 +100,7 @@ ThreadHeap* select_heap(ThreadHeap& heap, uint32_t size_class, bool is_for_libc)
     ThreadHeap& donor = get_guest_thread(heap.donor_number - 1).heap;
     if (has_shared_block(donor)) return &donor == &heap ? nullptr : &donor;
   }
-  if (!has_shared_block(heap) || !guest_process.is_reuse_suspended) return &heap;
+  if (!has_shared_block(heap) || !guest_process.heap.is_reuse_suspended) return &heap;
   const uint64_t quarantined_bytes = heap.quarantined_bytes + get_class_size(size_class);
   if (quarantined_bytes >
       guest_configuration.settings.memory_limit_mib * kMebibyte / kQuarantineDivisor)
@@ -116,7 +116,8 @@ uint64_t take_free_block(ThreadHeap& own_heap, BlockDescriptor descriptor, bool 
   const uint64_t block =
       pop_free_block(heap->get_arena(is_for_libc).free_lists[descriptor.size_class]);
   if (!descriptor.is_large() || is_for_libc) return block;
-  if (block == 0) return pop_free_block(guest_process.shared_free_lists[descriptor.size_class]);
+  if (block == 0)
+    return pop_free_block(guest_process.heap.shared_free_lists[descriptor.size_class]);
   heap->cached_large_bytes -= descriptor.get_block_size();
   return block;
 }
@@ -126,7 +127,7 @@ FreeLists& reserve_free_list(uint64_t block, BlockDescriptor descriptor) {
   ThreadHeap& heap = get_guest_thread().heap;
   if (kLibcHeaps.get_range().contains(block)) return heap.libc_arena.free_lists;
   if (descriptor.is_large()) {
-    if (heap.cached_large_bytes > kMaxCachedLargeBytes) return guest_process.shared_free_lists;
+    if (heap.cached_large_bytes > kMaxCachedLargeBytes) return guest_process.heap.shared_free_lists;
     heap.cached_large_bytes += descriptor.get_block_size();
   }
   return heap.program_arena.free_lists;
@@ -310,7 +311,7 @@ HEDDLE_EXPORT struct mallinfo2 mallinfo2() noexcept {
       add_free_blocks(arena.free_lists, statistics);
     }
   }
-  add_free_blocks(guest_process.shared_free_lists, statistics);
+  add_free_blocks(guest_process.heap.shared_free_lists, statistics);
   statistics.uordblks = statistics.arena - statistics.fordblks;
   return statistics;
 }

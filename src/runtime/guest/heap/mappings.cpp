@@ -20,12 +20,12 @@ std::optional<int64_t> offer_unmapped_pages(SystemCall call) {
   ThreadHeap& heap = get_guest_thread().heap;
   const uint64_t size = align_up(call.arguments[1], kPageSize);
   const bool is_own = heap.unmapped_pages.size() == size;
-  const AddressRange pages = is_own ? heap.unmapped_pages : guest_process.unmapped_pages;
+  const AddressRange pages = is_own ? heap.unmapped_pages : guest_process.heap.unmapped_pages;
   uint64_t& offer_count = is_own ? heap.mapping_offer_count : foreign_mapping_offer_count;
   if (pages.size() != size || offer_count == kMaxMappingOfferCount) return std::nullopt;
   ++offer_count;
   if (!offer_deviation(ChoiceKind::kOtherReuse)) return std::nullopt;
-  for (AddressRange* unmapped : {&heap.unmapped_pages, &guest_process.unmapped_pages}) {
+  for (AddressRange* unmapped : {&heap.unmapped_pages, &guest_process.heap.unmapped_pages}) {
     if (*unmapped == pages) *unmapped = {};
   }
   call.arguments[0] = pages.begin;
@@ -101,7 +101,7 @@ void check_revoked_accesses(AddressRange range, int protection) {
 
 void note_unmapped_pages(AddressRange range) {
   if (__libc_single_threaded == 0 && kAnonymousMappings.get_range().contains(range.begin)) {
-    get_guest_thread().heap.unmapped_pages = guest_process.unmapped_pages = range;
+    get_guest_thread().heap.unmapped_pages = guest_process.heap.unmapped_pages = range;
   }
 }
 

@@ -80,7 +80,7 @@ int64_t run_modelled_call(const SystemCall& call, bool is_direct_call) {
   do {
     thread.has_made_step = false;
     const bool is_modelled = begin_call(model->scope, call.arguments, is_stream_write);
-    if (is_cancellable && get_guest_thread().is_cancelled) pthread_testcancel();
+    if (is_cancellable && get_guest_thread().cancellation.is_requested) pthread_testcancel();
     if (!is_modelled) return kNotModelled;
     thread.call_name = model->name;
     thread.is_direct_call = is_direct_call;

@@ -98,13 +98,14 @@ bool take_pending_signal(uint64_t mask, siginfo_t& information) {
 }
 
 bool accepts_signal(ThreadId thread, int signal) {
-  return ((~get_guest_thread(thread).blocked_signals | get_kernel_thread(thread).awaited_signals) &
+  return ((~get_guest_thread(thread).signals.blocked_mask |
+           get_kernel_thread(thread).awaited_signals) &
           to_mask(signal)) != 0;
 }
 
 void post_signal(ThreadId thread, int signal) {
   KernelThread& target = get_kernel_thread(thread);
-  const bool is_blocked = (get_guest_thread(thread).blocked_signals & to_mask(signal)) != 0;
+  const bool is_blocked = (get_guest_thread(thread).signals.blocked_mask & to_mask(signal)) != 0;
   if (!is_blocked && is_ignored(signal)) return;
   if (!is_blocked && get_action(signal)[0] == 0) apply_default_action(signal);
   add_pending_signal(target.pending_signals, signal);
@@ -118,7 +119,7 @@ int begin_sending(int process, uint32_t signal) {
   if (signal > kMaxSignal) return -EINVAL;
   if (process != kVirtualProcessId) return -ESRCH;
   if (signal == 0) return 0;
-  if ((to_mask(signal) & kFailureSignals & ~get_guest_thread().blocked_signals) != 0 &&
+  if ((to_mask(signal) & kFailureSignals & ~get_guest_thread().signals.blocked_mask) != 0 &&
       !is_ignored(signal) && !has_program_handler(signal)) {
     apply_default_action(signal);
   }
@@ -166,7 +167,7 @@ int exchange_action(uint32_t signal, const SignalAction* action, SignalAction* o
 }
 
 int exchange_mask(int mode, const uint64_t* pointer, uint64_t* old_mask) {
-  uint64_t& blocked = get_guest_thread().blocked_signals;
+  uint64_t& blocked = get_guest_thread().signals.blocked_mask;
   const uint64_t previous = blocked;
   if (pointer != nullptr) {
     uint64_t mask = 0;
@@ -253,7 +254,7 @@ int exchange_alternate_stack(const stack_t* pointer, stack_t* old_stack) {
 
 // Returns whether a call that ended with `result` restarts.
 [[gnu::noinline]] bool run_handlers(int64_t result) {
-  uint64_t& blocked = get_guest_thread().blocked_signals;
+  uint64_t& blocked = get_guest_thread().signals.blocked_mask;
   bool is_restarted = result == -EINTR || result == -kRestartError;
   for (siginfo_t information{}; take_pending_signal(~blocked, information);) {
     const int signal = information.si_signo;
@@ -301,12 +302,12 @@ void raise_signal(int signal) { post_signal(current_thread_id, signal); }
 
 bool has_deliverable_signal() {
   return ((get_kernel_thread().pending_signals | process_signals.pending) &
-          ~get_guest_thread().blocked_signals) != 0;
+          ~get_guest_thread().signals.blocked_mask) != 0;
 }
 
 int set_call_signal_mask(const uint64_t* mask) {
   if (mask == nullptr) return 0;
-  get_kernel_thread().saved_signal_mask = get_guest_thread().blocked_signals;
+  get_kernel_thread().saved_signal_mask = get_guest_thread().signals.blocked_mask;
   return exchange_mask(SIG_SETMASK, mask, nullptr);
 }
 
@@ -315,7 +316,7 @@ bool deliver_signals(int64_t result) {
   if (std::optional<uint64_t>& saved_mask = get_kernel_thread().saved_signal_mask) {
     const uint64_t mask = *std::exchange(saved_mask, std::nullopt);
     is_restarted = std::exchange(result, 0) == -EINTR && run_handlers(-EINTR);
-    get_guest_thread().blocked_signals = mask;
+    get_guest_thread().signals.blocked_mask = mask;
   }
   return (has_deliverable_signal() && run_handlers(result)) || is_restarted;
 }

@@ -54,10 +54,10 @@ int64_t emulate_futex(const SystemCall& call) {
   const auto* timeout = get_pointer<const timespec>(call, 3);
   if (!is_valid_deadline(CLOCK_MONOTONIC, timeout)) return -EINVAL;
   const bool is_real_time = (call.arguments[1] & FUTEX_CLOCK_REALTIME) != 0;
-  Wait wait = wait_until(is_real_time ? CLOCK_REALTIME : CLOCK_MONOTONIC, timeout);
+  Wait wait = make_timed_wait(is_real_time ? CLOCK_REALTIME : CLOCK_MONOTONIC, timeout);
   if (command == FUTEX_WAIT && timeout != nullptr) {
     const timespec deadline = get_time_after(*timeout);
-    wait = wait_until(CLOCK_MONOTONIC, &deadline);
+    wait = make_timed_wait(CLOCK_MONOTONIC, &deadline);
   }
   const int error = call_futex(OperationKind::kFutexWait, kStateSize, value);
   return -(error != 0 ? error : call_operation(OperationKind::kFutexResume, word, 0, 0, wait));

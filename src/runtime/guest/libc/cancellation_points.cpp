@@ -35,10 +35,10 @@ CancellationScope::~CancellationScope() {
 
 CancellationBlocker::CancellationBlocker(bool is_active)
     : has_disabled_(is_active &&
-                    !std::exchange(get_guest_thread().is_cancellation_disabled, true)) {}
+                    !std::exchange(get_guest_thread().cancellation.is_disabled, true)) {}
 
 CancellationBlocker::~CancellationBlocker() {
-  if (has_disabled_) get_guest_thread().is_cancellation_disabled = false;
+  if (has_disabled_) get_guest_thread().cancellation.is_disabled = false;
 }
 
 // Each of these functions has at most four integer arguments, and an integer result.

@@ -78,7 +78,7 @@ WaitResult wait_on_object_until(const void* /*object*/, WaitArguments& arguments
                                 const int64_t& deadline_ns) {
   const int64_t time_ns = std::max<int64_t>(deadline_ns, 0);
   const timespec deadline{time_ns / 1'000'000'000, time_ns % 1'000'000'000};
-  return wait_for_change(arguments, wait_until(CLOCK_MONOTONIC, &deadline));
+  return wait_for_change(arguments, make_timed_wait(CLOCK_MONOTONIC, &deadline));
 }
 
 void notify_waiters(const void* object, bool wakes_all, const WaitArguments& arguments) {

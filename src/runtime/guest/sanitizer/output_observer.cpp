@@ -59,7 +59,7 @@ bool record_failed_check(std::string_view output, FailedCheck& check) {
 // `line` follows a failed check. doctest repeats the heading of a case for each of its subcases.
 void discard_expected_failure(std::string_view line, FrameworkState& state) {
   if (contains_phrase(line, " so marking it as not failed") && !state.is_check_confirmed) {
-    guest_process.failed_check[0] = 0;
+    guest_process.output.failed_check[0] = 0;
     state.has_discarded_check = true;
   }
   if (contains_phrase(line, "assertions: ") && contains_phrase(line, " failed as expected")) {
@@ -72,7 +72,7 @@ void track_framework_case(const OutputLine& line, FrameworkState& state) {
   size_t size = 0;
   for (; line.text[size] != 0; ++size) hash = hash * 131 + static_cast<uint8_t>(line.text[size]);
   const std::string_view text(line.text.data(), size);
-  const bool has_check = guest_process.failed_check[0] != 0;
+  const bool has_check = guest_process.output.failed_check[0] != 0;
   if (state.is_before_heading) {
     state.is_before_heading = false;
     state.is_check_confirmed |= has_check && hash != state.case_hash;
@@ -144,8 +144,8 @@ uint8_t detect_failure_formats() {
 }
 
 void observe_output(int descriptor, std::string_view output) {
-  OutputLine& line = get_guest_thread().last_output_lines[descriptor - 1];
-  FailedCheck& check = guest_process.failed_check;
+  OutputLine& line = get_guest_thread().output.last_lines[descriptor - 1];
+  FailedCheck& check = guest_process.output.failed_check;
   const bool has_framework = guest_configuration.failure_formats != 0;
   bool is_check_new = false;
   while (!output.empty()) {
@@ -155,10 +155,10 @@ void observe_output(int descriptor, std::string_view output) {
     record_last_line(output.substr(0, size), line);
     if (output[size - 1] != '\n') break;
     output.remove_prefix(size);
-    if (is_failure_line(line) && guest_process.first_failure_line.text[0] == 0) {
-      copy_unchecked(&guest_process.first_failure_line, &line, sizeof line);
+    if (is_failure_line(line) && guest_process.output.first_failure_line.text[0] == 0) {
+      copy_unchecked(&guest_process.output.first_failure_line, &line, sizeof line);
     }
-    if (has_framework) track_framework_case(line, guest_process.framework);
+    if (has_framework) track_framework_case(line, guest_process.output.framework);
   }
   if (is_check_new && check[0] != 0) call_service(Service::kReportFailedCheck);
 }
@@ -169,13 +169,13 @@ bool has_exception_report(std::string_view text) {
 }
 
 void observe_new_exception(const void* exception) {
-  if (guest_configuration.failure_formats == 0 || guest_process.framework.ignores_exceptions)
+  if (guest_configuration.failure_formats == 0 || guest_process.output.framework.ignores_exceptions)
     return;
   // The requests must stay far below the limit of one step, which is max_step_accesses / 2048.
   constexpr uint64_t kAccessesPerNotedException = 1 << 17;
-  if (++get_guest_thread().noted_exception_count >
+  if (++get_guest_thread().output.noted_exception_count >
       guest_configuration.settings.max_step_accesses / kAccessesPerNotedException) {
-    guest_process.framework.ignores_exceptions = true;
+    guest_process.output.framework.ignores_exceptions = true;
   } else {
     call_service(Service::kNoteException, exception);
   }
@@ -184,15 +184,15 @@ void observe_new_exception(const void* exception) {
 void observe_caught_exception(const void* exception) {
   // A framework runs its cases in the main thread.
   if (guest_configuration.failure_formats == 0 || current_thread_id != 0 ||
-      guest_process.framework.ignores_exceptions) {
+      guest_process.output.framework.ignores_exceptions) {
     return;
   }
   // doctest does not flush its report.
-  const FailedCheck& check = guest_process.failed_check;
+  const FailedCheck& check = guest_process.output.failed_check;
   if (has_exception_report(check[0] != 0
                                ? std::string_view(check.data(), check.size())
                                : std::string_view(stdout->_IO_write_base, stdout->_IO_write_ptr))) {
-    guest_process.framework.ignores_exceptions = true;
+    guest_process.output.framework.ignores_exceptions = true;
     call_service(Service::kReportException, exception);
   }
 }

@@ -41,6 +41,17 @@ struct OutputLine {
   std::array<char, 127> text;
 };
 
+struct ThreadOutput {
+  uint32_t noted_exception_count;
+  std::array<OutputLine, 2> last_lines;  // Of the standard output and the standard error.
+};
+
+struct ProcessOutput {
+  FailedCheck failed_check;
+  FrameworkState framework;
+  OutputLine first_failure_line;  // The first line of any thread that reports a failed check.
+};
+
 // Host: returns a mask with bit N set if the program contains the signature of kFailureFormats[N].
 uint8_t detect_failure_formats();
 

@@ -43,7 +43,7 @@ bool may_fail_spuriously(const void* call_site) {
 
 // Returns kX86OrderFlag if __heddle_announce_sync_builtin has announced the operation.
 [[gnu::always_inline]] inline uint8_t take_sync_builtin_flag() {
-  uint8_t& count = get_guest_thread().announced_sync_builtin_count;
+  uint8_t& count = get_guest_thread().atomics.announced_sync_builtin_count;
   if (count == 0) return 0;
   --count;
   return kX86OrderFlag;
@@ -60,7 +60,7 @@ bool has_failed_spuriously(size_t size, Word reply) {
                                                     int failure_order) {
   const Word reply = call_atomic(OperationKind::kAtomicCompareExchange, object, size, desired,
                                  order, expected, failure_order, kWeakExchangeFlag);
-  get_guest_thread().has_exchange_failed_spuriously = has_failed_spuriously(size, reply);
+  get_guest_thread().atomics.has_exchange_failed_spuriously = has_failed_spuriously(size, reply);
   return reply;
 }
 
@@ -68,7 +68,7 @@ bool has_failed_spuriously(size_t size, Word reply) {
 [[gnu::always_inline]] inline Word call_compare_exchange(const volatile void* object, size_t size,
                                                          Word desired, int order, Word expected,
                                                          int failure_order) {
-  if (get_guest_thread().is_exchange_weak) {
+  if (get_guest_thread().atomics.is_exchange_weak) {
     return call_announced_weak_exchange(object, size, desired, order, expected, failure_order);
   }
   return call_atomic(OperationKind::kAtomicCompareExchange, object, size, desired, order, expected,
@@ -171,18 +171,18 @@ HEDDLE_LIBATOMIC_ALIASES(16, 128)
 // calls. After a spurious failure the strong one appears to have succeeded, and the second call
 // returns 1.
 HEDDLE_EXPORT void __heddle_begin_weak_exchange() {
-  get_guest_thread().is_exchange_weak = may_fail_spuriously(__builtin_return_address(0));
+  get_guest_thread().atomics.is_exchange_weak = may_fail_spuriously(__builtin_return_address(0));
 }
 
 HEDDLE_EXPORT int __heddle_end_weak_exchange() {
-  get_guest_thread().is_exchange_weak = false;
-  return std::exchange(get_guest_thread().has_exchange_failed_spuriously, false) ? 1 : 0;
+  get_guest_thread().atomics.is_exchange_weak = false;
+  return std::exchange(get_guest_thread().atomics.has_exchange_failed_spuriously, false) ? 1 : 0;
 }
 
 // The compilers instrument a __sync builtin as the __atomic one, which is no full barrier. So
 // heddle-cc calls this first. The calls nest if a builtin is the argument of another.
 HEDDLE_EXPORT void __heddle_announce_sync_builtin() {
-  ++get_guest_thread().announced_sync_builtin_count;
+  ++get_guest_thread().atomics.announced_sync_builtin_count;
 }
 
 HEDDLE_EXPORT void __tsan_atomic_thread_fence(int order) {
@@ -213,8 +213,8 @@ void call_large_atomic(OperationKind operation, void* object, size_t size, const
                                      to_address(result)};
   const Word reply =
       call_atomic(operation, object, 1, to_address(&operands), order, 0, failure_order,
-                  kLargeObjectFlag | (thread.is_exchange_weak ? kWeakExchangeFlag : 0));
-  if ((reply & kSpuriousFailureBit) != 0) thread.has_exchange_failed_spuriously = true;
+                  kLargeObjectFlag | (thread.atomics.is_exchange_weak ? kWeakExchangeFlag : 0));
+  if ((reply & kSpuriousFailureBit) != 0) thread.atomics.has_exchange_failed_spuriously = true;
   if ((reply & kLargeChangeBit) == 0) return;
   copy_unchecked(object, value, size);
   call_service(Service::kReportChange, object);
@@ -255,7 +255,7 @@ bool compare_exchange_atomic_object(size_t size, void* object, void* expected, v
   constexpr int kWeakOrderFlag = 1 << 20;
   const bool is_weak = (order & kWeakOrderFlag) != 0;
   if (is_weak)
-    get_guest_thread().is_exchange_weak = may_fail_spuriously(__builtin_return_address(0));
+    get_guest_thread().atomics.is_exchange_weak = may_fail_spuriously(__builtin_return_address(0));
   void* actual = __builtin_alloca(size);
   if (is_word_size(size)) {
     const Word word = call_compare_exchange(object, size, load_word(desired, size), order,

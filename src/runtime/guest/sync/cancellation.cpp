@@ -8,8 +8,8 @@ namespace {
 
 // An asynchronous request could take effect between any two instructions.
 void refuse_asynchronous_cancellation(const GuestThread& thread) {
-  if (thread.is_cancelled && thread.is_cancellation_asynchronous &&
-      !thread.is_cancellation_disabled) {
+  if (thread.cancellation.is_requested && thread.cancellation.is_asynchronous &&
+      !thread.cancellation.is_disabled) {
     end_schedule(Service::kRefuse, "pthread_cancel with PTHREAD_CANCEL_ASYNCHRONOUS");
   }
 }
@@ -27,26 +27,28 @@ int exchange_cancellation_setting(bool& setting, int value, int* old_value) {
 
 HEDDLE_EXPORT int pthread_cancel(pthread_t handle) {
   GuestThread& thread = resolve_handle(handle);
-  call_operation(OperationKind::kThreadCancel, &thread.is_cancelled, sizeof(bool), thread.id);
+  call_operation(OperationKind::kThreadCancel, &thread.cancellation.is_requested, sizeof(bool),
+                 thread.id);
   refuse_asynchronous_cancellation(thread);
   return 0;
 }
 
 HEDDLE_EXPORT void pthread_testcancel() {
   const GuestThread& thread = get_guest_thread();
-  if (!thread.is_cancellation_disabled &&
-      call_operation(OperationKind::kAtomicLoad, &thread.is_cancelled, sizeof(bool)) != 0) {
+  if (!thread.cancellation.is_disabled &&
+      call_operation(OperationKind::kAtomicLoad, &thread.cancellation.is_requested, sizeof(bool)) !=
+          0) {
     exit_if_cancelled(ECANCELED);
   }
 }
 
 HEDDLE_EXPORT int pthread_setcancelstate(int state, int* old_state) {
-  return exchange_cancellation_setting(get_guest_thread().is_cancellation_disabled, state,
+  return exchange_cancellation_setting(get_guest_thread().cancellation.is_disabled, state,
                                        old_state);
 }
 
 HEDDLE_EXPORT int pthread_setcanceltype(int type, int* old_type) {
-  return exchange_cancellation_setting(get_guest_thread().is_cancellation_asynchronous, type,
+  return exchange_cancellation_setting(get_guest_thread().cancellation.is_asynchronous, type,
                                        old_type);
 }
 

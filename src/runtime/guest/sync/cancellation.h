@@ -12,7 +12,7 @@ inline int call_cancellable_operation(OperationKind operation, const volatile vo
       heddle_call_host({.operation = operation,
                         .size = state_size,
                         .wait_mode = wait.mode,
-                        .is_cancellable = !get_guest_thread().is_cancellation_disabled},
+                        .is_cancellable = !get_guest_thread().cancellation.is_disabled},
                        to_address(object), value, wait.deadline_ns));
 }
 

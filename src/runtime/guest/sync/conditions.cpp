@@ -50,7 +50,7 @@ HEDDLE_EXPORT int pthread_cond_wait(pthread_cond_t* condition, pthread_mutex_t* 
 HEDDLE_EXPORT int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
                                          clockid_t clock, const timespec* deadline) {
   if (!is_valid_deadline(clock, deadline)) return EINVAL;
-  return wait_for_condition(condition, mutex, wait_until(clock, deadline));
+  return wait_for_condition(condition, mutex, make_timed_wait(clock, deadline));
 }
 
 HEDDLE_EXPORT int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex,

@@ -121,7 +121,7 @@ HEDDLE_EXPORT int pthread_rwlock_destroy(pthread_rwlock_t* lock) noexcept {
   HEDDLE_EXPORT int pthread_##kind##_clock##name(pthread_##kind##_t* lock, clockid_t clock, \
                                                  const timespec* deadline) noexcept {       \
     if (is_valid_deadline(clock, deadline)) {                                               \
-      return call(operation, lock, wait_until(clock, deadline));                            \
+      return call(operation, lock, make_timed_wait(clock, deadline));                       \
     }                                                                                       \
     const int error = call(operation, lock, kNoWait);                                       \
     return error == EBUSY ? EINVAL : error;                                                 \

@@ -44,7 +44,7 @@ HEDDLE_EXPORT int sem_timedwait(sem_t* semaphore, const timespec* deadline) {
 
 HEDDLE_EXPORT int sem_clockwait(sem_t* semaphore, clockid_t clock, const timespec* deadline) {
   if (!is_valid_deadline(clock, deadline)) return report_through_errno(EINVAL);
-  return wait_for_semaphore(semaphore, wait_until(clock, deadline));
+  return wait_for_semaphore(semaphore, make_timed_wait(clock, deadline));
 }
 
 HEDDLE_EXPORT int sem_post(sem_t* semaphore) noexcept {

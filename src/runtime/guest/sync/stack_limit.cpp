@@ -12,7 +12,7 @@ constexpr uint64_t kFrameGrowthFactor = 8;
 
 // Returns the part of the stack of `thread` that exceeds its limit, which may be empty.
 AddressRange get_excess_stack(ThreadId thread) {
-  const uint64_t size = kFrameGrowthFactor * get_guest_thread(thread).requested_stack_size;
+  const uint64_t size = kFrameGrowthFactor * get_guest_thread(thread).stack.requested_size;
   const AddressRange stack = get_stack_range(thread);
   if (size == 0 || size + kRuntimeStackBytes + kPageSize > stack.size()) return {};
   return {stack.begin, stack.end - size - kRuntimeStackBytes};
@@ -34,7 +34,7 @@ void for_each_unjoined_sized_thread(auto visit) {
 
 // The plugins call this on entry into a function for each array above kMinStackSize.
 HEDDLE_EXPORT void __heddle_check_large_array(uint64_t frame_address, uint32_t size) {
-  const uint64_t stack_size = get_guest_thread().requested_stack_size;
+  const uint64_t stack_size = get_guest_thread().stack.requested_size;
   if (stack_size != 0 && size > stack_size &&
       get_stack_range(current_thread_id).contains(frame_address)) {
     end_schedule(Service::kRefuse,

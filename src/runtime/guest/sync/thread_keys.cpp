@@ -14,7 +14,7 @@ bool is_valid_key(pthread_key_t key) {
 
 void* get_key_value(pthread_key_t key) {
   if (!is_valid_key(key)) return nullptr;
-  const KeyValue& entry = get_guest_thread().key_values[key];
+  const KeyValue& entry = get_guest_thread().keys.values[key];
   return entry.generation == guest_process.keys[key].generation ? entry.value : nullptr;
 }
 
@@ -59,18 +59,18 @@ HEDDLE_EXPORT int pthread_setspecific(pthread_key_t key, const void* value) noex
   if (!is_valid_key(key)) return EINVAL;
   GuestThread& thread = get_guest_thread();
   note_hidden_change();
-  thread.key_values[key] = {const_cast<void*>(value), guest_process.keys[key].generation};
-  thread.key_limit = std::max(thread.key_limit, key + 1);
+  thread.keys.values[key] = {const_cast<void*>(value), guest_process.keys[key].generation};
+  thread.keys.limit = std::max(thread.keys.limit, key + 1);
   return 0;
 }
 
 void destroy_key_values() {
   GuestThread& thread = get_guest_thread();
   for (int iteration = 0; iteration < PTHREAD_DESTRUCTOR_ITERATIONS; ++iteration) {
-    for (pthread_key_t key = 0; key < thread.key_limit; ++key) {
+    for (pthread_key_t key = 0; key < thread.keys.limit; ++key) {
       void* value = get_key_value(key);
       if (value == nullptr || guest_process.keys[key].destructor == nullptr) continue;
-      thread.key_values[key].value = nullptr;
+      thread.keys.values[key].value = nullptr;
       guest_process.keys[key].destructor(value);
     }
   }

@@ -95,7 +95,7 @@ void run_routine(GuestThread& thread) {
   if (__sigsetjmp_cancel(exit_point.__cancel_jmp_buf, 0) != 0) return;
   __pthread_register_cancel(&exit_point);
   thread.result = thread.routine(thread.argument);
-  thread.is_cancellation_disabled = true;
+  thread.cancellation.is_disabled = true;
 }
 
 [[noreturn]] void finish_thread() {
@@ -120,44 +120,45 @@ AddressRange get_requested_stack(const pthread_attr_t* attributes) {
 }
 
 AddressRange get_usable_stack(const GuestThread& thread) {
-  if (thread.supplied_stack.size() != 0) return thread.supplied_stack;
+  if (thread.stack.supplied_range.size() != 0) return thread.stack.supplied_range;
   const AddressRange stack = get_stack_range(thread.id);
-  if (thread.requested_stack_size == 0) return stack;
-  return {(stack.end - thread.requested_stack_size) / kPageSize * kPageSize, stack.end};
+  if (thread.stack.requested_size == 0) return stack;
+  return {(stack.end - thread.stack.requested_size) / kPageSize * kPageSize, stack.end};
 }
 
 pthread_t get_handle(const GuestThread& thread) {
-  return get_descriptor_address(thread.id, thread.tls_donor);
+  return get_descriptor_address(thread.id, thread.descriptor.tls_source_thread);
 }
 
 // A thread may have stored its pthread_t, or the address of a thread-local variable. Only the first
 // is observable, so it takes precedence.
 void note_reusable_thread(GuestThread& joined) {
-  if (!joined.has_read_handle && !guest_configuration.has_program_tls) return;
-  ThreadId* link = &get_guest_thread().reusable_thread;
-  while (!joined.has_read_handle && *link != 0 && get_guest_thread(*link).has_read_handle) {
-    link = &get_guest_thread(*link).next_reusable_thread;
+  if (!joined.descriptor.has_read_handle && !guest_configuration.has_program_tls) return;
+  ThreadId* link = &get_guest_thread().descriptor.reusable_thread;
+  while (!joined.descriptor.has_read_handle && *link != 0 &&
+         get_guest_thread(*link).descriptor.has_read_handle) {
+    link = &get_guest_thread(*link).descriptor.next_reusable_thread;
   }
-  joined.next_reusable_thread = std::exchange(*link, joined.id);
+  joined.descriptor.next_reusable_thread = std::exchange(*link, joined.id);
 }
 
 // glibc gives a new thread the descriptor of a joined one, and thus its pthread_t and the addresses
 // of its thread-local variables. That is a deviation.
 void offer_descriptor_reuse(GuestThread& thread) {
-  ThreadId& reusable = get_guest_thread().reusable_thread;
+  ThreadId& reusable = get_guest_thread().descriptor.reusable_thread;
   if (reusable == 0 || !offer_deviation(ChoiceKind::kOtherReuse)) return;
   const GuestThread& joined = get_guest_thread(reusable);
-  reusable = joined.next_reusable_thread;
+  reusable = joined.descriptor.next_reusable_thread;
   const uint64_t address = get_handle(joined);
-  thread.tls_donor = kThreadAreas.get_slot_index(address);
-  get_guest_thread(thread.tls_donor).handle_successor = thread.id;
+  thread.descriptor.tls_source_thread = kThreadAreas.get_slot_index(address);
+  get_guest_thread(thread.descriptor.tls_source_thread).descriptor.handle_successor = thread.id;
   // memset would be a checked write.
   for (uint64_t offset = 0; offset < _thread_db_sizeof_pthread; offset += sizeof(uint64_t)) {
     *to_pointer<volatile uint64_t>(address + offset) = 0;
   }
   const auto& unused = *to_pointer<DescriptorHeader>(get_thread_pointer(thread.id));
   initialize_descriptor(address, thread.id, unused.dynamic_thread_vector);
-  call_service(Service::kReuseTls, nullptr, thread.id, thread.tls_donor);
+  call_service(Service::kReuseTls, nullptr, thread.id, thread.descriptor.tls_source_thread);
 }
 
 // Returns null if `handle` is not a thread.
@@ -167,7 +168,7 @@ GuestThread* find_thread(pthread_t handle) {
   const ThreadId thread = kThreadAreas.get_slot_index(handle);
   if (thread == 0 || handle != get_thread_pointer(thread) || get_guest_thread(thread).id != thread)
     return nullptr;
-  const ThreadId successor = get_guest_thread(thread).handle_successor;
+  const ThreadId successor = get_guest_thread(thread).descriptor.handle_successor;
   return &get_guest_thread(successor != 0 ? successor : thread);
 }
 
@@ -192,7 +193,8 @@ int join_thread(pthread_t handle, void** result, Wait wait) {
 int run_main(int /*argument_count*/, char** /*arguments*/, char** /*environment*/) {
   GuestThread& thread = get_guest_thread();
   thread.routine = [](void* /*argument*/) -> void* {
-    std::exit(guest_process.main(guest_process.argument_count, guest_process.arguments, environ));
+    std::exit(guest_process.start.main(guest_process.start.argument_count,
+                                       guest_process.start.arguments, environ));
   };
   run_routine(thread);
   finish_thread();
@@ -228,7 +230,7 @@ extern "C" [[noreturn]] void heddle_run_thread(ThreadId thread) {
   current_thread_id = thread;
   uselocale(LC_GLOBAL_LOCALE);  // Initializes the thread's <ctype.h> tables.
   deliver_signals(0);
-  const AddressRange stack = get_guest_thread().supplied_stack;
+  const AddressRange stack = get_guest_thread().stack.supplied_range;
   if (stack.size() != 0) heddle_switch_stack(run_child_thread, stack.end / 16 * 16);
   run_child_thread();
 }
@@ -237,15 +239,12 @@ extern "C" [[noreturn]] void heddle_run_thread(ThreadId thread) {
 HEDDLE_EXPORT int __libc_start_main(int (*main)(int, char**, char**), int argument_count,
                                     char** arguments, void* /*initializer*/, void* /*finalizer*/,
                                     void* loader_finalizer) {
-  guest_process.main = main;
-  guest_process.argument_count = argument_count;
-  guest_process.arguments = arguments;
-  guest_process.loader_finalizer = loader_finalizer;
+  guest_process.start = {main, argument_count, arguments, loader_finalizer};
   heddle_switch_stack(
       [] {
-        guest_configuration.libc.start_main(run_main, guest_process.argument_count,
-                                            guest_process.arguments, nullptr, nullptr,
-                                            guest_process.loader_finalizer, nullptr);
+        guest_configuration.libc.start_main(run_main, guest_process.start.argument_count,
+                                            guest_process.start.arguments, nullptr, nullptr,
+                                            guest_process.start.loader_finalizer, nullptr);
       },
       get_stack_range(0).end);
 }
@@ -273,11 +272,11 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   thread.is_detached = detach_state == PTHREAD_CREATE_DETACHED;
   thread.routine = routine;
   thread.argument = argument;
-  thread.supplied_stack = is_stack_supplied ? stack : AddressRange{};
-  thread.requested_stack_size = is_stack_supplied ? 0 : stack.size();
-  if (thread.requested_stack_size != 0) guest_process.last_sized_thread = id;
+  thread.stack.supplied_range = is_stack_supplied ? stack : AddressRange{};
+  thread.stack.requested_size = is_stack_supplied ? 0 : stack.size();
+  if (thread.stack.requested_size != 0) guest_process.last_sized_thread = id;
   inherit_thread_attributes(id, attributes);
-  thread.blocked_signals = get_guest_thread().blocked_signals;
+  thread.signals.blocked_mask = get_guest_thread().signals.blocked_mask;
   offer_descriptor_reuse(thread);
   *check_array_write(handle) = get_handle(thread);
   call_service(Service::kRelease, to_pointer(id));  // The start of the thread acquires its TLS.
@@ -286,13 +285,13 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
 
 HEDDLE_REPLACEMENT(pthread_t, pthread_self, void) {
   GuestThread& thread = get_guest_thread();
-  thread.has_read_handle = true;
+  thread.descriptor.has_read_handle = true;
   return get_handle(thread);
 }
 
 HEDDLE_EXPORT void pthread_exit(void* result) {
   get_guest_thread().result = result;
-  get_guest_thread().is_cancellation_disabled = true;
+  get_guest_thread().cancellation.is_disabled = true;
   unmark_live_frames();
   guest_configuration.libc.pthread_exit(result);
   __builtin_unreachable();
@@ -307,12 +306,12 @@ HEDDLE_EXPORT int pthread_tryjoin_np(pthread_t handle, void** result) noexcept {
 }
 
 HEDDLE_EXPORT int pthread_timedjoin_np(pthread_t handle, void** result, const timespec* deadline) {
-  return join_thread(handle, result, wait_until(CLOCK_REALTIME, deadline));
+  return join_thread(handle, result, make_timed_wait(CLOCK_REALTIME, deadline));
 }
 
 HEDDLE_EXPORT int pthread_clockjoin_np(pthread_t handle, void** result, clockid_t clock,
                                        const timespec* deadline) {
-  return join_thread(handle, result, wait_until(clock, deadline));
+  return join_thread(handle, result, make_timed_wait(clock, deadline));
 }
 
 HEDDLE_EXPORT int pthread_detach(pthread_t handle) noexcept {

@@ -219,9 +219,9 @@ void Detector::update_frames(ThreadId thread, const Context& context) {
 void Detector::check_ended_thread(ThreadId thread) {
   const Context& context = *find_context_(thread);
   check_lifetime_end(thread, areas_[thread], get_dead_range(thread, nullptr), context);
-  if (const ThreadId donor = context.tls_donor; donor != 0) {
-    check_lifetime_end(thread, areas_[donor],
-                       {get_stack_range(donor).end, get_thread_pointer(donor)}, context);
+  if (const ThreadId source = context.tls_source_thread; source != 0) {
+    check_lifetime_end(thread, areas_[source],
+                       {get_stack_range(source).end, get_thread_pointer(source)}, context);
   }
 }
 

@@ -120,7 +120,7 @@ void HeapReuse::finish_relevant_step(ThreadId thread) {
   const bool is_suspended = has_deviated && is_taken && applied_index == thread + 1;
   if (is_suspended) {
     sync_.machine.write_word({.value = 1,
-                              .address = to_address(&guest_process.is_reuse_suspended),
+                              .address = to_address(&guest_process.heap.is_reuse_suspended),
                               .size = sizeof(bool)});
   }
   if (is_suspended || offers_suspension) sync_.undo_log.modify(has_offered_suspension_) = 1;

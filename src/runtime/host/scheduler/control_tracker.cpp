@@ -8,13 +8,7 @@ ControlTracker::ControlTracker(Scheduler& scheduler, const runtime_api::ControlP
     : scheduler_(scheduler),
       followed_plan_(followed_plan),
       pending_default_steps_(followed_plan.default_steps) {
-  scheduler.set_max_reading_delay(followed_plan.max_reading_delay_ns);
-  if (scheduler.get_time_control() == runtime_api::TimeControl::kAdvanceStalledClocks) {
-    // A test must tolerate a stall of max_stall after its reading.
-    runtime_api::ClockLead lead = followed_plan.clock_lead;
-    lead.duration_ns -= std::min(lead.duration_ns, scheduler.get_settings().get_max_stall_ns());
-    scheduler.set_clock_lead(lead);
-  }
+  time_.apply_control_plan(followed_plan);
 }
 
 std::span<const PrefixEntry> ControlTracker::begin_step(const StepOptions& options) {
@@ -23,10 +17,10 @@ std::span<const PrefixEntry> ControlTracker::begin_step(const StepOptions& optio
   default_step_ = identify_next_step(options.default_thread);
   runnable_threads_ = options.enabled | options.excluded;
   earlier_time_ns_ = scheduler_.get_sync_state().clock.get_time_ns();
-  if (scheduler_.shows_stalls_early()) {
+  if (time_.shows_stalls_early()) {
     for (const ThreadId thread : options.stalls) {
       if (std::ranges::count(followed_plan_.long_stalls, identify_next_step(thread)) != 0) {
-        scheduler_.show_deadline(thread);
+        time_.show_deadline(thread);
       }
     }
   }
@@ -53,12 +47,12 @@ void ControlTracker::note_chosen_thread(ThreadId thread) {
   ++step_counts_by_site_hash_[step.site_hash];
   for (size_t index = 0; index < followed_plan_.advanced_reading_count; ++index) {
     if (followed_plan_.stall_history.readings.at(index).step != step) continue;
-    scheduler_.raise_clock_offset(thread, followed_plan_.clock_lead.duration_ns);
+    time_.raise_clock_offset(thread, followed_plan_.clock_lead.duration_ns);
   }
 
   const Request& request = scheduler_.get_thread(thread).request;
   const OperationKind kind = request.header.operation;
-  if (scheduler_.is_control_schedule() || !(is_atomic_operation(kind) || is_lock_operation(kind))) {
+  if (time_.is_control_schedule() || !(is_atomic_operation(kind) || is_lock_operation(kind))) {
     return;
   }
   ThreadId& user = object_users_.try_emplace(request.object, thread).first.value();
@@ -103,14 +97,14 @@ void ControlTracker::record_clock_lead(ThreadId thread) {
   if (earlier_long_jump_count_ == 0) lead.timer_thread = thread;
   // The first long stall may continue several short ones.
   lead.duration_ns = std::max(lead.duration_ns + clock.get_time_ns() - earlier_time_ns_,
-                              scheduler_.find_longest_stall_ns());
+                              time_.find_longest_stall_ns());
   lead.threads = lead.threads | runnable_threads_ | scheduler_.get_due_threads();
   lead.threads.erase(static_cast<ThreadId>(lead.timer_thread));
 }
 
 void ControlTracker::record_segments(ThreadId thread) {
   const runtime_api::StallHistory& history = followed_plan_.stall_history;
-  const uint64_t segments_hash = scheduler_.take_segments_hash();
+  const uint64_t segments_hash = time_.take_segments_hash();
   if (thread == history.thread || has_executed(history.next_step)) return;
   segments_hash_ += segments_hash;
   const OperationKind kind = scheduler_.get_thread(thread).request.header.operation;
@@ -122,7 +116,7 @@ void ControlTracker::record_segments(ThreadId thread) {
 }
 
 void ControlTracker::add_recent_step(std::deque<ExecutedStep>& steps) const {
-  const Scheduler::Progress& progress = scheduler_.get_progress();
+  const ScheduleProgress& progress = scheduler_.get_progress();
   steps.push_front(
       {last_steps_[progress.previous_thread], progress.step_count - 1, progress.previous_thread});
   if (steps.size() > runtime_api::StallHistory::kMaxStepCount) steps.pop_back();

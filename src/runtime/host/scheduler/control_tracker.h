@@ -51,6 +51,7 @@ class ControlTracker {
   }
 
   Scheduler& scheduler_;
+  TimePolicy& time_ = scheduler_.get_time_policy();
   const runtime_api::ControlPlan& followed_plan_;
   std::vector<StepIdentity> pending_default_steps_;  // An element is cleared when it is reached.
   uint32_t first_missed_step_ = runtime_api::ControlPlan::kNoStep;

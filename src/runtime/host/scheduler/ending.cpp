@@ -111,7 +111,7 @@ bool read_guest_flag(Machine& machine, const bool* address) {
 // `finding` has the message of a test framework's first failure.
 void refine_framework_failure(const Scheduler& scheduler, RawFinding& finding) {
   Machine& machine = scheduler.get_sync_state().machine;
-  const FrameworkState& framework = guest_process.framework;
+  const FrameworkState& framework = guest_process.output.framework;
   const ThrowSites::Site& site = scheduler.get_throw_sites().get_reported_site();
   if (site.exception != 0 && has_exception_report(finding.message) &&
       !read_guest_flag(machine, &framework.has_discarded_check)) {
@@ -127,7 +127,7 @@ void refine_framework_failure(const Scheduler& scheduler, RawFinding& finding) {
 void add_cause_of_exit(const Scheduler& scheduler, RawFinding& finding) {
   Machine& machine = scheduler.get_sync_state().machine;
   const std::string check =
-      read_guest_string(machine, to_address(guest_process.failed_check.data()));
+      read_guest_string(machine, to_address(guest_process.output.failed_check.data()));
   for (const FailureFormat& format : kFailureFormats) {
     const size_t separator_index = check.find(format.separator);
     if (separator_index >= check.find('\n')) continue;
@@ -139,9 +139,9 @@ void add_cause_of_exit(const Scheduler& scheduler, RawFinding& finding) {
     return refine_framework_failure(scheduler, finding);
   }
   FindingSite& site = finding.sites.front();
-  const auto& [output_line, error_line] = get_guest_thread(site.thread).last_output_lines;
+  const auto& [output_line, error_line] = get_guest_thread(site.thread).output.last_lines;
   for (const OutputLine* line : std::array<const OutputLine*, 3>{
-           &output_line, &error_line, &guest_process.first_failure_line}) {
+           &output_line, &error_line, &guest_process.output.first_failure_line}) {
     std::string text = read_guest_string(machine, to_address(line->text.data()));
     if (!text.empty()) site.description = std::move(text);
   }
@@ -220,7 +220,7 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
 }
 
 std::string describe_step_limit(const Scheduler& scheduler, runtime_api::ScheduleSummary& summary) {
-  const Scheduler::Progress& progress = scheduler.get_progress();
+  const ScheduleProgress& progress = scheduler.get_progress();
   const bool is_sequential = scheduler.get_step_limits().find_reached_limits(
                                  progress.get_step_counts()) == runtime_api::kSequentialStepLimit;
   const auto limit = is_sequential ? runtime_api::kSequentialStepLimit : runtime_api::kStepLimit;
@@ -237,7 +237,7 @@ std::string describe_step_limit(const Scheduler& scheduler, runtime_api::Schedul
 // Whether the schedule has ended with an assertion, an abort, SIGALRM, SIGPIPE or an exit code
 // other than 0.
 bool has_ended_at_check(const Scheduler& scheduler) {
-  if (scheduler.get_ending() != Scheduler::Ending::kRequest) return false;
+  if (scheduler.get_ending() != Ending::kRequest) return false;
   const Request& request = scheduler.get_thread(scheduler.get_progress().previous_thread).request;
   // Some assertion macros abort with a trap instruction.
   const bool is_abort = request.value == SIGABRT || request.value == SIGILL ||
@@ -262,9 +262,9 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
   const auto add_finding = [&](Outcome kind, std::string message) {
     result.findings.push_back({kind, std::move(message), "", list_waiting_threads(scheduler)});
   };
-  if (scheduler.get_ending() == Scheduler::Ending::kRequest) {
+  if (scheduler.get_ending() == Ending::kRequest) {
     describe_final_request(scheduler, result);
-  } else if (scheduler.get_ending() == Scheduler::Ending::kStepLimit) {
+  } else if (scheduler.get_ending() == Ending::kStepLimit) {
     add_finding(Outcome::kHang, describe_step_limit(scheduler, result.summary));
     // An extended producer may leave more work for its consumer than the root shows.
     if (scheduler.has_slice_extension() && result.summary.exceeded_limit != runtime_api::kNoLimit &&
@@ -274,7 +274,7 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
       result.detail = result.findings.back().message +
                       " after an extended time slice; if the test ends by itself, raise max_steps";
     }
-  } else if (scheduler.get_ending() == Scheduler::Ending::kTooLongForUndoLog) {
+  } else if (scheduler.get_ending() == Ending::kTooLongForUndoLog) {
     result.summary.status = ScheduleStatus::kNeedsReplay;
     result.detail = "a very long series of steps with one enabled thread";
   } else if (const ThreadId poller = find_signal_poller(scheduler); poller != ThreadSet::kEnd) {

@@ -164,7 +164,7 @@ bool run_tracked_step(Scheduler& scheduler, const StepOptions& options,
 void run_tracked_schedule(Scheduler& scheduler, const Prefix& prefix,
                           const runtime_api::ControlPlan& plan, ScheduleResult& result) {
   const auto tracker = std::make_unique<ControlTracker>(scheduler, plan);
-  const Scheduler::Progress& progress = scheduler.get_progress();
+  const ScheduleProgress& progress = scheduler.get_progress();
   while (const StepOptions* options = scheduler.prepare_step()) {
     const std::span<const PrefixEntry> planned = tracker->begin_step(*options);
     const std::span<const PrefixEntry> forced(
@@ -194,7 +194,7 @@ bool is_next_step_sequential(Scheduler& scheduler) {
 
 bool run_sequential_steps(Scheduler& scheduler, TraceDetail trace_detail, ScheduleResult& result,
                           const Prefix& prefix) {
-  const Scheduler::Progress& progress = scheduler.get_progress();
+  const ScheduleProgress& progress = scheduler.get_progress();
   const auto is_sequential = [&] {
     return is_next_step_sequential(scheduler) &&
            (prefix.empty() || progress.step_count < prefix.front().step);
@@ -233,7 +233,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   if (request.tracks_control_plan) {
     return run_tracked_schedule(scheduler, prefix, request.control_plan, result);
   }
-  const Scheduler::Progress& progress = scheduler.get_progress();
+  const ScheduleProgress& progress = scheduler.get_progress();
   const PollingLoops& polling_loops = scheduler.get_polling_loops();
   DeviationOffers& deviations = scheduler.get_deviations();
   std::optional<PctSampler> sampler;
@@ -269,7 +269,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
     }
 
     // A control schedule has no children, and may have millions of steps.
-    if (next_entry != prefix.end() || scheduler.is_control_schedule()) continue;
+    if (next_entry != prefix.end() || scheduler.get_time_policy().is_control_schedule()) continue;
     const bool has_entry = progress.prefix_entry_count != earlier_entry_count;
     if (has_entry) result.switch_points.clear();
     if (deviations.has_children()) deviations.append_spans(result.switch_points);

@@ -10,7 +10,7 @@ namespace heddle::runtime {
 namespace {
 
 // After this many rounds, threads may be repeating an order in which one of them cannot proceed.
-constexpr uint32_t kMaxFutileRoundCount = 32;
+constexpr uint32_t kMaxRepeatedSpinCount = 32;
 // A loop that no thread interrupts for this many iterations advances by single steps again.
 constexpr uint64_t kCounterStopsPerInterruption = 4;
 
@@ -36,7 +36,7 @@ __int128 to_signed_rank(Word state, uint32_t size) {
 }  // namespace
 
 SpinDetector::SpinDetector(SyncState& sync, uint32_t max_loop_iterations)
-    : sync_(sync), max_futile_round_count_(std::max(kMaxFutileRoundCount, max_loop_iterations)) {}
+    : sync_(sync), max_repeated_spin_count_(std::max(kMaxRepeatedSpinCount, max_loop_iterations)) {}
 
 SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_count,
                                                  const Context& context, const Request& request) {
@@ -81,7 +81,7 @@ SpinDetector::Verdict SpinDetector::note_arrival(ThreadId thread, uint32_t step_
 ThreadSet SpinDetector::list_starved_threads() const {
   ThreadSet threads;
   for (ThreadId thread : sets_.spinning) {
-    if (histories_[thread].repeated_spin_count >= max_futile_round_count_) threads.insert(thread);
+    if (histories_[thread].repeated_spin_count >= max_repeated_spin_count_) threads.insert(thread);
   }
   return threads;
 }
@@ -118,7 +118,7 @@ bool SpinDetector::disable_thread(ThreadId thread, const Request& request) {
   // A thread that may be starved must stay disabled until the change, for list_starved_threads.
   sync_.undo_log.set_membership(
       sets_.interruptible, thread,
-      access_count > 1 && history.repeated_spin_count < max_futile_round_count_);
+      access_count > 1 && history.repeated_spin_count < max_repeated_spin_count_);
   return true;
 }
 

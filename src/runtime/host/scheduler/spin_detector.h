@@ -186,7 +186,7 @@ class SpinDetector {
   void enable_thread(ThreadId thread);
 
   SyncState& sync_;
-  const uint32_t max_futile_round_count_;
+  const uint32_t max_repeated_spin_count_;
   ThreadSets sets_;
   SpinSeries spin_series_{};
   std::array<ThreadHistory, kMaxThreadCount> histories_{};

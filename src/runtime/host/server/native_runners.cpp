@@ -33,7 +33,7 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
     attach_helpers(scheduler_, result.output);
     intercept_system_calls();
     const TimestampCounterTrap trap;
-    scheduler_.set_time_control(request.time_control);
+    scheduler_.get_time_policy().set_control(request.time_control);
     scheduler_.start_main(start_);
     if (!request.tracks_control_plan &&
         run_sequential_steps(scheduler_, request.trace_detail, result, prefix) && prefix.empty()) {

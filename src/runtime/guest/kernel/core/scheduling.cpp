@@ -90,7 +90,7 @@ void interrupt_thread(ThreadId thread) {
       static_cast<Interruption>(call_service(Service::kInterruptThread, &target.interrupted_request,
                                              thread, to_address(heddle_signal_entry)));
   target.is_interrupted = interruption != Interruption::kNone;
-  get_guest_thread(thread).is_signal_before_call = interruption == Interruption::kBeforeCall;
+  get_guest_thread(thread).signals.is_before_call = interruption == Interruption::kBeforeCall;
 }
 
 // Runs the handlers, then completes the interrupted request and returns its reply.
@@ -99,7 +99,7 @@ extern "C" Word heddle_handle_interruption() {
   auto request = std::bit_cast<Request>(thread.interrupted_request);
   thread.is_interrupted = false;
   RequestHeader& header = request.header;
-  if (std::exchange(get_guest_thread().is_signal_before_call, false)) {
+  if (std::exchange(get_guest_thread().signals.is_before_call, false)) {
     deliver_signals(0);
     return heddle_call_host(header, request.object, request.value, request.operand);
   }

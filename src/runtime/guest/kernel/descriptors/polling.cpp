@@ -93,7 +93,7 @@ void set_waiting(const RequestList& requests, bool is_waiting) {
 int wait_for_results(const RequestList& requests, EventTimeout& timeout) {
   // Without descriptors the call is a sleep, and the wait is its only step.
   if (requests.begin() != requests.end() || timeout.has_expired()) begin_step(nullptr);
-  if (get_guest_thread().is_cancelled) pthread_testcancel();
+  if (get_guest_thread().cancellation.is_requested) pthread_testcancel();
   for (const PollRequest& request : requests) check_descriptor_use(request.descriptor);
   while (true) {
     int ready_count = 0;

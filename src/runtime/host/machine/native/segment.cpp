@@ -49,7 +49,7 @@ SegmentResult execute_segment(ThreadId thread, const Context& context, Word repl
                  .is_divisible = is_later_part,
                  .continues_computation = is_later_part && reply >= kContinuedComputationFlag};
   if (is_divided) defer_access_budget(kPartAccessCount);
-  block.thread_pointer = get_descriptor_address(thread, context.tls_donor);
+  block.thread_pointer = get_descriptor_address(thread, context.tls_source_thread);
   asm volatile("wrfsbase %0" : : "r"(block.thread_pointer));
   block.heap_activity = {};
   clear_reported_accesses();

@@ -1,0 +1,162 @@
+#include "runtime/host/scheduler/operation_executor.h"
+
+#include <cerrno>
+#include <csignal>
+
+#include "runtime/host/model/atomic.h"
+#include "runtime/host/shadow/monitored_code.h"
+#include "runtime/host/support/thread_sets.h"
+
+namespace heddle::runtime {
+namespace {
+
+Request make_fault_request(const Machine& machine, uint64_t address) {
+  const bool is_beyond_file =
+      machine.get_protection(address / kPageSize) == PageProtection::kBeyondFile;
+  return {{.service = Service::kCrash},
+          0,
+          static_cast<Word>(is_beyond_file ? SIGBUS : SIGSEGV),
+          address};
+}
+
+}  // namespace
+
+Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* step) {
+  SyncState& sync = state_.sync;
+  const SuspendedThread& suspended = state_.threads[thread];
+  const Request& request = suspended.request;
+  const OperationKind kind = request.header.operation;
+  const uint32_t size = request.header.size;
+  if (step != nullptr) {
+    high_words_ = {};
+    step->operation = kind;
+    step->object = request.object;
+    step->memory_order = request.header.order;
+  }
+  if (kind == OperationKind::kProcessExit) {
+    state_.ending = Ending::kRequest;
+    return request.value;
+  }
+  if (kind == OperationKind::kThreadCreate && sync.thread_count == kMaxThreadCount) {
+    state_.end_schedule(thread,
+                        {{.service = Service::kRefuse}, to_address("more than 255 threads")});
+    return 0;
+  }
+  Operation operation{sync, thread, request, *suspended.object};
+  if (size != 0 && !sync.machine.read_word(request.object, size, operation.state)) {
+    state_.end_schedule(thread, make_fault_request(sync.machine, request.object));
+    return 0;
+  }
+
+  const Word old_state = operation.state;
+  const uint32_t time = sync.happens_before.get_time(thread);
+  const VectorClock clock = sync.happens_before.get_clock(thread);
+  if (!is_atomic_operation(kind) && kind != OperationKind::kThreadStart) {
+    sync.visibility.note_x86_barrier(thread, sync.deviations.get_step());
+  }
+  const Primitive& primitive = get_primitive(kind);
+  const bool is_blocked =
+      operation.is_cancelled() || (primitive.is_ready != nullptr && !primitive.is_ready(operation));
+  const Word reply = is_blocked ? interrupt_wait(operation) : primitive.execute(operation);
+  if (step != nullptr) sync.happens_before.end_operation(thread);
+  if (operation.usage_error != nullptr) {
+    state_.end_schedule(thread, {{.service = Service::kCrash}, to_address(operation.usage_error)});
+    return 0;
+  }
+
+  const bool is_changed = operation.state != old_state;
+  // On x86 a compare-exchange needs write permission even if it fails.
+  const bool needs_write_permission = is_changed || kind == OperationKind::kAtomicCompareExchange ||
+                                      operation.access_kind == AccessKind::kAtomicWrite;
+  if (needs_write_permission && !sync.machine.write_word({operation.state, request.object, size})) {
+    state_.end_schedule(thread, make_fault_request(sync.machine, request.object));
+    return 0;
+  }
+  state_.blocked.note_operation(kind, operation.object, operation.state, is_changed);
+  if (is_changed) {
+    if (!is_lock_operation(kind)) sync.stream_calls.note_publication(thread);
+    time_.note_change(operation);
+    loops_.note_change(operation);
+  }
+  if (size != 0 && state_.is_detecting) check_access(operation, old_state, time, clock);
+  if (step == nullptr) return reply;
+  time_.note_step(operation, is_changed, reply);
+  if (loops_.note_step(operation, old_state, reply)) time_.note_waiting_loop();
+  const Word stored_value = operation.older_state.value_or(operation.state);
+  if (is_atomic_operation(kind)) step->stored_value = static_cast<uint64_t>(stored_value);
+  if (size == sizeof(Word)) {
+    high_words_ = {.value = static_cast<uint64_t>(reply >> 64),
+                   .stored_value = static_cast<uint64_t>(stored_value >> 64)};
+  }
+  if (kind == OperationKind::kThreadCreate) {
+    step->object = static_cast<uint64_t>(reply);
+    add_thread(thread, step->object);
+  }
+  return reply;
+}
+
+// Executes an operation that would block: a failed try, a cancellation, a timeout or a spurious
+// wakeup.
+Word OperationExecutor::interrupt_wait(Operation& operation) {
+  const WaitMode mode = operation.request.header.wait_mode;
+  if (mode == WaitMode::kTry) return EBUSY;
+  state_.undo_log.erase_thread(operation.object.waiters, operation.thread);
+  // Readers may be polling a lock that only this waiting writer has kept from them.
+  if (operation.request.header.operation == OperationKind::kWriteLock) {
+    state_.spins.note_change(operation.thread, operation.request.object, operation.object);
+  }
+  if (operation.is_cancelled()) return ECANCELED;
+  if (mode == WaitMode::kBlock) {
+    ++state_.undo_log.modify(spurious_wakeup_count_);
+    return 0;
+  }
+  ++state_.undo_log.modify(state_.sync.ended_wait_count);
+  return operation.request.header.operation == OperationKind::kSleep ? 0 : ETIMEDOUT;
+}
+
+// `time` and `clock` are those of the thread before the operation: what it acquires does not order
+// its own access.
+void OperationExecutor::check_access(const Operation& operation, Word old_state, uint32_t time,
+                                     const VectorClock& clock) {
+  const ThreadId thread = operation.thread;
+  const uint64_t address = operation.request.object;
+  const OperationKind kind = operation.request.header.operation;
+  // libc orders the uses of its own blocks by locks that add no happens-before edge.
+  if (kind == OperationKind::kFutexWait && kLibcHeaps.get_range().contains(address)) return;
+  Detector::Accessor accessor = state_.get_accessor(thread);
+  accessor.time = time;
+  accessor.fenced_write = operation.fenced_write;
+  AddressRange range{address, address + operation.access_size};
+  // Monitored code loads the first byte of a guard, which is no conflict while it stays 0.
+  const bool is_once = kind == OperationKind::kOnceEnter || kind == OperationKind::kOnceLeave;
+  if (is_once && monitor_marking != MonitorMarking::kOff &&
+      static_cast<uint8_t>(old_state | operation.state) == 0) {
+    ++range.begin;
+  }
+  state_.sync.happens_before.call_with_clock(thread, clock, [&] {
+    state_.detector.add_atomic_access(accessor, operation.access_kind, range,
+                                      state_.threads[thread].context);
+  });
+}
+
+void OperationExecutor::add_thread(ThreadId parent, ThreadId child) {
+  state_.is_first_creation = child == 1;
+  loops_.get_polling_loops().restart_all_series();
+  time_.note_thread_creation(parent, child);
+  const Context& parent_context = state_.threads[parent].context;
+  state_.undo_log.modify(state_.threads[child]) = {
+      .request = {{.operation = OperationKind::kThreadStart}},
+      .context = {.rsp = get_stack_range(child).end,
+                  .rip = to_address(heddle_thread_entry),
+                  .mxcsr = parent_context.mxcsr,
+                  .x87_control = parent_context.x87_control},
+      .object = &state_.sync.get_object(child)};
+}
+
+void OperationExecutor::choose_waiter(ThreadId waiter) {
+  wake_threads(state_.sync, *state_.sync.pending_wakeup.object, make_singleton(waiter));
+  --state_.undo_log.modify(state_.sync.pending_wakeup.count);
+  state_.blocked.finish_step(waiter);
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,104 @@
+// The state of a schedule that all parts of the Scheduler share: the threads, what they wait for,
+// and the findings. All of it that outlasts a step is in the undo log.
+#pragma once
+
+#include <optional>
+
+#include "runtime/host/detect/detector.h"
+#include "runtime/host/detect/stack_table.h"
+#include "runtime/host/model/heap_reuse.h"
+#include "runtime/host/scheduler/blocked_threads.h"
+#include "runtime/host/scheduler/deadlines.h"
+#include "runtime/host/scheduler/fingerprint.h"
+#include "runtime/host/scheduler/first_calls.h"
+#include "runtime/host/scheduler/spin_detector.h"
+#include "runtime/host/scheduler/step_limits.h"
+
+namespace heddle::runtime {
+
+struct ScheduleProgress {
+  Fingerprint steps_fingerprint;  // Without the enabled sets.
+  ThreadSet last_enabled;
+  uint64_t enabled_sets_hash;  // The sum over the steps at which last_enabled has changed.
+  uint64_t queried_name_mask;  // As in Record.
+  uint32_t step_count;
+  uint32_t sequential_step_count;  // As defined by StepLimits.
+  uint32_t prefix_entry_count;
+  uint32_t preemption_count;
+  uint32_t deferred_end_step;  // Of a deferred iteration that a preemption or stall has started.
+  ThreadId previous_thread;    // During a step, the running thread.
+  bool wrote_since_lock;       // Whether a shared write followed the last lock operation.
+  // Whether only one thread has run since its deadline ended while other threads were working.
+  bool has_interrupted_work;
+
+  uint64_t get_fingerprint() const {
+    Fingerprint fingerprint = steps_fingerprint;
+    fingerprint.append_step(enabled_sets_hash);
+    return fingerprint.get_value();
+  }
+  StepLimits::Counts get_step_counts() const {
+    return {step_count - sequential_step_count, sequential_step_count};
+  }
+};
+
+enum class Ending {
+  kRequest,  // The request of the previous thread: a process exit, or a service that ends it.
+  kNoEnabledThread,
+  kStepLimit,
+  kTooLongForUndoLog,
+};
+
+struct ScheduleState {
+  ScheduleState(Machine& machine, UndoLog& undo_log, HappensBefore& happens_before,
+                const ScheduleSettings& settings);
+
+  ThreadId get_running_thread() const { return progress.previous_thread; }
+  // Until the limit on concurrent steps.
+  uint32_t get_remaining_step_count() const {
+    return limits.get_remaining_step_count(progress.get_step_counts());
+  }
+  Detector::Accessor get_accessor(ThreadId thread) const {
+    return {thread, sync.happens_before.get_time(thread), sync.unfinished_threads.size() == 1};
+  }
+
+  // Recomputes `enabled` and `waiting`.
+  void update_candidates();
+  // Ends the schedule as if `thread` had made `request`.
+  void end_schedule(ThreadId thread, const Request& request);
+  // Returns the index in `call_stacks` of the running thread's stack at `context`.
+  uint32_t intern_call_stack(const Context& context) {
+    return stacks.find_stack_index(get_running_thread(), context);
+  }
+  // As DeviationOffers::append_offer, under the rule of FirstCalls, for the running thread's call
+  // at `context`. Before step 0, it offers nothing.
+  std::optional<uint32_t> offer_at_first_call(ChoiceKind kind, const Context& context,
+                                              uint32_t count = 1);
+
+  const ScheduleSettings settings;
+  const StepLimits limits{settings};
+  bool is_detecting = settings.race_check;
+  UndoLog& undo_log;
+  SyncState sync;
+  Detector detector;
+  StackReader& stacks = detector.get_stack_reader();  // Its indexes are the LoopId values.
+  const StackTable& call_stacks = stacks.get_table();
+  HeapReuse heap_reuse{sync};
+  FirstCalls first_calls{undo_log};
+
+  ScheduleProgress progress{};
+  uint64_t approached_limits = 0;  // A mask of runtime_api::Limit values.
+  SuspendedThreads threads{};
+
+  // An unfinished thread is enabled unless it spins, or is blocked and not due.
+  BlockedThreads blocked{sync, threads};
+  SpinDetector spins{sync, settings.max_loop_iterations};
+  Deadlines deadlines{undo_log, sync.clock};
+
+  // These last for one step. The sets are those of the last call of update_candidates.
+  ThreadSet enabled;
+  ThreadSet waiting;               // Blocked, with a deadline in the future.
+  bool is_first_creation = false;  // Whether the step creates thread 1.
+  std::optional<Ending> ending;
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,34 @@
+// Answers the requests that are not visible operations; abi/request.h describes them.
+#pragma once
+
+#include "runtime/host/scheduler/throw_sites.h"
+#include "runtime/host/scheduler/time_policy.h"
+
+namespace heddle::runtime {
+
+class ServiceExecutor {
+ public:
+  ServiceExecutor(ScheduleState& state, LoopPolicy& loops, TimePolicy& time)
+      : state_(state), loops_(loops), time_(time) {}
+
+  // Returns the reply to the request of the running `thread`, or nothing if it does not continue.
+  std::optional<Word> execute_service(ThreadId thread);
+
+  const ThrowSites& get_throw_sites() const { return throw_sites_; }
+
+ private:
+  // In service_executor_signals.cpp.
+  Interruption interrupt_thread(ThreadId thread, uint64_t request_address, uint64_t entry_address);
+
+  // In service_executor_mappings.cpp. Executes a service on the pages of a mapping.
+  void execute_mapping_service(ThreadId thread);
+  // Adds `distance` to the objects of pending operations at `old_addresses`.
+  void move_pending_objects(AddressRange old_addresses, uint64_t distance);
+
+  ScheduleState& state_;
+  LoopPolicy& loops_;
+  TimePolicy& time_;
+  ThrowSites throw_sites_{state_.undo_log};
+};
+
+}  // namespace heddle::runtime

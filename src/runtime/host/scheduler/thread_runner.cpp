@@ -1,0 +1,133 @@
+#include "runtime/host/scheduler/thread_runner.h"
+
+#include "runtime/host/model/atomic.h"
+#include "runtime/host/support/word_hash.h"
+
+namespace heddle::runtime {
+namespace {
+
+// After this fraction of the services that a step may have, a repeated state is a hang.
+constexpr uint64_t kServiceLoopDivisor = 8;
+constexpr uint64_t kMaxServiceLoopLength = 256;
+
+}  // namespace
+
+void ThreadRunner::run_thread(ThreadId thread, Word reply) {
+  const bool is_suspended = run_segments(thread, reply);
+  state_.is_first_creation = false;
+  state_.blocked.finish_step(thread);
+  if (!is_suspended) return;
+  const bool is_timed = state_.threads[thread].request.header.wait_mode == WaitMode::kTimed;
+  loops_.note_arrival(time_.has_polled_clock());
+  if (is_timed) time_.start_wait();
+  loops_.offer_ineffective_yields();
+  if (is_timed) time_.offer_ineffective_sleeps();
+}
+
+// Returns whether `thread` has reached a visible operation.
+bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
+  SuspendedThread& suspended = state_.undo_log.modify(state_.threads[thread]);
+  for (uint64_t service_count = 0; !state_.ending;) {
+    const SegmentResult& first_part =
+        state_.sync.machine.run_segment(thread, suspended.context, reply);
+    const SegmentResult& segment =
+        first_part.is_divisible ? join_parts(thread, first_part) : first_part;
+    suspended.context = segment.context;
+    suspended.request = segment.request;
+    state_.heap_reuse.add_segment(thread, segment.heap_activity);
+    if (state_.is_detecting) {
+      state_.detector.add_segment(state_.get_accessor(thread), segment.accesses,
+                                  segment.bulk_accesses, segment.watched_accesses);
+      if (segment.request.header.service < Service::kAssertion) {
+        state_.detector.check_returned_frames(thread, segment.context);
+      }
+    }
+    const bool has_shared_write = segment.has_shared_write;
+    time_.note_segment(segment);
+    loops_.note_segment(segment);
+
+    const RequestHeader header = segment.request.header;
+    restore_displaced_value(state_.sync);
+    if (header.service != Service::kNone) {
+      const std::optional<Word> result = services_.execute_service(thread);
+      if (!result) return false;
+      reply = *result;
+      if (++service_count >= state_.limits.get_max_service_count() / kServiceLoopDivisor) {
+        check_service_loop(thread, service_count, has_shared_write);
+      }
+      continue;
+    }
+    suspended.object = &state_.sync.get_object(suspended.request.object);
+    if (!header.is_silent || !state_.blocked.is_ready(thread)) return true;
+    reply = operations_.execute_operation(thread, nullptr);
+  }
+  return false;
+}
+
+// Runs the other parts of a divisible segment. Apart from the accesses, which are those of the last
+// part, the result does not depend on where the machine has divided the segment.
+const SegmentResult& ThreadRunner::join_parts(ThreadId thread, const SegmentResult& first_part) {
+  SegmentResult& joined = joined_segment_ = first_part;
+  const auto add_to_union = [&](const PageAccess& access) { joined_accesses_.add_access(access); };
+  const bool needs_access_hash =
+      loops_.get_polling_loops().is_repeating_without_progress() || time_.is_control_schedule();
+  while (true) {
+    if (needs_access_hash && !state_.sync.machine.is_predicted()) {
+      std::ranges::for_each(joined.accesses, add_to_union);
+      if (joined.bulk_accesses != nullptr) joined.bulk_accesses->for_each_access(add_to_union);
+    }
+    if (joined.request.header.service != Service::kEndPart) break;
+    const SegmentResult earlier = joined;
+    if (state_.is_detecting) {
+      state_.detector.add_segment(state_.get_accessor(thread), earlier.accesses,
+                                  earlier.bulk_accesses, {});
+    }
+    joined = state_.sync.machine.run_segment(thread, earlier.context, earlier.request.value);
+    joined.has_shared_write |= earlier.has_shared_write;
+    joined.heap_activity.add_activity(earlier.heap_activity);
+    joined.access_count += earlier.access_count;
+  }
+  // Within one part, a free erases the earlier writes to its block.
+  joined.has_shared_write |=
+      joined.heap_activity.allocation_count != 0 || joined.heap_activity.free_count != 0;
+  // A predicted part lacks its accesses, so their hash is a query.
+  const auto take_hash = [&] { return joined_accesses_.take_hash(); };
+  joined.access_hash =
+      needs_access_hash ? state_.sync.machine.evaluate_query(joined.access_count, take_hash) : 0;
+  return joined;
+}
+
+// Ends the schedule if a step with very many services repeats a state or reaches the limit.
+void ThreadRunner::check_service_loop(ThreadId thread, uint64_t service_count,
+                                      bool has_shared_write) {
+  const auto& [request, context, object] = state_.threads[thread];
+  const uint64_t address = context.rip - 1;
+  const uint64_t max_count = state_.limits.get_max_service_count();
+  const uint64_t index = service_count - max_count / kServiceLoopDivisor;
+  const AddressRange stack = get_stack_range(thread);
+  if (index < kMaxServiceLoopLength) {
+    const bool is_comparable = !has_shared_write && request.header.service != Service::kReadClock &&
+                               stack.contains(context.rsp);
+    const uint64_t hash =
+        is_comparable
+            ? hash_words(context) ^ state_.sync.machine.hash_memory({context.rsp, stack.end})
+            : 0;
+    if (index == 0 || hash == 0) {
+      service_loop_state_hash_ = hash;
+    } else if (hash == service_loop_state_hash_) {
+      state_.end_schedule(thread,
+                          {{.service = Service::kHang}, to_address("infinite loop"), address});
+    }
+  } else if (service_count == max_count / runtime_api::kApproachDivisor) {
+    state_.undo_log.modify(state_.approached_limits) |= runtime_api::kAccessLimit;
+  } else if (service_count == max_count) {
+    state_.end_schedule(thread,
+                        {{.service = Service::kHang},
+                         to_address("the fences, clock readings and other calls of a step exceed "
+                                    "max_step_accesses / 2048"),
+                         address,
+                         runtime_api::kAccessLimit});
+  }
+}
+
+}  // namespace heddle::runtime

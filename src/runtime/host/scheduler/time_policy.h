@@ -1,0 +1,114 @@
+// The rules of docs/users/time.md: sleeps, timeouts, stalls, time slices and readings of the clock.
+// Only this class knows the TimeControl modes of control schedules.
+#pragma once
+
+#include <utility>
+
+#include "runtime/host/scheduler/loop_policy.h"
+#include "runtime/host/scheduler/time_jumps.h"
+#include "runtime/host/scheduler/time_slices.h"
+
+namespace heddle::runtime {
+
+class TimePolicy {
+ public:
+  TimePolicy(ScheduleState& state, LoopPolicy& loops) : state_(state), loops_(loops) {}
+
+  // Before a step.
+
+  // No thread is enabled, and some thread is waiting.
+  void advance_to_earliest_deadline();
+  // Ends the earliest deadline if the enabled threads have used their time slices. Returns the
+  // threads that this has enabled.
+  ThreadSet update_deadlines();
+  // As StepLimits defines it, apart from SliceExtensions.
+  bool is_step_sequential() const {
+    return slices_.has_period() ? control_ == TimeControl::kFinishWork : state_.enabled.size() == 1;
+  }
+  // Returns the members of `schedulable` that the time slices prefer.
+  ThreadSet select_preferred_threads(const ThreadSet& schedulable);
+
+  // The events of a step, in their order.
+
+  // `thread` runs the step in place of `default_thread`, or is that thread.
+  void begin_step(ThreadId thread, ThreadId default_thread);
+  // `thread` runs the step and did not run the previous one.
+  void note_thread_switch(ThreadId thread);
+  // The running thread is about to execute a timed operation.
+  void end_wait();
+  // `operation` has changed its object.
+  void note_change(const Operation& operation);
+  void note_step(const Operation& operation, bool is_changed, Word reply);
+  // The running thread has proved to poll without end.
+  void note_waiting_loop() { slices_.note_waiting_loop(state_.get_running_thread()); }
+  void note_thread_creation(ThreadId parent, ThreadId child);
+  void note_segment(const SegmentResult& segment);
+  // Whether the step has done nothing but wait for time to pass. If so, its thread yields.
+  bool has_polled_clock() const { return has_polled_clock_; }
+  // The running thread has arrived at a timed operation.
+  void start_wait();
+  // Offers IneffectiveYields for that wait, or ends it if the deviation is active.
+  void offer_ineffective_sleeps();
+  void end_step();
+
+  // The services of the running thread, at `context`. They are described in request.h.
+
+  Word read_program_clock(const Context& context, bool can_begin_step = true);
+  uint64_t read_clock_ns(bool is_equal = false);
+  bool offer_timer_delay(uint64_t deadline_ns, const Context& context);
+  void note_failed_check() { time_jumps_.note_failed_check(); }
+
+  const TimeJumps& get_time_jumps() const { return time_jumps_; }
+  const TimeSlices& get_time_slices() const { return slices_; }
+  uint64_t find_longest_stall_ns() const {
+    return state_.deadlines.find_longest_stall_ns(state_.sync.unfinished_threads);
+  }
+
+  // Control schedules.
+
+  // Call this before main starts.
+  void set_control(runtime_api::TimeControl control);
+  // Call this before the first step.
+  void apply_control_plan(const runtime_api::ControlPlan& plan);
+  bool is_control_schedule() const { return control_ != TimeControl::kNone; }
+  bool shows_stalls_early() const {
+    return control_ == TimeControl::kShowStallsEarly ||
+           control_ == TimeControl::kAdvanceStalledClocks;
+  }
+  void raise_clock_offset(ThreadId thread, uint64_t offset_ns);
+  // All threads from now on read at least the deadline of the waiting `thread`. No wait ends by
+  // that.
+  void show_deadline(ThreadId thread);
+  // Returns a hash of the end addresses and the accessed addresses of the segments since the last
+  // call.
+  uint64_t take_segments_hash() { return std::exchange(segments_hash_, 0); }
+
+ private:
+  using TimeControl = runtime_api::TimeControl;
+
+  ThreadSet update_period();
+  void note_sliced_step(const Operation& operation, bool is_changed);
+  void stall_until_deadline(TimeJumps::Cause cause);
+  void add_stall(TimeJumps::Cause cause, uint64_t begin_ns, uint64_t work_time_ns = 0);
+  bool add_time_jump(TimeJumps::Cause cause, uint64_t duration_ns, const Context& context);
+  ThreadSet list_threads_awaiting_wakeup() const;
+
+  ScheduleState& state_;
+  LoopPolicy& loops_;
+  VirtualClock& clock_ = state_.sync.clock;
+  Deadlines& deadlines_ = state_.deadlines;
+  TimeJumps time_jumps_{state_.undo_log, state_.detector, state_.settings.get_max_stall_ns()};
+  TimeSlices slices_{state_.undo_log, state_.settings, [this] { return loops_.locate_loop(); }};
+
+  // Only a control schedule, which is never undone, changes these three.
+  TimeControl control_ = TimeControl::kNone;
+  uint64_t max_reading_delay_ns_ = UINT64_MAX;
+  uint64_t segments_hash_ = 0;
+
+  // These last for one step.
+  bool has_read_clock_ = false;
+  bool has_polled_clock_ = false;
+  ThreadSet earlier_waiters_;  // Under TimeControl::kShowStallsAfterWakeups.
+};
+
+}  // namespace heddle::runtime
