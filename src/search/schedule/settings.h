@@ -9,7 +9,7 @@ namespace heddle {
 // The version of the scheduling rules in docs/users/semantics.md. A release executes only its own.
 // Raise it with every release that changes the bytes of a record, in the runtime or in the
 // executor.
-inline constexpr uint32_t kSemanticsVersion = 5;
+inline constexpr uint32_t kSemanticsVersion = 6;
 
 // The values are stored.
 enum class MemoryModel : uint8_t {
