@@ -9,4 +9,7 @@ target_link_libraries(codec_benchmark PRIVATE heddle_explorer heddle_test_suppor
 add_executable(profile_executor profile_executor.cpp)
 target_link_libraries(profile_executor PRIVATE heddle_executor heddle_suite)
 
+add_executable(predict_suite predict_suite.cpp schedule_sampler.cpp)
+target_link_libraries(predict_suite PRIVATE heddle_executor heddle_explorer heddle_suite)
+
 add_subdirectory(holdout)

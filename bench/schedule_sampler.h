@@ -1,0 +1,26 @@
+// Draws schedules uniformly from a tree that is too large to list.
+#pragma once
+
+#include <vector>
+
+#include "search/explorer/executor.h"
+#include "search/schedule/tree.h"
+
+namespace heddle {
+
+struct SampledSchedule {
+  Prefix prefix;
+  uint32_t preemption_count = 0;
+  size_t first_preemption_index = 0;  // In `prefix`; its size if there is none.
+};
+
+struct TreeSample {
+  double estimated_schedule_count = 0;
+  std::vector<SampledSchedule> schedules;  // In about key order.
+};
+
+// The result depends only on the tree, `sample_count` and `seed`.
+TreeSample sample_tree(Executor& executor, const TreeLimits& limits, size_t sample_count,
+                       uint64_t seed);
+
+}  // namespace heddle
