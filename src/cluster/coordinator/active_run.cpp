@@ -8,12 +8,6 @@
 namespace heddle {
 namespace {
 
-constexpr int64_t kRefreshIntervalMs = 1'000;
-constexpr int64_t kRecoveryTimeMs = 2'500;  // Longer than the workers' reconnection backoff.
-constexpr int64_t kFlushTimeoutMs = 3'000;
-constexpr int64_t kTransitionRetryDelayMs = 500;
-constexpr int64_t kFailureMemoryMs = 10'000;       // Longer than one attempt to stop or seal a run.
-constexpr int64_t kMaxObservationDelayMs = 2'000;  // Longer than the catalog's refresh interval.
 constexpr size_t kMaxThroughputSamples = 120;
 
 RunSeal summarize_result(const SealedResult& sealed) {
@@ -45,6 +39,12 @@ void begin_stopping(RunInfo& run, StopReason reason) {
   run.seal = {};
 }
 
+ProgramState* find_program(const ActiveRunMap& runs, const v1::ProgramReference& reference) {
+  const auto run = runs.find(reference.run_id());
+  if (run == runs.end() || !run->second->has_program(reference)) return nullptr;
+  return &run->second->get_programs()[reference.program_index()];
+}
+
 ActiveRun::ActiveRun(ActiveRunContext context, const RunInfo& info, bool is_inherited)
     : context_(std::move(context)),
       info_(info),
@@ -53,7 +53,8 @@ ActiveRun::ActiveRun(ActiveRunContext context, const RunInfo& info, bool is_inhe
   for (uint32_t index = 0; index < info.programs.size(); ++index) {
     programs_.emplace_back(info, index, verifier_, context_.coordinator_count);
   }
-  if (is_inherited) recovery_end_time_ms_ = scope_.get_time_ms() + kRecoveryTimeMs;
+  if (is_inherited)
+    recovery_end_time_ms_ = scope_.get_time_ms() + kTuning.lifecycle.recovery_time_ms;
   if (info.options.deadline_ms) {
     deadline_time_ms_ =
         scope_.get_time_ms() + *info.options.deadline_ms - estimate_age_ms(is_inherited);
@@ -69,7 +70,7 @@ ActiveRun::~ActiveRun() { context_.ledger.set_reserve_access(info_.run_id, false
 int64_t ActiveRun::estimate_age_ms(bool is_inherited) const {
   const int64_t max_age_ms =
       is_inherited ? INT64_MAX : scope_.get_time_ms() - context_.catalog.get_refresh_time_ms();
-  if (max_age_ms <= kMaxObservationDelayMs) return 0;
+  if (max_age_ms <= kTuning.lifecycle.max_observation_delay_ms) return 0;
   return std::clamp<int64_t>(scope_.get_loop().get_unix_time_ms() - info_.start_unix_time_ms, 0,
                              max_age_ms);
 }
@@ -90,7 +91,8 @@ void ActiveRun::record_attempt(FailureHistory& history, std::optional<Error> err
 std::optional<Error> ActiveRun::get_seal_error() const {
   for (const FailureHistory* history : {&refresh_failures_, &transition_failures_}) {
     // A former leader makes no further attempt.
-    if (history->is_repeated && scope_.get_time_ms() - history->time_ms < kFailureMemoryMs)
+    if (history->is_repeated &&
+        scope_.get_time_ms() - history->time_ms < kTuning.lifecycle.failure_memory_ms)
       return history->error;
   }
   return std::nullopt;
@@ -113,7 +115,7 @@ int64_t ActiveRun::get_storage_uptime_ms() const {
 
 void ActiveRun::refresh_periodically() {
   if (!is_refreshing_) request_refresh();
-  scope_.post_task(kRefreshIntervalMs, [this] { refresh_periodically(); });
+  scope_.post_task(kTuning.lifecycle.refresh_interval_ms, [this] { refresh_periodically(); });
 }
 
 void ActiveRun::request_refresh() {
@@ -129,33 +131,33 @@ void ActiveRun::start_refresh() {
   if (is_refreshing_ || next_refresh_callbacks_.empty()) return;
   is_refreshing_ = true;
   for (ProgramState& program : programs_) program.begin_refresh();
-  verifier_.refresh_chunks(
-      [this, callbacks = std::exchange(next_refresh_callbacks_, {})](Result<bool> is_current) {
-        record_attempt(refresh_failures_, find_seal_error(is_current, stop_time_ms_.has_value()));
-        if (is_refresh_failing_) refresh_failure_time_ms_ = scope_.get_time_ms();
-        is_refresh_failing_ = !is_current.is_ok();
-        if (is_current.is_ok()) {
-          if (recovery_end_time_ms_ && !has_refreshed_) {
-            log_info(
-                "coverage rebuilt",
-                {{"run", info_.run_id},
-                 {"chunk_count", verifier_.get_chunk_count()},
-                 {"duration_ms", scope_.get_time_ms() - *recovery_end_time_ms_ + kRecoveryTimeMs}});
-          }
-          has_refreshed_ = true;
-          for (ProgramState& program : programs_) program.finish_refresh();
-          record_throughput();
-          context_.on_refresh();
-        } else {
-          log_warning("cannot read the ledger",
-                      {{"run", info_.run_id}, {"cause", is_current.get_error().what()}});
-        }
-        for (const Callback<bool>& callback : callbacks) callback(is_current);
-        scope_.post_task(is_refresh_failing_ ? kTransitionRetryDelayMs : 0, [this] {
-          is_refreshing_ = false;
-          start_refresh();
-        });
-      });
+  verifier_.refresh_chunks([this, callbacks = std::exchange(next_refresh_callbacks_, {})](
+                               Result<bool> is_current) {
+    record_attempt(refresh_failures_, find_seal_error(is_current, stop_time_ms_.has_value()));
+    if (is_refresh_failing_) refresh_failure_time_ms_ = scope_.get_time_ms();
+    is_refresh_failing_ = !is_current.is_ok();
+    if (is_current.is_ok()) {
+      if (recovery_end_time_ms_ && !has_refreshed_) {
+        log_info("coverage rebuilt",
+                 {{"run", info_.run_id},
+                  {"chunk_count", verifier_.get_chunk_count()},
+                  {"duration_ms", scope_.get_time_ms() - *recovery_end_time_ms_ +
+                                      kTuning.lifecycle.recovery_time_ms}});
+      }
+      has_refreshed_ = true;
+      for (ProgramState& program : programs_) program.finish_refresh();
+      record_throughput();
+      context_.on_refresh();
+    } else {
+      log_warning("cannot read the ledger",
+                  {{"run", info_.run_id}, {"cause", is_current.get_error().what()}});
+    }
+    for (const Callback<bool>& callback : callbacks) callback(is_current);
+    scope_.post_task(is_refresh_failing_ ? kTuning.lifecycle.transition_retry_delay_ms : 0, [this] {
+      is_refreshing_ = false;
+      start_refresh();
+    });
+  });
 }
 
 void ActiveRun::record_throughput() {
@@ -185,7 +187,9 @@ void ActiveRun::advance_lifecycle(bool has_live_lease) {
   if (is_transitioning_) return;
   if (stop_time_ms_) {
     if (info_.seal.result_id.empty()) return publish_stopping_status();
-    if (!has_live_lease || scope_.get_time_ms() - *stop_time_ms_ > kFlushTimeoutMs) seal_run();
+    if (!has_live_lease ||
+        scope_.get_time_ms() - *stop_time_ms_ > kTuning.lifecycle.flush_timeout_ms)
+      seal_run();
     return;
   }
   if (info_.semantics_version != kSemanticsVersion) return stop_run(StopReason::kCancelled);
@@ -279,7 +283,8 @@ void ActiveRun::finish_transition(const Result<>& result) {
   }
   log_warning("cannot stop or seal a run",
               {{"run", info_.run_id}, {"cause", result.get_error().what()}});
-  scope_.post_task(kTransitionRetryDelayMs, [this] { is_transitioning_ = false; });
+  scope_.post_task(kTuning.lifecycle.transition_retry_delay_ms,
+                   [this] { is_transitioning_ = false; });
 }
 
 }  // namespace heddle

@@ -30,6 +30,12 @@ class ActiveRun {
 
   std::vector<ProgramState>& get_programs() { return programs_; }
   const std::vector<ProgramState>& get_programs() const { return programs_; }
+  bool is_exploring() const { return info_.phase == RunPhase::kExploring; }
+  // Whether `reference`, which has this run's ID, names one of its programs in this generation.
+  bool has_program(const v1::ProgramReference& reference) const {
+    return info_.generation == reference.generation() &&
+           reference.program_index() < programs_.size();
+  }
   // The time until the deadline, if any.
   std::optional<int64_t> get_time_left_ms() const;
 
@@ -96,5 +102,10 @@ class ActiveRun {
   int64_t throughput_interval_ms_ = 1'000;
   TaskScope scope_;
 };
+
+using ActiveRunMap = std::map<std::string, std::unique_ptr<ActiveRun>>;
+
+// Returns null unless `reference` names a program of an unsealed run's current generation.
+ProgramState* find_program(const ActiveRunMap& runs, const v1::ProgramReference& reference);
 
 }  // namespace heddle

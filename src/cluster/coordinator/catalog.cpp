@@ -3,13 +3,11 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "cluster/coordinator/catalog_migration.h"
-#include "cluster/run/control_protocol.h"
+#include "cluster/coordinator/scheduling_tuning.h"
 
 namespace heddle {
 namespace {
 
-// A writer notifies the other coordinators, so this matters only if a notification is lost.
-constexpr int64_t kCatalogRefreshIntervalMs = 1'000;
 constexpr int64_t kCatalogRetryDelayMs = 100;
 
 }  // namespace
@@ -66,13 +64,15 @@ void Catalog::apply_values(const CatalogValues& values) {
   on_change_();
 }
 
+// A writer notifies the other coordinators, so this matters only if a notification is lost.
 void Catalog::refresh_periodically() {
   refresh_copy([this](const Result<>& result) {
     if (std::exchange(is_readable_, result.is_ok()) && !result.is_ok()) {
       log_warning("cannot read the catalog", {{"cause", result.get_error().what()}});
     }
-    scope_.post_task(result.is_ok() ? kCatalogRefreshIntervalMs : kCatalogRetryDelayMs,
-                     [this] { refresh_periodically(); });
+    scope_.post_task(
+        result.is_ok() ? kTuning.lifecycle.catalog_refresh_interval_ms : kCatalogRetryDelayMs,
+        [this] { refresh_periodically(); });
   });
 }
 

@@ -8,12 +8,6 @@
 #include "search/schedule/binary_codec.h"
 
 namespace heddle {
-namespace {
-
-// Shorter than a client's timeout, so that the client learns the cause.
-constexpr int64_t kCoordinatorLedgerTimeoutMs = 4'000;
-
-}  // namespace
 
 class Coordinator::Service {
  public:
@@ -21,7 +15,8 @@ class Coordinator::Service {
           CoordinatorOptions options)
       : loop_(loop),
         options_(std::move(options)),
-        ledger_(loop, transport, {options_.storage_node_names, kCoordinatorLedgerTimeoutMs}),
+        ledger_(loop, transport,
+                {options_.storage_node_names, kTuning.lifecycle.ledger_timeout_ms}),
         catalog_(ledger_, metadata,
                  {[this] { handle_catalog_change(); },
                   [this, &transport] { announce_catalog_change(transport); }}),
@@ -90,7 +85,8 @@ class Coordinator::Service {
     request.set_protocol_version(kControlProtocolVersion);
     for (const std::string& name : options_.coordinator_names) {
       if (name == options_.node_name) continue;
-      call_method(transport, name, kRefreshCatalogMethod, request, kCoordinatorLedgerTimeoutMs,
+      call_method(transport, name, kRefreshCatalogMethod, request,
+                  kTuning.lifecycle.ledger_timeout_ms,
                   [](const Result<v1::ControlAcknowledgement>&) {});
     }
   }

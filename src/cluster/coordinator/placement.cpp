@@ -4,27 +4,10 @@
 #include <cmath>
 #include <tuple>
 
+#include "cluster/coordinator/scheduling_tuning.h"
+
 namespace heddle {
 namespace {
-
-// A large program weighs at most this many times the median program of its run.
-constexpr double kMaxWeightRatio = 4;
-// A busy slot moves within a run only if the load per slot differs by this factor, and the
-// receiving program has this much work left per slot.
-constexpr double kImbalanceRatio = 2;
-constexpr double kMinRebalancedWorkMs = 10'000;
-// Nor does it move once its program has had this much time per slot. Its cache is then full, the
-// estimates vary with each subtree, and a program that finishes gives its slots away in any case.
-constexpr double kMaxRebalancedServiceMs = 15'000;
-// A program whose slots finish it within this many executor starts is the last to get more.
-constexpr double kNearlyFinishedStartupCount = 20;
-// Beside other runs, a run gets a slot for each kWorkPerSlotMs of its remaining work. Estimates
-// from cold executors can be 20 times too high, so the core time that the run has used bounds the
-// count.
-constexpr double kWorkPerSlotMs = 1'000;
-constexpr double kMaxInitialSlotCount = 16;
-constexpr double kMinServicePerAddedSlotMs = 2'500;
-constexpr double kMaxServicePerAddedSlotMs = 4'000;
 
 // Returns the accepted index below `count` with the lowest key.
 std::optional<size_t> find_best_index(size_t count, auto is_accepted, auto get_key) {
@@ -120,8 +103,8 @@ class SlotPlacer {
       const std::vector<double>& known = known_weights[program.run_index];
       const double median = known.empty() ? 0 : known[(known.size() - 1) / 2];
       Share& share = program_shares_[index];
-      share.weight = std::max(
-          1.0, std::min(program.remaining_core_ms.value_or(median), kMaxWeightRatio * median));
+      share.weight = std::max(1.0, std::min(program.remaining_core_ms.value_or(median),
+                                            kTuning.placement.max_weight_ratio * median));
       share.service_ms = static_cast<double>(program.service_core_ms);
       run_shares_[program.run_index].service_ms +=
           share.service_ms / runs_[program.run_index].priority;
@@ -138,8 +121,10 @@ class SlotPlacer {
     for (size_t index = 0; index < runs_.size(); ++index) {
       const double used_ms = service_ms[index] + static_cast<double>(runs_[index].finished_core_ms);
       justified_slot_counts_.push_back(
-          std::clamp(remaining_ms[index] / kWorkPerSlotMs, 1 + used_ms / kMaxServicePerAddedSlotMs,
-                     kMaxInitialSlotCount + used_ms / kMinServicePerAddedSlotMs));
+          std::clamp(remaining_ms[index] / kTuning.placement.work_per_slot_ms,
+                     1 + used_ms / kTuning.placement.max_service_per_added_slot_ms,
+                     kTuning.placement.max_initial_slot_count +
+                         used_ms / kTuning.placement.min_service_per_added_slot_ms));
     }
   }
 
@@ -195,13 +180,13 @@ class SlotPlacer {
   bool is_long(size_t index) const {
     return programs_[index].demand > 0 &&
            programs_[index].remaining_core_ms >
-               kMinRebalancedWorkMs * program_shares_[index].slot_count;
+               kTuning.placement.min_rebalanced_work_ms * program_shares_[index].slot_count;
   }
 
   bool is_nearly_finished(size_t index) const {
     const PlacementProgram& program = programs_[index];
     return program.remaining_core_ms &&
-           *program.remaining_core_ms < kNearlyFinishedStartupCount *
+           *program.remaining_core_ms < kTuning.placement.nearly_finished_startup_count *
                                             static_cast<double>(program.startup_ms) *
                                             program_shares_[index].slot_count;
   }
@@ -325,11 +310,11 @@ class SlotPlacer {
     }
     const Share& share = program_shares_[*target];
     const Share& donor_share = program_shares_[*donor];
-    const bool is_donor_new =
-        donor_share.service_ms < kMaxRebalancedServiceMs * donor_share.slot_count;
+    const bool is_donor_new = donor_share.service_ms <
+                              kTuning.placement.max_rebalanced_service_ms * donor_share.slot_count;
     return (is_starved(share, donor_share, runs_[run_index].time_slice_ms) ||
             (is_long(*target) && is_donor_new &&
-             is_imbalanced(share, donor_share, kImbalanceRatio))) &&
+             is_imbalanced(share, donor_share, kTuning.placement.imbalance_ratio))) &&
            transfer_slot(*donor, *target);
   }
 

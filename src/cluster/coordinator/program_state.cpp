@@ -8,17 +8,6 @@
 namespace heddle {
 namespace {
 
-constexpr int64_t kWarmUpTimeMs = 10'000;
-// A sweep that ends this soon is not interrupted for deepening passes.
-constexpr double kMinInterruptedSweepMs = 500;
-constexpr int64_t kWorkerExclusionMs = 60'000;
-constexpr int64_t kFirstRetryDelayMs = 1'000;
-constexpr int64_t kFirstEarlyRetryDelayMs = 10'000;
-// Each failed lease stores a chunk, so a costly round of attempts is repeated less often.
-constexpr int64_t kRetryDelayPerFailureMs = 100;
-// If this many workers fail and none runs any schedule, the program is at fault.
-constexpr size_t kMaxFailingWorkersWithoutSuccess = 8;
-
 // The tree is unknown when the partitions are fixed, so the first forced switch selects the
 // partition, by a geometric series of steps. Skew is harmless: any slot may work in any partition.
 std::vector<Prefix> make_partition_keys(size_t partition_count) {
@@ -113,7 +102,7 @@ void ProgramState::update_deepening_limit(double slot_count) {
   const uint32_t limit = work_.choose_deepening_limit(get_deepening_limit(), is_oversized);
   const bool is_increase = limit > get_deepening_limit();
   if (limit != get_deepening_limit() &&
-      (!is_increase || work->core_ms > kMinInterruptedSweepMs * slot_count) &&
+      (!is_increase || work->core_ms > kTuning.passes.min_interrupted_sweep_ms * slot_count) &&
       deepening_backoff_.try_change(is_increase, active_time_ms)) {
     log_info("deepening limit changed", {{"run", assignment_.program().run_id()},
                                          {"program_index", assignment_.program().program_index()},
@@ -134,12 +123,6 @@ uint64_t ProgramState::get_partition_number(const Prefix& key) const {
          (std::ranges::upper_bound(partition_keys_, key) - partition_keys_.begin());
 }
 
-void PassState::reset_attempts() {
-  attempts_by_worker.clear();
-  abandoned = {};
-  transient_failure_count = 0;
-}
-
 void PassState::record_continuation(const std::string& worker_name, const v1::LeaseReport& lease) {
   if (lease.blocked_count() > 0) return;
   Prefix key = decode_key(lease.range().end());
@@ -156,18 +139,9 @@ void PassState::record_continuation(const std::string& worker_name, const v1::Le
 void ProgramState::record_acknowledged_lease(const std::string& worker_name,
                                              const v1::LeaseReport& lease, int64_t now_ms) {
   PassState& pass = passes[get_pass_id(lease)];
-  const KeyRange range = decode_range(lease.range());
-  pass.claimed.insert(range);
+  pass.claimed.insert(decode_range(lease.range()));
   pass.record_continuation(worker_name, lease);
-  has_executed_schedule_ |= lease.executed_count() > 0;
-  if (lease.blocked_count() == 0) return;
-
-  pass.attempts_by_worker[worker_name].insert(range);
-  pass.transient_failure_count += lease.has_transient_failure();
-  if (lease.executed_count() == 0 || (lease.blocked_count() >= kMaxBlockedPerLease &&
-                                      lease.executed_count() < 10 * kMaxBlockedPerLease)) {
-    failure_times_ms_[worker_name] = now_ms;
-  }
+  retries.record_lease(worker_name, lease, now_ms);
 }
 
 void ProgramState::record_released_pieces(const v1::ReleasedPieces& pieces) {
@@ -221,77 +195,11 @@ void ProgramState::finish_refresh() {
       static_cast<double>(progress.completed_count + progress.next_length_count);
 }
 
-std::set<std::string> ProgramState::list_failing_workers(const RetryCandidates& candidates,
-                                                         int64_t now_ms) const {
-  std::set<std::string> failing_names;
-  for (const auto& [name, time_ms] : failure_times_ms_) {
-    if (now_ms - time_ms < kWorkerExclusionMs && std::ranges::count(candidates.names, name) > 0) {
-      failing_names.insert(name);
-    }
-  }
-  const size_t max_failing_count = std::clamp(candidates.live_count, kMaxWorkersPerBlockedSchedule,
-                                              kMaxFailingWorkersWithoutSuccess);
-  if (failing_names.size() == candidates.names.size() ||
-      (!has_executed_schedule_ && failure_times_ms_.size() >= max_failing_count)) {
-    failing_names.clear();
-  }
-  return failing_names;
-}
-
-bool ProgramState::retry_abandoned_ranges() {
-  // The sweep includes the deepening passes, so they need no retries of their own.
-  const uint32_t sweep_length = planned_passes_.back().max_length;
-  int64_t failure_count = 0;
-  for (const auto& [id, pass] : passes) {
-    if (id.max_length == sweep_length && !pass.abandoned.empty()) {
-      failure_count += pass.transient_failure_count;
-    }
-  }
-  if (failure_count == 0) return false;
-  const uint64_t stored_count = get_stored_count();
-  if (!retry_period_ || stored_count > retry_period_->stored_count) {
-    retry_period_ = RetryPeriod{stored_count, age_ms};
-  }
-  int64_t& last_retry_ms = retry_period_->last_retry_ms;
-  if (last_retry_ms >= kRetryPeriodMs) return false;
-  const int64_t elapsed_ms = age_ms - retry_period_->start_age_ms;
-  const int64_t delay_ms =
-      std::max({kFirstRetryDelayMs, last_retry_ms, failure_count * kRetryDelayPerFailureMs});
-  if (elapsed_ms < std::min(last_retry_ms + delay_ms, kRetryPeriodMs)) return true;
-
-  last_retry_ms = elapsed_ms;
-  for (auto& [id, pass] : passes) {
-    if (id.max_length == sweep_length && pass.transient_failure_count > 0) pass.reset_attempts();
-  }
-  return true;
-}
-
-void ProgramState::retry_ranges_during_work() {
-  int64_t failure_count = 0;
-  for (const auto& [id, pass] : passes) {
-    if (pass.has_retryable_range()) failure_count += pass.transient_failure_count;
-  }
-  if (failure_count == 0) return early_retry_age_ms_.reset();
-  if (!early_retry_age_ms_) {
-    early_retry_age_ms_ = age_ms + std::max({kFirstEarlyRetryDelayMs, early_retry_delay_ms_,
-                                             failure_count * kRetryDelayPerFailureMs});
-  }
-  if (age_ms < *early_retry_age_ms_) return;
-  early_retry_age_ms_.reset();
-  early_retry_delay_ms_ = 2 * std::max(kFirstEarlyRetryDelayMs, early_retry_delay_ms_);
-  for (auto& [id, pass] : passes) {
-    if (pass.has_retryable_range()) pass.reset_attempts();
-  }
-}
-
 void ProgramState::record_open_passes(PassId first_open_pass, double leased_ms, bool is_all_work) {
   const uint32_t closed_length = std::exchange(work_.open_length, first_open_pass.max_length);
   // Every pass tries the blocked subtrees again, so deepening ends when the rest stops growing.
-  const auto has_abandoned_range = [&](const auto& entry) {
-    return entry.first.max_length == closed_length && !entry.second.abandoned.empty();
-  };
   if (closed_length < work_.open_length && closed_length <= get_deepening_limit() &&
-      std::ranges::any_of(passes, has_abandoned_range) &&
+      retries.has_abandoned_range(closed_length) &&
       count_covered_schedules(closed_length) <
           2 * std::max<uint64_t>(1, count_covered_schedules(closed_length - 1))) {
     work_.max_deepening_limit = closed_length;
@@ -312,7 +220,7 @@ std::optional<WorkEstimate> ProgramState::estimate_remaining_work() const {
 }
 
 double ProgramState::estimate_subtree_time_ms(PassId pass) const {
-  if (sample_ || !work_.tree || active_time_ms < kWarmUpTimeMs) return 0;
+  if (sample_ || !work_.tree || active_time_ms < kTuning.passes.chain_warm_up_ms) return 0;
   const uint64_t stored_count = get_stored_count();
   if (stored_count <= initial_stored_count_) return 0;
   const double subtree_size =

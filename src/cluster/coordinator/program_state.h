@@ -4,19 +4,17 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
+#include "cluster/coordinator/retry_policy.h"
 #include "cluster/coordinator/reversal_backoff.h"
 #include "cluster/coordinator/run_planner.h"
+#include "cluster/coordinator/scheduling_tuning.h"
 #include "cluster/coordinator/work_estimator.h"
 #include "cluster/run/control_protocol.h"
 #include "cluster/run/run.h"
 #include "storage/verifier/run_verifier.h"
 
 namespace heddle {
-
-inline constexpr size_t kMaxWorkersPerBlockedSchedule = 3;
-inline constexpr int64_t kRetryPeriodMs = 60'000;
 
 struct SlotId {
   std::string worker_name;
@@ -27,13 +25,7 @@ struct PassState {
   // Ranges that workers report as stored. The next refresh confirms them, or makes them free again.
   RangeSet claimed;
   RangeSet claimed_before_refresh;
-  std::map<Prefix, int64_t> piece_durations_ms;        // By the first key of each released piece.
-  std::map<std::string, RangeSet> attempts_by_worker;  // The leases that had a blocked schedule.
-  RangeSet abandoned;                                  // Blocked on enough workers.
-  int64_t transient_failure_count = 0;                 // Among the leases of attempts_by_worker.
-
-  bool has_retryable_range() const { return transient_failure_count > 0 && !abandoned.empty(); }
-  void reset_attempts();
+  std::map<Prefix, int64_t> piece_durations_ms;  // By the first key of each released piece.
 
   // Notes the key at which the slot of a finished lease reuses the most: the next subtree of its
   // chain (see subtree_selector.h), or else the end of its range.
@@ -43,12 +35,6 @@ struct PassState {
   // The first key of a grant that was left to another coordinator, and since when.
   std::optional<Prefix> deferred_key;
   int64_t deferral_time_ms = 0;
-};
-
-// The workers that may yet retry a blocked schedule.
-struct RetryCandidates {
-  std::vector<std::string_view> names;
-  size_t live_count = 0;  // The others are configured or were seen, and may return.
 };
 
 struct WorkEstimate {
@@ -95,19 +81,6 @@ class ProgramState {
   void begin_refresh();
   void finish_refresh();
 
-  // The candidates that recently failed on a large share of the schedules. It is
-  // empty if that looks like a fault of the program.
-  std::set<std::string> list_failing_workers(const RetryCandidates& candidates,
-                                             int64_t now_ms) const;
-
-  // Call this when every key is covered or abandoned. Returns whether the abandoned ranges get a
-  // further round of attempts, and frees them once that is due. The rounds follow a transient
-  // failure with exponential backoff, until kRetryPeriodMs have passed without a new record.
-  bool retry_abandoned_ranges();
-  // Call this while other keys are open. It frees the ranges that were abandoned after a transient
-  // failure, with exponential backoff, since a deadline may end the run before its other work.
-  void retry_ranges_during_work();
-
   // `leased_ms` is the known work in the open passes, of which `first_open_pass` is the first.
   // `is_all_work`: the size of every remaining range is known.
   void record_open_passes(PassId first_open_pass, double leased_ms, bool is_all_work);
@@ -120,6 +93,7 @@ class ProgramState {
   double estimate_subtree_time_ms(PassId pass) const;
 
   std::map<PassId, PassState> passes;
+  RetryPolicy retries;
   ProgramPlan plan;
   bool is_plan_stale = false;  // An estimate has arrived since the plan was made.
 
@@ -135,12 +109,6 @@ class ProgramState {
   int64_t age_ms = 0;  // Counted in rounds, so a pause or a clock jump does not add to it.
 
  private:
-  struct RetryPeriod {
-    uint64_t stored_count = 0;
-    int64_t start_age_ms = 0;
-    int64_t last_retry_ms = 0;  // Since start_age_ms.
-  };
-
   uint64_t count_covered_schedules(uint32_t max_length) const;
 
   const RunVerifier& verifier_;
@@ -150,12 +118,7 @@ class ProgramState {
   std::optional<SampleSpec> sample_;
   v1::AssignCommand assignment_;
   std::vector<Prefix> partition_keys_;
-  std::map<std::string, int64_t> failure_times_ms_;
-  bool has_executed_schedule_ = false;
   uint64_t initial_stored_count_ = 0;  // When service_core_ms was 0.
-  std::optional<RetryPeriod> retry_period_;
-  std::optional<int64_t> early_retry_age_ms_;  // When retry_ranges_during_work next frees ranges.
-  int64_t early_retry_delay_ms_ = 0;
 };
 
 }  // namespace heddle

@@ -5,12 +5,6 @@
 namespace heddle {
 namespace {
 
-constexpr int kMaxOpenPassCount = 3;
-constexpr int64_t kEstimateTimeoutMs = 2'000;
-// Chains need about two grants per subtree, so they are used for subtrees of this mean duration.
-constexpr int64_t kMinChainedSubtreeMs = 500;
-constexpr int64_t kMinPiecesPerChainedSubtree = 3;
-
 // Returns the parts of `key_space` outside all of `taken_ranges`.
 std::vector<KeyRange> subtract_ranges(const KeyRange& key_space,
                                       std::vector<const KeyRange*> taken_ranges) {
@@ -40,11 +34,11 @@ class PassSurveyor {
 
   void survey_pass() {
     const KeyRange key_space{partition_keys_.front(), partition_keys_.back()};
+    const RangeSet& abandoned = survey_.program->retries.get_abandoned_ranges(result_.pass);
     add_taken_ranges(coverage_.covered);
-    add_taken_ranges(state_.abandoned);
-    if (state_.abandoned.empty()
-            ? taken_ranges_.size() == 1 && coverage_.covered.contains(key_space)
-            : subtract_ranges(key_space, taken_ranges_).empty()) {
+    add_taken_ranges(abandoned);
+    if (abandoned.empty() ? taken_ranges_.size() == 1 && coverage_.covered.contains(key_space)
+                          : subtract_ranges(key_space, taken_ranges_).empty()) {
       return;
     }
     add_taken_ranges(state_.claimed);
@@ -67,8 +61,9 @@ class PassSurveyor {
     result_.uses_chains =
         result_.pass.max_length == 2 &&
         survey_.program->estimate_subtree_time_ms(result_.pass) >=
-            static_cast<double>(std::max(kMinChainedSubtreeMs,
-                                         kMinPiecesPerChainedSubtree * context_.min_piece_ms));
+            static_cast<double>(
+                std::max(kTuning.passes.min_chained_subtree_ms,
+                         kTuning.passes.min_pieces_per_chained_subtree * context_.min_piece_ms));
     state_.uses_chains = result_.uses_chains;
     survey_.open_passes.push_back(std::move(result_));
   }
@@ -97,39 +92,23 @@ class PassSurveyor {
       result_.running_leases.push_back(handle);
       if (lease.report.max_piece_count() > 1) {
         max_remaining_ms = std::max(max_remaining_ms, handle.get_remaining_ms());
-      } else if (context_.now_ms - lease.start_time_ms < kEstimateTimeoutMs) {
+      } else if (context_.now_ms - lease.start_time_ms < kTuning.passes.estimate_timeout_ms) {
         survey_.awaits_estimate |=
-            !lease.report.has_estimate() || handle.get_remaining_ms() > 2 * kCoarsePieceMs;
+            !lease.report.has_estimate() ||
+            handle.get_remaining_ms() > 2 * kTuning.pieces.coarse_duration_ms;
       }
     }
     if (max_remaining_ms < context_.lease_timeout_ms) deferred_ = {};
   }
 
-  // Adjacent blocked subtrees form one range, so it is cut where any worker's attempts begin or
-  // end.
   void add_retries(const KeyRange& range) {
     if (!context_.membership.is_leader()) return;
-    std::set<Prefix> keys{range.begin, range.end};
-    for (const auto& [name, attempts] : state_.attempts_by_worker) {
-      for (const KeyRange& attempt : attempts.get_ranges(range))
-        keys.insert({attempt.begin, attempt.end});
+    RetryPolicy& retries = survey_.program->retries;
+    for (KeyRange& retry : retries.plan_retries(result_.pass, range, context_.retry_candidates,
+                                                survey_.failing_workers)) {
+      result_.free_ranges.push_back({std::move(retry), 0, true});
     }
-    for (auto key = keys.begin(); *key != range.end; ++key) add_retry({*key, *std::next(key)});
-  }
-
-  void add_retry(const KeyRange& range) {
-    size_t attempt_count = 0;
-    for (const auto& [name, attempts] : state_.attempts_by_worker) {
-      attempt_count += !survey_.failing_workers.contains(name) && attempts.contains(range);
-    }
-    const size_t worker_count =
-        context_.retry_candidates.names.size() - survey_.failing_workers.size();
-    if (attempt_count >= std::clamp<size_t>(worker_count, 1, kMaxWorkersPerBlockedSchedule)) {
-      state_.abandoned.insert(range);
-      survey_.awaits_refresh = true;
-    } else {
-      result_.free_ranges.push_back({range, 0, true});
-    }
+    survey_.awaits_refresh |= !retries.get_abandoned_ranges(result_.pass).get_ranges(range).empty();
   }
 
   // Cuts `range` at the partition boundaries and at the first keys of released pieces.
@@ -212,7 +191,8 @@ uint64_t PassSurvey::count_spare_pieces(int64_t piece_ms) const {
 void survey_program(ProgramSurvey& survey, const RoundContext& context) {
   ProgramState& program = *survey.program;
   if (program.is_finished) return;
-  survey.failing_workers = program.list_failing_workers(context.retry_candidates, context.now_ms);
+  survey.failing_workers =
+      program.retries.list_failing_workers(context.retry_candidates, context.now_ms);
   const std::vector<PassId>& passes = program.get_planned_passes();
   PassId highest_leased_pass = passes.front();
   for (const LeaseHandle& handle : survey.leases) {
@@ -227,24 +207,19 @@ void survey_program(ProgramSurvey& survey, const RoundContext& context) {
     PassSurveyor(survey, pass, context).survey_pass();
     if (pass < highest_leased_pass) continue;
     if (survey.awaits_estimate ||
-        std::ranges::count_if(survey.open_passes, is_unblocked) >= kMaxOpenPassCount) {
+        std::ranges::count_if(survey.open_passes, is_unblocked) >= kTuning.passes.max_open_count) {
       break;
     }
   }
   if (!survey.open_passes.empty()) {
-    program.retry_ranges_during_work();
-  } else if (program.retry_abandoned_ranges()) {
+    program.retries.retry_ranges_during_work(program.age_ms);
+  } else if (program.retries.retry_abandoned_ranges(passes.back().max_length,
+                                                    program.get_stored_count(), program.age_ms)) {
     // An open last pass without a free range delays the seal and holds no slot.
     survey.open_passes.push_back({passes.back()});
   }
   program.is_finished = survey.open_passes.empty();
   summarize_leases(survey);
-}
-
-bool has_attempted_range(const PassState& pass, const std::string& worker_name,
-                         const KeyRange& range) {
-  const auto attempts = pass.attempts_by_worker.find(worker_name);
-  return attempts != pass.attempts_by_worker.end() && attempts->second.contains(range);
 }
 
 }  // namespace heddle

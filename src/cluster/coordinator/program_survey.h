@@ -9,16 +9,14 @@
 
 namespace heddle {
 
-// A lower pass is split into pieces of this duration before a higher pass gets a slot.
-inline constexpr int64_t kCoarsePieceMs = 1'000;
-
 struct RoundContext {
   EventLoop& loop;
   const Membership& membership;
+  const RetryCandidates& retry_candidates;
   int64_t now_ms = 0;
   int64_t lease_timeout_ms = 0;
+  uint32_t slot_count = 0;  // Of the workers that accept work.
   int64_t min_piece_ms = 0;
-  RetryCandidates retry_candidates;
 };
 
 struct SlotHandle {
@@ -74,9 +72,5 @@ struct ProgramSurvey {
 
 // Also abandons the blocked ranges that enough workers have tried, and updates the program's state.
 void survey_program(ProgramSurvey& survey, const RoundContext& context);
-
-// Whether `worker_name` has already failed to run the blocked `range`.
-bool has_attempted_range(const PassState& pass, const std::string& worker_name,
-                         const KeyRange& range);
 
 }  // namespace heddle

@@ -9,16 +9,6 @@
 namespace heddle {
 namespace {
 
-// Slots stop waiting for a split if its worker is silent this much longer than a long poll.
-constexpr int64_t kSplitTimeoutMs = kHeartbeatIntervalMs + 250;
-// A lower pass preempts a higher one only for this much work per slot.
-constexpr int64_t kPreemptionPieceMs = 2'000;
-// A pass preempts one of a higher prefix length for less, since each length is a result by itself.
-constexpr int64_t kLengthPreemptionPieceMs = 250;
-constexpr int64_t kMinStartupsPerColdPiece = 4;
-// Another coordinator that has not sent a planned grant after this time has a different plan.
-constexpr int64_t kDeferralTimeoutMs = 1'000;
-
 bool owns_key(const ProgramSurvey& survey, const RoundContext& context, const Prefix& key) {
   return context.membership.owns_partition(survey.program->get_partition_number(key));
 }
@@ -87,7 +77,9 @@ class GrantPlanner {
   // A range cannot be split while its executor starts, so a short one would delay the finish. A
   // cold slot that gets no range warms up by itself.
   int64_t get_min_duration_ms(const SlotHandle& slot) const {
-    return slot.get_report().is_warm() ? 0 : kMinStartupsPerColdPiece * survey_.program->startup_ms;
+    return slot.get_report().is_warm()
+               ? 0
+               : kTuning.pieces.min_startups_if_cold * survey_.program->startup_ms;
   }
 
   // `passes` have one max_length.
@@ -95,7 +87,7 @@ class GrantPlanner {
     for (const PassSurvey& pass : passes) {
       grant_free_ranges(pass);
       reserve_slots_for_pending_splits(pass);
-      plan_splits(pass, std::max(kCoarsePieceMs, min_piece_ms_));
+      plan_splits(pass, std::max(kTuning.pieces.coarse_duration_ms, min_piece_ms_));
     }
     for (const PassSurvey& pass : passes) plan_splits(pass, min_piece_ms_);
   }
@@ -110,7 +102,7 @@ class GrantPlanner {
     SubtreeSelector selector(*survey_.program, pass, collect_plannable_keys(pass, state));
     deferred_key_.reset();
     grant_continuations(pass, state, selector);
-    grant_whole_ranges(pass, state, selector);
+    grant_whole_ranges(pass, selector);
     while (pass.uses_chains && !idle_slots_.empty()) {
       const std::optional<KeyRange> range = selector.take_chain_start(idle_slots_.size() > 1);
       if (!range) break;
@@ -123,11 +115,12 @@ class GrantPlanner {
   // Returns the free keys without retries. After a deferral timeout, it omits the partitions of the
   // other coordinators.
   RangeSet collect_plannable_keys(const PassSurvey& pass, const PassState& state) const {
-    const bool plans_alone = state.deferred_key &&
-                             context_.now_ms - state.deferral_time_ms > kDeferralTimeoutMs &&
-                             std::ranges::any_of(pass.free_ranges, [&](const FreeRange& free) {
-                               return free.range.contains(*state.deferred_key);
-                             });
+    const bool plans_alone =
+        state.deferred_key &&
+        context_.now_ms - state.deferral_time_ms > kTuning.pieces.deferral_timeout_ms &&
+        std::ranges::any_of(pass.free_ranges, [&](const FreeRange& free) {
+          return free.range.contains(*state.deferred_key);
+        });
     RangeSet keys;
     for (const FreeRange& free : pass.free_ranges) {
       if (!free.is_retry && (!plans_alone || owns_key(survey_, context_, free.range.begin))) {
@@ -165,13 +158,12 @@ class GrantPlanner {
   }
 
   // Grants the retries, and the free ranges of a pass without chains.
-  void grant_whole_ranges(const PassSurvey& pass, const PassState& state,
-                          const SubtreeSelector& selector) {
+  void grant_whole_ranges(const PassSurvey& pass, const SubtreeSelector& selector) {
     for (const FreeRange& free : pass.free_ranges) {
       if (!free.is_retry && (pass.uses_chains || !selector.is_free(free.range.begin))) continue;
       const auto slot = std::ranges::find_if(idle_slots_, [&](const SlotHandle& candidate) {
-        return !free.is_retry ||
-               !has_attempted_range(state, candidate.worker->get_name(), free.range);
+        return !free.is_retry || !survey_.program->retries.has_attempted_range(
+                                     pass.pass, candidate.worker->get_name(), free.range);
       });
       if (slot == idle_slots_.end()) continue;
       if (!free.is_retry && free.duration_ms && *free.duration_ms < get_min_duration_ms(*slot)) {
@@ -216,7 +208,8 @@ class GrantPlanner {
 
   void reserve_slots_for_pending_splits(const PassSurvey& pass) {
     for (const LeaseHandle& handle : pass.running_leases) {
-      if (handle.worker->get_silence_ms(context_.now_ms) > kSplitTimeoutMs) continue;
+      if (handle.worker->get_silence_ms(context_.now_ms) > kTuning.pieces.split_timeout_ms)
+        continue;
       for (uint32_t count = handle.lease->pending_piece_count; count > 0 && !idle_slots_.empty();
            --count) {
         idle_slots_.pop_front();
@@ -327,7 +320,8 @@ void truncate_at_subtree_ends(const ProgramSurvey& survey, const RoundContext& c
 
 void preempt_higher_passes(const ProgramSurvey& survey, const RoundContext& context) {
   if (survey.program->busy_slot_count < survey.slots.size()) return;
-  const int64_t length_piece_ms = std::max(kLengthPreemptionPieceMs, 2 * context.min_piece_ms);
+  const int64_t length_piece_ms =
+      std::max(kTuning.pieces.length_preemption_duration_ms, 2 * context.min_piece_ms);
   int64_t preempted_count = 0;
   int64_t spare_piece_count = 0;         // In the lower passes.
   int64_t spare_length_piece_count = 0;  // The same, for a pass of a higher length than theirs.
@@ -338,13 +332,14 @@ void preempt_higher_passes(const ProgramSurvey& survey, const RoundContext& cont
     }
     for (const LeaseHandle& handle : pass.running_leases) {
       if (preempted_count >= spare_piece_count) break;
-      if (handle.get_remaining_ms() < kPreemptionPieceMs) continue;
+      if (handle.get_remaining_ms() < kTuning.pieces.preemption_duration_ms) continue;
       truncate_lease(survey, context, handle, {});
       ++preempted_count;
     }
     const int64_t retry_count = std::ranges::count_if(pass.free_ranges, &FreeRange::is_retry);
     spare_piece_count +=
-        static_cast<int64_t>(pass.count_spare_pieces(kPreemptionPieceMs)) - retry_count;
+        static_cast<int64_t>(pass.count_spare_pieces(kTuning.pieces.preemption_duration_ms)) -
+        retry_count;
     spare_length_piece_count +=
         static_cast<int64_t>(pass.count_spare_pieces(length_piece_ms)) - retry_count;
   }

@@ -14,6 +14,9 @@ inline constexpr uint32_t kControlProtocolVersion = 3;
 
 // The longest time for which a coordinator holds a heartbeat.
 inline constexpr int64_t kHeartbeatIntervalMs = 1'000;
+inline constexpr int64_t kMaxReconnectBackoffMs = 1'000;
+// A slot that leaves a sample cancels it after this time, and stores a failing one unshortened.
+inline constexpr int64_t kLastSampleTimeoutMs = 1'000;
 inline constexpr uint32_t kMaxSplitPieceCount = 1'024;
 // A lease ends after this many blocked schedules, so that a faulty worker is detected early.
 inline constexpr uint64_t kMaxBlockedPerLease = 8;

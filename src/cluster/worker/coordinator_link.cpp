@@ -11,7 +11,6 @@ constexpr size_t kMaxUnansweredHeartbeats = 4;
 constexpr size_t kMaxUnconfirmedEvents = 256;  // Events only save work, so the oldest may be lost.
 constexpr int64_t kHeartbeatTimeoutMs = 3 * kHeartbeatIntervalMs;
 constexpr int64_t kMinReconnectBackoffMs = 20;
-constexpr int64_t kMaxReconnectBackoffMs = 1'000;
 
 }  // namespace
 

@@ -15,9 +15,6 @@ constexpr int64_t kWarmUpDelayMs = 30;
 constexpr int64_t kRetentionCheckIntervalMs = 100;
 // An executor is cancelled instead of retained if its call delays the next program this long.
 constexpr int64_t kLastCallTimeoutMs = 2'000;
-// A cancellation stores a failing sample unshortened. This is well below the flush timeout of a
-// run.
-constexpr int64_t kLastSampleTimeoutMs = 1'000;
 // Per slot; about what a test process can allocate between two checks.
 constexpr uint64_t kMinAvailableBytesPerSlot = uint64_t{192} << 20;
 // A retained executor and its successor each have a whole job's budget, so together they can use

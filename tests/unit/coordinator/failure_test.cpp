@@ -240,7 +240,7 @@ TEST(FailureTest, AProgramThatRunsNowhereEndsIncomplete) {
       const RunReport report = cluster.wait_for_run(cluster.submit_run({kSmallProgram}, options));
       EXPECT_EQ(report.run.seal.schedule_count, 0);
       EXPECT_EQ(report.result.programs[0].blocked_groups.at(0).cause, "No space left on device");
-      EXPECT_LT(get_wall_time_ms(report), kRetryPeriodMs + 5'000);
+      EXPECT_LT(get_wall_time_ms(report), kTuning.retries.period_ms + 5'000);
     }
   }
 }
@@ -267,7 +267,7 @@ TEST(FailureTest, TheRetryPeriodsOfProgramsOverlapOnOneSlot) {
   cluster.get_environment("worker-0").is_out_of_memory = true;
   const RunReport report = cluster.wait_for_run(cluster.submit_run(std::vector(5, kSmallProgram)));
   EXPECT_EQ(report.run.get_status(), RunStatus::kIncomplete);
-  EXPECT_LT(get_wall_time_ms(report), kRetryPeriodMs + 5'000);
+  EXPECT_LT(get_wall_time_ms(report), kTuning.retries.period_ms + 5'000);
 }
 
 TEST(FailureTest, ARunSurvivesRepeatedFailuresOfAllWorkers) {
@@ -289,8 +289,9 @@ TEST(FailureTest, ARunSurvivesRepeatedFailuresOfAllWorkers) {
         cluster.simulation.run_for(duration_ms);
         set_failing(false);
         const uint64_t target_count = count_executions(cluster) + 60;
-        ASSERT_TRUE(cluster.simulation.run_until(
-            [&] { return count_executions(cluster) >= target_count; }, 2 * kRetryPeriodMs));
+        ASSERT_TRUE(
+            cluster.simulation.run_until([&] { return count_executions(cluster) >= target_count; },
+                                         2 * kTuning.retries.period_ms));
       }
       EXPECT_EQ(cluster.wait_for_run(run_id).run.seal.schedule_count,
                 options.sample ? kSampleCount : kSmallCount);

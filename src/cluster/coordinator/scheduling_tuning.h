@@ -1,0 +1,136 @@
+// The constants that determine how a coordinator schedules work, and the relations between them.
+// None of them can change a result.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "cluster/run/control_protocol.h"
+
+namespace heddle {
+
+struct SchedulingTuning {
+  struct Rounds {
+    int64_t period_ms = 250;
+    // A round costs about 3 us per slot and program, so this spacing limits rounds to 12% of a
+    // core.
+    int64_t items_per_ms = 40;
+    int64_t free_ranges_per_item = 4;
+  } rounds;
+
+  struct Pieces {
+    // The shortest piece grows with the number of busy slots, which bounds the rate of grants, and
+    // so that of urgent heartbeats and of chunks, whatever the size of the cluster.
+    int64_t min_duration_ms = 5;
+    int64_t max_grants_per_ms = 1;
+    // A lower pass is split into pieces of this duration before a higher pass gets a slot.
+    int64_t coarse_duration_ms = 1'000;
+    // A lower pass preempts a higher one only for this much work per slot.
+    int64_t preemption_duration_ms = 2'000;
+    // The same for a pass of a higher prefix length, since each length is a result by itself.
+    int64_t length_preemption_duration_ms = 250;
+    int64_t min_startups_if_cold = 4;
+    // Slots stop waiting for a split if its worker is silent this long.
+    int64_t split_timeout_ms = kHeartbeatIntervalMs + 250;
+    // Another coordinator that has not sent a planned grant after this time has a different plan.
+    int64_t deferral_timeout_ms = 1'000;
+  } pieces;
+
+  struct Passes {
+    int max_open_count = 3;
+    // A higher pass waits this long for the size of a range in a lower one.
+    int64_t estimate_timeout_ms = 2'000;
+    // Chains need about two grants per subtree, so they are used for subtrees of this mean
+    // duration.
+    int64_t min_chained_subtree_ms = 500;
+    int64_t min_pieces_per_chained_subtree = 3;
+    int64_t chain_warm_up_ms = 10'000;
+    // A sweep that ends this soon is not interrupted for deepening passes.
+    double min_interrupted_sweep_ms = 500;
+  } passes;
+
+  struct Estimates {
+    int64_t prediction_retry_delay_ms = 1'000;
+    int64_t first_probe_delay_ms = 3'000;
+    int64_t min_probed_duration_ms = 30'000;
+    // Fewer probes often miss the size by a factor of two, so up to 3% of the time goes to reach
+    // this.
+    double sufficient_probe_count = 120;
+    int64_t min_budget_ms = 300;
+    int64_t max_budget_ms = 6'000;
+  } estimates;
+
+  struct Placement {
+    // A large program weighs at most this many times the median program of its run.
+    double max_weight_ratio = 4;
+    // A busy slot moves within a run only if the load per slot differs by this factor, and the
+    // receiving program has this much work left per slot.
+    double imbalance_ratio = 2;
+    double min_rebalanced_work_ms = 10'000;
+    // Nor does it move once its program has had this much time per slot. Its cache is then full,
+    // the estimates vary with each subtree, and a program that finishes gives its slots away.
+    double max_rebalanced_service_ms = 15'000;
+    // A program whose slots finish it within this many executor starts is the last to get more.
+    double nearly_finished_startup_count = 20;
+    // Beside other runs, a run gets a slot for each work_per_slot_ms of its remaining work.
+    // Estimates from cold executors can be 20 times too high, so the core time that the run has
+    // used bounds the count.
+    double work_per_slot_ms = 1'000;
+    double max_initial_slot_count = 16;
+    double min_service_per_added_slot_ms = 2'500;
+    double max_service_per_added_slot_ms = 4'000;
+  } placement;
+
+  struct Retries {
+    size_t max_workers_per_schedule = 3;
+    // If this many workers fail and none runs any schedule, the program is at fault.
+    size_t max_failing_workers_without_success = 8;
+    int64_t worker_exclusion_ms = 60'000;
+    // A schedule that has failed on too few workers waits this long for an absent one.
+    int64_t absent_worker_timeout_ms = 600'000;
+    int64_t period_ms = 60'000;
+    int64_t first_delay_ms = 1'000;
+    int64_t first_delay_during_work_ms = 10'000;
+    // Each failed lease stores a chunk, so a costly round of attempts is repeated less often.
+    int64_t delay_per_failure_ms = 100;
+  } retries;
+
+  struct Lifecycle {
+    int64_t refresh_interval_ms = 1'000;
+    // The time in which the workers report the leases of an inherited run.
+    int64_t recovery_time_ms = 2'500;
+    int64_t flush_timeout_ms = 3'000;
+    int64_t transition_retry_delay_ms = 500;
+    // A failed attempt to stop or seal a run is reported for this long.
+    int64_t failure_memory_ms = 10'000;
+    // A run that the catalog's copy has shown this soon after a refresh counts as just started.
+    int64_t max_observation_delay_ms = 2'000;
+    int64_t catalog_refresh_interval_ms = 1'000;
+    // Shorter than a client's timeout, so that the client learns the cause.
+    int64_t ledger_timeout_ms = 4'000;
+  } lifecycle;
+};
+
+inline constexpr SchedulingTuning kTuning;
+
+// A held heartbeat is answered by a periodic round.
+static_assert(kTuning.rounds.period_ms <= kHeartbeatIntervalMs / 4);
+static_assert(kTuning.pieces.split_timeout_ms >= kHeartbeatIntervalMs + kTuning.rounds.period_ms);
+static_assert(kTuning.pieces.deferral_timeout_ms > kTuning.rounds.period_ms);
+// A slot that a lower pass has preempted must get a piece of that pass.
+static_assert(kTuning.pieces.preemption_duration_ms > kTuning.pieces.coarse_duration_ms);
+static_assert(kTuning.pieces.length_preemption_duration_ms > kTuning.pieces.min_duration_ms);
+static_assert(kTuning.estimates.min_budget_ms <= kTuning.estimates.max_budget_ms);
+static_assert(kTuning.placement.min_service_per_added_slot_ms <=
+              kTuning.placement.max_service_per_added_slot_ms);
+static_assert(kTuning.retries.max_workers_per_schedule <=
+              kTuning.retries.max_failing_workers_without_success);
+static_assert(kTuning.retries.first_delay_ms < kTuning.retries.period_ms);
+static_assert(kTuning.lifecycle.recovery_time_ms > kMaxReconnectBackoffMs + kHeartbeatIntervalMs);
+static_assert(kTuning.lifecycle.flush_timeout_ms > kLastSampleTimeoutMs + kHeartbeatIntervalMs);
+static_assert(kTuning.lifecycle.failure_memory_ms >
+              kTuning.lifecycle.ledger_timeout_ms + kTuning.lifecycle.transition_retry_delay_ms);
+static_assert(kTuning.lifecycle.max_observation_delay_ms >
+              kTuning.lifecycle.catalog_refresh_interval_ms);
+
+}  // namespace heddle

@@ -1,0 +1,164 @@
+#include "cluster/coordinator/slot_assigner.h"
+
+#include <algorithm>
+
+namespace heddle {
+namespace {
+
+PlacementRun describe_run(const RunInfo& run, uint32_t slot_count) {
+  PlacementRun description{run.options.priority, run.options.max_slots};
+  if (run.options.deadline_ms) {  // Every program is to get a turn in the first half of the time.
+    description.time_slice_ms =
+        std::min(description.time_slice_ms,
+                 *run.options.deadline_ms * slot_count / std::ssize(run.programs) / 2);
+  }
+  return description;
+}
+
+PlacementProgram describe_program(const ProgramSurvey& survey, size_t run_index,
+                                  const RoundContext& context) {
+  const ProgramState& program = *survey.program;
+  PlacementProgram description{.run_index = run_index,
+                               .demand = program.busy_slot_count,
+                               .service_core_ms = program.service_core_ms,
+                               .startup_ms = program.startup_ms,
+                               .excluded_workers = survey.failing_workers,
+                               .rank = program.plan.rank};
+  if (program.plan.is_oversized) {
+    description.remaining_core_ms = program.estimate_next_length_core_ms();
+  } else if (const auto work = program.estimate_remaining_work()) {
+    description.remaining_core_ms = work->core_ms;
+  }
+
+  uint64_t retry_count = 0;
+  for (const PassSurvey& pass : survey.open_passes) {
+    description.demand +=
+        pass.count_spare_pieces(std::max(context.min_piece_ms, program.startup_ms));
+    retry_count += std::ranges::count_if(pass.free_ranges, &FreeRange::is_retry);
+  }
+  const bool has_only_retries =
+      retry_count > 0 && retry_count + program.busy_slot_count == description.demand;
+  if (!has_only_retries) {
+    // Idle slots stay while the demand is about to grow.
+    if (survey.awaits_estimate ||
+        (!survey.is_last_pass_open() && !program.is_finished && description.demand == 0)) {
+      description.demand = std::max<uint64_t>(description.demand, survey.slots.size());
+    }
+    return description;
+  }
+  // Only a slot of a worker that has not tried the first blocked range is of use.
+  const PassSurvey& pass = *std::ranges::find_if(
+      survey.open_passes, [](const PassSurvey& open) { return !open.free_ranges.empty(); });
+  description.excluded_workers.merge(
+      program.retries.list_attempting_workers(pass.pass, pass.free_ranges.front().range));
+  return description;
+}
+
+// Only a partition's owner grants its ranges, so a program needs one slot on a worker that reaches
+// all owners. Until it has one, this excludes the other workers, unless no such worker can run it.
+// Returns whether it has excluded them.
+bool exclude_partly_connected_workers(const ProgramSurvey& survey,
+                                      const std::map<std::string, WorkerState>& workers,
+                                      std::set<std::string>& excluded_names) {
+  const auto is_connected = [](const SlotHandle& slot) { return slot.worker->reaches_all_owners; };
+  const auto is_candidate = [&](const auto& entry) {
+    return entry.second.accepts_work() && entry.second.reaches_all_owners &&
+           !excluded_names.contains(entry.first);
+  };
+  if (std::ranges::any_of(survey.slots, is_connected) ||
+      std::ranges::none_of(workers, is_candidate)) {
+    return false;
+  }
+  for (const auto& [name, worker] : workers) {
+    if (!worker.reaches_all_owners) excluded_names.insert(name);
+  }
+  return true;
+}
+
+void assign_slot(const SlotHandle& slot, const v1::AssignCommand& assignment, int64_t now_ms) {
+  if (!slot.worker->accepts_commands() ||
+      (is_same_program(slot.get_report().program(), assignment.program()) &&
+       slot.get_report().deepening_limit() == assignment.deepening_limit())) {
+    return;
+  }
+  v1::HeartbeatResponse commands;
+  (*commands.add_assignments() = assignment).set_slot_index(slot.slot_index);
+  slot.worker->add_commands(commands, now_ms);
+}
+
+}  // namespace
+
+SlotAssigner::SlotAssigner(const ActiveRunMap& runs, WorkerRegistry& workers,
+                           const RoundContext& context)
+    : runs_(runs),
+      workers_(workers),
+      context_(context),
+      has_failing_link_(std::ranges::any_of(workers.get_workers(), [](const auto& entry) {
+        return entry.second.accepts_work() && !entry.second.reaches_all_owners;
+      })) {}
+
+void SlotAssigner::assign_slots(const RunSurveyMap& surveys, bool allow_preemption) {
+  for (const auto& [run_id, survey] : surveys) {
+    if (survey.run->is_exploring()) add_run(survey);
+  }
+  for (auto& [name, worker] : workers_.get_workers()) {
+    for (int index = 0; index < worker.get_heartbeat().slots_size(); ++index) {
+      add_slot({&worker, static_cast<uint32_t>(index)});
+    }
+  }
+  place_slots(problem_, allow_preemption);
+  for (size_t index = 0; index < slots_.size(); ++index) {
+    const std::optional<size_t> target = problem_.slots[index].program_index;
+    assign_slot(
+        slots_[index],
+        target ? programs_[*target]->get_assignment() : v1::AssignCommand::default_instance(),
+        context_.now_ms);
+  }
+}
+
+void SlotAssigner::add_run(const RunSurvey& run_survey) {
+  PlacementRun run = describe_run(run_survey.run->get_info(), context_.slot_count);
+  for (const ProgramSurvey& survey : run_survey.programs) {
+    if (survey.program->is_finished) {
+      run.finished_core_ms += survey.program->service_core_ms;
+      continue;
+    }
+    problem_indexes_[survey.program] = programs_.size();
+    programs_.push_back(survey.program);
+    problem_.programs.push_back(describe_program(survey, problem_.runs.size(), context_));
+    if (has_failing_link_ &&
+        exclude_partly_connected_workers(survey, workers_.get_workers(),
+                                         problem_.programs.back().excluded_workers)) {
+      disconnected_indexes_.insert(programs_.size() - 1);
+    }
+  }
+  problem_.runs.push_back(run);
+}
+
+std::optional<size_t> SlotAssigner::find_problem_index(
+    const v1::ProgramReference& reference) const {
+  const auto entry = problem_indexes_.find(find_program(runs_, reference));
+  return entry == problem_indexes_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void SlotAssigner::add_slot(const SlotHandle& slot) {
+  const WorkerState& worker = *slot.worker;
+  const v1::SlotReport& report = slot.get_report();
+  std::optional<size_t> problem_index = find_problem_index(report.program());
+  if (problem_index && report.is_idle() && disconnected_indexes_.contains(*problem_index)) {
+    problem_index.reset();
+  }
+  const bool is_assigned = problem_index.has_value();
+  if (worker.accepts_work()) {
+    const SlotHistory& history = worker.get_slot_history(slot.slot_index);
+    slots_.push_back(slot);
+    problem_.slots.push_back(
+        {worker.get_name(), problem_index, report.is_idle(), is_assigned && report.is_warm(),
+         worker.accepts_commands() && !(is_assigned && report.is_seeking()),
+         find_problem_index(history.primary_program), history.has_served_other_run});
+  } else if (worker.is_drained || !is_assigned) {
+    assign_slot(slot, v1::AssignCommand::default_instance(), context_.now_ms);
+  }
+}
+
+}  // namespace heddle
