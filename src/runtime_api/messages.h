@@ -21,7 +21,7 @@ namespace heddle::runtime_api {
 
 // An executor refuses a runtime with another version, so each change of a message needs a new one.
 // The layout of Hello never changes.
-inline constexpr uint32_t kProtocolVersion = 5;
+inline constexpr uint32_t kProtocolVersion = 6;
 inline constexpr int kControlDescriptor = 200;
 inline constexpr const char* kControlVariable = "HEDDLE_CONTROL";
 
@@ -85,9 +85,11 @@ struct Configuration {
   // What a memoizing process may use beyond the program's own memory. No record depends on it.
   uint64_t memory_budget_bytes = 0;
   bool has_race_rules = false;  // Whether a suppression of the program can match a race.
+  // The root approaches a limit on steps, so a schedule may pass those up to kLongStepLimit.
+  bool is_long_test = false;
 
   void visit_fields(auto& visit) {
-    visit(mode, settings, inputs, memory_budget_bytes, has_race_rules);
+    visit(mode, settings, inputs, memory_budget_bytes, has_race_rules, is_long_test);
   }
 };
 
@@ -249,6 +251,7 @@ enum Limit : uint8_t {
   kTimeSliceLimit = 16,  // A long wait has ended while other threads were still working.
   // Only within the runtime: kAccessLimit, in a loop whose state is known to repeat.
   kAccessLimitInCycle = 32,
+  kLongStepLimit = 64,  // On all steps, under Configuration::is_long_test.
 };
 
 // A schedule approaches a limit if it uses this fraction of it.
@@ -282,7 +285,8 @@ struct ScheduleResult {
   std::vector<Deviation> deviations;    // With TraceDetail::kStepsAndStacks, by ascending step.
   uint32_t extended_step_count = 0;     // The steps in extended polling loops, which PCT skips.
   std::vector<Stack> restricted_loops;  // Where a heuristic removed choices.
-  // Those before the first failed check, in order, if more than max_stall has passed.
+  // Those before the first failed check, in order, if more than max_stall has passed. A deadlock
+  // or hang without a failed check has those that the prefix has caused.
   std::vector<TimeJump> time_jumps;
   uint64_t queried_name_mask = 0;  // As in Record.
   // For the root: a hash of guest memory after the step that creates the first thread.

@@ -1,49 +1,93 @@
 """A schedule that passes a limit is a hang only if the root stays far below that limit."""
 
+import re
+
 import pytest
 
 from support.compiler import compile_program, compile_text
 from support.executors import explore_with_both_executors
 
-# By the kind of work: the setting, its value, and the units of work that it allows.
+# By the kind of work: the setting, its value, the units of work that it allows, and those that it
+# allows if the root is near it.
 LIMITS = {
-    "concurrent": ("max_steps", 100, 100),
-    "sequential": ("max_steps", 100, 1600),
-    "accesses": ("max_step_accesses", 1_000_000, 1_000_000),
+    "concurrent": ("max_steps", 100, 100, 6400),
+    "sequential": ("max_steps", 100, 1600, 6400),
+    "accesses": ("max_step_accesses", 1_000_000, 1_000_000, 1_000_000),
 }
 
 
-@pytest.fixture(params=LIMITS)
-def explore_work(request, client, tmp_path):
-    """Returns a function of the percentages of the limit that the root and the others use."""
-    setting, value, unit_count = LIMITS[request.param]
-
-    def explore(*percentages):
-        counts = [unit_count * percentage // 100 for percentage in percentages]
-        command = [compile_program("fixtures/long_work.c"), request.param, *counts]
-        entry = {"command": command, "bound": 1, "max_switches": 1, setting: value}
-        run = explore_with_both_executors(client, tmp_path, entry)
-        assert all(f"raise {setting}:" in group["cause"] for group in run.get_program()["blocked"])
-        return run
-
-    return explore
+def explore_work(client, directory, kind, root_count, other_count):
+    setting, value, *_ = LIMITS[kind]
+    command = [compile_program("fixtures/long_work.c"), kind, int(root_count), int(other_count)]
+    entry = {"command": command, "bound": 1, "max_switches": 1, setting: value}
+    if kind == "concurrent":
+        entry["max_switch_step"] = 4
+    run = explore_with_both_executors(client, directory, entry)
+    assert all(f"raise {setting}:" in group["cause"] for group in run.get_program()["blocked"])
+    return run
 
 
-def test_long_root_is_blocked(explore_work):
-    run = explore_work(150, 150)
+@pytest.mark.parametrize("kind", ["concurrent", "sequential"])
+@pytest.mark.parametrize("root_fraction", [0.5, 1.5])
+def test_long_test_may_pass_max_steps(client, tmp_path, kind, root_fraction):
+    *_, count, long_count = LIMITS[kind]
+    run = explore_work(client, tmp_path, kind, root_fraction * count, 0.9 * long_count)
+    assert run.exit_code == 0
+    client.run_command("replay", "--prefix", "1:1", run.run_id, exit_codes=(0,))
+
+
+@pytest.mark.parametrize("kind", LIMITS)
+def test_root_above_the_last_limit_is_blocked(client, tmp_path, kind):
+    long_count = LIMITS[kind][-1]
+    run = explore_work(client, tmp_path, kind, 1.5 * long_count, 1.5 * long_count)
     assert (run.exit_code, run.get_program()["bugs"]) == (3, [])
     assert [group["first_prefix"] for group in run.get_program()["blocked"]] == ["root"]
 
 
-def test_long_schedule_is_blocked_if_root_is_near_the_limit(explore_work):
-    run = explore_work(50, 150)
+@pytest.mark.parametrize("kind", LIMITS)
+def test_long_schedule_is_blocked_if_root_is_near_the_limit(client, tmp_path, kind):
+    long_count = LIMITS[kind][-1]
+    run = explore_work(client, tmp_path, kind, 0.5 * long_count, 1.5 * long_count)
     assert (run.exit_code, run.get_program()["bugs"]) == (3, [])
     assert run.list_unexplored() == [("1:1", "blocked")]
 
 
-def test_long_schedule_is_a_hang_if_root_is_short(explore_work):
-    bugs = explore_work(5, 150).get_program()["bugs"]
+@pytest.mark.parametrize(
+    ("kind", "root_count", "other_count"),
+    [(kind, limits[2] / 20, limits[2] * 1.5) for kind, limits in LIMITS.items()]
+    + [("concurrent", 150, 10_000)],
+)
+def test_long_schedule_is_a_hang_if_root_is_short(client, tmp_path, kind, root_count, other_count):
+    bugs = explore_work(client, tmp_path, kind, root_count, other_count).get_program()["bugs"]
     assert [(bug["kind"], bug["prefix"]) for bug in bugs] == [("hang", "1:1")]
+
+
+def compile_lost_update_loop():
+    return compile_text("""
+        #include "test_threads.h"
+        static atomic_int count;
+        static void add_often(void) { for (int index = 0; index < 500; ++index) count = count + 1; }
+        int main(void) { RUN_THREADS(add_often, add_often); assert(count == 1000); }""")
+
+
+def test_only_steps_below_max_switch_step_are_switch_points(client, tmp_path):
+    entry = {"command": [compile_lost_update_loop()], "max_steps": 500, "max_switch_step": 9}
+    run = explore_with_both_executors(client, tmp_path, entry)
+    assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["assertion"]
+    prefixes = " ".join(schedule.prefix for schedule in run.list_schedules())
+    assert max(map(int, re.findall(r"(\d+):", prefixes))) == 8
+    assert run.get_program()["max_switch_step"] == 9
+    for arguments in (["report", run.run_id], ["list"]):
+        assert "bound 2, max_switch_step 9" in client.run_command(*arguments).stdout
+
+
+@pytest.mark.parametrize("step_limit", [9, 100_000])
+def test_long_test_is_sampled(client, step_limit):
+    options = ["--count", 30, "--seed", 1, "--max-steps", 500, "--max-switch-step", step_limit]
+    program = client.read_report("sample", *options, "--", compile_lost_update_loop()).get_program()
+    assert (program["blocked"], program["sample_count"]) == ([], 30)
+    (bug,) = program["bugs"]
+    assert max(map(int, re.findall(r"(\d+):", bug["prefix"]))) < step_limit
 
 
 @pytest.mark.parametrize("operation", ["++counter", "atomic_load(&counter)"])

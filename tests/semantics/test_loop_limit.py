@@ -5,7 +5,7 @@ import json
 import pytest
 
 from support.compiler import compile_program, compile_text
-from support.executors import collect_exit_codes
+from support.executors import collect_exit_codes, explore_with_both_executors
 
 
 def compile_loop(loop):
@@ -28,6 +28,8 @@ def compile_loop(loop):
         ("(void)rows[index]", 20_000, False),
         ("++rows[0]", 3_000, False),
         ("(void)rows[0]", 3_000, True),
+        ("(void)rows[0]", 128, False),
+        ("(void)rows[0]", 129, True),
     ],
 )
 def test_finite_loop_keeps_the_iterations_that_work(client, statement, iteration_count, is_limited):
@@ -41,6 +43,22 @@ def test_finite_loop_keeps_the_iterations_that_work(client, statement, iteration
     assert run.get_program()["reached_loop_limit"] == is_limited
     for arguments in (["report", run.run_id], ["list"]):
         assert ("max_loop_iterations 3" in client.run_command(*arguments).stdout) == is_limited
+
+
+@pytest.mark.parametrize("iteration_limit", [3, 20])
+def test_bounded_spin_keeps_its_first_and_last_iterations(client, tmp_path, iteration_limit):
+    binary = compile_loop("""
+        static atomic_int other_flag;
+        int index = 0;
+        while (index < 200 && !flag && !other_flag) ++index;
+        rows[0] = index;
+        exit(index);""")
+    entry = {"command": [binary], "bound": 1, "max_loop_iterations": iteration_limit}
+    indexes = collect_exit_codes(
+        explore_with_both_executors(client, tmp_path, entry).list_records()
+    )
+    assert indexes >= {*range(iteration_limit), *range(200 - iteration_limit, 201)}
+    assert indexes.isdisjoint(range(iteration_limit + 6, 200 - iteration_limit))
 
 
 @pytest.mark.parametrize("pause", ["", "usleep(1000);"], ids=["enabled", "sleeping"])

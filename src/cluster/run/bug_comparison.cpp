@@ -169,6 +169,9 @@ bool detects_as_much(ScheduleSettings settings, const ScheduleSettings& old_sett
     accept_increase(&ScheduleSettings::max_steps);
     accept_increase(&ScheduleSettings::step_cpu_limit_ms);
   }
+  if (settings.get_switch_step_limit() > old_settings.get_switch_step_limit()) {
+    settings.max_switch_step = old_settings.max_switch_step;
+  }
   settings.max_output_bytes = old_settings.max_output_bytes;
   return settings == old_settings;
 }

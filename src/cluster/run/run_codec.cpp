@@ -12,7 +12,7 @@ HEDDLE_MAP_STRUCT(SampleSpec, sample_count, depth, first_seed);
 HEDDLE_MAP_STRUCT(TreeLimits, bound, max_switches);
 HEDDLE_MAP_STRUCT(ScheduleSettings, max_step_accesses, max_stall_ms, max_steps, step_cpu_limit_ms,
                   memory_limit_mib, max_output_bytes, max_spurious_events, max_loop_iterations,
-                  race_check, memory_model);
+                  max_switch_step, cpu_count, race_check, memory_model);
 HEDDLE_MAP_STRUCT(ProgramSpec, name, limits, manifest_id, settings, uninstrumented_functions,
                   is_skipped, reused_from, program_id, configuration_id, has_assertions);
 HEDDLE_MAP_STRUCT(RunOptions, label, deadline_ms, priority, max_slots, fail_fast,
@@ -61,6 +61,9 @@ RunInfo decode_run(std::string_view bytes) {
   RunInfo run;
   if (const uint64_t version = reader.read_varint(); version == kRunFormatVersion) {
     decode_message<stored::RunInfo>(reader.get_remainder(), run);
+    for (ProgramSpec& program : run.programs) {
+      if (program.settings.cpu_count == 0) program.settings.cpu_count = kDefaultCpuCount;
+    }
   } else if (version == 1) {
     run = decode_fields<RunInfo>(reader.get_remainder());
   } else {

@@ -2,6 +2,7 @@
 // paths give equal initial stacks and equal allocations in the dynamic loader.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -38,6 +39,12 @@ class ProgramImage {
   // It has every file that a test process can read.
   FileVerifier& get_file_verifier() { return file_verifier_; }
 
+  // As runtime_api::Configuration::is_long_test. TestProcess determines it when a schedule first
+  // reaches a limit on steps.
+  enum class Length : uint8_t { kUnknown, kShort, kLong };
+  Length get_length() const { return length_; }
+  void set_length(Length length) const { length_ = length; }
+
  private:
   std::string read_verified_file(const ProgramFile& file) const;
   void install_redirected_binary(const ProgramFile& file, const std::string& name);
@@ -47,6 +54,7 @@ class ProgramImage {
   TemporaryDirectory input_directory_;
   FileVerifier file_verifier_;
   std::vector<std::filesystem::path> readable_paths_;
+  mutable std::atomic<Length> length_ = Length::kUnknown;
 };
 
 }  // namespace heddle

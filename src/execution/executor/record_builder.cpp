@@ -165,7 +165,8 @@ std::vector<std::string> RecordBuilder::locate_loops(
   return {locations.begin(), locations.end()};
 }
 
-// A pattern matches the failed check, or a call at which time has jumped.
+// A pattern matches the failed check, a thread of a deadlock or hang, or a call at which time has
+// jumped.
 std::string RecordBuilder::find_timing_suppression(const runtime_api::ScheduleResult& result) {
   const runtime_api::RawFinding& check = result.findings.front();
   for (const std::string& rule : suppressions_) {
@@ -243,6 +244,9 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
   if (!result.time_jumps.empty() && !result.findings.empty()) {
     if (std::string rule = find_timing_suppression(result); !rule.empty()) {
       matched_rules.insert(std::move(rule));
+      result.findings.front().is_timing_assumption = true;
+    } else if (!summary.has_failed_check) {
+      result.findings.front().time_note = describe_time_jumps(result.time_jumps, symbolizer_);
     } else if (std::optional<std::string> cause = classify_timing(prefix, result)) {
       return make_blocked_record(std::move(prefix), std::move(*cause), result);
     }

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "execution/executor/memory_budget.h"
 #include "execution/executor/response_validation.h"
 #include "execution/program/suppressions.h"
@@ -56,6 +57,12 @@ void set_transfer_timeouts(int socket) {
       throw_system_error("set the control socket's timeout");
     }
   }
+}
+
+constexpr uint8_t kStepLimits = runtime_api::kStepLimit | runtime_api::kSequentialStepLimit;
+
+bool has_exceeded_step_limit(const runtime_api::ScheduleResult& result) {
+  return (result.summary.exceeded_limit & kStepLimits) != 0;
 }
 
 runtime_api::InputTree describe_input_tree(const Manifest& manifest) {
@@ -147,13 +154,17 @@ pid_t TestProcess::start_process() {
   return process_->get_process_id();
 }
 
-bool TestProcess::send_configuration() const {
+bool TestProcess::send_configuration() {
+  is_long_test_ = image_.get_length() == ProgramImage::Length::kLong;
   const Manifest& manifest = image_.get_manifest();
   const int memoizer_count = manifest.monitored_code.empty() ? 1 : 2;
   const runtime_api::Configuration configuration{
-      mode_, manifest.settings, describe_input_tree(manifest),
+      mode_,
+      manifest.settings,
+      describe_input_tree(manifest),
       get_job_memory_budget_bytes() / memoizer_count,
-      std::ranges::any_of(manifest.suppressions, is_race_rule)};
+      std::ranges::any_of(manifest.suppressions, is_race_rule),
+      is_long_test_};
   if (!runtime_api::send_message(socket_.get(), configuration)) return false;
   if (!runtime_api::is_monitor_mode(mode_)) return true;
   std::vector<runtime_api::MonitoredModule> modules;
@@ -165,6 +176,32 @@ bool TestProcess::send_configuration() const {
 }
 
 std::vector<runtime_api::ScheduleResult> TestProcess::run_batch(
+    const runtime_api::BatchRequest& request) {
+  std::vector<runtime_api::ScheduleResult> results = run_on_fitting_snapshot(request);
+  if (is_long_test_ || mode_ == runtime_api::Mode::kDebug ||
+      std::ranges::none_of(results, has_exceeded_step_limit)) {
+    return results;
+  }
+  if (image_.get_length() == ProgramImage::Length::kUnknown) measure_root_length();
+  if (image_.get_length() == ProgramImage::Length::kShort) return results;
+  stop_process();
+  return run_on_fitting_snapshot(request);
+}
+
+void TestProcess::measure_root_length() {
+  TestProcess process(image_, runtime_api::Mode::kReplay);
+  const runtime_api::ScheduleResult root =
+      std::move(process.exchange_batch({.prefixes = {Prefix{}}}).front());
+  previous_cpu_seconds_ += process.get_cpu_seconds();
+  if (root.summary.status == runtime_api::ScheduleStatus::kFailed) {
+    throw Error(ErrorCode::kUnavailable,
+                "the root schedule could not run: " + escape_terminal_text(root.detail));
+  }
+  using enum ProgramImage::Length;
+  image_.set_length((root.summary.approached_limits & kStepLimits) != 0 ? kLong : kShort);
+}
+
+std::vector<runtime_api::ScheduleResult> TestProcess::run_on_fitting_snapshot(
     const runtime_api::BatchRequest& request) {
   std::vector<runtime_api::ScheduleResult> results = exchange_batch(request);
   if (runtime_api::is_snapshot_mismatch(results.front())) {

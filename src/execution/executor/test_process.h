@@ -26,7 +26,8 @@ class TestProcess {
   void close_connection() { socket_.reset(); }
 
   // Returns validated results for a leading part of `request.prefixes`; never empty. Restarts a
-  // memoizing process whose snapshot does not fit the first prefix.
+  // memoizing process whose snapshot does not fit the first prefix, and any process once the test
+  // proves to be long.
   std::vector<runtime_api::ScheduleResult> run_batch(const runtime_api::BatchRequest& request);
   runtime_api::ScheduleResult run_schedule(const Prefix& prefix,
                                            runtime_api::TraceDetail trace_detail);
@@ -42,7 +43,10 @@ class TestProcess {
 
  private:
   SandboxOptions make_sandbox_options() const;
-  bool send_configuration() const;
+  bool send_configuration();
+  std::vector<runtime_api::ScheduleResult> run_on_fitting_snapshot(
+      const runtime_api::BatchRequest& request);
+  void measure_root_length();
   std::vector<runtime_api::ScheduleResult> exchange_batch(const runtime_api::BatchRequest& request);
   void receive_or_fail(auto& message);
   ProcessExit reap_process();
@@ -58,6 +62,7 @@ class TestProcess {
 
   FileDescriptor socket_;
   bool is_configured_ = false;
+  bool is_long_test_ = false;  // In the last Configuration.
   std::vector<runtime_api::Module> modules_;
   std::vector<uint64_t> counters_;
   double previous_cpu_seconds_ = 0;

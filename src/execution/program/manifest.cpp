@@ -76,8 +76,8 @@ std::string encode_manifest(const Manifest& manifest) {
 
   // The binding stops compiling when ScheduleSettings gains a field that the identity would omit.
   const auto& [max_step_accesses, max_stall_ms, max_steps, step_cpu_limit_ms, memory_limit_mib,
-               max_output_bytes, max_spurious_events, max_loop_iterations, race_check,
-               memory_model] = manifest.settings;
+               max_output_bytes, max_spurious_events, max_loop_iterations, max_switch_step,
+               cpu_count, race_check, memory_model] = manifest.settings;
   message.set_max_step_accesses(max_step_accesses);
   message.set_max_stall_ms(max_stall_ms);
   message.set_max_steps(max_steps);
@@ -86,6 +86,8 @@ std::string encode_manifest(const Manifest& manifest) {
   message.set_max_output_bytes(max_output_bytes);
   message.set_max_spurious_events(max_spurious_events);
   message.set_max_loop_iterations(max_loop_iterations);
+  message.set_max_switch_step(max_switch_step);
+  if (cpu_count != kDefaultCpuCount) message.set_cpu_count(cpu_count);
   message.set_race_check(race_check);
   message.set_memory_model(static_cast<uint32_t>(memory_model));
   return message.SerializeAsString();
@@ -129,16 +131,19 @@ Manifest decode_manifest(std::string_view bytes) {
                                        code.description(),
                                        {code.boundaries().begin(), code.boundaries().end()}});
   }
-  manifest.settings = {.max_step_accesses = message.max_step_accesses(),
-                       .max_stall_ms = message.max_stall_ms(),
-                       .max_steps = message.max_steps(),
-                       .step_cpu_limit_ms = message.step_cpu_limit_ms(),
-                       .memory_limit_mib = message.memory_limit_mib(),
-                       .max_output_bytes = message.max_output_bytes(),
-                       .max_spurious_events = message.max_spurious_events(),
-                       .max_loop_iterations = message.max_loop_iterations(),
-                       .race_check = message.race_check(),
-                       .memory_model = static_cast<MemoryModel>(message.memory_model())};
+  manifest.settings = {
+      .max_step_accesses = message.max_step_accesses(),
+      .max_stall_ms = message.max_stall_ms(),
+      .max_steps = message.max_steps(),
+      .step_cpu_limit_ms = message.step_cpu_limit_ms(),
+      .memory_limit_mib = message.memory_limit_mib(),
+      .max_output_bytes = message.max_output_bytes(),
+      .max_spurious_events = message.max_spurious_events(),
+      .max_loop_iterations = message.max_loop_iterations(),
+      .max_switch_step = message.max_switch_step(),
+      .cpu_count = message.cpu_count() != 0 ? message.cpu_count() : kDefaultCpuCount,
+      .race_check = message.race_check(),
+      .memory_model = static_cast<MemoryModel>(message.memory_model())};
   return manifest;
 }
 

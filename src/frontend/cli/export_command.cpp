@@ -81,6 +81,8 @@ std::string format_run_command(const Manifest& manifest, const TreeLimits& limit
   add_setting("--step-cpu-limit-ms", &ScheduleSettings::step_cpu_limit_ms);
   add_setting("--memory-limit-mib", &ScheduleSettings::memory_limit_mib);
   add_setting("--max-output-bytes", &ScheduleSettings::max_output_bytes);
+  add_setting("--max-switch-step", &ScheduleSettings::max_switch_step);
+  add_setting("--cpu-count", &ScheduleSettings::cpu_count);
   add_setting("--max-spurious-events", &ScheduleSettings::max_spurious_events);
   if (manifest.semantics_version >= 4) {
     add_setting("--max-loop-iterations", &ScheduleSettings::max_loop_iterations);

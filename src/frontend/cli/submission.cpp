@@ -22,6 +22,8 @@ ScheduleSettings make_schedule_settings(const ProgramOptions& options) {
   settings.max_output_bytes = options.max_output_bytes.value();
   settings.max_spurious_events = options.max_spurious_events.value();
   settings.max_loop_iterations = options.max_loop_iterations.value();
+  settings.max_switch_step = options.max_switch_step.value_or(0);
+  settings.cpu_count = options.cpu_count.value();
   settings.max_stall_ms = options.max_stall_ms.value();
   settings.memory_model = options.memory_model.value();
   settings.race_check = options.race_check.value();

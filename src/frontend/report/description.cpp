@@ -90,6 +90,12 @@ std::string describe_baseline(const RunReport& report) {
                      format_quantity(reused_program_count, "program"));
 }
 
+std::string describe_configured_limits(const ProgramSpec& program) {
+  const uint32_t step = program.settings.max_switch_step;
+  return describe_limits(program.limits) +
+         (step != 0 ? fmt::format(", max_switch_step {}", step) : "");
+}
+
 std::string describe_loop_limit(uint32_t max_loop_iterations) {
   return fmt::format(", max_loop_iterations {}", max_loop_iterations);
 }
@@ -112,7 +118,7 @@ std::string describe_oversized_tree(const std::optional<TreeLimits>& fitting_lim
 }
 
 std::string describe_limits(const ProgramSpec& program, const ProgramResult& result) {
-  return describe_limits(program.limits) +
+  return describe_configured_limits(program) +
          (result.reached_loop_limit ? describe_loop_limit(program.settings.max_loop_iterations)
                                     : "");
 }
@@ -121,7 +127,7 @@ std::string describe_run_limits(const RunInfo& run, std::optional<uint32_t> loop
   std::map<std::string, uint64_t> program_counts;
   uint32_t max_loop_iterations = UINT32_MAX;
   for (const ProgramSpec& program : run.programs) {
-    ++program_counts[describe_limits(program.limits)];
+    ++program_counts[describe_configured_limits(program)];
     max_loop_iterations = std::min(max_loop_iterations, program.settings.max_loop_iterations);
   }
   std::string text;

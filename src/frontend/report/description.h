@@ -15,7 +15,7 @@ std::string format_quantity(uint64_t count, std::string_view noun);
 
 // Returns "bound 2" or "bound 2, max_switches 3".
 std::string describe_limits(const TreeLimits& limits);
-// Also names max_loop_iterations if that has removed a choice.
+// Also names max_switch_step if it is set, and max_loop_iterations if that has removed a choice.
 std::string describe_limits(const ProgramSpec& program, const ProgramResult& result);
 
 // Names each distinct pair of limits, so that "complete" never hides a max_switches. Adds the

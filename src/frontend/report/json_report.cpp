@@ -114,6 +114,9 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"race_check", program.settings.race_check},
           {"max_spurious_events", program.settings.max_spurious_events},
           {"max_loop_iterations", program.settings.max_loop_iterations},
+          {"max_switch_step",
+           program.settings.max_switch_step == 0 ? Json() : Json(program.settings.max_switch_step)},
+          {"cpu_count", program.settings.cpu_count},
           {"max_stall_ms", program.settings.max_stall_ms == kUnlimitedStall
                                ? Json()
                                : Json(program.settings.max_stall_ms)},

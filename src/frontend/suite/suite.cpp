@@ -116,6 +116,7 @@ ProgramOptions get_default_program_options() {
           .max_output_bytes = settings.max_output_bytes,
           .max_spurious_events = settings.max_spurious_events,
           .max_loop_iterations = settings.max_loop_iterations,
+          .cpu_count = settings.cpu_count,
           .max_stall_ms = settings.max_stall_ms,
           .memory_model = settings.memory_model,
           .race_check = settings.race_check,

@@ -21,7 +21,7 @@ struct Suite {
   std::vector<SuiteProgram> programs;
 };
 
-// The built-in defaults. Of the optional members, only max_switches is unset.
+// The built-in defaults. Of the optional members, max_switches and max_switch_step are unset.
 ProgramOptions get_default_program_options();
 
 // In the result of both functions, each program's options are final: the built-in defaults, then

@@ -24,6 +24,8 @@ struct ProgramOptions {
   std::optional<uint64_t> max_output_bytes;
   std::optional<uint64_t> max_spurious_events;
   std::optional<uint64_t> max_loop_iterations;
+  std::optional<uint64_t> max_switch_step;
+  std::optional<uint64_t> cpu_count;
   std::optional<uint64_t> max_stall_ms;  // The key is `max_stall`.
   std::optional<MemoryModel> memory_model;
   std::optional<bool> race_check;
@@ -47,7 +49,7 @@ struct IntegerOption {
   const char* description;
 };
 
-inline constexpr std::array<IntegerOption, 9> kIntegerOptions = {{
+inline constexpr std::array<IntegerOption, 11> kIntegerOptions = {{
     {"bound", &ProgramOptions::bound, 0, kMaxRunBound, "Preemptions per schedule"},
     {"max_switches", &ProgramOptions::max_switches, 0, kMaxSwitchLimit,
      "Forced switches per schedule, free ones included"},
@@ -64,6 +66,10 @@ inline constexpr std::array<IntegerOption, 9> kIntegerOptions = {{
      "Spurious wakeups after the first step of a wait, per schedule"},
     {"max_loop_iterations", &ProgramOptions::max_loop_iterations, 1, 1'000'000,
      "Iterations of an endless or polling loop that have switch points"},
+    {"max_switch_step", &ProgramOptions::max_switch_step, 1, INT32_MAX,
+     "Only the steps below this one are switch points"},
+    {"cpu_count", &ProgramOptions::cpu_count, 1, kMaxCpuCount,
+     "The number of CPUs that the program sees"},
 }};
 
 // A setting whose value is text.

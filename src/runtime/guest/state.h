@@ -26,7 +26,6 @@
 namespace heddle::runtime {
 
 inline constexpr int kVirtualProcessId = 1000;
-inline constexpr int kVirtualCpuCount = 8;
 
 struct ThreadExitAction;
 
@@ -82,6 +81,7 @@ struct alignas(kPageSize) GuestConfiguration {
   ScheduleSettings settings;
   bool is_sandboxed;
   bool has_race_rules;      // As in runtime_api::Configuration. Only the host reads it.
+  bool is_long_test;        // The same.
   bool has_program_tls;     // The program defines a thread-local variable.
   uint8_t failure_formats;  // From detect_failure_formats.
   pthread_t main_thread;
@@ -110,6 +110,8 @@ struct alignas(kPageSize) GuestProcess {
 extern GuestConfiguration guest_configuration asm("heddle_guest_configuration");
 extern GuestProcess guest_process;
 extern constinit thread_local ThreadId current_thread_id;
+
+inline uint32_t get_cpu_count() { return guest_configuration.settings.cpu_count; }
 
 // A GuestThread follows the page of glibc's thread descriptor.
 inline GuestThread& get_guest_thread(ThreadId thread = current_thread_id) {

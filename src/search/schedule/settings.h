@@ -28,6 +28,9 @@ constexpr std::string_view get_memory_model_name(MemoryModel model) {
 // The ScheduleSettings::max_stall_ms for max_stall = "unlimited".
 inline constexpr uint64_t kUnlimitedStall = 0;
 
+inline constexpr uint32_t kDefaultCpuCount = 8;
+inline constexpr uint32_t kMaxCpuCount = 64;
+
 // The settings that the runtime applies to each schedule. They are part of a program's identity.
 struct ScheduleSettings {
   uint64_t max_step_accesses = 4'000'000'000;  // Instrumented accesses in one step.
@@ -38,7 +41,9 @@ struct ScheduleSettings {
   uint32_t max_output_bytes = 16'384;
   uint32_t max_spurious_events = 0;  // Spurious wakeups and weak compare-exchange failures.
   uint32_t max_loop_iterations = 3;  // Of an endless or polling loop, with switch points.
-  bool race_check = true;            // Detect data races and use after free.
+  uint32_t max_switch_step = 0;      // If not 0, only lower steps are switch points.
+  uint32_t cpu_count = kDefaultCpuCount;
+  bool race_check = true;  // Detect data races and use after free.
   MemoryModel memory_model = MemoryModel::kCpp20;
 
   // Returns UINT64_MAX if there is no limit.
@@ -47,6 +52,10 @@ struct ScheduleSettings {
     const bool is_unlimited =
         max_stall_ms == kUnlimitedStall || max_stall_ms > UINT64_MAX / kNanosecondsPerMillisecond;
     return is_unlimited ? UINT64_MAX : max_stall_ms * kNanosecondsPerMillisecond;
+  }
+  // Returns UINT32_MAX if there is no limit.
+  uint32_t get_switch_step_limit() const {
+    return max_switch_step != 0 ? max_switch_step : UINT32_MAX;
   }
   bool operator==(const ScheduleSettings&) const = default;
 };

@@ -61,11 +61,21 @@ class PollingLoopsTest : public testing::Test {
   uint32_t step_count_ = 0;
 };
 
-TEST_F(PollingLoopsTest, BoundedLoopKeepsItsSwitchPointsUnlessAWaitFollows) {
-  EXPECT_EQ(poll_object(900), 900U);
+TEST_F(PollingLoopsTest, BoundedSpinLosesSwitchPointsAbove128Polls) {
+  EXPECT_EQ(poll_object(128), 128U);
+  EXPECT_EQ(count_switch_points(128, loops_.list_excluded_steps()), 128U);
+  poll_object(1);
+  EXPECT_EQ(count_switch_points(129, loops_.list_excluded_steps()), 7U + 3U);
+}
+
+TEST_F(PollingLoopsTest, LoopThatWritesKeepsItsSwitchPointsUnlessAWaitFollows) {
+  poll_object(450);
+  loops_.note_segment({.has_shared_write = true});
+  EXPECT_EQ(count_switch_points(450, loops_.list_excluded_steps()), 10U);
+  poll_object(450);
   EXPECT_EQ(count_switch_points(900, loops_.list_excluded_steps()), 900U);
   loops_.note_wait();
-  EXPECT_EQ(count_switch_points(900, loops_.list_excluded_steps()), 32U);
+  EXPECT_EQ(count_switch_points(900, loops_.list_excluded_steps()), 10U);
 }
 
 TEST_F(PollingLoopsTest, WaitingLoopIsExtendedOnce) {

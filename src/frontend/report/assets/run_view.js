@@ -85,6 +85,7 @@ function createProgramTable({ programs, sample, stop_reason }) {
       [createStatusBadge(program.status, sample),
         program.status === "incomplete" && createIncompleteCauses(program, !sample && stop_reason)],
       !sample && `bound ${program.bound}${program.max_switches === null ? "" : `, max_switches ${program.max_switches}`}` +
+        (program.max_switch_step ? `, max_switch_step ${program.max_switch_step}` : "") +
         (program.reached_loop_limit ? `, max_loop_iterations ${program.max_loop_iterations}` : ""),
       ...(hasSwitchColumn ? [program.completed_switches !== null && formatCount(program.completed_switches)] : []),
       ...passes.map(([first, last]) => createPassProgress(program, first, last)),

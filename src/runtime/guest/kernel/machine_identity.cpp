@@ -185,8 +185,8 @@ uint32_t read_random_device() {
   return value;
 }
 
-HEDDLE_EXPORT int get_nprocs() noexcept { return kVirtualCpuCount; }
-HEDDLE_EXPORT int get_nprocs_conf() noexcept { return kVirtualCpuCount; }
+HEDDLE_EXPORT int get_nprocs() noexcept { return get_cpu_count(); }
+HEDDLE_EXPORT int get_nprocs_conf() noexcept { return get_cpu_count(); }
 
 HEDDLE_EXPORT int getcpu(unsigned* cpu, unsigned* node) noexcept {
   if (cpu != nullptr) *cpu = sched_getcpu();
@@ -198,7 +198,7 @@ HEDDLE_EXPORT long sysconf(int name) noexcept {
   switch (name) {
     case _SC_NPROCESSORS_CONF:
     case _SC_NPROCESSORS_ONLN:
-      return kVirtualCpuCount;
+      return get_cpu_count();
     case _SC_PHYS_PAGES:
     case _SC_AVPHYS_PAGES:
       return static_cast<long>(guest_configuration.settings.memory_limit_mib *

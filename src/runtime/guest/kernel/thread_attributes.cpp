@@ -14,8 +14,8 @@
 namespace heddle::runtime {
 namespace {
 
-using CpuMask = uint8_t;
-static_assert(8 * sizeof(CpuMask) == kVirtualCpuCount);
+using CpuMask = uint64_t;
+static_assert(8 * sizeof(CpuMask) == kMaxCpuCount);
 
 struct ThreadAttributes {
   CpuMask excluded_cpus;
@@ -32,6 +32,13 @@ struct alignas(kPageSize) AttributeTable {
 
 constinit AttributeTable attribute_table{};
 
+CpuMask get_online_cpus() { return ~CpuMask{0} >> (kMaxCpuCount - get_cpu_count()); }
+
+// A mask for a larger machine is accepted, since EINVAL would look like a bug of the program.
+void restrict_cpus(ThreadAttributes& attributes, CpuMask cpus) {
+  if ((cpus & get_online_cpus()) != 0) attributes.excluded_cpus = get_online_cpus() & ~cpus;
+}
+
 // glibc passes the real ID for the main thread.
 ThreadAttributes& find_attributes(int thread_id) {
   const ThreadId thread = thread_id == 0 ? current_thread_id : thread_id - kVirtualProcessId;
@@ -40,15 +47,14 @@ ThreadAttributes& find_attributes(int thread_id) {
 
 int get_affinity(int thread_id, size_t size, uint64_t* mask) {
   if (size < sizeof *mask) return -EINVAL;
-  const CpuMask cpus = ~find_attributes(thread_id).excluded_cpus;
+  const CpuMask cpus = get_online_cpus() & ~find_attributes(thread_id).excluded_cpus;
   return store_to_user(mask, cpus) != 0 ? -EFAULT : static_cast<int>(sizeof *mask);
 }
 
 int set_affinity(int thread_id, size_t size, const void* mask) {
   CpuMask cpus = 0;
   if (const int error = copy_from_user(&cpus, mask, std::min(size, sizeof cpus))) return error;
-  // A mask for a larger machine is accepted, since EINVAL would look like a bug of the program.
-  if (cpus != 0) find_attributes(thread_id).excluded_cpus = ~cpus;
+  restrict_cpus(find_attributes(thread_id), cpus);
   return 0;
 }
 
@@ -102,8 +108,8 @@ void inherit_thread_attributes(ThreadId child, const pthread_attr_t* attributes)
   cpu_set_t cpus;
   // Without an affinity, `attributes` gives the set of all CPUs.
   if (attributes != nullptr && pthread_attr_getaffinity_np(attributes, sizeof cpus, &cpus) == 0 &&
-      !CPU_ISSET(CPU_SETSIZE - 1, &cpus) && static_cast<CpuMask>(cpus.__bits[0]) != 0) {
-    inherited.excluded_cpus = ~cpus.__bits[0];
+      !CPU_ISSET(CPU_SETSIZE - 1, &cpus)) {
+    restrict_cpus(inherited, cpus.__bits[0]);
   }
   int inheritance = PTHREAD_INHERIT_SCHED;
   if (attributes != nullptr) pthread_attr_getinheritsched(attributes, &inheritance);
@@ -131,14 +137,14 @@ HEDDLE_EXPORT int pthread_getaffinity_np(pthread_t handle, size_t size, cpu_set_
 HEDDLE_EXPORT int sched_getcpu() noexcept {
   uint8_t& cpu_number = get_guest_thread().cpu_number;
   if (cpu_number == 0) {
-    cpu_number = current_thread_id % kVirtualCpuCount + 1;
+    cpu_number = current_thread_id % get_cpu_count() + 1;
     const uint8_t last_number = guest_process.last_cpu_number;
     if (last_number != 0 && last_number != cpu_number && offer_deviation(ChoiceKind::kOtherReuse)) {
       cpu_number = last_number;
     }
   }
   int cpu = cpu_number - 1;
-  while ((find_attributes(0).excluded_cpus >> cpu & 1) != 0) cpu = (cpu + 1) % kVirtualCpuCount;
+  while ((find_attributes(0).excluded_cpus >> cpu & 1) != 0) cpu = (cpu + 1) % get_cpu_count();
   guest_process.last_cpu_number = cpu + 1;
   return cpu;
 }

@@ -182,7 +182,7 @@ Word write_newest_store(Operation& operation, const auto& cells, const AtomicOpe
                                   sync.deviations.get_step());
   Store* store = nullptr;
   // A store of the only unfinished thread happens before all later operations.
-  if (sync.has_weak_memory && sync.unfinished_threads.size() > 1) {
+  if (sync.has_weak_memory() && sync.unfinished_threads.size() > 1) {
     if (newest == nullptr) newest = create_initial_store(sync, cells, operands.current);
     store = create_store(operation, *newest, value);
   }
@@ -250,7 +250,7 @@ AtomicResult execute_on_cells(Operation& operation, const auto& cells,
 }
 
 void add_fence_to_total_order(SyncState& sync, ThreadId thread) {
-  if (sync.has_weak_memory && sync.thread_count > 1) {
+  if (sync.has_weak_memory() && sync.thread_count > 1) {
     sync.visibility.add_fence(thread, sync.deviations.get_step());
   }
 }

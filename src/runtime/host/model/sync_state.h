@@ -66,12 +66,15 @@ struct SyncState {
     visibility.order_after_step(thread, deviations.get_step());
   }
 
+  // Whether the step records stores, so that older ones can be offered.
+  bool has_weak_memory() const { return deviations.get_step() < weak_memory_step_count; }
+
   Machine& machine;
   UndoLog& undo_log;
   HappensBefore& happens_before;
   VirtualClock clock{undo_log};
   DeviationOffers deviations;
-  bool has_weak_memory = false;  // Whether stores are recorded, so that older ones can be offered.
+  uint32_t weak_memory_step_count = 0;  // The first steps, which may offer older stores.
   StoreVisibility visibility{undo_log, happens_before};
   FileHistories file_histories{undo_log, happens_before};
   KernelStores kernel_stores{undo_log, happens_before};

@@ -15,6 +15,8 @@ constexpr int64_t kExactReadingDivisor = 1000;
 constexpr int64_t kWeightPerDoubling = 16 * kReadingWeight;
 
 constexpr int64_t kShortIdleReadingDivisor = 16;
+// A loop that waits for less than this time needs no short readings.
+constexpr uint64_t kMaxGrownLoopDurationNs = 128'000'000;
 
 }  // namespace
 
@@ -25,19 +27,9 @@ void VirtualClock::apply_settings(const ScheduleSettings& settings) {
 
 void VirtualClock::add_reading(const Reading& reading, uint64_t max_duration_ns) {
   State& state = undo_log_.modify(state_);
-  if (state.idle_step_count != 0 && reading.is_repeated) {
-    ++repeated_reading_count_;
-  } else {
-    ++state.idle_step_count;
-    repeated_reading_count_ = 0;
-    series_begin_ns_ = state.time_ns;
-  }
-  // A loop that waits within one step ends by doubling, and leaves later readings short.
-  if (repeated_reading_count_ < kReadingsPerDoubling) {
-    undo_log_.modify(reading_weights_[reading.thread]) +=
-        reading.is_only_thread && has_recent_reading() ? 1 : kReadingWeight;
-  }
-  const uint64_t duration_ns = std::min(get_reading_duration_ns(reading.thread), max_duration_ns);
+  const uint64_t duration_ns = std::min(
+      may_be_in_bounded_loop(reading) ? kMinReadingDurationNs : grow_reading_duration_ns(reading),
+      max_duration_ns);
   state.time_ns += duration_ns;
   state.cpu_time_ns += duration_ns;
   state.recent_access_budget = kRecentAccessLimit;
@@ -50,6 +42,39 @@ void VirtualClock::advance_to(uint64_t time_ns) {
   state.recent_access_budget = 0;
   // A loop that sleeps may measure its sleeps, so its readings grow only if it is long.
   if (++state.idle_sleep_count <= kMaxExactSleepCount) state.idle_step_count = 0;
+}
+
+bool VirtualClock::may_be_in_bounded_loop(const Reading& reading) {
+  if (!reading.is_repeated || !has_recent_reading()) {
+    loop_begin_ns_ = state_.time_ns;
+    short_reading_count_ = 0;
+  }
+  if (state_.time_ns < loop_begin_ns_ + kMaxGrownLoopDurationNs ||
+      with_waiting_loop_.contains(reading.thread)) {
+    return false;
+  }
+  if (++short_reading_count_ == max_steps_ / kShortIdleReadingDivisor) {
+    undo_log_.insert_thread(with_waiting_loop_, reading.thread);
+  }
+  if (state_.idle_step_count == 0) series_begin_ns_ = state_.time_ns;
+  return true;
+}
+
+// The caller has saved state_ in the undo log.
+uint64_t VirtualClock::grow_reading_duration_ns(const Reading& reading) {
+  if (state_.idle_step_count != 0 && reading.is_repeated) {
+    ++repeated_reading_count_;
+  } else {
+    ++state_.idle_step_count;
+    repeated_reading_count_ = 0;
+    series_begin_ns_ = state_.time_ns;
+  }
+  // A loop that waits within one step ends by doubling, and leaves later readings short.
+  if (repeated_reading_count_ < kReadingsPerDoubling) {
+    undo_log_.modify(reading_weights_[reading.thread]) +=
+        reading.is_only_thread && has_recent_reading() ? 1 : kReadingWeight;
+  }
+  return get_reading_duration_ns(reading.thread);
 }
 
 uint64_t VirtualClock::get_reading_duration_ns(ThreadId thread) const {

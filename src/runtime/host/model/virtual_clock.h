@@ -2,6 +2,10 @@
 // at first. So that loops that wait for a deadline end, it grows to 1 ms after max_steps / 1,000
 // readings of its thread, and it doubles while nothing else changes: with each step that reads it,
 // and with each 64 readings of that step. CPU time advances by readings only.
+//
+// A step that does little but read the clock may be a bounded loop, such as one that measures the
+// clock's overhead. Only running it shows that. So once such readings have taken 128 ms, the next
+// max_steps / 16 take 1 us each.
 #pragma once
 
 #include <algorithm>
@@ -72,6 +76,8 @@ class VirtualClock {
     uint64_t recent_access_budget;
   };
 
+  bool may_be_in_bounded_loop(const Reading& reading);
+  uint64_t grow_reading_duration_ns(const Reading& reading);
   uint64_t get_reading_duration_ns(ThreadId thread) const;
 
   UndoLog& undo_log_;
@@ -81,8 +87,11 @@ class VirtualClock {
   State state_{};
   std::array<uint64_t, kMaxThreadCount> thread_cpu_times_ns_{};
   std::array<int64_t, kMaxThreadCount> reading_weights_{};  // Of all readings of each thread.
+  ThreadSet with_waiting_loop_;  // The threads that have outlasted the short readings of a step.
 
   // These last for one step.
+  uint64_t loop_begin_ns_ = 0;  // Before the readings that have each followed a recent one.
+  int64_t short_reading_count_ = 0;
   int64_t repeated_reading_count_ = 0;
   uint64_t series_begin_ns_ = 0;
 };

@@ -221,17 +221,22 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
 
 std::string describe_step_limit(const Scheduler& scheduler, runtime_api::ScheduleSummary& summary) {
   const ScheduleProgress& progress = scheduler.get_progress();
-  const bool is_sequential = scheduler.get_step_limits().find_reached_limits(
-                                 progress.get_step_counts()) == runtime_api::kSequentialStepLimit;
-  const auto limit = is_sequential ? runtime_api::kSequentialStepLimit : runtime_api::kStepLimit;
-  summary.reached_step_limit = true;
-  if (!scheduler.get_spin_detector().is_livelock(progress.step_count)) {
-    summary.exceeded_limit = limit;
+  const StepLimits& limits = scheduler.get_step_limits();
+  const StepLimits::Counts counts = progress.get_step_counts();
+  runtime_api::Limit limit = runtime_api::kStepLimit;
+  std::string message = "the schedule exceeds ";
+  if (progress.has_passed_step_limit && limits.has_reached_long_limit(counts)) {
+    limit = runtime_api::kLongStepLimit;
+    message += std::to_string(StepLimits::kLongTestFactor) + " times ";
+  } else if (limits.find_reached_limits(counts) == runtime_api::kSequentialStepLimit) {
+    limit = runtime_api::kSequentialStepLimit;
+    message = "the steps with one enabled thread exceed " +
+              std::to_string(StepLimits::kSequentialStepFactor) + " times ";
   }
-  const std::string setting = "max_steps = " + std::to_string(scheduler.get_settings().max_steps);
-  if (limit == runtime_api::kStepLimit) return "the schedule exceeds " + setting;
-  return "the steps with one enabled thread exceed " +
-         std::to_string(StepLimits::kSequentialStepFactor) + " times " + setting;
+  summary.reached_step_limit = true;
+  if (!scheduler.get_spin_detector().is_livelock(progress.step_count))
+    summary.exceeded_limit = limit;
+  return message + "max_steps = " + std::to_string(scheduler.get_settings().max_steps);
 }
 
 // Whether the schedule has ended with an assertion, an abort, SIGALRM, SIGPIPE or an exit code
@@ -246,6 +251,10 @@ bool has_ended_at_check(const Scheduler& scheduler) {
   return request.header.service == Service::kAssertion ||
          (request.header.service == Service::kNone && request.value != 0) ||
          (request.header.service == Service::kCrash && is_abort);
+}
+
+bool is_deadlock_or_hang(Outcome kind) {
+  return kind == Outcome::kDeadlock || kind == Outcome::kHang;
 }
 
 // Returns ThreadSet::kEnd if no thread is at a request for which is_signal_poll holds.
@@ -276,7 +285,9 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
     }
   } else if (scheduler.get_ending() == Ending::kTooLongForUndoLog) {
     result.summary.status = ScheduleStatus::kNeedsReplay;
-    result.detail = "a very long series of steps with one enabled thread";
+    result.detail = scheduler.get_step_limits().is_long_test()
+                        ? "a schedule of a long test"
+                        : "a very long series of steps with one enabled thread";
   } else if (const ThreadId poller = find_signal_poller(scheduler); poller != ThreadSet::kEnd) {
     describe_hung_step(scheduler, poller, result);
   } else if (scheduler.get_spin_detector().get_spinning_threads().empty()) {
@@ -293,8 +304,11 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
   // A test framework's failed check does not end the schedule.
   result.summary.has_failed_check =
       has_ending_finding && (has_ended_at_check(scheduler) || time_jumps.has_failed_check());
-  if (result.summary.has_failed_check)
+  if (result.summary.has_failed_check) {
     time_jumps.describe_jumps(scheduler.get_call_stacks(), result);
+  } else if (has_ending_finding && is_deadlock_or_hang(result.findings.front().kind)) {
+    result.time_jumps = time_jumps.list_forced_jumps(scheduler.get_call_stacks());
+  }
   // A watchdog has fired at no cost. The work may end beyond the step limit of a control schedule.
   if (scheduler.get_progress().has_interrupted_work && !result.time_jumps.empty() &&
       result.time_jumps.front().cause == TimeJumps::Cause::kWork) {

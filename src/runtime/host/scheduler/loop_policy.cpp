@@ -8,6 +8,9 @@
 namespace heddle::runtime {
 namespace {
 
+// Threads only poll while the verdicts of waiting loops are at most this many steps apart.
+constexpr uint32_t kMaxVerdictDistance = 2048;
+
 bool is_kernel_command(const Request& request, KernelCommand command) {
   return request.header.operation == OperationKind::kFileOperation &&
          request.value == static_cast<Word>(command);
@@ -187,7 +190,6 @@ bool LoopPolicy::note_step(const Operation& operation, Word old_state, Word repl
 // The steps of a thread that polls alone are sequential, but it is usually hung. So that such a
 // hang costs only max_steps, the loop is cut there unless the root shares it.
 void LoopPolicy::limit_waiting_loop() {
-  constexpr uint32_t kMaxVerdictDistance = 2048;
   const uint32_t step_count = state_.progress.step_count;
   StepRange& steps = undo_log_.modify(waiting_loop_steps_);
   if (step_count - steps.end > kMaxVerdictDistance) steps.begin = step_count;
@@ -204,6 +206,14 @@ void LoopPolicy::limit_waiting_loop() {
   if (length >= state_.settings.max_steps && state_.progress.prefix_entry_count != 0) {
     state_.ending = Ending::kStepLimit;
   }
+}
+
+bool LoopPolicy::is_making_progress() const {
+  const uint32_t step_count = state_.progress.step_count;
+  const auto [begin, end] = waiting_loop_steps_;
+  const bool is_only_polling =
+      step_count - end <= kMaxVerdictDistance && end - begin >= state_.settings.max_steps / 2;
+  return !is_only_polling && !state_.spins.is_livelock(step_count);
 }
 
 void LoopPolicy::note_segment(const SegmentResult& segment) {
@@ -306,6 +316,7 @@ LoopId LoopPolicy::locate_loop() {
 }
 
 void LoopPolicy::record_removed_choice(std::optional<LoopId> loop) {
+  if (state_.has_passed_switch_steps()) return;
   ++undo_log_.modify(removed_choice_count_);
   if (loop) restricted_loops_.add_loop(*loop);
 }

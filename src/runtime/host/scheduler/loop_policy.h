@@ -24,6 +24,8 @@ class LoopPolicy {
 
   // Before a step.
 
+  // Whether the latest steps have done more than spin or poll.
+  bool is_making_progress() const;
   // If the previous thread has yielded, it may be waiting for a spinning one.
   void advance_spins_after_yield();
   // As SpinDetector::advance_obstructing_threads.
@@ -68,7 +70,7 @@ class LoopPolicy {
   void record_removed_choice(std::optional<LoopId> loop = std::nullopt);
   // `threads` could run, but have lost priority. The report lists their loops.
   void note_excluded_threads(const ThreadSet& threads) {
-    restricted_loops_.note_excluded_threads(threads);
+    if (!state_.has_passed_switch_steps()) restricted_loops_.note_excluded_threads(threads);
   }
 
   // After the last step. Removes from `result` the switch points that the heuristics exclude, lists

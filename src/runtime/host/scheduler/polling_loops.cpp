@@ -22,11 +22,6 @@ constexpr uint32_t kMaxPollDistance = 2048;
 // Of a long loop that keeps polling new objects, only this many of those polls count as new.
 constexpr uint32_t kMaxNewObjectPollCount = 64;
 
-// Of more idle steps than this in a bounded loop, only the last kKeptTailStepCount stay switch
-// points. Two loops of 10,000 polls would have 800 million schedules at bound 2.
-constexpr uint32_t kMaxExactIdleStepCount = 2048;
-constexpr uint32_t kKeptTailStepCount = 16;
-
 // A series repeats only after at least this many iterations, which keep their switch points.
 constexpr uint32_t kInitialIterationCount = 2;
 
@@ -70,18 +65,36 @@ PollingLoops::Verdict PollingLoops::note_step(const Step& step) {
     restart_all_series();
     return index == 0 ? Verdict::kWaiting : Verdict::kWaitingWithChanges;
   }
-  if (step.is_poll && !step.is_changed && step.number >= loops_[0].first_repeated_step &&
-      step.use_counts[0].count > kPollLimits[0].same_object_count) {
-    if (idle_steps_.end != step.number) {
-      close_idle_steps(false);
-      idle_steps_.begin = step.number;
-    }
-    undo_log_.modify(idle_steps_).end = step.number + 1;
-    if (idle_steps_.end - idle_steps_.begin == kPollLimits[0].total_count) {
-      idle_steps_.loop = locate_loop_();
-    }
+  if (step.is_poll && !step.is_changed && loops_[0].is_repeating &&
+      step.number >= loops_[0].first_repeated_step &&
+      step.use_counts[0].count > std::max(kInitialIterationCount, max_loop_iterations_)) {
+    add_idle_step(step);
   }
   return Verdict::kRunning;
+}
+
+void PollingLoops::add_idle_step(const Step& step) {
+  const uint64_t identity = combine_hashes(step.site, step.object_address);
+  IdleSteps& steps = undo_log_.modify(idle_steps_);
+  if (steps.end != step.number) {
+    close_idle_steps(false);
+    steps.begin = step.number;
+    steps.first_identity = identity;
+    // The object's other polls may belong to earlier loops.
+    const uint32_t kept_iteration_count =
+        kPollLimits[0].repetition_count +
+        std::max(max_loop_iterations_, kInitialIterationCount + 1) - kInitialIterationCount;
+    steps.earlier_iteration_count = std::min(step.use_counts[0].count - 1, kept_iteration_count);
+  } else if (steps.iteration_step_count == 0 && identity == steps.first_identity) {
+    steps.iteration_step_count = step.number - steps.begin;
+  }
+  steps.end = step.number + 1;
+  steps.has_shared_write |= steps.has_trailing_write;
+  if (steps.is_long || steps.iteration_step_count == 0) return;
+  const uint64_t earlier_step_count =
+      uint64_t{steps.earlier_iteration_count} * steps.iteration_step_count;
+  steps.is_long = earlier_step_count + (steps.end - steps.begin) > kPollLimits[0].total_count;
+  if (steps.is_long) steps.loop = locate_loop_();
 }
 
 // Returns whether loop `index` is a waiting loop.
@@ -123,8 +136,8 @@ bool PollingLoops::can_extend(const Loop& loop, const Step& step) const {
 }
 
 bool PollingLoops::note_segment(const SegmentResult& segment) {
-  if (segment.has_shared_write && !idle_steps_.has_shared_write) {
-    undo_log_.modify(idle_steps_).has_shared_write = true;
+  if (segment.has_shared_write && !idle_steps_.has_trailing_write) {
+    undo_log_.modify(idle_steps_).has_trailing_write = true;
   }
   const uint64_t site = combine_hashes(segment.context.rip, segment.context.rsp);
   // The first segment at a site has no earlier iteration to differ from.
@@ -146,11 +159,13 @@ bool PollingLoops::record_segment_key(uint64_t key) {
 }
 
 StepRange PollingLoops::find_excluded_idle_steps(bool precedes_wait) const {
-  const uint32_t step_count = idle_steps_.end - idle_steps_.begin;
-  const bool is_kept = precedes_wait
-                           ? step_count <= kPollLimits[0].total_count
-                           : step_count <= kMaxExactIdleStepCount || idle_steps_.has_shared_write;
-  return is_kept ? StepRange{} : StepRange{idle_steps_.begin, idle_steps_.end - kKeptTailStepCount};
+  const IdleSteps& steps = idle_steps_;
+  const uint64_t tail_step_count = uint64_t{max_loop_iterations_} * steps.iteration_step_count;
+  if (!steps.is_long || steps.end - steps.begin <= tail_step_count ||
+      (steps.has_shared_write && !precedes_wait)) {
+    return {};
+  }
+  return {steps.begin, static_cast<uint32_t>(steps.end - tail_step_count)};
 }
 
 void PollingLoops::close_idle_steps(bool precedes_wait) {

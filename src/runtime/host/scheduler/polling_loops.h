@@ -5,6 +5,9 @@
 // reaches the limit is a waiting loop: its thread yields, and the repeated iterations are removed
 // from the schedule's switch points afterwards, which keeps the tree small.
 //
+// A long loop that ends by itself and only polls is a bounded spin. It keeps the switch points of
+// its first and last iterations.
+//
 // An iteration that accesses other memory than the earlier ones is a part of a scan. It keeps its
 // switch points if the loop ends by itself, and does not count toward the limit of polls.
 #pragma once
@@ -93,8 +96,13 @@ class PollingLoops {
   static constexpr size_t kSegmentKeyCount = 1 << 16;
 
   struct alignas(8) IdleSteps : StepRange {
-    LoopId loop;  // Once they are too many to keep.
-    bool has_shared_write;
+    uint64_t first_identity;           // The hash of the first step's site and object.
+    uint32_t iteration_step_count;     // 0 until that identity recurs.
+    uint32_t earlier_iteration_count;  // Of the same loop, before `begin`.
+    LoopId loop;                       // If is_long.
+    bool is_long;
+    bool has_shared_write;    // Between two of the steps.
+    bool has_trailing_write;  // After any of them.
   };
 
   void restart_series(size_t index) {
@@ -103,6 +111,7 @@ class PollingLoops {
     undo_log_.modify(series) = {series.number + 1, 0};
     if (loops_[index].is_repeating) undo_log_.modify(loops_[index]) = {};
   }
+  void add_idle_step(const Step& step);
   bool advance_loop(size_t index, const Step& step, bool is_kept_visit);
   // Returns false if the current series without progress has recorded `key` before.
   bool record_segment_key(uint64_t key);

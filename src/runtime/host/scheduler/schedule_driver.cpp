@@ -203,7 +203,9 @@ bool run_sequential_steps(Scheduler& scheduler, TraceDetail trace_detail, Schedu
   while (is_sequential() && scheduler.prepare_step() != nullptr) {
     deviations.begin_step(progress.step_count);
     execute_traced_step(scheduler, 0, trace_detail, result);
-    deviations.append_spans(scheduler.get_sequential_spans());
+    if (progress.step_count <= scheduler.get_settings().get_switch_step_limit()) {
+      deviations.append_spans(scheduler.get_sequential_spans());
+    }
   }
   return !scheduler.has_ended();
 }
@@ -236,8 +238,12 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   const ScheduleProgress& progress = scheduler.get_progress();
   const PollingLoops& polling_loops = scheduler.get_polling_loops();
   DeviationOffers& deviations = scheduler.get_deviations();
+  const uint32_t switch_step_limit = scheduler.get_settings().get_switch_step_limit();
   std::optional<PctSampler> sampler;
-  if (request.sample.depth != 0) sampler.emplace(request.sample, progress.step_count);
+  if (runtime_api::SampleParameters sample = request.sample; sample.depth != 0) {
+    sample.step_count = std::min(sample.step_count, switch_step_limit);
+    sampler.emplace(sample, progress.step_count);
+  }
   std::unique_ptr<GuidedSampler> guided_sampler;
   if (!request.guide.steps.empty()) {
     guided_sampler = std::make_unique<GuidedSampler>(request.guide, progress.step_count);
@@ -259,9 +265,9 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
                                       observer, result);
       if (!result.detail.empty()) break;
       next_entry = end;
-    } else if (guided_sampler) {
+    } else if (guided_sampler && step < switch_step_limit) {
       run_guided_step(scheduler, *options, *guided_sampler, result);
-    } else if (sampler) {
+    } else if (sampler && step < switch_step_limit) {
       run_sampled_step(scheduler, *options, *sampler, request.trace_detail, result);
     } else {
       execute_traced_step(scheduler, offer_stalls(scheduler, *options), request.trace_detail,
@@ -272,6 +278,7 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
     if (next_entry != prefix.end() || scheduler.get_time_policy().is_control_schedule()) continue;
     const bool has_entry = progress.prefix_entry_count != earlier_entry_count;
     if (has_entry) result.switch_points.clear();
+    if (step >= switch_step_limit) continue;
     if (deviations.has_children()) deviations.append_spans(result.switch_points);
     if (!has_entry) add_switch_point(result.switch_points, step, *options);
   }

@@ -1,10 +1,13 @@
 #include "runtime/host/scheduler/schedule_state.h"
 
+#include "runtime/guest/state.h"
+
 namespace heddle::runtime {
 
 ScheduleState::ScheduleState(Machine& machine, UndoLog& undo_log, HappensBefore& happens_before,
                              const ScheduleSettings& settings)
     : settings(settings),
+      limits(settings, guest_configuration.is_long_test),
       undo_log(undo_log),
       sync(machine, undo_log, happens_before),
       detector(
@@ -13,7 +16,9 @@ ScheduleState::ScheduleState(Machine& machine, UndoLog& undo_log, HappensBefore&
             return sync.unfinished_threads.contains(thread) ? &threads[thread].context : nullptr;
           },
           machine) {
-  sync.has_weak_memory = settings.memory_model == MemoryModel::kCpp20;
+  if (settings.memory_model == MemoryModel::kCpp20) {
+    sync.weak_memory_step_count = settings.get_switch_step_limit();
+  }
   sync.clock.apply_settings(settings);
 }
 

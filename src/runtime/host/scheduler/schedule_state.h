@@ -28,6 +28,7 @@ struct ScheduleProgress {
   uint32_t deferred_end_step;  // Of a deferred iteration that a preemption or stall has started.
   ThreadId previous_thread;    // During a step, the running thread.
   bool wrote_since_lock;       // Whether a shared write followed the last lock operation.
+  bool has_passed_step_limit;  // In a long test.
   // Whether only one thread has run since its deadline ended while other threads were working.
   bool has_interrupted_work;
 
@@ -57,6 +58,10 @@ struct ScheduleState {
   uint32_t get_remaining_step_count() const {
     return limits.get_remaining_step_count(progress.get_step_counts());
   }
+  // Whether the current step, or between two steps the last one, is at or above max_switch_step.
+  bool has_passed_switch_steps() const {
+    return progress.step_count > settings.get_switch_step_limit();
+  }
   Detector::Accessor get_accessor(ThreadId thread) const {
     return {thread, sync.happens_before.get_time(thread), sync.unfinished_threads.size() == 1};
   }
@@ -75,7 +80,7 @@ struct ScheduleState {
                                               uint32_t count = 1);
 
   const ScheduleSettings settings;
-  const StepLimits limits{settings};
+  const StepLimits limits;
   bool is_detecting = settings.race_check;
   UndoLog& undo_log;
   SyncState sync;

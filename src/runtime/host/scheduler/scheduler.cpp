@@ -102,9 +102,11 @@ bool Scheduler::switch_threads(ThreadId thread, bool is_preemption) {
 }
 
 uint8_t Scheduler::list_approached_limits() const {
-  return state_.approached_limits |
-         state_.limits.find_reached_limits(state_.progress.get_step_counts(),
-                                           runtime_api::kApproachDivisor);
+  using namespace runtime_api;
+  const StepLimits::Counts counts = state_.progress.get_step_counts();
+  return state_.approached_limits | state_.limits.find_reached_limits(counts, kApproachDivisor) |
+         (state_.limits.has_reached_long_limit(counts, kApproachDivisor) ? kLongStepLimit
+                                                                         : kNoLimit);
 }
 
 void Scheduler::restrict_switch_points(runtime_api::ScheduleResult& result) const {

@@ -104,6 +104,7 @@ class Scheduler {
 
  private:
   // In scheduler_choices.cpp.
+  std::optional<Ending> check_step_limits();
   bool enable_some_thread();
   ThreadSet list_spurious_wakeups() const;
 

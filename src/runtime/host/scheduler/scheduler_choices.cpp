@@ -5,23 +5,16 @@
 namespace heddle::runtime {
 namespace {
 
-// Sequential steps may far exceed max_steps, and each takes some hundred bytes of the undo log.
-constexpr uint32_t kMaxLoggedSequentialStepCount = 1 << 18;
+// Some steps may far exceed max_steps, and each takes some hundred bytes of the undo log.
+constexpr uint32_t kMaxLoggedStepCount = 1 << 18;
 
 }  // namespace
 
 const StepOptions* Scheduler::prepare_step() {
   if (state_.ending) return nullptr;
-  if (!state_.undo_log.is_logging())
-    unlogged_sequential_step_count_ = state_.progress.sequential_step_count;
-  if (state_.limits.find_reached_limits(state_.progress.get_step_counts()) != 0) {
-    state_.ending = Ending::kStepLimit;
-  } else if (state_.progress.sequential_step_count - unlogged_sequential_step_count_ >
-             kMaxLoggedSequentialStepCount) {
-    state_.ending = Ending::kTooLongForUndoLog;
-  }
-  if (state_.ending) return nullptr;
   state_.undo_log.modify(state_.progress);
+  state_.ending = check_step_limits();
+  if (state_.ending) return nullptr;
   const ThreadId previous = state_.progress.previous_thread;
 
   if (state_.sync.pending_wakeup.count != 0) {
@@ -60,6 +53,25 @@ const StepOptions* Scheduler::prepare_step() {
   options_.enabled = schedulable;
   options_.stalls = state_.waiting;
   return &options_;
+}
+
+std::optional<Ending> Scheduler::check_step_limits() {
+  ScheduleProgress& progress = state_.progress;
+  const StepLimits& limits = state_.limits;
+  const StepLimits::Counts counts = progress.get_step_counts();
+  if (!state_.undo_log.is_logging()) unlogged_sequential_step_count_ = counts.sequential;
+  if (limits.find_reached_limits(counts) != 0) {
+    if (!limits.is_long_test() || limits.has_reached_long_limit(counts) ||
+        (!progress.has_passed_step_limit && !loops_.is_making_progress())) {
+      return Ending::kStepLimit;
+    }
+    progress.has_passed_step_limit = true;
+  }
+  const bool is_too_long =
+      counts.sequential - unlogged_sequential_step_count_ > kMaxLoggedStepCount ||
+      (limits.is_long_test() && counts.concurrent > kMaxLoggedStepCount);
+  if (is_too_long && state_.undo_log.is_logging()) return Ending::kTooLongForUndoLog;
+  return std::nullopt;
 }
 
 // No thread is enabled. Returns false if none ever will be.

@@ -15,15 +15,20 @@ class StepLimits {
   // So does each step for which SliceExtensions::has_long_endless_loop holds.
   static constexpr uint64_t kSequentialStepFactor = 16;
 
+  // A long test may pass both limits, up to this many times max_steps in all.
+  static constexpr uint64_t kLongTestFactor = 64;
+
   struct Counts {
     uint32_t concurrent;
     uint32_t sequential;
   };
 
-  explicit StepLimits(const ScheduleSettings& settings)
+  StepLimits(const ScheduleSettings& settings, bool is_long_test)
       : max_counts_{std::min(settings.max_steps, kMaxCount),
                     static_cast<uint32_t>(
                         std::min<uint64_t>(kSequentialStepFactor * settings.max_steps, kMaxCount))},
+        max_long_count_(std::min<uint64_t>(kLongTestFactor * settings.max_steps, kMaxCount)),
+        is_long_test_(is_long_test),
         max_service_count_(
             std::max(settings.max_step_accesses / kAccessesPerService, kMinServiceLimit)) {}
 
@@ -35,8 +40,18 @@ class StepLimits {
            (is_sequential_reached ? runtime_api::kSequentialStepLimit : runtime_api::kNoLimit);
   }
 
+  // As runtime_api::Configuration::is_long_test. It has no effect below those two limits.
+  bool is_long_test() const { return is_long_test_; }
+  bool has_reached_long_limit(Counts counts, uint32_t divisor = 1) const {
+    return counts.concurrent + counts.sequential >= max_long_count_ / divisor;
+  }
+
+  // The result is at most max_steps.
   uint32_t get_remaining_step_count(Counts counts) const {
-    return max_counts_.concurrent - counts.concurrent;
+    if (counts.concurrent <= max_counts_.concurrent)
+      return max_counts_.concurrent - counts.concurrent;
+    return std::min(max_counts_.concurrent,
+                    max_long_count_ - counts.concurrent - counts.sequential);
   }
 
   // Each service starts a segment with a new budget of accesses and retains some memory, so a step
@@ -49,6 +64,8 @@ class StepLimits {
   static constexpr uint64_t kMinServiceLimit = 16'384;
 
   const Counts max_counts_;
+  const uint32_t max_long_count_;
+  const bool is_long_test_;
   const uint64_t max_service_count_;
 };
 

@@ -70,6 +70,15 @@ std::vector<runtime_api::TimeJump> TimeJumps::list_jumps(const StackTable& stack
   return jumps;
 }
 
+std::vector<runtime_api::TimeJump> TimeJumps::list_forced_jumps(const StackTable& stacks) const {
+  std::vector<runtime_api::TimeJump> jumps = list_jumps(stacks);
+  std::erase_if(jumps, [](const runtime_api::TimeJump& jump) {
+    return jump.cause == Cause::kWork || jump.cause == Cause::kClockPoll;
+  });
+  if (std::ranges::none_of(jumps, &runtime_api::TimeJump::is_long)) jumps.clear();
+  return jumps;
+}
+
 void TimeJumps::describe_jumps(const StackTable& stacks,
                                runtime_api::ScheduleResult& result) const {
   const auto [account, finding_count] =

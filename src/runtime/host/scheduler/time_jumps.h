@@ -51,6 +51,8 @@ class TimeJumps {
 
   // Returns the jumps before the first failed check, if more than max_stall has passed.
   std::vector<runtime_api::TimeJump> list_jumps(const StackTable& stacks) const;
+  // As above, but only the jumps that entries of the prefix have caused, if one of those is long.
+  std::vector<runtime_api::TimeJump> list_forced_jumps(const StackTable& stacks) const;
   // For a schedule with a failed check, whose findings are its ending and then the detector's.
   // Lists the jumps, and marks the findings that share the verdict of the check.
   void describe_jumps(const StackTable& stacks, runtime_api::ScheduleResult& result) const;

@@ -11,6 +11,7 @@
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/files/missing_files.h"
 #include "runtime/guest/kernel/files/stored_file.h"
+#include "runtime/guest/state.h"
 #include "runtime/host/support/system.h"
 #include "runtime_api/messages.h"
 #include "runtime_api/undeclared_paths.h"
@@ -53,8 +54,6 @@ constexpr NamedText kSystemFiles[] = {
     {"/proc/self/cgroup", "0::/\n"},
     {"/proc/self/status", "Name:\theddle\nPid:\t1000\nTracerPid:\t0\n"},
     {"/proc/sys/vm/overcommit_memory", "0\n"},
-    {"/sys/devices/system/cpu/online", "0-7\n"},
-    {"/sys/devices/system/cpu/possible", "0-7\n"},
     {"/sys/kernel/mm/transparent_hugepage/enabled", "always [madvise] never\n"},
     {"/usr/share/zoneinfo/UTC", kUniversalTimeZone},
     {"/usr/share/zoneinfo/Etc/UTC", kUniversalTimeZone},
@@ -218,11 +217,24 @@ void add_input_tree(const runtime_api::InputTree& inputs) {
   add_undeclared_paths(inputs.undeclared_paths, depth);
 }
 
-void add_system_files() {
-  for (const auto& [path, text] : kSystemFiles) {
-    FileContent& content = add_inode(path, S_IFREG | 0444).content;
-    content.set_input({to_pointer(to_address(text.data())), text.size()}, false);
+// `text` must last as long as the program.
+void add_system_file(std::string_view path, std::string_view text) {
+  FileContent& content = add_inode(path, S_IFREG | 0444).content;
+  content.set_input({to_pointer(to_address(text.data())), text.size()}, false);
+}
+
+void add_cpu_files() {
+  const uint32_t count = get_cpu_count();
+  const std::string_view list =
+      duplicate_text(count == 1 ? "0\n" : "0-" + std::to_string(count - 1) + "\n");
+  for (const char* name : {"online", "possible", "present"}) {
+    add_system_file(std::string("/sys/devices/system/cpu/") + name, list);
   }
+}
+
+void add_system_files() {
+  for (const auto& [path, text] : kSystemFiles) add_system_file(path, text);
+  add_cpu_files();
   for (const auto& [path, target] : kLinks) add_inode(path, S_IFLNK | 0777).text = target;
   for (const auto& [path, device] : kDevices) add_inode(path, S_IFCHR | 0666).device = device;
   for (const char* path : {"/dev/shm", "/var/tmp"}) create_directories(path).mode |= 01777;

@@ -28,7 +28,7 @@ bool emulate_timestamp_counter(uint64_t* registers) {
       kInitialTickCount + kTicksPerNs * scheduler.read_timestamp_counter_ns(context);
   registers[REG_RAX] = static_cast<uint32_t>(tick_count);
   registers[REG_RDX] = tick_count >> 32;
-  if (is_rdtscp) registers[REG_RCX] = scheduler.get_progress().previous_thread % kVirtualCpuCount;
+  if (is_rdtscp) registers[REG_RCX] = scheduler.get_progress().previous_thread % get_cpu_count();
   return true;
 }
 

@@ -148,7 +148,7 @@ CpuidResult query_virtual_cpu(uint32_t leaf, uint32_t subleaf, uint32_t cpu_numb
       return {0xd, signature_INTEL_ebx, signature_INTEL_ecx, signature_INTEL_edx};
     case 1:
       return {kHaswellSignature,
-              cpu_number << 24 | kVirtualCpuCount << 16 | uint32_t{kLineSize} / 8 << 8,
+              cpu_number << 24 | get_cpu_count() << 16 | uint32_t{kLineSize} / 8 << 8,
               bit_SSE3 | bit_PCLMUL | bit_SSSE3 | bit_FMA | bit_CMPXCHG16B | bit_SSE4_1 |
                   bit_SSE4_2 | bit_MOVBE | bit_POPCNT | bit_AES | bit_XSAVE | bit_OSXSAVE |
                   bit_AVX | bit_F16C | bit_RDRND,
@@ -158,8 +158,8 @@ CpuidResult query_virtual_cpu(uint32_t leaf, uint32_t subleaf, uint32_t cpu_numb
                           : CpuidResult{};
     case 0xb:  // The topology: one thread per core, and one package.
       if (subleaf >= 2) return {0, 0, subleaf, cpu_number};
-      return {3 * subleaf, subleaf == 0 ? 1U : kVirtualCpuCount, (subleaf + 1) << 8 | subleaf,
-              cpu_number};
+      return {subleaf * static_cast<uint32_t>(std::bit_width(get_cpu_count() - 1)),
+              subleaf == 0 ? 1U : get_cpu_count(), (subleaf + 1) << 8 | subleaf, cpu_number};
     case 0xd: {  // The layout of xsave must be the real one.
       CpuidResult result;
       __cpuid_count(leaf, subleaf, result.eax, result.ebx, result.ecx, result.edx);
@@ -215,7 +215,7 @@ bool emulate_replaced_instruction(uint64_t* registers) {
   if (entry == replaced_instructions->end()) return false;
   const ReplacedInstruction& instruction = entry->second;
   const ThreadId thread = get_attached_scheduler().get_progress().previous_thread;
-  const uint32_t cpu_number = thread % kVirtualCpuCount;
+  const uint32_t cpu_number = thread % get_cpu_count();
   uint64_t& destination = registers[kSignalRegisterIndexes[instruction.register_number]];
   if (instruction.mnemonic == ZYDIS_MNEMONIC_CPUID) {
     const CpuidResult result =
