@@ -229,6 +229,9 @@ internal heddle_run_touch_page
 internal heddle_run_translator_exit
   call_preserving_all heddle_on_translator_exit, vector_state
 
+internal heddle_run_avx_translator_exit
+  call_preserving_all heddle_on_translator_exit, avx_state
+
 // Calls the helper in rax with the guest's arguments.
 internal heddle_helper_entry
   call_on_helper_stack heddle_run_helper

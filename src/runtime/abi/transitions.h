@@ -99,9 +99,10 @@ void heddle_write_output(const void* address, size_t size);
 extern const char heddle_leave_guest[], heddle_end_part[], heddle_begin_part[],
     heddle_thread_entry[], heddle_system_call_entry[], heddle_helper_entry[],
     heddle_helper_return[], heddle_run_helper[], heddle_run_touch_page[],
-    heddle_run_translator_exit[], heddle_copy_instruction[], heddle_copy_failure[],
-    heddle_signal_return[], heddle_exempt_begin[], heddle_exempt_end[], heddle_callbacks_begin[],
-    heddle_callback_return[], heddle_read_range_callback[], heddle_write_range_callback[];
+    heddle_run_translator_exit[], heddle_run_avx_translator_exit[], heddle_copy_instruction[],
+    heddle_copy_failure[], heddle_signal_return[], heddle_exempt_begin[], heddle_exempt_end[],
+    heddle_callbacks_begin[], heddle_callback_return[], heddle_read_range_callback[],
+    heddle_write_range_callback[];
 // Those for reads, then those for writes, by ascending size.
 extern const AccessCallback heddle_access_callbacks[2 * HEDDLE_MAX_CALLBACK_SIZE];
 // The marks that they set, as a word for each of 2 kinds and 4 widths. Unused bytes are 0.

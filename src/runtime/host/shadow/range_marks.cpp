@@ -44,15 +44,11 @@ void erase_written_marks(AddressRange range) {
 }
 
 bool mark_range(AddressRange range, uint8_t marks) {
-  const PageFlag required_flag = get_required_flag(marks);
   bool is_watched = false;
   for (uint64_t begin = range.begin; begin < range.end;) {
     const uint64_t page = begin / kPageSize;
     const uint64_t end = std::min(range.end, (page + 1) * kPageSize);
-    if (get_page_flag(page) < required_flag) {
-      heddle_touch_page(required_flag == kWritablePage ? page | kPageWriteFlag : page);
-      is_watched |= get_page_flag(page) == kUntouchedPage;
-    }
+    is_watched |= touch_page(page, marks);
     if (is_heap_event(marks)) {
       mark_heap_event({begin, end}, marks);
     } else if (end - begin < kPageSize || !try_mark_whole_page(page, marks)) {

@@ -25,6 +25,14 @@ constexpr PageFlag get_required_flag(uint8_t marks) {
   return (marks & kWritten) != 0 ? kWritablePage : kReadablePage;
 }
 
+// Prepares `page` for accesses with `marks`. Returns whether it may be watched.
+inline bool touch_page(uint64_t page, uint8_t marks) {
+  const PageFlag required_flag = get_required_flag(marks);
+  if (get_page_flag(page) >= required_flag) return false;
+  heddle_touch_page(required_flag == kWritablePage ? page | kPageWriteFlag : page);
+  return get_page_flag(page) == kUntouchedPage;
+}
+
 // `status` is that of the page of `range`, and has no whole-page marks of checked accesses.
 [[gnu::always_inline]] inline void mark_heap_bytes(AddressRange range, uint8_t marks,
                                                    PageTracker::PageStatus& status) {

@@ -39,7 +39,9 @@ void Assembler::emit_copy(uint64_t source, uint32_t size) {
 
 void Assembler::align_with_nops(uint32_t alignment) {
   while (free_.begin % alignment != 0) {
-    if (free_.begin % 4 == 0) {
+    if (free_.begin % 8 == 0) {
+      emit_bytes({0x0f, 0x1f, 0x84, 0, 0, 0, 0, 0});
+    } else if (free_.begin % 4 == 0) {
       emit_bytes({0x0f, 0x1f, 0x40, 0x00});
     } else {
       emit_bytes({0x90});
@@ -81,9 +83,32 @@ void Assembler::emit_or(const Memory& destination, Register source, uint32_t siz
 }
 
 void Assembler::emit_operation(ImmediateOperation operation, const Memory& destination,
-                               int8_t value, uint32_t size) {
-  emit_instruction({size == 1 ? uint8_t{0x80} : uint8_t{0x83}}, operation, destination, size);
-  emit_integer(value, 1);
+                               int32_t value, uint32_t size) {
+  const bool is_short = size != 1 && value == static_cast<int8_t>(value);
+  emit_instruction({is_short ? uint8_t{0x83} : select_opcode(0x81, size)}, operation, destination,
+                   size);
+  emit_integer(value, is_short ? 1 : std::min(size, 4U));
+}
+
+void Assembler::emit_operation(ImmediateOperation operation, Register destination, int32_t value) {
+  emit_integer(kRexWide | destination / 8, 1);
+  const bool is_short = value == static_cast<int8_t>(value);
+  emit_integer(is_short ? 0x83 : 0x81, 1);
+  emit_integer(0xc0 | operation << 3 | destination % 8, 1);
+  emit_integer(value, is_short ? 1 : 4);
+}
+
+void Assembler::emit_and(Register destination, const Memory& source, uint32_t size) {
+  emit_instruction({select_opcode(0x23, size)}, destination, source, size);
+}
+
+void Assembler::emit_compare(Register left, const Memory& right) {
+  emit_instruction({0x3b}, left, right, 8);
+}
+
+void Assembler::emit_subtract(Register destination, Register source) {
+  emit_integer(kRexWide | source / 8 << 2 | destination / 8, 1);
+  emit_bytes({0x29, static_cast<uint8_t>(0xc0 | source % 8 << 3 | destination % 8)});
 }
 
 void Assembler::emit_shift_right(Register destination, uint8_t count) {

@@ -31,7 +31,7 @@ enum Register : int8_t {
 enum Condition : uint8_t { kBelow = 2, kNotBelow = 3, kZero = 4, kNotZero = 5, kSign = 8 };
 
 // The operation of an instruction with an immediate operand, as encoded in the ModRM byte.
-enum ImmediateOperation : uint8_t { kOr = 1, kSubtract = 5, kCompare = 7 };
+enum ImmediateOperation : uint8_t { kAdd = 0, kOr = 1, kSubtract = 5, kCompare = 7 };
 
 // Without a base and an index, `displacement` is an absolute address.
 struct Memory {
@@ -66,8 +66,12 @@ class Assembler {
   // These change the flags.
   void emit_add(Register destination, const Memory& source);
   void emit_or(const Memory& destination, Register source, uint32_t size);
-  void emit_operation(ImmediateOperation operation, const Memory& destination, int8_t value,
+  void emit_and(Register destination, const Memory& source, uint32_t size);
+  void emit_compare(Register left, const Memory& right);
+  void emit_subtract(Register destination, Register source);
+  void emit_operation(ImmediateOperation operation, const Memory& destination, int32_t value,
                       uint32_t size);
+  void emit_operation(ImmediateOperation operation, Register destination, int32_t value);
   void emit_shift_right(Register destination, uint8_t count);
   // destination = ~destination & source
   void emit_and_not(Register destination, const Memory& source);

@@ -1,20 +1,25 @@
 // The memory that translated code lives in and refers to.
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <array>
+#include <deque>
 #include <vector>
 
-#include "runtime/host/x86/instruction.h"
+#include "runtime/host/support/hash.h"
+#include "runtime/host/x86/strided_loop.h"
 
 namespace heddle::runtime {
 
 struct TranslatorData {
   std::array<uint64_t, 16> saved_registers;
   uint64_t saved_flags;
-  std::array<uint64_t, 256> repeated_bytes[4];  // [N][B] is byte B, 2^N times.
-  // By the low 16 bits of an indirect transfer's target: code that compares the target in rax with
-  // the known ones.
+  StridedLoopState loop_state;
+  // By the low 16 bits of an indirect transfer's target: code that compares the target with the
+  // known ones. For a jump or call the target is in rax, and for a return it is on the stack.
   std::array<uint64_t, 1 << 16> indirect_entries;
+  std::array<uint64_t, 1 << 16> return_entries;
 };
 
 static_assert(sizeof(TranslatorData) <= kTranslatorData.size());
@@ -23,7 +28,7 @@ inline TranslatorData& get_translator_data() {
   return *to_pointer<TranslatorData>(kTranslatorData.begin);
 }
 
-// `field` must be part of the TranslatorData or the ControlBlock.
+// `field` must be part of the TranslatorData, the ControlBlock or the CodeCache.
 inline Memory to_memory(const auto& field) { return Memory::at(runtime::to_address(&field)); }
 
 inline Memory get_save_slot(Register reg) {
@@ -35,9 +40,13 @@ struct TranslatorExit {
   enum class Kind {
     kLink,            // Translate `guest_address` and patch the jump that ends at `code_address`.
     kIndirectLink,    // Translate the address in rax.
+    kReturnLink,      // Translate the return address.
+    kHotBlock,        // Optimize the code from `guest_address` on.
     kRepeatedString,  // Mark the operands of `guest_address` and continue at `code_address`.
     kAccessLimit,     // The `callback_count` callbacks from `guest_address` on exceed the budget.
     kX87Pointers,     // Check the fnstenv at `guest_address` and continue at `code_address`.
+    kExtendLoop,      // Call StridedLoop::extend_loop and continue at `code_address`.
+    kEndLoop,         // Call StridedLoop::end_loop and continue at `code_address`.
     kStop,            // The instruction at `guest_address` is an empty loop or is not supported.
   };
 
@@ -45,16 +54,45 @@ struct TranslatorExit {
   uint64_t guest_address = 0;
   uint64_t code_address = 0;
   int64_t callback_count = 0;
+  const StridedLoop* loop = nullptr;
+  StridedLoop::Progress progress;
 };
 
-struct CodeCache {
-  static constexpr uint64_t kMiddle = kCodeCache.begin + kCodeCache.size() / 2;
+// The code of one tier.
+struct CodeArea {
+  Assembler main;
+  Assembler side;  // Sets the marks that are missing.
+};
 
-  // Returns a location that holds `value`. No instruction may be under construction in `cold`.
+class CodeCache {
+ public:
+  // Returns part `index` of 8 equal ones.
+  static constexpr AddressRange get_part(uint64_t index, uint64_t count = 1) {
+    const uint64_t size = kCodeCache.size() / 8 & -kPageSize;
+    return {kCodeCache.begin + index * size, kCodeCache.begin + (index + count) * size};
+  }
+
+  bool is_full() const {
+    return std::min({optimized.side.get_free_bytes(), basic.main.get_free_bytes(),
+                     basic.side.get_free_bytes(), cold.get_free_bytes(),
+                     constants_.get_free_bytes()}) < kMebibyte;
+  }
+  // Optimized code leaves half of each part to the code that the program cannot run without.
+  bool has_room_to_optimize() const {
+    return std::min({optimized.main.get_free_bytes(), optimized.side.get_free_bytes(),
+                     cold.get_free_bytes() / 3}) > get_part(0).size() / 2;
+  }
+
+  // Returns a location that holds `value`.
   Memory add_constant(uint64_t value) {
-    const uint64_t address = cold.get_address();
-    cold.emit_integer(value, sizeof value);
-    return Memory::at(address);
+    const auto [entry, is_new] = constant_addresses_.try_emplace(value, constants_.get_address());
+    if (is_new) constants_.emit_integer(value, sizeof value);
+    return Memory::at(entry->second);
+  }
+
+  int32_t& add_counter(int32_t value) {
+    counters_.emit_integer(value, sizeof value);
+    return *to_pointer<int32_t>(counters_.get_address() - sizeof value);
   }
 
   // Emits what the macro call_on_helper_stack does.
@@ -72,18 +110,25 @@ struct CodeCache {
     cold.emit_store_immediate(to_memory(block.helper_argument), static_cast<int32_t>(exits.size()),
                               8);
     exits.push_back(exit);
-    emit_helper_call(cold, translator_exit_function);
+    const bool saves_only_avx = exit.loop != nullptr && !exit.loop->may_keep_avx512_state;
+    emit_helper_call(cold, add_constant(to_address(saves_only_avx ? heddle_run_avx_translator_exit
+                                                                  : heddle_run_translator_exit)));
     cold.emit_indirect_jump(to_memory(block.jump_target));
   }
 
-  Assembler hot{{kCodeCache.begin, kMiddle}};
-  Assembler cold{{kMiddle, kCodeCache.end}};  // Paths that are rarely taken, and constants.
+  CodeArea optimized{Assembler(get_part(0)), Assembler(get_part(1))};
+  CodeArea basic{Assembler(get_part(2)), Assembler(get_part(3))};
+  Assembler cold{get_part(4, 3)};  // Calls of the host.
   std::vector<TranslatorExit> exits;
+  std::deque<StridedLoop> loops;
 
-  const Memory translator_exit_function = add_constant(to_address(heddle_run_translator_exit));
-  const Memory touch_page_function = add_constant(to_address(heddle_run_touch_page));
-  const Memory helper_function = add_constant(to_address(heddle_run_helper));
-  const Memory leave_guest_function = add_constant(to_address(heddle_leave_guest));
+ private:
+  static constexpr uint64_t kCounterBytes = 16 * kMebibyte;
+
+  // No page has both code and data, whose writes would flush the processor's pipeline.
+  Assembler counters_{{get_part(7).begin, get_part(7).begin + kCounterBytes}};
+  Assembler constants_{{get_part(7).begin + kCounterBytes, get_part(7).end}};
+  tsl::robin_map<uint64_t, uint64_t, AddressHash> constant_addresses_;
 };
 
 }  // namespace heddle::runtime

@@ -189,7 +189,46 @@ void add_control_flow(const DecodedInstruction& decoded, Instruction& instructio
   instruction.source = get_operand_register(operand);
 }
 
+bool is_pure(const DecodedInstruction& decoded) {
+  constexpr std::array kCategories{ZYDIS_CATEGORY_BINARY,   ZYDIS_CATEGORY_LOGICAL,
+                                   ZYDIS_CATEGORY_SHIFT,    ZYDIS_CATEGORY_ROTATE,
+                                   ZYDIS_CATEGORY_DATAXFER, ZYDIS_CATEGORY_CONVERT};
+  const auto is_general = [](const ZydisDecodedOperand& operand) {
+    return operand.type == ZYDIS_OPERAND_TYPE_IMMEDIATE ||
+           get_operand_register(operand) != kNoRegister ||
+           (operand.type == ZYDIS_OPERAND_TYPE_REGISTER &&
+            operand.reg.value == ZYDIS_REGISTER_RFLAGS);
+  };
+  return decoded.mnemonic == ZYDIS_MNEMONIC_LEA ||
+         (std::ranges::count(kCategories, decoded.meta.category) != 0 &&
+          (decoded.cpu_flags == nullptr || decoded.cpu_flags->tested == 0) &&
+          std::ranges::all_of(decoded.get_operands(), is_general));
+}
+
+// For the instructions with 64-bit operands that have at most one visible operand.
+void add_unary_operation(const DecodedInstruction& decoded, Instruction& instruction) {
+  const Register reg = get_operand_register(decoded.operands[0]);
+  if (decoded.operand_width != 64 || reg == kRsp) return;
+  if (decoded.is_one_of({ZYDIS_MNEMONIC_PUSH, ZYDIS_MNEMONIC_CALL})) {
+    instruction.stack_adjustment = -8;
+  } else if (decoded.is_one_of({ZYDIS_MNEMONIC_POP, ZYDIS_MNEMONIC_RET})) {
+    instruction.stack_adjustment = 8;
+  }
+  if (reg == kNoRegister) return;
+  if (decoded.is_one_of({ZYDIS_MNEMONIC_PUSH, ZYDIS_MNEMONIC_POP})) {
+    instruction.value_operation = ValueOperation::kMove;
+    (decoded.mnemonic == ZYDIS_MNEMONIC_PUSH ? instruction.source : instruction.destination) = reg;
+  } else if (decoded.is_one_of({ZYDIS_MNEMONIC_INC, ZYDIS_MNEMONIC_DEC})) {
+    instruction.value_operation =
+        decoded.mnemonic == ZYDIS_MNEMONIC_INC ? ValueOperation::kAdd : ValueOperation::kSubtract;
+    instruction.destination = reg;
+    instruction.immediate = 1;
+  }
+}
+
 void add_value_operation(const DecodedInstruction& decoded, Instruction& instruction) {
+  instruction.is_pure = is_pure(decoded);
+  if (decoded.operand_count_visible < 2) return add_unary_operation(decoded, instruction);
   if (decoded.operand_count_visible != 2) return;
   const ZydisDecodedOperand& destination = decoded.operands[0];
   const ZydisDecodedOperand& source = decoded.operands[1];

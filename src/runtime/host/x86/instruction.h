@@ -35,6 +35,22 @@ enum class Flow : uint8_t {
   kRepeatedString,  // rep movs or rep stos.
   kEmptyLoop,
   kUnsupported,
+
+  // Only fragments have these.
+  kReturnGuard,      // Jumps unless the return address is `target`.
+  kInlinedReturn,    // Removes the return address.
+  kStoreReturnSlot,  // Stores `next` below the stack pointer.
+  kClearRegister,    // Clears `destination`.
+
+  // These operate on the StridedLoopState.
+  kStartLoop,               // Sets marked_iteration_count.
+  kRecordPointer,           // Stores the registers of pointer `immediate`.
+  kCountMarkedIteration,    // Jumps unless the count is then 0.
+  kExtendLoop,              // Calls StridedLoop::extend_loop, and jumps if it has succeeded.
+  kLoadCounter,             // Puts unmarked_iteration_count into StridedLoop::counter.
+  kCountUnmarkedIteration,  // Jumps unless the count is then 0.
+  kStoreCounter,            // Reverses kLoadCounter.
+  kEndLoop,                 // Calls StridedLoop::end_loop.
 };
 
 struct MemoryOperand {
@@ -64,6 +80,8 @@ struct Instruction {
   Flow flow = Flow::kNext;
   uint8_t condition = 0;
   bool stores_x87_pointers = false;
+  bool is_pure = false;         // The general registers in `uses` determine those in `changes`.
+  int8_t stack_adjustment = 0;  // What a push, pop, call or return adds to rsp.
   StateSet uses = 0;
   StateSet kills = 0;    // Overwritten whatever the old value was.
   StateSet changes = 0;  // May be changed, in whole or in part.
@@ -88,6 +106,15 @@ struct Instruction {
   std::span<const MemoryOperand> get_operands() const { return {operands.data(), operand_count}; }
   // The callback applies only if rsi is its size. Otherwise execution continues at `target`.
   bool is_guessed_callback() const { return flow == Flow::kCallback && target != 0; }
+  bool moves_immediate() const {
+    return value_operation == ValueOperation::kMove && source == kNoRegister && operand_count == 0;
+  }
+  // Whether the host may read the marks or the access budget before the next instruction.
+  bool may_reach_host() const {
+    return flow == Flow::kHelper || flow == Flow::kRepeatedString || flow == Flow::kExtendLoop ||
+           flow == Flow::kEndLoop || stores_x87_pointers || is_guessed_callback() ||
+           (flow == Flow::kNext && uses == kAllState);
+  }
   bool falls_through() const {
     return flow == Flow::kNext || flow == Flow::kBranch || flow == Flow::kCallback ||
            flow == Flow::kHelper || flow == Flow::kRepeatedString;

@@ -3,36 +3,64 @@
 #include <algorithm>
 #include <bit>
 
+#include "runtime/host/machine/native/shadow_faults.h"
 #include "runtime/host/shadow/marks.h"
+#include "runtime/host/support/line.h"
 
 namespace heddle::runtime {
 namespace {
 
 static_assert(kInput == kTouched << 1, "a read derives kInput by multiplying its new marks by 3");
 
-class MarkEmitter {
- public:
-  MarkEmitter(CodeCache& cache, const MemoryOperand& operand, StateSet dead_state)
-      : cache_(cache), operand_(operand), dead_state_(dead_state) {}
-
-  void emit_all(uint8_t marks) {
-    const bool saves_flags = (dead_state_ & kAllFlags) != kAllFlags;
-    if (saves_flags) emit_flag_save();
-    if (operand_.size <= 8 && std::has_single_bit(operand_.size)) {
-      emit_checked_update(marks);
-    } else {
-      emit_unconditional_update(marks);
+// Returns the accesses in pieces of 1, 2, 4 or 8 bytes.
+std::vector<MarkedAccess> split_into_words(std::span<const MarkedAccess> accesses) {
+  std::vector<MarkedAccess> words;
+  for (const MarkedAccess& access : accesses) {
+    for (uint32_t offset = 0; offset < access.size; offset += words.back().size) {
+      const uint8_t size = std::min(std::bit_floor(access.size - offset), 8U);
+      words.push_back({access.offset + static_cast<int32_t>(offset), size, access.marks});
     }
-    if (saves_flags) emit_flag_restore();
+  }
+  return words;
+}
+
+// The main path only tests whether the bytes have their marks already.
+class GroupEmitter {
+ public:
+  GroupEmitter(CodeCache& cache, CodeArea& area, const MarkGroup& group, StateSet free_state)
+      : cache_(cache),
+        main_(area.main),
+        side_(area.side),
+        group_(group),
+        words_(split_into_words(group.accesses)),
+        free_state_(free_state) {}
+
+  void emit_group() {
+    const MemoryOperand& base = group_.base;
+    temporary_ = allocate_register(main_);
+    const bool needs_address_register = base.absolute_address != 0 || base.is_thread_local ||
+                                        std::abs(int64_t{base.memory.displacement}) > INT32_MAX / 2;
+    if (needs_address_register) load_base_address();
+    if (!group_.frame_checks.empty()) emit_frame_checks();
+    if (!words_.empty()) {
+      const uint64_t test_begin = main_.get_address();
+      emit_tests();
+      add_shadow_test({test_begin, main_.get_address()});
+      emit_updates();
+      side_.emit_jump(main_.get_address());
+    }
+    if (needs_address_register) release_register(main_, base_register_);
+    release_register(main_, temporary_);
   }
 
  private:
-  // Takes no register of the operand, so its address stays available.
+  // Takes no register of the base, so its address stays available.
   Register allocate_register(Assembler& assembler) const {
+    const Memory& base = group_.base.memory;
     const StateSet available =
-        0xffff & ~(to_state(kRsp) | to_state(address_) | to_state(temporary_) |
-                   to_state(operand_.memory.base) | to_state(operand_.memory.index));
-    const StateSet dead = available & dead_state_;
+        0xffff & ~(to_state(kRsp) | to_state(base_register_) | to_state(temporary_) |
+                   to_state(base.base) | to_state(base.index));
+    const StateSet dead = available & free_state_;
     const auto reg =
         static_cast<Register>(std::bit_width(dead != 0 ? dead : available & 0xfff) - 1);
     if (dead == 0) assembler.emit_store(get_save_slot(reg), reg);
@@ -40,138 +68,180 @@ class MarkEmitter {
   }
 
   void release_register(Assembler& assembler, Register reg) const {
-    if ((dead_state_ & to_state(reg)) == 0) assembler.emit_load(reg, get_save_slot(reg));
+    if ((free_state_ & to_state(reg)) == 0) assembler.emit_load(reg, get_save_slot(reg));
   }
 
-  void emit_flag_save() {
-    Assembler& hot = cache_.hot;
-    hot.emit_store(get_save_slot(kRax), kRax);
-    hot.emit_bytes({0x9f, 0x0f, 0x90, 0xc0});  // lahf; seto al
-    hot.emit_store(to_memory(get_translator_data().saved_flags), kRax);
-    hot.emit_load(kRax, get_save_slot(kRax));
-  }
-
-  void emit_flag_restore() {
-    Assembler& hot = cache_.hot;
-    hot.emit_store(get_save_slot(kRax), kRax);
-    hot.emit_load(kRax, to_memory(get_translator_data().saved_flags));
-    hot.emit_bytes({0x04, 0x7f, 0x9e});  // add al, 0x7f; sahf
-    hot.emit_load(kRax, get_save_slot(kRax));
-  }
-
-  void load_address(Assembler& assembler) {
-    address_ = allocate_register(assembler);
-    if (operand_.absolute_address != 0) {
-      assembler.emit_move_immediate(address_, operand_.absolute_address);
+  void load_base_address() {
+    const MemoryOperand& base = group_.base;
+    base_register_ = allocate_register(main_);
+    if (base.absolute_address != 0) {
+      main_.emit_move_immediate(base_register_, base.absolute_address);
     } else {
-      assembler.emit_load_address(address_, operand_.memory);
+      main_.emit_load_address(base_register_, base.memory);
     }
-    if (operand_.is_thread_local)
-      assembler.emit_add(address_, to_memory(get_control_block().thread_pointer));
+    if (base.is_thread_local) {
+      main_.emit_add(base_register_, to_memory(get_control_block().thread_pointer));
+    }
   }
 
-  // Skips the update if the bytes have the marks already. Stack slots and globals nearly always do,
-  // so their update is out of line.
-  void emit_checked_update(uint8_t marks) {
-    Assembler& hot = cache_.hot;
-    Assembler& cold = cache_.cold;
-    const bool is_static = operand_.absolute_address != 0 || operand_.is_thread_local;
-    const bool is_repeated =
-        is_static || (operand_.memory.base == kRsp && operand_.memory.index == kNoRegister);
-    temporary_ = allocate_register(hot);
-    if (is_static) load_address(hot);
-    emit_missing_marks(hot, 0, operand_.size, marks);
-    const uint64_t branch = hot.emit_branch(is_repeated ? kNotZero : kZero, cold.get_address());
-
-    Assembler& update = is_repeated ? cold : hot;
-    if (!is_static) load_address(update);
-    emit_update(update, 0, operand_.size, marks);
-    emit_flags(update, marks);
-    if (!is_static) release_register(update, address_);
-    if (is_repeated) {
-      cold.emit_jump(hot.get_address());
-    } else {
-      Assembler::patch_jump(branch, hot.get_address());
-    }
-    if (is_static) release_register(hot, address_);
-    release_register(hot, temporary_);
+  Memory get_address(int32_t offset) const {
+    Memory memory = base_register_ != kNoRegister ? Memory{base_register_} : group_.base.memory;
+    memory.displacement += offset;
+    return memory;
   }
 
-  void emit_unconditional_update(uint8_t marks) {
-    Assembler& hot = cache_.hot;
-    temporary_ = allocate_register(hot);
-    load_address(hot);
-    for (int32_t offset = 0; offset < operand_.size;) {
-      const uint32_t size = std::min(std::bit_floor<uint32_t>(operand_.size - offset), 8U);
-      emit_missing_marks(hot, offset, size, marks);
-      emit_update(hot, offset, size, marks);
-      offset += static_cast<int32_t>(size);
-    }
-    emit_flags(hot, marks);
-    release_register(hot, address_);
-    release_register(hot, temporary_);
-  }
-
-  Memory get_shadow_operand(int32_t offset) const {
-    Memory shadow = address_ != kNoRegister ? Memory{address_, offset} : operand_.memory;
+  Memory get_shadow_operand(const MarkedAccess& word) const {
+    Memory shadow = get_address(word.offset);
     shadow.is_shadow = true;
     return shadow;
   }
 
-  // Leaves the marks that the bytes lack in the temporary register, and sets the zero flag if none.
-  void emit_missing_marks(Assembler& assembler, int32_t offset, uint32_t size,
-                          uint8_t marks) const {
-    const auto& patterns = get_translator_data().repeated_bytes[std::countr_zero(size)];
-    assembler.emit_load(temporary_, get_shadow_operand(offset), size);
-    assembler.emit_and_not(temporary_, to_memory(patterns[marks & ~kInput]));
+  static uint64_t repeat_marks(uint8_t marks, uint32_t size) {
+    return marks * (kLowBitOfEachByte >> (64 - 8 * size));
   }
 
-  void emit_update(Assembler& assembler, int32_t offset, uint32_t size, uint8_t marks) const {
-    const uint8_t write_marks = marks & (kWritten | kCheckedWrite);
-    if ((marks & kInput) != 0) {
-      if (write_marks != 0) emit_missing_marks(assembler, offset, size, marks & ~write_marks);
-      assembler.emit_load_address(temporary_, {temporary_, 0, temporary_, 2});
-      assembler.emit_or(get_shadow_operand(offset), temporary_, size);
-      if (write_marks == 0) return;
-      emit_missing_marks(assembler, offset, size, write_marks);
+  // Clears the carry flag if `distance` + the base is at most `window` bytes below rsp.
+  void emit_stack_comparison(Assembler& assembler, int32_t distance, int32_t window) const {
+    assembler.emit_load_address(temporary_, get_address(distance));
+    assembler.emit_subtract(temporary_, kRsp);
+    assembler.emit_operation(kCompare, temporary_, -window);
+  }
+
+  // One comparison covers all checks. Those for which is_below_stack_pointer holds suspect a page.
+  void emit_frame_checks() {
+    using PageStatus = PageTracker::PageStatus;
+    static_assert(sizeof(PageStatus) == 8, "the size is computed by a shift");
+    const auto get_distance = [](const FrameCheck& check) {
+      return check.offset - check.stack_offset;
+    };
+    const auto [lowest, highest] = std::ranges::minmax(group_.frame_checks, {}, get_distance);
+    Assembler& cold = cache_.cold;
+    emit_stack_comparison(
+        main_, get_distance(lowest),
+        HEDDLE_RETURNED_FRAMES_SIZE + get_distance(highest) - get_distance(lowest));
+    const uint64_t next_code = main_.emit_branch(kNotBelow, cold.get_address());
+
+    cold.emit_load_address(temporary_, {kRsp});
+    cold.emit_shift_right(temporary_, HEDDLE_THREAD_AREAS_SHIFT);
+    cold.emit_operation(kCompare, temporary_, HEDDLE_THREAD_AREAS_PREFIX);
+    cold.emit_branch(kNotZero, next_code);
+    const uint64_t first_flag =
+        to_address(&page_tracker->statuses[kPageFlags.begin].has_use_after_free);
+    for (const FrameCheck& check : group_.frame_checks) {
+      emit_stack_comparison(cold, get_distance(check), HEDDLE_RETURNED_FRAMES_SIZE);
+      const uint64_t skip = cold.emit_branch(kBelow, 0);
+      cold.emit_load_address(temporary_, get_address(check.offset));
+      cold.emit_shift_right(temporary_, std::countr_zero(kPageSize));
+      cold.emit_load_address(temporary_, {kNoRegister, 0, temporary_, sizeof(PageStatus)});
+      cold.emit_add(temporary_,
+                    cache_.add_constant(first_flag - kPageFlags.begin * sizeof(PageStatus)));
+      cold.emit_store_immediate({temporary_}, 1, 1);
+      Assembler::patch_jump(skip, cold.get_address());
     }
-    assembler.emit_or(get_shadow_operand(offset), temporary_, size);
+    cold.emit_jump(next_code);
   }
 
-  // Flags the line, and touches the page unless it has its flag. Changes the address register.
-  void emit_flags(Assembler& assembler, uint8_t marks) const {
-    const bool is_write = (marks & kWritten) != 0;
-    assembler.emit_shift_right(address_, 6);
-    assembler.emit_store_immediate({address_}, 1, 1);
-    assembler.emit_shift_right(address_, 6);
-    assembler.emit_operation(kCompare, {address_}, is_write ? kWritablePage : kReadablePage, 1);
+  // The words with the same size and marks share one branch.
+  void emit_tests() {
+    const auto get_pattern = [](const MarkedAccess& word) {
+      return repeat_marks(word.marks & ~kInput, word.size);
+    };
+    std::vector<MarkedAccess> words = words_;
+    std::ranges::stable_sort(words, {}, get_pattern);
+    for (auto word = words.begin(); word != words.end();) {
+      const uint64_t pattern = get_pattern(*word);
+      main_.emit_load(temporary_, get_shadow_operand(*word), word->size);
+      while (++word != words.end() && get_pattern(*word) == pattern) {
+        main_.emit_and(temporary_, get_shadow_operand(*word), word->size);
+      }
+      main_.emit_and_not(temporary_, cache_.add_constant(pattern));
+      main_.emit_branch(kNotZero, side_.get_address());
+    }
+  }
+
+  void emit_updates() {
+    // A single test leaves the missing marks in the temporary register.
+    bool has_missing_marks = words_.size() == 1;
+    for (const MarkedAccess& word : words_) {
+      const Memory shadow = get_shadow_operand(word);
+      uint8_t marks = word.marks;
+      if ((marks & kInput) != 0) {
+        const uint8_t read_marks = marks & (kTouched | kCheckedRead);
+        marks &= ~(read_marks | kInput);
+        if (!has_missing_marks || marks != 0) {
+          side_.emit_load(temporary_, shadow, word.size);
+          side_.emit_and_not(temporary_, cache_.add_constant(repeat_marks(read_marks, word.size)));
+        }
+        side_.emit_load_address(temporary_, {temporary_, 0, temporary_, 2});
+        if (marks != 0) {
+          side_.emit_add(temporary_, cache_.add_constant(repeat_marks(marks, word.size)));
+        }
+      } else if (!has_missing_marks) {
+        side_.emit_load(temporary_, cache_.add_constant(repeat_marks(marks, word.size)));
+      }
+      side_.emit_or(shadow, temporary_, word.size);
+    }
+
+    std::ranges::sort(words_, {}, &MarkedAccess::offset);
+    for (auto first = words_.begin(); first != words_.end();) {
+      const auto end = std::find_if(first, words_.end(), [&](const MarkedAccess& word) {
+        return word.offset + word.size - first->offset > static_cast<int32_t>(kLineSize);
+      });
+      emit_flags({first, end});
+      first = end;
+    }
+  }
+
+  // Flags the lines of `words`, which span at most kLineSize bytes in ascending order, and touches
+  // their page unless it has its flag.
+  void emit_flags(std::span<const MarkedAccess> words) {
+    bool is_write = false;
+    bool has_gap = false;
+    int32_t end = words.front().offset;
+    for (const MarkedAccess& word : words) {
+      is_write |= (word.marks & kWritten) != 0;
+      has_gap |= word.offset > end;
+      end = std::max(end, word.offset + word.size);
+    }
+    if (has_gap) emit_line_flag(words.back().offset);
+    emit_line_flag(words.front().offset);
+    side_.emit_shift_right(temporary_, 6);
+    side_.emit_operation(kCompare, Memory{temporary_}, is_write ? kWritablePage : kReadablePage, 1);
 
     Assembler& cold = cache_.cold;
-    const bool is_cold = &assembler == &cold;
-    const uint64_t branch = assembler.emit_branch(is_cold ? kNotBelow : kBelow, cold.get_address());
+    const uint64_t next_code = side_.emit_branch(kBelow, cold.get_address());
     const uint64_t argument = to_address(&get_control_block().helper_argument);
-    cold.emit_store(Memory::at(argument), address_);
+    cold.emit_store(Memory::at(argument), temporary_);
     if (is_write) cold.emit_store_immediate(Memory::at(argument + 7), kPageWriteFlag >> 56, 1);
-    CodeCache::emit_helper_call(cold, cache_.touch_page_function);
-    if (is_cold) {
-      Assembler::patch_jump(branch, cold.get_address());
-    } else {
-      cold.emit_jump(branch);
-    }
+    CodeCache::emit_helper_call(cold, cache_.add_constant(to_address(heddle_run_touch_page)));
+    cold.emit_jump(next_code);
+  }
+
+  // Leaves the address of the flag in the temporary register.
+  void emit_line_flag(int32_t offset) {
+    side_.emit_load_address(temporary_, get_address(offset));
+    side_.emit_shift_right(temporary_, 6);
+    side_.emit_store_immediate({temporary_}, 1, 1);
   }
 
   CodeCache& cache_;
-  const MemoryOperand& operand_;
-  const StateSet dead_state_;
-  Register address_ = kNoRegister;
+  Assembler& main_;
+  Assembler& side_;
+  const MarkGroup& group_;
+  std::vector<MarkedAccess> words_;
+  const StateSet free_state_;
+  Register base_register_ = kNoRegister;
   Register temporary_ = kNoRegister;
 };
 
 }  // namespace
 
-void emit_marks(CodeCache& cache, const MemoryOperand& operand, uint8_t marks,
-                StateSet dead_state) {
-  MarkEmitter(cache, operand, dead_state).emit_all(marks);
+void emit_mark_groups(CodeCache& cache, CodeArea& area, std::span<const MarkGroup> groups,
+                      StateSet free_state) {
+  if (groups.empty()) return;
+  emit_preserving_flags(area.main, free_state, [&] {
+    for (const MarkGroup& group : groups) GroupEmitter(cache, area, group, free_state).emit_group();
+  });
 }
 
 }  // namespace heddle::runtime

@@ -7,7 +7,13 @@
 #include "runtime/host/shadow/marks.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/support/unwinder.h"
-#include "runtime/host/x86/block_emitter.h"
+#include "runtime/host/x86/budget_planner.h"
+#include "runtime/host/x86/deferred_effects.h"
+#include "runtime/host/x86/fragment_builder.h"
+#include "runtime/host/x86/fragment_emitter.h"
+#include "runtime/host/x86/mark_emitter.h"
+#include "runtime/host/x86/mark_planner.h"
+#include "runtime/host/x86/stride_planner.h"
 
 namespace heddle::runtime {
 namespace {
@@ -44,38 +50,86 @@ void check_x87_pointers(uint64_t guest_address) {
 
 Translator::Translator() {
   active_translator = this;
+  strided_marker = &strided_marker_;
   // Native code does not use %gs: ptrace rejects this base, so a debugger could not set registers.
   asm volatile("wrgsbase %0" : : "r"(-kShadowDistance));
   TranslatorData& data = get_translator_data();
-  for (uint64_t size_log = 0; size_log < std::size(data.repeated_bytes); ++size_log) {
-    for (uint64_t byte = 0; byte <= UINT8_MAX; ++byte) {
-      data.repeated_bytes[size_log][byte] =
-          byte * (0x0101'0101'0101'0101 >> (64 - (8 << size_log)));
-    }
-  }
   data.indirect_entries.fill(cache_.cold.get_address());
   cache_.emit_exit({TranslatorExit::Kind::kIndirectLink});
+  data.return_entries.fill(cache_.cold.get_address());
+  cache_.emit_exit({TranslatorExit::Kind::kReturnLink});
 }
 
-uint64_t Translator::get_translation(uint64_t guest_address) {
-  uint64_t& translation = translations_[guest_address];
-  if (translation != 0) return translation;
-  if (std::min(cache_.hot.get_free_bytes(), cache_.cold.get_free_bytes()) < kMebibyte) {
-    exit_with_error("the code cache is full");
+Translator::Entry& Translator::get_entry(uint64_t guest_address) {
+  Entry& entry = entries_[guest_address];
+  if (entry.code != 0) return entry;
+  if (cache_.is_full()) exit_with_error("the code cache is full");
+  Fragment fragment = build_basic_fragment(code_, guest_address);
+  plan_deferred_effects(fragment);
+  plan_single_charges(fragment);
+  plan_marks(fragment, code_);
+  entry.code = cache_.basic.main.get_address();
+  // A process with exclusive marks runs only one schedule.
+  if (monitor_marking != MonitorMarking::kExclusive) {
+    emit_counter(guest_address, entry, fragment.blocks[0].operations[0].free_state);
   }
-  return translation = emit_block(cache_, code_, plan_block(code_, guest_address));
+  entry.basic_code = cache_.basic.main.get_address();
+  emit_fragment(cache_, cache_.basic, fragment);
+  return entry;
+}
+
+// A block that starts with live flags is only counted, and becomes a part of other fragments.
+void Translator::emit_counter(uint64_t guest_address, Entry& entry, StateSet free_state) {
+  Assembler& main = cache_.basic.main;
+  entry.remaining_count = &cache_.add_counter(kHotExecutionCount);
+  emit_preserving_flags(main, free_state, [&] {
+    main.emit_operation(kSubtract, to_memory(*entry.remaining_count), 1, sizeof(int32_t));
+  });
+  if ((free_state & kAllFlags) != kAllFlags) return;
+  main.emit_branch(kZero, cache_.cold.get_address());
+  cache_.emit_exit({TranslatorExit::Kind::kHotBlock, guest_address});
+}
+
+uint64_t Translator::optimize_block(uint64_t guest_address) {
+  Entry& entry = get_entry(guest_address);
+  if (!cache_.has_room_to_optimize()) return entry.basic_code;
+  const auto get_execution_count = [&](uint64_t address) -> std::optional<uint64_t> {
+    const auto known = entries_.find(address);
+    if (known == entries_.end()) return std::nullopt;
+    return kHotExecutionCount - static_cast<uint32_t>(*known->second.remaining_count);
+  };
+  Fragment fragment = build_optimized_fragment(code_, guest_address, get_execution_count);
+  plan_deferred_effects(fragment);
+  plan_strided_loops(fragment, cache_.loops);
+  plan_combined_charges(fragment);
+  plan_marks(fragment, code_);
+  cache_.optimized.main.align_with_nops(16);
+  entry.code = cache_.optimized.main.get_address();
+  emit_fragment(cache_, cache_.optimized, fragment);
+  for (const uint64_t jump : std::exchange(entry.jumps, {})) {
+    Assembler::patch_jump(jump, entry.code);
+  }
+  return entry.code;
+}
+
+uint64_t Translator::link_jump(uint64_t instruction_end, uint64_t guest_address) {
+  Entry& entry = get_entry(guest_address);
+  Assembler::patch_jump(instruction_end, entry.code);
+  entry.jumps.push_back(instruction_end);
+  return entry.code;
 }
 
 uint64_t Translator::handle_exit(uint64_t exit_index, ScratchRegisters& registers) {
   const TranslatorExit exit = cache_.exits[exit_index];
   switch (exit.kind) {
-    case TranslatorExit::Kind::kLink: {
-      const uint64_t translation = get_translation(exit.guest_address);
-      Assembler::patch_jump(exit.code_address, translation);
-      return translation;
-    }
+    case TranslatorExit::Kind::kLink:
+      return link_jump(exit.code_address, exit.guest_address);
     case TranslatorExit::Kind::kIndirectLink:
       return add_indirect_entry(registers.rax);
+    case TranslatorExit::Kind::kReturnLink:
+      return add_return_entry(*to_pointer<uint64_t>(get_control_block().helper_context.rsp));
+    case TranslatorExit::Kind::kHotBlock:
+      return optimize_block(exit.guest_address);
     case TranslatorExit::Kind::kRepeatedString:
       mark_repeated_string(code_.get_instruction(exit.guest_address), registers);
       return exit.code_address;
@@ -83,8 +137,13 @@ uint64_t Translator::handle_exit(uint64_t exit_index, ScratchRegisters& register
       check_x87_pointers(exit.guest_address);
       return exit.code_address;
     case TranslatorExit::Kind::kAccessLimit:
-      if (get_total_access_budget() < 0) report_access_limit(exit);
-      return end_part(exit, registers);
+      return handle_access_limit(exit, registers);
+    case TranslatorExit::Kind::kExtendLoop:
+      exit.loop->extend_loop(get_translator_data().loop_state);
+      return exit.code_address;
+    case TranslatorExit::Kind::kEndLoop:
+      exit.loop->end_loop(get_translator_data().loop_state, exit.progress);
+      return exit.code_address;
     case TranslatorExit::Kind::kStop:
       break;
   }
@@ -95,26 +154,43 @@ uint64_t Translator::handle_exit(uint64_t exit_index, ScratchRegisters& register
 
 // The comparison changes no flag: a jump table may be used between a test and its branch.
 uint64_t Translator::add_indirect_entry(uint64_t guest_address) {
-  Assembler& hot = cache_.hot;
+  Assembler& side = cache_.optimized.side;
   uint64_t& first_entry = get_translator_data().indirect_entries[guest_address & UINT16_MAX];
-  const uint64_t entry = hot.get_address();
-  hot.emit_move_immediate(kRcx, -guest_address);
-  hot.emit_load_address(kRcx, {kRcx, 0, kRax});
-  hot.emit_bytes({0xe3, 5});  // jrcxz over the next instruction
-  hot.emit_jump(first_entry);
-  hot.emit_load(kRax, get_save_slot(kRax));
-  hot.emit_load(kRcx, get_save_slot(kRcx));
-  // A new translation follows directly.
-  const bool is_translated = translations_.contains(guest_address);
-  const uint64_t translation = get_translation(guest_address);
-  if (is_translated) hot.emit_jump(translation);
+  const uint64_t entry = side.get_address();
+  side.emit_move_immediate(kRcx, -guest_address);
+  side.emit_load_address(kRcx, {kRcx, 0, kRax});
+  side.emit_bytes({0xe3, 5});  // jrcxz over the next instruction
+  side.emit_jump(first_entry);
+  side.emit_load(kRax, get_save_slot(kRax));
+  side.emit_load(kRcx, get_save_slot(kRcx));
+  link_jump(side.emit_jump(0), guest_address);
+  return first_entry = entry;
+}
+
+uint64_t Translator::add_return_entry(uint64_t guest_address) {
+  Assembler& side = cache_.optimized.side;
+  uint64_t& first_entry = get_translator_data().return_entries[guest_address & UINT16_MAX];
+  const uint64_t entry = side.get_address();
+  side.emit_move_immediate(kRcx, guest_address);
+  side.emit_compare(kRcx, {kRsp});
+  side.emit_branch(kNotZero, first_entry);
+  side.emit_load(kRcx, get_save_slot(kRcx));
+  side.emit_load_address(kRsp, {kRsp, 8});
+  link_jump(side.emit_jump(0), guest_address);
   return first_entry = entry;
 }
 
 // Returns the code at which to continue. The callbacks of `exit` have not run.
-uint64_t Translator::end_part(const TranslatorExit& exit, ScratchRegisters& registers) {
+uint64_t Translator::handle_access_limit(const TranslatorExit& exit, ScratchRegisters& registers) {
   ControlBlock& block = get_control_block();
+  if (exit.callback_count == 1 && get_total_access_budget() < 0) {
+    const Instruction& callback = code_.get_instruction(exit.guest_address);
+    if ((callback.kills & kReturnSlot) != 0) heddle_on_access_limit(callback.next);
+    abandon_segment(Service::kNeedsReplay, "a hang in a tail call of a callback");
+  }
   block.access_budget += exit.callback_count;
+  // Basic code finds the callback at which the budget ends.
+  if (exit.callback_count != 1) return get_entry(exit.guest_address).basic_code;
   if (!is_segment_divisible() || !can_save_guest_state(exit.guest_address)) {
     defer_access_budget(kDivisibleAccessCount);
     return get_translation(exit.guest_address);
@@ -122,18 +198,6 @@ uint64_t Translator::end_part(const TranslatorExit& exit, ScratchRegisters& regi
   registers.r10 = block.parts.register_area;
   registers.r11 = exit.guest_address;
   return get_translation(to_address(heddle_end_part));
-}
-
-void Translator::report_access_limit(const TranslatorExit& exit) {
-  int64_t budget = get_total_access_budget() + exit.callback_count;
-  for (uint64_t address = exit.guest_address;;) {
-    const Instruction& instruction = code_.get_instruction(address);
-    if (instruction.flow == Flow::kCallback && --budget < 0) {
-      if ((instruction.kills & kReturnSlot) != 0) heddle_on_access_limit(instruction.next);
-      abandon_segment(Service::kNeedsReplay, "a hang in a tail call of a callback");
-    }
-    address = instruction.next;
-  }
 }
 
 extern "C" void heddle_on_translator_exit(ScratchRegisters* registers) {

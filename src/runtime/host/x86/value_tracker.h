@@ -1,4 +1,4 @@
-// Finds equal addresses in straight-line code by random interpretation: every unknown value is a
+// Finds addresses that differ by a constant, by random interpretation: every unknown value is a
 // random number, and linear operations are computed on those numbers. Two different expressions
 // then agree with negligible probability.
 #pragma once
@@ -10,33 +10,56 @@
 
 namespace heddle::runtime {
 
+// The sum of an unknown and a known number.
+struct SymbolicValue {
+  uint64_t symbol = 0;  // 0 for a constant.
+  uint64_t offset = 0;
+
+  // Equal `names` give equal values.
+  static SymbolicValue make_unknown(std::initializer_list<uint64_t> names);
+
+  SymbolicValue operator+(const SymbolicValue& other) const {
+    return {symbol + other.symbol, offset + other.offset};
+  }
+  SymbolicValue operator*(uint64_t factor) const { return {symbol * factor, offset * factor}; }
+  bool operator==(const SymbolicValue&) const = default;
+};
+
+using RegisterValues = std::array<SymbolicValue, 16>;
+
+// The values at one point of a fragment. A `point` names another one, whose new values are unknown.
 class ValueTracker {
  public:
-  ValueTracker();
+  ValueTracker() { forget_registers(kAllState, 0); }
 
-  uint64_t get_value(Register reg) const { return reg == kNoRegister ? 0 : registers_[reg]; }
-  uint64_t get_address(const MemoryOperand& operand) const;
-  void apply_instruction(const Instruction& instruction);
+  const RegisterValues& get_registers() const { return registers_; }
+  SymbolicValue get_value(Register reg) const {
+    return reg == kNoRegister ? SymbolicValue{} : registers_[reg];
+  }
+  SymbolicValue get_address(const MemoryOperand& operand) const;
+  StateSet find_different_registers(const ValueTracker& other) const;
 
-  // Forgets all that differs from `earlier`: the result holds after any number of repetitions of
-  // the code between the two.
-  void widen_against(const ValueTracker& earlier);
+  void apply_instruction(const Instruction& instruction, uint64_t point);
+  void forget_registers(StateSet registers, uint64_t point);
+  void forget_memory() { memory_.clear(); }
+  // Keeps the values in memory that `other` has too.
+  void intersect_memory(const ValueTracker& other);
 
  private:
   struct KnownBytes {
-    uint64_t address;
+    SymbolicValue address;
     uint64_t size;
-    uint64_t value;
+    SymbolicValue value;
+
+    bool operator==(const KnownBytes&) const = default;
   };
 
-  uint64_t create_unknown();
-  uint64_t load_value(const MemoryOperand& operand);
+  SymbolicValue load_value(const MemoryOperand& operand, uint64_t point);
   void forget_aliases(const MemoryOperand& operand);
-  uint64_t compute_result(const Instruction& instruction);
+  SymbolicValue compute_result(const Instruction& instruction, uint64_t point);
+  uint64_t hash_inputs(const Instruction& instruction) const;
 
-  uint64_t unknown_count_ = 0;
-  std::array<uint64_t, 16> registers_{};
-  uint64_t thread_pointer_ = 0;
+  RegisterValues registers_{};
   std::vector<KnownBytes> memory_;
 };
 

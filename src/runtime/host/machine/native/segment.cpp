@@ -5,8 +5,10 @@
 #include "runtime/abi/scope_table.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/machine/native/segment_parts.h"
+#include "runtime/host/machine/native/shadow_faults.h"
 #include "runtime/host/machine/native/watchdog.h"
 #include "runtime/host/machine/native/watched_accesses.h"
+#include "runtime/host/shadow/strided_marks.h"
 
 namespace heddle::runtime {
 namespace {
@@ -55,6 +57,11 @@ SegmentResult execute_segment(ThreadId thread, const Context& context, Word repl
   clear_reported_accesses();
   reset_watchdog();
   heddle_enter_guest(code, reply);
+  // After a fault, the marks may include iterations that have not run.
+  if (strided_marker != nullptr && strided_marker->is_active()) strided_marker->finish_loop();
+  if (take_skipped_shadow_test() && block.request.header.service != Service::kCrash) {
+    block.request = {{.service = Service::kNeedsReplay}, to_address("an invalid address")};
+  }
   defer_access_budget(INT64_MAX);
   if (block.request.header.service == Service::kEndPart &&
       (block.parts.continues_computation || has_run_long_without_allocator())) {

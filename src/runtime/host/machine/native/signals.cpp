@@ -8,6 +8,7 @@
 
 #include "runtime/abi/libc_calls.h"
 #include "runtime/host/machine/native/segment.h"
+#include "runtime/host/machine/native/shadow_faults.h"
 #include "runtime/host/machine/native/timestamp_counter.h"
 #include "runtime/host/machine/native/virtual_cpu.h"
 #include "runtime/host/machine/native/watchdog.h"
@@ -79,6 +80,7 @@ void handle_fault(int signal, siginfo_t* information, void* signal_context) {
     instruction = callbacks.end;
     return;
   }
+  if (skip_shadow_test(instruction)) return;
   abort_unwinding();
   if (kHostMemory.contains(registers[REG_RSP])) {
     exit_with_error(("internal fault at " + format_address(instruction)).c_str());

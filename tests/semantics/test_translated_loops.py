@@ -1,0 +1,45 @@
+"""Optimized translations of random loops give the records of native code."""
+
+import pytest
+
+from semantics.batches import list_batch_indexes, make_compile_options
+from semantics.loop_programs import generate_program
+from support.compiler import compile_text
+from support.executors import compare_executors
+
+SEED_COUNTS_BY_MODE = {"bytes": 1, "races": 2, "fault": 4, "count": 2, "returned_frame": 1}
+REQUIRED_KINDS_BY_MODE = {
+    "bytes": "exit_code",
+    "races": "data_race",
+    "fault": "crash",
+    "count": "hang",
+    "returned_frame": "use_after_free",
+}
+
+
+@pytest.mark.usefixtures("unconditional_memoization")
+@pytest.mark.parametrize("mode", SEED_COUNTS_BY_MODE)
+@pytest.mark.parametrize("batch_index", list_batch_indexes(2))
+def test_translated_loops_change_no_record(client, tmp_path, batch_index, mode):
+    binary = compile_text(
+        generate_program(batch_index), **make_compile_options(batch_index, "-mavx2")
+    )
+    entries = [
+        {
+            "name": f"seed_{seed}",
+            "command": [binary, mode, seed],
+            "bound": 0 if mode == "bytes" else 1,
+            "max_switches": 1,
+            "max_step_accesses": 40_000_000,
+            "allow_uninstrumented": ["hidden_*"],
+        }
+        for seed in range(SEED_COUNTS_BY_MODE[mode])
+    ]
+    comparison = compare_executors(client, tmp_path, entries)
+    kinds = set()
+    for name in (entry["name"] for entry in entries):
+        records = comparison.check_program(name)
+        kinds |= {finding["kind"] for record in records for finding in record["findings"]}
+        # A suspect in main's stack needs a replay.
+        assert len(comparison.list_fallback_causes(name)) == (mode == "returned_frame")
+    assert REQUIRED_KINDS_BY_MODE[mode] in kinds
