@@ -10,7 +10,7 @@ namespace heddle {
 // Sent with every call. A server refuses any other version, so increase it with each change that
 // an older node would misread.
 inline constexpr char kProtocolVersionHeader[] = "heddle-protocol-version";
-inline constexpr char kRpcProtocolVersion[] = "4";
+inline constexpr char kRpcProtocolVersion[] = "5";
 
 inline constexpr int kMaxMessageBytes = 64 << 20;
 

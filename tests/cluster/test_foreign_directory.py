@@ -26,14 +26,7 @@ def test_directory_of_another_cluster_is_refused(tmp_path):
         assert "belongs to another cluster" in result.stderr
 
 
-IS_RESTORE = pytest.mark.xfail(reason="a majority of unmarked directories looks like a restore")
-HAS_EMPTY_PEERS = pytest.mark.xfail(reason="empty peers may have lost their disks")
-
-
-@pytest.mark.parametrize(
-    ("foreign_count", "run_count"),
-    [(1, 1), pytest.param(2, 1, marks=IS_RESTORE), pytest.param(1, 0, marks=HAS_EMPTY_PEERS)],
-)
+@pytest.mark.parametrize(("foreign_count", "run_count"), [(1, 1), (2, 1), (1, 0), (2, 0)])
 def test_unmarked_directory_of_another_cluster_is_refused(
     tmp_path, counter_program, foreign_count, run_count
 ):
@@ -51,6 +44,7 @@ def test_unmarked_directory_of_another_cluster_is_refused(
         result = run_heddle("cluster", "up", cluster.directory, exit_codes=(4,))
         assert "belongs to another cluster" in result.stderr
 
+        cluster.stop_nodes()
         for directory in directories:
             assert not list(directory.glob("cluster-*"))
             shutil.rmtree(directory)

@@ -22,6 +22,7 @@ class MemoryDisk : public Disk {
   void sync_writes() override;
   void discard_range(const std::string& begin_key, const std::string& end_key) override;
   void compact_range(const std::string& begin_key, const std::string& end_key) override;
+  uint64_t measure_range(const std::string&, const std::string&) override { return 0; }
   uint64_t get_used_bytes() override;
   uint64_t get_live_bytes() override { return get_used_bytes(); }
   FreeSpace get_free_space() override;

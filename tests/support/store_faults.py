@@ -48,10 +48,14 @@ def damage_table(store_directory):
     flip_bit(max(store_directory.glob("*.sst")), 100)
 
 
+def require_root(purpose):
+    if os.geteuid() != 0 and "CI" not in os.environ:
+        pytest.skip(f"needs root, for {purpose}")
+
+
 @contextmanager
 def mount_file_system(directory, size_mib):
-    if os.geteuid() != 0 and "CI" not in os.environ:
-        pytest.skip("needs root, for a tmpfs")
+    require_root("a tmpfs")
     directory.mkdir(parents=True)
     options = f"size={size_mib}m,mode=700"
     subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", directory], check=True)

@@ -17,9 +17,10 @@ RunReport decode_run_response(const v1::GetRunResponse& response) {
   RunReport report{decode_run(response.run())};
   if (!response.live_result().empty()) {
     report.result = decode_run_result(response.live_result());
-    report.progress = decode_fields<RunProgress>(response.progress());
     report.omits_bugs = response.omits_bugs();
   }
+  if (!response.progress().empty())
+    report.progress = decode_fields<RunProgress>(response.progress());
   report.result.programs.resize(report.run.programs.size());
   report.progress.programs.resize(report.run.programs.size());
   return report;

@@ -33,6 +33,7 @@ struct RunWait {
   std::optional<int64_t> last_contact_time_ms = connection.last_contact_time_ms;
   bool has_seen_run = false;
   std::optional<RunReport> last_progress;
+  std::optional<RunReport> first_report;  // It has no result.
 };
 
 void poll_run(const std::shared_ptr<RunWait>& wait) {
@@ -45,6 +46,11 @@ void poll_run(const std::shared_ptr<RunWait>& wait) {
       return wait->on_report(std::move(report));
     }
     connection.scope.post_jittered_task(kProgressIntervalMs, [wait] { poll_run(wait); });
+    std::optional<RunReport>& known =
+        wait->last_progress ? wait->last_progress : wait->first_report;
+    if (!known || !wait->on_progress) return;
+    known->progress.mark_stalled(report.get_error().what());
+    wait->on_progress(*known);
   };
   // The first query needs no storage node and returns at once, to establish that the run exists.
   const bool is_first = !wait->has_seen_run;
@@ -58,10 +64,12 @@ void poll_run(const std::shared_ptr<RunWait>& wait) {
     }
     if (wait->on_exploring && report.run.phase == RunPhase::kExploring) return wait->on_exploring();
     poll_run(wait);
+    if (is_first) wait->first_report = report;
     // The coordinators build no live result of a stopping run.
     if (include_live_result && report.run.phase == RunPhase::kExploring)
       wait->last_progress = report;
     if (!wait->last_progress) return;
+    wait->last_progress->progress.stall_cause = std::move(report.progress.stall_cause);
     wait->last_progress->run = std::move(report.run);
     wait->on_progress(*wait->last_progress);
   };

@@ -4,7 +4,7 @@ heddle_add_component(coordinator
           program_state.cpp program_survey.cpp progress.cpp range_planner.cpp retry_policy.cpp
           run_planner.cpp run_service.cpp run_survey.cpp scheduler.cpp slot_assigner.cpp
           subtree_selector.cpp upload_collector.cpp work_estimator.cpp worker_availability.cpp
-          worker_registry.cpp
+          stall_monitor.cpp worker_registry.cpp
   LIBRARIES heddle_explorer heddle_ledger heddle_proto heddle_run heddle_verifier)
 # The files share large headers, so one translation unit compiles several times faster.
 set_target_properties(heddle_coordinator PROPERTIES UNITY_BUILD ON)

@@ -24,8 +24,10 @@ class Coordinator::Service {
         workers_(loop, std::bind_front(&Service::handle_worker_event, this)),
         housekeeper_(ledger_, catalog_, membership_, options_.retention),
         scheduler_(loop, options_, catalog_, membership_, workers_, runs_),
-        run_service_(loop, transport,
-                     {catalog_, runs_, scheduler_, housekeeper_, options_.check_storage}) {
+        stall_monitor_(ledger_, membership_, workers_, runs_),
+        run_service_(
+            loop, transport,
+            {catalog_, runs_, scheduler_, stall_monitor_, housekeeper_, options_.check_storage}) {
     serve_control_method(transport, kHeartbeatMethod,
                          std::bind_front(&Service::handle_heartbeat, this));
     serve_control_method(transport, kGetNodesMethod, std::bind_front(&Service::get_nodes, this));
@@ -152,6 +154,7 @@ class Coordinator::Service {
   Housekeeper housekeeper_;
   ActiveRunMap runs_;
   Scheduler scheduler_;
+  StallMonitor stall_monitor_;
   RunService run_service_;
   Counter heartbeat_counter_{"heddle_coordinator_heartbeats_total", "Heartbeats received."};
 };

@@ -68,6 +68,9 @@ RunProgress estimate_progress(const ActiveRun& run, double slot_count) {
                                    (static_cast<double>(programs.size()) - known_count);
     progress.remaining_ms =
         saturate_estimate((total_remaining_core_ms + unknown_core_ms) / slot_count);
+    const std::optional<int64_t> time_left_ms = run.get_time_left_ms();
+    progress.reaches_deadline = time_left_ms && time_left_ms < progress.remaining_ms;
+    if (progress.reaches_deadline) progress.remaining_ms = time_left_ms;
   }
 
   const std::vector<double> shares_core_ms = allocate_core_time(

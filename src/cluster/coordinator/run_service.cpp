@@ -269,7 +269,12 @@ void RunService::answer_running_query(uint64_t query_id) {
   }
   if (!query->second.request.include_live_result() ||
       run.get_info().phase != RunPhase::kExploring) {
-    return finish_query(query_id, make_run_response(run.get_info()));
+    v1::GetRunResponse response = make_run_response(run.get_info());
+    if (run.get_info().phase == RunPhase::kStopping) {
+      response.set_progress(
+          encode_fields(RunProgress{.stall_cause = context_.stall_monitor.find_stall_cause(run)}));
+    }
+    return finish_query(query_id, std::move(response));
   }
   if (run.is_rebuilding()) {  // The client asks the next coordinator meanwhile.
     return finish_query(
@@ -278,9 +283,16 @@ void RunService::answer_running_query(uint64_t query_id) {
               "the coordinator has not yet read the run from a majority of the storage nodes"));
   }
   run.build_live_result([this, query_id, &run](Result<RunResult> result) {
-    if (!result.is_ok()) return finish_query(query_id, result.get_error());
+    const std::string stall_cause = context_.stall_monitor.find_stall_cause(run);
+    if (!result.is_ok()) {
+      const Error& error = result.get_error();
+      return finish_query(
+          query_id,
+          stall_cause.empty() ? error : Error(error.get_code(), stall_cause + "; " + error.what()));
+    }
     RunProgress progress = estimate_progress(run, context_.scheduler.get_fair_slot_count(run));
     progress.cluster_slot_count = context_.scheduler.get_slot_count();
+    if (!stall_cause.empty()) progress.mark_stalled(stall_cause);
     v1::GetRunResponse response = make_run_response(run.get_info());
     set_live_result(std::move(result.get_value()), response);
     response.set_progress(encode_fields(progress));

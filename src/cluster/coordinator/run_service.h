@@ -3,6 +3,7 @@
 
 #include "cluster/coordinator/housekeeper.h"
 #include "cluster/coordinator/scheduler.h"
+#include "cluster/coordinator/stall_monitor.h"
 
 namespace heddle {
 
@@ -10,6 +11,7 @@ struct RunServiceContext {
   Catalog& catalog;
   const ActiveRunMap& runs;
   const Scheduler& scheduler;
+  const StallMonitor& stall_monitor;
   Housekeeper& housekeeper;
   EventLoop::Task check_storage;  // As in CoordinatorOptions.
 };

@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/log.h"
 #include "cluster/node/credentials.h"
 
 namespace heddle {
@@ -13,6 +14,7 @@ constexpr size_t kClusterIdLength = 16;
 // The mark is the name of an empty file, so it needs no space, and a copy over the directory keeps
 // it.
 const std::string kClusterMarkPrefix = "cluster-";
+constexpr char kEstablishedMarkSuffix[] = ".established";
 
 std::filesystem::path get_cluster_id_path(const ClusterConfig& config) {
   return config.certificate_directory / "cluster_id";
@@ -67,10 +69,25 @@ void claim_data_directory(const ClusterConfig& config, const std::filesystem::pa
                           bool is_foreign) {
   if (is_foreign) {
     throw make_foreign_directory_error(config, data_directory,
-                                       "a majority of the storage nodes knows none of its runs");
+                                       "the other storage nodes know none of its runs");
   }
   const std::string mark = read_cluster_mark(config);
   if (!mark.empty()) write_file_durably(data_directory / mark, "");
+}
+
+bool is_directory_established(const ClusterConfig& config,
+                              const std::filesystem::path& data_directory) {
+  const std::string mark = read_cluster_mark(config);
+  return !mark.empty() && std::filesystem::exists(data_directory / mark) &&
+         std::filesystem::exists(data_directory / (mark + kEstablishedMarkSuffix));
+}
+
+void mark_directory_established(const ClusterConfig& config,
+                                const std::filesystem::path& data_directory) try {
+  const std::string mark = read_cluster_mark(config);
+  if (!mark.empty()) write_file_durably(data_directory / (mark + kEstablishedMarkSuffix), "");
+} catch (const Error& error) {
+  log_warning("cannot mark the directory as established", {{"cause", error.what()}});
 }
 
 }  // namespace heddle

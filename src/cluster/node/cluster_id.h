@@ -19,4 +19,12 @@ bool check_cluster_mark(const ClusterConfig& config, const std::filesystem::path
 void claim_data_directory(const ClusterConfig& config, const std::filesystem::path& data_directory,
                           bool is_foreign);
 
+// Whether the node of `data_directory` has once caught up in this cluster. Such a node knows every
+// earlier run of the cluster, so it can recognize the unmarked directory of another.
+bool is_directory_established(const ClusterConfig& config,
+                              const std::filesystem::path& data_directory);
+// A failure is only logged.
+void mark_directory_established(const ClusterConfig& config,
+                                const std::filesystem::path& data_directory);
+
 }  // namespace heddle

@@ -94,7 +94,9 @@ class ClusterLauncher {
     std::map<std::string, bool> is_ready;
     for (const auto& node : members) is_ready[node.node_name] = node.health == EtcdHealth::kHealthy;
     for (const auto& node : status.coordinators) is_ready[node.node_name] = node.is_ready;
-    for (const auto& node : status.storage_nodes) is_ready[node.node_name] = node.is_caught_up;
+    for (const auto& node : status.storage_nodes) {
+      is_ready[node.node_name] = node.is_caught_up && !node.has_disk_fault;
+    }
     for (const auto& node : status.workers) {
       is_ready[node.node_name] = node.heartbeat_age_ms < max_heartbeat_age_ms;
     }

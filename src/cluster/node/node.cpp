@@ -52,6 +52,7 @@ class NodeProcess {
     if (!check_cluster_mark(config_, directory)) {
       options.on_origin_verdict = [&](bool verdict) { is_foreign = verdict; };
     }
+    options.is_established = is_directory_established(config_, directory);
     const StorageNode storage(loop_, transport_, make_rocksdb_disk(directory, names.size() == 1),
                               options);
     if (options.on_origin_verdict) {
@@ -59,7 +60,9 @@ class NodeProcess {
       loop_.run_until([&] { return is_foreign.has_value(); });
       claim_data_directory(config_, directory, *is_foreign);
     }
-    run_loop();
+    run_loop([&] { return !options.is_established && storage.is_caught_up(); });
+    mark_directory_established(config_, directory);
+    loop_.run_until([] { return false; });
   }
 
   void run_coordinator() {
@@ -93,9 +96,9 @@ class NodeProcess {
             .storage_node_names = config_.list_node_names(NodeRole::kStorage)};
   }
 
-  void run_loop() {
+  void run_loop(const std::function<bool()>& is_done = [] { return false; }) {
     log_info("node started", {{"node", node_.name}, {"listen", node_.listen_address}});
-    loop_.run_until([] { return false; });
+    loop_.run_until(is_done);
   }
 
   const ClusterConfig& config_;

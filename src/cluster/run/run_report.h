@@ -24,15 +24,29 @@ struct ProgramProgress {
 };
 
 inline constexpr int64_t kDefaultFinishHorizonMs = 24 * 3'600'000;
+// A longer estimate is shown as "over a year", since its digits mean nothing.
+inline constexpr int64_t kMaxShownEstimateMs = 365 * kDefaultFinishHorizonMs;
 
 struct RunProgress {
   std::vector<ProgramProgress> programs;
   uint32_t cluster_slot_count = 0;  // The usable worker cores. If 0, the run waits for a worker.
   uint64_t schedules_per_second = 0;
-  std::optional<int64_t> remaining_ms;  // The estimated wall time to the finish.
+  // The estimated wall time until the run ends. It is at most the time until the deadline.
+  std::optional<int64_t> remaining_ms;
+  bool reaches_deadline = false;  // The work will probably not be finished by then.
+  std::string stall_cause;  // Why the run makes no progress, as a lowercase clause; else empty.
+
+  // A stalled run has neither a rate nor an estimated finish.
+  void mark_stalled(std::string cause) {
+    stall_cause = std::move(cause);
+    schedules_per_second = 0;
+    remaining_ms.reset();
+    reaches_deadline = false;
+  }
 
   void visit_fields(auto& visit) {
-    visit(programs, cluster_slot_count, schedules_per_second, remaining_ms);
+    visit(programs, cluster_slot_count, schedules_per_second, remaining_ms, reaches_deadline,
+          stall_cause);
   }
 };
 

@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/control_group.h"
 #include "base/directory_tree.h"
+#include "base/disk_watchdog.h"
 #include "base/error.h"
 #include "base/file.h"
 #include "base/hash.h"
@@ -79,6 +80,7 @@ class SystemEnvironment final : public WorkerEnvironment {
 
   FileStore& get_spool_store() override { return spool_; }
   FileStore& get_artifact_store() override { return artifacts_; }
+  void probe_disk() override { probe_file_system(work_directory_.parent_path()); }
 
   std::unique_ptr<Executor> create_executor(const Manifest& manifest,
                                             bool use_replay_executor) override {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/disk_watchdog.h"
 #include "base/log.h"
 #include "cluster/worker/coordinator_link.h"
 #include "cluster/worker/execution_slot.h"
@@ -10,6 +11,7 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kFaultDurationMs = 5'000;
+constexpr int64_t kHungDiskTimeoutMs = 10'000;
 constexpr int64_t kMemoryCheckIntervalMs = 100;
 // Per enabled slot. It is lower than the limit at which slots release their retained executors.
 constexpr uint64_t kReservedMemoryBytes = uint64_t{128} << 20;
@@ -39,6 +41,8 @@ class Worker::Service final : public SlotObserver {
         spool_(ledger_, environment, options_,
                std::bind_front(&Service::handle_chunk_removal, this),
                std::bind_front(&Service::handle_chunk_refusal, this)),
+        disk_watchdog_(
+            loop, [environment] { environment->probe_disk(); }, kHungDiskTimeoutMs),
         scope_(loop) {
     for (uint32_t index = 0; index < options_.slot_count; ++index) {
       slots_.emplace_back(SlotContext{loop, options_, environment, artifacts_, spool_, *this});
@@ -118,7 +122,10 @@ class Worker::Service final : public SlotObserver {
     }
     if (get_time_ms() < fault_end_time_ms_) request.set_fault(fault_);
     if (spool_.is_stalled()) request.set_fault("storage does not acknowledge its chunks");
-    request.set_is_upload_stalled(spool_.is_stalled());
+    // A slot may be blocked on the disk in the middle of a range, so the leases must expire too.
+    const std::string disk_fault = disk_watchdog_.get_fault();
+    if (!disk_fault.empty()) request.set_fault(disk_fault);
+    request.set_is_upload_stalled(spool_.is_stalled() || !disk_fault.empty());
     request.set_has_member_coordinator(std::ranges::any_of(links_, &CoordinatorLink::is_member));
     for (const CoordinatorLink& link : links_) {
       if (link.is_failing()) request.add_failing_coordinator_names(link.get_coordinator_name());
@@ -254,6 +261,7 @@ class Worker::Service final : public SlotObserver {
   LedgerClient ledger_;
   ArtifactCache artifacts_;
   Spool spool_;
+  DiskWatchdog disk_watchdog_;
   std::deque<ExecutionSlot> slots_;
   size_t enabled_slot_count_ = options_.slot_count;  // Heartbeats omit the other slots.
   int64_t slot_count_change_time_ms_ = 0;

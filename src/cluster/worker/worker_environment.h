@@ -30,6 +30,8 @@ class WorkerEnvironment {
 
   virtual FileStore& get_spool_store() = 0;
   virtual FileStore& get_artifact_store() = 0;
+  // As probe_file_system, for the disk of both stores.
+  virtual void probe_disk() {}
 
   // The files of `manifest` are in the artifact store, named by their hashes.
   virtual std::unique_ptr<Executor> create_executor(const Manifest& manifest,

@@ -23,9 +23,8 @@ std::filesystem::path get_cluster_file(const Arguments& arguments) {
 }
 
 bool is_cluster_available(const ClusterStatus& status) {
-  const size_t serving_count = std::ranges::count_if(
-      status.storage_nodes,
-      [](const StorageStatus& node) { return node.is_serving && !node.is_full; });
+  const size_t serving_count =
+      std::ranges::count_if(status.storage_nodes, &StorageStatus::takes_writes);
   return 2 * serving_count > status.storage_nodes.size() &&
          std::ranges::any_of(status.coordinators, &CoordinatorStatus::is_ready);
 }

@@ -49,10 +49,20 @@ std::string format_progress(const RunReport& report) {
                   has_estimate ? std::to_string(static_cast<int>(fraction * 100)) : "?",
                   format_count(finished_count), format_count(report.progress.schedules_per_second));
   if (bug_count > 0) line += ", " + format_quantity(bug_count, "bug");
+  if (const std::string& cause = report.progress.stall_cause; !cause.empty()) {
+    // The cause comes first, because a terminal shows only one row of the line.
+    return fmt::format("stalled at {}: {}", format_quantity(finished_count, "schedule"),
+                       escape_terminal_text(cause));
+  }
   if (report.run.phase == RunPhase::kStopping) return line + ", stopping";
-  if (report.progress.cluster_slot_count == 0) return line + ", waiting for a worker";
-  if (!report.progress.remaining_ms) return line;
-  return line + ", about " + format_duration(*report.progress.remaining_ms) + " left";
+  const std::optional<int64_t>& remaining_ms = report.progress.remaining_ms;
+  if (!remaining_ms) return line;
+  if (report.progress.reaches_deadline)
+    return line + ", deadline in " + format_duration(*remaining_ms);
+  return line +
+         (*remaining_ms > kMaxShownEstimateMs ? ", over a year"
+                                              : ", about " + format_duration(*remaining_ms)) +
+         " left";
 }
 
 }  // namespace
@@ -94,6 +104,12 @@ void ProgressDisplay::show_report(const RunReport& report) {
   }
   const std::string line = format_progress(report);
   const int64_t elapsed_ms = loop_.get_monotonic_time_ms() - start_time_ms_;
+  // Each stall gets one permanent line with its whole cause.
+  const bool is_stalled = !report.progress.stall_cause.empty();
+  if (!std::exchange(is_stalled_, is_stalled) && is_stalled) {
+    erase_bar();
+    return print_message(line);
+  }
   if (is_terminal_) {
     std::fprintf(stderr, "\r%s\x1b[K", line.substr(0, get_terminal_width() - 1).c_str());
     is_bar_visible_ = true;

@@ -28,6 +28,7 @@ class ProgressDisplay {
   const int64_t start_time_ms_;
   int64_t next_line_elapsed_ms_ = 2'000;
   bool is_bar_visible_ = false;
+  bool is_stalled_ = false;
   std::set<std::string> announced_subjects_;
 };
 

@@ -79,7 +79,7 @@ std::string format_cluster_status_json(const ClusterStatus& status) {
 
 std::string_view get_health_name(const StorageStatus& node) {
   if (!node.is_reachable) return "unreachable";
-  if (node.is_full) return "faulty";
+  if (node.is_full || node.has_disk_fault) return "faulty";
   return node.is_serving && node.is_caught_up ? "healthy" : "recovering";
 }
 

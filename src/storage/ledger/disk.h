@@ -59,6 +59,10 @@ class Disk : public DiskReader {
   virtual void discard_range(const std::string& begin_key, const std::string& end_key) = 0;
   // Releases the space of the deleted keys in a range.
   virtual void compact_range(const std::string& begin_key, const std::string& end_key) = 0;
+  // The approximate space of the keys in a range, deleted ones included, outside the write buffers.
+  virtual uint64_t measure_range(const std::string& begin_key, const std::string& end_key) = 0;
+  // Empties the write buffers, unless they are a negligible part of the store.
+  virtual void flush_large_buffers() {}
   virtual uint64_t get_used_bytes() = 0;
   // The used bytes without temporary and obsolete files.
   virtual uint64_t get_live_bytes() = 0;
@@ -67,6 +71,8 @@ class Disk : public DiskReader {
   virtual FreeSpace get_free_space() = 0;
   // Whether the store is open only for reading for lack of space, and no space was freed since.
   virtual bool is_exhausted() { return false; }
+  // As probe_file_system. The store need not be open.
+  virtual void probe_disk() {}
 };
 
 // A RocksDB database under `directory`. Nothing is accessed before open_store.

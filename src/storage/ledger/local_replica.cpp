@@ -108,14 +108,13 @@ void LocalReplica::add_validation(const std::string& run_id, OperationQueue::Ope
 void LocalReplica::start_commit() {
   if (is_committing_ || failure_ || queued_groups_.empty()) return;
   is_committing_ = true;
-  const int64_t start_ms = scope_.get_loop().get_monotonic_time_ms();
+  commit_start_time_ms_ = scope_.get_time_ms();
   scope_.run_blocking_task<CommitResult>(
       [store = store_, writes = std::exchange(queued_writes_, {})] {
         return store->commit_writes(writes);
       },
-      [this, start_ms, groups = std::exchange(queued_groups_, {})](Result<CommitResult> result) {
-        commit_latency_.observe_seconds(
-            static_cast<double>(scope_.get_loop().get_monotonic_time_ms() - start_ms) / 1000);
+      [this, groups = std::exchange(queued_groups_, {})](Result<CommitResult> result) {
+        commit_latency_.observe_seconds(static_cast<double>(get_commit_duration_ms()) / 1000);
         finish_commit(groups, std::move(result));
       });
 }

@@ -39,6 +39,11 @@ class LocalReplica {
                                           : std::nullopt;
   }
 
+  // How long the running commit has taken, or 0.
+  int64_t get_commit_duration_ms() const {
+    return is_committing_ ? scope_.get_time_ms() - commit_start_time_ms_ : 0;
+  }
+
   // Validates and commits `writes`. `on_status` receives the first status other than kStored, if
   // any, and runs after get_runs reflects the writes.
   void write_objects(std::vector<StoreWrite> writes, Callback<WriteStatus> on_status);
@@ -88,6 +93,7 @@ class LocalReplica {
   uint64_t queued_bytes_ = 0;  // Of the writes that are being validated, queued or committed.
   std::map<std::string, uint64_t> queued_bytes_by_run_;
   bool is_committing_ = false;
+  int64_t commit_start_time_ms_ = 0;
   std::optional<Error> failure_;
 
   OperationQueue validations_;

@@ -29,6 +29,14 @@ std::string make_marker_key(const std::string& run_id, ObjectKind kind, const Ob
 
 std::string format_sequence(uint64_t sequence) { return fmt::format("{:016x}", sequence); }
 
+// `reference` is a sequence number, then the size of the block unless an earlier release wrote it.
+uint64_t decode_block_size(std::string_view reference) {
+  constexpr size_t kSequenceLength = 16;
+  return reference.size() > kSequenceLength
+             ? decode_fields<uint64_t>(reference.substr(kSequenceLength))
+             : kBlockBytes;
+}
+
 std::string make_log_key(const std::string& run_id, uint64_t sequence) {
   return make_run_key(run_id, kLogTag, format_sequence(sequence));
 }
@@ -261,7 +269,8 @@ WriteStatus ObjectStore::add_object(const StoreWrite& write, Transaction& transa
   run.set_stored_bytes(run.stored_bytes() + size_bytes);
   run.set_digest(run.digest() + get_object_digest(object.id()));
   transaction.marker_keys.insert(marker_key);
-  transaction.mutations.push_back({.key = marker_key, .value = sequence});
+  transaction.mutations.push_back(
+      {.key = marker_key, .value = is_chunk ? sequence : sequence + encode_fields(size_bytes)});
   transaction.mutations.push_back(
       {.key = make_log_key(write.run_id, last_sequence_),
        .value = encode_fields(last_sequence_, kind, object.id(), write.summary)});
@@ -271,16 +280,23 @@ WriteStatus ObjectStore::add_object(const StoreWrite& write, Transaction& transa
 void ObjectStore::delete_run(const std::string& run_id, Transaction& transaction) {
   if (runs_[run_id].is_deleted()) return;
   write_transaction(transaction);  // The scan must see the earlier writes of this commit.
-  std::vector<ObjectId> referenced_ids;
+  std::map<ObjectId, uint64_t> block_sizes;
   const std::string begin_key = make_run_key(run_id, kReferenceTag);
-  disk_->scan_range(begin_key, begin_key + kEndTag, [&](std::string_view key, std::string_view) {
-    referenced_ids.emplace_back(key.substr(begin_key.size()));
-    return true;
-  });
-  for (const ObjectId& id : referenced_ids) --get_reference_count(id, transaction);
+  disk_->scan_range(begin_key, begin_key + kEndTag,
+                    [&](std::string_view key, std::string_view value) {
+                      block_sizes.emplace(key.substr(begin_key.size()), decode_block_size(value));
+                      return true;
+                    });
+  uint64_t freed_block_bytes = 0;
+  for (const auto& [id, size_bytes] : block_sizes) {
+    if (--get_reference_count(id, transaction) == 0) freed_block_bytes += size_bytes;
+  }
   transaction.mutations.push_back(
       {MutationKind::kDeleteRange, begin_key, make_run_key(run_id, kEndTag)});
-  if (runs_[run_id].object_count() > 0) transaction.mutations.push_back({.key = "u" + run_id});
+  if (runs_[run_id].object_count() > 0) {
+    transaction.mutations.push_back(
+        {.key = "u" + run_id, .value = encode_fields(freed_block_bytes)});
+  }
   runs_[run_id].Clear();
   update_run(run_id, transaction).set_is_deleted(true);
 }
@@ -337,24 +353,6 @@ v1::ListEntriesResponse ObjectStore::list_objects(const std::string& run_id,
   };
   return read_log_page<v1::ListEntriesResponse>(*disk_, run_id, after_sequence, last_sequence,
                                                 add_entry);
-}
-
-void ObjectStore::compact_deleted_runs() const {
-  std::vector<DiskMutation> marker_deletions;
-  std::vector<std::pair<std::string, std::string>> ranges;
-  disk_->scan_range("u", "v", [&](std::string_view key, std::string_view) {
-    const std::string run_id(key.substr(1));
-    marker_deletions.push_back({MutationKind::kDelete, std::string(key)});
-    ranges.emplace_back(make_run_key(run_id, kReferenceTag), make_run_key(run_id, kEndTag));
-    return true;
-  });
-  if (ranges.empty()) return;
-  disk_->sync_writes();  // The scan also sees the deletions of a running commit.
-  for (const auto& [begin_key, end_key] : ranges) disk_->discard_range(begin_key, end_key);
-  for (const auto& [begin_key, end_key] : ranges) disk_->compact_range(begin_key, end_key);
-  disk_->compact_range("b", "c");
-  disk_->compact_range("k", "l");
-  disk_->write_batch(marker_deletions);
 }
 
 }  // namespace heddle

@@ -45,7 +45,7 @@ enum class WriteStatus : uint8_t { kStored, kNeedsContent, kRunDeleted, kDiskFul
 
 struct DiskUsage {
   uint64_t used_bytes = 0;
-  uint64_t live_bytes = 0;
+  uint64_t live_bytes = 0;  // Without the deleted data that awaits a compaction.
   FreeSpace free_space;
 };
 
@@ -85,12 +85,12 @@ class ObjectStore {
   // Verifies a few megabytes from `cursor` on. Returns the next cursor, or "" at the end.
   std::string scrub_objects(const std::string& cursor) const;
 
-  // Releases the space of the deleted runs, also of those whose compaction was interrupted.
+  // Releases the space of the deleted runs, also of those whose compaction was interrupted, unless
+  // that would rewrite far more than it frees. Only one call may run at a time.
   void compact_deleted_runs() const;
 
-  DiskUsage get_usage() const {
-    return {disk_->get_used_bytes(), disk_->get_live_bytes(), disk_->get_free_space()};
-  }
+  DiskUsage get_usage() const;
+  void probe_disk() const { disk_->probe_disk(); }
   void flush_excess_buffers(uint64_t max_live_bytes) const {
     disk_->flush_excess_buffers(max_live_bytes);
   }

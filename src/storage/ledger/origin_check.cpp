@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "storage/ledger/epoch.h"
 #include "storage/ledger/storage_methods.h"
 
 namespace heddle {
@@ -20,11 +19,9 @@ OriginCheck::OriginCheck(EventLoop& loop, Transport& transport, const StorageNod
       runs_(std::move(runs)),
       on_verdict_(std::move(on_verdict)),
       scope_(loop) {
-  const size_t node_count = options.storage_node_names.size();
-  const bool has_chunks =
-      std::ranges::any_of(runs_, [](const auto& run) { return run.second.chunk_count() > 0; });
-  has_chunks&& node_count > get_majority_count(node_count) ? start_round()
-                                                           : report_verdict(/*is_foreign=*/false);
+  // The store of a single node is merged with nothing.
+  runs_.empty() || options.storage_node_names.size() == 1 ? report_verdict(/*is_foreign=*/false)
+                                                          : start_round();
 }
 
 void OriginCheck::start_round() {
@@ -32,8 +29,7 @@ void OriginCheck::start_round() {
   for (const std::string& name : options_.storage_node_names) request.add_storage_node_names(name);
   request.set_node_index(node_index_);
   pending_peer_count_ = options_.storage_node_names.size() - 1;
-  unrelated_peer_count_ = 0;
-  has_peer_results_ = false;
+  evidence_ = {};
   for (const std::string& name : options_.storage_node_names) {
     if (name == options_.node_name) continue;
     call_method(transport_, name, storage_methods::kExchangeEpoch, request,
@@ -45,16 +41,25 @@ void OriginCheck::start_round() {
 void OriginCheck::handle_response(Result<v1::ExchangeEpochResponse> response) {
   if (!on_verdict_) return;
   if (response.is_ok()) {
-    for (const v1::StoredRunState& run : response.get_value().runs()) {
-      if (runs_.contains(run.run_id())) return report_verdict(/*is_foreign=*/false);
-      has_peer_results_ |= run.chunk_count() > 0 || run.is_deleted();
+    const v1::ExchangeEpochResponse& peer = response.get_value();
+    ++evidence_.response_count;
+    if (std::ranges::any_of(peer.runs(),
+                            [&](const auto& run) { return runs_.contains(run.run_id()); })) {
+      if (peer.is_origin_accepted()) return report_verdict(/*is_foreign=*/false);
+      evidence_.has_related_peer = true;
+    } else {
+      const bool has_results = std::ranges::any_of(
+          peer.runs(), [](const auto& run) { return run.chunk_count() > 0 || run.is_deleted(); });
+      evidence_.has_unrelated_results |= has_results;
+      evidence_.has_unrelated_accepted_results |= has_results && peer.is_origin_accepted();
+      evidence_.has_unrelated_established_peer |= peer.is_established();
     }
-    ++unrelated_peer_count_;
   }
   if (--pending_peer_count_ > 0) return;
-  if (unrelated_peer_count_ >= get_majority_count(options_.storage_node_names.size())) {
-    // An empty peer may have missed every run or lost its disk.
-    return report_verdict(/*is_foreign=*/has_peer_results_);
+  if (evidence_.has_unrelated_established_peer) return report_verdict(/*is_foreign=*/true);
+  if (evidence_.response_count + 1 == options_.storage_node_names.size()) {
+    return report_verdict(evidence_.has_related_peer ? evidence_.has_unrelated_accepted_results
+                                                     : evidence_.has_unrelated_results);
   }
   scope_.post_task(kOriginCheckRetryMs, [this] { start_round(); });
 }

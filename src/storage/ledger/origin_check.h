@@ -10,9 +10,16 @@ namespace heddle {
 
 // Decides whether a store that names no cluster belongs to the cluster of its peers.
 //
-// Run IDs are random, a run has chunks only after a majority has stored its program, and a node
-// keeps the ID of a deleted run. So a store is foreign if no peer that answers knows any of its
-// runs, those peers are a majority of the nodes, and one of them has stored results.
+// Run IDs are random, and a node keeps the ID of a deleted run, so two stores of one cluster are
+// related: they have a run in common. The first rule that applies decides:
+//
+//   1. A related peer whose own store is accepted vouches for this one.
+//   2. An unrelated peer that is established has had every run of its cluster, so this store is
+//      foreign. That also holds if the cluster has no run.
+//   3. Unchecked stores of another cluster are related too, so nothing else is decided before all
+//      peers have answered.
+//   4. The store is foreign if an unrelated peer has results, unless that peer is unchecked too and
+//      another one is related. An empty peer may have missed every run or lost its disk.
 class OriginCheck {
  public:
   // Asks the peers until their answers suffice. `on_verdict` runs in a task of its own.
@@ -25,6 +32,15 @@ class OriginCheck {
   }
 
  private:
+  // The answers of one round.
+  struct Evidence {
+    size_t response_count = 0;
+    bool has_related_peer = false;
+    bool has_unrelated_results = false;
+    bool has_unrelated_accepted_results = false;
+    bool has_unrelated_established_peer = false;
+  };
+
   void start_round();
   void handle_response(Result<v1::ExchangeEpochResponse> response);
   void report_verdict(bool is_foreign);
@@ -35,8 +51,7 @@ class OriginCheck {
   const RunStates runs_;
   std::function<void(bool)> on_verdict_;  // Null once the verdict is known.
   size_t pending_peer_count_ = 0;
-  size_t unrelated_peer_count_ = 0;
-  bool has_peer_results_ = false;
+  Evidence evidence_;
   TaskScope scope_;
 };
 

@@ -16,6 +16,7 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "base/disk_watchdog.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "storage/ledger/disk.h"
@@ -30,6 +31,8 @@ namespace {
 constexpr uint64_t kMaxReserveBytes = uint64_t{256} << 20;
 // A compaction rewrites about 11 files before it removes any, and must fit in the reserve.
 constexpr uint64_t kFilesPerReserve = 16;
+// Every fourth flush rewrites level 1, so tiny flushes are expensive.
+constexpr uint64_t kMinFlushedBytes = uint64_t{4} << 20;
 // A salvage needs twice the uncompressed size of a batch, which may end with a chunk of 16 MiB.
 constexpr uint64_t kSalvageMarginBytes = uint64_t{64} << 20;
 
@@ -236,6 +239,23 @@ class RocksDbDisk final : public Disk {
     check_status(database_->CompactRange(options, &begin, &end), "compact");
   }
 
+  uint64_t measure_range(const std::string& begin_key, const std::string& end_key) override {
+    const auto lock = begin_access();
+    const rocksdb::Range range(begin_key, end_key);
+    uint64_t size_bytes = 0;
+    check_status(database_->GetApproximateSizes(&range, 1, &size_bytes), "measure");
+    return size_bytes;
+  }
+
+  void flush_large_buffers() override {
+    if (get_property(rocksdb::DB::Properties::kCurSizeAllMemTables) <
+        std::min(kMinFlushedBytes, get_live_bytes() / kFilesPerReserve)) {
+      return;
+    }
+    const auto lock = begin_access();
+    flush_buffers();
+  }
+
   uint64_t get_used_bytes() override {
     std::vector<rocksdb::Env::FileAttributes> files;
     check_status(rocksdb::Env::Default()->GetChildrenFileAttributes(path_, &files), "measure");
@@ -278,6 +298,10 @@ class RocksDbDisk final : public Disk {
     const auto lock = begin_access();
     return insufficient_counts_ &&
            std::ranges::equal(read_free_counts(path_), *insufficient_counts_, std::less_equal());
+  }
+
+  void probe_disk() override {
+    probe_file_system(std::filesystem::exists(path_) ? path_ : path_.parent_path());
   }
 
  private:

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <list>
 
+#include "base/disk_watchdog.h"
 #include "base/log.h"
 #include "storage/ledger/chunk_copy.h"
 #include "storage/ledger/origin_check.h"
@@ -15,7 +16,11 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kReopenDelayMs = 1'000;
+// Coordinators give up on a write after 4 s.
+constexpr int64_t kHungWriteTimeoutMs = 5'000;
 constexpr size_t kMaxDeferredRequests = 256;
+constexpr char kUncheckedOriginMessage[] =
+    "its directory has no cluster mark, so it waits for the answers of its peers";
 
 Error make_deleted_run_error(const std::string& run_id) {
   return {ErrorCode::kNotFound, fmt::format("run {} has been deleted", run_id)};
@@ -36,6 +41,8 @@ class StorageNode::Service {
         names_(options_.storage_node_names),
         node_index_(std::ranges::find(names_, options_.node_name) - names_.begin()),
         store_(std::make_shared<ObjectStore>(std::move(disk))),
+        watchdog_(
+            loop, [store = store_] { store->probe_disk(); }, kHungWriteTimeoutMs),
         scope_(loop) {
     check_storage_node_count(names_.size());
     if (node_index_ == names_.size()) {
@@ -65,6 +72,8 @@ class StorageNode::Service {
   void check_free_space() const {
     if (incarnation_ && store_->is_full()) throw make_disk_full_error();
   }
+
+  bool has_caught_up() const { return is_caught_up(); }
 
  private:
   // Everything that is discarded when the store is reopened.
@@ -229,8 +238,7 @@ class StorageNode::Service {
   LocalReplica& get_open_replica() {
     LocalReplica& replica = get_unchecked_replica();
     if (is_origin_accepted_) return replica;
-    throw Error(ErrorCode::kUnavailable,
-                "no peer has confirmed yet that its directory belongs to this cluster");
+    throw Error(ErrorCode::kUnavailable, kUncheckedOriginMessage);
   }
 
   LocalReplica& get_serving_replica() {
@@ -387,6 +395,8 @@ class StorageNode::Service {
     v1::ExchangeEpochResponse response;
     response.set_is_caught_up(is_caught_up());
     response.set_is_catalog_caught_up(is_catalog_caught_up());
+    response.set_is_origin_accepted(is_origin_accepted_);
+    response.set_is_established(options_.is_established || is_caught_up());
     response.set_catalog_sequence(incarnation_->catalog->get_last_sequence());
     set_epoch(response);
     for (const auto& [run_id, run] : replica.get_runs()) {
@@ -395,11 +405,20 @@ class StorageNode::Service {
     respond(std::move(response));
   }
 
+  std::string get_disk_fault() const {
+    const int64_t commit_ms = incarnation_ ? incarnation_->replica.get_commit_duration_ms() : 0;
+    return commit_ms > kHungWriteTimeoutMs ? describe_hung_disk(commit_ms) : watchdog_.get_fault();
+  }
+
   v1::StorageStatusResponse make_status_response() const {
     v1::StorageStatusResponse response;
-    response.set_is_serving(is_serving());
+    const std::string disk_fault = get_disk_fault();
+    response.set_is_serving(is_serving() && disk_fault.empty());
     response.set_is_caught_up(is_caught_up());
-    response.set_error(disk_error_);
+    response.set_has_disk_fault(!disk_fault.empty());
+    response.set_error(disk_fault.empty() ? disk_error_ : disk_fault);
+    if (response.error().empty() && !is_origin_accepted_)
+      response.set_error(kUncheckedOriginMessage);
     if (!incarnation_ || !is_origin_accepted_) return response;
     for (const auto& [run_id, run] : incarnation_->replica.get_runs()) {
       if (!run.is_deleted()) *response.add_runs() = run;
@@ -409,7 +428,10 @@ class StorageNode::Service {
 
   void report_status(v1::StorageStatusRequest& request,
                      const Callback<v1::StorageStatusResponse>& respond) {
-    if (!incarnation_ || !is_origin_accepted_) return respond(make_status_response());
+    // The measurement would wait for a hung disk.
+    if (!incarnation_ || !is_origin_accepted_ || !get_disk_fault().empty()) {
+      return respond(make_status_response());
+    }
     LocalReplica& replica = incarnation_->replica;
     using Measurement = std::pair<DiskUsage, bool>;
     const auto on_usage = [this, &replica, respond,
@@ -441,6 +463,7 @@ class StorageNode::Service {
   const std::vector<std::string>& names_;
   const size_t node_index_;
   const std::shared_ptr<ObjectStore> store_;
+  DiskWatchdog watchdog_;
   std::unique_ptr<Incarnation> incarnation_;  // Null while the store is not open.
   std::optional<FailedIncarnation> failed_incarnation_;
   bool is_starting_ = true;
@@ -455,6 +478,8 @@ StorageNode::StorageNode(EventLoop& loop, Transport& transport, std::shared_ptr<
     : service_(std::make_unique<Service>(loop, transport, std::move(disk), std::move(options))) {}
 
 StorageNode::~StorageNode() = default;
+
+bool StorageNode::is_caught_up() const { return service_->has_caught_up(); }
 
 StorageStatus StorageNode::get_status() const { return service_->get_status(); }
 

@@ -22,6 +22,7 @@ struct StorageNodeOptions {
   std::function<void(const Error&)> on_store_failure;
   // If set, the node serves and merges nothing before an OriginCheck has accepted its store.
   std::function<void(bool is_foreign)> on_origin_verdict;
+  bool is_established = false;  // An earlier process on this store has caught up in this cluster.
 };
 
 // One replica of the ledger. The constructor registers the handlers, then the node opens `disk`
@@ -32,6 +33,7 @@ class StorageNode {
               StorageNodeOptions options);
   ~StorageNode();
 
+  bool is_caught_up() const;
   // Omits the disk usage.
   StorageStatus get_status() const;
   // Throws kUnavailable, with the remedy, if the disk is full.

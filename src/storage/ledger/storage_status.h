@@ -7,12 +7,15 @@
 namespace heddle {
 
 struct StorageStatus {
+  bool takes_writes() const { return is_serving && !is_full; }
+
   std::string node_name;
   bool is_reachable = false;
-  bool is_serving = false;    // It takes writes, unless it is full.
-  bool is_caught_up = false;  // It holds everything that it acknowledged before its last start.
-  bool is_full = false;       // It refuses new objects.
-  std::string error;          // Why it is unreachable, or its last disk failure.
+  bool is_serving = false;      // It takes writes, unless it is full.
+  bool is_caught_up = false;    // It holds everything that it acknowledged before its last start.
+  bool is_full = false;         // It refuses new objects.
+  bool has_disk_fault = false;  // Its disk hangs or fails, so it is not serving.
+  std::string error;            // Why it is unreachable, or its last disk failure.
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
   // The space that the runs of bytes_by_run occupy together. It is 0 while the node is releasing

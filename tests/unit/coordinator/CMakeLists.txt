@@ -8,3 +8,5 @@ heddle_add_unit_test(recovery SOURCES recovery_test.cpp LIBRARIES heddle_simulat
 heddle_add_unit_test(size_limit SOURCES size_limit_test.cpp LIBRARIES heddle_simulated_cluster)
 heddle_add_unit_test(deepening SOURCES deepening_test.cpp LIBRARIES heddle_simulated_cluster)
 heddle_add_unit_test(peak_load SOURCES peak_load_test.cpp LIBRARIES heddle_simulated_cluster)
+heddle_add_unit_test(stall SOURCES stall_test.cpp LIBRARIES heddle_simulated_cluster)
+target_link_libraries(stall_test PRIVATE gmock)

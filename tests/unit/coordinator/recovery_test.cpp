@@ -324,14 +324,21 @@ TEST(RecoveryTest, ARunEndsAlthoughNoWorkerReachesAllCoordinators) {
   }
 }
 
-// Expected failure. The worker's heartbeats show no fault, so it keeps the run's only slot.
 TEST(RecoveryTest, ARunWithOneSlotEndsAlthoughAWorkersDiskHangs) {
-  SimulatedCluster cluster({.worker_count = 2});
-  cluster.get_node("worker-0").max_blocking_delay_us = 1'000'000'000'000;
-  const std::string run_id = cluster.submit_run({kTinyProgram}, {.max_slots = 1});
-  cluster.simulation.run_for(90'000);
-  const bool is_sealed = cluster.get_status(run_id).run.is_sealed();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_sealed), "is_sealed");
+  // The disk hangs before the download, or during a range.
+  for (const int64_t delay_ms : {0, 2'000}) {
+    SimulatedCluster cluster({.worker_count = 2});
+    SimulatedProgram program = kTinyProgram;
+    program.schedule_time_us = 200'000;
+    const std::string run_id = cluster.submit_run({program}, {.max_slots = 1});
+    cluster.simulation.run_for(delay_ms);
+    cluster.get_node("worker-0").max_blocking_delay_us = 1'000'000'000'000;
+    cluster.simulation.run_for(90'000);
+    EXPECT_EQ(cluster.get_status(run_id).run.get_status(), RunStatus::kComplete) << delay_ms;
+    const WorkerStatus worker = cluster.get_cluster_status().workers.at(0);
+    EXPECT_EQ(worker.health, WorkerHealth::kFaulty);
+    EXPECT_TRUE(worker.fault.starts_with("the disk hangs")) << worker.fault;
+  }
 }
 
 TEST(RecoveryTest, ALeaderWithoutStorageYieldsAlthoughNoWorkerAcceptsWork) {

@@ -44,6 +44,40 @@ StoreWrite make_random_block_write(const std::string& run_id, uint32_t seed) {
   return write;
 }
 
+std::set<std::filesystem::path> list_table_files(const TemporaryDirectory& directory) {
+  std::set<std::filesystem::path> paths;
+  for (const auto& file : std::filesystem::directory_iterator(directory.get_path() / "store")) {
+    if (file.path().extension() == ".sst") paths.insert(file.path());
+  }
+  return paths;
+}
+
+TEST(RocksDbDiskTest, RewritesTheBlocksOnlyAfterEnoughOfThemAreFreed) {
+  const TemporaryDirectory directory;
+  ObjectStore store(make_rocksdb_disk(directory.get_path()));
+  store.open_store(false);
+  std::vector<StoreWrite> writes;
+  for (uint32_t seed = 0; seed < 40; ++seed) {
+    writes.push_back(make_random_block_write("run" + std::to_string(seed), seed));
+  }
+  store.commit_writes(writes);
+  store.open_store(false);
+  const auto delete_run = [&](const std::string& run_id) {
+    store.commit_writes({{.run_id = run_id}});
+    store.compact_deleted_runs();
+    store.open_store(false);
+    store.verify_totals();
+  };
+  const std::set<std::filesystem::path> paths = list_table_files(directory);
+  delete_run("run0");
+  EXPECT_TRUE(std::ranges::includes(list_table_files(directory), paths));
+  EXPECT_LT(store.get_usage().live_bytes, 7'900'000U);
+  delete_run("run1");
+  delete_run("run2");
+  EXPECT_LT(store.get_usage().used_bytes, 7'600'000U);
+  EXPECT_EQ(store.scrub_objects(store.scrub_objects("c")), "");
+}
+
 TEST(RocksDbDiskTest, KeepsObjectsAcrossReopeningAndReleasesDeletedSpace) {
   const TemporaryDirectory directory;
   ObjectStore store(make_rocksdb_disk(directory.get_path()));

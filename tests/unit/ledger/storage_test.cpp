@@ -473,5 +473,22 @@ TEST(StorageTest, LosesNoAcknowledgedOrCountedChunkUnderRandomFaults) {
   }
 }
 
+TEST(StorageHealthTest, AnIdleNodeWhoseDiskHangsReportsAFault) {
+  StorageCluster cluster(3);
+  const auto read_statuses = [&] {
+    return cluster.simulation
+        .await_result<std::vector<StorageStatus>>(
+            [&](auto on_status) { cluster.ledger.get_storage_status(on_status); })
+        .get_value();
+  };
+  cluster.get_process(0).max_blocking_delay_us = 1'000'000'000'000;
+  cluster.simulation.run_for(8'000);
+  const std::vector<StorageStatus> statuses = read_statuses();
+  EXPECT_TRUE(statuses[0].has_disk_fault);
+  EXPECT_FALSE(statuses[0].takes_writes());
+  EXPECT_TRUE(statuses[0].error.starts_with("the disk hangs")) << statuses[0].error;
+  EXPECT_TRUE(statuses[1].takes_writes());
+}
+
 }  // namespace
 }  // namespace heddle
