@@ -148,3 +148,16 @@ def test_16_byte_atomic_shows_both_halves():
     result = run_heddle("replay", "--prefix=root", "--format=json", "--", binary, exit_codes=(0,))
     values = [step["value"] for step in json.loads(result.stdout)["steps"][:3]]
     assert values == ["{&node, 7}", "{&node, 7}", "{&node, 7} -> {&node, 8}"]
+
+
+def test_race_on_two_variables_of_one_line_has_its_sites():
+    binary = compile_text("""#include "test_threads.h"
+        volatile int alpha, beta;
+        static void count_event(void) { alpha++; beta++; }
+        int main(void) { RUN_THREADS(count_event, count_event); }""")
+    result = run_heddle("replay", "--prefix=root", "--format=json", "--", binary, exit_codes=(1,))
+    (finding,) = json.loads(result.stdout)["findings"]
+    assert [(site["thread"], site["object"]) for site in finding["sites"]] == [
+        (2, "alpha"),
+        (1, "alpha"),
+    ]

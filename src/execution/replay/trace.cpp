@@ -93,8 +93,12 @@ TraceFinding expand_finding(const Finding& finding, const runtime_api::ScheduleR
                             RecordBuilder& builder, Symbolizer& symbolizer) {
   TraceFinding expanded{finding};
   for (const runtime_api::RawFinding& raw : result.findings) {
-    const ResolvedFinding& resolved = builder.resolve_finding(raw);
-    if (resolved.finding != finding || !resolved.suppression.empty()) continue;
+    const auto& [resolved, suppression] = builder.resolve_finding(raw);
+    // The signature of `finding` stands for all races of its location.
+    if (resolved.kind != finding.kind || resolved.location != finding.location ||
+        resolved.message != finding.message || !suppression.empty()) {
+      continue;
+    }
     for (const runtime_api::FindingSite& site : raw.sites) {
       std::vector<Frame> stack = symbolizer.resolve_stack(site.stack);
       std::erase_if(stack, [](const Frame& frame) { return frame.module == kRuntimeLibraryName; });
