@@ -94,3 +94,19 @@ def test_instrumented_binary_is_not_monitored(client, compiler, linker):
     flags = ("-O2", "-ffunction-sections", f"-fuse-ld={linker}")
     binary = compile_text(source, compiler=compiler, flags=flags)
     assert client.explore_program(binary).exit_code == 0
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_overridden_weak_function_is_not_monitored(client, compiler):
+    """The linker keeps its body, without a symbol. The monitor would block pushfq."""
+    default = compile_text(
+        "int count;\n__attribute__((weak)) void read_flags(void) { ++count; }",
+        compiler=compiler,
+        flags=("-c",),
+        output_name="default.o",
+    )
+    source = """#include "test_threads.h"
+        void read_flags(void) { if (__builtin_ia32_readeflags_u64() == 0) abort(); }
+        int main(void) { RUN_THREADS(read_flags); }"""
+    binary = compile_text(source, compiler=compiler, flags=(default,))
+    assert client.explore_program(binary).exit_code == 0

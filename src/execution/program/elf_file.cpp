@@ -1,12 +1,14 @@
 #include "execution/program/elf_file.h"
 
 #include <cxxabi.h>
+#include <elfutils/libdw.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <gelf.h>
 
 #include <algorithm>
 #include <cstdlib>
+#include <cstring>
 #include <tuple>
 
 #include "base/error.h"
@@ -143,6 +145,32 @@ std::string_view ElfFile::read_section(std::string_view name) const {
     bytes = get_section_bytes(section);
   });
   return bytes;
+}
+
+std::vector<ElfSymbol> ElfFile::list_unwindable_functions() const {
+  std::vector<ElfSymbol> functions;
+  const unsigned char* identification = elf64_getehdr(elf_.get())->e_ident;
+  visit_sections(elf_.get(), [&](Elf_Scn* section, const GElf_Shdr& header) {
+    if (get_section_name(elf_.get(), header) != ".eh_frame") return;
+    if (get_section_bytes(section).empty()) return;
+    Elf_Data* data = elf_getdata(section, nullptr);
+    Dwarf_CFI_Entry entry;
+    for (Dwarf_Off offset = 0;
+         dwarf_next_cfi(identification, data, true, offset, &offset, &entry) == 0;) {
+      // The encoding of GCC and Clang for position-independent code.
+      struct {
+        int32_t distance;
+        uint32_t size;
+      } extent{};
+      if (dwarf_cfi_cie_p(&entry) || entry.fde.start + sizeof extent > entry.fde.end) continue;
+      std::memcpy(&extent, entry.fde.start, sizeof extent);
+      const uint64_t field_address =
+          header.sh_addr + (entry.fde.start - static_cast<const uint8_t*>(data->d_buf));
+      functions.push_back({field_address + extent.distance, extent.size});
+    }
+  });
+  std::ranges::sort(functions, {}, &ElfSymbol::address);
+  return functions;
 }
 
 const ElfSymbol* ElfFile::find_symbol(uint64_t address) const {

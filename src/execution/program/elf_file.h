@@ -55,6 +55,8 @@ class ElfFile {
   const std::vector<std::string_view>& get_imported_names() const { return imported_names_; }
   // Returns the defined symbols without a type, such as the labels of assembly code.
   const std::vector<ElfSymbol>& get_labels() const { return labels_; }
+  // Returns the functions of .eh_frame, without names, by ascending address.
+  std::vector<ElfSymbol> list_unwindable_functions() const;
   // Returns the symbol that contains `address`, or null.
   const ElfSymbol* find_symbol(uint64_t address) const;
 

@@ -20,10 +20,16 @@ struct CodePart {
   bool has_declared_size = false;
 };
 
-// Sorted by ascending address, then by descending size.
+// Sorted by ascending address, then by descending size. A function that has lost its symbol, such
+// as an overridden weak one, still has its unwind information, and gets an entry without a name.
 std::vector<ElfSymbol> list_symbols_and_labels(const ElfFile& binary) {
   std::vector<ElfSymbol> symbols = binary.get_symbols();
   symbols.insert(symbols.end(), binary.get_labels().begin(), binary.get_labels().end());
+  std::set<uint64_t> named_addresses;
+  for (const ElfSymbol& symbol : symbols) named_addresses.insert(symbol.address);
+  for (const ElfSymbol& function : binary.list_unwindable_functions()) {
+    if (!named_addresses.contains(function.address)) symbols.push_back(function);
+  }
   std::stable_sort(symbols.begin(), symbols.end(), [](const auto& left, const auto& right) {
     return std::pair(left.address, right.size) < std::pair(right.address, left.size);
   });
@@ -47,7 +53,7 @@ std::vector<CodePart> split_section(const CodeSection& section,
       parts.back().names.push_back(symbol.name);
     } else if (const uint64_t offset = symbol.address - rest.address; offset < rest.bytes.size()) {
       if (offset != 0) split_rest(offset, false);
-      rest.names.push_back(symbol.name);
+      if (!symbol.name.empty()) rest.names.push_back(symbol.name);
       if (symbol.size != 0) split_rest(symbol.size, true);
     }
   }

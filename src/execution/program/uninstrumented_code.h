@@ -31,11 +31,11 @@ struct CodeClassification {
 // Whether any object file in `binary` was compiled with -fsanitize=thread.
 bool has_instrumentation(const ElfFile& binary);
 
-// Returns the functions that the GCC plugin of an earlier release may have miscompiled. Without
-// symbols, the code of that release's Clang plugin cannot be told from them, and is included.
+// Returns the functions that the GCC plugin of an earlier release may have miscompiled.
 std::vector<std::string> list_outdated_functions(const ElfFile& binary);
 
-// A function counts as instrumented if it has a symbol and contains the compiler plugins' marker.
+// A function counts as instrumented if a symbol or its unwind information gives its extent, and it
+// contains the compiler plugins' marker.
 CodeClassification classify_code(const ElfFile& binary);
 
 // Returns the functions and variables of `library` that are among `imported_names`, without
