@@ -12,16 +12,17 @@ using Word = unsigned __int128;
 
 // Requests that are not visible operations. The host answers them within the current step.
 enum class Service : uint8_t {
-  kNone,          // The request is the visible operation `operation`.
-  kEndPart,       // The segment goes on in another part, whose reply is `value`.
-  kEndThread,     // Returns only if no other thread is left.
-  kReuseTls,      // The new thread `value` gets the %fs base of the joined thread `operand`.
-  kFence,         // With `order`.
-  kAcquire,       // A happens-before edge from `object`. Returns `value`.
-  kRelease,       // A happens-before edge to `object`. Returns `value`.
-  kReturnValue,   // Returns `value`.
-  kReportChange,  // The guest has changed the atomic at `object`.
-  kProcessFence,  // Acts as a seq_cst fence in every thread, as membarrier does.
+  kNone,           // The request is the visible operation `operation`.
+  kEndPart,        // The segment goes on in another part, whose reply is `value`.
+  kEndThread,      // Returns only if no other thread is left.
+  kReuseTls,       // The new thread `value` gets the %fs base of the joined thread `operand`.
+  kFence,          // With `order`.
+  kAcquire,        // A happens-before edge from `object`. Returns `value`.
+  kRelease,        // A happens-before edge to `object`. Returns `value`.
+  kReturnValue,    // Returns `value`.
+  kAcquireThread,  // All that the thread `value` has done so far happens before what follows.
+  kReportChange,   // The guest has changed the atomic at `object`.
+  kProcessFence,   // Acts as a seq_cst fence in every thread, as membarrier does.
   // Returns the virtual time in nanoseconds. If `value` is 1 the program reads it, so the reading
   // has deviations, and the reply may be kNeedsStepReply.
   kReadClock,

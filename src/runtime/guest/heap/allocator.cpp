@@ -98,7 +98,11 @@ ThreadHeap* select_heap(ThreadHeap& heap, uint32_t size_class, bool is_for_libc)
   };
   if (heap.donor_number != 0) {
     ThreadHeap& donor = get_guest_thread(heap.donor_number - 1).heap;
-    if (has_shared_block(donor)) return &donor == &heap ? nullptr : &donor;
+    if (has_shared_block(donor)) {
+      if (&donor == &heap) return nullptr;
+      call_service(Service::kAcquireThread, nullptr, heap.donor_number - 1);
+      return &donor;
+    }
   }
   if (!has_shared_block(heap) || !guest_process.heap.is_reuse_suspended) return &heap;
   const uint64_t quarantined_bytes = heap.quarantined_bytes + get_class_size(size_class);

@@ -41,13 +41,6 @@ void HeapReuse::apply_index(ThreadId thread, uint32_t index) {
   is_step_relevant_ = true;
   applied_index_ = index;
   write_donor_number(thread, index);
-  const ThreadId donor = index - 1;
-  if (donor == thread) return;
-  // A free happens before the next allocation of the block. The clock of the free is not kept, so
-  // this uses the donor's present one, as an allocator that passes on blocks in batches would.
-  VectorClock& clock = *sync_.undo_log.allocate<VectorClock>() = {};
-  sync_.happens_before.release_clock(donor, clock);
-  sync_.acquire_clock(thread, clock);
 }
 
 void HeapReuse::collect_offers(ThreadId thread, const HeapActivity& activity) {

@@ -11,6 +11,10 @@
 // - If it is another thread, the step's allocations take the blocks that the donor freed last. That
 //   changes all later addresses, so little of the schedule is memoized. A segment that allocates or
 //   frees many blocks therefore gets no such offer, and its own blocks are offered less often.
+//
+// A sample applies an index tentatively, so that must have no effect unless the step allocates. The
+// allocator itself therefore acquires the donor's clock. The clock of the free is not kept, so it
+// uses the present one, as an allocator that passes on blocks in batches would.
 #pragma once
 
 #include <array>

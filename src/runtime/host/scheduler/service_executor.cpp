@@ -65,6 +65,12 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
     case Service::kRelease:
       release_object(request.object);
       return request.value;
+    case Service::kAcquireThread: {
+      VectorClock& clock = *state_.undo_log.allocate<VectorClock>() = {};
+      happens_before.release_clock(request.value, clock);
+      state_.sync.acquire_clock(thread, clock);
+      return 0;
+    }
     case Service::kReturnValue:
       return request.value;
     case Service::kReportChange:
