@@ -15,6 +15,22 @@ void* get_mutex_clock(void* mutex, unsigned flags) {
   return to_pointer(to_address(mutex) | uint64_t{1} << ((flags & kReadLockFlag) != 0 ? 63 : 62));
 }
 
+// An annotated mutex orders its holders whatever the memory orders of its implementation, as in
+// std::atomic<std::shared_ptr>. A reader acquires only what writers have released.
+void acquire_mutex(void* mutex, unsigned flags) {
+  call_service(Service::kAcquire, get_mutex_clock(mutex, 0));
+  if ((flags & kReadLockFlag) != 0) return;
+  call_service(Service::kAcquire, get_mutex_clock(mutex, kReadLockFlag));
+}
+
+void release_mutex(void* mutex, unsigned flags) {
+  call_service(Service::kRelease, get_mutex_clock(mutex, flags));
+}
+
+void change_ignore_depth(int difference) {
+  call_service(Service::kIgnoreAccesses, nullptr, difference);
+}
+
 }  // namespace
 
 HEDDLE_EXPORT void __tsan_acquire(void* object) { call_service(Service::kAcquire, object); }
@@ -29,9 +45,9 @@ HEDDLE_EXPORT void AnnotateHappensBefore(const char* /*file*/, int /*line*/, voi
 }
 
 // As in ThreadSanitizer, each of these regions ignores both reads and writes.
-#define HEDDLE_IGNORED_REGION(begin_name, end_name)                                       \
-  HEDDLE_EXPORT void begin_name() { call_service(Service::kIgnoreAccesses, nullptr, 1); } \
-  HEDDLE_EXPORT void end_name() { call_service(Service::kIgnoreAccesses, nullptr, -1); }
+#define HEDDLE_IGNORED_REGION(begin_name, end_name)           \
+  HEDDLE_EXPORT void begin_name() { change_ignore_depth(1); } \
+  HEDDLE_EXPORT void end_name() { change_ignore_depth(-1); }
 
 HEDDLE_IGNORED_REGION(AnnotateIgnoreReadsBegin, AnnotateIgnoreReadsEnd)
 HEDDLE_IGNORED_REGION(AnnotateIgnoreWritesBegin, AnnotateIgnoreWritesEnd)
@@ -46,27 +62,34 @@ HEDDLE_EXPORT void AnnotateBenignRace(const char* file, int line, void* object) 
   AnnotateBenignRaceSized(file, line, object, 1);
 }
 
-// An annotated mutex orders its holders whatever the memory orders of its implementation, as in
-// std::atomic<std::shared_ptr>. A reader acquires only what writers have released.
+// As in ThreadSanitizer, the accesses of a mutex's implementation are ignored, except where it
+// diverts to other code, such as a predicate.
+HEDDLE_IGNORED_REGION(__tsan_mutex_pre_signal, __tsan_mutex_post_signal)
+HEDDLE_IGNORED_REGION(__tsan_mutex_post_divert, __tsan_mutex_pre_divert)
+
+HEDDLE_EXPORT void __tsan_mutex_pre_lock() { change_ignore_depth(1); }
+
 HEDDLE_EXPORT void __tsan_mutex_post_lock(void* mutex, unsigned flags) {
-  if ((flags & kFailedLockFlag) != 0) return;
-  __tsan_acquire(get_mutex_clock(mutex, 0));
-  if ((flags & kReadLockFlag) == 0) __tsan_acquire(get_mutex_clock(mutex, kReadLockFlag));
+  change_ignore_depth(-1);
+  if ((flags & kFailedLockFlag) == 0) acquire_mutex(mutex, flags);
 }
 
 HEDDLE_EXPORT int __tsan_mutex_pre_unlock(void* mutex, unsigned flags) {
-  __tsan_release(get_mutex_clock(mutex, flags));
+  release_mutex(mutex, flags);
+  change_ignore_depth(1);
   return 0;
 }
 
+HEDDLE_EXPORT void __tsan_mutex_post_unlock() { change_ignore_depth(-1); }
+
 HEDDLE_EXPORT void AnnotateRWLockAcquired(const char* /*file*/, int /*line*/, void* lock,
                                           long is_writer) {
-  __tsan_mutex_post_lock(lock, is_writer != 0 ? 0 : kReadLockFlag);
+  acquire_mutex(lock, is_writer != 0 ? 0 : kReadLockFlag);
 }
 
 HEDDLE_EXPORT void AnnotateRWLockReleased(const char* /*file*/, int /*line*/, void* lock,
                                           long is_writer) {
-  __tsan_mutex_pre_unlock(lock, is_writer != 0 ? 0 : kReadLockFlag);
+  release_mutex(lock, is_writer != 0 ? 0 : kReadLockFlag);
 }
 
 extern "C" void __tsan_read8(void* address);
@@ -93,12 +116,6 @@ HEDDLE_IGNORED_CALLBACK(__tsan_func_entry)
 HEDDLE_IGNORED_CALLBACK(__tsan_func_exit)
 HEDDLE_IGNORED_CALLBACK(__tsan_mutex_create)
 HEDDLE_IGNORED_CALLBACK(__tsan_mutex_destroy)
-HEDDLE_IGNORED_CALLBACK(__tsan_mutex_pre_lock)
-HEDDLE_IGNORED_CALLBACK(__tsan_mutex_post_unlock)
-HEDDLE_IGNORED_CALLBACK(__tsan_mutex_pre_signal)
-HEDDLE_IGNORED_CALLBACK(__tsan_mutex_post_signal)
-HEDDLE_IGNORED_CALLBACK(__tsan_mutex_pre_divert)
-HEDDLE_IGNORED_CALLBACK(__tsan_mutex_post_divert)
 HEDDLE_IGNORED_CALLBACK(AnnotateRWLockCreate)
 HEDDLE_IGNORED_CALLBACK(AnnotateRWLockCreateStatic)
 HEDDLE_IGNORED_CALLBACK(AnnotateRWLockDestroy)

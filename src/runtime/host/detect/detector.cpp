@@ -76,6 +76,7 @@ void Detector::report_access(const Accessor& accessor, const WatchedAccess& watc
   if (ignore_depths_[accessor.thread] > 0) {
     if (is_plain) return;
     if (access.kind == AccessKind::kAllocate) access.time = 0;  // It happens before every access.
+    access.ignores_races = is_atomic_access(access.kind);
   }
   const uint64_t address = access.range.begin;
   const std::optional<ThreadId> owner = find_other_owner(accessor.thread, address);

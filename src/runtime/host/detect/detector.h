@@ -77,9 +77,11 @@ class Detector {
   }
 
   // The program's ThreadSanitizer annotations. While a thread's depth is positive, its plain reads
-  // and writes are not checked.
+  // and writes are not checked, and its atomic ones are no part of a race. An end without a start
+  // has no effect.
   void change_ignore_depth(ThreadId thread, int64_t difference) {
-    undo_log_.modify(ignore_depths_[thread]) += difference;
+    undo_log_.modify(ignore_depths_[thread]) =
+        std::max<int64_t>(0, ignore_depths_[thread] + difference);
   }
   void ignore_range(AddressRange range) { reporter_.ignore_range(range); }
 

@@ -12,10 +12,6 @@ namespace {
 // In a WordAccess, a free whose bytes have been allocated again.
 constexpr AccessKind kEarlierFree = AccessKind::kUseAfterFree;
 
-bool is_atomic_access(AccessKind kind) {
-  return kind == AccessKind::kAtomicRead || kind == AccessKind::kAtomicWrite;
-}
-
 bool is_invalidation(AccessKind kind) {
   return kind == AccessKind::kFree || kind == AccessKind::kRedZone;
 }
@@ -246,6 +242,7 @@ void RaceReporter::add_access(const Access& access, const GranuleSet& watched) {
     current.byte_mask = byte_mask;
     WordHistory& history = get_history(word_address);
     if (is_allocation) return record_allocation(history, current, is_checked);
+    if (access.ignores_races) return check_validity(word_address, history, current);
     if (!is_checked) {
       check_program_writes(word_address, history);
     } else if (access.kind != AccessKind::kRedZone) {
@@ -258,6 +255,16 @@ void RaceReporter::add_access(const Access& access, const GranuleSet& watched) {
 inline bool RaceReporter::is_unordered(const WordAccess& earlier, ThreadId thread) const {
   return !happens_before_.is_ordered(earlier.thread, earlier.time, thread) &&
          !happens_before_.has_observed(thread, earlier.fenced_write);
+}
+
+void RaceReporter::check_validity(uint64_t word_address, const WordHistory& history,
+                                  const WordAccess& current) {
+  for (const WordAccess& earlier : history.get_accesses()) {
+    const uint8_t common_bytes = earlier.byte_mask & current.byte_mask;
+    if (common_bytes != 0 && is_invalidation(earlier.kind)) {
+      report_conflict(current, earlier, word_address + std::countr_zero(common_bytes));
+    }
+  }
 }
 
 inline void RaceReporter::check_word(uint64_t word_address, const WordHistory& history,

@@ -15,6 +15,10 @@
 
 namespace heddle::runtime {
 
+inline bool is_atomic_access(AccessKind kind) {
+  return kind == AccessKind::kAtomicRead || kind == AccessKind::kAtomicWrite;
+}
+
 class RaceReporter {
  public:
   // With more distinct findings, suppressions could hide the ones that were dropped.
@@ -24,6 +28,7 @@ class RaceReporter {
     ThreadId thread;
     uint32_t time;
     FencedWriteId fenced_write;
+    bool ignores_races = false;  // Only an access to invalid memory is a finding.
   };
 
   RaceReporter(UndoLog& undo_log, const HappensBefore& happens_before, const StackTable& stacks);
@@ -100,6 +105,7 @@ class RaceReporter {
   void report_lifetime_error(const WordAccess& access, uint64_t address, ThreadId owner,
                              const char* relation);
   void report_conflict(const WordAccess& current, const WordAccess& earlier, uint64_t address);
+  void check_validity(uint64_t word_address, const WordHistory& history, const WordAccess& current);
   void check_word(uint64_t word_address, const WordHistory& history, const WordAccess& current);
   void record_allocation(WordHistory& history, const WordAccess& allocation, bool is_checked);
   void record_word(WordHistory& history, const WordAccess& current);
