@@ -105,7 +105,10 @@ AccessForm classify_access(const ZydisDecodedInstruction& instruction,
                                  ZYDIS_MNEMONIC_BT})) {
     return is_write ? AccessForm::kStore : AccessForm::kLoad;
   }
-  return is_write ? AccessForm::kWrite : AccessForm::kRead;
+  if (!is_write) return AccessForm::kRead;
+  const bool is_word_update =
+      (memory.actions & ZYDIS_OPERAND_ACTION_MASK_READ) != 0 && memory.size <= 64;
+  return is_word_update ? AccessForm::kUnlockedUpdate : AccessForm::kWrite;
 }
 
 void describe_operand(const ZydisDecodedInstruction& instruction,

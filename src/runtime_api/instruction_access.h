@@ -29,9 +29,10 @@ enum class AccessForm : uint8_t {
   kNone,  // Includes the implicit stack accesses, prefetches and the targets of branches.
   kUnsupported,
   kRead,
-  kWrite,  // Includes a read-modify-write without a lock.
-  kLoad,   // A read of one word by mov, cmp, test or bt.
-  kStore,  // A write of one word by mov.
+  kWrite,
+  kLoad,            // A read of one word by mov, cmp, test or bt.
+  kStore,           // A write of one word by mov.
+  kUnlockedUpdate,  // A read-modify-write of one word.
   kLockedUpdate,
   kLockedNegation,
   kStringCopy,
@@ -46,7 +47,7 @@ struct InstructionAccess {
   uint32_t size = 0;
   uint16_t length = 1;
   AccessForm form = AccessForm::kNone;
-  runtime_api::OperationKind update{};  // For kLockedUpdate.
+  runtime_api::OperationKind update{};  // For an update, if an atomic operation corresponds to it.
   uint8_t base = kNoRegisterNumber;
   uint8_t index = kNoRegisterNumber;
   uint8_t scale = 0;

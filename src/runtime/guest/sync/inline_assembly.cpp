@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "runtime/abi/atomic_update.h"
 #include "runtime/abi/x87_state.h"
 #include "runtime/guest/host_calls.h"
 #include "runtime_api/instruction_access.h"
@@ -53,6 +54,7 @@ class HookedInstruction {
       case AccessForm::kRead:
         return __tsan_read_range(get_object(), access_.size);
       case AccessForm::kStore:
+      case AccessForm::kUnlockedUpdate:
         if (is_atomic_move()) return run_step_preserving_x87_stack();
         [[fallthrough]];
       case AccessForm::kWrite:
@@ -137,14 +139,34 @@ class HookedInstruction {
     check_range(to_pointer(address), count * access_.size);
   }
 
-  Word request_operation(OperationKind operation, uint8_t order, Word operand) const {
+  Word request_operation(OperationKind operation, uint8_t order, Word operand,
+                         Word expected = 0) const {
     return heddle_call_host({.operation = operation,
                              .size = static_cast<uint8_t>(access_.size),
                              .order = order,
                              .failure_order = order,
                              .atomic_flags = kX86OrderFlag},
                             to_address(get_object()), truncate_value(operand, get_bit_count()),
-                            truncate_value(get_expected_value(), get_bit_count()));
+                            truncate_value(expected, get_bit_count()));
+  }
+
+  // The instruction is a load and a store, which is right while one thread writes at a time. It
+  // races with a store that falls between the two, and that it overwrites.
+  void run_unlocked_update() const {
+    const Word old_value = request_operation(OperationKind::kAtomicLoad, __ATOMIC_ACQUIRE, 0);
+    const bool has_operation = is_atomic_operation(access_.update);
+    const bool is_stored =
+        has_operation && (access_.update != OperationKind::kAtomicCompareExchange ||
+                          old_value == truncate_value(get_expected_value(), get_bit_count()));
+    const Word new_value =
+        is_stored ? compute_new_value(access_.update, old_value, get_operand()) : old_value;
+    if (request_operation(OperationKind::kAtomicStore, __ATOMIC_RELEASE, new_value,
+                          kReturnsReplacedValue) != old_value) {
+      __tsan_write_range(get_object(), access_.size);
+    }
+    // As for a negation, the instruction alone changes the word.
+    if (!has_operation) call_service(Service::kReportChange, get_object());
+    copy_unchecked(get_object(), &old_value, access_.size);
   }
 
   // The memory orders are those that x86-64 guarantees.
@@ -153,8 +175,11 @@ class HookedInstruction {
       request_operation(OperationKind::kAtomicLoad, __ATOMIC_ACQUIRE, 0);
     } else if (access_.form == AccessForm::kStore) {
       request_operation(OperationKind::kAtomicStore, __ATOMIC_RELEASE, get_operand());
+    } else if (access_.form == AccessForm::kUnlockedUpdate) {
+      run_unlocked_update();
     } else if (access_.form == AccessForm::kLockedUpdate) {
-      const Word old_value = request_operation(access_.update, __ATOMIC_SEQ_CST, get_operand());
+      const Word old_value =
+          request_operation(access_.update, __ATOMIC_SEQ_CST, get_operand(), get_expected_value());
       copy_unchecked(get_object(), &old_value, access_.size);
     } else if (request_operation(OperationKind::kAtomicOr, __ATOMIC_SEQ_CST, 0) != 0) {
       // No operation negates, so the instruction alone changes the word.

@@ -1,30 +1,12 @@
 #include "runtime/host/model/atomic.h"
 
+#include "runtime/abi/atomic_update.h"
 #include "runtime/host/model/atomic_cells.h"
 #include "runtime/host/model/memory_deviations.h"
 #include "runtime/host/model/mixed_size_history.h"
 
 namespace heddle::runtime {
 namespace {
-
-Word compute_new_value(OperationKind kind, Word old_value, Word value) {
-  switch (kind) {
-    case OperationKind::kAtomicAdd:
-      return old_value + value;
-    case OperationKind::kAtomicSubtract:
-      return old_value - value;
-    case OperationKind::kAtomicAnd:
-      return old_value & value;
-    case OperationKind::kAtomicOr:
-      return old_value | value;
-    case OperationKind::kAtomicXor:
-      return old_value ^ value;
-    case OperationKind::kAtomicNand:
-      return ~(old_value & value);
-    default:
-      return value;
-  }
-}
 
 // `source` is a Store or a SyncObject.
 void acquire_source(const Operation& operation, const auto& source, int order) {
@@ -289,7 +271,8 @@ Word execute_atomic(Operation& operation) {
   if (result.is_older && (header.atomic_flags & kX86OrderFlag) != 0)
     displace_value(operation, read_value);
   if (result.newest_value) operation.state = *result.newest_value;
-  if (header.operation == OperationKind::kAtomicStore) return 0;
+  if (header.operation == OperationKind::kAtomicStore && request.operand != kReturnsReplacedValue)
+    return 0;
   const bool has_failure_bit = result.has_failed_spuriously && header.size < sizeof(Word);
   return has_failure_bit ? read_value | kSpuriousFailureBit : read_value;
 }

@@ -1,5 +1,5 @@
 // A read-modify-write instruction without a lock prefix is not atomic.
-// outcomes: data_race
+// outcomes: pass data_race
 #include "test_threads.h"
 
 static int counter;
