@@ -28,10 +28,13 @@ set(HEDDLE_GNU_COMPILE_OPTIONS
 # Vectorization would give several accesses one source location. With -mcx16, Clang 14 leaves a
 # locked instruction behind each 16-byte load; without it, the operations call the runtime.
 # AddressSanitizer's option for scopes only makes Clang emit lifetime markers at -O0 too.
+# The plugin learns the states of NDEBUG from -fdebug-macro. The instrumentation or the macros of
+# heddle_builtins.h would cause the warnings that are turned off.
 # The macro of libc++ 14 has the effect that include/__string has on later versions.
 set(HEDDLE_Clang_COMPILE_OPTIONS
   -fsanitize=thread -fno-sanitize-link-runtime -fno-sanitize-thread-func-entry-exit
-  -fno-vectorize -fno-slp-vectorize -Qunused-arguments
+  -fno-vectorize -fno-slp-vectorize -Qunused-arguments -fdebug-macro
+  -Wno-pass-failed -Wno-frame-larger-than -Wno-disabled-macro-expansion -Wno-c++98-compat
   -mno-cx16 -D__GCC_HAVE_SYNC_COMPARE_AND_SWAP_16 -Wno-atomic-alignment
   -D_LIBCPP_DISABLE_EXTERN_TEMPLATE
   -isystem{lib}/heddle/clang -includeheddle_builtins.h

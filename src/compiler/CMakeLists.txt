@@ -17,13 +17,13 @@ endfunction()
 heddle_add_support_files(heddle_compiler_headers ${CMAKE_CURRENT_SOURCE_DIR} .
   instrument.specs heddle_builtins.h include/*)
 heddle_add_support_files(heddle_plugin_sources ${PROJECT_SOURCE_DIR}/src plugin_sources
-  compiler/array_* compiler/assembly_* compiler/source_* compiler/vector_*
+  compiler/array_* compiler/assembly_* compiler/assertion_* compiler/source_* compiler/vector_*
   compiler/gcc/* compiler/clang/*
   runtime_api/lane_layout.h runtime_api/line_hashes.h runtime_api/markers.h)
 
 heddle_add_component(plugin_support
-  SOURCES array_indexes.cpp assembly_lexer.cpp assembly_rewriter.cpp source_section.cpp
-    vector_intrinsics.cpp)
+  SOURCES array_indexes.cpp assembly_lexer.cpp assembly_rewriter.cpp assertion_records.cpp
+    source_section.cpp vector_intrinsics.cpp)
 set_target_properties(heddle_plugin_support PROPERTIES POSITION_INDEPENDENT_CODE ON)
 
 # The compiler that loads a plugin defines its undefined symbols.
@@ -42,8 +42,8 @@ endfunction()
 execute_process(COMMAND gcc -print-file-name=plugin
   OUTPUT_VARIABLE gcc_plugin_directory OUTPUT_STRIP_TRAILING_WHITESPACE)
 heddle_add_compiler_plugin(gcc gcc ${gcc_plugin_directory}/include
-  gcc/plugin.cpp gcc/index_checks.cpp gcc/red_zones.cpp gcc/scope_marks.cpp gcc/scope_starts.cpp
-  gcc/statement_checks.cpp gcc/variable_mentions.cpp)
+  gcc/plugin.cpp gcc/added_warnings.cpp gcc/index_checks.cpp gcc/red_zones.cpp gcc/scope_marks.cpp
+  gcc/scope_starts.cpp gcc/statement_checks.cpp gcc/variable_mentions.cpp)
 
 execute_process(COMMAND clang -print-resource-dir COMMAND_ERROR_IS_FATAL ANY
   OUTPUT_VARIABLE clang_resource_directory OUTPUT_STRIP_TRAILING_WHITESPACE)

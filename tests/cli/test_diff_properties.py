@@ -499,7 +499,7 @@ SEES_NO_MACROS = pytest.mark.xfail(reason="the plugin sees no macros")
         # GCC then collects garbage, as it does in a large file.
         ("gcc", ["--param=ggc-min-heapsize=0", "--param=ggc-min-expand=0"]),
         pytest.param("gcc", ["-no-integrated-cpp"], marks=SEES_NO_MACROS),
-        pytest.param("clang", [], marks=SEES_NO_MACROS),
+        ("clang", []),
     ],
 )
 def test_ndebug_after_the_last_header_prevents_a_fix(client, tmp_path, compiler, flags):
@@ -516,16 +516,25 @@ def test_ndebug_after_the_last_header_prevents_a_fix(client, tmp_path, compiler,
     assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
 
 
-@pytest.mark.xfail(reason="only a header of libc starts the record of NDEBUG")
-def test_ndebug_without_a_libc_header_prevents_a_fix(client, tmp_path):
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_ndebug_without_a_libc_header_prevents_a_fix(client, tmp_path, compiler):
     source = """/*definition*/
         int main(void) {
         #ifndef NDEBUG
           __builtin_abort();
         #endif
-        }"""
-    pair = make_edited_pair(source, "/*definition*/", "#define NDEBUG")
-    assert classify_bugs(client, tmp_path, [pair]) == [{"unverified"}]
+        }
+        /*end*/"""
+    defining_pair = make_edited_pair(source, "/*definition*/", "#define NDEBUG", compiler=compiler)
+    later_entries = [
+        defining_pair[1],
+        make_edited_pair(source, "", "", compiler=compiler, flags=["-DNDEBUG"])[1],
+        make_edited_pair(source, "/*end*/", "#undef NDEBUG", compiler=compiler, flags=["-DNDEBUG"])[
+            1
+        ],
+    ]
+    pairs = [(defining_pair[0], entry) for entry in later_entries]
+    assert classify_bugs(client, tmp_path, pairs) == [{"unverified"}] * 3
 
 
 NEEDS_FILE_SCOPE = pytest.mark.xfail(reason="the record of NDEBUG is an asm declaration")

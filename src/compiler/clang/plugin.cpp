@@ -15,6 +15,7 @@
 #include <llvm/Passes/PassPlugin.h>
 #endif
 
+#include "compiler/assertion_records.h"
 #include "compiler/clang/access_rewriter.h"
 #include "compiler/clang/index_checks.h"
 #include "compiler/clang/instruction_checks.h"
@@ -50,25 +51,54 @@ void append_source_section(llvm::Module& unit) {
   unit.appendModuleInlineAsm(section.format_assembly());
 }
 
-// The wrappers' features.h records __BASE_FILE__, which is "<built-in>" below -include. Hexadecimal
-// digits need no escapes.
-void name_assertion_modes(llvm::Module& unit) {
-  constexpr std::string_view kUnnamedRecord = ".string \"<built-in>\"";
-  const std::string& path = unit.getSourceFileName();
-  const std::string record =
-      ".string \"" + llvm::toHex(path) + "/" + llvm::toHex(llvm::sys::path::filename(path)) + "\"";
-  std::string assembly = unit.getModuleInlineAsm();
-  for (size_t index = 0; (index = assembly.find(kUnnamedRecord, index)) != std::string::npos;) {
-    assembly.replace(index, kUnnamedRecord.size(), record);
+// Returns whether the unit has included heddle_builtins.h. A preprocessed file has not.
+bool note_macros(llvm::DIMacroNodeArray nodes, heddle::compiler::AssertionRecords& records) {
+  bool has_builtins = false;
+  for (const llvm::DIMacroNode* node : nodes) {
+    if (const auto* macro = llvm::dyn_cast<llvm::DIMacro>(node)) {
+      records.note_macro(macro->getName(),
+                         node->getMacinfoType() == llvm::dwarf::DW_MACINFO_define);
+      has_builtins |= macro->getName() == "__HEDDLE_DECLARE_FUNCTIONS";
+    } else {
+      has_builtins |= note_macros(llvm::cast<llvm::DIMacroFile>(node)->getElements(), records);
+    }
   }
-  unit.setModuleInlineAsm(assembly);
+  return has_builtins;
+}
+
+// A pass sees macros only in the debug information of -fdebug-macro, which would be larger than
+// the rest of an object and is removed here.
+void write_assertion_records(llvm::Module& unit) {
+  heddle::compiler::AssertionRecords records;
+  bool has_macros = false;
+  for (llvm::DICompileUnit* debug_unit : unit.debug_compile_units()) {
+    has_macros |= note_macros(debug_unit->getMacros(), records);
+    debug_unit->replaceMacros(nullptr);
+  }
+  // The records of features.h have __BASE_FILE__, which is "<built-in>" below -include. They get
+  // the same name as the plugin's. Hexadecimal digits need no escapes.
+  const std::string& path = unit.getSourceFileName();
+  const std::string name = llvm::toHex(path) + "/" + llvm::toHex(llvm::sys::path::filename(path));
+  const std::string name_start = "\"\n.string \"";
+  const std::string section_name = ".heddle_assertion_modes";
+  std::string assembly = unit.getModuleInlineAsm();
+  for (size_t index = 0; (index = assembly.find(section_name, index)) != std::string::npos;) {
+    index = assembly.find(name_start, index);
+    if (index == std::string::npos) break;
+    index += name_start.size();
+    const size_t size = assembly.find("\"\n", index) - index;
+    if (has_macros || assembly.compare(index, size, "<built-in>") == 0) {
+      assembly.replace(index, size, name);
+    }
+  }
+  unit.setModuleInlineAsm(has_macros ? assembly + records.format_assembly(name) : assembly);
 }
 
 struct InstrumentationPass : llvm::PassInfoMixin<InstrumentationPass> {
   static bool isRequired() { return true; }
 
   static llvm::PreservedAnalyses run(llvm::Module& unit, llvm::ModuleAnalysisManager& /*manager*/) {
-    name_assertion_modes(unit);
+    write_assertion_records(unit);
     append_source_section(unit);
     heddle::compiler::add_global_red_zones(unit);
     llvm::Constant* marker = llvm::ConstantDataArray::getString(

@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -32,7 +33,8 @@
 #include <asan.h>
 #include <target.h>
 #include <cpplib.h>
-#include <diagnostic-core.h>
+#include <diagnostic.h>
+#include <langhooks.h>
 #include <file-prefix-map.h>
 #include <output.h>
 #include <toplev.h>

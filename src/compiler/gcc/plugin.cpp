@@ -1,6 +1,8 @@
 // A GCC plugin that completes the instrumentation of GCC's ThreadSanitizer pass.
 
 #include "compiler/assembly_rewriter.h"
+#include "compiler/assertion_records.h"
+#include "compiler/gcc/added_warnings.h"
 #include "compiler/gcc/index_checks.h"
 #include "compiler/gcc/scope_marks.h"
 #include "compiler/gcc/statement_checks.h"
@@ -42,25 +44,35 @@ void write_source_section() {
   fputs(section.format_assembly().c_str(), asm_out_file);
 }
 
-bool is_macro_defined(std::string_view name) {
-  return cpp_defined(parse_in, reinterpret_cast<const unsigned char*>(name.data()),
-                     static_cast<int>(name.size())) != 0;
-}
+// Empty unless this process preprocesses the file.
+std::optional<heddle::compiler::AssertionRecords> assertion_records;
 
-// Adds the last state of NDEBUG to the records of include/features.h, if those have only the other.
-void write_final_assertion_mode() {
-  static bool has_run = false;
-  if (&parse_in == nullptr || parse_in == nullptr || std::exchange(has_run, true)) return;
-  const bool is_disabled = is_macro_defined("NDEBUG");
-  if (is_macro_defined("__HEDDLE_RECORDED_ENABLED_ASSERTIONS") != is_disabled ||
-      is_macro_defined("__HEDDLE_RECORDED_DISABLED_ASSERTIONS") == is_disabled) {
+template <bool kIsDefinition>
+struct MacroObserver {
+  static inline void (*previous_callback)(cpp_reader*, location_t, cpp_hashnode*) = nullptr;
+
+  static void note_directive(cpp_reader* reader, location_t location, cpp_hashnode* macro) {
+    assertion_records->note_macro(reinterpret_cast<const char*>(NODE_NAME(macro)), kIsDefinition);
+    if (previous_callback != nullptr) previous_callback(reader, location, macro);
+  }
+};
+
+void observe_macros(void* /*event_data*/, void* /*user_data*/) {
+  if (&parse_in == nullptr || parse_in == nullptr || cpp_get_options(parse_in)->preprocessed != 0) {
     return;
   }
-  const std::string entry =
-      std::string(is_disabled ? "-" : "+") + remap_macro_filename(main_input_filename);
-  fputs(".pushsection .heddle_assertion_modes,\"\",@progbits\n.string ", asm_out_file);
-  output_quoted_string(asm_out_file, entry.c_str());
-  fputs("\n.popsection\n", asm_out_file);
+  assertion_records.emplace();
+  cpp_callbacks& callbacks = *cpp_get_callbacks(parse_in);
+  MacroObserver<true>::previous_callback =
+      std::exchange(callbacks.define, MacroObserver<true>::note_directive);
+  MacroObserver<false>::previous_callback =
+      std::exchange(callbacks.undef, MacroObserver<false>::note_directive);
+}
+
+void write_assertion_records() {
+  if (!assertion_records) return;
+  fputs(assertion_records->format_assembly(remap_macro_filename(main_input_filename)).c_str(),
+        asm_out_file);
 }
 
 class InstrumentationPass final : public gimple_opt_pass {
@@ -154,12 +166,7 @@ void finish_interprocedural_passes(void* /*event_data*/, void* /*user_data*/) {
 void finish_unit(void* /*event_data*/, void* /*user_data*/) {
   heddle::compiler::write_global_red_zones();
   write_source_section();
-  write_final_assertion_mode();
-}
-
-// After parsing, GCC's garbage collector removes the identifiers of macros.
-void start_garbage_collection(void* /*event_data*/, void* /*user_data*/) {
-  if (symtab->state != PARSING) write_final_assertion_mode();
+  write_assertion_records();
 }
 
 void (*write_target_epilogue)(FILE*) = nullptr;
@@ -213,10 +220,11 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
     register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
   }
   register_callback(plugin_info->base_name, PLUGIN_OVERRIDE_GATE, override_gate, nullptr);
-  register_callback(plugin_info->base_name, PLUGIN_GGC_START, start_garbage_collection, nullptr);
+  register_callback(plugin_info->base_name, PLUGIN_START_UNIT, observe_macros, nullptr);
   register_callback(plugin_info->base_name, PLUGIN_FINISH_UNIT, finish_unit, nullptr);
   register_callback(plugin_info->base_name, PLUGIN_ALL_IPA_PASSES_END,
                     finish_interprocedural_passes, nullptr);
+  heddle::compiler::prevent_added_warnings(plugin_info->base_name);
   select_target_function = std::exchange(targetm.set_current_function, select_function);
   write_target_epilogue = std::exchange(targetm.asm_out.function_epilogue, write_marked_epilogue);
   return 0;

@@ -32,4 +32,10 @@ __HEDDLE_RECORD_ASSERTION_MODE("-", __BASE_FILE__);
 #define __HEDDLE_RECORDED_ENABLED_ASSERTIONS
 __HEDDLE_RECORD_ASSERTION_MODE("+", __BASE_FILE__);
 #endif
+/* Only <assert.h> itself includes this file while it is about to define `assert`. */
+#if defined(NDEBUG) && defined(_ASSERT_H) && !defined(assert) && \
+    !defined(__HEDDLE_RECORDED_EMPTY_ASSERT)
+#define __HEDDLE_RECORDED_EMPTY_ASSERT
+__HEDDLE_RECORD_ASSERTION_MODE("!", __BASE_FILE__);
+#endif
 #endif
