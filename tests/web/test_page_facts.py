@@ -200,3 +200,10 @@ def test_slow_replay_takes_one_connection(browser, start_dashboard):
         "setInterval(() => window.routes.includes('api/run') && arguments[0](window.routes), 50)"
     )
     assert routes.count("api/trace") == 1
+
+
+def test_verdict_names_compiled_out_assertions(browser, client, tmp_path):
+    binary = compile_text("#include <assert.h>\nint main(void) { assert(0); }", flags=["-DNDEBUG"])
+    show_report(browser, client.explore_program(binary), tmp_path)
+    assert read_texts(browser, ".cause") == ["assertions are compiled out (NDEBUG)"]
+    assert "no bugs; assertions are compiled out" in read_texts(browser, "p.muted")[0]

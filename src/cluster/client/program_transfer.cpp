@@ -80,6 +80,8 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
       run.programs.back().configuration_id =
           compute_configuration_id(manifest, program.assertion_modes);
       run.programs.back().has_assertions = program.has_assertions;
+      run.programs.back().source_file_count = program.source_file_count;
+      run.programs.back().ndebug_file_count = program.ndebug_file_count;
       if (!manifest.undeclared_paths.empty()) {
         run.programs.back().program_id = compute_program_identity(manifest);
       }

@@ -38,7 +38,10 @@ struct ProgramSpec {
   std::string program_id;   // Empty if it equals manifest_id.
   // As compute_configuration_id returns it. Empty in a run of rules version 4 or earlier.
   std::string configuration_id;
-  bool has_assertions = false;  // As in Program.
+  // As in Program. The counts are 0 in a run of rules version 5 or earlier.
+  bool has_assertions = false;
+  uint32_t source_file_count = 0;
+  uint32_t ndebug_file_count = 0;
 
   const std::string& get_program_id() const {
     return program_id.empty() ? manifest_id : program_id;

@@ -11,8 +11,11 @@
 namespace heddle {
 namespace {
 
-// Each null-terminated entry is "+" or "-" (NDEBUG), and the path of a translation unit.
+// Each null-terminated entry is one of the marks below, and the path of a translation unit.
 constexpr std::string_view kAssertionModeSectionName = ".heddle_assertion_modes";
+constexpr char kEnabledMark = '+';      // At some point, NDEBUG is not defined.
+constexpr char kDisabledMark = '-';     // At some point, it is defined.
+constexpr char kEmptyAssertMark = '!';  // It is defined where <assert.h> is included.
 
 // The result omits the files that have the most frequent modes, so that adding one keeps it.
 std::string describe_assertion_modes(const std::map<std::string, std::set<char>>& modes_by_path) {
@@ -47,6 +50,15 @@ void read_assertion_modes(Program& program) {
   };
   read_binary(program.manifest.executable);
   std::ranges::for_each(program.manifest.libraries, read_binary);
+  program.source_file_count = modes_by_path.size();
+  program.ndebug_file_count = 0;
+  for (auto& [path, modes] : modes_by_path) {
+    // A test may undefine the NDEBUG of its build before it includes <assert.h>.
+    if (modes.erase(kEmptyAssertMark) != 0 ||
+        (modes.contains(kDisabledMark) && !modes.contains(kEnabledMark))) {
+      ++program.ndebug_file_count;
+    }
+  }
   program.assertion_modes = describe_assertion_modes(modes_by_path);
 }
 

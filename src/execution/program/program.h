@@ -29,6 +29,10 @@ struct Program {
   // These are set only for a submission.
   bool has_assertions = false;  // Whether a binary calls assert.
   std::string assertion_modes;  // Changes if a translation unit gains or loses NDEBUG.
+  // The translation units that the wrappers have compiled, and those whose assertions NDEBUG
+  // removes.
+  uint32_t source_file_count = 0;
+  uint32_t ndebug_file_count = 0;
 };
 
 // Resolves, checks and hashes the files of `source`. Throws kInvalidInput, with the cause and the

@@ -3,7 +3,7 @@ find_package(pugixml REQUIRED)
 include(${PROJECT_SOURCE_DIR}/cmake/EmbedText.cmake)
 
 heddle_add_component(report
-  SOURCES cluster_json.cpp cluster_text.cpp coverage_notes.cpp description.cpp estimate_report.cpp
+  SOURCES caveats.cpp cluster_json.cpp cluster_text.cpp coverage_notes.cpp description.cpp estimate_report.cpp
           format.cpp html_report.cpp json_report.cpp junit_report.cpp text_report.cpp
           text_table.cpp diff_report.cpp
   LIBRARIES heddle_base heddle_explorer heddle_run heddle_schedule)

@@ -12,6 +12,7 @@
 #include "cluster/run/bug_comparison.h"
 #include "cluster/run/release.h"
 #include "cluster/run/sample_seed.h"
+#include "frontend/report/caveats.h"
 #include "frontend/report/coverage_notes.h"
 #include "search/schedule/outcome.h"
 
@@ -141,24 +142,28 @@ std::string describe_run_limits(const RunInfo& run, std::optional<uint32_t> loop
   return text + (loop_limit ? describe_loop_limit(*loop_limit) : "");
 }
 
-std::string summarize_run(const RunReport& report) {
+std::string summarize_run(const RunReport& report, std::optional<int64_t> wall_time_ms) {
   const RunInfo& run = report.run;
-  if (run.options.sample) return summarize_samples(run, report.result.programs);
+  const std::string suffix =
+      (wall_time_ms ? ", " + format_duration(*wall_time_ms) : "") + format_run_caveats(run);
+  if (run.options.sample) return summarize_samples(run, report.result.programs) + suffix;
   uint64_t schedule_count = 0;
   uint64_t bug_count = 0;
   for (const ProgramResult& result : report.result.programs) {
     schedule_count += result.schedule_count;
     bug_count += result.bugs.size();
   }
-  return fmt::format("{} at {}: {}, {}", get_status_name(run.get_status()),
+  return fmt::format("{} at {}: {}, {}{}", get_status_name(run.get_status()),
                      describe_run_limits(run, find_lowest_loop_limit(run, report.result)),
-                     format_quantity(schedule_count, "schedule"), format_bug_count(bug_count));
+                     format_quantity(schedule_count, "schedule"), format_bug_count(bug_count),
+                     suffix);
 }
 
 std::string summarize_program(const RunReport& report, size_t program_index) {
   const ProgramResult& result = report.result.programs[program_index];
-  if (report.run.options.sample) return summarize_samples(report.run, {&result, 1});
   const ProgramSpec& program = report.run.programs[program_index];
+  const std::string caveats = format_program_caveats(program);
+  if (report.run.options.sample) return summarize_samples(report.run, {&result, 1}) + caveats;
   const TreeLimits& limits = program.limits;
   const RunStatus status = report.get_program_status(program_index);
   std::string summary = fmt::format(
@@ -179,7 +184,7 @@ std::string summarize_program(const RunReport& report, size_t program_index) {
       summary += "; estimated total " + format_count(*total);
     }
   }
-  return summary;
+  return summary + caveats;
 }
 
 std::string describe_model(const ScheduleSettings& settings) {

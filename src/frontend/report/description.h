@@ -25,8 +25,8 @@ std::string describe_run_limits(const RunInfo& run, std::optional<uint32_t> loop
 // One sentence that says which limits would finish in time.
 std::string describe_oversized_tree(const std::optional<TreeLimits>& fitting_limits);
 
-// One line with the status, its limits and the totals.
-std::string summarize_run(const RunReport& report);
+// One line with the status, its limits and the totals, and then the caveats.
+std::string summarize_run(const RunReport& report, std::optional<int64_t> wall_time_ms = {});
 std::string summarize_program(const RunReport& report, size_t program_index);
 
 // The memory model and the detectors.

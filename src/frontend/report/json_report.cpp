@@ -5,6 +5,7 @@
 #include "base/json.h"
 #include "cluster/run/bug_comparison.h"
 #include "cluster/run/sample_seed.h"
+#include "frontend/report/caveats.h"
 #include "frontend/report/coverage_notes.h"
 #include "frontend/report/description.h"
 #include "search/schedule/example_output.h"
@@ -103,6 +104,7 @@ Json build_program_json(const RunReport& report, size_t index) {
   const ProgramResult& result = report.result.programs[index];
   return {{"name", program.name},
           {"status", get_status_name(report.get_program_status(index))},
+          {"caveats", list_program_caveats(program)},
           {"skipped", program.is_skipped},
           {"program_id", program.get_program_id()},
           {"reused_from", program.reused_from.empty() ? Json() : Json(program.reused_from)},
@@ -129,6 +131,7 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"reached_loop_limit", result.reached_loop_limit},
           {"suppressions", build_json_array(result.suppressions, build_suppression_json)},
           {"uninstrumented_functions", program.uninstrumented_functions},
+          {"ndebug_file_count", program.ndebug_file_count},
           {"unexplored_prefix_count", result.unexplored_prefix_count},
           {"blocked", build_json_array(result.blocked_groups, build_blocked_json)},
           {"divergence_count", result.divergence_count},

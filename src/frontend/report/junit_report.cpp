@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/text.h"
+#include "frontend/report/caveats.h"
 #include "frontend/report/description.h"
 #include "frontend/report/text_report.h"
 #include "search/schedule/outcome.h"
@@ -23,7 +24,9 @@ void append_time_attribute(pugi::xml_node element, double seconds) {
 }
 
 void append_property(pugi::xml_node element, std::string_view name, std::string_view value) {
-  pugi::xml_node property = element.append_child("properties").append_child("property");
+  pugi::xml_node properties = element.child("properties");
+  if (properties.empty()) properties = element.append_child("properties");
+  pugi::xml_node property = properties.append_child("property");
   append_text_attribute(property, "name", name);
   append_text_attribute(property, "value", value);
 }
@@ -37,6 +40,9 @@ void append_test_case(pugi::xml_node suite, const RunReport& report, size_t inde
   append_time_attribute(test_case, static_cast<double>(result.statistics.cpu_time_us) / 1e6);
   if (result.completed_switches) {
     append_property(test_case, "completed_switches", std::to_string(*result.completed_switches));
+  }
+  for (const std::string& caveat : list_program_caveats(report.run.programs[index])) {
+    append_property(test_case, "caveat", caveat);
   }
 
   const std::string text = escape_terminal_lines(format_program_text(report, index, options));

@@ -4,7 +4,6 @@
 
 #include <sstream>
 
-#include "base/duration.h"
 #include "base/text.h"
 #include "cluster/run/bug_comparison.h"
 #include "frontend/report/coverage_notes.h"
@@ -64,8 +63,7 @@ std::string format_bug_text(const BugGroup& bug, const std::string& description,
 std::string format_run_text(const RunReport& report, const ReportOptions& options) {
   const std::optional<int64_t> wall_time_ms = get_wall_time_ms(report.run);
   std::string text =
-      format_line("Run ", report.run.run_id + ": " + summarize_run(report) +
-                              (wall_time_ms ? ", " + format_duration(*wall_time_ms) : ""));
+      format_line("Run ", report.run.run_id + ": " + summarize_run(report, wall_time_ms));
   for (const std::string& note : list_run_notes(report, options)) text += format_line("  ", note);
   return text;
 }

@@ -83,7 +83,8 @@ function createProgramTable({ programs, sample, stop_reason }) {
       createName(program.name),
       createBugBadge(program.bugs.length),
       [createStatusBadge(program.status, sample),
-        program.status === "incomplete" && createIncompleteCauses(program, !sample && stop_reason)],
+        program.status === "incomplete" && createIncompleteCauses(program, !sample && stop_reason),
+        program.caveats.map((caveat) => createElement("p", { class: "cause warning" }, caveat))],
       !sample && `bound ${program.bound}${program.max_switches === null ? "" : `, max_switches ${program.max_switches}`}` +
         (program.max_switch_step ? `, max_switch_step ${program.max_switch_step}` : "") +
         (program.reached_loop_limit ? `, max_loop_iterations ${program.max_loop_iterations}` : ""),

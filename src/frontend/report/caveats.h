@@ -1,0 +1,19 @@
+// The checks that a program's build or settings have removed. "No bugs" says nothing about those,
+// so each verdict ends with its caveats.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/run/run_report.h"
+
+namespace heddle {
+
+// Returns phrases such as "assertions are compiled out (NDEBUG)".
+std::vector<std::string> list_program_caveats(const ProgramSpec& program);
+
+// These return an empty string, or each caveat after "; ".
+std::string format_program_caveats(const ProgramSpec& program);
+std::string format_run_caveats(const RunInfo& run);
+
+}  // namespace heddle
