@@ -74,7 +74,13 @@ internal heddle_access_callbacks
   for_each_further_word add_marks, \size, \width, \register
   mov %rdi, %r10
   shr $6, %r10
-  movb $1, (%r10)
+  orb $HEDDLE_LINE_HAS_SHADOW_MARKS, (%r10)
+  .if \size > 1
+    lea (\size-1)(%rdi), %r11
+    shr $6, %r11
+    cmp %r10, %r11
+    jne 4f
+  .endif
   shr $6, %r10
   mov $(\mark << 8 | \size), %r11d
   cmpb $0, (%r10)
@@ -87,6 +93,16 @@ internal heddle_access_callbacks
   lea 2b(%rip), %r10
   mov $(\mark << 8 | \size), %r11d
   jmp .Laccess_below_stack_pointer
+4:
+  orb $HEDDLE_LINE_HAS_SHADOW_MARKS, (%r11)
+  shr $6, %r10
+  shr $6, %r11
+  movzbl (%r10), %r10d
+  imul (%r11), %r10d
+  mov $(\mark << 8 | \size), %r11d
+  test %r10b, %r10b  // The product of the flags of both ends' pages.
+  jz .Lfirst_access_to_page
+  jmp heddle_callback_return
   .cfi_endproc
 .endm
 
@@ -125,11 +141,25 @@ internal heddle_callbacks_begin
 1:
   jmp *HEDDLE_JUMP_TARGET
 
+// Touches the pages of the first and the last byte. The flag of a watched page stays clear.
 .Lfirst_access_to_page:
+  mov %rdi, %r10
+  shr $12, %r10
   mov %r10, HEDDLE_HELPER_ARGUMENT
   call_on_helper_stack heddle_run_touch_page
-  cmpb $0, (%r10)  // The flag of a watched page stays clear.
+  movzbl %r11b, %r10d
+  lea -1(%rdi, %r10), %r10
+  shr $12, %r10
+  cmp %r10, HEDDLE_HELPER_ARGUMENT
+  je 1f
+  mov %r10, HEDDLE_HELPER_ARGUMENT
+  call_on_helper_stack heddle_run_touch_page
+  cmpb $0, -1(%r10)
+  je 2f
+1:
+  cmpb $0, (%r10)
   jne heddle_callback_return
+2:
   call_on_helper_stack .Lrun_watched_access
 internal heddle_callback_return
   xor %r10d, %r10d

@@ -31,6 +31,7 @@
 // The marks of host/shadow/marks.h that the instrumentation callbacks set.
 #define HEDDLE_MARK_CHECKED_READ 0x04
 #define HEDDLE_MARK_CHECKED_WRITE 0x20
+#define HEDDLE_LINE_HAS_SHADOW_MARKS 0x08
 
 // An access up to this far below the stack pointer may be a use after return.
 #define HEDDLE_RETURNED_FRAMES_SIZE 0x1000000

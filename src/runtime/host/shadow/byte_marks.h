@@ -12,23 +12,40 @@ namespace heddle::runtime {
 
 inline constexpr uint8_t kCheckedAccess = kCheckedRead | kCheckedWrite;
 
+using Vector16 = long long __attribute__((vector_size(16)));
+using Vector32 = long long __attribute__((vector_size(32)));
+
+// Adds marks to each byte of a word or vector.
+template <typename Bytes>
+struct MarkUpdate {
+  static Bytes repeat_byte(uint64_t byte) {
+    return Bytes{} | static_cast<int64_t>(byte * 0x0101'0101'0101'0101);
+  }
+
+  explicit MarkUpdate(uint8_t marks)
+      : added(repeat_byte(marks & ~kInput)),
+        input(repeat_byte(marks & kInput)),
+        removed(repeat_byte(((marks & kFreed) != 0 ? kCheckedAccess : 0) |
+                            ((marks & kAllocated) != 0 ? uint8_t{kFreed} : 0))) {}
+
+  Bytes apply_to(Bytes old) const { return (old & ~removed) | added | (~(old << 1) & input); }
+
+  Bytes added;
+  Bytes input;
+  Bytes removed;
+};
+
 // Requires a `size` of at least sizeof(Bytes). The last update overlaps the one before, because a
 // wider update than the access would have to wait for the stores of the neighbours' marks.
 template <typename Bytes>
 [[gnu::always_inline]] inline bool update_marks(uint8_t* shadow, uint64_t size, uint8_t marks) {
-  const auto repeat_byte = [](uint64_t byte) -> Bytes {
-    return Bytes{} | static_cast<int64_t>(byte * 0x0101'0101'0101'0101);
-  };
-  const Bytes added = repeat_byte(marks & ~kInput);
-  const Bytes input = repeat_byte(marks & kInput);
-  const Bytes removed = repeat_byte(((marks & kFreed) != 0 ? kCheckedAccess : 0) |
-                                    ((marks & kAllocated) != 0 ? uint8_t{kFreed} : 0));
+  const MarkUpdate<Bytes> update(marks);
   Bytes previous_marks{};
   const auto load_updated = [&](uint64_t offset) -> Bytes {
     Bytes old;
     std::memcpy(&old, shadow + offset, sizeof old);
     previous_marks |= old;
-    return (old & ~removed) | added | (~(old << 1) & input);
+    return update.apply_to(old);
   };
   const auto store_marks = [&](uint64_t offset, Bytes updated) {
     std::memcpy(shadow + offset, &updated, sizeof updated);
@@ -41,27 +58,26 @@ template <typename Bytes>
   }
   store_marks(last_offset, last);
   if constexpr (std::is_integral_v<Bytes>) {
-    return (previous_marks & repeat_byte(kCheckedAccess)) != 0;
+    return (previous_marks & update.repeat_byte(kCheckedAccess)) != 0;
   } else if constexpr (sizeof(Bytes) == 16) {
-    return _mm_testz_si128(previous_marks, repeat_byte(kCheckedAccess)) == 0;
+    return _mm_testz_si128(previous_marks, update.repeat_byte(kCheckedAccess)) == 0;
   } else {
-    return _mm256_testz_si256(previous_marks, repeat_byte(kCheckedAccess)) == 0;
+    return _mm256_testz_si256(previous_marks, update.repeat_byte(kCheckedAccess)) == 0;
   }
 }
 
-// Adds `marks` as mark_range does. `range` must be a non-empty part of one touched page. Returns
-// whether any of its bytes had a checked access before.
+// Adds `marks` to the shadow as mark_range does. `range` must be a non-empty part of one touched
+// page. Returns whether any of its bytes had a checked access in the shadow before.
 [[gnu::always_inline]] inline bool mark_bytes(AddressRange range, uint8_t marks) {
-  using Vector16 = long long __attribute__((vector_size(16)));
-  using Vector32 = long long __attribute__((vector_size(32)));
   uint8_t* const last_flag = get_line_flags(range.end - 1);
-  *get_line_flags(range.begin) = *last_flag = 1;
+  *get_line_flags(range.begin) |= kHasShadowMarks;
+  *last_flag |= kHasShadowMarks;
   uint8_t* const shadow = get_shadow(range.begin);
   const uint64_t size = range.size();
   if (size > 32) {
-    // Volatile, or the compiler calls memset for one or two bytes.
-    for (volatile uint8_t* flag = get_line_flags(range.begin) + 1; flag < last_flag; ++flag)
-      *flag = 1;
+    for (uint8_t* flag = get_line_flags(range.begin) + 1; flag < last_flag; ++flag) {
+      *flag |= kHasShadowMarks;
+    }
     return update_marks<Vector32>(shadow, size, marks);
   }
   if (size >= 16) return update_marks<Vector16>(shadow, size, marks);

@@ -31,30 +31,26 @@ class AccessCollector {
   bool has_shared_write() const { return has_shared_write_; }
 
  private:
-  // The bytes of a page that have one mark.
-  struct MarkedBytes {
-    uint64_t lines = 0;
-    uint64_t common_bits = kAllBits;
-    uint64_t mask_count = 0;
-    std::array<uint64_t, kLinesPerPage + 1> masks;
-
-    void add_line(uint64_t line, uint64_t mask);
-  };
-
+  // The marks of one page.
   struct PageMarks {
-    MarkedBytes input;
-    MarkedBytes written;
-    std::array<MarkedBytes, 4> accessed;  // Allocated, read, written and freed.
-    uint64_t checked_writes = 0;
-    uint64_t uses_after_free = 0;
-    bool is_uniform = false;  // The first line stands for all.
-
-    void add_line(uint64_t line, const Line& marks);
+    Line flags;
+    std::array<Line, kLinesPerPage> lines;  // Those of the flagged lines, lowest first.
+    uint64_t flagged_lines;
+    uint8_t all_marks;  // Of any byte.
   };
 
-  static bool take_page_marks(uint64_t page, bool is_continued, PageMarks& marks);
+  // The bytes that have any of `marks`, and none of `excluded_marks`.
+  struct MarkFilter {
+    uint8_t marks;
+    uint8_t excluded_marks = 0;
+
+    uint64_t select_bytes(const Line& line) const;
+  };
+
+  static void take_page_marks(uint64_t page, PageMarks& marks);
+  static bool has_checked_freed_byte(const PageMarks& marks);
   void add_page(const TouchedPage& touched, const PageMarks& marks);
-  ByteSet store_bytes(const MarkedBytes& bytes);
+  ByteSet store_bytes(const PageMarks& marks, MarkFilter filter);
 
   std::array<std::vector<PageAccess>, 4> accesses_by_kind_;
   std::vector<PageAccess> accesses_;

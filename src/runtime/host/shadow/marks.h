@@ -2,6 +2,9 @@
 // gets a flag, and each accessed page enters a list. When the segment ends, collector.h
 // turns them into sets and clears them. No clock is read per access: clocks change only between
 // segments.
+//
+// A long range leaves the shadow of its inner lines untouched, and adds its marks to their flag
+// bytes. These line marks apply to all bytes of the line, and precede any mark in its shadow.
 #pragma once
 
 #include <cstdint>
@@ -27,29 +30,30 @@ enum Mark : uint8_t {
   kNeedsNoReport = 0x08,
 };
 
+// In a line's flag byte, whose other bits are its line marks.
+inline constexpr uint8_t kHasShadowMarks = HEDDLE_LINE_HAS_SHADOW_MARKS;
+static_assert(kHasShadowMarks == kNeedsNoReport, "no range has that mark");
+
 struct PageContent;
 
 struct TouchedPage {
   uint64_t page;
-  // For the use of `prepare_page`.
-  PageContent* saved_bytes;
-  uint64_t prepared_size;
+  PageContent* saved_bytes;  // For the use of `prepare_page`.
 };
 
 struct PageTracker {
   struct PageStatus {
-    uint32_t list_number;      // 0, or 1 + the page's index in `touched_pages`.
-    uint8_t whole_page_marks;  // Set on all bytes before any mark in the shadow.
-    bool has_use_after_free;   // Of a returned frame, or of a block that is allocated again.
-    bool is_watched;           // Accesses go to the RaceReporter as well.
+    uint32_t list_number;     // 0, or 1 + the page's index in `touched_pages`.
+    bool has_use_after_free;  // Of a returned frame, or of a block that is allocated again.
+    bool is_watched;          // Accesses go to the RaceReporter as well.
   };
 
   PageTable<PageStatus> statuses;
   TouchedPage* touched_pages = reinterpret_cast<TouchedPage*>(reserve_host_memory(4 * kGibibyte));
   uint64_t touched_page_count = 0;
-  // Runs before the segment's first read of the first `size` bytes of a page, and before its first
-  // write. Must not use vector registers.
-  void (*prepare_page)(TouchedPage&, uint64_t size, bool is_write) = nullptr;
+  // Runs before the segment's first read of a page, and before its first write. Must not use vector
+  // registers.
+  void (*prepare_page)(TouchedPage&, bool is_write) = nullptr;
 };
 
 extern PageTracker* page_tracker;
@@ -60,9 +64,13 @@ enum PageFlag : uint8_t { kUntouchedPage, kReadablePage, kWritablePage };
 inline uint8_t& get_page_flag(uint64_t page) { return *to_pointer(page); }
 inline uint8_t* get_line_flags(uint64_t address) { return to_pointer(address / kLineSize); }
 inline uint8_t* get_shadow(uint64_t address) { return to_pointer(address - kShadowDistance); }
+// For the marks other than kInput.
+inline uint8_t get_marks(uint64_t address) {
+  const uint8_t flag = *get_line_flags(address);
+  return (flag & kHasShadowMarks) != 0 ? flag | *get_shadow(address) : flag;
+}
 
-// Lists `page` and its successor, into which an unaligned access may extend. Before a write
-// with the mark kWritten, add kPageWriteFlag to `page`.
+// Lists `page`. Before a write with the mark kWritten, add kPageWriteFlag to `page`.
 extern "C" void heddle_touch_page(uint64_t page);
 inline constexpr uint64_t kPageWriteFlag = uint64_t{1} << 56;
 

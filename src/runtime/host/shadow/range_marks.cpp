@@ -3,60 +3,64 @@
 #include <algorithm>
 #include <span>
 
+#include "runtime/host/shadow/access_set.h"
+
 namespace heddle::runtime {
 namespace {
 
-// Marks a whole page without using its shadow. kTouched and kInput depend on the order of accesses,
-// so they need a shadow without marks, which the last line of the previous page may also have set.
-bool try_mark_whole_page(uint64_t page, uint8_t marks) {
-  PageTracker::PageStatus& status = page_tracker->statuses[page];
-  const auto has_marks = [&] {
-    return get_flagged_lines(page) != 0 ||
-           (get_line_flags(page * kPageSize)[-1] != 0 && *get_shadow(page * kPageSize) != 0);
-  };
-  if (status.is_watched || ((marks & kTouched) != 0 && has_marks())) return false;
-  status.whole_page_marks |= (status.whole_page_marks & kTouched) != 0 ? marks & ~kInput : marks;
-  return true;
-}
-
-// Moves the `marks` of the whole page to its shadow, where they can be removed from single bytes.
-void expand_page_marks(uint64_t page, uint8_t marks) {
-  PageTracker::PageStatus& status = page_tracker->statuses[page];
-  if (const uint8_t moved = status.whole_page_marks & marks) {
-    status.whole_page_marks &= ~marks;
-    mark_bytes({page * kPageSize, (page + 1) * kPageSize}, moved);
+// `lines` must have no marks in the shadow.
+void add_line_marks(uint64_t page, uint64_t lines, uint8_t marks) {
+  uint8_t* const flags = get_line_flags(page * kPageSize);
+  const Line old_flags = Line::load(flags);
+  if (((get_marked_bytes<kCheckedRead>(old_flags) | get_marked_bytes<kCheckedWrite>(old_flags)) &
+       lines) != 0) {
+    note_replaced_access(page, marks);
   }
+  const MarkUpdate<Vector32> update(get_added_marks(marks));
+  old_flags.blend({update.apply_to(old_flags.low), update.apply_to(old_flags.high)}, lines)
+      .store(flags);
 }
 
-void mark_heap_event(AddressRange range, uint8_t marks) {
+// `range` is a part of one touched page, of at least kMinLongRangeSize bytes.
+void mark_long_range(AddressRange range, uint8_t marks) {
   const uint64_t page = range.begin / kPageSize;
-  expand_page_marks(page, kCheckedAccess);
-  mark_heap_bytes(range, marks, page_tracker->statuses[page]);
+  const AddressRange inner{align_up(range.begin, kLineSize), range.end & -kLineSize};
+  const uint64_t lines = kAllBits >> (kLinesPerPage - inner.size() / kLineSize)
+                                         << (inner.begin % kPageSize / kLineSize);
+  const uint64_t flagged_lines = get_flagged_lines(page) & lines;
+  add_line_marks(page, lines & ~flagged_lines, marks);
+  for_each_bit(flagged_lines, [&](uint64_t line) {
+    const uint64_t address = page * kPageSize + line * kLineSize;
+    mark_shadow_range({address, address + kLineSize}, marks);
+  });
+  for (const AddressRange edge : {AddressRange{range.begin, inner.begin}, {inner.end, range.end}}) {
+    if (edge.size() != 0) mark_shadow_range(edge, marks);
+  }
 }
 
 }  // namespace
 
 void erase_written_marks(AddressRange range) {
-  for (uint64_t page = range.begin / kPageSize; page * kPageSize < range.end; ++page) {
-    expand_page_marks(page, kWritten);
-  }
+  expand_line_marks(range);
   for (uint8_t& marks : std::span(get_shadow(range.begin), range.size())) marks &= ~kWritten;
 }
 
 bool mark_range(AddressRange range, uint8_t marks) {
-  bool is_watched = false;
+  bool has_watched_page = false;
   for (uint64_t begin = range.begin; begin < range.end;) {
     const uint64_t page = begin / kPageSize;
     const uint64_t end = std::min(range.end, (page + 1) * kPageSize);
-    is_watched |= touch_page(page, marks);
-    if (is_heap_event(marks)) {
-      mark_heap_event({begin, end}, marks);
-    } else if (end - begin < kPageSize || !try_mark_whole_page(page, marks)) {
-      mark_bytes({begin, end}, marks);
+    // A callback reports an access to a watched page unless it finds its mark in the shadow.
+    const bool is_watched = touch_page(page, marks);
+    if (is_watched || end - begin < kMinLongRangeSize) {
+      mark_shadow_range({begin, end}, marks);
+    } else {
+      mark_long_range({begin, end}, marks);
     }
+    has_watched_page |= is_watched;
     begin = end;
   }
-  return is_watched;
+  return has_watched_page;
 }
 
 }  // namespace heddle::runtime

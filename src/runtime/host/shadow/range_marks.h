@@ -6,8 +6,23 @@
 
 namespace heddle::runtime {
 
+template <uint8_t kMark>
+uint64_t get_marked_bytes(const Line& marks) {
+  return marks.get_bit_plane<std::countr_zero(kMark)>();
+}
+
+// Returns the lines of `page` whose shadow has marks.
 inline uint64_t get_flagged_lines(uint64_t page) {
-  return ~Line::load(get_line_flags(page * kPageSize)).get_equal_bytes(Line::fill(0));
+  return get_marked_bytes<kHasShadowMarks>(Line::load(get_line_flags(page * kPageSize)));
+}
+
+// Returns all marks of the line at `address`, of which the line marks came first.
+inline Line load_marks(uint64_t address) {
+  const uint8_t line_marks = *get_line_flags(address) & ~kHasShadowMarks;
+  const __m256i added = Line::fill(line_marks).low;
+  const __m256i hidden = (added << 1) & Line::fill(kInput).low;
+  const Line stored = Line::load(get_shadow(address));
+  return {(stored.low & ~hidden) | added, (stored.high & ~hidden) | added};
 }
 
 // For mark_range: sets kFreed, but an earlier checked access of the segment is suspect.
@@ -33,29 +48,46 @@ inline bool touch_page(uint64_t page, uint8_t marks) {
   return get_page_flag(page) == kUntouchedPage;
 }
 
-// `status` is that of the page of `range`, and has no whole-page marks of checked accesses.
-[[gnu::always_inline]] inline void mark_heap_bytes(AddressRange range, uint8_t marks,
-                                                   PageTracker::PageStatus& status) {
-  const bool had_access = mark_bytes(range, marks == kRedZoneMarks ? uint8_t{kFreed} : marks);
-  if (had_access && marks != kFreed) status.has_use_after_free = true;
+// Moves the line marks of `range` to the shadow, where they can be removed from single bytes.
+[[gnu::always_inline]] inline void expand_line_marks(AddressRange range) {
+  for (uint64_t address = range.begin & -kLineSize; address < range.end; address += kLineSize) {
+    if ((*get_line_flags(address) & ~kHasShadowMarks) == 0) [[likely]]
+      continue;
+    load_marks(address).store(get_shadow(address));
+    *get_line_flags(address) = kHasShadowMarks;
+  }
 }
 
-// The common case of mark_range, for constant `marks` and any `range`: a part of one page that the
-// segment has touched. Returns false, and does nothing, in any other case.
+// Notes a checked access that an allocation or a red zone replaces.
+inline void note_replaced_access(uint64_t page, uint8_t marks) {
+  if ((marks & kAllocated) != 0) page_tracker->statuses[page].has_use_after_free = true;
+}
+
+constexpr uint8_t get_added_marks(uint8_t marks) {
+  return marks == kRedZoneMarks ? uint8_t{kFreed} : marks;
+}
+
+// As mark_range, for a non-empty part of one touched page. Sets no line marks.
+[[gnu::always_inline]] inline void mark_shadow_range(AddressRange range, uint8_t marks) {
+  if (is_heap_event(marks)) expand_line_marks(range);
+  if (mark_bytes(range, get_added_marks(marks))) {
+    note_replaced_access(range.begin / kPageSize, marks);
+  }
+}
+
+// A range of this size has at least two inner lines.
+inline constexpr uint64_t kMinLongRangeSize = 3 * kLineSize;
+
+// The common case of mark_range, for constant `marks` and any `range`: a short part of one page
+// that the segment has touched. Returns false, and does nothing, in any other case.
 [[gnu::always_inline]] inline bool try_mark_short_range(AddressRange range, uint8_t marks) {
-  const uint64_t page = range.begin / kPageSize;
   if (range.size() == 0) return true;
-  if (range.size() >= kPageSize - range.begin % kPageSize || !kGuestMemory.contains(range.begin) ||
-      get_page_flag(page) < get_required_flag(marks)) {
+  if (range.size() >= kMinLongRangeSize || range.size() > kPageSize - range.begin % kPageSize ||
+      !kGuestMemory.contains(range.begin) ||
+      get_page_flag(range.begin / kPageSize) < get_required_flag(marks)) {
     return false;
   }
-  if (!is_heap_event(marks)) {
-    mark_bytes(range, marks);
-    return true;
-  }
-  PageTracker::PageStatus& status = page_tracker->statuses[page];
-  if (status.whole_page_marks != 0) return false;
-  mark_heap_bytes(range, marks, status);
+  mark_shadow_range(range, marks);
   return true;
 }
 

@@ -7,12 +7,6 @@
 namespace heddle::runtime {
 namespace {
 
-// Returns the lines of `page` whose shadow may have marks.
-uint64_t get_marked_lines(uint64_t page) {
-  const uint64_t lines = get_flagged_lines(page);
-  return lines | lines << 1 | get_line_flags(page * kPageSize)[-1];
-}
-
 // Returns the mask of the bytes of the line at `address` that are in `range`.
 uint64_t get_line_mask(uint64_t address, AddressRange range) {
   const uint64_t begin = std::max(range.begin, address);
@@ -84,14 +78,11 @@ void StridedMarker::prepare_pages(uint32_t index, AddressRange range) {
   for (uint64_t page = first_page; page <= last_page; ++page) {
     if (known_page != 0 && (pointer.stride > 0 ? page <= known_page : page >= known_page)) continue;
     touch_page(page, pointer.marks);
-    if (!loop_->has_other_writes || (pointer.marks & kInput) == 0 ||
-        (page_tracker->statuses[page].whole_page_marks & kTouched) != 0) {
-      continue;
-    }
+    if (!loop_->has_other_writes || (pointer.marks & kInput) == 0) continue;
     TouchedBytes& touched = touched_bytes_.emplace_back(TouchedBytes{page, {}});
-    for_each_bit(get_marked_lines(page), [&](uint64_t line) {
-      touched.masks[line] = Line::load(get_shadow(page * kPageSize + line * kLineSize))
-                                .get_bit_plane<std::countr_zero<uint8_t>(kTouched)>();
+    for_each_bit(get_flagged_lines(page), [&](uint64_t line) {
+      touched.masks[line] =
+          get_marked_bytes<kTouched>(load_marks(page * kPageSize + line * kLineSize));
     });
   }
 }
@@ -147,7 +138,7 @@ void StridedMarker::mark_accessed_range(AddressRange range, uint8_t marks) const
   for (const TouchedBytes& touched : touched_bytes_) {
     const uint64_t begin = touched.page * kPageSize;
     if (begin >= range.end || begin + kPageSize <= range.begin) continue;
-    for_each_bit(get_marked_lines(touched.page), [&](uint64_t line) {
+    for_each_bit(get_flagged_lines(touched.page), [&](uint64_t line) {
       const uint64_t address = begin + line * kLineSize;
       const uint64_t mask = get_line_mask(address, range) & ~touched.masks[line];
       if (mask == 0) return;

@@ -51,7 +51,7 @@ class StridedMarker {
   void finish_loop(uint64_t skipped_count = 0, size_t access_count = 0);
 
  private:
-  // The bytes of a page that had kTouched when a read stream reached it.
+  // The bytes of a page that had kTouched in the shadow when a read stream reached it.
   struct TouchedBytes {
     uint64_t page;
     std::array<uint64_t, kLinesPerPage> masks;

@@ -192,19 +192,23 @@ class GroupEmitter {
     }
   }
 
-  // Flags the lines of `words`, which span at most kLineSize bytes in ascending order, and touches
-  // their page unless it has its flag.
+  // `words` span at most kLineSize bytes in ascending order, so at most two lines.
   void emit_flags(std::span<const MarkedAccess> words) {
     bool is_write = false;
-    bool has_gap = false;
-    int32_t end = words.front().offset;
+    int32_t last_offset = words.front().offset;
     for (const MarkedAccess& word : words) {
       is_write |= (word.marks & kWritten) != 0;
-      has_gap |= word.offset > end;
-      end = std::max(end, word.offset + word.size);
+      last_offset = std::max(last_offset, word.offset + word.size - 1);
     }
-    if (has_gap) emit_line_flag(words.back().offset);
-    emit_line_flag(words.front().offset);
+    emit_byte_flags(words.front().offset, is_write);
+    if (last_offset != words.front().offset) emit_byte_flags(last_offset, is_write);
+  }
+
+  // Flags the line of the byte at `offset`, and touches its page unless that has its flag.
+  void emit_byte_flags(int32_t offset, bool is_write) {
+    side_.emit_load_address(temporary_, get_address(offset));
+    side_.emit_shift_right(temporary_, 6);
+    side_.emit_operation(kOr, Memory{temporary_}, kHasShadowMarks, 1);
     side_.emit_shift_right(temporary_, 6);
     side_.emit_operation(kCompare, Memory{temporary_}, is_write ? kWritablePage : kReadablePage, 1);
 
@@ -215,13 +219,6 @@ class GroupEmitter {
     if (is_write) cold.emit_store_immediate(Memory::at(argument + 7), kPageWriteFlag >> 56, 1);
     CodeCache::emit_helper_call(cold, cache_.add_constant(to_address(heddle_run_touch_page)));
     cold.emit_jump(next_code);
-  }
-
-  // Leaves the address of the flag in the temporary register.
-  void emit_line_flag(int32_t offset) {
-    side_.emit_load_address(temporary_, get_address(offset));
-    side_.emit_shift_right(temporary_, 6);
-    side_.emit_store_immediate({temporary_}, 1, 1);
   }
 
   CodeCache& cache_;

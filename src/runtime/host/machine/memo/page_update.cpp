@@ -37,23 +37,16 @@ uint64_t get_capacity_log(uint64_t lines) {
 
 }  // namespace
 
-[[gnu::flatten]] void VersionedMemory::prepare_page(TouchedPage& touched, uint64_t size,
-                                                    bool is_write) {
+[[gnu::flatten]] void VersionedMemory::prepare_page(TouchedPage& touched, bool is_write) {
   Page& page = instance_->get_current_page(touched.page);
-  const uint64_t offset = touched.prepared_size;
-  if (page.state == State::kUnseen) size = kPageSize;
-  if (offset >= size || (page.state == State::kModified && !is_write)) return;
-  touched.prepared_size = size;
-  uint8_t* bytes = to_pointer(touched.page * kPageSize + offset);
-  if (page.state == State::kDeferred) {
-    heddle_copy_or_fail(bytes, page.content->bytes + offset, size - offset);
-    if (size == kPageSize) page.state = State::kLoaded;
-  } else if (page.state == State::kModified) {
-    if (offset == 0) touched.saved_bytes = instance_->store_.allocate_buffer();
-    heddle_copy_or_fail(touched.saved_bytes->bytes + offset, bytes, size - offset);
-  } else if (page.state == State::kUnseen) {
-    touched.saved_bytes = instance_->store_.allocate_buffer();
-    if (!heddle_copy_or_fail(touched.saved_bytes, bytes, kPageSize)) page.state = State::kUnmapped;
+  if (page.state == State::kDeferred) return instance_->copy_content(touched.page);
+  if (touched.saved_bytes != nullptr ||
+      (page.state != State::kUnseen && (page.state != State::kModified || !is_write))) {
+    return;
+  }
+  touched.saved_bytes = instance_->store_.allocate_buffer();
+  if (!heddle_copy_or_fail(touched.saved_bytes, to_pointer(touched.page * kPageSize), kPageSize)) {
+    page.state = State::kUnmapped;
   }
 }
 

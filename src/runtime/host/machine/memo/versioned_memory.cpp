@@ -41,7 +41,7 @@ void VersionedMemory::add_seen_page(uint64_t page) {
 bool VersionedMemory::is_mapped(uint64_t page) {
   if (get_page(page).state > State::kUnmapped) return true;
   TouchedPage touched{page, nullptr};
-  prepare_page(touched, kPageSize, false);
+  prepare_page(touched, false);
   release_saved_bytes(begin_commit(touched, false, true));
   if (get_page(page).state != State::kUnmapped) return true;
   // The page may belong to a thread that no schedule has created yet.
@@ -70,8 +70,6 @@ void VersionedMemory::protect_pages(PageRange pages, PageProtection protection) 
 
 VersionedMemory::Commit VersionedMemory::begin_commit(TouchedPage touched, bool is_written,
                                                       bool needs_original_content) {
-  // A write that extends into the page has prepared only its first line.
-  if (is_written) prepare_page(touched, kPageSize, true);
   Page& page = get_page(touched.page);
   const uint8_t* current_bytes = to_pointer(touched.page * kPageSize);
   if (page.state == State::kUnseen) {

@@ -82,7 +82,7 @@ class VersionedMemory {
 
   // PageTracker::prepare_page: loads the bytes, and before a write saves those that are not
   // interned.
-  static void prepare_page(TouchedPage& touched, uint64_t size, bool is_write);
+  static void prepare_page(TouchedPage& touched, bool is_write);
 
   // A page that translated code has just touched.
   struct Commit {

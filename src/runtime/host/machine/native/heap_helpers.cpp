@@ -68,8 +68,8 @@ uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor
   note_allocator_call();
   // A divided segment has lost the marks of its earlier parts.
   const bool is_new =
-      !is_segment_divisible() && ((*get_shadow(pointer) & kAllocated) != 0 ||
-                                  (*get_shadow(pointer + descriptor.size) & kFreed) != 0);
+      !is_segment_divisible() && ((get_marks(pointer) & kAllocated) != 0 ||
+                                  (get_marks(pointer + descriptor.size) & kFreed) != 0);
   HeapActivity& activity = get_control_block().heap_activity;
   if (!is_new) {
     ++activity.free_count;
