@@ -11,5 +11,7 @@ target_link_libraries(profile_executor PRIVATE heddle_executor heddle_suite)
 
 add_executable(predict_suite predict_suite.cpp schedule_sampler.cpp)
 target_link_libraries(predict_suite PRIVATE heddle_executor heddle_explorer heddle_suite)
+add_executable(profile_cases EXCLUDE_FROM_ALL profile_cases.cpp)
+target_link_libraries(profile_cases PRIVATE heddle_submission)
 
 add_subdirectory(holdout)

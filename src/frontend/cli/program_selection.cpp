@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/text.h"
-#include "frontend/cli/submission.h"
+#include "frontend/suite/submission.h"
 
 namespace heddle {
 namespace {

@@ -1,4 +1,4 @@
-#include "frontend/cli/submission.h"
+#include "frontend/suite/submission.h"
 
 #include <fmt/core.h>
 
