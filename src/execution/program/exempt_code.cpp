@@ -6,13 +6,7 @@
 namespace heddle {
 namespace {
 
-// Returns a C++ name from its outermost namespace on, or an empty view for another name.
-std::string_view get_qualified_name(std::string_view name) {
-  if (!name.starts_with("_Z")) return {};
-  if (name.starts_with("_ZTh"))
-    name.remove_prefix(std::min(name.find('_', 1), name.size()));  // A thunk.
-  return name.substr(std::min(name.find_first_not_of("_ZNKVROL"), name.size()));
-}
+using runtime_api::get_qualified_name;
 
 // libgcc names these by operation, machine modes and operand count, as in __udivti3.
 bool is_arithmetic_helper(std::string_view name) {
@@ -41,19 +35,15 @@ struct TestFrameworkNames {
 };
 
 constexpr auto kTestFrameworks = std::to_array<TestFrameworkNames>(
-    {{"7testing", "_ZN7testing8UnitTest"}, {"5Catch", "_ZN5Catch7AutoReg"}});
+    {{runtime_api::kGoogleTestTraits.mangled_namespace, "_ZN7testing8UnitTest"},
+     {runtime_api::kCatch2Traits.mangled_namespace, "_ZN5Catch7AutoReg"}});
 
 }  // namespace
 
 bool is_test_framework_library(std::string_view file_name) {
-  return file_name.starts_with("libgtest") || file_name.starts_with("libgmock") ||
-         file_name.starts_with("libCatch2");
-}
-
-bool is_standard_library_name(std::string_view name) {
-  name = get_qualified_name(name);
-  return name.starts_with('S') || name.starts_with("9__gnu_cxx") ||
-         name.starts_with("10__cxxabiv1");
+  return std::ranges::any_of(runtime_api::kTestFrameworks, [&](const auto* framework) {
+    return framework->is_own_library(file_name);
+  });
 }
 
 ExemptCode::ExemptCode(const ElfFile& binary) {

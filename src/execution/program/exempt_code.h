@@ -7,13 +7,14 @@
 #include <vector>
 
 #include "execution/program/elf_file.h"
+#include "runtime_api/test_frameworks.h"
 
 namespace heddle {
 
 bool is_test_framework_library(std::string_view file_name);
 
 // All names below are mangled.
-bool is_standard_library_name(std::string_view name);
+using runtime_api::is_standard_library_name;
 
 class ExemptCode {
  public:

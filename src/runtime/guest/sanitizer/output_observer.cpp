@@ -134,7 +134,8 @@ uint8_t detect_failure_formats() {
     if (segments.empty()) segments = object.list_segments(PF_X);
     for (const AddressRange& constants : segments) {
       for (size_t number = 0; number < kFailureFormats.size(); ++number) {
-        if (to_text(constants).find(kFailureFormats[number].signature) != std::string_view::npos) {
+        if (to_text(constants).find(kFailureFormats[number].framework->signature) !=
+            std::string_view::npos) {
           formats |= 1U << number;
         }
       }

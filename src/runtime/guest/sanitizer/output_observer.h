@@ -6,20 +6,21 @@
 #include <cstdint>
 #include <string_view>
 
+#include "runtime_api/test_frameworks.h"
+
 namespace heddle::runtime {
 
 // A test framework prints a failed check as "FILE:LINE", `separator` and a message, and continues.
 struct FailureFormat {
-  std::string_view framework_name;
-  std::string_view signature;  // A constant that occurs in each binary with the framework.
+  const runtime_api::TestFrameworkTraits* framework;
   std::string_view separator;
 };
 
 inline constexpr auto kFailureFormats = std::to_array<FailureFormat>({
-    {"GoogleTest", "[ RUN      ]", ": Failure\n"},
-    {"Catch2", "Catch", ": FAILED:\n"},
-    {"doctest", "[doctest]", ": ERROR: "},
-    {"doctest", "[doctest]", ": FATAL ERROR: "},
+    {&runtime_api::kGoogleTestTraits, ": Failure\n"},
+    {&runtime_api::kCatch2Traits, ": FAILED:\n"},
+    {&runtime_api::kDoctestTraits, ": ERROR: "},
+    {&runtime_api::kDoctestTraits, ": FATAL ERROR: "},
 });
 
 // The first failed check of a test framework, from the start of its line; or empty.

@@ -134,7 +134,7 @@ void add_cause_of_exit(const Scheduler& scheduler, RawFinding& finding) {
     finding.location = check.substr(0, separator_index);
     std::string text = check.substr(separator_index + format.separator.size());
     text = text.substr(0, text.find("\n\n"));
-    finding.message += " after a " + std::string(format.framework_name) + " failure: " + text;
+    finding.message += " after a " + std::string(format.framework->name) + " failure: " + text;
     finding.message.erase(finding.message.find_last_not_of('\n') + 1);
     return refine_framework_failure(scheduler, finding);
   }

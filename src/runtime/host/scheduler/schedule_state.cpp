@@ -42,7 +42,8 @@ void ScheduleState::end_schedule(ThreadId thread, const Request& request) {
 
 std::optional<uint32_t> ScheduleState::offer_at_first_call(ChoiceKind kind, const Context& context,
                                                            uint32_t count) {
-  if (progress.step_count == 0 || !sync.deviations.can_append_offer(kind, count)) {
+  if (progress.step_count == 0 || !sync.deviations.can_append_offer(kind, count) ||
+      framework_phases.is_framework_call(get_running_thread(), context)) {
     return std::nullopt;
   }
   const uint32_t stack_group = call_stacks.get_group(intern_call_stack(context));

@@ -11,6 +11,7 @@
 #include "runtime/host/scheduler/deadlines.h"
 #include "runtime/host/scheduler/fingerprint.h"
 #include "runtime/host/scheduler/first_calls.h"
+#include "runtime/host/scheduler/framework_phases.h"
 #include "runtime/host/scheduler/spin_detector.h"
 #include "runtime/host/scheduler/step_limits.h"
 
@@ -75,7 +76,7 @@ struct ScheduleState {
     return stacks.find_stack_index(get_running_thread(), context);
   }
   // As DeviationOffers::append_offer, under the rule of FirstCalls, for the running thread's call
-  // at `context`. Before step 0, it offers nothing.
+  // at `context`. Before step 0, and in a test framework's start and end, it offers nothing.
   std::optional<uint32_t> offer_at_first_call(ChoiceKind kind, const Context& context,
                                               uint32_t count = 1);
 
@@ -89,6 +90,7 @@ struct ScheduleState {
   const StackTable& call_stacks = stacks.get_table();
   HeapReuse heap_reuse{sync};
   FirstCalls first_calls{undo_log};
+  FrameworkPhases framework_phases{sync, stacks};
 
   ScheduleProgress progress{};
   uint64_t approached_limits = 0;  // A mask of runtime_api::Limit values.

@@ -48,6 +48,8 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
     case Service::kInterruptThread:
       return static_cast<Word>(interrupt_thread(request.value, request.object, request.operand));
     case Service::kOfferDeviation: {
+      if (state_.framework_phases.is_framework_call(thread, state_.threads[thread].context))
+        return 0;
       const auto kind = static_cast<ChoiceKind>(request.value);
       const auto count = static_cast<uint32_t>(request.operand);
       const std::optional<uint32_t> index =

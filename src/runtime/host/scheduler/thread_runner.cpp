@@ -34,7 +34,8 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
         first_part.is_divisible ? join_parts(thread, first_part) : first_part;
     suspended.context = segment.context;
     suspended.request = segment.request;
-    state_.heap_reuse.add_segment(thread, segment.heap_activity);
+    state_.heap_reuse.add_segment(thread,
+                                  state_.framework_phases.filter_heap_activity(thread, segment));
     if (state_.is_detecting) {
       state_.detector.add_segment(state_.get_accessor(thread), segment.accesses,
                                   segment.bulk_accesses, segment.watched_accesses);

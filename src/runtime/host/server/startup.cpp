@@ -16,6 +16,7 @@
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/shadow/marks.h"
 #include "runtime/host/shadow/monitored_code.h"
+#include "runtime/host/support/framework_code.h"
 #include "runtime/host/support/modules.h"
 #include "runtime/host/support/unwinder.h"
 #include "runtime/host/x86/libc_imports.h"
@@ -116,6 +117,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   redirect_libc_imports();
   install_library_hooks();
   install_operand_checks();
+  if (guest_configuration.failure_formats != 0) read_framework_symbols();
   runtime_api::BatchRequest request;
   if (!runtime_api::receive_message(kControlDescriptor, request)) exit_process(0);
   const std::unique_ptr<ScheduleRunner> runner =

@@ -19,25 +19,32 @@ std::vector<Element> read_elements(int64_t descriptor, uint64_t offset, uint64_t
 
 }  // namespace
 
-std::vector<CodeSymbol> list_code_symbols(const ProgramObject& object, AddressRange code) {
+void for_each_code_symbol(const ProgramObject& object, AddressRange code,
+                          const std::function<void(const CodeSymbol&)>& visit) {
   const char* path = *object.path != '\0' ? object.path : "/proc/self/exe";
   const int64_t descriptor = call_kernel(SYS_openat, AT_FDCWD, path, O_RDONLY);
   const Elf64_Ehdr header = read_elements<Elf64_Ehdr>(descriptor, 0, 1).front();
-  std::vector<CodeSymbol> symbols;
-  for (const auto& table : read_elements<Elf64_Shdr>(descriptor, header.e_shoff, header.e_shnum)) {
-    if (table.sh_type != SHT_SYMTAB && table.sh_type != SHT_DYNSYM) continue;
+  const auto sections = read_elements<Elf64_Shdr>(descriptor, header.e_shoff, header.e_shnum);
+  for (const Elf64_Shdr& table : sections) {
+    if ((table.sh_type != SHT_SYMTAB && table.sh_type != SHT_DYNSYM) ||
+        table.sh_link >= sections.size())
+      continue;
+    const Elf64_Shdr& name_table = sections[table.sh_link];
+    std::vector<char> names =
+        read_elements<char>(descriptor, name_table.sh_offset, name_table.sh_size);
+    names.push_back(0);
     for (const Elf64_Sym& symbol :
          read_elements<Elf64_Sym>(descriptor, table.sh_offset, table.sh_size / sizeof(Elf64_Sym))) {
       const uint64_t address = object.load_bias + symbol.st_value;
       const int type = ELF64_ST_TYPE(symbol.st_info);
       if (code.contains(address) && symbol.st_shndx != SHN_UNDEF &&
           (type == STT_FUNC || type == STT_NOTYPE)) {
-        symbols.push_back({address, type == STT_FUNC});
+        const char* name = &names[std::min<size_t>(symbol.st_name, names.size() - 1)];
+        visit({address, symbol.st_size, name, type == STT_FUNC});
       }
     }
   }
   call_kernel(SYS_close, descriptor);
-  return symbols;
 }
 
 }  // namespace heddle::runtime

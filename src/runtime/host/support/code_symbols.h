@@ -1,7 +1,8 @@
 // The symbol tables of a loaded object, which are read from its file.
 #pragma once
 
-#include <vector>
+#include <functional>
+#include <string_view>
 
 #include "runtime/host/support/program_objects.h"
 
@@ -9,10 +10,13 @@ namespace heddle::runtime {
 
 struct CodeSymbol {
   uint64_t address;
-  bool is_function;  // Otherwise it is an assembler's label without a type, and may name data.
+  uint64_t size;
+  std::string_view name;  // Valid only during the visit.
+  bool is_function;       // Otherwise it is an assembler's label without a type, and may name data.
 };
 
-// Returns the functions and labels of `object` in `code`.
-std::vector<CodeSymbol> list_code_symbols(const ProgramObject& object, AddressRange code);
+// Visits the functions and labels of `object` in `code`.
+void for_each_code_symbol(const ProgramObject& object, AddressRange code,
+                          const std::function<void(const CodeSymbol&)>& visit);
 
 }  // namespace heddle::runtime

@@ -97,13 +97,13 @@ std::vector<uint64_t> list_function_entries(const ProgramObject& object, Address
   constexpr uint64_t kCallLength = 5;
   std::vector<uint64_t> entries;
   std::set<uint64_t> labels;
-  for (const CodeSymbol& symbol : list_code_symbols(object, code)) {
+  for_each_code_symbol(object, code, [&](const CodeSymbol& symbol) {
     if (symbol.is_function) {
       entries.push_back(symbol.address);
     } else {
       labels.insert(symbol.address);
     }
-  }
+  });
   for_each_opcode(code, "\xe8", [&](uint64_t call) {
     if (call + kCallLength > code.end) return;
     const uint64_t target = call + kCallLength + *to_pointer<int32_t>(call + 1);
