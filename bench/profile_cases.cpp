@@ -10,6 +10,7 @@
 #include <string>
 
 #include "execution/executor/factory.h"
+#include "execution/executor/image_cache.h"
 #include "frontend/suite/submission.h"
 #include "search/schedule/tree.h"
 
@@ -26,11 +27,10 @@ double get_cpu_time_ms(int scope) {
 
 class PhaseTimer {
  public:
-  // A running `executor` knows the time of its processes, reaped or not.
+  // The time of test processes counts only in the phases that pass their `executor`.
   void finish_phase(const std::string& name, const Executor* executor = nullptr) {
-    if (executor == nullptr) earlier_child_ms_ = get_cpu_time_ms(RUSAGE_CHILDREN);
-    const Times now{get_cpu_time_ms(RUSAGE_SELF),
-                    earlier_child_ms_ + (executor ? 1e3 * executor->get_cpu_seconds() : 0)};
+    const Times now{get_cpu_time_ms(RUSAGE_SELF), executor ? 1e3 * executor->get_cpu_seconds() : 0};
+    if (executor == nullptr) start_.child_ms = 0;
     totals_[name].own_ms += now.own_ms - start_.own_ms;
     totals_[name].child_ms += now.child_ms - start_.child_ms;
     start_ = now;
@@ -41,7 +41,6 @@ class PhaseTimer {
       fmt::print("{:16} {:7.2f} ms own {:7.2f} ms in test processes\n", name,
                  times.own_ms / case_count, times.child_ms / case_count);
     }
-    fmt::print("total {:.2f} core-ms per case\n", (start_.own_ms + start_.child_ms) / case_count);
   }
 
  private:
@@ -51,7 +50,6 @@ class PhaseTimer {
   };
 
   Times start_;
-  double earlier_child_ms_ = 0;
   std::map<std::string, Times> totals_;
 };
 
@@ -79,8 +77,9 @@ void profile_suite(const Suite& suite, const std::filesystem::path& work_directo
   const Submission submission = load_submission(suite);
   timer.finish_phase("1 load and split");
   size_t schedule_count = 0;
+  auto image_cache = std::make_shared<ImageCache>(work_directory, "");
   for (const auto& entry : submission.programs) {
-    auto executor = create_executor(entry.program, ExecutorKind::kAuto, work_directory);
+    auto executor = create_executor(entry.program, ExecutorKind::kAuto, image_cache);
     executor->verify_files();
     timer.finish_phase("2 create");
     const Prefix root;
@@ -93,6 +92,11 @@ void profile_suite(const Suite& suite, const std::filesystem::path& work_directo
     executor.reset();
     timer.finish_phase("6 destroy");
   }
+  image_cache.reset();
+  timer.finish_phase("6 destroy");
+  fmt::print("total {:.2f} core-ms per case\n",
+             (get_cpu_time_ms(RUSAGE_SELF) + get_cpu_time_ms(RUSAGE_CHILDREN)) /
+                 static_cast<double>(submission.programs.size()));
   fmt::print("{} cases, {} schedules\n", submission.programs.size(), schedule_count);
   timer.print_means(static_cast<double>(submission.programs.size()));
 }

@@ -79,6 +79,16 @@ std::string read_descriptor(int descriptor, std::string_view file_name, size_t m
   return bytes;
 }
 
+void read_file_blocks(const std::filesystem::path& path,
+                      const std::function<void(std::string_view)>& on_block) {
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  std::array<char, 65536> buffer;
+  while (const ssize_t size = TEMP_FAILURE_RETRY(read(file.get(), buffer.data(), buffer.size()))) {
+    if (size < 0) throw_system_error("read " + path.string());
+    on_block({buffer.data(), static_cast<size_t>(size)});
+  }
+}
+
 void write_descriptor(int descriptor, std::string_view file_name, std::string_view bytes) {
   while (!bytes.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(write(descriptor, bytes.data(), bytes.size()));

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -43,6 +44,10 @@ inline constexpr size_t kDefaultMaxFileBytes = size_t{1} << 31;
 std::string read_file(const std::filesystem::path& path, size_t max_bytes = kDefaultMaxFileBytes);
 std::string read_descriptor(int descriptor, std::string_view file_name,
                             size_t max_bytes = kDefaultMaxFileBytes);
+
+// Passes the content of `path` to `on_block` in order, without holding all of it in memory.
+void read_file_blocks(const std::filesystem::path& path,
+                      const std::function<void(std::string_view)>& on_block);
 
 // Writes all of `bytes`. `file_name` is for error messages.
 void write_descriptor(int descriptor, std::string_view file_name, std::string_view bytes);

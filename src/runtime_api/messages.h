@@ -2,9 +2,10 @@
 //
 // The executor starts the program with address randomization off, kControlVariable set and a stream
 // socket as kControlDescriptor. Before any constructor of the program runs, the runtime sends
-// Hello and reads Configuration. It then answers each BatchRequest with one BatchResponse, and
-// exits at end of file. control/wire.h has the encoding. Without kControlVariable the program runs
-// its root schedule with its own standard streams.
+// Hello and reads Configuration. Sessions follow until the end of file, so that the cases of a
+// binary share one start. In each, the runtime reads Session, answers each BatchRequest with one
+// BatchResponse, and a request without prefixes with SessionEnd. wire.h has the encoding. Without
+// kControlVariable the program runs its root schedule with its own standard streams.
 #pragma once
 
 #include <cstdint>
@@ -42,6 +43,10 @@ enum class Mode : uint8_t {
   kMonitorMemoize,
   kMonitorReplay,
 };
+
+constexpr bool is_memoizing_mode(Mode mode) {
+  return mode == Mode::kMemoize || mode == Mode::kMonitorMemoize;
+}
 
 constexpr bool is_monitor_mode(Mode mode) {
   return mode == Mode::kMonitorMemoize || mode == Mode::kMonitorReplay;
@@ -91,6 +96,21 @@ struct Configuration {
   void visit_fields(auto& visit) {
     visit(mode, settings, inputs, memory_budget_bytes, has_race_rules, is_long_test);
   }
+};
+
+// The process was started with as many placeholders as there are `arguments`, of at least their
+// total size. The runtime overwrites those, so no schedule can tell a first session from a later
+// one.
+struct Session {
+  std::vector<std::string> arguments;  // Without argv[0].
+  // If set, one byte follows the message, with the descriptor of shared_cache_layout.h.
+  bool has_shared_cache = false;
+
+  void visit_fields(auto& visit) { visit(arguments, has_shared_cache); }
+};
+
+struct SessionEnd {
+  uint64_t cpu_time_us = 0;  // As in BatchResponse.
 };
 
 enum class TraceDetail : uint8_t { kNone, kSteps, kStepsAndStacks };
@@ -311,7 +331,7 @@ struct Module {
 };
 
 struct BatchResponse {
-  std::vector<Module> modules;          // In the first response only.
+  std::vector<Module> modules;          // In a session's first response only.
   std::vector<ScheduleResult> results;  // For a leading part of the prefixes; never empty.
   uint64_t cpu_time_us = 0;             // Of this process and its children, since its start.
   std::vector<uint64_t> counters;       // Those of counters.h, if the process memoizes.

@@ -21,7 +21,7 @@ struct TestFrameworkTraits {
   Texts<6> entry_functions;
   // Parts of the mangled names of the framework's functions that run a case, a fixture or global
   // set-up. The program's own code may be inlined into those.
-  Texts<6> case_functions;
+  Texts<7> case_functions;
 
   bool is_own_library(std::string_view file_name) const {
     return std::ranges::any_of(library_prefixes, [&](std::string_view prefix) {
@@ -37,7 +37,8 @@ inline constexpr TestFrameworkTraits kGoogleTestTraits{
     .mangled_namespace = "7testing",
     .entry_functions = {"8UnitTest3Run", "8UnitTest11GetInstance", "8UnitTestD", "12UnitTestImpl",
                         "InitGoogle", "MakeAndRegisterTestInfo"},
-    .case_functions = {"4Test3Run", "TestBody", "CreateTest", "DeleteSelf", "SetUp", "TearDown"}};
+    .case_functions = {"4Test3Run", "TestBody", "CreateTest", "DeleteSelf", "IfSupportedINS_4Test",
+                       "SetUp", "TearDown"}};
 
 inline constexpr TestFrameworkTraits kCatch2Traits{.name = "Catch2",
                                                    .signature = "Catch",

@@ -4,6 +4,7 @@
 
 #include <sys/socket.h>
 
+#include <array>
 #include <cerrno>
 #include <cstdint>
 #include <cstring>
@@ -85,6 +86,32 @@ inline bool transfer_all(auto transfer, int socket, char* data, size_t size) {
   }
   return true;
 }
+
+// One byte that carries a descriptor, for sendmsg and recvmsg.
+struct DescriptorMessage {
+  explicit DescriptorMessage(int descriptor = -1) {
+    *CMSG_FIRSTHDR(&header) = {CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(CMSG_FIRSTHDR(&header)), &descriptor, sizeof descriptor);
+  }
+  DescriptorMessage(const DescriptorMessage&) = delete;
+
+  // Returns -1 if none has arrived.
+  int get_descriptor() const {
+    int descriptor = -1;
+    if (const cmsghdr* control = CMSG_FIRSTHDR(&header)) {
+      std::memcpy(&descriptor, CMSG_DATA(control), sizeof descriptor);
+    }
+    return descriptor;
+  }
+
+  char byte = 0;
+  iovec content{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control_bytes{};
+  msghdr header{.msg_iov = &content,
+                .msg_iovlen = 1,
+                .msg_control = control_bytes.data(),
+                .msg_controllen = control_bytes.size()};
+};
 
 // Returns false if the peer has closed `socket`.
 template <typename Message>

@@ -15,6 +15,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "execution/executor/factory.h"
+#include "execution/executor/image_cache.h"
 #include "execution/program/shared_libraries.h"
 #include "search/explorer/estimator.h"
 
@@ -72,22 +73,21 @@ class SystemEnvironment final : public WorkerEnvironment {
                     std::filesystem::path shared_cache_directory)
       : spool_(data_directory / "spool", 0600, /*is_durable=*/true),
         artifacts_(data_directory / "artifacts", 0500),
-        work_directory_(data_directory / "work"),
-        shared_cache_directory_(std::move(shared_cache_directory)) {
-    remove_directory_tree(work_directory_);  // Leftovers of a crash only waste space.
-    std::filesystem::create_directories(work_directory_);
+        image_cache_(std::make_shared<ImageCache>(data_directory / "work",
+                                                  std::move(shared_cache_directory))) {
+    remove_directory_tree(data_directory / "work");  // Leftovers of a crash only waste space.
+    std::filesystem::create_directories(data_directory / "work");
   }
 
   FileStore& get_spool_store() override { return spool_; }
   FileStore& get_artifact_store() override { return artifacts_; }
-  void probe_disk() override { probe_file_system(work_directory_.parent_path()); }
+  void probe_disk() override { probe_file_system(spool_.get_directory().parent_path()); }
 
   std::unique_ptr<Executor> create_executor(const Manifest& manifest,
                                             bool use_replay_executor) override {
-    std::unique_ptr<Executor> executor =
-        heddle::create_executor(locate_program(manifest, artifacts_.get_directory()),
-                                use_replay_executor ? ExecutorKind::kReplay : ExecutorKind::kAuto,
-                                work_directory_, shared_cache_directory_);
+    std::unique_ptr<Executor> executor = heddle::create_executor(
+        locate_program(manifest, artifacts_.get_directory()),
+        use_replay_executor ? ExecutorKind::kReplay : ExecutorKind::kAuto, image_cache_);
     executor->verify_files();
     return executor;
   }
@@ -99,8 +99,7 @@ class SystemEnvironment final : public WorkerEnvironment {
  private:
   DirectoryStore spool_;
   DirectoryStore artifacts_;
-  std::filesystem::path work_directory_;
-  std::filesystem::path shared_cache_directory_;
+  std::shared_ptr<ImageCache> image_cache_;
 };
 
 }  // namespace

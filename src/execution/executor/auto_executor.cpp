@@ -10,6 +10,10 @@ namespace heddle {
 namespace {
 
 constexpr size_t kMaxFallbackCauseBytes = 200;
+constexpr const char* kFasterReplayCause = "replay is faster";
+// A tree whose root has at most this many children is replayed, up to that many schedules.
+constexpr size_t kMaxDeferringChildCount = 4;
+constexpr size_t kMaxDeferredCount = 16;
 
 // Replay decides all other cases, so that both executors give the same records.
 bool has_memoized_record(const runtime_api::ScheduleResult& result) {
@@ -22,8 +26,9 @@ bool has_memoized_record(const runtime_api::ScheduleResult& result) {
 AutoExecutor::AutoExecutor(const ProgramImage& image,
                            const std::filesystem::path& shared_cache_directory)
     : replay_(image),
-      shared_cache_(shared_cache_directory, compute_program_identity(image.get_manifest())),
-      memoizer_(image, runtime_api::Mode::kMemoize, shared_cache_.get_descriptor()) {
+      shared_cache_directory_(shared_cache_directory),
+      image_(image),
+      memoizer_(image, runtime_api::Mode::kMemoize) {
   costs_.compares_cpu_times = std::getenv("HEDDLE_IGNORE_MEMOIZATION_COST") == nullptr;
   replay_.get_record_builder().get_control_schedules().set_memoizing_runner(
       [this](const Prefix& prefix) { return std::move(run_memoized_batch({{prefix}}).front()); });
@@ -33,6 +38,7 @@ std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> p
                                                        uint32_t time_budget_ms) {
   if (!select_memoization()) {
     std::vector<Execution> executions = replay_.execute_schedules(prefixes, time_budget_ms);
+    deferred_count_ += executions.size();
     for (Execution& execution : executions) execution = mark_fallback(std::move(execution));
     return executions;
   }
@@ -65,6 +71,7 @@ std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> p
 }
 
 Execution AutoExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
+  deferred_count_ = kMaxDeferredCount;  // Samples have no end.
   if (select_memoization()) {
     runtime_api::ScheduleResult result =
         std::move(run_memoized_batch(replay_.make_sample_request(seed, depth)).front());
@@ -78,12 +85,30 @@ Execution AutoExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
 
 // Returns whether to use the memoizer for the next request.
 bool AutoExecutor::select_memoization() {
-  if (state_ == State::kUnchecked) check_root();
+  if (state_ == State::kUnchecked) {
+    if (is_memoizer_deferred()) {
+      fallback_reason_ = {kFasterReplayCause};
+      return false;
+    }
+    check_root();
+  }
   if (state_ != State::kMemoizing) return false;
   costs_.memoizing_cpu_seconds = memoizer_.get_cpu_seconds();
   costs_.replay_cpu_seconds = replay_.get_mean_schedule_cpu_seconds();
-  if (costs_.is_replay_faster()) switch_to_replay("replay is faster");
+  if (costs_.is_replay_faster()) switch_to_replay(kFasterReplayCause);
   return state_ == State::kMemoizing;
+}
+
+bool AutoExecutor::is_memoizer_deferred() {
+  const Record& root = replay_.get_root_execution().record;
+  if (!costs_.compares_cpu_times || !replay_.is_process_reused() ||
+      deferred_count_ >= kMaxDeferredCount) {
+    return false;
+  }
+  size_t child_count = 0;
+  for (const SwitchPointSpan& span : root.switch_points)
+    child_count += span.step_count * span.alternatives.size();
+  return child_count <= kMaxDeferringChildCount;
 }
 
 // A new memoizer runs the root in full, which is the root's second run in a fresh process. If it
@@ -135,6 +160,10 @@ void AutoExecutor::switch_to_replay(std::string_view reason) {
 std::vector<runtime_api::ScheduleResult> AutoExecutor::run_memoized_batch(
     const runtime_api::BatchRequest& request) {
   if (isolated_count_ > 0) --isolated_count_;
+  if (!shared_cache_) {
+    shared_cache_.emplace(shared_cache_directory_, compute_program_identity(image_.get_manifest()));
+    memoizer_.set_shared_cache(shared_cache_->get_descriptor());
+  }
   try {
     return memoizer_.run_batch(request);
   } catch (const Error& error) {

@@ -3,6 +3,9 @@
 // Snapshots hide nondeterminism, so the root, each best example of a bug and a sample of the other
 // schedules are also replayed in a fresh process. A difference is a divergence, after which only
 // replay is used.
+//
+// A memoizer must translate all code after the first thread creation, which for a test framework's
+// end costs as much as several replays. So a tiny tree of a binary with several cases is replayed.
 #pragma once
 
 #include <random>
@@ -31,6 +34,7 @@ class AutoExecutor final : public Executor {
   enum class State { kUnchecked, kMemoizing, kReplaying };
 
   bool select_memoization();
+  bool is_memoizer_deferred();
   void check_root();
   void record_fallback(const runtime_api::ScheduleResult& result);
   Execution mark_fallback(Execution execution) const;
@@ -41,8 +45,11 @@ class AutoExecutor final : public Executor {
                                      bool is_sampled);
 
   ReplayExecutor replay_;
-  SharedCacheLane shared_cache_;
+  const std::filesystem::path shared_cache_directory_;
+  const ProgramImage& image_;
+  std::optional<SharedCacheLane> shared_cache_;  // From the memoizer's first use on.
   TestProcess memoizer_;
+  size_t deferred_count_ = 0;  // The schedules that were replayed before check_root.
   State state_ = State::kUnchecked;
   MemoizationCosts costs_;
   FallbackReason fallback_reason_;  // Of the last replayed schedule.

@@ -2,11 +2,12 @@
 
 #include <unistd.h>
 
-#include <atomic>
 #include <mutex>
+#include <set>
 
 #include "base/error.h"
 #include "execution/executor/auto_executor.h"
+#include "execution/executor/image_cache.h"
 #include "execution/executor/memory_budget.h"
 #include "execution/executor/monitoring_executor.h"
 #include "execution/executor/replay_executor.h"
@@ -15,38 +16,36 @@
 namespace heddle {
 namespace {
 
-// Counts the executors of this process whose files were damaged. They may have shared wrong
-// segments, so all executors that existed then are invalid, and later ones share a new cache.
-std::atomic<uint64_t> damaged_image_count = 0;
-
 // Builds the image on first use, and reports every failure but a refusal as kUnavailable.
 class LazyExecutor final : public Executor {
  public:
+  // Without an `image_cache`, the image is a private one in `work_directory`.
   LazyExecutor(Program program, ExecutorKind kind, std::filesystem::path work_directory,
-               std::filesystem::path shared_cache_directory)
+               std::shared_ptr<ImageCache> image_cache)
       : program_(std::move(program)),
         kind_(kind),
         work_directory_(std::move(work_directory)),
-        shared_cache_directory_(
-            damage_count_ == 0 ? std::move(shared_cache_directory)
-                               : work_directory_ / ("shared-" + std::to_string(damage_count_))) {}
+        image_cache_(std::move(image_cache)) {}
 
   ~LazyExecutor() override {
     executor_.reset();
-    image_.reset();
-    if (lane_directory_ == shared_cache_directory_) return;
-    rmdir(lane_directory_.c_str());  // It fails while another executor has a lane.
-    remove_unused_pool_files(pool_directory_);
+    // It fails while another executor has a lane.
+    if (image_cache_ && entry_) rmdir(entry_->lane_directory.c_str());
   }
 
   std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
                                            uint32_t time_budget_ms) override {
     if (prefixes.empty()) return {};
-    return call_executor(&Executor::execute_schedules, prefixes, time_budget_ms);
+    std::vector<Execution> executions =
+        call_executor(&Executor::execute_schedules, prefixes, time_budget_ms);
+    for (const Execution& execution : executions) note_record(execution.record);
+    return executions;
   }
 
   Execution sample_schedule(uint64_t seed, uint32_t depth) override {
-    return call_executor(&Executor::sample_schedule, seed, depth);
+    Execution execution = call_executor(&Executor::sample_schedule, seed, depth);
+    note_record(execution.record);
+    return execution;
   }
 
   void reset_examples() override {
@@ -54,21 +53,11 @@ class LazyExecutor final : public Executor {
   }
 
   void verify_files() override {
-    if (!image_) {
-      create_image();
-      // An executor must use only the segments of those whose files it verifies.
-      lane_directory_ /= image_->get_file_verifier().share_files(pool_directory_);
-      return;
-    }
-    if (damage_count_ != damaged_image_count) {
-      throw Error(ErrorCode::kCorruptData, "a file of this worker has changed while it was in use");
-    }
-    try {
-      image_->get_file_verifier().verify_files();
-    } catch (const Error&) {
-      ++damaged_image_count;
-      throw;
-    }
+    if (!entry_) return create_image();
+    const VerificationDepth depth = std::exchange(has_new_problem_, false)
+                                        ? VerificationDepth::kAllFiles
+                                        : VerificationDepth::kAffordableFiles;
+    image_cache_ ? image_cache_->verify_image(*entry_, depth) : entry_->image.verify_files(depth);
   }
 
   double get_cpu_seconds() const override { return executor_ ? executor_->get_cpu_seconds() : 0; }
@@ -92,39 +81,53 @@ class LazyExecutor final : public Executor {
     }
   }
 
+  // A damaged file must never cause a reported bug or divergence, whatever reading it costs.
+  void note_record(const Record& record) {
+    has_new_problem_ |= record.divergence.has_value();
+    for (const Finding& finding : record.findings) {
+      if (seen_bugs_.contains(std::tie(finding.kind, finding.location))) continue;
+      seen_bugs_.emplace(finding.kind, finding.location);
+      has_new_problem_ = true;
+    }
+  }
+
   void create_image() {
     check_machine_support();
-    std::filesystem::create_directories(work_directory_);
-    image_.emplace(program_, work_directory_);
+    if (image_cache_) {
+      entry_ = image_cache_->get_image(program_);
+    } else {
+      std::filesystem::create_directories(work_directory_);
+      entry_ = {ProgramImage(program_, work_directory_), work_directory_};
+    }
   }
 
   Executor& get_executor() {
-    if (!image_) create_image();
+    if (!entry_) create_image();
+    const ProgramImage& image = entry_->image;
     const std::lock_guard lock(mutex_);
     if (is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");
     if (executor_) return *executor_;
     std::unique_ptr<Executor> executor;
     if (kind_ == ExecutorKind::kAuto) {
-      executor = std::make_unique<AutoExecutor>(*image_, lane_directory_);
+      executor = std::make_unique<AutoExecutor>(image, entry_->lane_directory);
     } else {
-      executor = std::make_unique<ReplayExecutor>(*image_);
+      executor = std::make_unique<ReplayExecutor>(image);
     }
     if (!program_.manifest.monitored_code.empty()) {
       executor =
-          std::make_unique<MonitoringExecutor>(*image_, lane_directory_, std::move(executor));
+          std::make_unique<MonitoringExecutor>(image, entry_->lane_directory, std::move(executor));
     }
-    executor_ = std::make_unique<ShrinkingExecutor>(*image_, std::move(executor));
+    executor_ = std::make_unique<ShrinkingExecutor>(image, std::move(executor));
     return *executor_;
   }
 
   const Program program_;
   const ExecutorKind kind_;
   const std::filesystem::path work_directory_;
-  const uint64_t damage_count_ = damaged_image_count;
-  const std::filesystem::path shared_cache_directory_;
-  const std::filesystem::path pool_directory_ = shared_cache_directory_ / "files";
-  std::filesystem::path lane_directory_ = shared_cache_directory_;
-  std::optional<ProgramImage> image_;
+  const std::shared_ptr<ImageCache> image_cache_;
+  std::optional<ImageCache::Entry> entry_;
+  std::set<std::tuple<Outcome, std::string>, std::less<>> seen_bugs_;
+  bool has_new_problem_ = false;  // Since the last verification.
 
   std::mutex mutex_;  // Guards is_cancelled_, and executor_ against cancel_execution.
   bool is_cancelled_ = false;
@@ -134,11 +137,13 @@ class LazyExecutor final : public Executor {
 }  // namespace
 
 std::unique_ptr<Executor> create_executor(const Program& program, ExecutorKind kind,
-                                          const std::filesystem::path& work_directory,
-                                          const std::filesystem::path& shared_cache_directory) {
-  return std::make_unique<LazyExecutor>(
-      program, kind, work_directory,
-      shared_cache_directory.empty() ? work_directory : shared_cache_directory);
+                                          const std::filesystem::path& work_directory) {
+  return std::make_unique<LazyExecutor>(program, kind, work_directory, nullptr);
+}
+
+std::unique_ptr<Executor> create_executor(const Program& program, ExecutorKind kind,
+                                          std::shared_ptr<ImageCache> image_cache) {
+  return std::make_unique<LazyExecutor>(program, kind, "", std::move(image_cache));
 }
 
 void check_machine_support() {

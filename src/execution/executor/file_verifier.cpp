@@ -6,8 +6,9 @@
 #include <unistd.h>
 #include <xxhash.h>
 
-#include <memory>
+#include <atomic>
 
+#include "base/clock.h"
 #include "base/error.h"
 #include "base/file.h"
 
@@ -15,16 +16,9 @@ namespace heddle {
 namespace {
 
 uint64_t compute_file_checksum(const std::filesystem::path& path) {
-  const FileDescriptor file = open_file(path, O_RDONLY);
-  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
-                                                                       XXH3_freeState);
-  if (XXH3_64bits_reset(state.get()) != XXH_OK) throw std::bad_alloc();
-  std::vector<char> buffer(size_t{64} << 10);
-  while (const ssize_t size = read(file.get(), buffer.data(), buffer.size())) {
-    if (size < 0) throw_system_error("read " + path.string());
-    XXH3_64bits_update(state.get(), buffer.data(), size);
-  }
-  return XXH3_64bits_digest(state.get());
+  FileChecksum checksum;
+  read_file_blocks(path, [&](std::string_view block) { checksum.add_bytes(block); });
+  return checksum.get_value();
 }
 
 bool has_file_checksum(const std::filesystem::path& path, uint64_t checksum) try {
@@ -52,38 +46,80 @@ void link_pool_file(const std::filesystem::path& path, const std::filesystem::pa
 
 }  // namespace
 
+FileChecksum::FileChecksum()
+    : state_(XXH3_createState(), [](XXH3_state_t* state) { XXH3_freeState(state); }) {
+  if (XXH3_64bits_reset(state_.get()) != XXH_OK) throw std::bad_alloc();
+}
+
+void FileChecksum::add_bytes(std::string_view bytes) {
+  XXH3_64bits_update(state_.get(), bytes.data(), bytes.size());
+}
+
+uint64_t FileChecksum::get_value() const { return XXH3_64bits_digest(state_.get()); }
+
 FileVerifier::InodeState FileVerifier::read_inode_state(const std::filesystem::path& path) {
   struct stat status {};
   if (stat(path.c_str(), &status) != 0) throw_system_error("find " + path.string());
-  return {static_cast<int64_t>(status.st_dev), static_cast<int64_t>(status.st_ino),
-          status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
+  return {{static_cast<int64_t>(status.st_dev), static_cast<int64_t>(status.st_ino),
+           status.st_mtim.tv_sec, status.st_mtim.tv_nsec},
+          status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
 }
 
 void FileVerifier::add_file(const std::filesystem::path& path, std::string_view bytes) {
-  files_.push_back({path, read_inode_state(path), XXH3_64bits(bytes.data(), bytes.size())});
+  FileChecksum checksum;
+  checksum.add_bytes(bytes);
+  add_file(path, checksum);
+}
+
+void FileVerifier::add_file(const std::filesystem::path& path, const FileChecksum& checksum) {
+  const InodeState state = read_inode_state(path);
+  files_by_size_.emplace(std::filesystem::file_size(path),
+                         File{path, state.identity, checksum.get_value(), state.change_time_ns});
 }
 
 std::string FileVerifier::share_files(const std::filesystem::path& pool_directory) {
   std::error_code error;  // Without the directory, no file is shared.
   std::filesystem::create_directories(pool_directory, error);
   uint64_t digest = 0;
-  for (auto& [path, inode_state, checksum] : files_) {
+  for (auto& [size, file] : files_by_size_) {
     // The dynamic loader would take two libraries with one inode for one.
-    const std::string name = path.filename();
-    const uint64_t key = XXH3_64bits_withSeed(name.data(), name.size(), checksum);
-    link_pool_file(path, pool_directory / fmt::format("{:016x}", key), checksum);
-    inode_state = read_inode_state(path);
-    digest = XXH3_64bits_withSeed(inode_state.data(), sizeof inode_state, digest);
+    const std::string name = file.path.filename();
+    const uint64_t key = XXH3_64bits_withSeed(name.data(), name.size(), file.checksum);
+    link_pool_file(file.path, pool_directory / fmt::format("{:016x}", key), file.checksum);
+    const InodeState state = read_inode_state(file.path);
+    file.identity = state.identity;
+    file.read_change_time_ns = state.change_time_ns;
+    digest = XXH3_64bits_withSeed(file.identity.data(), sizeof file.identity, digest);
   }
   return fmt::format("{:016x}", digest);
 }
 
-void FileVerifier::verify_files() const try {
-  for (const auto& [path, inode_state, checksum] : files_) {
-    if (compute_file_checksum(path) != checksum || read_inode_state(path) != inode_state) {
-      throw Error(ErrorCode::kCorruptData, path.string() + " has changed while it was in use");
+uint64_t FileVerifier::verify_files(VerificationDepth depth) const try {
+  constexpr uint64_t kAffordableBytesPerMicrosecond = 100;  // A read takes 5 kB per microsecond.
+  uint64_t total_bytes = 0;
+  for (const auto& [size, file] : files_by_size_) total_bytes += size;
+  const auto interval_us = static_cast<int64_t>(total_bytes / kAffordableBytesPerMicrosecond);
+  const int64_t time_us = get_steady_time_us();
+  uint64_t visited_bytes = 0;
+  uint64_t read_bytes = 0;
+  for (const auto& [size, file] : files_by_size_) {
+    const std::atomic_ref read_change_time_ns(file.read_change_time_ns);
+    const std::atomic_ref next_read_time_us(file.next_read_time_us);
+    visited_bytes += size;
+    const bool is_affordable = visited_bytes <= kAlwaysReadBytes || time_us >= next_read_time_us;
+    const InodeState state = read_inode_state(file.path);
+    const bool is_read = state.change_time_ns != read_change_time_ns ||
+                         depth == VerificationDepth::kAllFiles ||
+                         (depth == VerificationDepth::kAffordableFiles && is_affordable);
+    if (is_read) next_read_time_us = time_us + interval_us;
+    if (state.identity != file.identity ||
+        (is_read && compute_file_checksum(file.path) != file.checksum)) {
+      throw Error(ErrorCode::kCorruptData, file.path.string() + " has changed while it was in use");
     }
+    read_change_time_ns = state.change_time_ns;
+    if (is_read) read_bytes += size;
   }
+  return read_bytes;
 } catch (const Error& error) {
   throw Error(ErrorCode::kCorruptData, error.what());
 }

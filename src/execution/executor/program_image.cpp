@@ -13,33 +13,82 @@ namespace {
 
 constexpr mode_t kExecutableMode = 0755;
 
+void check_file_hash(const Program& program, const ProgramFile& file, const std::string& hash) {
+  if (hash == file.hash) return;
+  throw Error(ErrorCode::kUnavailable, fmt::format("{} has changed since the program was loaded",
+                                                   program.paths_by_hash.at(file.hash).string()));
+}
+
+std::string read_verified_file(const Program& program, const ProgramFile& file) {
+  std::string bytes = read_file(program.paths_by_hash.at(file.hash));
+  check_file_hash(program, file, compute_content_hash(bytes));
+  return bytes;
+}
+
 }  // namespace
 
-ProgramImage::ProgramImage(Program program, const std::filesystem::path& work_directory)
-    : program_(std::move(program)),
-      directory_(std::filesystem::absolute(work_directory)),
-      input_directory_(std::filesystem::absolute(work_directory)),
-      readable_paths_{get_directory(), get_input_directory()} {
-  std::filesystem::create_directory(get_directory() / "bin");
-  std::filesystem::create_directory(get_directory() / "lib");
-  install_redirected_binary(get_manifest().executable, get_executable_name());
-  for (const ProgramFile& library : get_manifest().libraries) {
-    const std::string name = get_library_name(library);
+std::unique_ptr<ImageDirectory> create_code_directory(const Program& program,
+                                                      const std::filesystem::path& work_directory) {
+  auto code = std::make_unique<ImageDirectory>(work_directory);
+  const std::filesystem::path& directory = code->directory.get_path();
+  const auto install_redirected_binary = [&](const ProgramFile& file, const std::string& name) {
+    std::string bytes = read_verified_file(program, file);
+    redirect_dependencies(bytes, file.name, fmt::format("{}{}", kImagePath, kLoaderName));
+    write_file_atomically(directory / name, bytes, kExecutableMode);
+    code->file_verifier.add_file(directory / name, bytes);
+  };
+  std::filesystem::create_directory(directory / "bin");
+  std::filesystem::create_directory(directory / "lib");
+  install_redirected_binary(program.manifest.executable,
+                            ProgramImage::get_executable_name(program.manifest));
+  for (const ProgramFile& library : program.manifest.libraries) {
+    const std::string name = ProgramImage::get_library_name(library);
     if (library.name == kLoaderName || !is_system_library(library.name)) {
       install_redirected_binary(library, name);
     } else {
-      const auto& path = readable_paths_.emplace_back(program_.paths_by_hash.at(library.hash));
-      std::filesystem::create_symlink(path, get_directory() / name);
-      file_verifier_.add_file(get_directory() / name, read_verified_file(library));
+      const auto& path = code->link_targets.emplace_back(program.paths_by_hash.at(library.hash));
+      std::filesystem::create_symlink(path, directory / name);
+      code->file_verifier.add_file(directory / name, read_verified_file(program, library));
     }
   }
-  for (const ProgramFile& input : get_manifest().input_files) {
-    const std::filesystem::path path = get_input_directory() / input.hash;
+  return code;
+}
+
+std::unique_ptr<ImageDirectory> create_input_directory(
+    const Program& program, const std::filesystem::path& work_directory) {
+  auto inputs = std::make_unique<ImageDirectory>(work_directory);
+  for (const ProgramFile& input : program.manifest.input_files) {
+    const std::filesystem::path path = inputs->directory.get_path() / input.hash;
     if (!S_ISREG(input.mode) || std::filesystem::exists(path)) continue;
-    const std::string bytes = read_verified_file(input);
-    write_descriptor(open_file(path, O_WRONLY | O_CREAT).get(), input.name, bytes);
-    file_verifier_.add_file(path, bytes);
+    const FileDescriptor copy = open_file(path, O_WRONLY | O_CREAT);
+    ContentHasher hasher;
+    FileChecksum checksum;
+    read_file_blocks(program.paths_by_hash.at(input.hash), [&](std::string_view block) {
+      hasher.add_bytes(block);
+      checksum.add_bytes(block);
+      write_descriptor(copy.get(), input.name, block);
+    });
+    check_file_hash(program, input, hasher.finish_hash());
+    inputs->file_verifier.add_file(path, checksum);
   }
+  return inputs;
+}
+
+ProgramImage::ProgramImage(const Program& program, const std::filesystem::path& work_directory)
+    : ProgramImage(program.manifest, create_code_directory(program, work_directory),
+                   create_input_directory(program, work_directory)) {}
+
+ProgramImage::ProgramImage(Manifest manifest, std::shared_ptr<ImageDirectory> code,
+                           std::shared_ptr<ImageDirectory> inputs)
+    : manifest_(std::move(manifest)),
+      code_(std::move(code)),
+      inputs_(std::move(inputs)),
+      readable_paths_{get_directory(), get_input_directory()} {
+  std::ranges::copy(code_->link_targets, std::back_inserter(readable_paths_));
+}
+
+std::string ProgramImage::get_executable_name(const Manifest& manifest) {
+  return "bin/" + manifest.executable.name;
 }
 
 // The loader's path must fit where "/lib64/ld-linux-x86-64.so.2" was.
@@ -47,21 +96,9 @@ std::string ProgramImage::get_library_name(const ProgramFile& library) {
   return library.name == kLoaderName ? library.name : "lib/" + library.name;
 }
 
-std::string ProgramImage::read_verified_file(const ProgramFile& file) const {
-  const std::filesystem::path& path = program_.paths_by_hash.at(file.hash);
-  std::string bytes = read_file(path);
-  if (compute_content_hash(bytes) != file.hash) {
-    throw Error(ErrorCode::kUnavailable,
-                fmt::format("{} has changed since the program was loaded", path.string()));
-  }
-  return bytes;
-}
-
-void ProgramImage::install_redirected_binary(const ProgramFile& file, const std::string& name) {
-  std::string bytes = read_verified_file(file);
-  redirect_dependencies(bytes, file.name, fmt::format("{}{}", kImagePath, kLoaderName));
-  write_file_atomically(get_directory() / name, bytes, kExecutableMode);
-  file_verifier_.add_file(get_directory() / name, bytes);
+void ProgramImage::verify_files(VerificationDepth depth) const {
+  code_->file_verifier.verify_files(depth);
+  inputs_->file_verifier.verify_files(depth);
 }
 
 }  // namespace heddle

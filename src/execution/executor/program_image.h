@@ -4,12 +4,14 @@
 
 #include <atomic>
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/file.h"
 #include "execution/executor/file_verifier.h"
+#include "execution/executor/process_pool.h"
 #include "execution/program/program.h"
 
 namespace heddle {
@@ -17,44 +19,63 @@ namespace heddle {
 inline constexpr int kImageDescriptor = 201;
 inline constexpr std::string_view kImagePath = "/proc/self/fd/201/";
 
+// The code or the input files of any number of programs.
+struct ImageDirectory {
+  explicit ImageDirectory(const std::filesystem::path& work_directory)
+      : directory(std::filesystem::absolute(work_directory)) {}
+
+  const TemporaryDirectory directory;
+  std::vector<std::filesystem::path> link_targets;
+  FileVerifier file_verifier;  // It has every file that a test process can read here.
+  std::string sharing_name;    // From FileVerifier::share_files, or empty.
+  ProcessPool idle_processes;  // Those that run this code.
+};
+
+// Both create a subdirectory of `work_directory`. They throw Error, also if a file does not have
+// the hash that the manifest names. The first has bin/ and lib/. The second has the content of each
+// input file, named by its hash, which the runtime maps into its in-memory file system.
+std::unique_ptr<ImageDirectory> create_code_directory(const Program& program,
+                                                      const std::filesystem::path& work_directory);
+std::unique_ptr<ImageDirectory> create_input_directory(const Program& program,
+                                                       const std::filesystem::path& work_directory);
+
 class ProgramImage {
  public:
-  // Creates bin/ and lib/ in a new subdirectory of `work_directory`, and the input files in
-  // another. Throws Error, also if a file does not have the hash that the manifest names.
-  ProgramImage(Program program, const std::filesystem::path& work_directory);
+  ProgramImage(const Program& program, const std::filesystem::path& work_directory);
+  ProgramImage(Manifest manifest, std::shared_ptr<ImageDirectory> code,
+               std::shared_ptr<ImageDirectory> inputs);
 
-  const Manifest& get_manifest() const { return program_.manifest; }
-  const std::filesystem::path& get_directory() const { return directory_.get_path(); }
-  // The real working directory of a test process. It holds the content of each input file, named by
-  // its hash, which the runtime maps into its in-memory file system.
-  const std::filesystem::path& get_input_directory() const { return input_directory_.get_path(); }
+  const Manifest& get_manifest() const { return manifest_; }
+  const std::filesystem::path& get_directory() const { return code_->directory.get_path(); }
+  // The real working directory of a test process.
+  const std::filesystem::path& get_input_directory() const { return inputs_->directory.get_path(); }
 
   // Relative to get_directory() or kImagePath.
-  std::string get_executable_name() const { return "bin/" + get_manifest().executable.name; }
+  std::string get_executable_name() const { return get_executable_name(manifest_); }
+  static std::string get_executable_name(const Manifest& manifest);
   static std::string get_library_name(const ProgramFile& library);
 
   // Returns both directories and the targets of the symbolic links.
   const std::vector<std::filesystem::path>& get_readable_paths() const { return readable_paths_; }
+  ProcessPool& get_idle_processes() const { return code_->idle_processes; }
 
-  // It has every file that a test process can read.
-  FileVerifier& get_file_verifier() { return file_verifier_; }
+  // Two images have the same name only if they verify the same inodes.
+  std::string get_sharing_name() const { return code_->sharing_name + inputs_->sharing_name; }
+  // As FileVerifier::verify_files.
+  void verify_files(VerificationDepth depth) const;
 
   // As runtime_api::Configuration::is_long_test. TestProcess determines it when a schedule first
   // reaches a limit on steps.
   enum class Length : uint8_t { kUnknown, kShort, kLong };
-  Length get_length() const { return length_; }
-  void set_length(Length length) const { length_ = length; }
+  Length get_length() const { return *length_; }
+  void set_length(Length length) const { *length_ = length; }
 
  private:
-  std::string read_verified_file(const ProgramFile& file) const;
-  void install_redirected_binary(const ProgramFile& file, const std::string& name);
-
-  Program program_;
-  TemporaryDirectory directory_;
-  TemporaryDirectory input_directory_;
-  FileVerifier file_verifier_;
+  Manifest manifest_;
+  std::shared_ptr<ImageDirectory> code_;
+  std::shared_ptr<ImageDirectory> inputs_;
   std::vector<std::filesystem::path> readable_paths_;
-  mutable std::atomic<Length> length_ = Length::kUnknown;
+  std::unique_ptr<std::atomic<Length>> length_ = std::make_unique<std::atomic<Length>>();
 };
 
 }  // namespace heddle

@@ -41,6 +41,7 @@ class ReplayExecutor final : public Executor {
 
   runtime_api::BatchRequest make_sample_request(uint64_t seed, uint32_t depth);
   RecordBuilder& get_record_builder() { return record_builder_; }
+  bool is_process_reused() const { return process_.is_process_reused(); }
   double get_mean_schedule_cpu_seconds() const;
 
  private:

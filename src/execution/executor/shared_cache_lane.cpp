@@ -7,6 +7,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "base/log.h"
 #include "runtime_api/shared_cache_layout.h"
 
@@ -59,25 +61,31 @@ SharedCacheLane::SharedCacheLane(const std::filesystem::path& link_directory,
   const auto get_link = [&](uint64_t lane) {
     return link_directory / fmt::format("{}.{}", program_identity, lane);
   };
-  std::error_code error;  // symlink reports it.
-  std::filesystem::create_directories(link_directory, error);
   // Of two callers that find no file, both choose lane 0, so the second one starts over.
   while (true) {
+    std::error_code error;  // symlink reports it.
+    std::filesystem::create_directories(link_directory, error);
+    const bool has_directory = !error;
     file_.reset();
-    lane_ = kSharedLaneCount;
-    for (uint64_t lane = kSharedLaneCount; lane-- > 0;) {
-      if (FileDescriptor file = open_linked_file(get_link(lane), file_name); file.get() >= 0) {
+    std::set<std::filesystem::path> used_links;
+    for (std::filesystem::directory_iterator entry(link_directory, error), end; entry != end;
+         entry.increment(error)) {
+      if (entry->path().stem() != program_identity) continue;
+      if (FileDescriptor file = open_linked_file(entry->path(), file_name); file.get() >= 0) {
         file_ = std::move(file);
-      } else {
-        lane_ = lane;
+        used_links.insert(entry->path());
       }
     }
+    // Without the listing, a lane that is in use would be chosen again and again.
+    if (error && error != std::errc::no_such_file_or_directory) break;
+    for (lane_ = 0; used_links.contains(get_link(lane_));) ++lane_;
     if (lane_ == kSharedLaneCount) break;
     if (file_.get() < 0) file_ = create_memory_file(file_name);
     lseek(file_.get(), get_file_offset(lane_), SEEK_SET);
     link_ = get_link(lane_);
     if (symlink(get_public_path(file_).c_str(), link_.c_str()) == 0) return;
-    if (errno == EEXIST) continue;
+    // The last user of the directory removes it.
+    if (errno == EEXIST || (errno == ENOENT && has_directory)) continue;
     const std::string cause = std::generic_category().message(errno);
     log_warning("cannot share memoized segments", {{"path", link_.string()}, {"cause", cause}});
     break;

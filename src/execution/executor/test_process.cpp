@@ -12,7 +12,6 @@
 #include "execution/executor/response_validation.h"
 #include "execution/program/suppressions.h"
 #include "execution/sandbox/process_activity.h"
-#include "runtime_api/shared_cache_layout.h"
 #include "runtime_api/snapshot_mismatch.h"
 #include "runtime_api/wire.h"
 
@@ -23,6 +22,8 @@ namespace {
 // intervals, unlike one long one, do not expire when the whole machine is paused.
 constexpr int kActivityIntervalSeconds = 5;
 constexpr int kMaxIdleIntervalCount = 4;
+// A slower process is killed instead of kept.
+constexpr int kSessionEndTimeoutMs = 500;
 
 // Makes glibc select the same string and math functions, and probe the same library directories, on
 // all x86-64-v3 CPUs. Without POPCNT it does not name Intel's platform "haswell". With rseq the
@@ -74,6 +75,17 @@ runtime_api::InputTree describe_input_tree(const Manifest& manifest) {
   return tree;
 }
 
+// Returns as many arguments as `arguments`, with room for them. Equal placeholders let programs
+// share a process, so the room is rounded up.
+std::vector<std::string> make_placeholders(const std::vector<std::string>& arguments) {
+  constexpr size_t kSizeUnit = 256;
+  size_t total_size = 0;
+  for (const std::string& argument : arguments) total_size += argument.size();
+  std::vector<std::string> placeholders(arguments.size());
+  if (!arguments.empty()) placeholders.back().assign((total_size / kSizeUnit + 1) * kSizeUnit, ' ');
+  return placeholders;
+}
+
 }  // namespace
 
 TestProcess::TestProcess(const ProgramImage& image, runtime_api::Mode mode,
@@ -82,7 +94,7 @@ TestProcess::TestProcess(const ProgramImage& image, runtime_api::Mode mode,
 
 SandboxOptions TestProcess::make_sandbox_options() const {
   const Manifest& manifest = image_.get_manifest();
-  SandboxOptions options{.command = manifest.arguments,
+  SandboxOptions options{.command = make_placeholders(manifest.arguments),
                          .readable_paths = image_.get_readable_paths(),
                          .working_directory = image_.get_input_directory(),
                          .permits_debugger = mode_ == runtime_api::Mode::kDebug};
@@ -114,6 +126,7 @@ void TestProcess::receive_or_fail(auto& message) {
 
 pid_t TestProcess::start_process() {
   is_configured_ = false;
+  session_start_cpu_seconds_ = 0;
 
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
@@ -131,9 +144,6 @@ pid_t TestProcess::start_process() {
                            {STDERR_FILENO, null_device.get()},
                            {runtime_api::kControlDescriptor, child_socket.get()},
                            {kImageDescriptor, image.get()}};
-    if (shared_cache_descriptor_ >= 0) {
-      options.descriptors[runtime_api::kSharedCacheDescriptor] = shared_cache_descriptor_;
-    }
 
     const std::lock_guard lock(mutex_);
     if (is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");
@@ -154,8 +164,17 @@ pid_t TestProcess::start_process() {
   return process_->get_process_id();
 }
 
-bool TestProcess::send_configuration() {
-  is_long_test_ = image_.get_length() == ProgramImage::Length::kLong;
+std::string TestProcess::make_start_key() const {
+  SandboxOptions options = make_sandbox_options();
+  // A manifest is the one canonical encoding of the settings.
+  Manifest manifest = image_.get_manifest();
+  manifest.arguments = std::move(options.command);
+  return fmt::format("{} {} {} {} {}", static_cast<int>(mode_), is_long_test_,
+                     get_job_memory_budget_bytes(), options.working_directory.string(),
+                     encode_manifest(manifest));
+}
+
+bool TestProcess::send_configuration() const {
   const Manifest& manifest = image_.get_manifest();
   const int memoizer_count = manifest.monitored_code.empty() ? 1 : 2;
   const runtime_api::Configuration configuration{
@@ -173,6 +192,59 @@ bool TestProcess::send_configuration() {
     modules.push_back({code.library_name, code.boundaries});
   }
   return runtime_api::send_message(socket_.get(), modules);
+}
+
+bool TestProcess::begin_session() {
+  is_long_test_ = image_.get_length() == ProgramImage::Length::kLong;
+  if (!process_) {
+    if (std::optional<IdleProcess> idle =
+            image_.get_idle_processes().take_process(make_start_key())) {
+      socket_ = std::move(idle->socket);
+      session_start_cpu_seconds_ = idle->cpu_seconds;
+      is_configured_ = true;
+      const std::lock_guard lock(mutex_);
+      if (is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");
+      process_ = std::move(idle->process);
+    } else {
+      start_process();
+    }
+  }
+  is_configured_ = is_configured_ || send_configuration();
+  const runtime_api::Session session{image_.get_manifest().arguments,
+                                     shared_cache_descriptor_ >= 0};
+  const runtime_api::DescriptorMessage descriptor(shared_cache_descriptor_);
+  return is_configured_ && runtime_api::send_message(socket_.get(), session) &&
+         (!session.has_shared_cache ||
+          TEMP_FAILURE_RETRY(sendmsg(socket_.get(), &descriptor.header, MSG_NOSIGNAL)) == 1);
+}
+
+// Returns false if the process cannot serve another session.
+bool TestProcess::end_session() {
+  pollfd source{socket_.get(), POLLIN};
+  runtime_api::SessionEnd end;
+  if (!has_session_ || mode_ == runtime_api::Mode::kDebug ||
+      !runtime_api::send_message(socket_.get(), runtime_api::BatchRequest{}) ||
+      poll(&source, 1, kSessionEndTimeoutMs) != 1 ||
+      !runtime_api::receive_message(socket_.get(), end)) {
+    return false;
+  }
+  const double cpu_seconds = static_cast<double>(end.cpu_time_us) / 1e6;
+  previous_cpu_seconds_ +=
+      std::max(std::exchange(current_cpu_seconds_, 0), cpu_seconds - session_start_cpu_seconds_);
+  has_session_ = false;
+  IdleProcess idle{make_start_key(), nullptr, std::move(socket_), cpu_seconds};
+  {
+    const std::lock_guard lock(mutex_);
+    idle.process = std::move(process_);
+  }
+  image_.get_idle_processes().add_process(std::move(idle));
+  return true;
+}
+
+void TestProcess::set_busy(bool is_busy) {
+  const std::lock_guard lock(mutex_);
+  if (is_busy && is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");
+  is_busy_ = is_busy;
 }
 
 std::vector<runtime_api::ScheduleResult> TestProcess::run_batch(
@@ -203,22 +275,22 @@ void TestProcess::measure_root_length() {
 
 std::vector<runtime_api::ScheduleResult> TestProcess::run_on_fitting_snapshot(
     const runtime_api::BatchRequest& request) {
+  set_busy(true);
   std::vector<runtime_api::ScheduleResult> results = exchange_batch(request);
   if (runtime_api::is_snapshot_mismatch(results.front())) {
     stop_process();
     results = exchange_batch(request);
   }
   if (results.size() > 1 && runtime_api::is_snapshot_mismatch(results.back())) results.pop_back();
+  set_busy(false);
   return results;
 }
 
 std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
     const runtime_api::BatchRequest& request) {
   const ScheduleSettings& settings = image_.get_manifest().settings;
-  if (!process_) start_process();
-
-  is_configured_ = is_configured_ || send_configuration();
-  if (!is_configured_ || !runtime_api::send_message(socket_.get(), request)) {
+  has_session_ = has_session_ || begin_session();
+  if (!has_session_ || !runtime_api::send_message(socket_.get(), request)) {
     fail_process("did not accept a request");
   }
   runtime_api::BatchResponse response;
@@ -228,7 +300,8 @@ std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
 
   if (!response.modules.empty()) modules_ = std::move(response.modules);
   current_cpu_seconds_ =
-      std::max(current_cpu_seconds_, static_cast<double>(response.cpu_time_us) / 1e6);
+      std::max(current_cpu_seconds_,
+               static_cast<double>(response.cpu_time_us) / 1e6 - session_start_cpu_seconds_);
   for (runtime_api::ScheduleResult& result : response.results) {
     if (result.output.size() > settings.max_output_bytes) {
       result.output.erase(0, result.output.size() - settings.max_output_bytes);
@@ -245,14 +318,16 @@ runtime_api::ScheduleResult TestProcess::run_schedule(const Prefix& prefix,
 ProcessExit TestProcess::reap_process() {
   process_->kill_process();
   const ProcessExit exit = process_->wait_for_exit();
-  previous_cpu_seconds_ += std::max(std::exchange(current_cpu_seconds_, 0), exit.cpu_seconds);
+  previous_cpu_seconds_ += std::max(std::exchange(current_cpu_seconds_, 0),
+                                    exit.cpu_seconds - session_start_cpu_seconds_);
+  has_session_ = false;
   const std::lock_guard lock(mutex_);
   process_.reset();
   return exit;
 }
 
 void TestProcess::stop_process() {
-  if (process_) reap_process();
+  if (process_ && !end_session()) reap_process();
 }
 
 void TestProcess::fail_process(std::string_view cause) {
@@ -264,7 +339,7 @@ void TestProcess::fail_process(std::string_view cause) {
 void TestProcess::cancel_execution() {
   const std::lock_guard lock(mutex_);
   is_cancelled_ = true;
-  if (process_) process_->kill_process();
+  if (process_ && (is_busy_ || mode_ == runtime_api::Mode::kDebug)) process_->kill_process();
 }
 
 }  // namespace heddle

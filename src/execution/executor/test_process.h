@@ -13,14 +13,20 @@
 
 namespace heddle {
 
-// Starts a process on first use, and again after a failure. Every failure throws Error.
+// One session of an idle process of the image, or else of a new one. It begins on first use, and
+// again after a failure. Every failure throws Error.
 class TestProcess {
  public:
   // `image` and the descriptor must outlive this object.
   TestProcess(const ProgramImage& image, runtime_api::Mode mode, int shared_cache_descriptor = -1);
+  ~TestProcess() { stop_process(); }
+
+  // It applies from the next session on.
+  void set_shared_cache(int descriptor) { shared_cache_descriptor_ = descriptor; }
 
   // Starts the process, which then waits for its configuration until run_batch. Returns its ID.
   pid_t start_process();
+  // Ends the session, and leaves the process to the image.
   void stop_process();
   // Lets the process exit by itself. No request may follow.
   void close_connection() { socket_.reset(); }
@@ -34,19 +40,25 @@ class TestProcess {
 
   // Empty before the first result.
   const std::vector<runtime_api::Module>& get_modules() const { return modules_; }
+  // Whether an earlier session, of any program, has started the process.
+  bool is_process_reused() const { return session_start_cpu_seconds_ > 0; }
   // As in BatchResponse, and not validated.
   const std::vector<uint64_t>& get_counters() const { return counters_; }
   double get_cpu_seconds() const { return previous_cpu_seconds_ + current_cpu_seconds_; }
 
-  // Kills the process and makes all later starts fail. Callable from any thread.
+  // Makes the current and all later calls fail. Callable from any thread.
   void cancel_execution();
 
  private:
   SandboxOptions make_sandbox_options() const;
-  bool send_configuration();
   std::vector<runtime_api::ScheduleResult> run_on_fitting_snapshot(
       const runtime_api::BatchRequest& request);
   void measure_root_length();
+  std::string make_start_key() const;
+  bool send_configuration() const;
+  bool begin_session();
+  bool end_session();
+  void set_busy(bool is_busy);
   std::vector<runtime_api::ScheduleResult> exchange_batch(const runtime_api::BatchRequest& request);
   void receive_or_fail(auto& message);
   ProcessExit reap_process();
@@ -54,17 +66,20 @@ class TestProcess {
 
   const ProgramImage& image_;
   const runtime_api::Mode mode_;
-  const int shared_cache_descriptor_;
+  int shared_cache_descriptor_;
 
-  std::mutex mutex_;  // Guards is_cancelled_, and process_ against cancel_execution.
+  std::mutex mutex_;  // Guards both flags, and process_ against cancel_execution.
   bool is_cancelled_ = false;
+  bool is_busy_ = false;  // A cancellation spares an idle process.
   std::unique_ptr<SandboxedProcess> process_;
 
   FileDescriptor socket_;
   bool is_configured_ = false;
   bool is_long_test_ = false;  // In the last Configuration.
+  bool has_session_ = false;
   std::vector<runtime_api::Module> modules_;
   std::vector<uint64_t> counters_;
+  double session_start_cpu_seconds_ = 0;  // Of the process.
   double previous_cpu_seconds_ = 0;
   double current_cpu_seconds_ = 0;
 };

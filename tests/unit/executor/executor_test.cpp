@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "execution/executor/binary_reader.h"
 #include "execution/executor/factory.h"
+#include "execution/executor/image_cache.h"
 #include "execution/executor/memoization_policy.h"
 #include "execution/executor/step_history.h"
 #include "execution/program/elf_file.h"
@@ -22,6 +23,7 @@ constexpr uint32_t kTimeBudgetMs = 600'000;
 
 Program make_scripted_program(const std::string& fault) {
   Program program{{.arguments = {fault}}};
+  if (fault == "protocol_version_4") program.manifest.environment["PROTOCOL_VERSION"] = "4";
   const auto add_file = [&](const std::string& name, const std::filesystem::path& path) {
     ProgramFile file{name, compute_content_hash(read_file(path))};
     program.paths_by_hash[file.hash] = path;
@@ -143,6 +145,27 @@ TEST_P(ExecutorTest, CancellationEndsTheCurrentAndLaterCalls) {
   const std::jthread canceller([&] { executor_->cancel_execution(); });
   EXPECT_THROW(executor_->execute_schedules({&kPrefixes[kFaultIndex], 1}, 0), Error);
   EXPECT_THROW(executor_->execute_schedules({&kPrefixes.front(), 1}, 0), Error);
+}
+
+TEST_P(ExecutorTest, ProgramsOfOneBinaryShareItsImageAndItsProcesses) {
+  const auto image_cache = std::make_shared<ImageCache>(directory_.get_path(), "");
+  const auto run_root = [&](const std::string& fault) {
+    const auto executor = create_executor(make_scripted_program(fault), GetParam(), image_cache);
+    return executor->execute_schedules({&kPrefixes.front(), 1}, 0).front().record;
+  };
+  EXPECT_EQ(run_root("count_sessions").fingerprint, 1U);
+  EXPECT_EQ(run_root("none").fingerprint, 0U);
+  EXPECT_EQ(run_root("count_sessions").fingerprint, 3U);
+}
+
+TEST_P(ExecutorTest, ADamagedImageIsNotReused) {
+  const auto image_cache = std::make_shared<ImageCache>(directory_.get_path(), "");
+  const Program program = make_scripted_program("none");
+  const ImageCache::Entry first = image_cache->get_image(program);
+  EXPECT_EQ(image_cache->get_image(program).image.get_directory(), first.image.get_directory());
+  std::filesystem::remove(first.image.get_directory() / first.image.get_executable_name());
+  EXPECT_NE(image_cache->get_image(program).image.get_directory(), first.image.get_directory());
+  EXPECT_THROW(image_cache->verify_image(first, VerificationDepth::kChangedFiles), Error);
 }
 
 TEST_P(ExecutorTest, RefusesAFileThatChangedAfterLoading) {

@@ -38,6 +38,27 @@ TEST_F(FileVerifierTest, TheNextCallDetectsSilentDamage) {
   EXPECT_THROW(verifier.verify_files(), Error);
 }
 
+TEST_F(FileVerifierTest, ALargeFileIsReadAgainOnlyIfItsInodeHasChanged) {
+  FileVerifier verifier = create_verified_file("small");
+  const std::string large_content(FileVerifier::kAlwaysReadBytes, 'a');
+  const std::filesystem::path path = directory_.get_path() / "file";
+  write_file_atomically(path, large_content);
+  verifier.add_file(path, large_content);
+  EXPECT_EQ(verifier.verify_files(VerificationDepth::kChangedFiles), 0U);
+
+  constexpr size_t kCallCount = 200;
+  uint64_t read_bytes = 0;
+  for (size_t index = 0; index < kCallCount; ++index) {
+    const uint64_t size = verifier.verify_files(VerificationDepth::kAffordableFiles);
+    ASSERT_GE(size, std::string_view("intact").size());
+    read_bytes += size;
+  }
+  EXPECT_LT(read_bytes, kCallCount / 2 * large_content.size());
+
+  damage_file(".");
+  EXPECT_THROW(verifier.verify_files(VerificationDepth::kChangedFiles), Error);
+}
+
 TEST_F(FileVerifierTest, VerifiersWithOneNameDetectDamageToEachOthersFiles) {
   FileVerifier first = create_verified_file("first");
   FileVerifier second = create_verified_file("second");

@@ -15,8 +15,10 @@ using namespace heddle::runtime_api;
 
 constexpr uint32_t kStepCount = 10;
 
+uint64_t session_count = 0;
+uint64_t run_count = 0;  // Of the session.
+
 ScheduleResult make_result(const Prefix& prefix, bool is_memoized, const std::string& fault) {
-  static uint64_t run_count = 0;
   ++run_count;
   ScheduleResult result{.summary = {.step_count = kStepCount, .is_reused = is_memoized}};
   if (!is_memoized) result.steps.resize(kStepCount);
@@ -26,6 +28,7 @@ ScheduleResult make_result(const Prefix& prefix, bool is_memoized, const std::st
   };
 
   if (fault == "nondeterministic_root") change_step(2, run_count * 2 + is_memoized);
+  if (fault == "count_sessions") change_step(2, session_count);
   if (fault == "inexact_memoizer" && is_memoized) change_step(2, 1);
   if (fault == "different_memory" && is_memoized) result.initial_state_hash = 1;
   if (fault == "always_needs_replay" && is_memoized && run_count < 40) {
@@ -54,27 +57,38 @@ ScheduleResult make_result(const Prefix& prefix, bool is_memoized, const std::st
   return result;
 }
 
-}  // namespace
-
-int main(int, char** arguments) {
-  Configuration configuration;
-  Hello hello;
-  if (arguments[1] == std::string_view("protocol_version_4")) hello.protocol_version = 4;
-  send_message(kControlDescriptor, hello);
-  receive_message(kControlDescriptor, configuration);
-  const bool is_memoized = configuration.mode == Mode::kMemoize;
-
-  BatchResponse response;
-  for (BatchRequest request; receive_message(kControlDescriptor, request);) {
+void serve_session(const std::string& fault, bool is_memoized, BatchResponse& response) {
+  run_count = 0;
+  ++session_count;
+  for (BatchRequest request;
+       receive_message(kControlDescriptor, request) && !request.prefixes.empty();) {
     response.results.clear();
     for (const Prefix& prefix : request.prefixes) {
-      response.results.push_back(make_result(prefix, is_memoized, arguments[1]));
-      if (arguments[1] == std::string_view("many_assertions") &&
-          request.trace_detail == TraceDetail::kStepsAndStacks) {
+      response.results.push_back(make_result(prefix, is_memoized, fault));
+      if (fault == "many_assertions" && request.trace_detail == TraceDetail::kStepsAndStacks) {
         response.results.back() = {{.status = ScheduleStatus::kFailed}, "killed"};
       }
       response.cpu_time_us += is_memoized ? 1 : 1'000'000;
     }
     send_message(kControlDescriptor, response);
+  }
+}
+
+}  // namespace
+
+int main() {
+  Configuration configuration;
+  Hello hello;
+  if (const char* version = std::getenv("PROTOCOL_VERSION"))
+    hello.protocol_version = std::atoi(version);
+  send_message(kControlDescriptor, hello);
+  receive_message(kControlDescriptor, configuration);
+
+  BatchResponse response;
+  for (Session session; receive_message(kControlDescriptor, session);) {
+    DescriptorMessage descriptor;
+    if (session.has_shared_cache) recvmsg(kControlDescriptor, &descriptor.header, 0);
+    serve_session(session.arguments.front(), configuration.mode == Mode::kMemoize, response);
+    send_message(kControlDescriptor, SessionEnd{response.cpu_time_us});
   }
 }

@@ -1,8 +1,6 @@
 // The runtime's entry point. It runs before every other constructor, suspends the dynamic loader as
 // the guest's main thread, and serves the executor's requests.
 
-#include <sys/resource.h>
-
 #include <csignal>
 
 #include "runtime/guest/kernel/modelled_calls.h"
@@ -14,13 +12,12 @@
 #include "runtime/host/machine/native/watched_accesses.h"
 #include "runtime/host/server/guest_state.h"
 #include "runtime/host/server/schedule_runner.h"
+#include "runtime/host/server/sessions.h"
 #include "runtime/host/shadow/marks.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/support/framework_code.h"
-#include "runtime/host/support/modules.h"
 #include "runtime/host/support/unwinder.h"
 #include "runtime/host/x86/libc_imports.h"
-#include "runtime_api/snapshot_mismatch.h"
 #include "runtime_api/wire.h"
 
 namespace heddle::runtime {
@@ -30,6 +27,7 @@ using runtime_api::kControlDescriptor;
 
 constexpr uint64_t kHostStackSize = 8 * kMebibyte;
 
+char** initial_arguments = nullptr;
 char** initial_environment = nullptr;
 
 bool is_controlled_by_executor() {
@@ -38,24 +36,6 @@ bool is_controlled_by_executor() {
     if (std::string_view(*entry).starts_with(assignment)) return true;
   }
   return false;
-}
-
-// Accurate within a factor of 2, which is enough for a time budget. The process has no vDSO.
-uint64_t get_monotonic_time_us() {
-  constexpr uint64_t kTicksPerMicrosecond = 2'500;
-  return __builtin_ia32_rdtsc() / kTicksPerMicrosecond;
-}
-
-uint64_t get_cpu_time_us() {
-  uint64_t total_us = 0;
-  for (int scope : {RUSAGE_SELF, RUSAGE_CHILDREN}) {
-    rusage usage{};
-    call_kernel(SYS_getrusage, scope, &usage);
-    for (const timeval& time : {usage.ru_utime, usage.ru_stime}) {
-      total_us += time.tv_sec * 1'000'000 + time.tv_usec;
-    }
-  }
-  return total_us;
 }
 
 [[noreturn]] void run_standalone(const Context& start) {
@@ -74,17 +54,6 @@ uint64_t get_cpu_time_us() {
               finding.message + "\n");
   call_kernel(SYS_kill, call_kernel(SYS_getpid), SIGABRT);
   exit_process(1);
-}
-
-std::unique_ptr<ScheduleRunner> create_runner(const runtime_api::Configuration& configuration,
-                                              const Context& start, const Prefix& first_prefix) {
-  const runtime_api::Mode mode = configuration.mode;
-  if (mode == runtime_api::Mode::kMemoize || mode == runtime_api::Mode::kMonitorMemoize) {
-    return create_memoizing_runner(start, configuration.memory_budget_bytes, first_prefix);
-  }
-  if (mode == runtime_api::Mode::kMonitorReplay) return create_monitoring_replay_runner(start);
-  return mode == runtime_api::Mode::kDebug ? create_debug_runner(start)
-                                           : create_replay_runner(start);
 }
 
 void receive_monitored_code(runtime_api::Mode mode) {
@@ -118,26 +87,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   install_library_hooks();
   install_operand_checks();
   if (guest_configuration.failure_formats != 0) read_framework_symbols();
-  runtime_api::BatchRequest request;
-  if (!runtime_api::receive_message(kControlDescriptor, request)) exit_process(0);
-  const std::unique_ptr<ScheduleRunner> runner =
-      create_runner(configuration, start, request.prefixes.front());
-  runtime_api::BatchResponse response{.modules = list_modules()};
-  do {
-    const uint64_t deadline_us = get_monotonic_time_us() + uint64_t{1000} * request.time_budget_ms;
-    for (const Prefix& prefix : request.prefixes) {
-      runtime_api::ScheduleResult& result = response.results.emplace_back();
-      runner->run_schedule(prefix, request, result);
-      if (get_monotonic_time_us() >= deadline_us || runtime_api::is_snapshot_mismatch(result))
-        break;
-    }
-    response.counters.assign(runner->get_counters().begin(), runner->get_counters().end());
-    response.cpu_time_us = get_cpu_time_us();
-    if (!runtime_api::send_message(kControlDescriptor, response)) break;
-    response.modules.clear();
-    response.results.clear();
-  } while (runtime_api::receive_message(kControlDescriptor, request));
-  exit_process(0);
+  serve_sessions(configuration, start, initial_arguments);
 }
 
 [[noreturn]] void run_host() {
@@ -164,9 +114,10 @@ extern "C" decltype(&run_host) heddle_prepare_callbacks() {
 
 [[gnu::ifunc("heddle_prepare_callbacks")]] void enter_host();
 
-[[gnu::constructor(101)]] void start_runtime(int /*argument_count*/, char** /*arguments*/,
+[[gnu::constructor(101)]] void start_runtime(int /*argument_count*/, char** arguments,
                                              char** environment) {
   resolve_libc_functions();
+  initial_arguments = arguments;
   initial_environment = environment;
   heddle_start_host(enter_host, to_address(reserve_host_memory(kHostStackSize)) + kHostStackSize);
 }
