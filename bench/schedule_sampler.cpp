@@ -1,16 +1,21 @@
 // A probe descends from the root in proportion to the predicted subtree sizes. Its weight is the
 // inverse of its probability, so the mean weight estimates the tree's size (Knuth), and probes that
-// are drawn again by weight are uniform. The probes' first choices are stratified.
+// are drawn again by weight are uniform. The first two choices are spread evenly, since the cost of
+// a schedule depends mostly on their steps.
 #include "schedule_sampler.h"
 
+#include <cmath>
+#include <numbers>
 #include <random>
 
+#include "search/explorer/estimator.h"
 #include "search/explorer/subtree_size.h"
 
 namespace heddle {
 namespace {
 
-constexpr size_t kProbesPerSample = 8;
+constexpr size_t kMinProbeCount = 96;
+constexpr size_t kMaxSpreadLength = 2;
 
 struct Probe {
   SampledSchedule schedule;
@@ -58,7 +63,8 @@ TreeSample sample_tree(Executor& executor, const TreeLimits& limits, size_t samp
   };
   const Record root = run_schedule({});
 
-  std::vector<Probe> probes(sample_count * kProbesPerSample);
+  std::vector<Probe> probes(std::max(sample_count, kMinProbeCount));
+  const double offset = draw_fraction();
   double total_weight = 0;
   for (size_t index = 0; index < probes.size(); ++index) {
     Probe& probe = probes[index];
@@ -67,13 +73,18 @@ TreeSample sample_tree(Executor& executor, const TreeLimits& limits, size_t samp
         descend_to_child(root, limits, (index + draw_fraction()) / probes.size(), probe);
     while (has_descended &&
            !limits.get_child_filter(schedule.prefix.size(), schedule.preemption_count).empty()) {
-      has_descended =
-          descend_to_child(run_schedule(schedule.prefix), limits, draw_fraction(), probe);
+      const double quantile = schedule.prefix.size() < kMaxSpreadLength
+                                  ? std::fmod(offset + index * std::numbers::phi, 1)
+                                  : draw_fraction();
+      has_descended = descend_to_child(run_schedule(schedule.prefix), limits, quantile, probe);
     }
     total_weight += probe.weight;
   }
 
-  TreeSample sample{total_weight / probes.size()};
+  // In a deeper tree, the weights of independent probes vary too much for their mean.
+  TreeSample sample{limits.max_switches.value_or(UINT32_MAX) <= kMaxSpreadLength
+                        ? total_weight / probes.size()
+                        : estimate_tree(executor, limits).get_schedule_count(limits)};
   double position = draw_fraction();
   for (const Probe& probe : probes) {
     for (position += sample_count * probe.weight / total_weight; position >= 1; --position)

@@ -19,7 +19,7 @@ struct TreeSample {
   std::vector<SampledSchedule> schedules;  // In about key order.
 };
 
-// The result depends only on the tree, `sample_count` and `seed`.
+// The schedules depend only on the tree, `sample_count` and `seed`.
 TreeSample sample_tree(Executor& executor, const TreeLimits& limits, size_t sample_count,
                        uint64_t seed);
 
