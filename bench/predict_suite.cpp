@@ -25,13 +25,13 @@ struct Options {
   std::string suite_path;
   std::string pattern = "*";
   size_t job_count = get_available_core_count();
-  size_t sample_count = 12;
+  size_t sample_count = 32;
   uint64_t seed = 0;
   // A sample is a chain of windows. The first windows, and the start of each, only fill the cache.
-  uint32_t window_count = 8;
+  uint32_t window_count = 4;
   uint32_t warm_up_window_count = 2;
-  uint64_t window_size = 192;
-  uint64_t warm_up_size = 64;
+  // In schedules per thread of the program. Half as many come first, as the window's warm-up.
+  uint64_t window_size = 4;
   bool prints_samples = false;
 };
 
@@ -79,7 +79,8 @@ class Job {
 
   // Each window starts at the same key, but with the entries from the first preemption on one step
   // earlier. Where a coordinator would form no chain, a window continues the previous one.
-  Measurement run_chain(const SampledSchedule& schedule, const Options& options) {
+  Measurement run_chain(const SampledSchedule& schedule, uint64_t window_size,
+                        const Options& options) {
     const size_t chain_index = schedule.first_preemption_index;
     const bool is_chain = chain_index + 1 < schedule.prefix.size() &&
                           !schedule.prefix[chain_index].choice.is_deviation();
@@ -93,8 +94,8 @@ class Job {
           entry.step = std::max(entry.step + total_count / 2, window) - window;
         walk.emplace(schedule.preemption_count, limits_.max_switches, KeyRange{std::move(key)});
       }
-      run_window(*walk, options.warm_up_size);
-      const Measurement measurement = run_window(*walk, options.window_size);
+      run_window(*walk, window_size / 2);
+      const Measurement measurement = run_window(*walk, window_size);
       if (window >= options.warm_up_window_count) total.add_measurement(measurement);
     }
     return total;
@@ -141,7 +142,8 @@ void run_samples(std::vector<ProgramTask>& tasks, std::mutex& mutex, const Optio
       const SampledSchedule& schedule = task.sample.schedules[task.started_count++];
       lock.unlock();
       const int64_t start_us = get_steady_time_us();
-      const Measurement measurement = job.run_chain(schedule, options);
+      const Measurement measurement =
+          job.run_chain(schedule, options.window_size * task.sample.thread_count, options);
       lock.lock();
       ++task.finished_count;
       task.elapsed_seconds += 1e-6 * (get_steady_time_us() - start_us);
@@ -202,7 +204,7 @@ void predict_suite(const Options& options) {
 int main(int argument_count, char** arguments) try {
   heddle::Options options;
   CLI::App app("Predicts a suite's core time. Of its settings, only bound and max_switches apply.");
-  app.option_defaults()->always_capture_default();
+  app.option_defaults()->always_capture_default()->take_last();
   app.add_option("suite", options.suite_path)->required();
   app.add_option("--program", options.pattern, "A shell pattern of program names");
   app.add_option("--jobs", options.job_count)->check(CLI::PositiveNumber);
@@ -211,8 +213,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--seed", options.seed);
   app.add_option("--windows", options.window_count, "Measured windows per chain");
   app.add_option("--warm-up-windows", options.warm_up_window_count);
-  app.add_option("--window-size", options.window_size, "Measured schedules per window");
-  app.add_option("--warm-up-size", options.warm_up_size, "Schedules before those, per window");
+  app.add_option("--window-size", options.window_size, "Measured schedules per window and thread");
   app.add_flag("--print-samples", options.prints_samples);
   CLI11_PARSE(app, argument_count, arguments);
   heddle::predict_suite(options);

@@ -85,6 +85,10 @@ TreeSample sample_tree(Executor& executor, const TreeLimits& limits, size_t samp
   TreeSample sample{limits.max_switches.value_or(UINT32_MAX) <= kMaxSpreadLength
                         ? total_weight / probes.size()
                         : estimate_tree(executor, limits).get_schedule_count(limits)};
+  for (const SwitchPointSpan& span : root.switch_points) {
+    if (span.kind != ChoiceKind::kThread) continue;
+    sample.thread_count = std::max<uint64_t>(sample.thread_count, span.alternatives.size() + 1);
+  }
   double position = draw_fraction();
   for (const Probe& probe : probes) {
     for (position += sample_count * probe.weight / total_weight; position >= 1; --position)

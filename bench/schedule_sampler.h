@@ -16,6 +16,7 @@ struct SampledSchedule {
 
 struct TreeSample {
   double estimated_schedule_count = 0;
+  uint64_t thread_count = 1;               // The most that are enabled at one step of the root.
   std::vector<SampledSchedule> schedules;  // In about key order.
 };
 
