@@ -67,7 +67,7 @@ struct Hello {
 // A symbolic link to the initial working directory, in the runtime's in-memory file system.
 inline constexpr const char* kWorkingDirectoryLink = "/proc/self/fd/202";
 
-// The initial files. Paths are relative to the working directory, and in normal form.
+// The initial files. Paths are absolute or relative to the working directory, and in normal form.
 struct InputTree {
   struct Entry {
     std::string path;
@@ -253,6 +253,17 @@ struct Deviation {
   uint32_t newer_store_step = kNoStep;
 };
 
+inline constexpr size_t kMaxAbsentPathCount = 16;
+inline constexpr size_t kMaxAbsentPathBytes = 256;
+
+// A lookup of a path for Record::absent_paths.
+struct AbsentPath {
+  std::string path;
+  uint32_t step_count = 0;  // The steps that had begun.
+
+  void visit_fields(auto& visit) { visit(path, step_count); }
+};
+
 enum class ScheduleStatus : uint8_t {
   kExecuted,
   kDiverged,     // A prefix entry at `step_count` is impossible; `detail` says why.
@@ -287,6 +298,7 @@ struct ScheduleSummary {
   bool reached_loop_limit = false;
   bool has_failed_check = false;  // An assertion, an abort, an exit code or a framework's check.
   bool is_reused = false;
+  bool has_read_cpu_count = false;
   // The limit that has caused the first finding, unless the schedule's state was repeating.
   Limit exceeded_limit = kNoLimit;
   uint8_t approached_limits = 0;  // A mask of Limit values.
@@ -309,6 +321,7 @@ struct ScheduleResult {
   // or hang without a failed check has those that the prefix has caused.
   std::vector<TimeJump> time_jumps;
   uint64_t queried_name_mask = 0;  // As in Record.
+  std::vector<AbsentPath> absent_paths;
   // For the root: a hash of guest memory after the step that creates the first thread.
   uint64_t initial_state_hash = 0;
   ControlPlan control_plan;
@@ -317,7 +330,7 @@ struct ScheduleResult {
   void visit_fields(auto& visit) {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
           high_words, deviations, extended_step_count, restricted_loops, time_jumps,
-          queried_name_mask, initial_state_hash, control_plan, control_fidelity);
+          queried_name_mask, absent_paths, initial_state_hash, control_plan, control_fidelity);
   }
 };
 

@@ -65,7 +65,8 @@ def test_missing_shared_library(client, tmp_path):
     ("options", "cause"),
     [
         (("--file", "missing.bin"), "missing.bin does not exist"),
-        (("--file", "/absolute.bin"), "is not a relative path"),
+        (("--file", "/absolute.bin"), "does not exist"),
+        (("--file", "/=."), "would replace a part of the sandbox"),
         (("--env", "LD_PRELOAD=libother.so"), "LD_PRELOAD"),
         (("--suppressions", "rules.txt"), 'rules.txt:2: "leak:main" is not a suppression rule'),
     ],

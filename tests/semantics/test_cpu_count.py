@@ -1,7 +1,10 @@
 """Each way to read the number of CPUs gives cpu_count."""
 
+import json
+
 import pytest
 
+from support.client import run_heddle
 from support.compiler import compile_text
 from support.executors import explore_with_both_executors
 
@@ -47,3 +50,32 @@ def test_program_sees_cpu_count(client, tmp_path, cpu_count):
 def test_cpu_count_out_of_range_is_refused(client, cpu_count):
     arguments = ("--cpu-count", cpu_count, "--", compile_text(SOURCE))
     assert "--cpu-count" in client.run_command("run", *arguments, exit_codes=(2,)).stderr
+
+
+def compile_pool(thread_count):
+    return compile_text(f"""
+        #include <unistd.h>
+        #include "test_threads.h"
+        static atomic_int task_count;
+        static void run_task(void) {{ ++task_count; }}
+        int main(void) {{
+          pthread_t threads[64];
+          const int count = {thread_count};
+          for (int index = 0; index < count; ++index) threads[index] = start_thread(run_task);
+          for (int index = 0; index < count; ++index) join_thread(threads[index]);
+        }}""")
+
+
+@pytest.mark.parametrize("thread_count", ["sysconf(_SC_NPROCESSORS_ONLN)", "8"])
+def test_incomplete_report_says_whether_the_count_was_read(client, thread_count):
+    arguments = ("--deadline", "2s", "--", compile_pool(thread_count))
+    output = client.run_command("run", *arguments, exit_codes=(3,)).stdout
+    assert ("has read the CPU count (8)" in output) == (thread_count != "8")
+
+
+def test_estimate_gives_the_cost_with_two_cpus(client):
+    binary = compile_pool("sysconf(_SC_NPROCESSORS_ONLN)")
+    output = run_heddle("estimate", "--jobs", 1, "--format", "json", "--", binary).stdout
+    (program,) = json.loads(output)["programs"]
+    expected = client.explore_program(binary, options=["--cpu-count", 2]).get_program()
+    assert program["reduced_cpu_count"]["schedule_count"] == expected["schedule_count"]

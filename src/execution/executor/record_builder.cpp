@@ -1,6 +1,6 @@
 #include "execution/executor/record_builder.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
@@ -52,6 +52,17 @@ std::string describe_forced_step(const Prefix& prefix, uint32_t step) {
                         get_choice_kind_name(choice.get_kind()).description, choice.get_index());
   }
   return fmt::format("{} at step {}", text, step);
+}
+
+// The earlier lookups are in the records of the ancestors of `prefix`.
+std::vector<std::string> list_absent_paths(const Prefix& prefix,
+                                           const runtime_api::ScheduleResult& result) {
+  std::vector<std::string> paths;
+  for (const auto& [path, step_count] : result.absent_paths) {
+    if (prefix.empty() || step_count > prefix.back().step) paths.push_back(make_record_text(path));
+  }
+  std::ranges::sort(paths);
+  return paths;
 }
 
 }  // namespace
@@ -151,6 +162,16 @@ std::string RecordBuilder::describe_long_schedule(bool is_root,
   return fmt::format("the test may only be long, since {}; if it ends by itself, raise {}: {}{}{}",
                      evidence, setting, finding.location, finding.location.empty() ? "" : ": ",
                      finding.message);
+}
+
+std::string RecordBuilder::describe_failure_after_absent_paths(
+    const runtime_api::ScheduleResult& result) {
+  const Finding& finding = resolve_finding(result.findings.front()).finding;
+  return make_record_text(
+      fmt::format("the root schedule fails after it has not found {}; if the test needs such a "
+                  "file, name it in `files`: {}{}{}",
+                  fmt::join(list_absent_paths({}, result), ", "), finding.location,
+                  finding.location.empty() ? "" : ": ", finding.message));
 }
 
 std::vector<std::string> RecordBuilder::locate_loops(
@@ -263,6 +284,13 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
     return make_blocked_record(std::move(prefix), std::move(cause), result);
   }
 
+  if (prefix.empty() && !result.absent_paths.empty() && !result.findings.empty() &&
+      !is_memory_finding(result.findings.front()) &&
+      !result.findings.front().is_timing_assumption) {
+    std::string cause = describe_failure_after_absent_paths(result);
+    return make_blocked_record(std::move(prefix), std::move(cause), result);
+  }
+
   Record record{.prefix = std::move(prefix),
                 .preemption_count = summary.preemption_count,
                 .fingerprint = summary.fingerprint,
@@ -271,6 +299,8 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
                 .fairness_excluded_choice = summary.fairness_excluded_choice,
                 .reached_loop_limit = summary.reached_loop_limit,
                 .queried_name_mask = result.queried_name_mask};
+  record.absent_paths = list_absent_paths(record.prefix, result);
+  record.has_read_cpu_count = summary.has_read_cpu_count && record.prefix.empty();
   if (!result.restricted_loops.empty()) {
     record.restricted_loops = locate_loops(result.restricted_loops);
   }

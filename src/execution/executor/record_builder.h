@@ -52,6 +52,7 @@ class RecordBuilder {
   bool matches_site(const std::string& rule, const runtime_api::FindingSite& site);
   std::string find_suppression(const runtime_api::RawFinding& raw);
   std::string describe_long_schedule(bool is_root, const runtime_api::ScheduleResult& result);
+  std::string describe_failure_after_absent_paths(const runtime_api::ScheduleResult& result);
   std::vector<std::string> locate_loops(const std::vector<runtime_api::Stack>& stacks);
 
   Symbolizer& symbolizer_;

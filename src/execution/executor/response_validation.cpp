@@ -54,8 +54,9 @@ bool is_valid_result(const Prefix& prefix, const runtime_api::ScheduleResult& re
   const runtime_api::ScheduleSummary& summary = result.summary;
   return summary.status <= runtime_api::ScheduleStatus::kNeedsReplay &&
          are_valid_booleans(summary.reached_step_limit, summary.fairness_excluded_choice,
-                            summary.reached_loop_limit, summary.has_failed_check,
-                            summary.is_reused) &&
+                            summary.reached_loop_limit, summary.has_failed_check, summary.is_reused,
+                            summary.has_read_cpu_count) &&
+         result.absent_paths.size() <= runtime_api::kMaxAbsentPathCount &&
          std::ranges::all_of(result.steps, is_valid_step) &&
          std::ranges::all_of(result.deviations, &Choice::is_valid,
                              &runtime_api::Deviation::choice) &&

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/error.h"
@@ -25,20 +26,45 @@ fs::path normalize_input_name(const fs::path& name) {
   return (name / "file").lexically_normal().parent_path();
 }
 
+// An entry of `files` that starts with a slash is "PATH" or "PATH=SOURCE". Returns the real file by
+// PATH.
+std::map<fs::path, fs::path> list_absolute_inputs(const ProgramSource& source) {
+  std::map<fs::path, fs::path> sources_by_name;
+  for (const std::string& text : source.files) {
+    if (!text.starts_with('/')) continue;
+    const size_t separator_index = text.find('=');
+    const fs::path name = normalize_input_name(text.substr(0, separator_index));
+    if (!is_valid_absolute_input_path(name)) {
+      throw Error(
+          ErrorCode::kInvalidInput,
+          fmt::format("input file {} would replace a part of the sandbox; name another path",
+                      quote_text(text)));
+    }
+    sources_by_name[name] = separator_index == std::string::npos
+                                ? name
+                                : source.base_directory / text.substr(separator_index + 1);
+  }
+  return sources_by_name;
+}
+
+void check_input_exists(const fs::path& path) {
+  if (fs::exists(path)) return;
+  throw Error(
+      ErrorCode::kInvalidInput,
+      fmt::format("input file {} does not exist; correct the list of files", path.string()));
+}
+
 std::set<fs::path> list_declared_names(const ProgramSource& source) {
   std::set<fs::path> names;
   for (const std::string& text : source.files) {
+    if (text.starts_with('/')) continue;
     const fs::path name = normalize_input_name(text);
     if (text.empty() || !is_valid_input_path(name / "file")) {
       throw Error(ErrorCode::kInvalidInput,
                   fmt::format("input file {} is not a relative path; give its path from {}",
                               quote_text(text), fs::absolute(source.base_directory).string()));
     }
-    if (const fs::path path = source.base_directory / name; !fs::exists(path)) {
-      throw Error(
-          ErrorCode::kInvalidInput,
-          fmt::format("input file {} does not exist; correct the list of files", path.string()));
-    }
+    check_input_exists(source.base_directory / name);
     names.insert(name);
   }
   return names;
@@ -103,18 +129,32 @@ bool is_standard_input_redirected() {
 
 }  // namespace
 
+fs::path find_input_source(const ProgramSource& source, const fs::path& name) {
+  if (name.is_relative()) return source.base_directory / name;
+  const std::map<fs::path, fs::path> sources_by_name = list_absolute_inputs(source);
+  fs::path declared_name = name;
+  while (!sources_by_name.contains(declared_name)) declared_name = declared_name.parent_path();
+  const fs::path& path = sources_by_name.at(declared_name);
+  return name == declared_name ? path : path / name.lexically_relative(declared_name);
+}
+
 std::vector<ProgramFile> list_input_files(const ProgramSource& source) {
   const std::set<fs::path> declared_names = list_declared_names(source);
   std::vector<fs::path> pending_names;
   for (const fs::path& name : declared_names) {
     if (!has_declared_ancestor(name, declared_names)) pending_names.push_back(name);
   }
+  const std::map<fs::path, fs::path> absolute_inputs = list_absolute_inputs(source);
+  for (const auto& [name, path] : absolute_inputs) {
+    check_input_exists(path);
+    pending_names.push_back(name);
+  }
   std::vector<ProgramFile> inputs;
   size_t regular_file_count = 0;
   while (!pending_names.empty()) {
     const fs::path name = std::move(pending_names.back());
     pending_names.pop_back();
-    const fs::path path = source.base_directory / name;
+    const fs::path path = find_input_source(source, name);
     if (is_retained_link(source.base_directory, name, declared_names)) {
       inputs.push_back({name, "", S_IFLNK | ACCESSPERMS, fs::read_symlink(path)});
       continue;
@@ -122,10 +162,14 @@ std::vector<ProgramFile> list_input_files(const ProgramSource& source) {
     const fs::file_status status = fs::status(path);
     const auto permissions = static_cast<uint32_t>(status.permissions() & fs::perms::all);
     if (fs::is_directory(status)) {
-      if (is_valid_input_path(name)) inputs.push_back({name, "", S_IFDIR | permissions});
+      if (name.is_absolute() || is_valid_input_path(name))
+        inputs.push_back({name, "", S_IFDIR | permissions});
       for (const auto& entry : fs::directory_iterator(path)) {
-        if (!is_data_directory(entry.path()))
-          pending_names.push_back(name / entry.path().filename());
+        const fs::path child = name / entry.path().filename();
+        const bool is_omitted =
+            child.is_absolute() && (absolute_inputs.contains(child) || !entry.exists() ||
+                                    !is_valid_absolute_input_path(child));
+        if (!is_omitted && !is_data_directory(entry.path())) pending_names.push_back(child);
       }
     } else if (fs::is_regular_file(status)) {
       inputs.push_back({name, "", S_IFREG | permissions});
@@ -146,6 +190,7 @@ std::vector<std::string> list_undeclared_paths(const ProgramSource& source,
                                                const std::vector<ProgramFile>& inputs) {
   std::set<std::string> directory_names{""};
   for (const ProgramFile& input : inputs) {
+    if (input.name.starts_with('/')) continue;
     for (fs::path name = fs::path(input.name).parent_path(); directory_names.insert(name).second;) {
       name = name.parent_path();
     }

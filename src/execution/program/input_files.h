@@ -10,6 +10,10 @@ namespace heddle {
 // other is replaced by its target. Throws kInvalidInput or std::filesystem::filesystem_error.
 std::vector<ProgramFile> list_input_files(const ProgramSource& source);
 
+// Returns the real path of the input `name`, which is from list_input_files.
+std::filesystem::path find_input_source(const ProgramSource& source,
+                                        const std::filesystem::path& name);
+
 // Returns, sorted, the other entries of the base directory and of the directories that hold
 // `inputs`, and the absolute paths of runtime_api/undeclared_paths.h. The path of a directory ends
 // with a slash.

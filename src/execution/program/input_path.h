@@ -1,4 +1,4 @@
-// The paths of input files, relative to a program's working directory.
+// The paths of input files, relative to a program's working directory or absolute.
 #pragma once
 
 #include <algorithm>
@@ -21,6 +21,14 @@ inline bool is_valid_input_path(const std::string& name) {
          path.filename() != "." && path.filename() != ".." &&
          path.lexically_normal().string() == name &&
          count_parent_references(path) <= kMaxParentReferenceCount;
+}
+
+// Whether `name` is an absolute path in normal form at which the runtime can place an input.
+inline bool is_valid_absolute_input_path(const std::string& name) {
+  const auto is_within = [&](const char* directory) { return (name + "/").starts_with(directory); };
+  return name.starts_with('/') && is_valid_input_path(name.substr(1)) &&
+         count_parent_references(name) == 0 && !name.starts_with("/heddle") &&
+         !is_within("/proc/self/fd/") && !is_within("/dev/fd/");
 }
 
 }  // namespace heddle

@@ -29,7 +29,9 @@ bool is_valid_binary(const ProgramFile& file) {
 
 bool is_valid_input_file(const ProgramFile& file) {
   const uint32_t type = file.mode & ~ACCESSPERMS;
-  if (!is_valid_input_path(file.name)) return false;
+  if (!is_valid_input_path(file.name) &&
+      (type == S_IFLNK || !is_valid_absolute_input_path(file.name)))
+    return false;
   if (type == S_IFREG) return is_content_hash(file.hash);
   return type == S_IFDIR || (type == S_IFLNK && !file.link_target.empty());
 }

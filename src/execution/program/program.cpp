@@ -154,7 +154,7 @@ class ProgramLoader {
     manifest.input_files = list_input_files(source_);
     manifest.undeclared_paths = list_undeclared_paths(source_, manifest.input_files);
     for (ProgramFile& input : manifest.input_files) {
-      const fs::path path = source_.base_directory / input.name;
+      const fs::path path = find_input_source(source_, input.name);
       if (S_ISREG(input.mode)) input.hash = add_file(input.name, path, read_file(path)).hash;
     }
   }

@@ -89,6 +89,34 @@ std::vector<ProgramEstimate> estimate_programs(const Submission& submission, uin
   return estimates;
 }
 
+bool has_large_tree_for_cpu_count(const Program& program, const ProgramEstimate& estimate) {
+  constexpr double kMinScheduleCount = 100'000;
+  if (program.manifest.settings.cpu_count <= kReducedCpuCount ||
+      (!estimate.tree.is_lower_bound &&
+       estimate.tree.get_schedule_count(estimate.limits) < kMinScheduleCount)) {
+    return false;
+  }
+  const TemporaryDirectory work_directory;
+  const auto executor = create_executor(program, ExecutorKind::kReplay, work_directory.get_path());
+  return executor->execute_schedules(std::array{Prefix{}}, 0).front().record.has_read_cpu_count;
+}
+
+void estimate_reduced_trees(const Submission& submission, SuiteEstimate& suite) {
+  Submission reduced{.options = submission.options};
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < suite.programs.size(); ++index) {
+    const SubmittedProgram& program = submission.programs[index];
+    if (!has_large_tree_for_cpu_count(program.program, suite.programs[index])) continue;
+    reduced.programs.emplace_back(program).program.manifest.settings.cpu_count = kReducedCpuCount;
+    indexes.push_back(index);
+  }
+  if (indexes.empty()) return;
+  auto index = indexes.begin();
+  for (ProgramEstimate& estimate : estimate_programs(reduced, suite.core_count)) {
+    suite.programs[*index++].reduced_tree = std::move(estimate.tree);
+  }
+}
+
 uint32_t get_target_core_count(const Arguments& arguments) {
   if (arguments.job_count) return *arguments.job_count;
   if (arguments.cluster_file.empty()) return get_default_job_count();
@@ -111,10 +139,11 @@ ExitCode execute_estimate(const Arguments& arguments) {
   const Submission submission = load_programs(arguments);
   check_machine_support();
   const uint32_t core_count = get_target_core_count(arguments);
-  const SuiteEstimate suite{
+  SuiteEstimate suite{
       .programs = estimate_programs(submission, core_count),
       .core_count = core_count,
       .available_time_ms = submission.options.deadline_ms.value_or(kDefaultFinishHorizonMs)};
+  estimate_reduced_trees(submission, suite);
   print_output(arguments.format == "json" ? format_estimate_json(suite)
                                           : format_estimate_text(suite));
   return ExitCode::kSuccess;

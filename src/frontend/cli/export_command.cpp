@@ -27,6 +27,12 @@ fs::path choose_working_directory(const Manifest& manifest, const fs::path& outp
   return directory;
 }
 
+fs::path get_exported_path(const ProgramFile& file, const fs::path& working_directory,
+                           const fs::path& output_directory) {
+  if (file.name.starts_with('/')) return output_directory / "root" / file.name.substr(1);
+  return (working_directory / file.name).lexically_normal();
+}
+
 void write_program_files(const Program& program, const fs::path& output_directory) {
   const Manifest& manifest = program.manifest;
   const auto write_binary = [&](const ProgramFile& file, const fs::path& directory) {
@@ -40,7 +46,7 @@ void write_program_files(const Program& program, const fs::path& output_director
   const fs::path working_directory = choose_working_directory(manifest, output_directory);
   fs::create_directories(working_directory);
   for (const ProgramFile& file : manifest.input_files) {
-    const fs::path path = (working_directory / file.name).lexically_normal();
+    const fs::path path = get_exported_path(file, working_directory, output_directory);
     fs::create_directories(S_ISDIR(file.mode) ? path : path.parent_path());
     if (S_ISREG(file.mode)) {
       write_file_atomically(path, read_file(program.paths_by_hash.at(file.hash)), 0600);
@@ -49,7 +55,7 @@ void write_program_files(const Program& program, const fs::path& output_director
   // Links come after all directories, so that nothing is written through one. A directory gets its
   // permissions after its entries, because they may forbid changes.
   for (auto file = manifest.input_files.rbegin(); file != manifest.input_files.rend(); ++file) {
-    const fs::path path = (working_directory / file->name).lexically_normal();
+    const fs::path path = get_exported_path(*file, working_directory, output_directory);
     if (S_ISLNK(file->mode)) {
       fs::create_symlink(file->link_target, path);
     } else {
@@ -109,7 +115,9 @@ std::string format_run_command(const Manifest& manifest, const TreeLimits& limit
   for (const ProgramFile& file : manifest.input_files) {
     const std::string parent_name = fs::path(file.name).parent_path();
     if (!std::ranges::binary_search(manifest.input_files, parent_name, {}, &ProgramFile::name)) {
-      add_option("--file", file.name);
+      const fs::path path = get_exported_path(file, working_directory, output_directory);
+      add_option("--file",
+                 file.name.starts_with('/') ? file.name + "=" + path.string() : file.name);
     }
   }
   command +=

@@ -259,6 +259,19 @@ std::vector<std::string> list_program_notes(const RunReport& report, size_t prog
   } else if (result.fairness_excluded_choice) {
     notes.emplace_back("Fairness excluded choices in which a yielding thread starves another.");
   }
+  if (!result.absent_paths.empty()) {
+    notes.push_back(fmt::format("These paths did not exist; `files` can supply them: {}.",
+                                fmt::join(result.absent_paths, ", ")));
+  }
+  if (const uint32_t cpu_count = report.run.programs[program_index].settings.cpu_count;
+      result.has_read_cpu_count && cpu_count > kReducedCpuCount &&
+      report.get_program_status(program_index) != RunStatus::kComplete &&
+      !report.run.options.sample) {
+    notes.push_back(
+        fmt::format("The program has read the CPU count ({}), which may size its thread pools. "
+                    "`heddle estimate` gives the cost with cpu_count {}.",
+                    cpu_count, kReducedCpuCount));
+  }
   for (const auto& [rule, schedule_count] : result.suppressions) {
     notes.push_back(
         fmt::format("Suppressed in {}: {}", format_quantity(schedule_count, "schedule"), rule));

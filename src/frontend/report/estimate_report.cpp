@@ -60,13 +60,13 @@ Json convert_estimate(const TreeEstimate& tree, const TreeLimits& limits) {
 // By program: the largest limits that fit in its part of the available time.
 std::vector<std::optional<TreeLimits>> list_fitting_limits(const SuiteEstimate& suite) {
   std::vector<double> required_seconds;
-  for (const auto& [name, limits, tree] : suite.programs) {
+  for (const auto& [name, limits, tree, reduced_tree] : suite.programs) {
     required_seconds.push_back(tree.is_lower_bound ? HUGE_VAL : tree.get_core_seconds(limits));
   }
   const std::vector<double> shares = allocate_core_time(
       required_seconds, static_cast<double>(suite.available_time_ms) / 1000 * suite.core_count);
   std::vector<std::optional<TreeLimits>> fitting_limits;
-  for (const auto& [name, limits, tree] : suite.programs) {
+  for (const auto& [name, limits, tree, reduced_tree] : suite.programs) {
     fitting_limits.push_back(find_fitting_limits(tree, limits, shares[fitting_limits.size()]));
   }
   return fitting_limits;
@@ -93,6 +93,11 @@ std::string format_estimate_text(const SuiteEstimate& suite) {
     for (uint32_t bound = 0; bound <= program.limits.bound; ++bound) {
       rows.push_back(make_row(suite, program, {bound, program.limits.max_switches}));
     }
+    if (program.reduced_tree) {
+      rows.push_back(
+          make_row(suite, {program.name, program.limits, *program.reduced_tree}, program.limits));
+      rows.back()[1] += fmt::format(", cpu_count {}", kReducedCpuCount);
+    }
     const std::optional<TreeLimits>& fitting = fitting_limits[index];
     if (fitting) fitting_rows.push_back(make_row(suite, program, *fitting));
     if (fitting == program.limits) continue;
@@ -115,7 +120,7 @@ std::string format_estimate_json(const SuiteEstimate& suite) {
                    {"core_hours", suite.get_core_seconds() / kSecondsPerHour},
                    {"wall_seconds", suite.get_core_seconds() / suite.core_count}};
   const std::vector<std::optional<TreeLimits>> fitting_limits = list_fitting_limits(suite);
-  for (size_t index = 0; const auto& [name, limits, tree] : suite.programs) {
+  for (size_t index = 0; const auto& [name, limits, tree, reduced_tree] : suite.programs) {
     Json program = {{"name", name},
                     {"max_switches", convert_optional(limits.max_switches)},
                     {"is_exact", tree.is_exact},
@@ -123,6 +128,10 @@ std::string format_estimate_json(const SuiteEstimate& suite) {
     program.update(convert_estimate(tree, limits));
     for (uint32_t bound = 0; bound <= limits.bound; ++bound) {
       program["bounds"].push_back(convert_estimate(tree, {bound, limits.max_switches}));
+    }
+    if (reduced_tree) {
+      program["reduced_cpu_count"] = convert_estimate(*reduced_tree, limits);
+      program["reduced_cpu_count"]["cpu_count"] = kReducedCpuCount;
     }
     Json& fitting_json = program["fitting_limits"];
     if (const std::optional<TreeLimits>& fitting = fitting_limits[index++]) {

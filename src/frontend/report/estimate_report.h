@@ -1,6 +1,7 @@
 // The output of `heddle estimate`.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,8 @@ struct ProgramEstimate {
   std::string name;
   TreeLimits limits;
   TreeEstimate tree;
+  // With kReducedCpuCount, if the tree is large and its root has read a higher CPU count.
+  std::optional<TreeEstimate> reduced_tree;
 };
 
 struct SuiteEstimate {

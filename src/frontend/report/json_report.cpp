@@ -128,6 +128,8 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"has_switch_points", result.has_switch_points},
           {"fairness_excluded_choice", result.fairness_excluded_choice},
           {"restricted_loops", result.restricted_loops},
+          {"absent_paths", result.absent_paths},
+          {"has_read_cpu_count", result.has_read_cpu_count},
           {"reached_loop_limit", result.reached_loop_limit},
           {"suppressions", build_json_array(result.suppressions, build_suppression_json)},
           {"uninstrumented_functions", program.uninstrumented_functions},

@@ -58,6 +58,8 @@ enum class Service : uint8_t {
   kNoteException,        // The thread has allocated the exception `object`.
   kReportException,      // A test framework's first failure is the exception `object`.
   kReportPathQuery,      // Adds `value` to Record::queried_name_mask.
+  kReportAbsentPath,     // The `value` bytes at `object` are a path for Record::absent_paths.
+  kReadCpuCount,         // Returns cpu_count.
   kHasFailedSpuriously,  // Returns whether the step's weak compare-exchange has.
   kSystemCall,           // `object` points to a SystemCall.
 

@@ -48,6 +48,8 @@ Record EncodedRecord::decode_record() const {
       record.matched_suppressions = std::move(decoded.matched_suppressions);
       record.restricted_loops = std::move(decoded.restricted_loops);
       record.queried_name_mask = decoded.queried_name_mask;
+      record.absent_paths = std::move(decoded.absent_paths);
+      record.has_read_cpu_count = decoded.has_read_cpu_count;
     }
     record.reached_step_limit = has_flag(kStepLimitFlag);
     record.fairness_excluded_choice = has_flag(kFairnessFlag);

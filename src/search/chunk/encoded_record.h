@@ -30,6 +30,8 @@ struct RecordFindings {
   // Of these fields and the signatures, the trailing ones are omitted if they are empty or 0.
   std::vector<std::string> restricted_loops;
   uint64_t queried_name_mask = 0;
+  std::vector<std::string> absent_paths;
+  bool has_read_cpu_count = false;
 
   void visit_fields(auto& reader) {
     reader(findings, matched_suppressions);
@@ -37,6 +39,7 @@ struct RecordFindings {
     if (reader.empty()) return;
     for (Finding& finding : findings) reader(finding.signature);
     if (!reader.empty()) reader(queried_name_mask);
+    if (!reader.empty()) reader(absent_paths, has_read_cpu_count);
   }
 };
 

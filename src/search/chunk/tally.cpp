@@ -63,6 +63,7 @@ void merge_counts(Tally& tally, const Tally& other, auto merge_count) {
   tally.fairness_excluded_choice |= other.fairness_excluded_choice;
   tally.reached_loop_limit |= other.reached_loop_limit;
   tally.queried_name_mask |= other.queried_name_mask;
+  tally.has_read_cpu_count |= other.has_read_cpu_count;
   tally.has_switch_points |= other.has_switch_points;
   tally.merge_examples(other);
   for (const auto& [key, group] : other.bugs) {
@@ -70,6 +71,9 @@ void merge_counts(Tally& tally, const Tally& other, auto merge_count) {
   }
   for (const auto& [rule, count] : other.suppression_counts) {
     merge_count(tally.suppression_counts[rule], count);
+  }
+  for (const auto& [path, count] : other.absent_path_counts) {
+    merge_count(tally.absent_path_counts[path], count);
   }
   for (const auto& [location, count] : other.restricted_loop_counts) {
     merge_count(tally.restricted_loop_counts[location], count);
@@ -139,6 +143,8 @@ void TallyBuilder::count_record(const EncodedRecord& record) {
   if (record.details.empty()) return;
   offer_example(record);
   tally_.queried_name_mask |= findings_.queried_name_mask;
+  tally_.has_read_cpu_count |= findings_.has_read_cpu_count;
+  for (const std::string& path : findings_.absent_paths) ++tally_.absent_path_counts[path];
   for (const auto& [group, finding] : groups_) ++group->schedule_count;
   for (const std::string& rule : findings_.matched_suppressions) ++tally_.suppression_counts[rule];
   for (const std::string& line : findings_.restricted_loops) ++tally_.restricted_loop_counts[line];

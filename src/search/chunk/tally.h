@@ -24,6 +24,8 @@ struct Tally {
   bool reached_loop_limit = false;
   uint64_t queried_name_mask = 0;
   std::map<Prefix, std::string> example_outputs;  // Without the empty ones.
+  std::map<std::string, uint64_t> absent_path_counts;
+  bool has_read_cpu_count = false;
 
   // `other` must count a disjoint set of schedules.
   void merge_tally(const Tally& other);

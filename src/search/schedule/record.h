@@ -86,6 +86,9 @@ struct Record {
   bool reached_loop_limit = false;  // Whether max_loop_iterations removed a switch point.
   // The undeclared paths on which the record depends; see get_name_mask.
   uint64_t queried_name_mask = 0;
+  // The paths under /sys and /proc that were not found, from the step of the last entry on; sorted.
+  std::vector<std::string> absent_paths;
+  bool has_read_cpu_count = false;  // Only for the root.
 
   Outcome get_outcome() const { return findings.empty() ? Outcome::kPass : findings.front().kind; }
   bool operator==(const Record&) const = default;

@@ -29,6 +29,7 @@ constexpr std::string_view get_memory_model_name(MemoryModel model) {
 inline constexpr uint64_t kUnlimitedStall = 0;
 
 inline constexpr uint32_t kDefaultCpuCount = 8;
+inline constexpr uint32_t kReducedCpuCount = 2;  // What reports suggest for a large tree.
 inline constexpr uint32_t kMaxCpuCount = 64;
 
 // The settings that the runtime applies to each schedule. They are part of a program's identity.

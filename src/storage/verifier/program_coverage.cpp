@@ -384,6 +384,8 @@ ProgramResult ProgramCoverage::make_result(ProgramResult counts, Tally tally) co
   result.fairness_excluded_choice = tally.fairness_excluded_choice;
   result.reached_loop_limit = tally.reached_loop_limit;
   result.queried_name_mask = tally.queried_name_mask;
+  for (const auto& [path, count] : tally.absent_path_counts) result.absent_paths.push_back(path);
+  result.has_read_cpu_count = tally.has_read_cpu_count;
   result.has_switch_points = tally.has_switch_points;
   result.statistics = statistics_;
   result.statistics.reused_count = tally.reused_count;

@@ -75,6 +75,8 @@ struct ProgramResult {
   std::vector<std::string> restricted_loops;  // As in Record.
   bool reached_loop_limit = false;            // As in Record.
   uint64_t queried_name_mask = 0;             // As in Record.
+  std::vector<std::string> absent_paths;      // Of all records.
+  bool has_read_cpu_count = false;            // As in Record.
 
   bool operator==(const ProgramResult&) const = default;
 };

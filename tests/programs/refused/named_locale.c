@@ -1,4 +1,4 @@
-// cause: LOCPATH.*/usr/lib/locale/de_DE
+// cause: `files`.*/usr/lib/locale/de_DE
 #include <locale.h>
 #include <stddef.h>
 

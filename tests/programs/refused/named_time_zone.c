@@ -1,5 +1,5 @@
 // Without its file, the zone would silently be UTC.
-// cause: TZDIR.*/usr/share/zoneinfo/Asia/Tokyo
+// cause: `files`.*/usr/share/zoneinfo/Asia/Tokyo
 #include <stdlib.h>
 #include <time.h>
 

@@ -43,6 +43,8 @@ Record make_random_root(std::mt19937_64& random) {
   if (random() % 2 == 0) record.findings = {{Outcome::kHang, "a.c:1", std::string("\0\xff", 2)}};
   if (random() % 2 == 0) record.matched_suppressions = {"race:push"};
   if (random() % 2 == 0) record.restricted_loops = {"queue.h:7", "ring.h:21"};
+  if (random() % 4 == 0) record.absent_paths = {"/proc/stat", "/sys/block"};
+  record.has_read_cpu_count = random() % 4 == 0;
   record.reached_loop_limit = random() % 2 == 0;
   record.queried_name_mask = random() % 4 == 0 ? random() : 0;
   return record;

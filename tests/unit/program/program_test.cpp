@@ -62,7 +62,7 @@ TEST(ManifestTest, EveryFieldRoundTripsAndChangesTheIdentity) {
 TEST(ManifestTest, ListsEachHashOnce) { EXPECT_EQ(list_file_hashes(make_manifest()).size(), 1U); }
 
 TEST(ManifestTest, RejectsNamesThatLeaveTheirDirectory) {
-  for (const char* name : {"", ".", "..", "/absolute", "a/../../b", "a/"}) {
+  for (const char* name : {"", ".", "..", "/", "//a", "/../a", "/heddle/a", "a/../../b", "a/"}) {
     Manifest manifest = make_manifest();
     manifest.input_files[0].name = name;
     EXPECT_THROW(decode_manifest(encode_manifest(manifest)), Error) << name;

@@ -95,6 +95,8 @@ int64_t control_process(int option) {
 
 }  // namespace
 
+int read_cpu_count() { return static_cast<int>(call_service(Service::kReadCpuCount)); }
+
 uint64_t get_descriptor_limit() { return resource_limits.limits[RLIMIT_NOFILE].rlim_cur; }
 
 std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
@@ -185,8 +187,8 @@ uint32_t read_random_device() {
   return value;
 }
 
-HEDDLE_EXPORT int get_nprocs() noexcept { return get_cpu_count(); }
-HEDDLE_EXPORT int get_nprocs_conf() noexcept { return get_cpu_count(); }
+HEDDLE_EXPORT int get_nprocs() noexcept { return read_cpu_count(); }
+HEDDLE_EXPORT int get_nprocs_conf() noexcept { return read_cpu_count(); }
 
 HEDDLE_EXPORT int getcpu(unsigned* cpu, unsigned* node) noexcept {
   if (cpu != nullptr) *cpu = sched_getcpu();
@@ -198,7 +200,7 @@ HEDDLE_EXPORT long sysconf(int name) noexcept {
   switch (name) {
     case _SC_NPROCESSORS_CONF:
     case _SC_NPROCESSORS_ONLN:
-      return get_cpu_count();
+      return read_cpu_count();
     case _SC_PHYS_PAGES:
     case _SC_AVPHYS_PAGES:
       return static_cast<long>(guest_configuration.settings.memory_limit_mib *

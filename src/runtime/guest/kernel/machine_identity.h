@@ -21,4 +21,7 @@ std::optional<int64_t> emulate_machine_query(const SystemCall& call);
 // Each thread has its own fixed sequence.
 void fill_random_bytes(uint8_t* destination, size_t size);
 
+// Returns cpu_count, and notes for the report that the program depends on it.
+int read_cpu_count();
+
 }  // namespace heddle::runtime

@@ -8,6 +8,7 @@
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/core/user_memory.h"
+#include "runtime/guest/kernel/machine_identity.h"
 #include "runtime/guest/state.h"
 #include "runtime/guest/sync/threads.h"
 
@@ -47,6 +48,7 @@ ThreadAttributes& find_attributes(int thread_id) {
 
 int get_affinity(int thread_id, size_t size, uint64_t* mask) {
   if (size < sizeof *mask) return -EINVAL;
+  read_cpu_count();
   const CpuMask cpus = get_online_cpus() & ~find_attributes(thread_id).excluded_cpus;
   return store_to_user(mask, cpus) != 0 ? -EFAULT : static_cast<int>(sizeof *mask);
 }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <span>
+#include <string>
 
 #include "runtime/host/detect/guest_memory.h"
 #include "runtime/host/model/page_aliases.h"
@@ -67,6 +68,16 @@ class Machine : public GuestMemory {
     const AddressRange stack = get_stack_range(thread);
     if (!stack.contains(context.rsp)) return 0;
     return hash_memory({context.rsp, std::min(stack.end, context.rsp + kStackTopBytes)});
+  }
+
+  // The result ends before a null byte or a fault.
+  std::string read_string(uint64_t address, size_t max_length = 1024) {
+    std::string text;
+    Word byte = 0;
+    while (text.size() < max_length && read_word(address++, 1, byte) && byte != 0) {
+      text.push_back(static_cast<char>(byte));
+    }
+    return text;
   }
 
   // Never returns 0.

@@ -13,16 +13,6 @@ using runtime_api::FindingSite;
 using runtime_api::RawFinding;
 using runtime_api::ScheduleStatus;
 
-std::string read_guest_string(Machine& machine, uint64_t address) {
-  constexpr size_t kMaxLength = 1024;
-  std::string text;
-  Word byte = 0;
-  while (text.size() < kMaxLength && machine.read_word(address++, 1, byte) && byte != 0) {
-    text.push_back(static_cast<char>(byte));
-  }
-  return text;
-}
-
 FindingSite locate_thread(const Scheduler& scheduler, ThreadId thread) {
   return {.thread = thread, .stack = scheduler.get_thread_stack(thread)};
 }
@@ -43,7 +33,7 @@ std::vector<FindingSite> list_waiting_threads(const Scheduler& scheduler) {
       continue;
     }
     if (kind == OperationKind::kFileOperation && request.header.wait_mode != WaitMode::kTry) {
-      site.description = read_guest_string(sync.machine, request.value);
+      site.description = sync.machine.read_string(request.value);
       sites.push_back(std::move(site));
       continue;
     }
@@ -127,7 +117,7 @@ void refine_framework_failure(const Scheduler& scheduler, RawFinding& finding) {
 void add_cause_of_exit(const Scheduler& scheduler, RawFinding& finding) {
   Machine& machine = scheduler.get_sync_state().machine;
   const std::string check =
-      read_guest_string(machine, to_address(guest_process.output.failed_check.data()));
+      machine.read_string(to_address(guest_process.output.failed_check.data()));
   for (const FailureFormat& format : kFailureFormats) {
     const size_t separator_index = check.find(format.separator);
     if (separator_index >= check.find('\n')) continue;
@@ -142,7 +132,7 @@ void add_cause_of_exit(const Scheduler& scheduler, RawFinding& finding) {
   const auto& [output_line, error_line] = get_guest_thread(site.thread).output.last_lines;
   for (const OutputLine* line : std::array<const OutputLine*, 3>{
            &output_line, &error_line, &guest_process.output.first_failure_line}) {
-    std::string text = read_guest_string(machine, to_address(line->text.data()));
+    std::string text = machine.read_string(to_address(line->text.data()));
     if (!text.empty()) site.description = std::move(text);
   }
 }
@@ -159,7 +149,7 @@ void describe_hung_step(const Scheduler& scheduler, ThreadId thread,
   }
   result.summary.exceeded_limit = limit;
   result.findings.push_back({Outcome::kHang,
-                             read_guest_string(scheduler.get_sync_state().machine, request.object),
+                             scheduler.get_sync_state().machine.read_string(request.object),
                              "",
                              {{thread, "", 0, {static_cast<uint64_t>(request.value)}}}});
 }
@@ -172,7 +162,7 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
   const auto operand = static_cast<uint64_t>(request.operand);
   if (request.header.service == Service::kNone && value == 0) return;
 
-  const std::string text = request.object != 0 ? read_guest_string(machine, request.object) : "";
+  const std::string text = request.object != 0 ? machine.read_string(request.object) : "";
   const auto add_finding = [&](Outcome kind, std::string message, std::string location = "") {
     result.findings.push_back(
         {kind, std::move(message), std::move(location), {locate_thread(scheduler, thread)}});
@@ -192,7 +182,7 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
       return add_cause_of_exit(scheduler, result.findings.back());
     case Service::kAssertion:
       return add_finding(Outcome::kAssertion, "assertion failed: " + text,
-                         read_guest_string(machine, value) + ":" + std::to_string(operand));
+                         machine.read_string(value) + ":" + std::to_string(operand));
     case Service::kCrash:
       if (signal == 0 || signal == SIGPIPE) return add_finding(Outcome::kCrash, text);
       if (signal == SIGSEGV &&

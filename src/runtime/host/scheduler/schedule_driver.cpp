@@ -292,6 +292,8 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   scheduler.restrict_switch_points(result);
   summary.reached_loop_limit |= stream_calls.has_reached_loop_limit(prefix);
   result.queried_name_mask = progress.queried_name_mask;
+  result.absent_paths = scheduler.get_absent_paths().list_lookups();
+  summary.has_read_cpu_count = progress.has_read_cpu_count;
   result.extended_step_count = polling_loops.get_extended_step_count();
   if (scheduler.has_ended()) describe_ending(scheduler, result);
   if (next_entry != prefix.end() && summary.status == runtime_api::ScheduleStatus::kExecuted) {

@@ -29,6 +29,7 @@ struct ScheduleProgress {
   uint32_t deferred_end_step;  // Of a deferred iteration that a preemption or stall has started.
   ThreadId previous_thread;    // During a step, the running thread.
   bool wrote_since_lock;       // Whether a shared write followed the last lock operation.
+  bool has_read_cpu_count;
   bool has_passed_step_limit;  // In a long test.
   // Whether only one thread has run since its deadline ended while other threads were working.
   bool has_interrupted_work;

@@ -102,6 +102,15 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
       state_.undo_log.modify(state_.progress).queried_name_mask |=
           static_cast<uint64_t>(request.value);
       return 0;
+    case Service::kReportAbsentPath:
+      absent_paths_.add_lookup(
+          {state_.sync.machine.read_string(
+               request.object, std::min<uint64_t>(request.value, runtime_api::kMaxAbsentPathBytes)),
+           state_.progress.step_count});
+      return 0;
+    case Service::kReadCpuCount:
+      state_.undo_log.modify(state_.progress).has_read_cpu_count = true;
+      return state_.settings.cpu_count;
     case Service::kReadCpuClock:
       time_.read_clock_ns();
       return request.value < kMaxThreadCount

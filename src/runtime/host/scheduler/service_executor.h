@@ -1,6 +1,7 @@
 // Answers the requests that are not visible operations; abi/request.h describes them.
 #pragma once
 
+#include "runtime/host/scheduler/absent_paths.h"
 #include "runtime/host/scheduler/throw_sites.h"
 #include "runtime/host/scheduler/time_policy.h"
 
@@ -15,6 +16,7 @@ class ServiceExecutor {
   std::optional<Word> execute_service(ThreadId thread);
 
   const ThrowSites& get_throw_sites() const { return throw_sites_; }
+  const AbsentPaths& get_absent_paths() const { return absent_paths_; }
 
  private:
   // In service_executor_signals.cpp.
@@ -29,6 +31,7 @@ class ServiceExecutor {
   LoopPolicy& loops_;
   TimePolicy& time_;
   ThrowSites throw_sites_{state_.undo_log};
+  AbsentPaths absent_paths_{state_.undo_log};
 };
 
 }  // namespace heddle::runtime

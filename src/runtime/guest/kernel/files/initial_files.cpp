@@ -72,6 +72,13 @@ constexpr std::pair<std::string_view, Device> kDevices[] = {
 
 uint64_t next_input_address = kInputFileMemory.begin;
 
+bool has_unscheduled_prefix(std::string_view path) {
+  static constexpr std::string_view kPrefixes[] = {"/etc/",      "/usr/",       "/sys/",
+                                                   "/proc/sys/", "/dev/random", "/dev/urandom"};
+  return std::ranges::any_of(kPrefixes,
+                             [&](std::string_view prefix) { return path.starts_with(prefix); });
+}
+
 // Returns the directory at the absolute `path`. Adds the missing ones, as system directories
 // unless they are in kInputRoot.
 Inode& create_directories(std::string_view path) {
@@ -194,6 +201,19 @@ void add_undeclared_paths(std::vector<std::string> paths, size_t depth) {
   file_system.undeclared_entries = entries;
 }
 
+// An absolute input is merged into the system files, and replaces one of the same name.
+Inode& add_absolute_input(const std::string& path, uint32_t mode) {
+  // Calls on such a path are no steps, so nothing may change there.
+  if (has_unscheduled_prefix(path + "/")) mode &= ~0222U;
+  if (!S_ISDIR(mode)) return add_inode(path, mode);
+  const size_t slash_index = path.rfind('/');
+  Inode* directory = create_directories(std::string_view(path).substr(0, slash_index))
+                         .find_child(std::string_view(path).substr(slash_index + 1));
+  if (directory == nullptr || !directory->is_directory()) return add_inode(path, mode);
+  directory->is_system_directory = false;
+  return *directory;
+}
+
 void add_input_tree(const runtime_api::InputTree& inputs) {
   size_t depth = 0;
   for (const runtime_api::InputTree::Entry& entry : inputs.entries) {
@@ -206,7 +226,8 @@ void add_input_tree(const runtime_api::InputTree& inputs) {
       duplicate_text(working_directory);
   uint32_t file_count_with_views = 0;
   for (const auto& [path, mode, source] : inputs.entries) {
-    Inode& inode = add_inode(make_absolute_path(path, depth), mode);
+    Inode& inode = path.starts_with('/') ? add_absolute_input(path, mode)
+                                         : add_inode(make_absolute_path(path, depth), mode);
     if (inode.is_link()) inode.text = duplicate_text(source);
     if (inode.is_regular() &&
         import_content(source, inode.content, file_count_with_views < kMaxFileCountWithViews)) {
@@ -279,12 +300,7 @@ void create_initial_files(const runtime_api::InputTree& inputs) {
 }
 
 bool is_unscheduled_path(const char* path) {
-  static constexpr std::string_view kPrefixes[] = {"/etc/",      "/usr/",       "/sys/",
-                                                   "/proc/sys/", "/dev/random", "/dev/urandom"};
-  if (!is_user_address(path) || *path != '/') return false;
-  return std::ranges::any_of(kPrefixes, [text = std::string_view(path)](std::string_view prefix) {
-    return text.starts_with(prefix);
-  });
+  return is_user_address(path) && *path == '/' && has_unscheduled_prefix(path);
 }
 
 }  // namespace heddle::runtime

@@ -61,13 +61,12 @@ void refuse_unless_absent(std::string_view path) {
       runtime_api::is_placeholder_path(absolute_path) || is_time_zone_rule(path)) {
     return;
   }
-  const char* remedy = path.starts_with('/') ? " and use a relative path" : "";
-  if (is_prefix("/usr/lib/locale/")) remedy = " and set LOCPATH in `env`";
-  if (is_prefix("/usr/share/zoneinfo/")) remedy = " and set TZDIR in `env`";
-  refuse_feature(begin_message("a file outside the sandbox (name it in `files`")
-                     .append_text(remedy)
-                     .append_text("): ")
-                     .append_text(path));
+  if (is_prefix("/sys/") || is_prefix("/proc/")) {
+    call_service(Service::kReportAbsentPath, absolute_path.data(), absolute_path.size());
+    return;
+  }
+  refuse_feature(
+      begin_message("a file outside the sandbox (name it in `files`): ").append_text(path));
 }
 
 bool is_undeclared_entry(const Inode& directory, std::string_view name) {
