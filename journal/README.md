@@ -1,0 +1,89 @@
+# Journal
+
+One file per design decision: the problem, the options with their numbers, and what failed. An entry describes the
+code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
+
+## The night and its benchmarks
+
+- [Where the time goes: the night at e407710](night-e407710.md)
+- [The whole night on many machines](whole-night.md)
+- [Hundreds of separate machines](many-machines.md)
+- [The baseline](baseline.md)
+- [The reference workload](reference-workload.md)
+- [Costs that the benchmark programs do not show](workload-shapes.md)
+- [Where idle core time goes](idle-time.md)
+- [What the fixes of rules version 5 cost](cost-of-correctness-fixes.md)
+
+## The executor
+
+- [Memoizing segments through binary translation](memoization.md)
+- [Snapshots: fork or an undo log](snapshots.md)
+- [Thread representation](thread-representation.md)
+- [Cache hits whose cost does not depend on the segment's size](constant-cost-hits.md)
+- [The cost of a miss](cheaper-misses.md)
+- [Cheaper steps](cheap-steps.md)
+- [Divided segments](divided-segments.md)
+- [Predicted schedules](predicted-schedules.md)
+- [Review of predicted schedules, divided segments and the undo logs](prediction-review.md)
+- [Running ahead instead of remembering traces](running-ahead.md)
+- [Sharing segments between the slots of a machine](shared-segments.md)
+- [The cache's memory budget](cache-budget.md)
+- [When `auto` memoizes and when it replays](executor-selection.md)
+- [Review of the default executor](executor-review.md)
+- [Snapshots under deviations before the first thread](early-deviation-snapshots.md)
+- [Merging: by state or by trace](merging.md)
+- [What more reuse could gain](reuse-bounds.md)
+- [Heddle's cost per schedule: decomposition and floor (e407710)](new-work.md)
+- [Partial-order reduction for Heddle](reduction.md)
+- [Chains of subtrees](subtree-chains.md)
+
+## Semantics and detectors
+
+- [Weak memory and the Choice type](weak-memory.md)
+- [Several deviations in one step, and deviations before the first thread](deviation-order.md)
+- [Time in clock order](clock-order.md)
+- [Control schedules, clock deviations and the loop limit](control-schedules.md)
+- [Spin loops](spin-loops.md)
+- [Ending an infinite loop early without changing its finding](infinite-loops.md)
+- [Race detection on access sets](race-detection.md)
+- [Red zones and the reuse deviation](heap-red-zones-and-reuse.md)
+- [Use after the end of a scope](scope-marks.md)
+- [Checking array indexes](array-indexes.md)
+- [A kernel model in the guest](kernel-model.md)
+- [Ordering, torn reads and faults in files](file-order-and-faults.md)
+- [Checking the libc functions that have no wrapper](libc-interpreter.md)
+- [Detecting synchronization that the runtime cannot see](invisible-synchronization.md)
+- [Local statics of uninstrumented code](uninstrumented-statics.md)
+- [Equal addresses on every worker](address-determinism.md)
+- [One package for many compilers](compiler-plugins.md)
+- [Looking for wrong verdicts](false-verdicts.md)
+
+## Search, cluster and storage
+
+- [Distributing a skewed tree](distribution.md)
+- [Exploring by prefix length](exploration-order.md)
+- [Predicting subtree sizes](estimation.md)
+- [Shrinking sampled prefixes](sample-shrinking.md)
+- [Short runs beside a night](short-runs.md)
+- [Retrying after a failure of all workers](transient-failures.md)
+- [Delayed attempts of a command](delayed-attempts.md)
+- [The chunk codec](chunk-codec.md)
+- [Incremental verification](incremental-verification.md)
+- [The catalog in the ledger](catalog-in-the-ledger.md)
+- [Storage recovery](storage-recovery.md)
+- [gRPC without stubs, and a separate authority for etcd](transport-and-authentication.md)
+- [Outages and wrong answers about the cluster](cluster-outages.md)
+- [One machine: a forked server per data directory](embedded-server.md)
+- [Choosing the sandbox](sandbox.md)
+- [Baselines](baselines.md)
+- [One view for the dashboard and the HTML report](dashboard.md)
+
+## Tests and reviews
+
+- [Checking the promises under faults](fault-testing.md)
+- [The fault harness rejected a node whose disk failed while it started](fault-harness-failed-start.md)
+- [Tests that depended on timing](test-timing.md)
+- [Three reproducers whose triggers other fixes removed](reproducers-without-a-trigger.md)
+- [Following the manual on an installed system](installation-check.md)
+- [The code against its libraries' contracts](library-contracts.md)
+- [Design review](design-review.md)

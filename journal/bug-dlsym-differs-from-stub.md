@@ -1,7 +1,0 @@
-# dlsym returned another address than the function had
-
-- **Found by:** an independent tester of the fixes of memory errors.
-- **Symptom:** `dlsym(RTLD_DEFAULT, "backtrace") != backtrace`.
-- **Cause:** The program's relocations lead to [a stub](bug-operands-of-direct-calls.md).
-- **Fix:** `dlsym` returns that stub, except for `RTLD_NEXT`, whose result depends on the caller.
-- **Test:** `dlsym_of_checked_function.c` in tests/regressions.
