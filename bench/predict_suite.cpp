@@ -1,5 +1,5 @@
 // Predicts the core time of a suite on separate one-core workers, from samples of its full-size
-// trees. docs/contributors/performance.md has the method.
+// trees. docs/contributors/night-benchmark.md has the method.
 
 #include <fmt/core.h>
 #include <fnmatch.h>
