@@ -18,6 +18,23 @@ namespace heddle::runtime {
 inline constexpr uint64_t kBlockHeaderSize = 16;
 // Large blocks are whole pages, and the detectors learn of them by a request instead of by marks.
 inline constexpr uint64_t kLargeBlockSize = 8 * kPageSize;
+inline constexpr uint64_t kHugePageBlockSize = 4 * kMebibyte;
+
+// The end of a thread's slot of kHeaps has a pool (guest/heap/block_pool.h) for each size class
+// below kHugePageBlockSize. Their size spreads their first pages over the sets of the TLB.
+inline constexpr uint32_t kPooledClassCount = get_size_class(kHugePageBlockSize);
+inline constexpr uint64_t kPoolsOffset = kHeaps.slot_size - kGibibyte;
+inline constexpr uint64_t kPoolSize = 8 * kMebibyte + 5 * kPageSize;
+inline constexpr uint64_t kFirstPoolBlockOffset = 9 * kPageSize + 1024;
+static_assert(kPoolsOffset + kPooledClassCount * kPoolSize <= kHeaps.slot_size);
+
+// A site is a hash of a caller of malloc and the size class.
+inline constexpr uint32_t kSiteBitCount = 14;
+
+struct AllocatedBlock {
+  uint64_t block : 48;
+  uint64_t site : 16;
+};
 
 struct BlockDescriptor {
   enum State : uint64_t { kInUse = 0xa110, kFree = 0xf4ee };
@@ -61,8 +78,10 @@ struct HeapActivity {
 
 #pragma GCC visibility push(hidden)
 extern "C" {
-void heddle_mark_new_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
-void heddle_mark_reused_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
+// These two return true once the segment has more than HeapActivity::kMaxSingleBlockCount
+// allocations at the site.
+bool heddle_mark_new_block(void* pointer, BlockDescriptor descriptor, AllocatedBlock allocated);
+bool heddle_mark_reused_block(void* pointer, BlockDescriptor descriptor, AllocatedBlock allocated);
 // Returns BlockDescriptor::was_shared: whether the block was allocated in an earlier segment.
 bool heddle_mark_freed_block(void* pointer, BlockDescriptor descriptor, uint64_t block);
 // For a block without padding.

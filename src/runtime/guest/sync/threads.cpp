@@ -63,7 +63,7 @@ VectorEntry* create_dynamic_thread_vector() {
   const size_t length = get_own_descriptor().dynamic_thread_vector[-1].counter;
   auto* entries = static_cast<VectorEntry*>(std::calloc(length + 2, sizeof(VectorEntry)));
   // The vector is never freed, so mallinfo2 omits it.
-  get_guest_thread().heap.program_arena.block_bytes -=
+  get_guest_thread().heap.unpooled_block_bytes -=
       get_class_size(get_size_class((length + 2) * sizeof(VectorEntry)));
   entries[0].counter = length;
   return entries + 1;

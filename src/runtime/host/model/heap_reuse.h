@@ -9,8 +9,8 @@
 //   has one before the first thread creation and one after it, since a long setup can use up the
 //   memory for new blocks.
 // - If it is another thread, the step's allocations take the blocks that the donor freed last. That
-//   changes all later addresses, so little of the schedule is memoized. A segment that allocates or
-//   frees many blocks therefore gets no such offer, and its own blocks are offered less often.
+//   makes each later segment that visits such a block new. A segment that allocates or frees many
+//   blocks therefore gets no such offer, and its own blocks are offered less often.
 //
 // A sample applies an index tentatively, so that must have no effect unless the step allocates. The
 // allocator itself therefore acquires the donor's clock. The clock of the free is not kept, so it

@@ -6,6 +6,7 @@
 #include <array>
 #include <functional>
 
+#include "runtime/guest/heap/block_pool.h"
 #include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/state.h"
 #include "runtime/guest/sync/threads.h"
@@ -73,9 +74,13 @@ uint64_t hash_guest_state(const Context& main_context) {
   const GuestThread& main_thread = get_guest_thread(0);
   add_range(to_address(&main_thread), sizeof main_thread);
   add_range(to_address(&guest_process), sizeof guest_process);
-  add_range(kHeaps.begin, main_thread.heap.program_arena.used_bytes);
-  add_range(kLibcHeaps.begin, main_thread.heap.libc_arena.used_bytes);
-  add_range(kHugePageHeaps.begin, main_thread.heap.used_huge_page_bytes);
+  add_range(kHeaps.begin, main_thread.heap.unpooled_bytes);
+  for (uint32_t size_class = 0; size_class < kPooledClassCount; ++size_class) {
+    if (const uint64_t slot_count = main_thread.heap.classes[size_class].created_slot_count)
+      hash = hash_range(BlockPool(0, size_class).get_used_range(slot_count), hash);
+  }
+  add_range(kLibcHeaps.begin, main_thread.heap.libc_bytes);
+  add_range(kHugePageHeaps.begin, main_thread.heap.huge_page_bytes);
   add_range(kAnonymousMappings.begin, main_thread.heap.used_mapping_bytes);
   add_range(kKernelArenas.begin,
             align_up(sizeof(KernelThread), kPageSize) + get_kernel_thread(0).used_bytes);

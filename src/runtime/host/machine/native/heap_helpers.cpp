@@ -25,12 +25,42 @@ uint64_t get_class_bit(BlockDescriptor descriptor) {
   return uint64_t{1} << std::min<uint64_t>(descriptor.size_class, 63);
 }
 
-void count_allocation(BlockDescriptor descriptor) {
+// Counts the allocations of the running segment by site.
+class SiteCounter {
+ public:
+  void start_segment() { segment_base_ = total_count_; }
+  // Returns the new count.
+  uint64_t add_allocation(uint32_t site) {
+    ++total_count_;
+    counts_[site] = std::max(counts_[site], segment_base_) + 1;
+    return counts_[site] - segment_base_;
+  }
+
+ private:
+  uint64_t total_count_ = 0;
+  uint64_t segment_base_ = 0;  // No count of an earlier segment is above it.
+  std::array<uint64_t, 1 << kSiteBitCount> counts_{};
+};
+
+SiteCounter site_counter;
+
+bool is_first_block_of_region(uint64_t block) {
+  const uint64_t offset = block - kHeaps.get_slot(kHeaps.get_slot_index(block)).begin;
+  return block % kGibibyte == kBlockHeaderSize ||
+         (offset >= kPoolsOffset && (offset - kPoolsOffset) % kPoolSize == kFirstPoolBlockOffset);
+}
+
+// Returns the result of heddle_mark_new_block.
+uint64_t count_allocation(BlockDescriptor descriptor, uint32_t site) {
   note_allocator_call();
   HeapActivity& activity = get_control_block().heap_activity;
+  if (activity.allocated_classes == 0) site_counter.start_segment();
   ++activity.allocation_count;
   activity.allocated_classes |= get_class_bit(descriptor);
   if (descriptor.was_shared) activity.reused_classes |= get_class_bit(descriptor);
+  // A divided segment has lost the counts of its earlier parts.
+  const bool is_bulk = site_counter.add_allocation(site) == HeapActivity::kMaxSingleBlockCount + 1;
+  return is_bulk && !is_segment_divisible() ? 1 : 0;
 }
 
 }  // namespace
@@ -38,30 +68,34 @@ void count_allocation(BlockDescriptor descriptor) {
 // The results have 64 defined bits because the guest sees the whole register.
 extern "C" {
 
-uint64_t heddle_on_mark_new_block(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
-  count_allocation(descriptor);
+uint64_t heddle_on_mark_new_block(uint64_t pointer, BlockDescriptor descriptor,
+                                  AllocatedBlock allocated) {
+  const uint64_t block = allocated.block;
+  const uint64_t result = count_allocation(descriptor, allocated.site);
   const uint64_t block_end = block + descriptor.get_block_size();
   const AddressRange inner = get_inner_red_zone(pointer, descriptor, block);
   // An allocation is a write. For a large block, Service::kAllocatePages reports it.
   if (!descriptor.is_large()) mark_allocated({pointer, pointer + descriptor.size});
   // The previous block's red zone usually covers the header. Marking it again would be suspect.
-  if (descriptor.is_padded || descriptor.is_large() || block % kGibibyte == kBlockHeaderSize) {
+  if (descriptor.is_padded || descriptor.is_large() || is_first_block_of_region(block)) {
     mark_allocated(get_left_red_zone(pointer));
     mark_red_zone(get_left_red_zone(pointer));
   }
   if (inner.end != block_end) mark_red_zone(inner);
   mark_red_zone({inner.end == block_end ? inner.begin : block_end,
                  block_end + descriptor.get_gap_size() + kBlockHeaderSize});
-  return 0;
+  return result;
 }
 
-uint64_t heddle_on_mark_reused_block(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {
-  count_allocation(descriptor);
+uint64_t heddle_on_mark_reused_block(uint64_t pointer, BlockDescriptor descriptor,
+                                     AllocatedBlock allocated) {
+  const uint64_t block = allocated.block;
+  const uint64_t result = count_allocation(descriptor, allocated.site);
   if (!descriptor.is_large()) mark_allocated({block, block + descriptor.get_block_size()});
   if (descriptor.is_padded) mark_red_zone(get_left_red_zone(pointer));
   mark_red_zone(get_inner_red_zone(pointer, descriptor, block));
   count_accesses(std::min(descriptor.get_block_size(), kLargeBlockSize));
-  return 0;
+  return result;
 }
 
 uint64_t heddle_on_mark_freed_block(uint64_t pointer, BlockDescriptor descriptor, uint64_t block) {

@@ -1,0 +1,251 @@
+#include "runtime/guest/heap/block_placement.h"
+
+#include <utility>
+
+#include "runtime/guest/heap/block_pool.h"
+#include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/core/scheduling.h"
+
+namespace heddle::runtime {
+
+namespace {
+
+// Above this, a thread passes freed large blocks to all threads, which bounds the memory of a
+// program that allocates in one thread and frees in another.
+constexpr uint64_t kMaxCachedLargeBytes = 64 * kMebibyte;
+// While reuse is suspended, the blocks that a thread takes instead of freed ones may use this
+// fraction of memory_limit_mib.
+constexpr uint64_t kQuarantineDivisor = 16;
+
+uint64_t get_memory_limit() { return guest_configuration.settings.memory_limit_mib * kMebibyte; }
+
+void check_memory_limit(const ThreadHeap& heap, bool is_region_full) {
+  const uint64_t total_bytes = heap.unpooled_bytes + heap.libc_bytes + heap.huge_page_bytes +
+                               heap.pooled_mebibyte_count * kMebibyte;
+  if (is_region_full || total_bytes > get_memory_limit()) {
+    end_schedule(Service::kRefuse, "using more memory than memory_limit_mib");
+  }
+}
+
+// Appends a block to the `used_bytes` of the thread's slot of `region`, up to `max_bytes`.
+uint64_t append_block(BlockDescriptor descriptor, ThreadRegion region, uint64_t& used_bytes,
+                      uint64_t max_bytes) {
+  ThreadHeap& heap = get_guest_thread().heap;
+  const uint64_t offset = align_up(used_bytes + sizeof(BlockHeader),
+                                   descriptor.is_large() ? kPageSize : kBlockHeaderSize);
+  used_bytes = offset + descriptor.get_block_size() + descriptor.get_gap_size();
+  check_memory_limit(heap, used_bytes >= max_bytes);
+  return region.get_slot(current_thread_id).begin + offset;
+}
+
+uint64_t create_unpooled_block(ThreadHeap& heap, BlockDescriptor descriptor) {
+  heap.unpooled_block_bytes += descriptor.get_block_size();
+  return descriptor.size_class < kPooledClassCount
+             ? append_block(descriptor, kHeaps, heap.unpooled_bytes, kPoolsOffset)
+             : append_block(descriptor, kHugePageHeaps, heap.huge_page_bytes,
+                            kHugePageHeaps.slot_size);
+}
+
+// Returns the start of a free block, or 0.
+uint64_t pop_block(uint64_t& list) {
+  const uint64_t block = list;
+  if (block != 0) list = get_header(block).link;
+  return block;
+}
+
+void push_block(uint64_t& list, uint64_t block) {
+  get_header(block).link = std::exchange(list, block);
+}
+
+uint64_t take_listed_block(ThreadHeap& heap, BlockDescriptor descriptor) {
+  const uint64_t block = pop_block(heap.classes[descriptor.size_class].free_list);
+  if (block != 0 && descriptor.is_large()) heap.cached_large_bytes -= descriptor.get_block_size();
+  return block;
+}
+
+bool is_shared_block(uint64_t block) {
+  return block != 0 && read_previous_descriptor(block).was_shared;
+}
+
+// Whether an allocation must skip the free `block`, to which a thread may have a stale pointer.
+bool is_quarantined(const ThreadHeap& heap, uint64_t block) {
+  const bool is_suspended =
+      guest_process.heap.is_reuse_suspended || heap.donor_number == current_thread_id + uint64_t{1};
+  return is_suspended && is_shared_block(block) &&
+         heap.quarantined_bytes + read_previous_descriptor(block).get_block_size() <=
+             get_memory_limit() / kQuarantineDivisor;
+}
+
+// Returns 0 if the pool is full.
+uint64_t take_pooled_block(ThreadHeap& heap, BlockDescriptor descriptor) {
+  if (descriptor.size_class >= kPooledClassCount) return 0;
+  const BlockPool pool(current_thread_id, descriptor.size_class);
+  while (const std::optional<uint64_t> slot = pool.take_lowest_slot()) {
+    const uint64_t block = pool.get_block(*slot);
+    if (read_previous_descriptor(block).state == 0) {
+      heap.classes[descriptor.size_class].created_slot_count = *slot + 1;
+      // An exact sum would be an input of each segment that allocates.
+      if (const uint64_t count = pool.count_mebibytes(*slot + 1) - pool.count_mebibytes(*slot)) {
+        heap.pooled_mebibyte_count += count;
+        check_memory_limit(heap, false);
+      }
+    }
+    if (!is_quarantined(heap, block)) return block;
+    heap.quarantined_bytes += descriptor.get_block_size();
+  }
+  return 0;
+}
+
+bool is_bulk_site(const ThreadHeap& heap, uint32_t site) {
+  return (heap.bulk_sites[site / 8] >> site % 8 & 1) != 0;
+}
+
+Placement place_own_block(ThreadHeap& heap, BlockDescriptor descriptor, uint32_t site) {
+  uint64_t block = is_bulk_site(heap, site) ? take_pooled_block(heap, descriptor) : 0;
+  if (block != 0) return {block, {.site = site}};
+  const bool skips_list = is_quarantined(heap, heap.classes[descriptor.size_class].free_list);
+  if (!skips_list && (block = take_listed_block(heap, descriptor)) != 0) {
+    return {block, {.site = site, .is_from_list = true}};
+  }
+  block = take_pooled_block(heap, descriptor);
+  if (block == 0 && descriptor.is_large() && !skips_list) {
+    block = pop_block(guest_process.heap.shared_free_lists[descriptor.size_class]);
+  }
+  if (block == 0) block = create_unpooled_block(heap, descriptor);
+  if (skips_list && read_previous_descriptor(block).state == 0) {
+    heap.quarantined_bytes += descriptor.get_block_size();
+  }
+  return {block, {.site = site}};
+}
+
+// Returns the shared block that `donor` has freed last, or 0.
+uint64_t take_donated_block(ThreadId donor, BlockDescriptor descriptor) {
+  ThreadHeap& heap = get_guest_thread(donor).heap;
+  SizeClassState& state = heap.classes[descriptor.size_class];
+  if (const uint64_t number = state.released_slot_number) {
+    const BlockPool pool(donor, descriptor.size_class);
+    if (!pool.is_used(number - 1) && is_shared_block(pool.get_block(number - 1))) {
+      // The order of the earlier frees is not known. That of the addresses is the usual one.
+      state.released_slot_number = number - 1;
+      pool.take_slot(number - 1);
+      return pool.get_block(number - 1);
+    }
+  }
+  return is_shared_block(state.free_list) ? take_listed_block(heap, descriptor) : 0;
+}
+
+void release_program_block(ThreadHeap& heap, uint64_t block, BlockDescriptor descriptor,
+                           BlockOrigin origin) {
+  get_header(block).descriptor = descriptor;
+  SizeClassState& state = heap.classes[descriptor.size_class];
+  const bool needs_list = descriptor.was_shared || origin.is_from_list;
+  if (BlockPool::is_block_of_thread(block, current_thread_id) &&
+      (!needs_list || is_bulk_site(heap, origin.site))) {
+    const BlockPool pool(current_thread_id, descriptor.size_class);
+    const uint64_t slot = pool.get_slot(block);
+    if (descriptor.was_shared) state.released_slot_number = slot + 1;
+    return pool.release_slot(slot);
+  }
+  if (descriptor.is_large()) {
+    if (heap.cached_large_bytes > kMaxCachedLargeBytes) {
+      return push_block(guest_process.heap.shared_free_lists[descriptor.size_class], block);
+    }
+    heap.cached_large_bytes += descriptor.get_block_size();
+  }
+  if (descriptor.was_shared) state.released_slot_number = 0;
+  push_block(state.free_list, block);
+}
+
+void add_free_block(uint64_t block, struct mallinfo2& statistics) {
+  ++statistics.ordblks;
+  statistics.fordblks += get_header(block).descriptor.get_block_size();
+}
+
+// The blocks of the pools are counted by their headers.
+void add_unpooled_free_blocks(uint64_t list, struct mallinfo2& statistics) {
+  for (uint64_t block = list; block != 0; block = get_header(block).link) {
+    if (!BlockPool::is_block_of_thread(block, kHeaps.get_slot_index(block)) ||
+        !kHeaps.get_range().contains(block)) {
+      add_free_block(block, statistics);
+    }
+  }
+}
+
+}  // namespace
+
+Placement place_block(BlockDescriptor descriptor, uint32_t site) {
+  ThreadHeap& heap = get_guest_thread().heap;
+  Placement placement = place_own_block(heap, descriptor, site);
+  uint64_t& donated_list = heap.classes[descriptor.size_class].donated_list;
+  if (heap.donor_number == 0 || heap.donor_number == current_thread_id + uint64_t{1}) {
+    if (donated_list != 0) donated_list = 0;
+    return placement;
+  }
+  uint64_t donated_block = pop_block(donated_list);
+  if (donated_block == 0) {
+    donated_block = take_donated_block(heap.donor_number - 1, descriptor);
+    if (donated_block == 0) return placement;
+    call_service(Service::kAcquireThread, nullptr, heap.donor_number - 1);
+  }
+  if (read_previous_descriptor(placement.block).state == 0) {
+    heddle_mark_new_block(to_pointer(placement.block), descriptor, {placement.block, site});
+    descriptor.state = BlockDescriptor::kFree;
+    get_header(placement.block).descriptor = descriptor;
+  }
+  placement.origin.replaced_block = placement.block;
+  return {donated_block, placement.origin};
+}
+
+Placement place_libc_block(BlockDescriptor descriptor) {
+  ThreadHeap& heap = get_guest_thread().heap;
+  if (const uint64_t block = pop_block(heap.libc_free_lists[descriptor.size_class])) return {block};
+  heap.libc_block_bytes += descriptor.get_block_size();
+  return {append_block(descriptor, kLibcHeaps, heap.libc_bytes, kLibcHeaps.slot_size)};
+}
+
+void release_block(uint64_t block, BlockDescriptor descriptor) {
+  ThreadHeap& heap = get_guest_thread().heap;
+  BlockHeader& header = get_header(block);
+  const BlockOrigin origin = header.origin;
+  header.descriptor = descriptor;
+  if (kLibcHeaps.get_range().contains(block)) {
+    return push_block(heap.libc_free_lists[descriptor.size_class], block);
+  }
+  if (origin.replaced_block != 0) {
+    // Within the deviation's step, the next allocation gets the donated block again.
+    if (heap.donor_number != 0 && !descriptor.was_shared) {
+      push_block(heap.classes[descriptor.size_class].donated_list, block);
+    }
+    block = origin.replaced_block;
+  }
+  release_program_block(heap, block, descriptor, origin);
+}
+
+void note_bulk_site(uint32_t site) {
+  get_guest_thread().heap.bulk_sites[site / 8] |= 1 << site % 8;
+}
+
+struct mallinfo2 collect_heap_statistics() {
+  struct mallinfo2 statistics {};
+  for (ThreadId thread = 0, count = count_threads(); thread < count; ++thread) {
+    const ThreadHeap& heap = get_guest_thread(thread).heap;
+    statistics.arena += heap.unpooled_block_bytes + heap.libc_block_bytes;
+    for (uint32_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
+      const SizeClassState& state = heap.classes[size_class];
+      add_unpooled_free_blocks(state.free_list, statistics);
+      add_unpooled_free_blocks(heap.libc_free_lists[size_class], statistics);
+      statistics.arena += state.created_slot_count * get_class_size(size_class);
+      for (uint64_t slot = 0; slot < state.created_slot_count; ++slot) {
+        const uint64_t block = BlockPool(thread, size_class).get_block(slot);
+        if (get_header(block).descriptor.state == BlockDescriptor::kFree)
+          add_free_block(block, statistics);
+      }
+    }
+  }
+  for (const uint64_t list : guest_process.heap.shared_free_lists)
+    add_unpooled_free_blocks(list, statistics);
+  statistics.uordblks = statistics.arena - statistics.fordblks;
+  return statistics;
+}
+
+}  // namespace heddle::runtime
