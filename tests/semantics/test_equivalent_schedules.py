@@ -1,4 +1,4 @@
-"""Predicted schedules and divided segments occur, and change no record."""
+"""Followed tapes and divided segments occur, and change no record."""
 
 import re
 import tomllib
@@ -12,6 +12,8 @@ from support.paths import SOURCE_DIRECTORY
 
 TINY_JOB_MEMORY_MIB = 8  # The cache has 1 MiB, and one schedule may add 2 MiB.
 SCENARIO_COUNT = 23  # Of random_conflicts.c.
+OBSERVATION_SCENARIO_COUNT = 9  # Of delayed_observations.c.
+SCENARIOS_WITH_VARIANTS = {1, 3, 5, 6}
 DEVIATIONS = {"stall", "yields", "stale", "delay", "spurious", "reuse", "short", "late", "equal"}
 OUTCOMES = {"pass", "data_race", "use_after_free", "crash", "assertion"}
 # Another cause, such as the end of the memoizing process, could hide a defect behind a replay.
@@ -47,7 +49,7 @@ def compare_records(client, directory, entries):
 
 
 @pytest.mark.parametrize("batch_index", list_batch_indexes(2))
-def test_predictions_change_no_record(client, tmp_path, job_memory_mib, batch_index):
+def test_tapes_change_no_record_of_random_conflicts(client, tmp_path, job_memory_mib, batch_index):
     binary = compile_program("fixtures/random_conflicts.c", **make_compile_options(batch_index))
     thread_count = 2 + batch_index.bit_count() % 2
     filled_page_count = 300 if job_memory_mib == TINY_JOB_MEMORY_MIB else 0
@@ -66,9 +68,29 @@ def test_predictions_change_no_record(client, tmp_path, job_memory_mib, batch_in
     prefixes = " ".join(record["prefix"] for record in records)
     assert set(re.findall(":([a-z]+)", prefixes)) == DEVIATIONS
     assert {record["outcome"] for record in records} >= OUTCOMES
-    # Measured costs cannot turn prediction off during a process's first 32 executed schedules.
-    predicted_percentages = read_profile_column(tmp_path, "predicted")
-    assert sum(percentage > 0 for percentage in predicted_percentages) > SCENARIO_COUNT / 2
+    if filled_page_count == 0:
+        followed_percentages = read_profile_column(tmp_path, "followed")
+        assert sum(percentage > 0 for percentage in followed_percentages) > SCENARIO_COUNT / 2
+    assert any(read_profile_column(tmp_path, "evictions")) == (filled_page_count != 0)
+
+
+@pytest.mark.usefixtures("unconditional_memoization")
+def test_tapes_change_no_record_of_delayed_observations(client, tmp_path, job_memory_mib):
+    binary = compile_program("fixtures/delayed_observations.c")
+    filled_page_count = 100 if job_memory_mib == TINY_JOB_MEMORY_MIB else 0
+    entries = [
+        {
+            "name": f"scenario_{scenario}_{variant}",
+            "command": [binary, scenario, variant, filled_page_count],
+            "bound": 3,
+        }
+        for scenario in range(OBSERVATION_SCENARIO_COUNT)
+        for variant in range(2 if scenario in SCENARIOS_WITH_VARIANTS else 1)
+    ]
+    records, causes = compare_records(client, tmp_path, entries)
+    assert causes == set()
+    assert {record["outcome"] for record in records} >= {"pass", "use_after_free", "deadlock"}
+    assert min(read_profile_column(tmp_path, "followed")) > 0
     assert any(read_profile_column(tmp_path, "evictions")) == (filled_page_count != 0)
 
 

@@ -1,4 +1,4 @@
-// One filter gets random segments as BulkAccesses, and another gets them page by page.
+// One filter gets random segments as memoized ones, and another gets them page by page.
 
 #include "runtime/host/detect/race_filter.h"
 
@@ -12,73 +12,95 @@
 namespace heddle::runtime {
 namespace {
 
+class FakeGuestMemory final : public GuestMemory {
+ public:
+  void load_memory(AddressRange /*range*/) override {}
+  void set_segment_verified(bool is_verified) { is_segment_verified_ = is_verified; }
+};
+
 class RaceFilterTest : public testing::Test {
  protected:
   static constexpr ThreadId kThreadCount = 3;
-  static constexpr uint64_t kPageCount = 6;
+  static constexpr uint64_t kPageCount = 12;
   // The pages are in two regions.
   static constexpr uint64_t kFirstPage =
       kHeaps.begin / kPageSize + kPagesPerRegion - kPageCount / 2;
 
   RaceFilterTest() {
+    filter_.enable_memoization(memory_, [](const PageGranules& /*suspect*/) { return false; });
     for (ThreadId child = 1; child < kThreadCount; ++child) happens_before_.create_thread(0, child);
     undo_log_.start_logging();
   }
 
   // As in a real segment, the written bytes include the allocated and the freed ones.
-  BulkAccesses draw_segment() {
+  std::vector<PageAccess> draw_accesses(uint64_t region, uint64_t pages, uint64_t action_count) {
     using enum AccessKind;
-    BulkAccesses segment;
+    std::vector<PageAccess> accesses;
+    for_each_page(region, pages, [&](uint64_t page) {
+      const ByteSet bytes = random_.draw_bytes(8);
+      const uint64_t action = random_.draw_below(action_count);
+      if (action < 6) accesses.push_back({page, action < 3 ? kWrite : kRead, bytes});
+      if (action < 2) accesses.push_back({page, action == 0 ? kAllocate : kFree, bytes});
+    });
+    std::ranges::stable_sort(accesses, {}, [](const PageAccess& access) {
+      return RegionAccesses::get_kind_index(access.kind);
+    });
+    return accesses;
+  }
+
+  // A page is accessed with the probability 6 / `action_count`.
+  SegmentAccesses draw_segment(uint64_t action_count) {
+    SegmentAccesses segment;
     for_each_region({kFirstPage, kFirstPage + kPageCount}, [&](uint64_t region, uint64_t pages) {
-      std::vector<PageAccess> accesses;
-      for_each_page(region, pages, [&](uint64_t page) {
-        const ByteSet bytes = random_.draw_bytes(8);
-        const uint64_t action = random_.draw_below(12);
-        if (action < 5) accesses.push_back({page, action < 3 ? kWrite : kRead, bytes});
-        if (action < 2) accesses.push_back({page, action == 0 ? kAllocate : kFree, bytes});
-      });
+      const std::vector<PageAccess> accesses = draw_accesses(region, pages, action_count);
       if (accesses.empty()) return;
-      std::ranges::stable_sort(accesses, {}, [](const PageAccess& access) {
-        return RegionAccesses::get_kind_index(access.kind);
-      });
+      if (segment.individual.empty() && random_.draw_below(2) == 0) {
+        segment.individual = individual_accesses_.emplace_back(accesses);
+        return;
+      }
       std::vector<uint64_t> words;
       RegionAccesses::encode_accesses(accesses, words);
-      segment.add_region(access_sets_.intern_object(Encoding(words)));
+      segment.bulk.add_region(access_sets_.intern_object(Encoding(words)));
     });
+    segment.summarize_accesses(0);
     return segment;
   }
 
-  void execute_action(const BulkAccesses& segment) {
-    const auto thread = static_cast<ThreadId>(random_.draw_below(kThreadCount));
-    const RaceFilter::Accessor accessor{thread, happens_before_.get_time(thread), false};
-    const auto add_pages = [&](RaceFilter& filter) {
-      segment.for_each_access([&](const PageAccess& access) {
-        filter.add_accesses(accessor, {&access, 1});
-      });
-    };
-    const uint64_t page = kFirstPage + random_.draw_below(kPageCount);
-    const uint64_t action = random_.draw_below(16);
-    if (action < 4) {
+  void execute_action(ThreadId thread, const SegmentAccesses& segment, uint64_t lock_period) {
+    if (random_.draw_below(lock_period) == 0) {
       happens_before_.acquire_clock(thread, lock_clock_);
       return happens_before_.release_clock(thread, lock_clock_);
     }
-    if (action >= 8) {
-      filter_.add_bulk_accesses(accessor, segment);
-      return add_pages(reference_filter_);
+    const Accessor accessor{thread, happens_before_.get_time(thread), false};
+    const uint64_t action = random_.draw_below(16);
+    if (action >= 4) {
+      const size_t suspect_count = reference_filter_.get_suspects().size();
+      segment.for_each_access([&](const PageAccess& access) {
+        reference_filter_.add_accesses(accessor, {&access, 1});
+      });
+      // Only a segment that some schedule has applied can be verified.
+      const bool is_known = !applied_segments_.insert(&segment).second;
+      memory_.set_segment_verified(is_known && action >= 8 &&
+                                   reference_filter_.get_suspects().size() == suspect_count);
+      return filter_.add_segment(accessor, segment, false);
     }
+    const uint64_t page = kFirstPage + random_.draw_below(kPageCount);
     const PageAccess run{page, static_cast<AccessKind>(random_.draw_below(2)), {kAllBits}, 2};
     const PageAccess access{page, static_cast<AccessKind>(random_.draw_below(4)),
                             random_.draw_bytes(8)};
+    const bool is_run = random_.draw_below(8) == 0;
     for (RaceFilter* filter : {&filter_, &reference_filter_}) {
-      if (action == 4) {
-        add_pages(*filter);
+      if (action == 0) {
+        filter->check_access(thread, access);
       } else {
-        filter->add_accesses(accessor, {action == 5 ? &run : &access, 1});
+        filter->add_accesses(accessor, {is_run ? &run : &access, 1});
       }
     }
+    happens_before_.end_operation(thread);
   }
 
   static std::set<uint64_t> take_suspect_pages(RaceFilter& filter) {
+    filter.finish_checks();
     std::set<uint64_t> pages;
     for (const PageGranules& suspect : std::exchange(filter.get_suspects(), {})) {
       for (uint64_t page = suspect.pages.begin; page < suspect.pages.end; ++page)
@@ -87,45 +109,84 @@ class RaceFilterTest : public testing::Test {
     return pages;
   }
 
+  void roll_back(UndoLog::Position position) {
+    undo_log_.roll_back(position);
+    filter_.resume_after_rollback();
+  }
+
   RandomSets random_{1};
   InternTable<RegionAccesses> access_sets_;
+  std::deque<std::vector<PageAccess>> individual_accesses_;
+  std::set<const SegmentAccesses*> applied_segments_;
   UndoLog undo_log_;
   HappensBefore happens_before_{undo_log_};
   VectorClock lock_clock_;
+  FakeGuestMemory memory_;
   RaceFilter filter_{undo_log_, happens_before_};
   RaceFilter reference_filter_{undo_log_, happens_before_};
 };
 
-TEST_F(RaceFilterTest, BulkAccessesHaveTheSuspectsOfTheirPages) {
+TEST_F(RaceFilterTest, MemoizedSegmentsHaveTheSuspectsOfTheirPages) {
   std::array<int, 2> counts_by_emptiness{};
-  for (int round = 0; round < 100; ++round) {
-    std::vector<BulkAccesses> segments(6);
-    std::ranges::generate(segments, [&] { return draw_segment(); });
+  for (int round = 0; round < 120; ++round) {
+    // Some rounds have long histories of unordered accesses.
+    const uint64_t lock_period = round % 2 == 0 ? 3 : 200;
+    const uint64_t rollback_period = round % 4 < 2 ? 4 : 100;
+    std::vector<SegmentAccesses> segments(6);
+    std::ranges::generate(segments, [&] { return draw_segment(round % 3 == 0 ? 8 : 60); });
+    applied_segments_.clear();
     std::vector<UndoLog::Position> positions{undo_log_.mark_position()};
-    for (int iteration = 0; iteration < 500; ++iteration) {
-      execute_action(segments[random_.draw_below(segments.size())]);
+    for (int iteration = 0; iteration < 300; ++iteration) {
+      const auto thread = static_cast<ThreadId>(random_.draw_below(kThreadCount));
+      for (uint64_t count = 1 + random_.draw_below(3); count != 0; --count) {
+        execute_action(thread, segments[random_.draw_below(segments.size())], lock_period);
+      }
       const std::set<uint64_t> expected = take_suspect_pages(reference_filter_);
       ASSERT_EQ(take_suspect_pages(filter_), expected)
           << "round " << round << ", iteration " << iteration;
       ++counts_by_emptiness[expected.empty()];
       positions.push_back(undo_log_.mark_position());
-      if (random_.draw_below(6) == 0) positions.resize(1 + random_.draw_below(positions.size()));
-      undo_log_.roll_back(positions.back());
+      if (random_.draw_below(rollback_period) == 0) {
+        positions.resize(1 + random_.draw_below(positions.size()));
+      }
+      roll_back(positions.back());
     }
-    undo_log_.roll_back(positions.front());
+    roll_back(positions.front());
   }
   EXPECT_GT(std::ranges::min(counts_by_emptiness), 5000);
 }
 
-TEST_F(RaceFilterTest, BulkAccessToFreedPagesIsSuspect) {
-  BulkAccesses segment;
-  while (segment.regions.empty()) segment = draw_segment();
+TEST_F(RaceFilterTest, VerifiedSegmentOnFreedPagesIsSuspect) {
+  const SegmentAccesses segment = draw_segment(8);
   std::set<uint64_t> expected;
   segment.for_each_access(
       [&](const PageAccess& access) { expected.insert(access.get_pages().begin); });
+  ASSERT_FALSE(expected.empty());
   filter_.set_pages_freed({kFirstPage, kFirstPage + kPageCount}, true);
-  filter_.add_bulk_accesses({1, happens_before_.get_time(1), false}, segment);
+  memory_.set_segment_verified(true);
+  filter_.add_segment({1, happens_before_.get_time(1), false}, segment, false);
   EXPECT_EQ(take_suspect_pages(filter_), expected);
+}
+
+// Thread 1 writes after a release fence, and thread 2, which has acquired the fence, then frees the
+// object. That is no race only if thread 2 has read the written value before.
+TEST_F(RaceFilterTest, OnlyAnEarlierReadExcusesAFencedWrite) {
+  const PageAccess store{kFirstPage, AccessKind::kAtomicWrite, {1}};
+  const PageAccess write{kFirstPage, AccessKind::kWrite, {1}};
+  const UndoLog::Position position = undo_log_.mark_position();
+  for (const bool is_read_first : {true, false}) {
+    VectorClock& clock = *undo_log_.allocate<VectorClock>() = {};
+    happens_before_.apply_fence(1, __ATOMIC_RELEASE);
+    const FencedWriteId id = happens_before_.apply_atomic_write(1, clock, __ATOMIC_RELAXED, false);
+    filter_.add_accesses({1, happens_before_.get_time(1), false, id}, {&store, 1});
+    happens_before_.acquire_clock(2, clock);
+    if (is_read_first) happens_before_.add_reader(id, 2);
+    happens_before_.end_operation(2);
+    filter_.add_accesses({2, happens_before_.get_time(2), false}, {&write, 1});
+    happens_before_.add_reader(id, 2);
+    EXPECT_EQ(take_suspect_pages(filter_).empty(), is_read_first);
+    roll_back(position);
+  }
 }
 
 }  // namespace

@@ -24,6 +24,7 @@ extern "C" bool heddle_copy_or_fail(void* destination, const void* source, size_
 }
 
 uint8_t* reserve_growing_memory(uint64_t size) { return reserve_host_memory(size); }
+uint8_t* reserve_huge_page_memory(uint64_t size) { return reserve_host_memory(size); }
 
 std::vector<AddressRange> list_constant_ranges() { return {}; }
 

@@ -30,27 +30,50 @@ bool Detector::watch_granules(const GranuleSet& granules) {
   return true;
 }
 
+void Detector::enable_memoization() {
+  filter_.enable_memoization(memory_, [this](const PageGranules& suspect) {
+    const uint64_t page = suspect.pages.begin;
+    return suspect.pages.size() == 1 && (is_in_system_library(page * kPageSize) ||
+                                         (suspect.granules & ~watched_.get_members(page)).none());
+  });
+}
+
+void Detector::finish_checks() {
+  filter_.finish_checks();
+  if (!filter_.get_suspects().empty()) collect_suspects();
+}
+
 void Detector::resume_after_rollback() {
+  filter_.resume_after_rollback();
   if (!unwatched_suspects_.empty()) unwatched_suspects_ = {};
   reporter_.resume_after_rollback();
 }
 
 void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess> accesses,
-                           const BulkAccesses* bulk_accesses,
+                           const SegmentAccesses* memoized_accesses,
                            std::span<const WatchedAccess> watched_accesses) {
   for (const WatchedAccess& access : watched_accesses) report_access(accessor, access);
   // An annotation that ignores races does not make the accesses of monitored code switch points.
-  if (ignore_depths_[accessor.thread] <= 0 || monitor_marking != MonitorMarking::kOff) {
+  const bool ignores_reads =
+      ignore_depths_[accessor.thread] > 0 && monitor_marking == MonitorMarking::kOff;
+  if (memoized_accesses != nullptr) {
+    filter_.add_segment(accessor, *memoized_accesses, ignores_reads);
+    if (!memoized_accesses->has_other_thread_area) accesses = {};
+    for (const PageAccess& access : accesses) {
+      if (!ignores_reads || access.kind != AccessKind::kRead) {
+        filter_stack_accesses(accessor.thread, {&access, 1});
+      }
+    }
+    if (!filter_.get_suspects().empty()) collect_suspects();
+  } else if (!ignores_reads) {
     if (monitor_ != nullptr) monitor_->add_monitored_accesses(accessor);
-    if (bulk_accesses != nullptr) filter_.add_bulk_accesses(accessor, *bulk_accesses);
-    return filter_accesses(accessor, accesses);
+    filter_accesses(accessor, accesses);
+  } else {
+    // The writes of a segment include its frees, which are never ignored.
+    for (const PageAccess& access : accesses) {
+      if (access.kind != AccessKind::kRead) filter_accesses(accessor, {&access, 1});
+    }
   }
-  // The writes of a segment include its frees, which are never ignored.
-  const auto filter_unless_read = [&](const PageAccess& access) {
-    if (access.kind != AccessKind::kRead) filter_accesses(accessor, {&access, 1});
-  };
-  std::ranges::for_each(accesses, filter_unless_read);
-  if (bulk_accesses != nullptr) bulk_accesses->for_each_access(filter_unless_read);
 }
 
 void Detector::add_watched_access(const Accessor& accessor, AccessKind kind, AddressRange range,
@@ -97,7 +120,7 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
   for (uint64_t begin = range.begin, end = 0; begin < range.end; begin = end) {
     end = std::min(range.end, align_up(begin + 1, kLineSize));
     const PageAccess access = make_line_access(kind, {begin, end}, *undo_log_.allocate<uint64_t>());
-    filter_host_access(accessor, access);
+    filter_accesses(accessor, {&access, 1});
   }
   add_watched_access(accessor, kind, range, context);
   const ThreadId thread = accessor.thread;
@@ -115,7 +138,7 @@ void Detector::add_kernel_access(const Accessor& accessor, bool is_write, Addres
   const AccessKind kind = is_write ? AccessKind::kAtomicWrite : AccessKind::kAtomicRead;
   for (AddressRange rest = range; rest.size() != 0;) {
     const PageAccess access = take_page_access(kind, rest, undo_log_);
-    filter_host_access(accessor, access);
+    filter_accesses(accessor, {&access, 1});
   }
   add_watched_access(accessor, kind, range, context);
 }
@@ -129,7 +152,7 @@ void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, Address
                           kind == AccessKind::kUseAfterFree ? kind : AccessKind::kWrite,
                           {kAllBits},
                           pages.size()};
-  filter_host_access(accessor, access);
+  filter_accesses(accessor, {&access, 1});
   if (kind == AccessKind::kFree) filter_.set_pages_freed(pages, true);
   add_watched_access(accessor, kind, range, context);
 }
@@ -141,20 +164,19 @@ void Detector::add_invalid_index(ThreadId thread, int64_t index, uint64_t length
   });
 }
 
-void Detector::filter_host_access(const Accessor& accessor, const PageAccess& access) {
-  memory_.note_checked_access(access);
-  filter_accesses(accessor, {&access, 1});
-}
-
 void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
   if (monitor_ != nullptr) monitor_->add_instrumented_accesses(accessor, accesses);
-  if (!memory_.is_predicted()) filter_.add_accesses(accessor, accesses);
+  filter_.add_accesses(accessor, accesses);
+  filter_stack_accesses(accessor.thread, accesses);
+  if (!filter_.get_suspects().empty()) collect_suspects();
+}
+
+void Detector::filter_stack_accesses(ThreadId thread, std::span<const PageAccess> accesses) {
   for (const PageAccess& access : accesses) {
-    if (const auto owner = find_other_owner(accessor.thread, access.page * kPageSize)) {
+    if (const auto owner = find_other_owner(thread, access.page * kPageSize)) {
       filter_stack_access(*owner, access);
     }
   }
-  if (!filter_.get_suspects().empty()) collect_suspects();
 }
 
 void Detector::collect_suspects() {
@@ -232,11 +254,7 @@ void Detector::check_lifetime_end(ThreadId owner, const ThreadArea& area, Addres
   if (range.begin >= range.end) return;
   // The filter checks these writes without recording them.
   for (AddressRange rest = range; rest.size() != 0;) {
-    const PageAccess access = take_page_access(AccessKind::kWrite, rest, undo_log_);
-    memory_.note_checked_access(access);
-    if (memory_.is_predicted()) continue;
-    filter_.add_accesses({.thread = owner, .is_alone = true, .ignores_freed_bytes = true},
-                         {&access, 1});
+    filter_.check_access(owner, take_page_access(AccessKind::kWrite, rest, undo_log_));
   }
   collect_suspects();
   if (watched_.empty()) return;

@@ -45,11 +45,16 @@ class Detector {
   // `monitor` then gets all accesses too.
   void attach_monitor(ConflictMonitor& monitor) { monitor_ = &monitor; }
 
+  // Prepares for memoized segments. Call it before the first access.
+  void enable_memoization();
+  // Call this before a position of the undo log is marked, and at the end of a schedule.
+  void finish_checks();
   void resume_after_rollback();
+  FreedMemory& get_freed_memory() { return filter_.get_freed_memory(); }
 
-  // The accesses of a finished segment. `bulk_accesses` may be null, and must be with a monitor.
+  // The accesses of a finished segment, as in SegmentResult. With a monitor, it is not memoized.
   void add_segment(const Accessor& accessor, std::span<const PageAccess> accesses,
-                   const BulkAccesses* bulk_accesses,
+                   const SegmentAccesses* memoized_accesses,
                    std::span<const WatchedAccess> watched_accesses);
   // An access of the running segment that may touch a watched page.
   void add_watched_access(const Accessor& accessor, AccessKind kind, AddressRange range,
@@ -110,7 +115,7 @@ class Detector {
   void report_findings(const Context& context, auto add_findings);
   void report_access(const Accessor& accessor, const WatchedAccess& watched_access);
   void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
-  void filter_host_access(const Accessor& accessor, const PageAccess& access);
+  void filter_stack_accesses(ThreadId thread, std::span<const PageAccess> accesses);
   void filter_stack_access(ThreadId owner, const PageAccess& access);
   AddressRange find_dead_range(ThreadId owner, const Context* context) const;
   bool is_dead_address(ThreadId owner, uint64_t address);

@@ -28,6 +28,18 @@ constexpr bool is_release_order(int order) { return order >= __ATOMIC_RELEASE; }
 // counts do. Fenced writes are numbered from 1.
 using FencedWriteId = uint32_t;
 
+// The accesses that happen before one point in a thread. It stays valid while the thread goes on.
+struct Viewpoint {
+  ThreadId thread;
+  uint32_t time;  // The thread's own accesses up to this time precede the point.
+  VectorClock clock;
+
+  // For an access that was executed before the point.
+  bool is_after(ThreadId earlier_thread, uint32_t earlier_time) const {
+    return earlier_thread == thread || earlier_time <= clock.get_time(earlier_thread);
+  }
+};
+
 // Nothing is recorded before the second thread starts, whose creation orders all that came before.
 class HappensBefore {
  public:
@@ -48,7 +60,10 @@ class HappensBefore {
 
   // Returns whether the fence of `write`, and a read of its value or of a successor, happen before
   // `thread`'s next access. Returns false if `write` is 0.
-  bool has_observed(ThreadId thread, FencedWriteId write) const;
+  bool has_observed(ThreadId thread, FencedWriteId write) const {
+    return has_observed({thread, UINT32_MAX, get_clock(thread)}, write);
+  }
+  bool has_observed(const Viewpoint& viewpoint, FencedWriteId write) const;
 
   // Calls `function` while `thread` has its earlier clock `clock` again.
   void call_with_clock(ThreadId thread, VectorClock clock, auto function) {

@@ -12,8 +12,7 @@ namespace heddle::runtime {
 
 class RunHistory {
  public:
-  RunHistory(UndoLog& undo_log, const HappensBefore& happens_before)
-      : undo_log_(undo_log), happens_before_(happens_before) {}
+  explicit RunHistory(UndoLog& undo_log) : undo_log_(undo_log) {}
 
   // `kind` is a plain or atomic read or write.
   void add_run(ThreadId thread, uint32_t time, AccessKind kind, PageRange pages) {
@@ -40,7 +39,7 @@ class RunHistory {
 
   // Appends to `conflicts` where the access races with a run. If it races with none, returns the
   // widest range around `pages` for which that holds as well; otherwise an empty range.
-  PageRange find_conflicts(ThreadId thread, AccessKind kind, PageRange pages,
+  PageRange find_conflicts(const Viewpoint& viewpoint, AccessKind kind, PageRange pages,
                            std::vector<PageGranules>& conflicts) const {
     PageRange gap = kPageFlags;
     const size_t conflict_count = conflicts.size();
@@ -56,8 +55,7 @@ class RunHistory {
       return true;
     };
     const auto check_runs = [&](ThreadId other, const Run* run) {
-      for (; run != nullptr && !happens_before_.is_ordered(other, run->time, thread) &&
-             !exclude_range(run->extent);
+      for (; run != nullptr && !viewpoint.is_after(other, run->time) && !exclude_range(run->extent);
            run = run->older) {
         if (exclude_range(run->pages)) continue;
         conflicts.push_back(
@@ -72,23 +70,6 @@ class RunHistory {
       }
     }
     return conflicts.size() == conflict_count ? gap : PageRange{};
-  }
-
-  // Returns the members of `pages`, a set of pages of `region`, on which the access races with a
-  // run.
-  uint64_t find_conflicting_pages(ThreadId thread, AccessKind kind, uint64_t region,
-                                  uint64_t pages) const {
-    if ((pages &= pages_in_runs_.get_members(region)) == 0) return 0;
-    const uint64_t first_page = region * kPagesPerRegion;
-    std::vector<PageGranules> conflicts;
-    find_conflicts(thread, kind,
-                   {first_page + std::countr_zero(pages), first_page + std::bit_width(pages)},
-                   conflicts);
-    uint64_t conflicting_pages = 0;
-    for (const PageGranules& conflict : conflicts) {
-      conflicting_pages |= get_pages_in_region(conflict.pages, region);
-    }
-    return pages & conflicting_pages;
   }
 
  private:
@@ -120,7 +101,6 @@ class RunHistory {
   }
 
   UndoLog& undo_log_;
-  const HappensBefore& happens_before_;
   std::array<std::array<const Run*, kKindCount>, kMaxThreadCount> newest_runs_{};
   // These cover all schedules so far, so a rollback leaves them alone.
   ThreadId thread_limit_ = 0;

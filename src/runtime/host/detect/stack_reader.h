@@ -1,5 +1,5 @@
-// Unwinds suspended threads through GuestMemory::evaluate_query, so that the results can be
-// predicted.
+// Unwinds suspended threads through GuestMemory::evaluate_query, so that a later schedule can reuse
+// the results.
 #pragma once
 
 #include <tsl/robin_map.h>

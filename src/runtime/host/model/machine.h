@@ -11,7 +11,7 @@
 
 namespace heddle::runtime {
 
-struct BulkAccesses;
+struct SegmentAccesses;
 
 // A segment is the run of one thread from the reply to one request to its next request. A step has
 // one or more.
@@ -21,7 +21,8 @@ struct SegmentResult {
   std::span<const PageAccess> accesses;
   bool has_shared_write = false;  // An instrumented write outside the thread's own stack.
   bool is_divisible = false;      // See host/machine/native/segment_parts.h.
-  const BulkAccesses* bulk_accesses = nullptr;      // More accesses, if the segment is memoized.
+  // If the segment is memoized, all its accesses, of which `accesses` is a part.
+  const SegmentAccesses* memoized_accesses = nullptr;
   std::span<const WatchedAccess> watched_accesses;  // If the segment is memoized.
   HeapActivity heap_activity;
   uint64_t access_count = 0;  // As max_step_accesses counts them.
@@ -42,8 +43,6 @@ class Machine : public GuestMemory {
  public:
   // The calls from here to the next step are made on behalf of `thread`.
   virtual void begin_step(ThreadId /*thread*/) {}
-  // The step's stale read or delayed store precedes the `store_count` newest stores of its object.
-  virtual void note_skipped_stores(uint32_t /*store_count*/) {}
 
   // The result is valid until the next call. Its request is never Service::kSystemCall.
   virtual const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) = 0;
@@ -51,14 +50,8 @@ class Machine : public GuestMemory {
   // These return false if the access faults. `size` is at most sizeof(Word).
   virtual bool read_word(uint64_t address, uint32_t size, Word& value) = 0;
   virtual bool write_word(const WordWrite& write) = 0;
-  // As read_word, to decide whether an operation would block. Unlike the other calls, these differ
-  // between equivalent schedules.
-  virtual bool probe_word(uint64_t address, uint32_t size, Word& value) {
-    return read_word(address, size, value);
-  }
 
-  // Returns the protection that the kernel model has given to `page`. Call this only after a fault,
-  // since it is not predicted.
+  // Returns the protection that the kernel model has given to `page`.
   virtual PageProtection get_protection(uint64_t /*page*/) const {
     return PageProtection::kReadWrite;
   }
@@ -84,7 +77,7 @@ class Machine : public GuestMemory {
   uint64_t hash_memory(AddressRange range) {
     const auto compute_hash = [&] {
       load_memory(range);
-      note_query_input(range);
+      note_hashed_input(range);
       return hash_bytes(to_pointer(range.begin), range.size());
     };
     return evaluate_query(combine_hashes(range.begin, range.end), compute_hash) | 1;
@@ -95,6 +88,10 @@ class Machine : public GuestMemory {
 
   // The accesses of a segment and the objects of operations have canonical addresses.
   PageAliases& get_aliases() { return aliases_; }
+
+ protected:
+  // As note_query_input, if the query's result is a hash of these bytes alone.
+  virtual void note_hashed_input(AddressRange /*range*/) {}
 
  private:
   PageAliases aliases_;

@@ -38,7 +38,7 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
                                   state_.framework_phases.filter_heap_activity(thread, segment));
     if (state_.is_detecting) {
       state_.detector.add_segment(state_.get_accessor(thread), segment.accesses,
-                                  segment.bulk_accesses, segment.watched_accesses);
+                                  segment.memoized_accesses, segment.watched_accesses);
       if (segment.request.header.service < Service::kAssertion) {
         state_.detector.check_returned_frames(thread, segment.context);
       }
@@ -69,19 +69,19 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
 // part, the result does not depend on where the machine has divided the segment.
 const SegmentResult& ThreadRunner::join_parts(ThreadId thread, const SegmentResult& first_part) {
   SegmentResult& joined = joined_segment_ = first_part;
-  const auto add_to_union = [&](const PageAccess& access) { joined_accesses_.add_access(access); };
   const bool needs_access_hash =
       loops_.get_polling_loops().is_repeating_without_progress() || time_.is_control_schedule();
   while (true) {
-    if (needs_access_hash && !state_.sync.machine.is_predicted()) {
-      std::ranges::for_each(joined.accesses, add_to_union);
-      if (joined.bulk_accesses != nullptr) joined.bulk_accesses->for_each_access(add_to_union);
+    if (needs_access_hash && joined.memoized_accesses != nullptr) {
+      joined_accesses_.add_segment(*joined.memoized_accesses);
+    } else if (needs_access_hash) {
+      for (const PageAccess& access : joined.accesses) joined_accesses_.add_access(access);
     }
     if (joined.request.header.service != Service::kEndPart) break;
     const SegmentResult earlier = joined;
     if (state_.is_detecting) {
       state_.detector.add_segment(state_.get_accessor(thread), earlier.accesses,
-                                  earlier.bulk_accesses, {});
+                                  earlier.memoized_accesses, {});
     }
     joined = state_.sync.machine.run_segment(thread, earlier.context, earlier.request.value);
     joined.has_shared_write |= earlier.has_shared_write;
@@ -91,10 +91,7 @@ const SegmentResult& ThreadRunner::join_parts(ThreadId thread, const SegmentResu
   // Within one part, a free erases the earlier writes to its block.
   joined.has_shared_write |=
       joined.heap_activity.allocation_count != 0 || joined.heap_activity.free_count != 0;
-  // A predicted part lacks its accesses, so their hash is a query.
-  const auto take_hash = [&] { return joined_accesses_.take_hash(); };
-  joined.access_hash =
-      needs_access_hash ? state_.sync.machine.evaluate_query(joined.access_count, take_hash) : 0;
+  joined.access_hash = needs_access_hash ? joined_accesses_.take_hash() : 0;
   return joined;
 }
 

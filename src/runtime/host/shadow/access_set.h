@@ -79,6 +79,9 @@ enum class AccessKind : uint8_t {
   kFrameUnmark,
 };
 
+// Whether `kind` is a plain or atomic read or write.
+constexpr bool is_read_or_write(AccessKind kind) { return kind <= AccessKind::kAtomicWrite; }
+
 constexpr bool are_conflicting(AccessKind left, AccessKind right) {
   using enum AccessKind;
   const auto is_atomic = [](AccessKind kind) {

@@ -14,6 +14,24 @@ void AccessUnion::add_access(const PageAccess& access) {
 }
 
 uint64_t AccessUnion::take_hash() {
+  constexpr size_t kKnownHashCount = 4096;
+  known_hashes_.resize(kKnownHashCount);
+  ContentHash key{};
+  for (const SegmentAccesses* segment : segments_) key = key + segment->hash;
+  KnownHash& known = known_hashes_[key.low % kKnownHashCount];
+  const bool has_only_segments = sets_.empty();
+  const uint64_t hash =
+      has_only_segments && known.segments_hash == key ? known.hash : compute_hash();
+  if (has_only_segments) known = {key, hash};
+  sets_.clear();
+  segments_.clear();
+  return hash;
+}
+
+uint64_t AccessUnion::compute_hash() {
+  for (const SegmentAccesses* segment : segments_) {
+    segment->for_each_access([&](const PageAccess& access) { add_access(access); });
+  }
   std::ranges::sort(sets_, {}, &PageBytes::page);
   uint64_t hash = 0;
   uint64_t remaining_mask_count = 256;
@@ -33,7 +51,6 @@ uint64_t AccessUnion::take_hash() {
       --remaining_mask_count;
     }
   }
-  sets_.clear();
   return hash;
 }
 

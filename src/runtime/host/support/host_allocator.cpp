@@ -10,6 +10,7 @@ namespace heddle::runtime {
 namespace {
 
 constexpr uint64_t kHostHeapSize = 1024 * kGibibyte;
+constexpr uint64_t kHugePageSize = 2 * kMebibyte;
 
 // The first allocation precedes all constructors.
 constinit BlockHeap host_heap;
@@ -25,9 +26,17 @@ BlockHeap& get_host_heap() {
 }
 
 uint8_t* reserve_growing_memory(uint64_t size) {
-  constexpr uint64_t kSmallPageBytes = 2 * kMebibyte;
   uint8_t* memory = reserve_host_memory(size);
-  call_kernel(SYS_madvise, memory + kSmallPageBytes, size - kSmallPageBytes, MADV_HUGEPAGE);
+  if (size > kHugePageSize) {
+    call_kernel(SYS_madvise, memory + kHugePageSize, size - kHugePageSize, MADV_HUGEPAGE);
+  }
+  return memory;
+}
+
+uint8_t* reserve_huge_page_memory(uint64_t size) {
+  const uint64_t address = to_address(reserve_host_memory(size + kHugePageSize));
+  uint8_t* memory = to_pointer(align_up(address, kHugePageSize));
+  call_kernel(SYS_madvise, memory, size, MADV_HUGEPAGE);
   return memory;
 }
 

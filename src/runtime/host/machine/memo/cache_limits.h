@@ -16,7 +16,10 @@ class CacheLimits {
   // What one schedule may add to a full cache.
   uint64_t get_overflow_bytes() const { return overflow_bytes_; }
 
-  // For the segments and the tables of predictions together. `other_bytes` is what the process
+  // What the tapes of earlier schedules may take from the cache.
+  uint64_t get_tape_bytes() const { return std::max(max_cache_bytes_ / 8, kMinBytes / 4); }
+
+  // For the segments. `other_bytes` is what the process
   // uses for other purposes that depend on the program. The first touch of a page is costly, so a
   // process that has run for only `tick_count` time stamp counter ticks gets less.
   uint64_t get_cache_bytes(uint64_t other_bytes, uint64_t tick_count) const {

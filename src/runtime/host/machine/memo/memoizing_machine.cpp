@@ -19,9 +19,23 @@ using runtime_api::PhaseTimer;
 // The parts of an infinite loop are hits, which the watchdog does not probe for a cycle.
 constexpr uint64_t kMaxDividedAccessCount = uint64_t{1} << 32;
 
+// Calls visit(WordPart, its offset in bits) until that returns false, and returns the last result.
+bool for_each_word_part(uint64_t address, uint64_t size, auto visit) {
+  constexpr uint64_t kWordSize = sizeof(uint64_t);
+  for (uint64_t offset = 0; offset < size;) {
+    const WordPart part{address + offset,
+                        std::min(size - offset, kWordSize - (address + offset) % kWordSize)};
+    if (!kGuestMemory.contains(part.address) || !visit(part, 8 * offset)) return false;
+    offset += part.size;
+  }
+  return true;
+}
+
 }  // namespace
 
-void MemoizingMachine::take_snapshot(Detector& detector) {
+void MemoizingMachine::take_snapshot(Detector& detector, UndoLog& undo_log) {
+  follower_.emplace(memory_, cache_, detector.get_freed_memory(), undo_log, counters_,
+                    limits_.get_tape_bytes());
   watched_accesses_.emplace(detector, *this, memory_);
   watched_granules_ = &detector.get_watched_granules();
   has_snapshot_ = true;
@@ -56,7 +70,6 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   const uint64_t max_access_count =
       std::min<uint64_t>(guest_configuration.settings.max_step_accesses, kMaxDividedAccessCount);
   if (is_later_part && (service == Service::kHang || segment_.access_count >= max_access_count)) {
-    last_segment_ = {};
     return request_replay("a hang in a divided segment", context);
   }
   counters_[kPartCount] += is_later_part ? 1 : 0;
@@ -70,11 +83,15 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
 const SegmentResult& MemoizingMachine::run_part(const SegmentKey& key) {
   const Context& context = key.context;
   const PageRange exempt_pages = segment_.exempt_pages;
+  is_segment_verified_ = false;
+  SegmentEntry* entry = follower_->find_segment(key);
+  const bool is_followed = entry != nullptr;
   std::optional<uint64_t> position;  // Before the writes of a segment that has just run.
-  last_segment_ = {};
-  SegmentEntry* entry = find_entry(key);
-  const bool is_reused = entry != nullptr;
-  if (is_reused) {
+  if (!is_followed) {
+    follower_->apply_writes();
+    entry = find_entry(key);
+  }
+  if (entry != nullptr) {
     ++counters_[kHitCount];
   } else if (get_miss_tick_count() + segment_.site->miss_tick_count > max_miss_tick_count_) {
     return request_replay("a costly schedule", context);
@@ -84,22 +101,13 @@ const SegmentResult& MemoizingMachine::run_part(const SegmentKey& key) {
     position = memory_.mark_position();
     entry = &record_segment(key);
   }
-  last_segment_.entry = entry;
   has_parts_ |= entry->result.request.header.service == Service::kEndPart;
   if (counters_[kScheduleCount] == 0) counters_[kRootAccessCount] += entry->result.access_count;
-  const SegmentResult* result = &entry->result;
-  if (is_fault(result->request)) {
-    if (position) memory_.roll_back(*position);
-    result = &(edited_result_ =
-                   rerun_native_code(*entry, *watched_granules_, memory_, segment_collector_));
-  } else if (watched_accesses_->has_watched_access(*entry)) {
-    if (position) memory_.roll_back(*position);
-    result = &apply_watched_entry(*entry);
-  } else if (is_reused) {
-    entry->outputs.write_to_memory(memory_);
-  }
+  const SegmentResult* result =
+      is_followed ? &follow_entry(*entry) : &apply_entry(*entry, position);
   if (entry->usage.unexported_tick_count != 0 && shared_cache_.has_peers()) {
     const PhaseTimer timer(counters_[kShareTicks]);
+    follower_->apply_writes();
     shared_cache_.export_entry(*entry, std::exchange(entry->usage.unexported_tick_count, 0));
   }
   if (const PageProtections& protections = memory_.get_protections();
@@ -110,20 +118,58 @@ const SegmentResult& MemoizingMachine::run_part(const SegmentKey& key) {
   }
   exempt_pages_ = get_exempt_pages(result->request);
   if (result->request.header.service == Service::kProtectPages) {
-    protect_pages(get_requested_pages(result->request),
-                  static_cast<PageProtection>(result->request.operand));
+    memory_.protect_pages(get_requested_pages(result->request),
+                          static_cast<PageProtection>(result->request.operand));
   }
   return result->request.header.service == Service::kSystemCall ? simulate_system_call(*result)
                                                                 : *result;
 }
 
-const SegmentResult& MemoizingMachine::apply_watched_entry(const SegmentEntry& entry) {
-  edited_result_ = entry.result;
-  if (edited_result_.request.header.service >= Service::kHang) {
+inline const SegmentResult& MemoizingMachine::follow_entry(SegmentEntry& entry) {
+  cache_.note_hit(entry);
+  const SegmentResult& result =
+      watched_accesses_->has_watched_access(entry) ? add_watched_accesses(entry) : entry.result;
+  is_segment_verified_ = follower_->add_followed_segment(entry);
+  return result;
+}
+
+const SegmentResult& MemoizingMachine::apply_entry(const SegmentEntry& entry,
+                                                   std::optional<uint64_t> position) {
+  const SegmentResult* result = &entry.result;
+  const bool is_watched = watched_accesses_->has_watched_access(entry);
+  const bool needs_rerun = is_watched || is_fault(result->request);
+  if (position && needs_rerun) memory_.roll_back(*position);
+  if (is_fault(result->request)) {
+    follower_->end_tape();
+    is_in_segment_ = true;
+    edited_result_ = rerun_native_code(entry, *watched_granules_, memory_, segment_collector_);
+    is_in_segment_ = false;
+    return edited_result_;
+  }
+  const bool is_finished = result->request.header.service < Service::kHang;
+  if (is_watched && !is_finished) {
     return request_replay("a suspect access in a segment that does not finish", entry.key.context);
   }
-  edited_result_.watched_accesses = watched_accesses_->list_accesses(entry);
-  entry.outputs.write_to_memory(memory_);
+  if (is_watched) result = &add_watched_accesses(entry);
+  if (!position || needs_rerun) entry.outputs.write_to_memory(memory_);
+  if (is_finished) {
+    follower_->add_applied_segment(entry, position.has_value());
+  } else {
+    follower_->end_tape();
+  }
+  return *result;
+}
+
+const SegmentResult& MemoizingMachine::add_watched_accesses(const SegmentEntry& entry) {
+  const std::vector<WatchedAccess>* accesses = watched_accesses_->find_accesses(entry);
+  if (accesses == nullptr) {
+    follower_->apply_writes();
+    is_in_segment_ = true;
+    accesses = &watched_accesses_->record_accesses(entry);
+    is_in_segment_ = false;
+  }
+  edited_result_ = entry.result;
+  edited_result_.watched_accesses = *accesses;
   return edited_result_;
 }
 
@@ -142,9 +188,11 @@ SegmentEntry* MemoizingMachine::find_entry(const SegmentKey& key) {
 
 SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   std::optional<PhaseTimer> timer(counters_[kRunTicks]);
+  is_in_segment_ = true;
   SegmentResult result = execute_segment(
       key.thread, key.context, key.reply, translator_.get_translation(key.context.rip),
       segment_collector_, segment_.site->division.divides_segments() && watched_granules_->empty());
+  is_in_segment_ = false;
   const uint64_t run_tick_count = timer->get_elapsed_ticks();
   timer.emplace(counters_[kRecordTicks]);
   Request& request = result.request;
@@ -165,11 +213,6 @@ SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   return entry;
 }
 
-void MemoizingMachine::protect_pages(PageRange pages, PageProtection protection) {
-  memory_.protect_pages(pages, protection);
-  last_segment_.protection_change = {pages, protection};
-}
-
 // Only munmap can be simulated: the pages stay, and a later access to them needs a replay.
 const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult& result) {
   load_memory({result.request.object, result.request.object + sizeof(SystemCall)});
@@ -179,42 +222,80 @@ const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult&
       !kGuestMemory.contains(range.begin) || !kGuestMemory.contains(range.end)) {
     return request_replay("a change of memory mappings", result.context);
   }
-  protect_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize},
-                PageProtection::kNoAccess);
+  memory_.protect_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize},
+                        PageProtection::kNoAccess);
   NativeMachine::set_system_call_result(call, 0, edited_result_ = result);
   return edited_result_;
 }
 
 bool MemoizingMachine::read_word(uint64_t address, uint32_t size, Word& value) {
   if (!has_snapshot_) return native_machine_.read_word(address, size, value);
-  const uint8_t* bytes = kGuestMemory.contains(address) ? memory_.read_bytes(address) : nullptr;
-  if (bytes == nullptr ||
-      !permits_access(memory_.get_protections().get_value(address / kPageSize), false)) {
+  Word result = 0;
+  const bool is_read = for_each_word_part(address, size, [&](WordPart part, uint64_t shift) {
+    uint64_t part_value = 0;
+    if (!read_part(part, part_value)) return false;
+    result |= Word{part_value} << shift;
+    return true;
+  });
+  if (is_read) value = result;
+  return is_read;
+}
+
+inline bool MemoizingMachine::read_part(WordPart part, uint64_t& value) {
+  if (!permits_access(memory_.get_protections().get_value(part.address / kPageSize), false)) {
     return false;
   }
-  if (address % kPageSize <= kPageSize - sizeof value) {
-    std::memcpy(&value, bytes, sizeof value);
-    value &= ~Word{0} >> (8 * (sizeof value - size));
-    return true;
-  }
-  value = 0;
-  if (size > 1 && !read_word(address + 1, size - 1, value)) return false;
-  value = value << 8 | *bytes;
-  return true;
+  if (!is_in_segment_) return follower_->read_word(part, value);
+  const uint8_t* bytes = memory_.read_bytes(part.address);
+  if (bytes != nullptr) std::memcpy(&value, bytes, part.size);
+  return bytes != nullptr;
 }
 
 bool MemoizingMachine::write_word(const WordWrite& write) {
   if (!has_snapshot_) return native_machine_.write_word(write);
-  const Line bytes = Line::repeat_word(write.value, write.address);
-  for (uint64_t begin = write.address, end = begin + write.size; begin < end;) {
-    if (!permits_access(memory_.get_protections().get_value(begin / kPageSize), true)) return false;
-    if (!memory_.permits_host_write(begin / kPageSize)) return false;
-    const uint64_t offset = begin % kLineSize;
-    const uint64_t size = std::min(end - begin, kLineSize - offset);
-    memory_.write_line(begin - offset, bytes, ~(kAllBits << size) << offset);
-    begin += size;
-  }
-  return true;
+  return for_each_word_part(write.address, write.size, [&](WordPart part, uint64_t shift) {
+    return permits_access(memory_.get_protections().get_value(part.address / kPageSize), true) &&
+           follower_->write_word(part, static_cast<uint64_t>(write.value >> shift));
+  });
+}
+
+bool MemoizingMachine::verify_host_access(const PageAccess& access) {
+  if (!is_taping() || !std::has_single_bit(access.bytes.lines)) return false;
+  return follower_->verify_line(access.get_line_bounds().begin,
+                                access.bytes.get_mask(std::countr_zero(access.bytes.lines)));
+}
+
+bool MemoizingMachine::begin_query(uint64_t query_hash, uint64_t& result) {
+  return is_taping() && follower_->begin_query(query_hash, result);
+}
+
+void MemoizingMachine::note_query_input(AddressRange range) {
+  if (is_taping()) follower_->add_query_input({TapeEvent::kInputRange, range.begin, range.end});
+}
+
+void MemoizingMachine::note_hashed_input(AddressRange range) {
+  if (is_taping()) follower_->add_query_input({TapeEvent::kHashedRange, range.begin, range.end});
+}
+
+void MemoizingMachine::note_return_addresses(std::span<const uint64_t> stack_pointers) {
+  if (!is_taping()) return;
+  follower_->add_query_input(
+      {TapeEvent::kReturnAddresses, stack_pointers.size(), to_address(stack_pointers.data())});
+}
+
+void MemoizingMachine::end_query(uint64_t result) {
+  if (is_taping()) follower_->end_query(result);
+}
+
+MemoizingMachine::Position MemoizingMachine::mark_position() {
+  const uint64_t tape_position = follower_->mark_position();
+  return {memory_.mark_position(), tape_position};
+}
+
+void MemoizingMachine::roll_back(Position position) {
+  follower_->roll_back(position.tape_position);
+  memory_.roll_back(position.memory_position);
+  exempt_pages_ = {};
 }
 
 const SegmentResult& MemoizingMachine::request_replay(const char* reason, const Context& context) {
@@ -224,6 +305,7 @@ const SegmentResult& MemoizingMachine::request_replay(const char* reason, const 
 
 void MemoizingMachine::load_memory(AddressRange range) {
   if (!has_snapshot_) return;
+  follower_->apply_writes();
   const uint64_t end = std::min(range.end, kGuestMemory.end);
   for (uint64_t page = std::max(range.begin, kGuestBegin) / kPageSize; page * kPageSize < end;
        ++page) {
@@ -233,10 +315,10 @@ void MemoizingMachine::load_memory(AddressRange range) {
 
 void MemoizingMachine::forget_parts() {
   if (!std::exchange(has_parts_, false)) return;
-  while (!cache_.is_empty()) shrink_cache([](const SegmentEntry& /*entry*/) {});
+  while (!cache_.is_empty()) shrink_cache();
 }
 
-void MemoizingMachine::shrink_cache(const SegmentCache::EvictionHandler& handle_eviction) {
+void MemoizingMachine::shrink_cache() {
   const PhaseTimer timer(counters_[kEvictionTicks]);
   ++counters_[kEvictionCount];
   PageStore& store = memory_.get_store();
@@ -247,7 +329,7 @@ void MemoizingMachine::shrink_cache(const SegmentCache::EvictionHandler& handle_
     return get_cache_bytes() + get_free_bytes() > limit_bytes + limits_.get_overflow_bytes() / 2;
   };
   do {
-    cache_.evict_entries(handle_eviction);
+    cache_.evict_entries();
     parts_.access_sets.erase_unused_objects();
     parts_.images.erase_unused_objects();
     parts_.images.for_each_object([&](const RegionImage& image) {
@@ -267,7 +349,7 @@ void MemoizingMachine::shrink_cache(const SegmentCache::EvictionHandler& handle_
 
 uint64_t MemoizingMachine::get_cache_bytes() {
   return std::max(get_host_heap().get_allocated_bytes(), fixed_host_bytes_) - fixed_host_bytes_ +
-         external_bytes_ + memory_.get_log_bytes() + memory_.get_store().get_size_bytes() -
+         memory_.get_log_bytes() + memory_.get_store().get_size_bytes() -
          memory_.get_initial_content_bytes();
 }
 
@@ -277,8 +359,9 @@ uint64_t MemoizingMachine::get_free_bytes() {
 
 uint64_t MemoizingMachine::get_cache_limit_bytes() const {
   const uint64_t shared_bytes = shared_cache_.has_peers() ? runtime_api::get_lane_offset(1) : 0;
-  return limits_.get_cache_bytes(2 * memory_.get_seen_bytes() + shared_bytes,
-                                 counters_[kTotalTicks]);
+  return limits_.get_cache_bytes(
+      2 * memory_.get_seen_bytes() + shared_bytes + follower_->get_size_bytes(),
+      counters_[kTotalTicks]);
 }
 
 bool MemoizingMachine::is_cache_overflowing() {

@@ -9,6 +9,7 @@
 #include "runtime/host/machine/memo/shared_segment_cache.h"
 #include "runtime/host/machine/memo/watched_access_cache.h"
 #include "runtime/host/machine/native/native_machine.h"
+#include "runtime/host/machine/tape/tape_follower.h"
 #include "runtime/host/x86/translator.h"
 #include "runtime_api/counters.h"
 
@@ -16,9 +17,9 @@ namespace heddle::runtime {
 
 class MemoizingMachine final : public Machine {
  public:
-  struct LastSegment {
-    SegmentEntry* entry;                 // Null if the segment did not run.
-    ProtectionChange protection_change;  // By its request.
+  struct Position {
+    uint64_t memory_position;
+    uint64_t tape_position;
   };
 
   MemoizingMachine(NativeMachine& native_machine, runtime_api::Counters& counters,
@@ -26,7 +27,7 @@ class MemoizingMachine final : public Machine {
       : native_machine_(native_machine), counters_(counters), limits_(memory_budget_bytes) {}
 
   // Until this call all work goes to the native machine. The state at the call is position 0.
-  void take_snapshot(Detector& detector);
+  void take_snapshot(Detector& detector, UndoLog& undo_log);
 
   const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
   bool read_word(uint64_t address, uint32_t size, Word& value) override;
@@ -37,16 +38,15 @@ class MemoizingMachine final : public Machine {
   }
   void load_memory(AddressRange range) override;
   void prepare_thread(ThreadId thread) override { native_machine_.prepare_thread(thread); }
+  void note_query_input(AddressRange range) override;
+  void note_return_addresses(std::span<const uint64_t> stack_pointers) override;
+  bool verify_host_access(const PageAccess& access) override;
 
-  VersionedMemory& get_memory() { return memory_; }
-  // `position` is from get_memory().mark_position(), between two steps.
-  void roll_back(uint64_t position) {
-    memory_.roll_back(position);
-    exempt_pages_ = {};
-  }
-
-  void for_each_entry(auto visit) { cache_.for_each_entry(visit); }
-  const LastSegment& get_last_segment() const { return last_segment_; }
+  // Call these two between steps, together with those of the undo log.
+  Position mark_position();
+  void roll_back(Position position);
+  // Call at the end of a schedule in which the race filter has suspected only watched granules.
+  void offer_tape() { follower_->offer_tape(); }
 
   uint64_t get_miss_tick_count() const {
     return counters_[runtime_api::kRunTicks] + counters_[runtime_api::kRecordTicks];
@@ -55,14 +55,12 @@ class MemoizingMachine final : public Machine {
   // with kNeedsReplay.
   void limit_misses(uint64_t tick_count) { max_miss_tick_count_ = tick_count; }
 
-  // The part of the cache's memory that other tables use, outside the host's heap.
-  void set_external_bytes(uint64_t size_bytes) { external_bytes_ = size_bytes; }
   uint64_t get_cache_limit_bytes() const;
   bool is_cache_full() {
     return get_cache_bytes() > get_cache_limit_bytes() || is_cache_overflowing();
   }
   // Requires position 0.
-  void shrink_cache(const SegmentCache::EvictionHandler& handle_eviction);
+  void shrink_cache();
   // Call at position 0 before granules are watched. Native code, which lists the watched accesses,
   // cannot stop at the end of a part.
   void forget_parts();
@@ -81,15 +79,26 @@ class MemoizingMachine final : public Machine {
     PageRange exempt_pages;  // It ignores their protection.
   };
 
+  void note_hashed_input(AddressRange range) override;
+  bool begin_query(uint64_t query_hash, uint64_t& result) override;
+  void end_query(uint64_t result) override;
+  // The tape has only the calls between segments.
+  bool is_taping() const { return has_snapshot_ && !is_in_segment_; }
+
   // A segment that is not divided has one part.
   const SegmentResult& run_part(const SegmentKey& key);
   // Returns a result that ends the schedule at `context`.
   const SegmentResult& request_replay(const char* reason, const Context& context);
   SegmentEntry* find_entry(const SegmentKey& key);
   SegmentEntry& record_segment(const SegmentKey& key);
-  const SegmentResult& apply_watched_entry(const SegmentEntry& entry);
+  // These two bring memory and the tape to the end of `entry`, and return its result. If the
+  // segment has just run, `position` precedes its writes.
+  const SegmentResult& follow_entry(SegmentEntry& entry);
+  const SegmentResult& apply_entry(const SegmentEntry& entry, std::optional<uint64_t> position);
+  // Memory must be as it is before the segment.
+  const SegmentResult& add_watched_accesses(const SegmentEntry& entry);
+  bool read_part(WordPart part, uint64_t& value);
   const SegmentResult& simulate_system_call(const SegmentResult& result);
-  void protect_pages(PageRange pages, PageProtection protection);
   uint64_t get_cache_bytes();
   // Resident memory that evicted entries have left.
   uint64_t get_free_bytes();
@@ -99,6 +108,7 @@ class MemoizingMachine final : public Machine {
   runtime_api::Counters& counters_;
   const CacheLimits limits_;
   bool has_snapshot_ = false;
+  bool is_in_segment_ = false;
   const GranuleSet* watched_granules_ = nullptr;
   VersionedMemory memory_;
   SegmentParts parts_;
@@ -106,6 +116,7 @@ class MemoizingMachine final : public Machine {
   SegmentCache cache_;
   SharedSegmentCache shared_cache_{memory_, parts_};
   std::optional<WatchedAccessCache> watched_accesses_;
+  std::optional<TapeFollower> follower_;
   Translator translator_;
   AccessCollector segment_collector_;
   SegmentResult edited_result_;
@@ -114,9 +125,7 @@ class MemoizingMachine final : public Machine {
   std::array<Site, 4096> sites_;  // By a hash of the position.
   CurrentSegment segment_{};
   uint64_t max_miss_tick_count_ = UINT64_MAX;
-  LastSegment last_segment_{};
   uint64_t fixed_host_bytes_ = 0;
-  uint64_t external_bytes_ = 0;
 };
 
 }  // namespace heddle::runtime

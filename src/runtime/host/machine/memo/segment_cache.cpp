@@ -8,8 +8,8 @@
 namespace heddle::runtime {
 
 SegmentEntry* SegmentCache::find_entry(const SegmentKey& key, VersionedMemory& memory) {
-  const bool is_predicted = last_entry_ != nullptr && last_entry_->usage.has_stable_successor;
-  SegmentEntry* entry = is_predicted ? last_entry_->usage.successor : nullptr;
+  const bool is_predicted = last_entry_ != nullptr && last_entry_->links.has_stable_successor;
+  SegmentEntry* entry = is_predicted ? last_entry_->links.successor : nullptr;
   if (entry == nullptr || !entry->is_applicable(key, memory)) {
     const SegmentEntry* rejected = std::exchange(entry, find_leaf(key, memory));
     if (entry == nullptr || entry == rejected || !entry->is_applicable(key, memory)) return nullptr;
@@ -22,14 +22,14 @@ SegmentEntry* SegmentCache::find_entry(const SegmentKey& key, VersionedMemory& m
 void SegmentCache::note_use(SegmentEntry& entry) {
   entry.usage.last_use = ++use_count_;
   // A hit mostly waits for memory, so the next two entries are fetched during this step.
-  if (const SegmentEntry* successor = entry.usage.successor) {
+  if (const SegmentEntry* successor = entry.links.successor) {
     successor->prefetch_lists();
-    if (successor->usage.successor != nullptr)
-      prefetch_bytes(successor->usage.successor, sizeof entry);
+    if (successor->links.successor != nullptr)
+      prefetch_bytes(successor->links.successor, sizeof entry);
   }
   if (SegmentEntry* previous = std::exchange(last_entry_, &entry)) {
-    previous->usage.has_stable_successor =
-        std::exchange(previous->usage.successor, &entry) == &entry;
+    previous->links.has_stable_successor =
+        std::exchange(previous->links.successor, &entry) == &entry;
   }
 }
 
@@ -46,6 +46,8 @@ SegmentEntry* SegmentCache::find_leaf(const SegmentKey& key, VersionedMemory& me
 
 SegmentEntry& SegmentCache::add_entry(std::unique_ptr<SegmentEntry> new_entry) {
   SegmentEntry* entry = entries_.emplace_back(std::move(new_entry)).get();
+  entry->usage.serial_number = is_cached_.size();
+  is_cached_.push_back(true);
   note_use(*entry);
   uint64_t path_hash = last_path_hash_;
   Node& node = nodes_[path_hash];
@@ -61,11 +63,11 @@ SegmentEntry& SegmentCache::add_entry(std::unique_ptr<SegmentEntry> new_entry) {
 }
 
 void SegmentCache::insert_entry(uint64_t path_hash, SegmentEntry* entry) {
-  entry->usage.path_hash = path_hash;
+  entry->links.path_hash = path_hash;
   nodes_[path_hash] = {entry};
 }
 
-void SegmentCache::evict_entries(const EvictionHandler& handle_eviction) {
+void SegmentCache::evict_entries() {
   // An entry that was used again ages more slowly.
   const auto get_age = [&](const std::unique_ptr<SegmentEntry>& entry) {
     return (use_count_ - entry->usage.last_use) / (1 + std::bit_width(entry->usage.hit_count));
@@ -73,19 +75,23 @@ void SegmentCache::evict_entries(const EvictionHandler& handle_eviction) {
   const auto middle = entries_.begin() + std::ssize(entries_) / 2;
   std::ranges::nth_element(entries_, middle, {}, get_age);
   for (const std::unique_ptr<SegmentEntry>& entry : std::span(middle, entries_.end())) {
-    handle_eviction(*entry);
-    const auto node = nodes_.find(entry->usage.path_hash);
+    is_cached_[entry->usage.serial_number] = false;
+    const auto node = nodes_.find(entry->links.path_hash);
     if (node != nodes_.end() && node->second.entry == entry.get())
-      nodes_.erase(entry->usage.path_hash);
+      nodes_.erase(entry->links.path_hash);
   }
   entries_.erase(middle, entries_.end());
   last_entry_ = nullptr;
   for (const std::unique_ptr<SegmentEntry>& entry : entries_) {
-    entry->usage.successor = nullptr;
-    entry->usage.has_stable_successor = false;
+    entry->links.successor = nullptr;
+    entry->links.has_stable_successor = false;
   }
   // Inner nodes outlive their leaves. Start over when they are most of the table.
-  if (nodes_.size() > 16 * entries_.size() + 250'000) *this = {};
+  if (nodes_.size() > 16 * entries_.size() + 250'000) {
+    nodes_ = decltype(nodes_)();
+    entries_.clear();
+    is_cached_.assign(is_cached_.size(), false);
+  }
 }
 
 }  // namespace heddle::runtime

@@ -5,26 +5,26 @@
 // All nodes are in one hash table, by the hash of their path.
 #pragma once
 
-#include <functional>
-
 #include "runtime/host/machine/memo/segment_entry.h"
 
 namespace heddle::runtime {
 
 class SegmentCache {
  public:
-  using EvictionHandler = std::function<void(const SegmentEntry&)>;
-
   // Returns null if no entry applies.
   SegmentEntry* find_entry(const SegmentKey& key, VersionedMemory& memory);
+  // For a hit that needed no call of find_entry.
+  void note_hit(SegmentEntry& entry) {
+    ++entry.usage.hit_count;
+    entry.usage.last_use = ++use_count_;
+    last_entry_ = &entry;
+  }
   // Adds the entry for which the last call of find_entry has failed.
   SegmentEntry& add_entry(std::unique_ptr<SegmentEntry> entry);
 
   // Drops the less useful half of the entries. No schedule may be using an entry.
-  void evict_entries(const EvictionHandler& handle_eviction);
-  void for_each_entry(auto visit) {
-    for (const std::unique_ptr<SegmentEntry>& entry : entries_) visit(*entry);
-  }
+  void evict_entries();
+  bool has_entry(uint64_t serial_number) const { return is_cached_[serial_number]; }
   bool is_empty() const { return entries_.empty(); }
 
  private:
@@ -39,6 +39,7 @@ class SegmentCache {
 
   tsl::robin_map<uint64_t, Node> nodes_;
   std::vector<std::unique_ptr<SegmentEntry>> entries_;
+  std::vector<bool> is_cached_;  // By serial number.
   SegmentEntry* last_entry_ = nullptr;
   uint64_t last_path_hash_ = 0;
   uint64_t use_count_ = 0;

@@ -62,6 +62,36 @@ std::optional<Difference> compare_regions(const RegionImage& own, const RegionIm
   return std::nullopt;
 }
 
+void prefetch_list(const auto& list) {
+  constexpr size_t kMaxPrefetchedBytes = 1024;
+  prefetch_bytes(list.data(), std::min(std::span(list).size_bytes(), kMaxPrefetchedBytes));
+}
+
+// Calls visit(FootprintPart), with one part for each page with lines and for each image.
+void for_each_footprint_part(const MemoryImage& inputs, const MemoryImage& outputs, auto visit) {
+  auto input = inputs.lines.begin();
+  auto output = outputs.lines.begin();
+  while (input != inputs.lines.end() || output != outputs.lines.end()) {
+    const uint64_t page = std::min(input != inputs.lines.end() ? input->address : UINT64_MAX,
+                                   output != outputs.lines.end() ? output->address : UINT64_MAX) /
+                          kPageSize;
+    uint64_t lines = 0;
+    const auto take_lines = [&](auto& line, auto end) {
+      for (; line != end && line->address / kPageSize == page; ++line) {
+        lines |= uint64_t{1} << line->address / kLineSize % kLinesPerPage;
+      }
+    };
+    take_lines(input, inputs.lines.end());
+    take_lines(output, outputs.lines.end());
+    visit(FootprintPart{page, 0, lines});
+  }
+  for (const MemoryImage* image : {&inputs, &outputs}) {
+    for (const RegionImagePointer& region : image->regions) {
+      visit(FootprintPart{region->get_region(), 1, region->get_pages()});
+    }
+  }
+}
+
 }  // namespace
 
 bool MemoryImage::is_in_memory(VersionedMemory& memory) const {
@@ -130,18 +160,17 @@ bool MemoryImage::has_forbidden_page(const PageProtections& protections, bool is
   });
 }
 
+void MemoryImage::prefetch_lists() const {
+  prefetch_list(lines);
+  prefetch_list(regions);
+}
+
 void SegmentEntry::prefetch_lists() const {
-  constexpr size_t kMaxPrefetchedBytes = 1024;
-  const auto prefetch_list = [&](const auto& list) {
-    prefetch_bytes(list.data(), std::min(std::span(list).size_bytes(), kMaxPrefetchedBytes));
-  };
-  prefetch_list(inputs.lines);
-  prefetch_list(outputs.lines);
-  prefetch_list(accesses);
+  inputs.prefetch_lists();
+  outputs.prefetch_lists();
+  prefetch_list(individual_accesses);
   prefetch_list(masks);
-  prefetch_list(inputs.regions);
-  prefetch_list(outputs.regions);
-  prefetch_list(bulk_accesses.regions);
+  prefetch_list(accesses.bulk.regions);
 }
 
 void SegmentEntry::prefetch_parts() const {
@@ -150,17 +179,22 @@ void SegmentEntry::prefetch_parts() const {
   };
   prefetch_headers(inputs.regions);
   prefetch_headers(outputs.regions);
-  prefetch_headers(bulk_accesses.regions);
+  prefetch_headers(accesses.bulk.regions);
 }
 
-void SegmentEntry::link_accesses() {
+void SegmentEntry::finish_entry() {
   const uint64_t* next_mask = masks.data();
-  for (PageAccess& access : accesses) {
+  for (PageAccess& access : individual_accesses) {
     if (access.bytes.masks != nullptr) access.bytes.masks = next_mask;
     next_mask += access.bytes.count_masks();
   }
-  result.accesses = accesses;
-  result.bulk_accesses = bulk_accesses.regions.empty() ? nullptr : &bulk_accesses;
+  result.accesses = accesses.individual = individual_accesses;
+  result.memoized_accesses = &accesses;
+  accesses.summarize_accesses(key.thread);
+  size_t part_count = 0;
+  for_each_footprint_part(inputs, outputs, [&](FootprintPart /*part*/) { ++part_count; });
+  footprint.reserve(part_count);
+  for_each_footprint_part(inputs, outputs, [&](FootprintPart part) { footprint.push_back(part); });
 }
 
 }  // namespace heddle::runtime

@@ -8,28 +8,9 @@
 
 #include "runtime/host/machine/memo/versioned_memory.h"
 #include "runtime/host/model/machine.h"
-#include "runtime/host/shadow/bulk_accesses.h"
+#include "runtime/host/shadow/segment_accesses.h"
 
 namespace heddle::runtime {
-
-struct FootprintPart;
-struct SegmentEntry;
-struct SegmentSummary;
-struct TrackedWrite;
-
-// What the PredictingMachine knows of one SegmentEntry. It outlasts the entry's eviction.
-struct SegmentOutline {
-  const SegmentSummary* summary;
-  const TrackedWrite* writes;
-  uint32_t tracked_word_count;               // When `writes` was listed.
-  const SegmentEntry* entry;                 // Null once it is evicted.
-  const SegmentOutline* successor;           // Of the segment that followed this one last, or null.
-  std::span<const FootprintPart> footprint;  // Empty unless it was saved at the eviction.
-
-  struct Unlinker {
-    void operator()(SegmentOutline* outline) const { outline->entry = nullptr; }
-  };
-};
 
 // The inputs of a segment other than memory.
 struct SegmentKey {
@@ -82,6 +63,7 @@ struct MemoryImage {
 
   bool is_in_memory(VersionedMemory& memory) const;
   void write_to_memory(VersionedMemory& memory) const;
+  void prefetch_lists() const;
 
   // Finds a word that both images have, with different values.
   std::optional<Difference> find_difference(const MemoryImage& other) const;
@@ -104,6 +86,13 @@ struct MemoryImage {
   }
 };
 
+// Some lines of a page, or some pages of a region.
+struct FootprintPart {
+  uint64_t number : 63;
+  uint64_t is_region : 1;
+  uint64_t members;
+};
+
 // Of a segment that ends in a fault of the CPU, only the inputs and the written lines are exact.
 inline bool is_fault(const Request& request) {
   return request.header.service == Service::kCrash && request.value != 0 &&
@@ -118,23 +107,31 @@ struct SegmentEntry {
 
   // For the caches.
   struct Usage {
+    uint64_t serial_number = 0;
     uint64_t unexported_tick_count = 0;  // How long the segment ran, until peers are offered it.
-    uint64_t path_hash = 0;
     uint64_t last_use = 0;
     uint64_t hit_count = 0;
+  } usage;
+  std::vector<FootprintPart> footprint;  // Covers `inputs` and `outputs`.
+  SegmentKey key;
+  SegmentResult result;
+  SegmentAccesses accesses;
+
+  // A segment that follows a tape mostly needs none of the other members.
+  MemoryImage inputs;
+  MemoryImage outputs;
+  std::vector<PageAccess> individual_accesses;
+  std::vector<uint64_t> masks;  // Of `individual_accesses`.
+  struct Links {
+    uint64_t path_hash = 0;
     // The entry that followed this one last, and whether it did so the time before too.
     SegmentEntry* successor = nullptr;
     bool has_stable_successor = false;
-  } usage;
-  std::unique_ptr<SegmentOutline, SegmentOutline::Unlinker> outline;
-  SegmentKey key;
-  MemoryImage inputs;
-  MemoryImage outputs;
-  SegmentResult result;
-  std::vector<PageAccess> accesses;
-  std::vector<uint64_t> masks;  // Of `accesses`.
-  BulkAccesses bulk_accesses;
+  } links;
 
+  static constexpr uint64_t get_followed_size() {
+    return sizeof usage + sizeof footprint + sizeof key + sizeof result + sizeof accesses;
+  }
   bool is_applicable(const SegmentKey& current_key, VersionedMemory& memory) const {
     if (key != current_key) return false;
     prefetch_parts();
@@ -142,8 +139,8 @@ struct SegmentEntry {
   }
   void prefetch_lists() const;
   void prefetch_parts() const;
-  // Makes `result` refer to the access sets, and those of `accesses` with masks refer to `masks`.
-  void link_accesses();
+  // Computes `footprint`, the summaries of `accesses`, and all pointers into the entry.
+  void finish_entry();
 };
 
 // The parts that entries share.

@@ -143,7 +143,7 @@ void SegmentRecorder::record_accesses(std::span<const PageAccess> accesses, Segm
       bulk_accesses_.push_back({page, access.kind, access.bytes});
     }
   }
-  entry.accesses = individual_accesses_;
+  entry.individual_accesses = individual_accesses_;
   entry.masks = words_;
 
   std::ranges::sort(bulk_accesses_, {}, [&](const PageAccess& access) {
@@ -156,10 +156,10 @@ void SegmentRecorder::record_accesses(std::span<const PageAccess> accesses, Segm
       return get_region(access.page) != get_region(first->page);
     });
     RegionAccesses::encode_accesses({first, end}, words_);
-    entry.bulk_accesses.add_region(parts_.access_sets.intern_object(Encoding(words_)));
+    entry.accesses.bulk.add_region(parts_.access_sets.intern_object(Encoding(words_)));
     first = end;
   }
-  entry.link_accesses();
+  entry.finish_entry();
 }
 
 }  // namespace heddle::runtime

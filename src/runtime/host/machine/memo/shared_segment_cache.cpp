@@ -30,7 +30,7 @@ WordSelector decode_selector(uint64_t value) {
 }
 
 void visit_entry_fields(auto& visit, SegmentEntry& entry, auto& hashes) {
-  visit(entry.key, entry.result, entry.inputs.lines, entry.outputs.lines, entry.accesses,
+  visit(entry.key, entry.result, entry.inputs.lines, entry.outputs.lines, entry.individual_accesses,
         entry.masks, hashes.inputs, hashes.outputs, hashes.access_sets);
 }
 
@@ -70,9 +70,9 @@ std::unique_ptr<SegmentEntry> SharedSegmentCache::import_entry(const SegmentKey&
   for (const ContentHash& hash : hashes.access_sets) {
     auto access_set = import_access_set(hash);
     if (access_set == nullptr) return remove_leaf();
-    entry->bulk_accesses.add_region(std::move(access_set));
+    entry->accesses.bulk.add_region(std::move(access_set));
   }
-  entry->link_accesses();
+  entry->finish_entry();
   return entry;
 }
 
@@ -96,7 +96,7 @@ void SharedSegmentCache::export_entry(const SegmentEntry& entry, uint64_t run_ti
   }
 
   hashes = {list_hashes(entry.inputs.regions), list_hashes(entry.outputs.regions),
-            list_hashes(entry.bulk_accesses.regions)};
+            list_hashes(entry.accesses.bulk.regions)};
   runtime_api::Encoder encoder;
   visit_entry_fields(encoder, const_cast<SegmentEntry&>(entry), hashes);
   const ContentHash checksum = hash_content(encoder.bytes.data(), encoder.bytes.size());
@@ -156,7 +156,7 @@ std::vector<SharedSegmentCache::Blob> SharedSegmentCache::list_missing_parts(
       }
     }
   }
-  std::ranges::for_each(entry.bulk_accesses.regions, add_part);
+  std::ranges::for_each(entry.accesses.bulk.regions, add_part);
   std::ranges::sort(parts, {}, &Blob::key);
   const auto is_same = [](const Blob& left, const Blob& right) { return left.key == right.key; };
   parts.erase(std::unique(parts.begin(), parts.end(), is_same), parts.end());

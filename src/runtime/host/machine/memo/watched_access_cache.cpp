@@ -11,15 +11,20 @@ constexpr size_t kMaxListsPerEntry = 16;
 
 }  // namespace
 
-std::span<const WatchedAccess> WatchedAccessCache::list_accesses(const SegmentEntry& entry) {
+const std::vector<WatchedAccess>* WatchedAccessCache::find_accesses(const SegmentEntry& entry) {
   std::vector<AccessList>& lists = get_lists(entry).lists;
   if (!lists.empty() && !lists.back().is_reusable) lists.pop_back();
   for (const AccessList& list : lists) {
     if (std::ranges::all_of(list.stack_words_by_slot,
                             [&](const auto& slot) { return is_in_memory(slot); })) {
-      return list.accesses;
+      return &list.accesses;
     }
   }
+  return nullptr;
+}
+
+const std::vector<WatchedAccess>& WatchedAccessCache::record_accesses(const SegmentEntry& entry) {
+  std::vector<AccessList>& lists = get_lists(entry).lists;
   if (lists.size() == kMaxListsPerEntry) lists.erase(lists.begin());
   return lists.emplace_back(run_native_code(entry)).accesses;
 }
@@ -28,8 +33,8 @@ WatchedAccessCache::EntryLists& WatchedAccessCache::get_lists(const SegmentEntry
   const GranuleSet& watched = detector_.get_watched_granules();
   EntryLists& lists = lists_by_entry_[&entry];
   if (std::exchange(lists.watched_count, watched.size()) != watched.size()) {
-    uint64_t count = watched.count_accessed_members(entry.accesses);
-    entry.bulk_accesses.for_each_access([&](const PageAccess& access) {
+    uint64_t count = 0;
+    entry.accesses.for_each_access([&](const PageAccess& access) {
       count += watched.count_accessed_members({&access, 1});
     });
     if (std::exchange(lists.accessed_count, count) != count) lists.lists.clear();

@@ -22,9 +22,10 @@ class WatchedAccessCache {
   bool has_watched_access(const SegmentEntry& entry) {
     return !detector_.get_watched_granules().empty() && get_lists(entry).accessed_count != 0;
   }
-  // Memory must be as it is before the segment, which must end in a request of the guest. The
-  // result is valid until the next call.
-  std::span<const WatchedAccess> list_accesses(const SegmentEntry& entry);
+  // For these two, memory must be as it is before the segment, which must end in a request of the
+  // guest. Call the second if the first returns null. The result is valid until the next call.
+  const std::vector<WatchedAccess>* find_accesses(const SegmentEntry& entry);
+  const std::vector<WatchedAccess>& record_accesses(const SegmentEntry& entry);
 
   // Call this when entries are destroyed.
   void clear_lists() { lists_by_entry_.clear(); }

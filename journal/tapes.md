@@ -1,0 +1,57 @@
+# Tapes: following a similar schedule
+
+## Problem
+
+At e407710 a hit cost 3 to 8 µs, and 12 µs on a loaded machine. Hits, the race filter and prediction took a third of the night and
+over half of most replication and library tests. The profile was flat and bound by cache misses: `chain_replication` spent 18% in
+`update_page`, 10% in comparing lines, 7% in writing them and 19% in six functions of the filter. [Prediction](predicted-schedules.md)
+avoided all that, but only for a whole schedule, and one failed compare-exchange or one new segment made it fail.
+
+The limit is the scheduler's step, 0.3 to 0.6 µs, which every design keeps.
+
+## What repeats
+
+`experiments/tapes/repetition_probe.patch`, against e407710, turns prediction off and compares each schedule's entries with those of
+all earlier schedules. One process for 30 to 50 s from the middle of each tree; the shares are of all lookups.
+
+| Program | Lines read / written per entry | Lines of images read | In a known suffix | In known runs of 8 or more | Runs per schedule | Unordered segments | Known pair of a segment and its unordered ones |
+|---|---|---|---|---|---|---|---|
+| `log_append_1` | 11 / 4 | 163 | 62% | 80% | 1.2 | 23 | 75% |
+| `lease_table_1` | 14 / 8 | 228 | 36% | 70% | 8.1 | 22 | 80% |
+| `chain_replication` | 16 / 16 | 138 | 54% | 98% | 2.9 | 75 | 94% |
+| `raft_log` | 11 / 8 | 909 | 88% | 96% | 2.4 | 33 | 95% |
+| `group_commit` | 15 / 12 | 600 | 57% | 93% | 4.5 | 20 | 88% |
+| `read_repair` | 12 / 9 | 1,035 | 84% | 95% | 3.0 | 32 | 92% |
+| `async_logger` | 9 / 7 | 1 | 71% | 94% | 22 | 46 | 98% |
+| `concurrent_queue` | 2 / 3 | 0 | 63% | 94% | 27 | 5,852 | 97% |
+
+Nearly every hit is in one of a few long runs of an earlier schedule, and few segments are unordered with a new one.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Composite entries with net inputs and writes | Not built. The net inputs of large segments are new images, so building a run costs as much as recording its bytes. Recording takes 5 to 16% of the time for 1 to 5% of the work, and composites would record all of it, once per variant of the run. |
+| Skip a suffix by an exact state key | Not built. Dead stack bytes and clocks differ after one failed compare-exchange, lazy images have no incremental hash, and a suffix has only 36 to 88% of the lookups. |
+| Skip the suffix's steps too | Not built: the spin detector's histories, step numbers and fairness would have to be in the key. |
+| Smaller entries and more prefetching | Not built. It leaves the cost proportional to the lines, which are up to 1,000 per hit. |
+| Validate by the writers of each input | Not built. Lines are shared and partly written, so it needs a version per byte, or the byte comparisons again. |
+| Follow an earlier tape, and check only the differences | Chosen. Its cost follows what differs, it needs no summary of a run, and it subsumes prediction, which was deleted with its certificates, tracked words and policy. |
+
+[The executors page](../docs/contributors/executors.md#tapes) has the design and its argument. Races are not taken from the tape:
+the unordered sets equal the reference's in only 21 to 80% of the lookups, because the preempted thread has stopped elsewhere. The
+filter remembers its own verdicts instead.
+
+## Choosing the reference
+
+The first version took the latest tape with the same last segment in each thread, and could spend a credit that followed segments earned.
+
+| Version | `chain_replication`: time in alignments | `async_logger` |
+|---|---|---|
+| A credit across schedules | 41 to 43% | 17 to 23% |
+| A limit per attempt that grows with the common suffix, and a first key for permutations | 13% | 39% |
+| A limit per schedule: a part of the possible gain and half the cost of its other hits | 12% | 10% |
+
+- **Wrong guess:** the gaps were expected to be permutations of the same segments. In `chain_replication` 790 of 810 segments in gaps had no
+  partner. The latest tape was often that of a reuse deviation, in which the small segments of system calls are equal and all large ones differ.
+- A limit per attempt failed on the library tests, which lose their reference 100 to 300 times per schedule.

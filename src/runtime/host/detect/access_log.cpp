@@ -1,0 +1,266 @@
+#include "runtime/host/detect/access_log.h"
+
+namespace heddle::runtime {
+namespace {
+
+// A batch ends after one of this many segments, on average. Their hashes decide which, so that an
+// additional segment changes only one batch.
+constexpr uint64_t kMeanBatchSegmentCount = 16;
+constexpr uint32_t kMaxBatchSize = 128;
+// With more items whose signatures match, the result for a range is worth a slot of the table.
+constexpr size_t kMaxCandidateCount = 4;
+// In the unit of get_filter_weight.
+constexpr uint64_t kItemComparisonCost = 8;
+constexpr uint64_t kSignaturesPerCostUnit = 8;
+
+const BulkAccesses kNoBulkAccesses;
+
+}  // namespace
+
+std::span<const PageAccess> AccessLog::Item::get_individual_accesses() const {
+  return is_segment != 0 ? to_pointer<SegmentAccesses>(address)->individual
+                         : std::span(to_pointer<const PageAccess>(address), 1);
+}
+
+const BulkAccesses& AccessLog::Item::get_bulk_accesses() const {
+  return is_segment != 0 ? to_pointer<SegmentAccesses>(address)->bulk : kNoBulkAccesses;
+}
+
+// Calls visit(span of PageAccess).
+void AccessLog::Item::for_each_part(auto visit) const {
+  get_bulk_accesses().for_each_access([&](const PageAccess& access) { visit({&access, 1}); });
+  visit(get_individual_accesses());
+}
+
+inline AccessLog::Item& AccessLog::add_item(const Accessor& accessor, const ContentHash& hash,
+                                            uint64_t weight) {
+  const VectorClock& clock = happens_before_.get_clock(accessor.thread);
+  if (batch_.size == 0 || batch_.thread != accessor.thread || batch_.clock.values != clock.values ||
+      batch_.size == kMaxBatchSize) {
+    finish_batch();
+    batch_ = {accessor.thread, 0, clock};
+    thread_limit_ = std::max(thread_limit_, accessor.thread + 1);
+    undo_log_.modify(logs_[accessor.thread].counts);
+  }
+  ++batch_.size;
+  batch_.hash_sum = batch_.hash_sum + hash;
+  batch_.weight += weight;
+
+  ThreadLog& log = logs_[accessor.thread];
+  ThreadLog::Counts& counts = log.counts;
+  if (accessor.time > log.indexes_by_time.size()) [[unlikely]] {
+    log.indexes_by_time.resize(2 * size_t{accessor.time});
+  }
+  while (counts.last_time < accessor.time)
+    log.indexes_by_time[counts.last_time++] = counts.item_count;
+  if (++counts.item_count == log.items.size()) [[unlikely]] {
+    log.items.resize(2 * log.items.size());
+  }
+  counts.weight += weight;
+  Item& item = log.items[counts.item_count];
+  item.hash_sum = (&item)[-1].hash_sum + (accessor.is_alone ? ContentHash{} : hash);
+  item.time = counts.last_time;
+  item.fenced_write = accessor.fenced_write;
+  return item;
+}
+
+void AccessLog::add_segment(const Accessor& accessor, const SegmentAccesses& accesses) {
+  if (accesses.weight == 0) return;
+  Item& item = add_item(accessor, accesses.hash, accesses.weight);
+  item.signature = accesses.signature;
+  item.address = to_address(&accesses);
+  item.is_segment = 1;
+  item.is_recorded = accessor.is_alone ? 0 : 1;
+  if (accesses.hash.low % kMeanBatchSegmentCount == 0) check_batch();
+}
+
+void AccessLog::add_access(const Accessor& accessor, const PageAccess& access) {
+  if (!is_read_or_write(access.kind) || (accessor.is_alone && thread_limit_ == 0)) return;
+  Item& item = add_item(accessor, hash_access(access), get_filter_weight(access.bytes));
+  AccessSignature signature;
+  signature.add_access(access);
+  item.signature = signature;
+  item.address = to_address(&(*undo_log_.allocate<PageAccess>() = access));
+  item.is_segment = 0;
+  item.is_recorded = accessor.is_alone ? 0 : 1;
+}
+
+// Calls visit(log, index of its last item that happens before the batch) for each other thread that
+// has later items.
+void AccessLog::for_each_unordered_range(auto visit) const {
+  for (ThreadId other = 0; other < thread_limit_; ++other) {
+    const ThreadLog& log = logs_[other];
+    const uint32_t ordered_time = batch_.clock.get_time(other);
+    if (log.counts.last_time <= ordered_time || other == batch_.thread) continue;
+    visit(log, log.indexes_by_time[ordered_time]);
+  }
+}
+
+void AccessLog::check_batch() {
+  const uint32_t size = std::exchange(batch_.size, 0);
+  ContentHash unordered_sum{};
+  for_each_unordered_range([&](const ThreadLog& log, uint32_t ordered_index) {
+    unordered_sum = unordered_sum + log.items[log.counts.item_count].hash_sum -
+                    log.items[ordered_index].hash_sum;
+  });
+  if (unordered_sum == ContentHash{}) return;
+  const ContentHash key = chain_hashes(batch_.hash_sum, unordered_sum);
+  if (passed_checks_[key] != 0) return;
+
+  const ThreadLog& log = logs_[batch_.thread];
+  const auto batch = std::span(log.items).subspan(log.counts.item_count + 1 - size, size);
+  const uint64_t failure_count = count_failures();
+  if (!compare_with_ranges(batch)) {
+    update_histories();
+    for (const Item& item : batch) {
+      const Viewpoint viewpoint{batch_.thread, item.time - 1, batch_.clock};
+      item.for_each_part([&](std::span<const PageAccess> accesses) {
+        histories_.check_accesses(viewpoint, accesses);
+      });
+    }
+  }
+  if (count_failures() == failure_count) passed_checks_[key] = 1;
+}
+
+uint64_t AccessLog::count_failures() {
+  std::erase_if(suspects_, std::cref(is_ignored_));
+  return suspects_.size() + excused_count_ + histories_.get_excused_count();
+}
+
+void AccessLog::update_histories() {
+  comparison_cost_ = 0;
+  for (ThreadId thread = 0; thread < thread_limit_; ++thread) {
+    ThreadLog& log = logs_[thread];
+    if (log.copied.item_count == log.counts.item_count) continue;
+    for (uint64_t index = log.copied.item_count + 1; index <= log.counts.item_count; ++index) {
+      const Item& item = log.items[index];
+      if (item.is_recorded == 0) continue;
+      item.for_each_part([&](std::span<const PageAccess> accesses) {
+        histories_.record_accesses({thread, item.time, false, item.fenced_write}, accesses);
+      });
+    }
+    undo_log_.modify(log.copied) = {log.counts.item_count, log.counts.weight};
+  }
+}
+
+bool AccessLog::compare_with_ranges(std::span<const Item> batch) {
+  uint64_t max_cost = batch_.weight;
+  for (const ThreadLog& log : std::span(logs_).first(thread_limit_)) {
+    max_cost += log.counts.weight - log.copied.weight;
+  }
+  Comparison comparison{batch, {}, max_cost};
+  for (const Item& item : batch) comparison.conflicts.add_signature(item.signature);
+  comparison.conflicts = comparison.conflicts.get_conflicts();
+  bool is_complete = true;
+  for_each_unordered_range([&](const ThreadLog& log, uint32_t ordered_index) {
+    is_complete = is_complete && compare_with_range(comparison, log.items.data(), ordered_index + 1,
+                                                    log.counts.item_count + 1);
+  });
+  return is_complete;
+}
+
+// The range is divided at multiples of powers of 2, so that similar ranges share most results.
+bool AccessLog::compare_with_range(const Comparison& comparison, const Item* items, uint32_t begin,
+                                   uint32_t end) {
+  std::array<const Item*, kMaxCandidateCount + 1> candidates;
+  size_t count = 0;
+  uint32_t index = begin;
+  for (; index != end && count != candidates.size(); ++index) {
+    candidates[count] = &items[index];
+    count += items[index].signature.intersects(comparison.conflicts) ? items[index].is_recorded : 0;
+  }
+  if ((comparison_cost_ += (index - begin) / kSignaturesPerCostUnit) > comparison.max_cost) {
+    return false;
+  }
+  if (count != candidates.size()) {
+    for (const Item* earlier : std::span(candidates).first(count)) {
+      const AccessSignature conflicts = earlier->signature.get_conflicts();
+      for (const Item& item : comparison.batch) {
+        if (item.signature.intersects(conflicts)) compare_items(item, *earlier);
+      }
+    }
+    return true;
+  }
+  const ContentHash key =
+      chain_hashes(batch_.hash_sum, items[end - 1].hash_sum - items[begin - 1].hash_sum);
+  comparison_cost_ += kItemComparisonCost;
+  if (passed_checks_[key] != 0) return true;
+  const uint64_t failure_count = count_failures();
+  const uint32_t middle = (end - 1) & -std::bit_floor(begin ^ (end - 1));
+  if (!compare_with_range(comparison, items, begin, middle) ||
+      !compare_with_range(comparison, items, middle, end)) {
+    return false;
+  }
+  if (count_failures() == failure_count) passed_checks_[key] = 1;
+  return true;
+}
+
+void AccessLog::compare_items(const Item& item, const Item& earlier) {
+  comparison_cost_ += kItemComparisonCost;
+  const size_t suspect_count = suspects_.size();
+  for (const PageAccess& access : item.get_individual_accesses()) {
+    for (const PageAccess& other : earlier.get_individual_accesses()) compare_access(access, other);
+    compare_access(access, earlier.get_bulk_accesses());
+  }
+  if (const BulkAccesses& bulk = item.get_bulk_accesses(); !bulk.regions.empty()) {
+    for (const PageAccess& other : earlier.get_individual_accesses()) compare_access(other, bulk);
+    compare_bulk_accesses(bulk, earlier.get_bulk_accesses());
+  }
+  // An operation has the time of the segment before it, which it does not precede.
+  if (suspects_.size() != suspect_count &&
+      happens_before_.has_observed({batch_.thread, item.time - 1, batch_.clock},
+                                   earlier.fenced_write)) {
+    suspects_.resize(suspect_count);
+    ++excused_count_;
+  }
+}
+
+inline void AccessLog::compare_access(const PageAccess& access, const PageAccess& other) {
+  const PageRange pages{std::max<uint64_t>(access.page, other.page),
+                        std::min(access.get_pages().end, other.get_pages().end)};
+  if (pages.begin < pages.end && is_read_or_write(access.kind) && is_read_or_write(other.kind) &&
+      are_conflicting(access.kind, other.kind) && access.bytes.intersects(other.bytes)) {
+    suspects_.push_back({pages, get_granules(access.bytes) & get_granules(other.bytes)});
+  }
+}
+
+void AccessLog::compare_access(const PageAccess& access, const BulkAccesses& others) {
+  for (const auto& other : others.regions) {
+    const uint64_t pages = get_pages_in_region(access.get_pages(), other->get_region());
+    for (AccessKind kind : {AccessKind::kRead, AccessKind::kWrite}) {
+      for_each_page(other->get_region(), pages & other->get_pages(kind), [&](uint64_t page) {
+        compare_access(access, {page, kind, other->get_bytes(kind, page)});
+      });
+    }
+  }
+}
+
+void AccessLog::compare_bulk_accesses(const BulkAccesses& left, const BulkAccesses& right) {
+  // With more common pages, the result is worth a slot of the table.
+  constexpr int kMaxComparedPageCount = 4;
+  auto other = right.regions.begin();
+  for (const auto& own : left.regions) {
+    const uint64_t region = own->get_region();
+    while (other != right.regions.end() && (*other)->get_region() < region) ++other;
+    if (other == right.regions.end()) break;
+    if ((*other)->get_region() != region) continue;
+    const uint64_t pages = (own->get_pages(AccessKind::kWrite) & (*other)->get_all_pages()) |
+                           (own->get_all_pages() & (*other)->get_pages(AccessKind::kWrite));
+    const bool is_remembered = std::popcount(pages) > kMaxComparedPageCount;
+    const ContentHash key = own->get_hash() + (*other)->get_hash();
+    if (is_remembered && passed_checks_[key] != 0) continue;
+    const size_t suspect_count = suspects_.size();
+    comparison_cost_ += kItemComparisonCost * std::popcount(pages);
+    for_each_page(region, pages, [&](uint64_t page) {
+      for (AccessKind kind : {AccessKind::kRead, AccessKind::kWrite}) {
+        for (AccessKind other_kind : {AccessKind::kRead, AccessKind::kWrite}) {
+          compare_access({page, kind, own->get_bytes(kind, page)},
+                         {page, other_kind, (*other)->get_bytes(other_kind, page)});
+        }
+      }
+    });
+    if (is_remembered && suspects_.size() == suspect_count) passed_checks_[key] = 1;
+  }
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,119 @@
+// Finds races among the accesses of memoized segments, mostly without reading them.
+//
+// Each thread has a log of its accesses. Those that do not happen before a new access are the ends
+// of the other threads' logs, and a sum of hashes identifies them. Consecutive accesses of a thread
+// with one vector clock form a batch. Whether a batch conflicts with the unordered accesses is a
+// function of the two sums, so it is computed once: by comparing the pairs, or by PageHistories if
+// that is cheaper.
+#pragma once
+
+#include <functional>
+
+#include "runtime/host/detect/page_histories.h"
+#include "runtime/host/shadow/segment_accesses.h"
+#include "runtime/host/support/result_table.h"
+
+namespace heddle::runtime {
+
+class AccessLog {
+ public:
+  // Returns whether a race on these granules needs no report, now and in all later schedules.
+  using SuspectPredicate = std::function<bool(const PageGranules&)>;
+
+  // `histories` must append to `suspects` too.
+  AccessLog(UndoLog& undo_log, const HappensBefore& happens_before, PageHistories& histories,
+            std::vector<PageGranules>& suspects, SuspectPredicate is_ignored)
+      : undo_log_(undo_log),
+        happens_before_(happens_before),
+        histories_(histories),
+        suspects_(suspects),
+        is_ignored_(std::move(is_ignored)) {}
+
+  // `accesses`, and the masks of `access`, must outlive the schedule.
+  void add_segment(const Accessor& accessor, const SegmentAccesses& accesses);
+  void add_access(const Accessor& accessor, const PageAccess& access);
+  // Appends the remaining suspects. Call this before a position of the undo log is marked.
+  void finish_batch() {
+    if (batch_.size != 0) check_batch();
+  }
+  void resume_after_rollback() {
+    batch_.size = 0;
+    comparison_cost_ = 0;
+  }
+  // Adds all accesses to `histories`.
+  void update_histories();
+
+ private:
+  struct Item {
+    AccessSignature signature;
+    ContentHash hash_sum;   // Of the thread's recorded items up to this one.
+    uint64_t address : 62;  // Of a SegmentAccesses or a PageAccess.
+    uint64_t is_segment : 1;
+    uint64_t is_recorded : 1;  // Otherwise later accesses are not compared with it.
+    uint32_t time;
+    FencedWriteId fenced_write;
+
+    std::span<const PageAccess> get_individual_accesses() const;
+    const BulkAccesses& get_bulk_accesses() const;
+    void for_each_part(auto visit) const;
+  };
+
+  struct ThreadLog {
+    struct Counts {
+      uint32_t item_count;
+      uint32_t last_time;
+      uint64_t weight;
+    } counts{};
+    struct CopiedCounts {
+      uint64_t item_count;
+      uint64_t weight;
+    } copied{};  // Of the items that are in histories_.
+    // The items from index 1 on. Those beyond `counts` are left from undone steps.
+    std::vector<Item> items{Item{}};
+    // By a time below `last_time`, the index of the last item up to that time.
+    std::vector<uint32_t> indexes_by_time;
+  };
+
+  // The last `size` items of the log of `thread`.
+  struct Batch {
+    ThreadId thread;
+    uint32_t size;
+    VectorClock clock;
+    ContentHash hash_sum;
+    uint64_t weight;
+  };
+
+  struct Comparison {
+    std::span<const Item> batch;
+    AccessSignature conflicts;  // Of all those items.
+    uint64_t max_cost;
+  };
+
+  Item& add_item(const Accessor& accessor, const ContentHash& hash, uint64_t weight);
+  void check_batch();
+  void for_each_unordered_range(auto visit) const;
+  // These two return false if the comparisons have become more costly than the use of histories_.
+  bool compare_with_ranges(std::span<const Item> batch);
+  bool compare_with_range(const Comparison& comparison, const Item* items, uint32_t begin,
+                          uint32_t end);
+  void compare_items(const Item& item, const Item& earlier);
+  void compare_access(const PageAccess& access, const PageAccess& other);
+  void compare_access(const PageAccess& access, const BulkAccesses& others);
+  void compare_bulk_accesses(const BulkAccesses& left, const BulkAccesses& right);
+  // Returns a count that stays the same while all checks pass for a reason that can be remembered.
+  uint64_t count_failures();
+
+  UndoLog& undo_log_;
+  const HappensBefore& happens_before_;
+  PageHistories& histories_;
+  std::vector<PageGranules>& suspects_;
+  const SuspectPredicate is_ignored_;
+  std::array<ThreadLog, kMaxThreadCount> logs_;
+  ThreadId thread_limit_ = 0;  // Of all schedules so far.
+  Batch batch_{};
+  uint64_t comparison_cost_ = 0;  // As a weight, since the last rollback or update_histories.
+  uint64_t excused_count_ = 0;    // As in PageHistories.
+  ResultTable passed_checks_;     // By the hashes of both sides.
+};
+
+}  // namespace heddle::runtime

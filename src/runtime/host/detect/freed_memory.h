@@ -1,0 +1,93 @@
+// The bytes that are freed or in a red zone, and the accesses to them.
+//
+// The allocations and frees of BulkAccesses are only appended to a log per region, and a page
+// catches up with that log when its bytes are needed. The log determines the freed bytes of each
+// page that has no individual allocation or free, so a passed check is remembered by its hash.
+#pragma once
+
+#include <vector>
+
+#include "runtime/host/detect/freed_bytes.h"
+#include "runtime/host/detect/page_bitmap.h"
+#include "runtime/host/shadow/segment_accesses.h"
+#include "runtime/host/support/result_table.h"
+#include "runtime/host/support/undo_log.h"
+
+namespace heddle::runtime {
+
+class FreedMemory {
+ public:
+  FreedMemory(UndoLog& undo_log, std::vector<PageGranules>& suspects)
+      : undo_log_(undo_log), suspects_(suspects) {}
+
+  // These two apply the allocations and frees, and append each other access to a freed byte to
+  // `suspects`. For the second, `accesses` must outlive the schedule, and the undo log must be
+  // logging.
+  void add_accesses(std::span<const PageAccess> accesses);
+  void add_segment(const SegmentAccesses& accesses);
+  // These two are for accesses that are known to touch no freed bytes other than those of
+  // set_pages_freed. The allocations and frees are applied only if a later call needs them.
+  void add_verified_segment(const SegmentAccesses& accesses);
+  void add_verified_access(const PageAccess& access) { check_freed_pages(access); }
+  // For a heap block of whole pages.
+  void set_pages_freed(PageRange pages, bool is_freed);
+
+  // Whether some schedule has freed a byte of `page`, other than by set_pages_freed.
+  bool may_have_freed_bytes(uint64_t page) const {
+    return (regions_[get_region(page)].pages_with_frees & get_page_bit(page)) != 0;
+  }
+  // Without those of set_pages_freed. The result is null if there are none, and is valid until the
+  // next call.
+  const FreedBytes* find_freed_bytes(uint64_t page);
+  Granules find_freed_granules(uint64_t page);
+  void apply_deferred_segments() {
+    if (deferred_.applied_count != deferred_.count) apply_each_deferred_segment();
+  }
+
+ private:
+  struct PageRecord {
+    FreedBytes* freed;  // Null if nothing is freed.
+    uint64_t log_size;  // The part of the region's log that `freed` includes.
+  };
+
+  struct LoggedEvents {
+    const RegionAccesses* accesses;
+    uint64_t pages;
+  };
+
+  struct RegionRecord {
+    struct Log {
+      ContentHash version;
+      uint64_t size;
+    } log;
+    std::vector<LoggedEvents>* events;      // Valid up to log.size, and null until it is needed.
+    uint64_t pages_with_individual_events;  // Since logging started.
+    uint64_t pages_with_frees;              // Of all schedules so far.
+    std::array<PageRecord, kPagesPerRegion> pages;
+  };
+
+  struct DeferredSegments {
+    uint32_t count;
+    uint32_t applied_count;
+  };
+
+  void apply_each_deferred_segment();
+  void apply_event(const PageAccess& event);
+  void log_events(const RegionAccesses& accesses);
+  void check_access(const PageAccess& access);
+  void check_region(const RegionAccesses& accesses);
+  void check_freed_pages(const PageAccess& access);
+  void check_freed_pages(const SegmentAccesses& accesses);
+  PageRecord& update_page(RegionRecord& region, uint64_t page);
+
+  UndoLog& undo_log_;
+  std::vector<PageGranules>& suspects_;
+  RegionTable<RegionRecord> regions_;
+  PageBitmap freed_pages_;
+  uint64_t freed_page_count_ = 0;
+  ResultTable passed_pages_;  // By the version of a log, and a RegionAccesses.
+  std::vector<const SegmentAccesses*> deferred_segments_;  // Valid up to deferred_.count.
+  DeferredSegments deferred_{};
+};
+
+}  // namespace heddle::runtime

@@ -1,0 +1,236 @@
+#include "runtime/host/machine/tape/tape_follower.h"
+
+#include <utility>
+
+namespace heddle::runtime {
+namespace {
+
+using enum runtime_api::Counter;
+
+// In the unit of TapeDifferences::count_lines, which is about 5 ns.
+constexpr uint64_t kMinHitCost = 100;
+constexpr uint64_t kHitCostPerLine = 8;
+// Of storing a tape, with the memory that it takes from other tapes.
+constexpr uint64_t kStoredEventCost = 1;
+constexpr uint64_t kStoredKeyCost = 8;
+
+}  // namespace
+
+inline const TapeEvent* TapeFollower::find_next_mutation() const {
+  const TapeEvent* event = next_;
+  while (event->is_observation()) ++event;
+  return event;
+}
+
+inline const TapeEvent* TapeFollower::find_observation(const TapeEvent& event) {
+  if (next_ == nullptr) return nullptr;
+  if (next_->has_kind_and_argument_of(event)) [[likely]] {
+    return next_++;
+  }
+  for (const TapeEvent* other = next_mutation_; other->is_observation(); ++other) {
+    if (other->has_kind_and_argument_of(event)) return (next_ = other + 1) - 1;
+  }
+  return nullptr;
+}
+
+inline void TapeFollower::follow_mutation(const TapeEvent* event) {
+  if (first_deferred_ == nullptr) first_deferred_ = end_;
+  *end_++ = *event;
+  next_mutation_ = next_ = event + 1;
+  alignment_->own_event = end_;
+}
+
+void TapeFollower::end_alignment() {
+  if (next_ == nullptr) return;
+  alignment_->reference.event = next_mutation_;
+  next_mutation_ = next_ = nullptr;
+}
+
+SegmentEntry* TapeFollower::find_segment(const SegmentKey& key) {
+  if (next_ == nullptr) return nullptr;
+  const TapeEvent* event = find_next_mutation();
+  if (event->get_kind() == TapeEvent::kSegment && cache_.has_entry(event->get_argument())) {
+    SegmentEntry& entry = *event->get_entry();
+    touches_differences_ = differences_.has_values() && differences_.may_touch_values(entry);
+    if (entry.key == key && (!touches_differences_ || differences_.has_equal_inputs(entry))) {
+      return &entry;
+    }
+  }
+  end_alignment();
+  return nullptr;
+}
+
+bool TapeFollower::add_followed_segment(const SegmentEntry& entry) {
+  ++counters_[kFollowedCount];
+  if (touches_differences_) differences_.erase_values(entry);
+  follow_mutation(find_next_mutation());
+  append_segment(entry);
+  prefetch_segments();
+  return differences_.add_accesses(entry.accesses);
+}
+
+// A followed segment mostly waits for memory, so the later ones are fetched in two stages.
+void TapeFollower::prefetch_segments() {
+  const TapeEvent* event = std::max(prefetched_.back(), next_ - 1);
+  if (event->get_kind() == TapeEvent::kEnd) return;
+  do {
+    ++event;
+  } while (event->get_kind() != TapeEvent::kSegment && event->get_kind() != TapeEvent::kEnd);
+  prefetched_ = {prefetched_[1], prefetched_[2], prefetched_[3], event};
+  prefetch_bytes(event->get_entry(), SegmentEntry::get_followed_size());
+  const TapeEvent* earlier = prefetched_[1];
+  if (earlier->get_kind() == TapeEvent::kSegment && differences_.has_values() &&
+      cache_.has_entry(earlier->get_argument())) {
+    prefetch_bytes(earlier->get_entry()->footprint.data(), 3 * kLineSize);
+  }
+}
+
+void TapeFollower::add_applied_segment(const SegmentEntry& entry, bool is_new) {
+  end_alignment();
+  *end_++ = TapeEvent(entry);
+  append_segment(entry);
+  const uint64_t cost = kMinHitCost + kHitCostPerLine * TapeDifferences::count_lines(entry);
+  (is_new ? costs_.miss_cost : costs_.hit_cost) += cost;
+  if (!is_new) find_reference();
+}
+
+// The last event of the tape is that of `entry`.
+inline void TapeFollower::append_segment(const SegmentEntry& entry) {
+  const uint64_t hash = AddressHash()(entry.usage.serial_number);
+  const uint64_t index = end_ - 1 - begin_;
+  std::array<uint64_t, kKeyKindCount>& states = undo_log_.modify(key_states_);
+  states[kLastSegments] +=
+      hash - std::exchange(undo_log_.modify(last_segment_hashes_[entry.key.thread]), hash);
+  states[kAllSegments] += hash;
+  for (uint64_t kind = 0; kind < kKeyKindCount; ++kind) {
+    keys_.push_back({combine_hashes(states[kind], hash + kind), index});
+  }
+  states[kLastPair] = hash;
+}
+
+void TapeFollower::end_tape() {
+  end_alignment();
+  *end_++ = {TapeEvent::kEnd, 0, 0};
+}
+
+bool TapeFollower::read_word(WordPart part, uint64_t& value) {
+  TapeEvent event(TapeEvent::kRead, part, 0);
+  value = 0;
+  // The bits that are taken from VersionedMemory.
+  uint64_t bit_mask = next_ != nullptr ? differences_.get_bit_mask(part) : 0;
+  if (const TapeEvent* known = find_observation(event)) {
+    value = known->get_value();
+  } else if (bit_mask != part.get_value_mask()) {
+    apply_writes();
+    bit_mask = part.get_value_mask();
+  }
+  if (bit_mask != 0) {
+    uint64_t word = 0;
+    const uint8_t* bytes = memory_.read_bytes(part.address - part.address % sizeof word);
+    if (bytes == nullptr) return false;
+    std::memcpy(&word, bytes, sizeof word);
+    value ^= (value ^ word >> 8 * (part.address % sizeof word)) & bit_mask;
+  }
+  event.set_value(value);
+  *end_++ = event;
+  return true;
+}
+
+bool TapeFollower::write_word(WordPart part, uint64_t value) {
+  const TapeEvent event(TapeEvent::kWrite, part, value & part.get_value_mask());
+  if (next_ != nullptr) {
+    if (const TapeEvent* expected = find_next_mutation(); *expected == event) {
+      if (differences_.has_values()) differences_.erase_values(part);
+      follow_mutation(expected);
+      return true;
+    }
+    end_alignment();
+  }
+  apply_writes();
+  if (!memory_.permits_host_write(part.address / kPageSize)) return false;
+  apply_write(part, value);
+  *end_++ = event;
+  return true;
+}
+
+bool TapeFollower::verify_line(uint64_t line_address, uint64_t mask) {
+  const TapeEvent event(TapeEvent::kCheckedLine, line_address, mask);
+  *end_++ = event;
+  const TapeEvent* known = find_observation(event);
+  return known != nullptr && *known == event && !differences_.may_be_freed(line_address, mask);
+}
+
+bool TapeFollower::begin_query(uint64_t query_hash, uint64_t& result) {
+  TapeEvent* const query = end_;
+  *end_++ = {TapeEvent::kQuery, query_hash, 0};
+  const TapeEvent* known = known_query_ = find_observation(*query);
+  if (known != nullptr) {
+    bool is_different = false;
+    for (; next_->is_query_input(); ++next_) {
+      is_different |= differences_.has_values() && differences_.intersects(*next_);
+      *end_++ = *next_;
+    }
+    if (!is_different) {
+      query->set_value(result = known->get_value());
+      return true;
+    }
+    end_ = query + 1;
+  }
+  query_ = query;
+  return false;
+}
+
+// Without inputs, the result may depend on the state of the host.
+void TapeFollower::end_query(uint64_t result) {
+  query_->set_value(result);
+  if (known_query_ != nullptr && *known_query_ == *query_ &&
+      end_[-1].get_kind() == TapeEvent::kHashedRange) {
+    differences_.erase_values(AddressRange{end_[-1].get_argument(), end_[-1].get_value()});
+  }
+  if (std::exchange(query_, nullptr) + 1 == end_) --end_;
+}
+
+inline void TapeFollower::apply_write(WordPart part, uint64_t value) {
+  memory_.write_line(part.get_line_address(), Line::repeat_word(value, part.address),
+                     part.get_byte_mask());
+}
+
+void TapeFollower::apply_deferred_writes() {
+  const TapeEvent* ahead = first_deferred_;
+  const auto prefetch_next_segment = [&] {
+    while (ahead != end_ && ahead->get_kind() != TapeEvent::kSegment) ++ahead;
+    if (ahead != end_) (ahead++)->get_entry()->outputs.prefetch_lists();
+  };
+  prefetch_next_segment();
+  prefetch_next_segment();
+  for (const TapeEvent& event : TapeSpan(std::exchange(first_deferred_, nullptr), end_)) {
+    if (event.get_kind() == TapeEvent::kSegment) {
+      prefetch_next_segment();
+      event.get_entry()->outputs.write_to_memory(memory_);
+      ++counters_[kLateWriteCount];
+    } else if (event.get_kind() == TapeEvent::kWrite) {
+      apply_write(event.get_word_part(), event.get_value());
+    }
+  }
+}
+
+void TapeFollower::roll_back(uint64_t position) {
+  end_ = begin_ + position;
+  first_deferred_ = next_mutation_ = next_ = nullptr;
+  alignment_.reset();
+  keys_.clear();
+  costs_ = {};
+}
+
+void TapeFollower::offer_tape() {
+  const TapeSpan events(begin_, end_);
+  const uint64_t avoidable_cost = costs_.hit_cost + costs_.miss_cost + costs_.alignment_cost;
+  if (avoidable_cost > kStoredEventCost * events.size() + kStoredKeyCost * keys_.size() ||
+      (alignment_ && store_.is_old(alignment_->reference))) {
+    end_alignment();
+    alignment_.reset();
+    store_.add_tape(events, keys_);
+  }
+}
+
+}  // namespace heddle::runtime

@@ -1,0 +1,136 @@
+// Records the tape of the current schedule, and answers from an earlier tape while the two agree.
+// docs/contributors/executors.md has the argument that this is exact.
+//
+// The schedule is *aligned* while it has a position on an earlier tape, its reference, and knows
+// the TapeDifferences from that position. The reference's next segment then applies unless it reads
+// a differing byte, and its writes are deferred until something needs guest memory.
+#pragma once
+
+#include "runtime/host/machine/memo/segment_cache.h"
+#include "runtime/host/machine/tape/tape_comparison.h"
+#include "runtime/host/machine/tape/tape_differences.h"
+#include "runtime/host/machine/tape/tape_store.h"
+#include "runtime_api/counters.h"
+
+namespace heddle::runtime {
+
+class TapeFollower {
+ public:
+  TapeFollower(VersionedMemory& memory, const SegmentCache& cache, FreedMemory& freed_memory,
+               UndoLog& undo_log, runtime_api::Counters& counters, uint64_t max_store_bytes)
+      : memory_(memory),
+        cache_(cache),
+        freed_memory_(freed_memory),
+        undo_log_(undo_log),
+        counters_(counters),
+        store_(max_store_bytes) {}
+
+  // Brings VersionedMemory up to date. Only this class may use that while writes are deferred.
+  void apply_writes() {
+    if (first_deferred_ != nullptr) apply_deferred_writes();
+  }
+
+  // Returns the reference's next segment if it applies to `key` and guest memory. If so, call
+  // add_followed_segment before the next mutation.
+  SegmentEntry* find_segment(const SegmentKey& key);
+  // Returns whether its accesses are known to touch no freed byte.
+  bool add_followed_segment(const SegmentEntry& entry);
+  // For any other segment, once its writes are in VersionedMemory.
+  void add_applied_segment(const SegmentEntry& entry, bool is_new);
+  // For a segment that leaves guest memory in an undefined state.
+  void end_tape();
+
+  // These two return false if the page is not mapped, or the host may not write to it.
+  bool read_word(WordPart part, uint64_t& value);
+  bool write_word(WordPart part, uint64_t value);
+  // Returns whether the bytes `mask` of a line are known not to be freed. If not, the caller must
+  // check them.
+  bool verify_line(uint64_t line_address, uint64_t mask);
+
+  // As in GuestMemory.
+  bool begin_query(uint64_t query_hash, uint64_t& result);
+  void add_query_input(const TapeEvent& input) {
+    if (query_ != nullptr) *end_++ = input;
+  }
+  void end_query(uint64_t result);
+
+  // Returns a target for roll_back, which must accompany those of VersionedMemory and the undo log.
+  uint64_t mark_position() {
+    apply_writes();
+    return end_ - begin_;
+  }
+  void roll_back(uint64_t position);
+  // Call at the end of a schedule whose accesses to freed bytes are all watched.
+  void offer_tape();
+  uint64_t get_size_bytes() const { return store_.get_size_bytes(); }
+
+ private:
+  // What the keys of a segment's position identify, in their order in keys_.
+  enum KeyKind {
+    kLastPair,      // It and the segment before.
+    kLastSegments,  // The last segment of each thread, which nearly determine the rest.
+    kAllSegments,   // The multiset of all segments so far.
+    kKeyKindCount,
+  };
+
+  // The last point at which differences_ held.
+  struct Alignment {
+    TapeStore::Position reference;  // `event` is the next one.
+    const TapeEvent* own_event;
+  };
+
+  void apply_deferred_writes();
+  void apply_write(WordPart part, uint64_t value);
+  const TapeEvent* find_next_mutation() const;
+  // Returns the reference's next observation with the kind and argument of `event`, or null.
+  const TapeEvent* find_observation(const TapeEvent& event);
+  void follow_mutation(const TapeEvent* event);
+  void end_alignment();
+  void append_segment(const SegmentEntry& entry);
+  void prefetch_segments();
+
+  // In tape_alignment.cpp.
+  void find_reference();
+  std::optional<TapeStore::Position> search_last_reference() const;
+  // `position` has the last segment of the current tape.
+  bool try_reference(TapeStore::Position position, uint64_t max_cost);
+  bool try_indexed_reference(uint64_t hash, uint64_t gain_divisor);
+
+  VersionedMemory& memory_;
+  const SegmentCache& cache_;
+  FreedMemory& freed_memory_;
+  UndoLog& undo_log_;
+  runtime_api::Counters& counters_;
+  TapeStore store_;
+  TapeComparison comparison_;
+  TapeDifferences differences_{memory_};
+
+  // The current tape.
+  TapeEvent* const begin_ = reinterpret_cast<TapeEvent*>(reserve_growing_memory(256 * kGibibyte));
+  TapeEvent* end_ = begin_;
+  const TapeEvent* first_deferred_ = nullptr;  // Null if no write is deferred.
+  TapeEvent* query_ = nullptr;                 // Until end_query.
+  const TapeEvent* known_query_ = nullptr;     // The same query on the reference, or null.
+  std::array<uint64_t, kKeyKindCount> key_states_{};
+  std::array<uint64_t, kMaxThreadCount> last_segment_hashes_{};
+  std::vector<TapeStore::Key> keys_;  // Since the last rollback.
+
+  // These two are null unless the schedule is aligned. The first follows the last common mutation,
+  // and the second the last common observation after that.
+  const TapeEvent* next_mutation_ = nullptr;
+  const TapeEvent* next_ = nullptr;
+  std::optional<Alignment> alignment_;
+  bool touches_differences_ = false;  // Whether the result of find_segment may.
+  // The reference's next segments, whose entries are being fetched.
+  std::array<const TapeEvent*, 4> prefetched_{};
+
+  // Since the last rollback, in the unit of TapeDifferences::count_lines.
+  struct Costs {
+    uint64_t hit_cost;   // Of the hits that followed no tape.
+    uint64_t miss_cost;  // What those segments would cost as such hits.
+    uint64_t alignment_cost;
+    uint64_t rejected_cost;  // The limit of the last attempt, if that has failed.
+  } costs_{};
+};
+
+}  // namespace heddle::runtime

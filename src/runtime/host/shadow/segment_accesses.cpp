@@ -1,0 +1,35 @@
+#include "runtime/host/shadow/segment_accesses.h"
+
+namespace heddle::runtime {
+
+void SegmentAccesses::summarize_accesses(ThreadId thread) {
+  hash = bulk.hash;
+  weight = bulk.weight;
+  pages.reserve(bulk.regions.size() + std::min<size_t>(individual.size(), 4));
+  for (const auto& region : bulk.regions) {
+    pages.push_back({region->get_region(), region->get_all_pages()});
+    has_heap_events |= region->get_heap_event_pages() != 0;
+    for (AccessKind kind : {AccessKind::kRead, AccessKind::kWrite}) {
+      for_each_page(region->get_region(), region->get_pages(kind), [&](uint64_t page) {
+        signature.add_access({page, kind});
+      });
+    }
+  }
+  for (const PageAccess& access : individual) {
+    signature.add_access(access);
+    hash = hash + hash_access(access);
+    weight += get_filter_weight(access.bytes);
+    has_heap_events |= access.kind == AccessKind::kAllocate || access.kind == AccessKind::kFree;
+    const uint64_t owner = kThreadAreas.get_slot_index(access.page * kPageSize);
+    has_other_thread_area |= owner < kMaxThreadCount && owner != thread;
+    for_each_region(access.get_pages(), [&](uint64_t region, uint64_t region_pages) {
+      auto element = std::ranges::lower_bound(pages, region, {}, &RegionPages::region);
+      if (element == pages.end() || element->region != region) {
+        element = pages.insert(element, {region, 0});
+      }
+      element->pages |= region_pages;
+    });
+  }
+}
+
+}  // namespace heddle::runtime

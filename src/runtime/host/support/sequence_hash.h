@@ -1,0 +1,26 @@
+#pragma once
+
+#include "runtime/host/support/content_hash.h"
+
+namespace heddle::runtime {
+
+// A 128-bit hash of a sequence of words, which is extended one word at a time.
+class SequenceHash {
+ public:
+  void add_word(uint64_t word) {
+    value_ = {mix_bits(value_.low ^ word, 0x9e3779b97f4a7c15),
+              mix_bits(value_.high + word, 0xd6e8feb86659fd93)};
+  }
+
+  const ContentHash& get_value() const { return value_; }
+
+ private:
+  static uint64_t mix_bits(uint64_t bits, uint64_t factor) {
+    const auto product = static_cast<unsigned __int128>(bits ^ 0xc2b2ae3d27d4eb4f) * factor;
+    return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+  }
+
+  ContentHash value_{};
+};
+
+}  // namespace heddle::runtime
