@@ -18,6 +18,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -46,6 +47,13 @@ def parse_arguments() -> argparse.Namespace:
     add_argument("--programs", type=int, default=50, help="copies of the model program")
     add_argument("--threads", type=int, default=40, help="threads of the model program")
     add_argument("--operations", type=int, default=4, help="atomic operations per thread")
+    add_argument("--max-switches", type=int, default=2, help="see heddle run")
+    add_argument(
+        "--cancel-at",
+        type=int,
+        metavar="COUNT",
+        help="cancel after COUNT records, and measure only the seal",
+    )
     add_argument("--deadline", help="see heddle run")
     add_argument("--phase-seconds", type=float, default=15, help="time between injected faults")
     add_argument("--storage-fault", action="store_true", help="kill and restart a storage node")
@@ -113,7 +121,7 @@ class LoadedCluster:
         source_path.write_text("int main(void) { return 0; }\n")
         compiler_path = self.bin_directory / "heddle-cc"
         subprocess.run([compiler_path, source_path, "-o", self.directory / "model"], check=True)
-        suite = "bound = 2\nmax_switches = 2\n"
+        suite = f"bound = 2\nmax_switches = {options.max_switches}\n"
         if options.deadline:
             suite += f"deadline = {json.dumps(options.deadline)}\n"
         command = json.dumps(["./model", str(options.threads), str(options.operations)])
@@ -262,6 +270,25 @@ def measure_run(cluster: LoadedCluster, options: argparse.Namespace) -> bool:
     return bool(options.deadline and counts[0] == listed_count)
 
 
+def measure_cancellation(cluster: LoadedCluster, options: argparse.Namespace) -> bool:
+    """Prints the times of `cancel` and of `status`. Returns whether the seal omits no record."""
+    cluster.submit_run(options)
+    live_count = count_schedules(cluster.wait_for_count(options.cancel_at))
+    running_seconds, cluster.status_seconds = cluster.status_seconds, []
+    start_time = time.time()
+    with ThreadPoolExecutor() as pool:
+        pool.submit(cluster.run_heddle, "cancel", cluster.run_id, "--cluster", cluster.cluster_file)
+        report = cluster.wait_for_count(float("inf"))
+    seal_seconds = time.time() - start_time
+    for name in COORDINATOR_NAMES:
+        cluster.record_peak_memory(name)
+    print(f"{count_schedules(report):,} schedules; peak memory in MiB: {cluster.peak_memory_mib}")
+    for phase, seconds in (("running", running_seconds), ("stopping", cluster.status_seconds)):
+        print(f"status while {phase}: maximum {max(seconds):.2f} s of {len(seconds)} calls")
+    print(f"cancellation to sealed report: {seal_seconds:.1f} s")
+    return count_schedules(report) >= live_count
+
+
 def main() -> int:
     options = parse_arguments()
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -280,7 +307,7 @@ def main() -> int:
                     name, worker_count, schedule_time_us, options.chunk_interval_ms
                 )
             )
-        is_correct = measure_run(cluster, options)
+        is_correct = (measure_cancellation if options.cancel_at else measure_run)(cluster, options)
     return 0 if is_correct else 1
 
 

@@ -17,6 +17,8 @@ class EventLoop {
   // For display and retention only: this clock may jump.
   virtual int64_t get_unix_time_ms() const = 0;
   virtual uint64_t generate_random_number() = 0;
+  // How many blocking tasks can compute at once.
+  virtual uint32_t get_core_count() const { return 1; }
 
   // Runs `task` on the loop after `delay_ms`. Callable from any thread.
   virtual void post_task(int64_t delay_ms, Task task) = 0;

@@ -9,6 +9,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/subprocess.h"
+
 namespace heddle {
 namespace {
 
@@ -82,6 +84,8 @@ int64_t SystemEventLoop::get_unix_time_ms() const {
 uint64_t SystemEventLoop::generate_random_number() {
   return std::uniform_int_distribution<uint64_t>()(state_->random_device);
 }
+
+uint32_t SystemEventLoop::get_core_count() const { return get_available_core_count(); }
 
 void SystemEventLoop::post_task(int64_t delay_ms, Task task) {
   std::unique_lock lock(state_->mutex);

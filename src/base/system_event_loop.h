@@ -22,6 +22,7 @@ class SystemEventLoop final : public EventLoop {
   int64_t get_monotonic_time_ms() const override;
   int64_t get_unix_time_ms() const override;
   uint64_t generate_random_number() override;
+  uint32_t get_core_count() const override;
   // Tasks with equal delays run in the order of posting.
   void post_task(int64_t delay_ms, Task task) override;
   void run_blocking_task(Task work, Task on_done) override;

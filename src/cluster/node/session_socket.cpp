@@ -47,7 +47,11 @@ void send_session_message(int descriptor, std::string_view message) {
 
 std::string receive_session_message(int descriptor) {
   std::string message(kMaxSessionMessageBytes, '\0');
-  const ssize_t size = TEMP_FAILURE_RETRY(recv(descriptor, message.data(), message.size(), 0));
+  ssize_t size = 0;
+  // If the peer has exited with unread messages, ECONNRESET is reported once, before its own ones.
+  do {
+    size = recv(descriptor, message.data(), message.size(), 0);
+  } while (size < 0 && (errno == EINTR || errno == ECONNRESET));
   message.resize(std::max<ssize_t>(size, 0));
   return message;
 }

@@ -20,6 +20,7 @@ struct Arguments {
   std::string run_id;
   std::string program_name;
   std::string output_directory;
+  bool lists_ranges = false;
 
   std::string suite_file;
   std::vector<std::string> program_command;  // The words after "--".

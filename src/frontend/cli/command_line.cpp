@@ -310,9 +310,12 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
         add_run_command("schedules", execute_schedules, false,
                         "List the explored schedules: PREFIX, PREEMPTIONS, OUTCOME",
                         "RUN_ID --program ring | grep -v pass"));
-    add_program_name_option(add_run_command("unexplored", execute_unexplored, false,
-                                            "List the unexplored prefixes: PREFIX, STATE",
-                                            "RUN_ID --program ring"));
+    CLI::App& unexplored =
+        add_run_command("unexplored", execute_unexplored, false,
+                        "List the unexplored prefixes: PREFIX, STATE", "RUN_ID --program ring");
+    add_program_name_option(unexplored);
+    unexplored.add_flag("--ranges", arguments_.lists_ranges,
+                        "One line per run of siblings: FIRST, LAST, COUNT, STATE");
   }
 
   void add_diff_command() {

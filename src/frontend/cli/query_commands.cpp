@@ -14,8 +14,10 @@ namespace {
 
 ExitCode print_listing(const Arguments& arguments, ListingKind kind) {
   Connection connection = open_connection(arguments);
-  ListingRequest request{
-      .kind = kind, .is_json = arguments.format == "json", .write_lines = print_output};
+  ListingRequest request{.kind = kind,
+                         .is_json = arguments.format == "json",
+                         .write_lines = print_output,
+                         .lists_ranges = arguments.lists_ranges};
   std::vector<ProgramSpec> programs = {{.name = arguments.program_name}};
   // A JSON line names its program, so one listing can hold several.
   if (request.is_json && arguments.program_name.empty()) {

@@ -1,9 +1,11 @@
 # The part that does no I/O.
 heddle_add_component(audit
-  SOURCES chunk_set.cpp exception_groups.cpp listing_writer.cpp record_merger.cpp tree_auditor.cpp
+  SOURCES audit_plan.cpp audit_result.cpp chunk_set.cpp exception_groups.cpp listing_writer.cpp
+          record_merger.cpp tree_auditor.cpp
   LIBRARIES heddle_chunk)
 
 heddle_add_component(verifier
   SOURCES chunk_stream.cpp count_correction.cpp coverage_index.cpp overlap.cpp piece_index.cpp
           program_coverage.cpp result_builder.cpp program_result.cpp run_verifier.cpp
+          segmented_audit.cpp
   LIBRARIES heddle_audit heddle_ledger)

@@ -22,6 +22,14 @@ void ChunkSet::mark_finished() { bytes_.replace(0, kChunkSetHeader.size(), kFini
 
 bool ChunkSet::is_finished() const { return bytes_.starts_with(kFinishedSetHeader); }
 
+bool ChunkSet::empty() const { return bytes_.size() == kChunkSetHeader.size(); }
+
+std::string ChunkSet::copy_bytes(Version version) const {
+  const auto [size, was_finished] = version;
+  return bytes_.substr(0, size).replace(0, kChunkSetHeader.size(),
+                                        was_finished ? kFinishedSetHeader : kChunkSetHeader);
+}
+
 size_t ChunkSet::add_extent(const ChunkExtent& extent) {
   const size_t offset = bytes_.size();
   BinaryWriter{bytes_}(extent);

@@ -22,11 +22,19 @@ struct ChunkExtent {
 // An append-only list of extents. It is kept encoded, since a run can have millions of chunks.
 class ChunkSet {
  public:
+  // The size, and whether it is finished. It identifies a state of one set, since that only grows.
+  using Version = std::pair<size_t, bool>;
+
   ChunkSet();
   // Takes the result of get_bytes. Throws kCorruptData.
   explicit ChunkSet(std::string bytes);
 
   const std::string& get_bytes() const { return bytes_; }
+
+  bool empty() const;
+  Version get_version() const { return {bytes_.size(), is_finished()}; }
+  // Returns the bytes that the set had at `version`.
+  std::string copy_bytes(Version version) const;
 
   // As RunVerifier::mark_finished.
   void mark_finished();

@@ -17,21 +17,11 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
         request_(std::move(request)),
         on_result_(std::move(on_result)),
         listing_(request_.listing),
-        auditor_(request_.limits, listing_ ? &*listing_ : nullptr) {}
-
-  void start_stream() {
-    const auto self = shared_from_this();
-    scope_.run_blocking_task<std::monostate>(
-        [self] {
-          const ChunkSet chunk_set(std::move(self->request_.chunk_set_bytes));
-          if (chunk_set.is_finished()) self->auditor_.mark_finished();
-          self->sources_ = plan_sources(chunk_set);
-          return std::monostate();
-        },
-        [self](const Result<>& result) { self->advance_stream(result); });
+        auditor_(request_.limits, listing_ ? &*listing_ : nullptr, request_.segment.range),
+        sources_(request_.segment.sources) {
+    if (request_.is_finished) auditor_.mark_finished();
   }
 
- private:
   void advance_stream(const Result<>& previous_result) {
     if (!previous_result.is_ok()) return on_result_(previous_result.get_error());
     if (fetch_error_) return on_result_(*fetch_error_);
@@ -54,6 +44,7 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
     fetch_batch(on_part);
   }
 
+ private:
   // A failure is reported only after the concurrent merge, which may still be writing lines.
   void fetch_batch(const Callback<>& on_done) {
     std::vector<ObjectId> ids;
@@ -80,7 +71,7 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
           if (self->listing_ && self->listing_->is_closed()) return AuditResult();
           self->merger_.finish_merge();
           AuditResult result = self->auditor_.finish_audit();
-          if (self->listing_) self->listing_->flush_lines();
+          if (self->listing_) self->listing_->finish_listing();
           return result;
         },
         std::exchange(on_result_, nullptr));
@@ -93,7 +84,7 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
   std::optional<ListingWriter> listing_;
   TreeAuditor auditor_;
   RecordMerger merger_{auditor_};
-  std::vector<RecordSource> sources_;
+  const std::vector<RecordSource>& sources_;
   size_t fetch_index_ = 0;
   std::vector<FetchedObject> fetched_chunks_;  // Of the sources just before fetch_index_.
   std::optional<Error> fetch_error_;
@@ -101,10 +92,26 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
 
 }  // namespace
 
-void audit_chunk_set(ReplicaSet& replicas, const TaskScope& scope, AuditRequest request,
-                     Callback<AuditResult> on_result) {
+void audit_segment(ReplicaSet& replicas, const TaskScope& scope, AuditRequest request,
+                   Callback<AuditResult> on_result) {
   std::make_shared<ChunkStream>(replicas, scope, std::move(request), std::move(on_result))
-      ->start_stream();
+      ->advance_stream(std::monostate());
+}
+
+void list_chunk_set(ReplicaSet& replicas, const TaskScope& scope, AuditRequest request,
+                    std::string chunk_set_bytes, const Callback<>& on_done) {
+  scope.run_blocking_task<AuditRequest>(
+      [request = std::move(request), bytes = std::move(chunk_set_bytes)]() mutable {
+        const ChunkSet chunk_set(std::move(bytes));
+        request.is_finished = chunk_set.is_finished();
+        request.segment = {{}, plan_sources(chunk_set)};
+        return std::move(request);
+      },
+      chain_callback<AuditRequest>(on_done, [&replicas, &scope, on_done](AuditRequest planned) {
+        audit_segment(replicas, scope, std::move(planned),
+                      chain_callback<AuditResult>(
+                          on_done, [on_done](const AuditResult&) { on_done(std::monostate()); }));
+      }));
 }
 
 }  // namespace heddle

@@ -21,7 +21,8 @@ CorrectionRecords read_correction_records(std::string_view chunk_bytes,
     if (record.preemption_count < candidate.pass.preemption_count ||
         !contains_record(reader.get_header().range)) {
       records.ancestors.emplace_back(record.preemption_count, record.prefix);
-    } else if (std::ranges::any_of(candidate.excluded_regions, contains_record)) {
+    } else if (std::ranges::any_of(candidate.excluded_regions, contains_record) &&
+               std::ranges::none_of(candidate.settled_regions, contains_record)) {
       ++records.excluded_count;
     }
   }
@@ -57,6 +58,7 @@ void CountCorrection::add_piece(size_t extent_offset, PassId pass, const KeyRang
   std::vector<CoverageIndex::Region> excluded = coverage_.find_shared_regions(pass, range);
   for (KeyRange& diverged : diverged_subtrees_.get_ranges(range))
     excluded.push_back({std::move(diverged)});
+  if (unaudited_pieces_) unaudited_pieces_->push_back({extent_offset, pass, range, excluded});
   if (excluded.empty()) return;
   if (summary != nullptr && summary->has_lengths() && excluded.size() == 1 &&
       excluded[0].range == range) {
@@ -137,16 +139,51 @@ void CountCorrection::correct_counts(ProgramResult& result) const {
   }
 }
 
-void CountCorrection::adopt_audit(const ProgramResult& audited,
-                                  const std::vector<Prefix>& diverged_prefixes) {
-  for (const Prefix& prefix : diverged_prefixes)
-    diverged_subtrees_.insert(get_subtree_range(prefix));
-  std::erase_if(uncovered_ancestors_,
-                [this](const auto& entry) { return diverged_subtrees_.contains(entry.first); });
-  for (uint32_t count = 0; count < audited.schedule_counts_by_preemptions.size(); ++count) {
-    count_differences_[count] = static_cast<int64_t>(audited.schedule_counts_by_preemptions[count] -
-                                                     coverage_.count_primary_records(count));
+CountCorrection::Checkpoint CountCorrection::begin_audit() {
+  unaudited_pieces_.emplace();
+  Checkpoint checkpoint{count_differences_, uncovered_ancestors_};
+  for (auto& [preemption_count, count] : checkpoint.counts) {
+    count += static_cast<int64_t>(coverage_.count_primary_records(preemption_count));
   }
+  return checkpoint;
+}
+
+void CountCorrection::exclude_unaudited_pieces(const RangeSet& subtrees) {
+  for (const Piece& piece : *unaudited_pieces_) {
+    std::vector<KeyRange> ranges = subtrees.get_ranges(piece.range);
+    if (ranges.empty()) continue;
+    CorrectionCandidate& candidate = candidates_[piece.extent_offset];
+    candidate.pass = piece.pass;
+    for (KeyRange& range : ranges) candidate.excluded_regions.push_back({std::move(range)});
+    std::ranges::copy(piece.excluded_regions, std::back_inserter(candidate.settled_regions));
+  }
+  unaudited_pieces_.reset();
+}
+
+// Since the checkpoint, the diverged subtrees have gained the primary records of the newer pieces,
+// and the change of their uncovered ancestors.
+void CountCorrection::adopt_audit(const Checkpoint& checkpoint, const ProgramResult& audited,
+                                  const std::vector<Prefix>& diverged_prefixes) {
+  RangeSet subtrees;
+  for (const Prefix& prefix : diverged_prefixes) {
+    subtrees.insert(get_subtree_range(prefix));
+    diverged_subtrees_.insert(get_subtree_range(prefix));
+  }
+  for (uint32_t count = 0; count < audited.schedule_counts_by_preemptions.size(); ++count) {
+    count_differences_[count] +=
+        static_cast<int64_t>(audited.schedule_counts_by_preemptions[count]);
+  }
+  for (const auto& [preemption_count, count] : checkpoint.counts)
+    count_differences_[preemption_count] -= count;
+  for (const auto& [prefix, preemption_count] : checkpoint.uncovered_ancestors) {
+    if (subtrees.contains(prefix)) ++count_differences_[preemption_count];
+  }
+  std::erase_if(uncovered_ancestors_, [&](const auto& entry) {
+    if (!subtrees.contains(entry.first)) return false;
+    --count_differences_[entry.second];
+    return true;
+  });
+  exclude_unaudited_pieces(subtrees);
 }
 
 }  // namespace heddle

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "search/chunk/chunk_summary.h"
@@ -20,6 +21,7 @@ struct CorrectionCandidate {
   bool has_ancestors_in_range = false;
   // Where its primary records were counted although they are diverged or counted by another pass.
   std::vector<CoverageIndex::Region> excluded_regions;
+  std::vector<CoverageIndex::Region> settled_regions;  // An earlier read has excluded these.
 };
 
 struct CorrectionRead {
@@ -38,6 +40,12 @@ CorrectionRecords read_correction_records(std::string_view chunk_bytes,
 
 class CountCorrection {
  public:
+  // The corrected state at the start of an audit.
+  struct Checkpoint {
+    std::map<uint32_t, int64_t> counts;  // By preemption count.
+    std::map<Prefix, uint32_t> uncovered_ancestors;
+  };
+
   // The arguments must outlive the correction.
   CountCorrection(const ChunkSet& chunk_set, const CoverageIndex& coverage)
       : chunk_set_(chunk_set), coverage_(coverage) {}
@@ -54,13 +62,24 @@ class CountCorrection {
   std::vector<CorrectionRead> plan_reads();
   void apply_read(const CorrectionRead& read, const CorrectionRecords& records);
 
-  // These two require a current correction. The first sets the schedule counts of `result`.
+  // These three require a current correction. The first sets the schedule counts of `result`.
   void correct_counts(ProgramResult& result) const;
-  // Makes the corrected counts equal those of `audited`, which is of the same chunks. From then on,
-  // the subtrees of `diverged_prefixes` add nothing.
-  void adopt_audit(const ProgramResult& audited, const std::vector<Prefix>& diverged_prefixes);
+  // Starts an audit of the present chunks. It replaces any earlier one.
+  Checkpoint begin_audit();
+  // Makes the corrected counts those of `audited` plus the newer schedules, once the correction is
+  // current again. The subtrees of `diverged_prefixes` add nothing.
+  void adopt_audit(const Checkpoint& checkpoint, const ProgramResult& audited,
+                   const std::vector<Prefix>& diverged_prefixes);
 
  private:
+  struct Piece {
+    size_t extent_offset = 0;
+    PassId pass;
+    KeyRange range;
+    std::vector<CoverageIndex::Region> excluded_regions;
+  };
+
+  void exclude_unaudited_pieces(const RangeSet& subtrees);
   bool is_covered_below(PassId pass, const auto& key_or_range) const;
   bool is_accounted_for(const Prefix& ancestor, PassId pass) const;
   bool needs_read(const CorrectionCandidate& candidate, const ChunkExtent& extent) const;
@@ -71,7 +90,8 @@ class CountCorrection {
   // The preemption counts of the explored schedules that are primary in no covered range.
   std::map<Prefix, uint32_t> uncovered_ancestors_;
   RangeSet diverged_subtrees_;
-  std::map<uint32_t, int64_t> count_differences_;  // By preemption count.
+  std::optional<std::vector<Piece>> unaudited_pieces_;  // Set from begin_audit to adopt_audit.
+  std::map<uint32_t, int64_t> count_differences_;       // By preemption count.
 };
 
 }  // namespace heddle

@@ -13,6 +13,11 @@ using Json = nlohmann::ordered_json;
 
 constexpr size_t kFlushBytes = size_t{256} << 10;
 
+const char* get_state_name(UnexploredState state) {
+  static constexpr std::array kStateNames = {"pending", "diverged", "blocked"};
+  return kStateNames.at(static_cast<size_t>(state));
+}
+
 std::string format_json_line(const Json& object) {
   return object.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace);
 }
@@ -71,7 +76,7 @@ ListingWriter::ListingWriter(ListingRequest request)
     : request_(std::move(request)), program_name_json_(format_json_line(request_.program_name)) {}
 
 void ListingWriter::write_schedule(const EncodedRecord& record) {
-  if (request_.kind != ListingKind::kSchedules || is_closed_) return;
+  if (request_.kind != ListingKind::kSchedules || is_closed_) return write_current_range();
   if (request_.is_json) {
     append_record_json(program_name_json_, record.decode_record(), lines_);
   } else {
@@ -85,8 +90,12 @@ void ListingWriter::write_schedule(const EncodedRecord& record) {
 }
 
 void ListingWriter::write_unexplored(const Prefix& prefix, UnexploredState state) {
-  static constexpr std::array kStateNames = {"pending", "diverged", "blocked"};
-  const char* state_name = kStateNames.at(static_cast<size_t>(state));
+  if (lists_ranges()) {
+    if (prefix.empty()) return write_range("root", "root", 1, state);
+    return add_sibling_range(
+        {{prefix.begin(), prefix.end() - 1}, prefix.back(), prefix.back(), 1, state});
+  }
+  const char* state_name = get_state_name(state);
   if (request_.is_json) {
     lines_ += fmt::format(R"({{"program":{},"prefix":"{}","state":"{}"}})", program_name_json_,
                           format_prefix(prefix), state_name);
@@ -96,6 +105,44 @@ void ListingWriter::write_unexplored(const Prefix& prefix, UnexploredState state
     lines_ += state_name;
   }
   finish_line();
+}
+
+void ListingWriter::add_sibling_range(SiblingRange range) {
+  if (current_range_ && current_range_->state == range.state &&
+      current_range_->parent == range.parent) {
+    current_range_->last = range.last;
+    current_range_->prefix_count += range.prefix_count;
+    return;
+  }
+  write_current_range();
+  current_range_ = std::move(range);
+}
+
+void ListingWriter::write_current_range() {
+  if (!current_range_) return;
+  SiblingRange range = *std::exchange(current_range_, std::nullopt);
+  Prefix& prefix = range.parent;
+  prefix.push_back(range.first);
+  const std::string first = format_prefix(prefix);
+  prefix.back() = range.last;
+  write_range(first, format_prefix(prefix), range.prefix_count, range.state);
+}
+
+void ListingWriter::write_range(std::string_view first, std::string_view last,
+                                uint64_t prefix_count, UnexploredState state) {
+  if (request_.is_json) {
+    lines_ += fmt::format(
+        R"({{"program":{},"first_prefix":"{}","last_prefix":"{}","prefix_count":{},"state":"{}"}})",
+        program_name_json_, first, last, prefix_count, get_state_name(state));
+  } else {
+    lines_ += fmt::format("{}\t{}\t{}\t{}", first, last, prefix_count, get_state_name(state));
+  }
+  finish_line();
+}
+
+void ListingWriter::finish_listing() {
+  write_current_range();
+  flush_lines();
 }
 
 void ListingWriter::finish_line() {

@@ -31,6 +31,7 @@ class ProgramCoverage {
   const TreeLimits& get_limits() const { return limits_; }
   void mark_finished() { chunk_set_.mark_finished(); }
   const ChunkSet& get_chunk_set() const { return chunk_set_; }
+  const ResultStatistics& get_statistics() const { return statistics_; }
   CountCorrection& get_correction() { return correction_; }
   const PassCoverage& get_coverage(PassId pass) const;
   const LengthProgress& get_length_progress() const { return length_progress_; }

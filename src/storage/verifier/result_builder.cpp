@@ -1,7 +1,5 @@
 #include "storage/verifier/result_builder.h"
 
-#include "storage/verifier/chunk_stream.h"
-
 namespace heddle {
 namespace {
 
@@ -15,44 +13,117 @@ bool ResultBuilder::needs_audit(const ProgramResult& summarized, bool is_exact) 
          (summarized.is_complete ? coverage_.has_uncompared_records() : is_exact);
 }
 
-void ResultBuilder::build_exact_result(const Callback<ProgramResult>& on_result) {
-  auto summarized = capture_result<ProgramResult>([&] { return coverage_.count_schedules(); });
-  if (!summarized.is_ok()) return on_result(summarized);
-  if (needs_audit(summarized.get_value(), /*is_exact=*/true)) return run_audit(on_result);
-  on_result(coverage_.make_result(summarized.get_value(), coverage_.merge_tallies()));
+SegmentedAudit& ResultBuilder::get_audit() {
+  if (!audit_) audit_ = std::make_unique<SegmentedAudit>(context_, coverage_.get_limits());
+  return *audit_;
 }
 
-void ResultBuilder::build_live_result(const Callback<ProgramResult>& on_result) {
+std::variant<ProgramResult, ResultBuilder::DeferredResult> ResultBuilder::prepare_exact_result() {
+  ProgramResult summarized = coverage_.count_schedules();
+  if (!needs_audit(summarized, /*is_exact=*/true)) {
+    return coverage_.make_result(std::move(summarized), coverage_.merge_tallies());
+  }
+  if (coverage_.get_chunk_set().empty()) {  // As in a sampling run.
+    AuditResult audit = TreeAuditor(coverage_.get_limits(), nullptr).finish_audit();
+    audit.derive_counts(coverage_.get_limits());
+    return coverage_.make_result(std::move(audit.counts), {});
+  }
+  return [this, version = coverage_.get_chunk_set().get_version(),
+          statistics = coverage_.get_statistics()](const Callback<ProgramResult>& on_result) {
+    const auto on_audit = [=, this](AuditResult audit) {
+      ProgramResult result = coverage_.make_result(std::move(audit.counts), std::move(audit.tally));
+      const uint64_t reused_count = result.statistics.reused_count;
+      result.statistics = statistics;
+      result.statistics.reused_count = reused_count;
+      on_result(std::move(result));
+    };
+    get_audit().audit_chunks(coverage_.get_chunk_set().copy_bytes(version),
+                             chain_callback<AuditResult>(on_result, on_audit));
+  };
+}
+
+void ResultBuilder::build_live_result(int64_t deadline_ms,
+                                      const Callback<ProgramResult>& on_result) {
   auto summarized = capture_result<ProgramResult>([&] { return coverage_.count_schedules(); });
   if (!summarized.is_ok()) return on_result(summarized);
   update_correction(
-      chain_callback(on_result, [this, on_result, counts = summarized.get_value()](std::monostate) {
-        finish_live_result(counts, on_result);
+      chain_callback(on_result, [=, this, counts = summarized.get_value()](std::monostate) {
+        finish_live_result(counts, deadline_ms, on_result);
       }));
 }
 
-void ResultBuilder::finish_live_result(const ProgramResult& summarized,
+void ResultBuilder::finish_live_result(const ProgramResult& summarized, int64_t deadline_ms,
                                        const Callback<ProgramResult>& on_result) {
+  if (!needs_audit(summarized, /*is_exact=*/false))
+    return on_result(make_provisional_result(summarized));
+  if (!live_) live_ = std::make_unique<LiveAudits>();
+  LiveAudits& live = *live_;
+  const Callback<> build_again = chain_callback(
+      on_result, [=, this](std::monostate) { build_live_result(deadline_ms, on_result); });
+  if (live.unadopted) {
+    live.adopted = *std::exchange(live.unadopted, std::nullopt);
+    live.adopted_version = live.started_version;
+    coverage_.get_correction().adopt_audit(*std::exchange(live.checkpoint, std::nullopt),
+                                           live.adopted.counts, live.adopted.diverged_prefixes);
+    return build_again(std::monostate());
+  }
+  if (live.adopted_version == coverage_.get_chunk_set().get_version()) {
+    return on_result(coverage_.make_result(live.adopted.counts, live.adopted.tally));
+  }
+  const bool has_listed_divergence = live.adopted.counts.divergence_count > 0;
+  if (!live.checkpoint &&
+      (!has_listed_divergence || context_.scope.get_time_ms() >= live.expiry_time_ms)) {
+    start_live_audit();
+    return wait_for_live_audit(deadline_ms, build_again);
+  }
+  ProgramResult result = make_provisional_result(summarized);
+  if (has_listed_divergence) {
+    ProgramResult audited = coverage_.make_result(live.adopted.counts, live.adopted.tally);
+    audited.schedule_count = result.schedule_count;
+    audited.schedule_counts_by_preemptions = result.schedule_counts_by_preemptions;
+    return on_result(std::move(audited));
+  }
+  // The audit may still find a conflict.
+  if (std::exchange(result.is_complete, false)) {
+    const uint32_t bound = coverage_.get_limits().bound;
+    result.completed_bound = bound > 0 ? std::optional(bound - 1) : std::nullopt;
+  }
+  on_result(std::move(result));
+}
+
+ProgramResult ResultBuilder::make_provisional_result(const ProgramResult& summarized) const {
   ProgramResult corrected = summarized;
   coverage_.get_correction().correct_counts(corrected);
-  if (!needs_audit(summarized, /*is_exact=*/false)) {
-    corrected.blocked_groups = coverage_.collect_blocked_groups();
-    return on_result(coverage_.make_result(std::move(corrected), coverage_.merge_tallies()));
-  }
-  if (audit_.counts.divergence_count > 0 && scope_.get_time_ms() < audit_expiry_time_ms_) {
-    ProgramResult result = coverage_.make_result(audit_.counts, audit_.tally);
-    result.schedule_count = corrected.schedule_count;
-    result.schedule_counts_by_preemptions = corrected.schedule_counts_by_preemptions;
-    return on_result(std::move(result));
-  }
-  const auto adopt_audit = [this, on_result,
-                            start_time_ms = scope_.get_time_ms()](ProgramResult audited) {
-    const int64_t end_time_ms = scope_.get_time_ms();
-    audit_expiry_time_ms_ = end_time_ms + kAuditReuseFactor * (end_time_ms - start_time_ms);
-    coverage_.get_correction().adopt_audit(audited, audit_.diverged_prefixes);
-    on_result(std::move(audited));
+  corrected.blocked_groups = coverage_.collect_blocked_groups();
+  return coverage_.make_result(std::move(corrected), coverage_.merge_tallies());
+}
+
+void ResultBuilder::start_live_audit() {
+  live_->checkpoint = coverage_.get_correction().begin_audit();
+  live_->started_version = coverage_.get_chunk_set().get_version();
+  const auto on_audit = [this,
+                         start_time_ms = context_.scope.get_time_ms()](Result<AuditResult> audit) {
+    const int64_t end_time_ms = context_.scope.get_time_ms();
+    live_->expiry_time_ms = end_time_ms + kAuditReuseFactor * (end_time_ms - start_time_ms);
+    if (audit.is_ok()) {
+      live_->unadopted = std::move(audit.get_value());
+    } else {
+      live_->checkpoint.reset();
+    }
+    if (const Callback<> on_end = std::exchange(live_->on_end, nullptr)) {
+      audit.is_ok() ? on_end(std::monostate()) : on_end(audit.get_error());
+    }
   };
-  run_audit(chain_callback<ProgramResult>(on_result, adopt_audit));
+  get_audit().audit_chunks(coverage_.get_chunk_set().get_bytes(), on_audit);
+}
+
+void ResultBuilder::wait_for_live_audit(int64_t deadline_ms, const Callback<>& on_done) {
+  const auto waiter = std::make_shared<Callback<>>(on_done);
+  live_->on_end = [waiter](const Result<>& result) {
+    if (*waiter) std::exchange(*waiter, nullptr)(result);
+  };
+  context_.scope.post_task(std::max<int64_t>(0, deadline_ms - context_.scope.get_time_ms()),
+                           [on_end = live_->on_end] { on_end(std::monostate()); });
 }
 
 void ResultBuilder::update_correction(const Callback<>& on_done) {
@@ -66,7 +137,7 @@ void ResultBuilder::update_correction(const Callback<>& on_done) {
     update_correction(on_done);
   };
   const auto decode_chunks = [=, this](Result<std::vector<FetchedObject>> chunks) {
-    scope_.run_blocking_task<RecordLists>(
+    context_.scope.run_blocking_task<RecordLists>(
         [reads, chunks = std::move(chunks)]() mutable {
           RecordLists records;
           for (const FetchedObject& chunk : chunks.get_value()) {
@@ -79,22 +150,8 @@ void ResultBuilder::update_correction(const Callback<>& on_done) {
   };
   std::vector<ObjectId> ids(reads.size());
   std::ranges::transform(reads, ids.begin(), &CorrectionRead::chunk_id);
-  fetch_objects(replicas_, run_id_, std::move(ids), scope_.bind_callback(decode_chunks));
-}
-
-void ResultBuilder::run_audit(const Callback<ProgramResult>& on_result) {
-  const std::string& chunk_set_bytes = coverage_.get_chunk_set().get_bytes();
-  const std::pair state(chunk_set_bytes.size(), coverage_.get_chunk_set().is_finished());
-  if (audited_state_ == state) {
-    return on_result(coverage_.make_result(audit_.counts, audit_.tally));
-  }
-  const auto keep_audit = [this, on_result, state](AuditResult audit) {
-    audit_ = std::move(audit);
-    audited_state_ = state;
-    run_audit(on_result);
-  };
-  audit_chunk_set(replicas_, scope_, {run_id_, coverage_.get_limits(), chunk_set_bytes},
-                  chain_callback<AuditResult>(on_result, keep_audit));
+  fetch_objects(context_.replicas, context_.run_id, std::move(ids),
+                context_.scope.bind_callback(decode_chunks));
 }
 
 }  // namespace heddle

@@ -1,39 +1,55 @@
 #pragma once
 
-#include "storage/ledger/replica_set.h"
 #include "storage/verifier/program_coverage.h"
-#include "storage/verifier/tree_auditor.h"
+#include "storage/verifier/segmented_audit.h"
 
 namespace heddle {
 
-// Builds the result of one program, reading chunks where its summaries do not suffice. One call at
-// a time, and `coverage` must not change during it. Callbacks end when `scope` is destroyed.
+// Builds the result of one program, reading chunks where its summaries do not suffice.
 class ResultBuilder {
  public:
-  ResultBuilder(ReplicaSet& replicas, const TaskScope& scope, const std::string& run_id,
-                ProgramCoverage& coverage)
-      : replicas_(replicas), scope_(scope), run_id_(run_id), coverage_(coverage) {}
+  // Yields the exact result of the chunks at its creation. `coverage` may change meanwhile.
+  using DeferredResult = std::function<void(const Callback<ProgramResult>&)>;
 
-  // See RunVerifier.
-  void build_live_result(const Callback<ProgramResult>& on_result);
-  void build_exact_result(const Callback<ProgramResult>& on_result);
+  ResultBuilder(const AuditContext& context, ProgramCoverage& coverage)
+      : context_(context), coverage_(coverage) {}
+
+  // As in RunVerifier. One call at a time, and `coverage` must not change during it. An audit that
+  // has not ended at `deadline_ms` continues in the background, for a later call.
+  void build_live_result(int64_t deadline_ms, const Callback<ProgramResult>& on_result);
+
+  // Returns the exact result, or a function for it if that needs an audit. Throws kInternal.
+  std::variant<ProgramResult, DeferredResult> prepare_exact_result();
 
  private:
-  bool needs_audit(const ProgramResult& summarized, bool is_exact) const;
-  // Continues build_live_result with a current correction.
-  void finish_live_result(const ProgramResult& summarized,
-                          const Callback<ProgramResult>& on_result);
-  void update_correction(const Callback<>& on_done);
-  void run_audit(const Callback<ProgramResult>& on_result);
+  // The audits behind the live results of a program whose summaries do not suffice.
+  struct LiveAudits {
+    // The running audit, or the one that has ended but is not adopted.
+    std::optional<CountCorrection::Checkpoint> checkpoint;
+    std::optional<AuditResult> unadopted;
+    ChunkSet::Version started_version;
+    Callback<> on_end;  // Of the call that waits for it.
 
-  ReplicaSet& replicas_;
-  const TaskScope& scope_;
-  const std::string& run_id_;
+    AuditResult adopted;
+    ChunkSet::Version adopted_version;
+    int64_t expiry_time_ms = 0;  // Until then, newer chunks start no audit of a diverged program.
+  };
+
+  bool needs_audit(const ProgramResult& summarized, bool is_exact) const;
+  SegmentedAudit& get_audit();
+  // Continues build_live_result with a current correction.
+  void finish_live_result(const ProgramResult& summarized, int64_t deadline_ms,
+                          const Callback<ProgramResult>& on_result);
+  ProgramResult make_provisional_result(const ProgramResult& summarized) const;
+  void start_live_audit();
+  void wait_for_live_audit(int64_t deadline_ms, const Callback<>& on_done);
+  void update_correction(const Callback<>& on_done);
+
+  const AuditContext& context_;
   ProgramCoverage& coverage_;
-  AuditResult audit_;
-  std::pair<size_t, bool> audited_state_;  // The size of the chunk set, and whether it is finished.
-  // Until then, live results take their findings from audit_ even if there are newer chunks.
-  int64_t audit_expiry_time_ms_ = 0;
+  // Most programs need neither.
+  std::unique_ptr<SegmentedAudit> audit_;
+  std::unique_ptr<LiveAudits> live_;
 };
 
 }  // namespace heddle

@@ -12,9 +12,17 @@ namespace heddle {
 namespace {
 
 constexpr size_t kMaxConcurrentOverlaps = 16;
-constexpr size_t kMaxConcurrentAudits = 16;
+constexpr size_t kMaxConcurrentResults = 16;
+// Segments also wait for the storage nodes, so a small machine runs more than it has cores.
+constexpr uint32_t kMinConcurrentSegments = 8;
+// A live result waits this long for the audits that it starts.
+constexpr int64_t kLiveAuditWaitMs = 500;
 constexpr size_t kMaxConcurrentChunkSetUploads = 8;
 constexpr size_t kMaxRunOutputBytes = size_t{256} << 20;
+
+size_t get_segment_concurrency(const EventLoop& loop) {
+  return std::max(kMinConcurrentSegments, loop.get_core_count());
+}
 
 void limit_run_outputs(RunResult& result) {
   std::vector<BugOutput> outputs;
@@ -30,18 +38,22 @@ void limit_run_outputs(RunResult& result) {
 
 class RunVerifier::State {
  public:
-  State(LedgerClient& ledger, std::string run_id, const std::vector<TreeLimits>& limits)
+  State(LedgerClient& ledger, std::string run_id, const std::vector<TreeLimits>& limits,
+        uint64_t audit_segment_bytes)
       : ledger_(ledger),
         run_id_(std::move(run_id)),
         programs_(limits.begin(), limits.end()),
         feed_(ledger, run_id_, [this] { add_new_chunks(); }),
         calls_(ledger.get_loop(), 1),
         overlap_queue_(ledger.get_loop(), kMaxConcurrentOverlaps),
-        audit_queue_(ledger.get_loop(), kMaxConcurrentAudits),
+        result_queue_(ledger.get_loop(), kMaxConcurrentResults),
+        audit_queue_(ledger.get_loop(), get_segment_concurrency(ledger.get_loop())),
+        segment_queue_(ledger.get_loop(), get_segment_concurrency(ledger.get_loop())),
         upload_queue_(ledger.get_loop(), kMaxConcurrentChunkSetUploads),
+        audit_context_{ledger.get_replicas(), scope_, run_id_, segment_queue_, audit_segment_bytes},
         scope_(ledger.get_loop()) {
     for (ProgramCoverage& program : programs_) {
-      builders_.emplace_back(ledger.get_replicas(), scope_, run_id_, program);
+      builders_.emplace_back(audit_context_, program);
     }
   }
 
@@ -76,49 +88,70 @@ class RunVerifier::State {
     });
   }
 
-  template <auto kBuildProgramResult>
-  void build_result(const Callback<RunResult>& on_result) {
-    resolve_overlaps(chain_callback(on_result, [this, on_result](std::monostate) {
-      const auto result = std::make_shared<RunResult>();
-      result->programs.resize(programs_.size());
-      const auto build_program = [this, result](size_t index, const Callback<>& on_done) {
-        std::invoke(kBuildProgramResult, builders_[index],
-                    chain_callback<ProgramResult>(on_done, [=](ProgramResult program) {
-                      result->programs[index] = std::move(program);
-                      on_done(std::monostate());
-                    }));
-      };
-      run_operations(audit_queue_, programs_.size(), build_program,
-                     chain_callback(on_result, [=](std::monostate) {
-                       limit_run_outputs(*result);
-                       on_result(std::move(*result));
-                     }));
-    }));
+  void build_live_result(const Callback<RunResult>& on_result) {
+    const auto result = std::make_shared<RunResult>();
+    result->programs.resize(programs_.size());
+    const int64_t deadline_ms = scope_.get_time_ms() + kLiveAuditWaitMs;
+    const auto build_program = [=, this](size_t index, const Callback<>& on_done) {
+      builders_[index].build_live_result(deadline_ms,
+                                         store_program_result(result->programs[index], on_done));
+    };
+    visit_programs(build_program, chain_callback(on_result, [=](std::monostate) {
+                     limit_run_outputs(*result);
+                     on_result(std::move(*result));
+                   }));
   }
 
-  // Chunk sets only grow, so their sizes identify them while later calls proceed.
-  struct SealContents {
+  // The exact result of the chunks at one moment. Later calls proceed while its audits run.
+  struct ExactResult {
     RunResult result;
-    std::vector<size_t> chunk_set_sizes;
+    std::vector<std::pair<size_t, ResultBuilder::DeferredResult>> audits;  // By program index.
+    std::vector<ChunkSet::Version> chunk_set_versions;
   };
+  using ExactResultPointer = std::shared_ptr<ExactResult>;
 
-  void build_seal_contents(const Callback<SealContents>& on_contents) {
-    build_result<&ResultBuilder::build_exact_result>(
-        chain_callback<RunResult>(on_contents, [=, this](RunResult result) {
-          SealContents contents{std::move(result)};
-          for (const ProgramCoverage& program : programs_) {
-            contents.chunk_set_sizes.push_back(program.get_chunk_set().get_bytes().size());
-          }
-          on_contents(std::move(contents));
-        }));
+  void prepare_exact_result(const Callback<ExactResultPointer>& on_prepared) {
+    const auto exact = std::make_shared<ExactResult>();
+    exact->result.programs.resize(programs_.size());
+    exact->chunk_set_versions.resize(programs_.size());
+    const auto prepare_program = [=, this](size_t index, const Callback<>& on_done) {
+      on_done(capture_result([&] {
+        exact->chunk_set_versions[index] = programs_[index].get_chunk_set().get_version();
+        auto prepared = builders_[index].prepare_exact_result();
+        if (auto* result = std::get_if<ProgramResult>(&prepared)) {
+          exact->result.programs[index] = std::move(*result);
+        } else {
+          exact->audits.emplace_back(index, std::get<ResultBuilder::DeferredResult>(prepared));
+        }
+      }));
+    };
+    visit_programs(prepare_program,
+                   chain_callback(on_prepared, [=](std::monostate) { on_prepared(exact); }));
   }
 
-  void store_seal(const Callback<SealedResult>& on_sealed, SealContents seal_contents) {
-    const auto contents = std::make_shared<SealContents>(std::move(seal_contents));
+  void build_exact_result(const Callback<ExactResultPointer>& on_result) {
+    const auto run_audits = [=, this](const ExactResultPointer& exact) {
+      const auto run_audit = [exact](size_t index, const Callback<>& on_done) {
+        const auto& [program_index, build_result] = exact->audits[index];
+        build_result(store_program_result(exact->result.programs[program_index], on_done));
+      };
+      run_operations(
+          audit_queue_, exact->audits.size(), run_audit, [=, this](const Result<>& audited) {
+            limit_run_outputs(exact->result);
+            // In a task of its own, `on_result` can destroy the verifier.
+            scope_.post_task(
+                0, [=] { audited.is_ok() ? on_result(exact) : on_result(audited.get_error()); });
+          });
+    };
+    enqueue_call<ExactResultPointer>(&State::prepare_exact_result,
+                                     chain_callback<ExactResultPointer>(on_result, run_audits));
+  }
+
+  void store_seal(const Callback<SealedResult>& on_sealed, const ExactResultPointer& contents) {
     contents->result.chunk_set_ids.resize(programs_.size());
     const auto store_chunk_set = [this, contents](size_t index, const Callback<>& on_done) {
       store_artifact(
-          programs_[index].get_chunk_set().get_bytes().substr(0, contents->chunk_set_sizes[index]),
+          programs_[index].get_chunk_set().copy_bytes(contents->chunk_set_versions[index]),
           chain_callback<std::string>(on_done, [=](const std::string& id) {
             contents->result.chunk_set_ids[index] = id;
             on_done(std::monostate());
@@ -142,19 +175,34 @@ class RunVerifier::State {
                                                      std::to_string(request.program_index)));
     }
     const ProgramCoverage& program = programs_[request.program_index];
-    const auto list_chunk_set = [=, this, &program](Result<std::string> bytes) {
+    const auto list_chunks = [=, this, &program](Result<std::string> bytes) {
       if (!bytes.is_ok()) return on_done(bytes.get_error());
-      audit_chunk_set(ledger_.get_replicas(), scope_,
-                      {run_id_, program.get_limits(), std::move(bytes.get_value()), request},
-                      [on_done](const Result<AuditResult>& audit) {
-                        audit.is_ok() ? on_done(std::monostate()) : on_done(audit.get_error());
-                      });
+      list_chunk_set(ledger_.get_replicas(), scope_,
+                     {.run_id = run_id_, .limits = program.get_limits(), .listing = request},
+                     std::move(bytes.get_value()), on_done);
     };
-    if (request.chunk_set_id.empty()) return list_chunk_set(program.get_chunk_set().get_bytes());
-    ledger_.get_artifact(request.chunk_set_id, scope_.bind_callback(list_chunk_set));
+    if (request.chunk_set_id.empty()) return list_chunks(program.get_chunk_set().get_bytes());
+    ledger_.get_artifact(request.chunk_set_id, scope_.bind_callback(list_chunks));
   }
 
  private:
+  // `target` must outlive the callback.
+  static Callback<ProgramResult> store_program_result(ProgramResult& target,
+                                                      const Callback<>& on_done) {
+    return chain_callback<ProgramResult>(on_done, [&target, on_done](ProgramResult result) {
+      target = std::move(result);
+      on_done(std::monostate());
+    });
+  }
+
+  // Runs `operation` for each program index, once the coverage is consistent.
+  void visit_programs(const std::function<void(size_t, Callback<>)>& operation,
+                      const Callback<>& on_done) {
+    resolve_overlaps(chain_callback(on_done, [=, this](std::monostate) {
+      run_operations(result_queue_, programs_.size(), operation, on_done);
+    }));
+  }
+
   void store_artifact(std::string bytes, Callback<std::string> on_id) {
     ledger_.put_artifact(run_id_, std::move(bytes), scope_.bind_callback(std::move(on_id)));
   }
@@ -219,13 +267,17 @@ class RunVerifier::State {
   ChunkFeed feed_;
   OperationQueue calls_;
   OperationQueue overlap_queue_;
+  OperationQueue result_queue_;
   OperationQueue audit_queue_;
+  OperationQueue segment_queue_;
   OperationQueue upload_queue_;
+  const AuditContext audit_context_;
   TaskScope scope_;
 };
 
-RunVerifier::RunVerifier(LedgerClient& ledger, std::string run_id, std::vector<TreeLimits> limits)
-    : state_(std::make_unique<State>(ledger, std::move(run_id), limits)) {}
+RunVerifier::RunVerifier(LedgerClient& ledger, std::string run_id, std::vector<TreeLimits> limits,
+                         uint64_t audit_segment_bytes)
+    : state_(std::make_unique<State>(ledger, std::move(run_id), limits, audit_segment_bytes)) {}
 
 RunVerifier::~RunVerifier() = default;
 
@@ -248,22 +300,20 @@ bool RunVerifier::has_bug(uint32_t program_index) const {
 uint64_t RunVerifier::get_chunk_count() const { return state_->get_chunk_count(); }
 
 void RunVerifier::build_live_result(Callback<RunResult> on_result) {
-  state_->enqueue_call<RunResult>(&State::build_result<&ResultBuilder::build_live_result>,
-                                  std::move(on_result));
+  state_->enqueue_call<RunResult>(&State::build_live_result, std::move(on_result));
 }
 
 void RunVerifier::build_exact_result(Callback<RunResult> on_result) {
-  state_->enqueue_call<RunResult>(&State::build_result<&ResultBuilder::build_exact_result>,
-                                  std::move(on_result));
+  state_->build_exact_result(chain_callback<State::ExactResultPointer>(
+      on_result, [on_result](const auto& exact) { on_result(std::move(exact->result)); }));
 }
 
 void RunVerifier::mark_finished(uint32_t program_index) { state_->mark_finished(program_index); }
 
 void RunVerifier::prepare_seal(Callback<SealedResult> on_sealed) {
   auto store_seal = std::bind_front(&State::store_seal, state_.get(), on_sealed);
-  state_->enqueue_call<State::SealContents>(
-      &State::build_seal_contents,
-      chain_callback<State::SealContents>(std::move(on_sealed), std::move(store_seal)));
+  state_->build_exact_result(
+      chain_callback<State::ExactResultPointer>(std::move(on_sealed), std::move(store_seal)));
 }
 
 void RunVerifier::stream_listing(ListingRequest request, Callback<> on_done) {

@@ -50,16 +50,23 @@ struct ListingRequest {
   // Receives whole output lines in key order, off the loop, one call at a time. It may block.
   // Returning false ends the listing early and successfully.
   std::function<bool(std::string_view lines)> write_lines;
+  // For kUnexplored: one line per run of consecutive siblings with one state.
+  bool lists_ranges = false;
 };
 
+// A segment also reads about 20 chunks for its first key, and takes about half a second.
+inline constexpr uint64_t kAuditSegmentBytes = uint64_t{32} << 20;
+
 // Follows one run's chunks. Keep it alive: each refresh reads only the summaries of new chunks.
-// Asynchronous calls run one after another in call order, and callbacks never run before the call
-// returns or after destruction. A callback may destroy the verifier. `ledger` must outlive it.
+// Asynchronous calls take effect in call order, but none waits for the audit of an earlier one.
+// Callbacks never run before the call returns or after destruction. A callback may destroy the
+// verifier. `ledger` must outlive it.
 class RunVerifier {
  public:
   // `limits` has one element per program. Raised limits need a new verifier, which counts the
   // chunks of the lower ones too.
-  RunVerifier(LedgerClient& ledger, std::string run_id, std::vector<TreeLimits> limits);
+  RunVerifier(LedgerClient& ledger, std::string run_id, std::vector<TreeLimits> limits,
+              uint64_t audit_segment_bytes = kAuditSegmentBytes);
   ~RunVerifier();
 
   // Takes in the chunks that are on a majority. The value tells whether a caught-up majority
@@ -75,7 +82,8 @@ class RunVerifier {
 
   // The result for live status. Its schedule counts are exact, except that they can include the
   // subtrees of divergences that it does not list. For an unfinished program, the other counts are
-  // provisional. It reads few chunks unless a program has a divergence.
+  // provisional. A program that needs a long audit keeps its
+  // previous findings, and stays unfinished, until that has ended in the background.
   void build_live_result(Callback<RunResult> on_result);
 
   // The exact result of the refreshed chunks. It streams the chunks of each incomplete program.

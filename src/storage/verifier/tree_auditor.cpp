@@ -43,14 +43,34 @@ ClassifiedCopies classify_copies(std::span<const EncodedRecord* const> copies) {
   return classified;
 }
 
+// The children of `parent` below the returned entry are those whose keys are below `key`. Requires
+// that `parent` is a proper ancestor of `key`.
+PrefixEntry get_child_limit(const Prefix& parent, const Prefix& key) {
+  const PrefixEntry entry = key[parent.size()];
+  return key.size() == parent.size() + 1 ? entry : get_subtree_end_key({entry}).front();
+}
+
+// Returns the last child below `end` in the span of `cursor`, whose own child is below `end`.
+PrefixEntry find_last_child(ChildCursor cursor, PrefixEntry end) {
+  const SwitchPointSpan* span = &cursor.get_span();
+  cursor.seek_switch({std::max(span->first_step, end.step + 1), span->get_first_choice()});
+  PrefixEntry last = cursor.get_switch();
+  for (; cursor.is_valid() && &cursor.get_span() == span && cursor.get_switch() < end;
+       cursor.advance_cursor()) {
+    last = cursor.get_switch();
+  }
+  return last;
+}
+
 }  // namespace
 
-TreeAuditor::TreeAuditor(const TreeLimits& limits, ListingWriter* listing)
-    : limits_(limits), listing_(listing) {
+TreeAuditor::TreeAuditor(const TreeLimits& limits, ListingWriter* listing, KeyRange range)
+    : limits_(limits), listing_(listing), range_(std::move(range)) {
   result_.counts.schedule_counts_by_preemptions.resize(size_t{limits.bound} + 1);
 }
 
 void TreeAuditor::add_copies(std::span<const EncodedRecord* const> copies) {
+  if (!is_in_range_ && copies.front()->prefix >= range_.begin) enter_range();
   if (copies.front()->prefix < excluded_subtree_end_) return;
   excluded_subtree_end_.clear();
   descend_to_record(*copies.front());
@@ -65,9 +85,16 @@ void TreeAuditor::add_copies(std::span<const EncodedRecord* const> copies) {
   } else {
     add_explored_record(*explored, blocked);
     for (const EncodedRecord* copy : copies) {
-      if (!copy->output.empty() && copy->is_explored()) tally_builder_.offer_example(*copy);
+      if (is_in_range_ && !copy->output.empty() && copy->is_explored()) {
+        tally_builder_.offer_example(*copy);
+      }
     }
   }
+}
+
+void TreeAuditor::enter_range() {
+  if (frame_count_ > 0) skip_children(get_child_limit(path_, range_.begin));
+  is_in_range_ = true;
 }
 
 // Makes the record's parent the top frame, and moves the parent's cursor past the record.
@@ -90,10 +117,13 @@ void TreeAuditor::descend_to_record(const EncodedRecord& record) {
 
 void TreeAuditor::add_explored_record(const EncodedRecord& record,
                                       const EncodedRecord* blocked_copy) {
-  ++result_.counts.schedule_count;
-  ++result_.counts.schedule_counts_by_preemptions.at(record.preemption_count);
-  tally_builder_.count_record(record);
-  if (listing_ != nullptr) listing_->write_schedule(record);
+  if (is_in_range_) {
+    ++result_.counts.schedule_count;
+    ++result_.counts.schedule_counts_by_preemptions.at(record.preemption_count);
+    tally_builder_.count_record(record);
+    if (listing_ != nullptr) listing_->write_schedule(record);
+  }
+  result_.has_blocked_ancestor |= blocked_copy != nullptr;
 
   if (frame_count_ == frames_.size()) frames_.emplace_back();
   const size_t depth = frame_count_++;
@@ -105,7 +135,7 @@ void TreeAuditor::add_explored_record(const EncodedRecord& record,
   frame.preemption_count = record.preemption_count;
   if (record.has_flag(kStepLimitFlag)) {
     frame.blocked_cause = kStepLimitCause;
-  } else if (blocked_copy != nullptr && is_finished_) {
+  } else if (blocked_copy != nullptr && result_.is_finished) {
     // The workers could not replay this ancestor, so they could not reach the descendants.
     frame.blocked_cause = blocked_copy->decode_record().blocked_cause;
   } else if (depth > 0) {
@@ -116,6 +146,7 @@ void TreeAuditor::add_explored_record(const EncodedRecord& record,
 void TreeAuditor::add_unexplored_record(const EncodedRecord& record,
                                         std::optional<Divergence> divergence) {
   excluded_subtree_end_ = get_subtree_end_key(record.prefix);
+  if (!is_in_range_) return;
   count_unexplored(record.prefix, record.preemption_count, 1, record.decode_record().blocked_cause);
   if (listing_ != nullptr && listing_->lists_unexplored()) {
     listing_->write_unexplored(record.prefix,
@@ -137,20 +168,34 @@ void TreeAuditor::skip_children(PrefixEntry end) {
     frame.encoded_spans.clear();
     cursor = ChildCursor(frame.spans, filter);
   }
+  if (!is_in_range_) {
+    cursor.seek_switch(end);
+    return;
+  }
+  const UnexploredState state =
+      frame.blocked_cause ? UnexploredState::kBlocked : UnexploredState::kPending;
+  const PrefixEntry first_child = cursor.get_switch();
+  ChildCursor last_span_cursor;
+  uint64_t total_count = 0;
   while (cursor.is_valid() && cursor.get_switch() < end) {
     path_.push_back(cursor.get_switch());
     const uint32_t preemption_count = frame.preemption_count + (cursor.is_preemption() ? 1 : 0);
     uint64_t prefix_count = 1;
-    if (listing_ != nullptr && listing_->lists_unexplored()) {
-      listing_->write_unexplored(
-          path_, frame.blocked_cause ? UnexploredState::kBlocked : UnexploredState::kPending);
+    if (listing_ != nullptr && listing_->lists_unexplored() && !listing_->lists_ranges()) {
+      listing_->write_unexplored(path_, state);
       cursor.advance_cursor();
     } else {
+      last_span_cursor = cursor;
       const PrefixEntry span_end = cursor.get_span().get_step_end(cursor.get_span().first_step);
       prefix_count = cursor.seek_switch(std::min(end, span_end));
     }
     count_unexplored(path_, preemption_count, prefix_count, frame.blocked_cause);
+    total_count += prefix_count;
     path_.pop_back();
+  }
+  if (total_count > 0 && listing_ != nullptr && listing_->lists_ranges()) {
+    listing_->add_sibling_range(
+        {path_, first_child, find_last_child(last_span_cursor, end), total_count, state});
   }
 }
 
@@ -163,53 +208,34 @@ void TreeAuditor::pop_frame() {
     const ChildCounts children =
         count_encoded_children(frame.encoded_spans, path_)
             .select_children(limits_.get_child_filter(path_.size(), frame.preemption_count));
-    count_unexplored(path_.size() + 1, frame.preemption_count, children.free_switch_count);
-    count_unexplored(path_.size() + 1, frame.preemption_count + 1, children.preemption_count);
+    result_.add_unexplored_prefixes(path_.size() + 1, frame.preemption_count,
+                                    children.free_switch_count);
+    result_.add_unexplored_prefixes(path_.size() + 1, frame.preemption_count + 1,
+                                    children.preemption_count);
   }
   if (--frame_count_ > 0) path_.pop_back();
-}
-
-void TreeAuditor::count_unexplored(size_t length, uint32_t preemption_count,
-                                   uint64_t prefix_count) {
-  if (prefix_count == 0) return;
-  result_.counts.unexplored_prefix_count += prefix_count;
-  lowest_unexplored_preemption_count_ =
-      std::min(lowest_unexplored_preemption_count_, preemption_count);
-  if (length < lowest_unexplored_length_) {
-    lowest_unexplored_length_ = length;
-    shortest_unexplored_count_ = 0;
-  }
-  if (length == lowest_unexplored_length_) shortest_unexplored_count_ += prefix_count;
 }
 
 void TreeAuditor::count_unexplored(const Prefix& first_prefix, uint32_t preemption_count,
                                    uint64_t prefix_count,
                                    const std::optional<std::string>& blocked_cause) {
-  count_unexplored(first_prefix.size(), preemption_count, prefix_count);
+  result_.add_unexplored_prefixes(first_prefix.size(), preemption_count, prefix_count);
   if (!blocked_cause) return;
-  BlockedGroup& group = blocked_groups_[*blocked_cause];
+  BlockedGroup& group = result_.blocked_groups[*blocked_cause];
   if (group.prefix_count == 0) group = {*blocked_cause, 0, first_prefix};
   group.prefix_count += prefix_count;
 }
 
 AuditResult TreeAuditor::finish_audit() {
-  while (frame_count_ > 0) pop_frame();
-  if (!has_root_) {
+  if (!is_in_range_) enter_range();
+  while (frame_count_ > 0 && !is_proper_ancestor(path_, range_.end)) pop_frame();
+  if (frame_count_ > 0) skip_children(get_child_limit(path_, range_.end));
+  if (!has_root_ && range_.begin.empty()) {
     count_unexplored({}, 0, 1, std::nullopt);
     if (listing_ != nullptr && listing_->lists_unexplored()) {
       listing_->write_unexplored({}, UnexploredState::kPending);
     }
   }
-  ProgramResult& counts = result_.counts;
-  counts.is_complete = counts.unexplored_prefix_count == 0;
-  if (lowest_unexplored_preemption_count_ > 0) {
-    counts.completed_bound = std::min(lowest_unexplored_preemption_count_ - 1, limits_.bound);
-  }
-  if (!counts.is_complete && lowest_unexplored_length_ > 0) {
-    counts.completed_switches = lowest_unexplored_length_ - 1;
-    counts.next_length_unexplored_count = shortest_unexplored_count_;
-  }
-  for (auto& [cause, group] : blocked_groups_) counts.blocked_groups.push_back(std::move(group));
   return std::move(result_);
 }
 

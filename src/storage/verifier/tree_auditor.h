@@ -3,14 +3,12 @@
 // and to the number of divergences.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "search/chunk/tally.h"
-#include "search/schedule/tree.h"
-#include "storage/verifier/program_result.h"
+#include "search/schedule/key_range.h"
+#include "storage/verifier/audit_result.h"
 
 namespace heddle {
 
@@ -18,23 +16,19 @@ enum class UnexploredState : uint8_t { kPending, kDiverged, kBlocked };
 
 class ListingWriter;
 
-struct AuditResult {
-  ProgramResult counts;  // Without the fields that ProgramCoverage::make_result sets.
-  Tally tally;
-  std::vector<Prefix> diverged_prefixes;  // All of them; `counts` lists only the first.
-};
-
 class TreeAuditor {
  public:
-  // `listing` may be null.
-  TreeAuditor(const TreeLimits& limits, ListingWriter* listing);
+  // `listing` may be null. The result describes the keys in `range`. Of the lower keys, the auditor
+  // must receive exactly the stored proper ancestors of range.begin.
+  TreeAuditor(const TreeLimits& limits, ListingWriter* listing, KeyRange range = {});
   TreeAuditor(const TreeAuditor&) = delete;
   TreeAuditor& operator=(const TreeAuditor&) = delete;
 
   // As RunVerifier::mark_finished. Call it before add_copies.
-  void mark_finished() { is_finished_ = true; }
+  void mark_finished() { result_.is_finished = true; }
   // Takes all stored records of the next prefix.
   void add_copies(std::span<const EncodedRecord* const> copies);
+  // The result lacks AuditResult::derive_counts.
   AuditResult finish_audit();
 
  private:
@@ -48,28 +42,26 @@ class TreeAuditor {
     std::optional<std::string> blocked_cause;  // Applies to its unexplored children.
   };
 
+  // Moves the top frame past its children below range_.begin, and starts counting.
+  void enter_range();
   void descend_to_record(const EncodedRecord& record);
   void add_explored_record(const EncodedRecord& record, const EncodedRecord* blocked_copy);
   void add_unexplored_record(const EncodedRecord& record, std::optional<Divergence> divergence);
   // Reports the top frame's children before `end` as unexplored.
   void skip_children(PrefixEntry end);
   void pop_frame();
-  void count_unexplored(size_t length, uint32_t preemption_count, uint64_t prefix_count);
   void count_unexplored(const Prefix& first_prefix, uint32_t preemption_count,
                         uint64_t prefix_count, const std::optional<std::string>& blocked_cause);
 
   const TreeLimits limits_;
   ListingWriter* const listing_;
+  const KeyRange range_;
+  bool is_in_range_ = false;
   std::vector<Frame> frames_;  // Those from frame_count_ on only keep their capacity.
   size_t frame_count_ = 0;
   Prefix path_;                  // The prefix of the top frame.
   Prefix excluded_subtree_end_;  // Keys below this are in the subtree of an unexplored record.
   bool has_root_ = false;
-  bool is_finished_ = false;
-  uint32_t lowest_unexplored_preemption_count_ = UINT32_MAX;
-  size_t lowest_unexplored_length_ = SIZE_MAX;
-  uint64_t shortest_unexplored_count_ = 0;
-  std::map<std::string, BlockedGroup> blocked_groups_;
   AuditResult result_;
   TallyBuilder tally_builder_{result_.tally};
 };

@@ -12,8 +12,8 @@ namespace {
 
 // A run of one program on one storage node, and every record that was stored for it.
 struct VerifiedRun {
-  explicit VerifiedRun(const TreeLimits& limits)
-      : limits(limits), verifier(cluster.ledger, "run", {limits}) {}
+  explicit VerifiedRun(const TreeLimits& limits, uint64_t segment_bytes = kAuditSegmentBytes)
+      : limits(limits), verifier(cluster.ledger, "run", {limits}, segment_bytes) {}
 
   void put_range(const std::vector<Record>& tree, uint32_t pass, const KeyRange& range = {}) {
     put_range(tree, make_pass_id(limits.max_switches, pass), range);
@@ -39,6 +39,15 @@ struct VerifiedRun {
         .await_result<RunResult>([&](auto on_result) { verifier.build_live_result(on_result); })
         .get_value()
         .programs.at(0);
+  }
+
+  // Starts an audit that takes many seconds, if the program needs one.
+  ProgramResult start_slow_audit() {
+    cluster.refresh_verifier(verifier).get_value();
+    cluster.client_node.max_blocking_delay_us = 10'000'000;
+    ProgramResult result = build_live_result();
+    cluster.client_node.max_blocking_delay_us = 50;
+    return result;
   }
 
   RunResult seal_result() {
@@ -88,6 +97,7 @@ struct ExpectedResult {
     if (record == nullptr || has_diverged) {
       const char* state = has_diverged ? "diverged" : is_blocked ? "blocked" : "pending";
       unexplored += format_prefix(prefix) + "\t" + state + "\n";
+      add_to_ranges(prefix, state);
       divergence_count += has_diverged ? 1 : 0;
       completed_bound = std::min<int64_t>(completed_bound, int64_t{preemption_count} - 1);
       ++unexplored_counts_by_length[prefix.size()];
@@ -111,7 +121,27 @@ struct ExpectedResult {
     }
   }
 
+  void add_to_ranges(const Prefix& prefix, const std::string& state) {
+    if (!can_extend_range || ranges.back().state != state ||
+        ranges.back().first.size() != prefix.size()) {
+      ranges.push_back({.first = prefix, .state = state});
+    }
+    ranges.back().last = prefix;
+    ++ranges.back().prefix_count;
+    can_extend_range = true;
+  }
+
+  std::string format_ranges() const {
+    std::string text;
+    for (const Range& range : ranges) {
+      text += format_prefix(range.first) + "\t" + format_prefix(range.last) + "\t" +
+              std::to_string(range.prefix_count) + "\t" + range.state + "\n";
+    }
+    return text;
+  }
+
   void add_schedule(const Record& record) {
+    can_extend_range = false;
     const std::string text = format_prefix(record.prefix);
     schedules += text + "\t" + std::to_string(record.preemption_count) + "\t" +
                  std::string(get_outcome_name(record.get_outcome())) + "\n";
@@ -163,7 +193,16 @@ struct ExpectedResult {
     EXPECT_EQ(actual.bugs, groups);
   }
 
+  struct Range {
+    Prefix first;
+    Prefix last;
+    uint64_t prefix_count = 0;
+    std::string state;
+  };
+
   VerifiedRun& run;
+  std::vector<Range> ranges;
+  bool can_extend_range = false;
   std::vector<uint64_t> counts;
   std::string schedules;
   std::string unexplored;
@@ -246,7 +285,8 @@ bool check_random_run(uint32_t seed) {
   const auto fault = static_cast<ChunkFault>(seed % static_cast<int>(ChunkFault::kCount));
   if (fault == ChunkFault::kStepLimit) tree[draw_number(tree.size())].reached_step_limit = true;
 
-  VerifiedRun run(limits);
+  // The smallest size starts a segment at every chunk.
+  VerifiedRun run(limits, std::vector<uint64_t>{1, 500, kAuditSegmentBytes}[seed / 6 % 3]);
   const std::vector<PassRange> ranges = draw_ranges(tree, limits, random);
   const size_t faulty_index = draw_number(ranges.size());
   for (size_t index = 0; index < ranges.size(); ++index) {
@@ -265,6 +305,8 @@ bool check_random_run(uint32_t seed) {
   expected.check_result(sealed.programs[0]);
   EXPECT_EQ(run.read_listing({.chunk_set_id = sealed.chunk_set_ids[0]}), expected.schedules);
   EXPECT_EQ(run.read_listing({ListingKind::kUnexplored}), expected.unexplored);
+  EXPECT_EQ(run.read_listing({.kind = ListingKind::kUnexplored, .lists_ranges = true}),
+            expected.format_ranges());
   return sealed.programs[0].is_complete;
 }
 
@@ -336,9 +378,8 @@ TEST(VerifierTest, LiveCountOfDivergedProgramGrowsBetweenAudits) {
   run.put_range(tree, 0);
   run.put_range(conflicting_tree, 0);
   // A slow audit is reused for ten times as long.
-  run.cluster.client_node.max_blocking_delay_us = 1'000'000;
-  run.build_live_result();
-  run.cluster.client_node.max_blocking_delay_us = 50;
+  run.start_slow_audit();
+  run.cluster.simulation.run_for(30'000);
 
   constexpr size_t kChunkCount = 20;
   Prefix end_key = get_end_key();
@@ -366,11 +407,84 @@ TEST(VerifierTest, LiveCountOmitsTheSubtreesOfUnlistedDivergences) {
   run.put_range(short_tree, PassId{2, 1});
   run.put_range(conflicting_tree, PassId{2, 1});
   // A slow audit is reused for ten times as long.
-  run.cluster.client_node.max_blocking_delay_us = 1'000'000;
+  run.start_slow_audit();
+  run.cluster.simulation.run_for(30'000);
   ASSERT_GT(run.build_live_result().divergence_count, kMaxListedDivergences);
-  run.cluster.client_node.max_blocking_delay_us = 50;
   run.put_range(tree, 1);
   EXPECT_EQ(run.build_live_result().schedule_counts_by_preemptions, ExpectedResult(run).counts);
+}
+
+TEST(VerifierTest, LiveCountIncludesTheChunksThatArriveDuringAnAudit) {
+  const TreeLimits limits{.bound = 2};
+  const std::vector<Record> tree =
+      enumerate_synthetic_records({.thread_count = 2, .operation_count = 2}, limits);
+  for (uint32_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    std::mt19937 random(seed);
+    VerifiedRun run(limits, 500);
+    std::vector<Record> conflicting_tree = tree;
+    Record* record = nullptr;
+    while (record == nullptr || record->prefix.size() != 1)
+      record = &conflicting_tree[random() % tree.size()];
+    ++record->fingerprint;
+    const PassId conflicting_pass{1, record->preemption_count};
+    run.put_range(tree, conflicting_pass);
+    run.put_range(conflicting_tree, conflicting_pass);
+    const std::vector<PassRange> ranges = draw_ranges(tree, limits, random);
+    const size_t audit_index = random() % ranges.size();
+    const size_t end_index = audit_index + 1 + random() % (ranges.size() - audit_index);
+    for (size_t index = 0; index < end_index; ++index) {
+      if (index == audit_index) run.start_slow_audit();
+      run.put_range(tree, ranges[index].first, ranges[index].second);
+      run.cluster.refresh_verifier(run.verifier).get_value();
+    }
+    run.cluster.simulation.run_for(25'000);
+    const ProgramResult live = run.build_live_result();
+    EXPECT_EQ(live.divergence_count, 1U);
+    EXPECT_EQ(live.schedule_counts_by_preemptions, ExpectedResult(run).counts);
+  }
+}
+
+TEST(VerifierTest, NoLiveResultWaitsForTheAuditOfASealOrOfADivergence) {
+  std::vector<Record> conflicting_tree = get_small_tree();
+  ++conflicting_tree.front().fingerprint;
+  VerifiedRun run({.bound = 1});
+  run.put_range(get_small_tree(), 0);
+  run.put_range(conflicting_tree, 0);
+  run.build_live_result();
+  run.put_range(get_small_tree(), 1);
+  run.build_live_result();
+  run.put_range(get_small_tree(), PassId{1, 1});
+  run.cluster.refresh_verifier(run.verifier).get_value();
+  run.cluster.simulation.run_for(60'000);
+  run.verifier.prepare_seal([](auto) { ADD_FAILURE() << "the seal has read no chunk"; });
+  run.cluster.client_node.max_blocking_delay_us = 1'000'000'000'000;
+  run.cluster.simulation.run_for(10);
+  run.cluster.client_node.max_blocking_delay_us = 50;
+  const int64_t start_time_ms = run.cluster.simulation.get_time_ms();
+  EXPECT_EQ(run.build_live_result().divergence_count, 1U);
+  EXPECT_LT(run.cluster.simulation.get_time_ms() - start_time_ms, 1'000);
+}
+
+TEST(VerifierTest, ALaterAuditReadsOnlyTheSegmentsWithNewChunks) {
+  const std::vector<Record> tree =
+      enumerate_synthetic_records({.thread_count = 3, .operation_count = 2}, {.bound = 1});
+  VerifiedRun run({.bound = 2}, /*segment_bytes=*/1);
+  constexpr size_t kChunkCount = 20;
+  const auto get_range = [&](size_t index) {
+    return KeyRange{tree[tree.size() * index / (kChunkCount + 1)].prefix,
+                    tree[tree.size() * (index + 1) / (kChunkCount + 1)].prefix};
+  };
+  for (size_t index = 0; index + 1 < kChunkCount; ++index) run.put_range(tree, 1, get_range(index));
+  size_t read_count = 0;
+  run.cluster.simulation.observe_call = [&](const ObservedCall& call) {
+    read_count += call.path.ends_with("GetChunks");
+  };
+  run.seal_result();
+  EXPECT_GE(std::exchange(read_count, 0), kChunkCount - 1);
+  run.put_range(tree, 1, get_range(kChunkCount - 1));
+  ExpectedResult(run).check_result(run.seal_result().programs[0]);
+  EXPECT_LE(read_count, 2U);
 }
 
 TEST(VerifierTest, RealRecordSupersedesBlockedOne) {
