@@ -9,7 +9,6 @@ from support.compiler import compile_text
 from support.executors import explore_with_both_executors
 
 SOURCE = """
-    #define _GNU_SOURCE
     #include <cpuid.h>
     #include <sched.h>
     #include <stdio.h>

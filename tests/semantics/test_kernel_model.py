@@ -73,6 +73,16 @@ def test_file_details(client, check_name):
     client.run_command("run", "--", binary, check_name, exit_codes=(0,))
 
 
+@pytest.mark.parametrize("check_name", ["aio", "timers"])
+def test_asynchronous_calls_agree_with_kernel(client, tmp_path, check_name):
+    source = "fixtures/asynchronous_calls.c"
+    command = [compile_program(source, instrument=False), check_name]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    client.run_command(
+        "run", "--bound", 0, "--", compile_program(source), check_name, exit_codes=(0,)
+    )
+
+
 @pytest.mark.parametrize(("file_size", "mapping_thread"), [(8192, "main"), (1 << 20, "child")])
 @pytest.mark.parametrize(
     ("access", "signal_name"),

@@ -89,6 +89,13 @@ enum class Interruption : uint8_t {
   kBeforeCall,  // The handler runs before the pending wait begins, so it does not end that wait.
 };
 
+// The `value` of a kThreadCreate. The threads of the kernel model keep no process alive.
+enum class ThreadRole : uint8_t {
+  kProgram,
+  kKernelWorker,
+  kKernelTimer,  // It runs as soon as it is enabled, and no stall passes its deadline.
+};
+
 enum class WaitMode : uint8_t {
   kBlock,
   kTry,    // Returns EBUSY instead of blocking.

@@ -1,17 +1,6 @@
-// A timer signal arrives at an arbitrary instruction.
-// cause: setitimer
-#include <signal.h>
+// CPU time advances only by clock readings, so its timers would never expire.
+// cause: setitimer on a CPU clock
+#include <stddef.h>
 #include <sys/time.h>
 
-#include "test_threads.h"
-
-static atomic_bool is_signalled;
-
-static void handle_signal(int number) { is_signalled = true; }
-
-int main(void) {
-  signal(SIGALRM, handle_signal);
-  setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 1000}, NULL);
-  while (!is_signalled) {
-  }
-}
+int main(void) { setitimer(ITIMER_PROF, &(struct itimerval){.it_value.tv_usec = 1000}, NULL); }

@@ -21,10 +21,6 @@ constexpr int64_t kSecondNs = 1'000'000'000;
 constexpr int kCpuClockTypeBits = 3;
 constexpr int kThreadCpuClockFlag = 4;
 
-bool is_cpu_clock(clockid_t clock) {
-  return clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
-}
-
 // Returns kMaxThreadCount for a clock of the process.
 ThreadId get_cpu_clock_thread(clockid_t clock) {
   if (clock == CLOCK_THREAD_CPUTIME_ID) return current_thread_id;

@@ -18,4 +18,8 @@ timespec get_time_after(const timespec& duration);
 
 bool is_valid_clock(clockid_t clock);
 
+inline bool is_cpu_clock(clockid_t clock) {
+  return clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
+}
+
 }  // namespace heddle::runtime

@@ -11,6 +11,7 @@
 #include "runtime/guest/kernel/descriptors/polling.h"
 #include "runtime/guest/kernel/machine_identity.h"
 #include "runtime/guest/kernel/modelled_calls.h"
+#include "runtime/guest/kernel/signal_timers.h"
 #include "runtime/guest/sync/threads.h"
 
 namespace heddle::runtime {
@@ -90,7 +91,7 @@ bool take_pending_signal(uint64_t mask, siginfo_t& information) {
     information.si_code = pending == &process_signals.pending ? SI_USER : SI_TKILL;
     information.si_pid = kVirtualProcessId;
     information.si_uid = kVirtualUserId;
-    *pending &= ~to_mask(information.si_signo);
+    if (!take_timer_signal(pending, information)) *pending &= ~to_mask(information.si_signo);
     call_service(Service::kAcquire, pending);
     return true;
   }
@@ -136,18 +137,28 @@ int signal_thread(int process, int thread_id, uint32_t signal) {
   return 0;
 }
 
-// Like Linux, this prefers the main thread.
-int signal_process(int process, uint32_t signal) {
-  if (process == 0 || process == -kVirtualProcessId) process = kVirtualProcessId;
-  if (const int result = begin_sending(process, signal); result <= 0) return result;
+// Like Linux, this prefers the main thread. Returns ThreadSet::kEnd if all threads block `signal`.
+ThreadId find_receiver(int signal) {
   ThreadId thread = find_unfinished_thread(0);
   while (thread != ThreadSet::kEnd && !accepts_signal(thread, signal))
     thread = find_unfinished_thread(thread + 1);
-  if (thread == ThreadSet::kEnd) {
-    add_pending_signal(process_signals.pending, signal);
-  } else {
-    post_signal(thread, signal);
-  }
+  return thread;
+}
+
+uint64_t& get_pending_set(ThreadId receiver) {
+  return receiver == ThreadSet::kEnd ? process_signals.pending
+                                     : get_kernel_thread(receiver).pending_signals;
+}
+
+void post_to_receiver(ThreadId receiver, int signal) {
+  receiver == ThreadSet::kEnd ? add_pending_signal(process_signals.pending, signal)
+                              : post_signal(receiver, signal);
+}
+
+int signal_process(int process, uint32_t signal) {
+  if (process == 0 || process == -kVirtualProcessId) process = kVirtualProcessId;
+  if (const int result = begin_sending(process, signal); result <= 0) return result;
+  post_to_receiver(find_receiver(signal), signal);
   return 0;
 }
 
@@ -299,6 +310,18 @@ constexpr ModelledCall kCalls[] = {
 constinit const CallList kSignalCalls = kCalls;
 
 void raise_signal(int signal) { post_signal(current_thread_id, signal); }
+
+const uint64_t* send_timer_signal(int signal, std::optional<ThreadId> thread) {
+  if (thread && find_unfinished_thread(*thread) != *thread) return nullptr;
+  const ThreadId receiver = thread ? *thread : find_receiver(signal);
+  const uint64_t& pending = get_pending_set(receiver);
+  if (!is_signal_pending(&pending, signal)) post_to_receiver(receiver, signal);
+  return is_signal_pending(&pending, signal) ? &pending : nullptr;
+}
+
+bool is_signal_pending(const uint64_t* pending_set, int signal) {
+  return pending_set != nullptr && (*pending_set & to_mask(signal)) != 0;
+}
 
 bool has_deliverable_signal() {
   return ((get_kernel_thread().pending_signals | process_signals.pending) &

@@ -1,12 +1,21 @@
-// Signals that the program sends to its own threads.
+// Signals that the program and its timers send to its own threads.
 #pragma once
 
 #include <cstdint>
+#include <optional>
+
+#include "search/schedule/thread_set.h"
 
 namespace heddle::runtime {
 
 // Sends `signal` to the calling thread. A handler runs when the current call returns.
 void raise_signal(int signal);
+
+// Sends `signal` to `thread`, or else to the process, unless it is pending there. Returns the set
+// in which it is pending now, or null if it was discarded.
+const uint64_t* send_timer_signal(int signal, std::optional<ThreadId> thread);
+// `pending_set` is such a result.
+bool is_signal_pending(const uint64_t* pending_set, int signal);
 
 bool has_deliverable_signal();
 

@@ -190,6 +190,24 @@ int join_thread(pthread_t handle, void** result, Wait wait) {
   return exit_if_cancelled(error);
 }
 
+// The thread cannot start before the current step ends. Its start acquires the object `id`.
+GuestThread& create_thread(ThreadRole role, void* (*routine)(void*), void* argument) {
+  const ThreadId id =
+      call_operation(OperationKind::kThreadCreate, nullptr, 0, static_cast<Word>(role));
+  if (__libc_single_threaded != 0) {
+    leave_single_threaded_mode();
+    get_own_descriptor().multiple_threads = 1;
+  }
+  ++get_guest_thread().created_thread_count;
+  get_guest_thread().heap.moved_bytes = 0;
+  create_descriptor(id);
+  GuestThread& thread = get_guest_thread(id);
+  thread.id = id;
+  thread.routine = routine;
+  thread.argument = argument;
+  return thread;
+}
+
 int run_main(int /*argument_count*/, char** /*arguments*/, char** /*environment*/) {
   GuestThread& thread = get_guest_thread();
   thread.routine = [](void* /*argument*/) -> void* {
@@ -217,6 +235,13 @@ AddressRange get_main_tls_range() {
 
 void set_kernel_thread_id(uint64_t descriptor, ThreadId thread) {
   *to_pointer<uint32_t>(descriptor + _thread_db_pthread_tid[2]) = kVirtualProcessId + thread;
+}
+
+ThreadId create_kernel_thread(ThreadRole role, void* (*routine)(void*), void* argument) {
+  GuestThread& thread = create_thread(role, routine, argument);
+  thread.signals.blocked_mask = UINT64_MAX;
+  call_service(Service::kRelease, to_pointer(thread.id));
+  return thread.id;
 }
 
 GuestThread& resolve_handle(pthread_t handle) {
@@ -259,19 +284,9 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   if (stack.size() > get_stack_range(0).size() && !is_stack_supplied) {
     end_schedule(Service::kRefuse, "pthread_create with a stack of more than 64 MiB");
   }
-  const ThreadId id = call_operation(OperationKind::kThreadCreate, nullptr, 0);
-  if (__libc_single_threaded != 0) {
-    leave_single_threaded_mode();
-    get_own_descriptor().multiple_threads = 1;
-  }
-  ++get_guest_thread().created_thread_count;
-  get_guest_thread().heap.moved_bytes = 0;
-  create_descriptor(id);
-  GuestThread& thread = get_guest_thread(id);
-  thread.id = id;
+  GuestThread& thread = create_thread(ThreadRole::kProgram, routine, argument);
+  const ThreadId id = thread.id;
   thread.is_detached = detach_state == PTHREAD_CREATE_DETACHED;
-  thread.routine = routine;
-  thread.argument = argument;
   thread.stack.supplied_range = is_stack_supplied ? stack : AddressRange{};
   thread.stack.requested_size = is_stack_supplied ? 0 : stack.size();
   if (thread.stack.requested_size != 0) guest_process.last_sized_thread = id;

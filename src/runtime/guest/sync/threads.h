@@ -11,6 +11,9 @@ AddressRange get_main_tls_range();
 // Stores the virtual ID of `thread` in glibc's thread descriptor.
 void set_kernel_thread_id(uint64_t descriptor, ThreadId thread);
 
+// Makes a step that creates a thread of the kernel model, which takes no signal.
+ThreadId create_kernel_thread(ThreadRole role, void* (*routine)(void*), void* argument);
+
 // Ends the schedule as a crash if `handle` is not a thread, or if the thread has been joined.
 GuestThread& resolve_handle(pthread_t handle);
 

@@ -90,8 +90,10 @@ struct SyncState {
   uint64_t ended_wait_count = 0;    // Of sleeps and timeouts.
   uint64_t copied_store_count = 0;  // By merge_cell_histories.
   ThreadSet unfinished_threads{{1}};
-  ThreadSet woken_threads;         // Waiters that were signalled and have not resumed.
-  ThreadSet shared_futex_waiters;  // Those whose last futex wait was not private.
+  ThreadSet kernel_threads;                 // Those whose ThreadRole is not kProgram.
+  uint64_t timer_thread = ThreadSet::kEnd;  // The one of ThreadRole::kKernelTimer.
+  ThreadSet woken_threads;                  // Waiters that were signalled and have not resumed.
+  ThreadSet shared_futex_waiters;           // Those whose last futex wait was not private.
   ThreadSet cancelled_threads;
   PendingWakeup pending_wakeup{};
   // By the lock's address times ThreadSet::kEnd plus the thread.

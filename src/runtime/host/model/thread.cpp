@@ -9,6 +9,9 @@ Word create_thread(Operation& operation) {
   SyncState& sync = operation.sync;
   const ThreadId child = sync.undo_log.modify(sync.thread_count)++;
   sync.undo_log.modify(sync.unfinished_threads).insert(child);
+  const auto role = static_cast<ThreadRole>(operation.request.value);
+  if (role != ThreadRole::kProgram) sync.undo_log.insert_thread(sync.kernel_threads, child);
+  if (role == ThreadRole::kKernelTimer) sync.undo_log.modify(sync.timer_thread) = child;
   sync.happens_before.create_thread(operation.thread, child);
   sync.visibility.note_x86_barrier(child, sync.deviations.get_step());
   sync.visibility.order_after_step(child, sync.deviations.get_step());

@@ -23,7 +23,8 @@ std::vector<FindingSite> list_waiting_threads(const Scheduler& scheduler) {
   std::vector<FindingSite> joins;
   const SyncState& sync = scheduler.get_sync_state();
   const ThreadSet& spinning_threads = scheduler.get_spin_detector().get_spinning_threads();
-  for (ThreadId thread : sync.unfinished_threads) {
+  const ThreadSet threads = sync.unfinished_threads - sync.kernel_threads;
+  for (ThreadId thread : threads) {
     const Request& request = scheduler.get_thread(thread).request;
     OperationKind kind = request.header.operation;
     FindingSite site = locate_thread(scheduler, thread);
@@ -263,6 +264,12 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
   };
   if (scheduler.get_ending() == Ending::kRequest) {
     describe_final_request(scheduler, result);
+    // A watchdog's signal is located where the program waits.
+    const SyncState& sync = scheduler.get_sync_state();
+    if (scheduler.get_progress().previous_thread == sync.timer_thread && !result.findings.empty() &&
+        (scheduler.get_enabled_threads() - sync.kernel_threads).empty()) {
+      result.findings.front().sites = {list_waiting_threads(scheduler).front()};
+    }
   } else if (scheduler.get_ending() == Ending::kStepLimit) {
     add_finding(Outcome::kHang, describe_step_limit(scheduler, result.summary));
     // An extended producer may leave more work for its consumer than the root shows.

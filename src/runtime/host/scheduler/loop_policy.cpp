@@ -265,7 +265,7 @@ void LoopPolicy::offer_ineffective_yields() {
 }
 
 void LoopPolicy::note_yield(Fairness::Yield kind) {
-  if (state_.sync.thread_count == 1) return;
+  if (state_.sync.thread_count == 1 || state_.is_timer_thread_running()) return;
   if (ineffective_yields_.is_active() &&
       ineffective_yields_.ignore_yield(state_.progress.step_count)) {
     return;

@@ -28,6 +28,7 @@ struct ScheduleProgress {
   uint32_t preemption_count;
   uint32_t deferred_end_step;  // Of a deferred iteration that a preemption or stall has started.
   ThreadId previous_thread;    // During a step, the running thread.
+  ThreadId continued_thread;   // The last previous_thread other than the timer thread.
   bool wrote_since_lock;       // Whether a shared write followed the last lock operation.
   bool has_read_cpu_count;
   bool has_passed_step_limit;  // In a long test.
@@ -64,6 +65,7 @@ struct ScheduleState {
   bool has_passed_switch_steps() const {
     return progress.step_count > settings.get_switch_step_limit();
   }
+  bool is_timer_thread_running() const { return get_running_thread() == sync.timer_thread; }
   Detector::Accessor get_accessor(ThreadId thread) const {
     return {thread, sync.happens_before.get_time(thread), sync.unfinished_threads.size() == 1};
   }

@@ -97,6 +97,7 @@ void Scheduler::count_step(const runtime_api::Step& step) {
 bool Scheduler::switch_threads(ThreadId thread, bool is_preemption) {
   loops_.note_thread_switch(thread, is_preemption);
   time_.note_thread_switch(thread);
+  if (thread != state_.sync.timer_thread) state_.progress.continued_thread = thread;
   return state_.blocked.switch_threads(std::exchange(state_.progress.previous_thread, thread),
                                        thread);
 }

@@ -25,6 +25,8 @@
 //   8. The default is the lowest remaining thread that 4 has woken, else the previous thread if it
 //      remains, else the lowest remaining one.
 //   9. Spurious wakeups and stalls are further choices, but never the default.
+//  10. The kernel model's timer thread, if it is enabled, is the only choice. It is never the
+//      previous thread of 8.
 //
 // All state that outlasts a step is in the undo log.
 #pragma once
@@ -78,6 +80,8 @@ class Scheduler {
   TimePolicy& get_time_policy() { return time_; }
   const TimeJumps& get_time_jumps() const { return time_.get_time_jumps(); }
   const ThreadSet& get_due_threads() const { return state_.deadlines.get_due_threads(); }
+  // Before the last step.
+  const ThreadSet& get_enabled_threads() const { return state_.enabled; }
   bool has_slice_extension() const { return loops_.get_extensions().has_extension(); }
   const StackTable& get_call_stacks() const { return state_.call_stacks; }
   const ThrowSites& get_throw_sites() const { return services_.get_throw_sites(); }
@@ -106,6 +110,7 @@ class Scheduler {
  private:
   // In scheduler_choices.cpp.
   std::optional<Ending> check_step_limits();
+  void prioritize_timer_thread();
   bool enable_some_thread();
   ThreadSet list_spurious_wakeups() const;
 

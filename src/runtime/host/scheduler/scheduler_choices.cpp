@@ -1,6 +1,7 @@
 // Which threads may run the next step.
 
 #include "runtime/host/scheduler/scheduler.h"
+#include "runtime/host/support/thread_sets.h"
 
 namespace heddle::runtime {
 namespace {
@@ -15,7 +16,7 @@ const StepOptions* Scheduler::prepare_step() {
   state_.undo_log.modify(state_.progress);
   state_.ending = check_step_limits();
   if (state_.ending) return nullptr;
-  const ThreadId previous = state_.progress.previous_thread;
+  const ThreadId previous = state_.progress.continued_thread;
 
   if (state_.sync.pending_wakeup.count != 0) {
     const ThreadSet waiters =
@@ -52,7 +53,22 @@ const StepOptions* Scheduler::prepare_step() {
   }
   options_.enabled = schedulable;
   options_.stalls = state_.waiting;
+  if (state_.sync.timer_thread != ThreadSet::kEnd) prioritize_timer_thread();
   return &options_;
+}
+
+// Linux sends the signal of a timer whether or not the program's threads run.
+void Scheduler::prioritize_timer_thread() {
+  const auto timer = static_cast<ThreadId>(state_.sync.timer_thread);
+  if (state_.enabled.contains(timer)) {
+    options_ = {.enabled = make_singleton(timer), .default_thread = timer};
+  } else if (state_.waiting.contains(timer)) {
+    const uint64_t deadline_ns = state_.deadlines.get_wait(timer).deadline_ns;
+    for (ThreadId thread : state_.waiting) {
+      if (thread != timer && state_.deadlines.get_wait(thread).deadline_ns >= deadline_ns)
+        options_.stalls.erase(thread);
+    }
+  }
 }
 
 std::optional<Ending> Scheduler::check_step_limits() {

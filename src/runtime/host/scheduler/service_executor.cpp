@@ -24,7 +24,7 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
 
   switch (request.header.service) {
     case Service::kEndThread:
-      if (state_.sync.unfinished_threads.size() == 1) {
+      if ((state_.sync.unfinished_threads - state_.sync.kernel_threads).size() == 1) {
         for (ThreadId other = 0; other < state_.sync.thread_count; ++other) acquire_object(other);
         return 0;
       }

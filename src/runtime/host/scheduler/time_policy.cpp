@@ -200,6 +200,7 @@ void TimePolicy::start_wait() {
 }
 
 void TimePolicy::offer_ineffective_sleeps() {
+  if (state_.is_timer_thread_running()) return;
   const ThreadId thread = state_.get_running_thread();
   const Deadlines::Wait& wait = deadlines_.get_wait(thread);
   if (!wait.is_sleep && wait.duration_ns > Deadlines::kMaxShortWaitNs) return;

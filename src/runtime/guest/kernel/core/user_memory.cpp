@@ -1,5 +1,7 @@
 #include "runtime/guest/kernel/core/user_memory.h"
 
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <climits>
 #include <span>
@@ -34,6 +36,12 @@ int Transfer::set_buffers(const iovec* parts, size_t part_count) {
     remaining_size_ = std::min(remaining_size_ + part.iov_len, kMaxTransferSize);
   }
   return 0;
+}
+
+bool Transfer::apply_flags(int read_write_flags) {
+  is_append = (read_write_flags & RWF_APPEND) != 0;
+  flags = (read_write_flags & RWF_NOWAIT) != 0 ? MSG_DONTWAIT : 0;
+  return (read_write_flags & ~(RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND)) == 0;
 }
 
 bool Transfer::is_aligned(uint64_t alignment) const {

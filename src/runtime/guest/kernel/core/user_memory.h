@@ -35,6 +35,8 @@ class Transfer {
  public:
   // Returns 0, -EINVAL or -EFAULT. `parts` must outlive this object.
   int set_buffers(const iovec* parts, size_t part_count);
+  // Returns false if one of the RWF_ flags is unknown.
+  bool apply_flags(int read_write_flags);
 
   uint64_t get_remaining_size() const { return remaining_size_; }
   uint64_t get_completed_size() const { return completed_size_; }

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/core/interval_timer.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
 #include "runtime/guest/kernel/files/inode.h"
 
@@ -37,12 +38,17 @@ struct EventCounter final : OpenFile {
     uint64_t value = 0;
     Transfer(transfer).load_bytes(&value, sizeof value);
     if (value > kMaxCount) return -EINVAL;
-    if (value > kMaxCount - count) return -EAGAIN;
+    return add_count(value) ? static_cast<int64_t>(sizeof value) : -EAGAIN;
+  }
+
+  // Returns false if the count would overflow.
+  bool add_count(uint64_t value) {
+    if (value > kMaxCount - count) return false;
     count += value;
     overflow_clock.acquire();
     write_clock.release();
     notify_waiters(EPOLLIN);
-    return sizeof value;
+    return true;
   }
 
   uint32_t get_events() override {
@@ -60,7 +66,7 @@ struct EventCounter final : OpenFile {
   OrderingClock overflow_clock;  // Of the reads of a count so large that a write could block.
 };
 
-struct Timer final : OpenFile {
+struct Timer final : OpenFile, IntervalTimer {
   Timer(clockid_t clock_id, int flags)
       : OpenFile(FileKind::kTimer, create_inode(0600), O_RDWR | (flags & O_NONBLOCK)),
         clock_id(clock_id) {}
@@ -71,10 +77,7 @@ struct Timer final : OpenFile {
     const uint64_t now_ns = read_virtual_time_ns();
     if (now_ns < deadline_ns) return deadline_ns - now_ns;
     if (expiration_count == 0) notify_waiters(EPOLLIN);
-    const uint64_t count = interval_ns == 0 ? 1 : 1 + (now_ns - deadline_ns) / interval_ns;
-    expiration_count += count;
-    deadline_ns =
-        interval_ns == 0 ? kNeverNs : std::min(deadline_ns + count * interval_ns, kNeverNs);
+    expiration_count += take_expirations(now_ns);
     return interval_ns == 0 ? 0 : deadline_ns - now_ns;
   }
 
@@ -99,8 +102,6 @@ struct Timer final : OpenFile {
   void acquire_events(uint32_t /*events*/) override { setting_clock.acquire(); }
 
   const clockid_t clock_id;
-  uint64_t deadline_ns = kNeverNs;
-  uint64_t interval_ns = 0;
   uint64_t expiration_count = 0;
   OrderingClock setting_clock;
 };
@@ -136,22 +137,13 @@ int get_timer_setting(int descriptor, itimerspec* setting) {
 int set_timer(int descriptor, int flags, const itimerspec* new_setting, itimerspec* old_setting) {
   itimerspec setting{};
   if (const int error = load_from_user(setting, new_setting)) return error;
-  if ((flags & ~(TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET)) != 0 ||
-      !is_valid_duration(setting.it_value) || !is_valid_duration(setting.it_interval)) {
+  if ((flags & ~(TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET)) != 0 || !is_valid_setting(setting)) {
     return -EINVAL;
   }
   Timer* timer = nullptr;
   if (const int error = find_timer(descriptor, timer)) return error;
   const int result = old_setting != nullptr ? get_timer_setting(descriptor, old_setting) : 0;
-  const uint64_t value_ns = to_nanoseconds(setting.it_value);
-  if (value_ns == 0) {
-    timer->deadline_ns = kNeverNs;
-  } else if ((flags & TFD_TIMER_ABSTIME) != 0) {
-    timer->deadline_ns = to_virtual_time(timer->clock_id, setting.it_value);
-  } else {
-    timer->deadline_ns = compute_deadline_ns(value_ns);
-  }
-  timer->interval_ns = to_nanoseconds(setting.it_interval);
+  timer->apply_setting(setting, timer->clock_id, (flags & TFD_TIMER_ABSTIME) != 0);
   timer->expiration_count = 0;
   timer->setting_clock.release();
   timer->notify_waiters(EPOLLIN);  // The waiters need the new deadline.
@@ -169,5 +161,7 @@ constexpr ModelledCall kCounterTable[] = {
 }  // namespace
 
 constinit const CallList kCounterCalls = kCounterTable;
+
+void increment_event_counter(OpenFile& file) { static_cast<EventCounter&>(file).add_count(1); }
 
 }  // namespace heddle::runtime

@@ -55,6 +55,7 @@ struct OpenFile {
   bool is_writable() const {
     return (flags & O_ACCMODE) == O_WRONLY || (flags & O_ACCMODE) == O_RDWR;
   }
+  bool can_synchronize() const { return kind == FileKind::kFile || kind == FileKind::kDirectory; }
   bool is_seekable() const { return kind <= FileKind::kDevice; }
 
   // Wakes the threads and the epoll instances that wait for one of `events`.
@@ -111,12 +112,18 @@ void begin_wait_description();
 // Adds text such as "descriptor 3 (pipe)" to it.
 void describe_descriptor(int descriptor, const OpenFile& file);
 
+// Returns 0 if `file`, which may be null, permits the transfer at `offset`, or else an error.
+int check_direction(const OpenFile* file, int64_t offset, bool is_write);
+
 // Reads or writes, and blocks if the file and the transfer permit that. Returns the call's result.
 int64_t run_transfer(int descriptor, OpenFile& file, Transfer& transfer, bool is_write);
 
 // The parts of epoll.cpp that every file needs.
 void notify_watchers(OpenFile& file, uint32_t events);
 void remove_watchers(OpenFile& file);
+
+// `file` must be of FileKind::kEventCounter.
+void increment_event_counter(OpenFile& file);
 
 // F_GETPIPE_SZ and F_SETPIPE_SZ.
 int64_t control_pipe_size(OpenFile& file, int command, uint32_t size);

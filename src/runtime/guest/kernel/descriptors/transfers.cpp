@@ -10,14 +10,6 @@
 namespace heddle::runtime {
 namespace {
 
-int check_direction(const OpenFile* file, int64_t offset, bool is_write) {
-  if (file == nullptr) return -EBADF;
-  if (offset >= 0 && !file->is_seekable()) return -ESPIPE;
-  if (file->kind == FileKind::kEpoll || (is_write && file->kind == FileKind::kTimer))
-    return -EINVAL;
-  return (is_write ? file->is_writable() : file->is_readable()) ? 0 : -EBADF;
-}
-
 int64_t transfer_buffer(int descriptor, iovec buffer, int64_t offset, bool is_write,
                         bool is_checked) {
   OpenFile* file = find_file(descriptor);
@@ -50,12 +42,9 @@ int64_t transfer_vector(int descriptor, const iovec* parts, uint32_t part_count,
   if (const int error = check_direction(file, offset, kIsWrite)) return error;
   Transfer transfer;
   transfer.offset = offset;
-  transfer.is_append = (flags & RWF_APPEND) != 0;
-  transfer.flags = (flags & RWF_NOWAIT) != 0 ? MSG_DONTWAIT : 0;
   if (const int error = transfer.set_buffers(parts, part_count)) return error;
   if (transfer.get_remaining_size() == 0) return 0;
-  if ((flags & ~(RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND)) != 0)
-    return -EOPNOTSUPP;
+  if (!transfer.apply_flags(flags)) return -EOPNOTSUPP;
   return run_transfer(descriptor, *file, transfer, kIsWrite);
 }
 
@@ -145,6 +134,14 @@ constexpr ModelledCall kTransferTable[] = {
 }  // namespace
 
 constinit const CallList kTransferCalls = kTransferTable;
+
+int check_direction(const OpenFile* file, int64_t offset, bool is_write) {
+  if (file == nullptr) return -EBADF;
+  if (offset >= 0 && !file->is_seekable()) return -ESPIPE;
+  if (file->kind == FileKind::kEpoll || (is_write && file->kind == FileKind::kTimer))
+    return -EINVAL;
+  return (is_write ? file->is_writable() : file->is_readable()) ? 0 : -EBADF;
+}
 
 int64_t run_transfer(int descriptor, OpenFile& file, Transfer& transfer, bool is_write) {
   const auto continue_transfer = [&] {

@@ -274,7 +274,7 @@ int allocate_range(int descriptor, int mode, int64_t offset, int64_t size) {
 int synchronize_file(int descriptor) {
   const OpenFile* file = find_file(descriptor);
   if (file == nullptr) return -EBADF;
-  return file->kind == FileKind::kFile || file->kind == FileKind::kDirectory ? 0 : -EINVAL;
+  return file->can_synchronize() ? 0 : -EINVAL;
 }
 
 int accept_hint(int descriptor) {

@@ -51,9 +51,6 @@ constexpr RefusedCall kRefusedCalls[] = {
     {SYS_splice, "splice"},
     {SYS_tee, "tee"},
     {SYS_mknodat, "mkfifo"},
-    {SYS_alarm, "alarm"},
-    {SYS_setitimer, "setitimer"},
-    {SYS_timer_create, "timer_create"},
     {SYS_rt_sigqueueinfo, "sigqueue"},
     {SYS_rt_tgsigqueueinfo, "pthread_sigqueue"},
     {SYS_signalfd4, "signalfd"},
@@ -61,7 +58,6 @@ constexpr RefusedCall kRefusedCalls[] = {
     {SYS_inotify_init1, "inotify_init1"},
     {SYS_shmget, "shmget"},
     {SYS_semget, "semget"},
-    {SYS_io_setup, "io_setup"},
     {SYS_io_uring_setup, "io_uring_setup"}};
 
 bool is_call_in(const auto& numbers, uint64_t number) {
