@@ -2,8 +2,8 @@
 // the records of a model program instead of running one. A submitted program's two arguments are
 // the model's thread count and operation count. synthetic_load.py drives it.
 //
-// It prints one line per chunk that a majority acknowledged: the Unix time in milliseconds, the
-// record count, and the milliseconds since the chunk was first sent.
+// It prints one line per write of chunks that a majority acknowledged: the Unix time in
+// milliseconds, the record count, and the milliseconds since the chunk was first sent.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -104,12 +104,15 @@ class MeasuringTransport final : public Transport {
   };
 
   std::string record_send(const std::string& request) {
-    const v1::StorageObject chunk =
-        parse_message<v1::PutObjectRequest>(request).get_value().object();
-    pending_chunks_.try_emplace(
-        chunk.id(),
-        PendingChunk{loop_.get_monotonic_time_ms(), read_chunk_header(chunk.content()).record_count,
-                     std::vector<Epoch>(storage_node_names_.size())});
+    const auto write = parse_message<v1::PutObjectRequest>(request).get_value();
+    const v1::StorageObject& chunk = write.object();
+    uint32_t record_count = read_chunk_header(chunk.content()).record_count;
+    for (const v1::StorageObject& further : write.further_chunks()) {
+      record_count += read_chunk_header(further.content()).record_count;
+    }
+    pending_chunks_.try_emplace(chunk.id(),
+                                PendingChunk{loop_.get_monotonic_time_ms(), record_count,
+                                             std::vector<Epoch>(storage_node_names_.size())});
     return chunk.id();
   }
 

@@ -52,6 +52,16 @@ void RunHistory::check_report(const RunReport& report, bool is_exact,
     } else {
       make_checker(report, index).check_result(result);
     }
+    for (const BugGroup& bug : result.sampled_bugs) {
+      check_bug_reproduces(bug, compute_synthetic_record(programs_[index].model, bug.prefix));
+      check_promise("P4",
+                    std::ranges::none_of(result.bugs,
+                                         [&](const BugGroup& covered) {
+                                           return covered.kind == bug.kind &&
+                                                  covered.location == bug.location;
+                                         }),
+                    "the bug at {} is listed as covered and as sampled", bug.location);
+    }
     const uint64_t count = result.schedule_count + result.sample_count;
     if (result.divergence_count <= kMaxListedDivergences) {
       check_count_never_falls(index, get_flagged_prefixes(result), count);

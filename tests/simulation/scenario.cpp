@@ -21,13 +21,15 @@ SimulatedClusterOptions draw_cluster_options(uint64_t seed) {
   const auto draw = [&](std::initializer_list<uint32_t> values) {
     return std::data(values)[random.draw_integer(0, std::ssize(values) - 1)];
   };
-  return {.seed = seed,
-          .storage_count = draw({1, 3, 3, 3, 3, 3, 5, 5}),
-          .coordinator_count = draw({1, 2, 2, 3}),
-          .worker_count = draw({1, 2, 3, 4, 5}),
-          .worker = {.slot_count = draw({1, 1, 2}),
-                     .max_chunk_interval_ms = draw({1'000, 8'000}),
-                     .max_spool_bytes = draw({2'000, 1 << 30, 1 << 30})}};
+  return {
+      .seed = seed,
+      .storage_count = draw({1, 3, 3, 3, 3, 3, 5, 5}),
+      .coordinator_count = draw({1, 2, 2, 3}),
+      .worker_count = draw({1, 2, 3, 4, 5}),
+      .worker = {.slot_count = draw({1, 1, 2}),
+                 .max_chunk_interval_ms = draw({1'000, 8'000}),
+                 .max_spool_bytes = draw({2'000, 1 << 30, 1 << 30})},
+      .coordinator = {.uses_batches = draw({0, 0, 1}) == 1 ? std::optional(true) : std::nullopt}};
 }
 
 class Scenario {

@@ -159,6 +159,7 @@ std::vector<Execution> SyntheticExecutor::execute_schedules(std::span<const Pref
     ++executed_count;
     Execution& execution = executions.emplace_back();
     execution.record = compute_synthetic_record(program_, prefix);
+    execution.is_blocked_on_any_machine = execution.record.blocked_cause.has_value();
     if (!execution.record.findings.empty()) {
       execution.output =
           format_prefix(prefix) + " failed\n" + std::string(program_.output_padding_bytes, ' ');

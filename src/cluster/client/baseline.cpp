@@ -18,16 +18,23 @@ struct BaselineCopy {
   LedgerClient& ledger;
   std::shared_ptr<const RunReport> baseline;
   std::shared_ptr<RunInfo> run;
+  // The indexes of the baseline's programs, by program ID.
+  std::shared_ptr<std::multimap<std::string_view, size_t>> old_indexes;
 };
 
 RunResult collect_baseline_bugs(const RunReport& baseline, const RunInfo& run) {
   RunResult result;
-  const std::vector<ProgramSpec>& old_programs = baseline.run.programs;
+  std::map<std::string_view, size_t> old_indexes;
+  for (size_t index = 0; const ProgramSpec& program : baseline.run.programs) {
+    old_indexes.emplace(program.name, index++);
+  }
   for (const ProgramSpec& program : run.programs) {
     std::vector<BugGroup>& bugs = result.programs.emplace_back().bugs;
-    const auto old_program = std::ranges::find(old_programs, program.name, &ProgramSpec::name);
-    if (old_program == old_programs.end()) continue;
-    bugs = baseline.result.programs[old_program - old_programs.begin()].bugs;
+    const auto old_index = old_indexes.find(program.name);
+    if (old_index == old_indexes.end()) continue;
+    const ProgramResult& old_result = baseline.result.programs[old_index->second];
+    bugs = old_result.bugs;
+    bugs.insert(bugs.end(), old_result.sampled_bugs.begin(), old_result.sampled_bugs.end());
     for (BugGroup& bug : bugs) {
       if (!is_output_compared(bug)) bug.output.clear();
     }
@@ -44,13 +51,14 @@ std::optional<size_t> find_reusable_program(const BaselineCopy& copy, const Prog
   }
   std::optional<size_t> best_index;
   uint64_t best_count = 0;
-  for (size_t index = 0; index < old_run.programs.size(); ++index) {
+  for (auto [entry, end] = copy.old_indexes->equal_range(program.get_program_id()); entry != end;
+       ++entry) {
+    const size_t index = entry->second;
     // A copied divergence would keep the program incomplete in every later run.
     if (copy.baseline->result.programs[index].divergence_count > 0) continue;
     const TreeLimits& old_limits = old_run.programs[index].limits;
     const uint64_t schedule_count = copy.baseline->result.programs[index].schedule_count;
-    if (old_run.programs[index].get_program_id() == program.get_program_id() &&
-        schedule_count > best_count && old_limits.bound <= program.limits.bound &&
+    if (schedule_count > best_count && old_limits.bound <= program.limits.bound &&
         old_limits.max_switches.value_or(UINT32_MAX) <=
             program.limits.max_switches.value_or(UINT32_MAX)) {
       best_index = index;
@@ -100,7 +108,7 @@ void copy_reusable_chunks(const BaselineCopy& copy, size_t old_index, uint32_t p
                      on_done(std::monostate());
                    }));
   };
-  copy.ledger.get_artifact(copy.baseline->result.chunk_set_ids.at(old_index), on_chunk_set);
+  fetch_chunk_set(copy.ledger, copy.baseline->result.chunk_set_ids.at(old_index), on_chunk_set);
 }
 
 // Returns the mask of the undeclared paths that only one of two encoded manifests has.
@@ -142,7 +150,11 @@ void copy_program_chunks(const BaselineCopy& copy, uint32_t program_index,
 
 void copy_baseline(ClusterConnection& connection, std::shared_ptr<const RunReport> baseline,
                    std::shared_ptr<RunInfo> run, const Callback<>& on_done) {
-  const BaselineCopy copy{connection.ledger, std::move(baseline), std::move(run)};
+  const BaselineCopy copy{connection.ledger, std::move(baseline), std::move(run),
+                          std::make_shared<std::multimap<std::string_view, size_t>>()};
+  for (size_t index = 0; const ProgramSpec& program : copy.baseline->run.programs) {
+    copy.old_indexes->emplace(program.get_program_id(), index++);
+  }
   const Callback<> on_copied = [on_done](const Result<>& result) {
     const bool is_deleted =
         !result.is_ok() && result.get_error().get_code() == ErrorCode::kNotFound;

@@ -60,11 +60,11 @@ void Client::get_run(const std::string& run_id, Callback<RunInfo> on_run) {
 
 // The query avoids a catalog write for a run that has stopped, as after every local `heddle run`.
 void Client::cancel_run(const std::string& run_id, Callback<> on_done) {
-  get_run(run_id, chain_callback<RunInfo>(on_done, [=, this](const RunInfo& run) {
-            if (run.phase != RunPhase::kExploring) return on_done(std::monostate());
-            request_run_change(*connection_, kCancelRunMethod, make_change_request(run_id),
-                               on_done);
-          }));
+  connection_->query_run_record(
+      run_id, chain_callback<RunInfo>(on_done, [=, this](const RunInfo& run) {
+        if (run.phase != RunPhase::kExploring) return on_done(std::monostate());
+        request_run_change(*connection_, kCancelRunMethod, make_change_request(run_id), on_done);
+      }));
 }
 
 void Client::resume_run(const std::string& run_id, ResumeOptions options, Callback<> on_done) {
@@ -83,10 +83,10 @@ void Client::delete_run(const std::string& run_id, Callback<> on_done) {
         !removed.is_ok() && removed.get_error().get_code() == ErrorCode::kNotFound;
     on_done(is_absent ? std::monostate{} : removed);
   };
-  get_run(run_id, chain_callback<RunInfo>(on_done, [=, this](const RunInfo&) {
-            request_run_change(*connection_, kRemoveRunMethod, make_change_request(run_id),
-                               on_removal);
-          }));
+  connection_->query_run_record(run_id, chain_callback<RunInfo>(on_done, [=, this](const RunInfo&) {
+                                  request_run_change(*connection_, kRemoveRunMethod,
+                                                     make_change_request(run_id), on_removal);
+                                }));
 }
 
 void Client::list_runs(Callback<std::vector<RunInfo>> on_runs) {

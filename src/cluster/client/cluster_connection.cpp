@@ -13,8 +13,8 @@ constexpr int64_t kMinCallBackoffMs = 5;
 constexpr int64_t kMaxCallBackoffMs = 500;
 constexpr int64_t kCallHedgeDelayMs = 500;
 
-RunReport decode_run_response(const v1::GetRunResponse& response) {
-  RunReport report{decode_run(response.run())};
+RunReport decode_run_response(RunInfo run, const v1::GetRunResponse& response) {
+  RunReport report{std::move(run)};
   if (!response.live_result().empty()) {
     report.result = decode_run_result(response.live_result());
     report.omits_bugs = response.omits_bugs();
@@ -87,19 +87,33 @@ void ClusterConnection::schedule_hedged_attempt(const std::weak_ptr<Call>& weak_
   });
 }
 
+void ClusterConnection::query_run_record(const std::string& run_id, Callback<RunInfo> on_run) {
+  v1::GetRunRequest request;
+  request.set_run_id(run_id);
+  call_coordinator(
+      kGetRunMethod, request, [on_run = std::move(on_run)](Result<v1::GetRunResponse> response) {
+        on_run(capture_result<RunInfo>([&] { return decode_run(response.get_value().run()); }));
+      });
+}
+
 void ClusterConnection::query_run(const std::string& run_id, int64_t max_wait_ms,
                                   bool include_live_result, Callback<RunReport> on_report) {
   v1::GetRunRequest request;
   request.set_run_id(run_id);
   request.set_max_wait_ms(max_wait_ms);
   request.set_include_live_result(include_live_result);
-  call_coordinator(
-      kGetRunMethod, request,
-      [on_report = std::move(on_report)](Result<v1::GetRunResponse> response) {
-        on_report(
-            capture_result<RunReport>([&] { return decode_run_response(response.get_value()); }));
-      },
-      max_wait_ms);
+  const auto on_response = [this,
+                            on_report = std::move(on_report)](Result<v1::GetRunResponse> response) {
+    auto record = capture_result<RunInfo>([&] { return decode_run(response.get_value().run()); });
+    if (!record.is_ok()) return on_report(record.get_error());
+    const auto on_run = [on_report,
+                         response = std::move(response.get_value())](Result<RunInfo> run) {
+      on_report(capture_result<RunReport>(
+          [&] { return decode_run_response(std::move(run.get_value()), response); }));
+    };
+    program_lists.load_programs(std::move(record.get_value()), on_run);
+  };
+  call_coordinator(kGetRunMethod, request, on_response, max_wait_ms);
 }
 
 v1::ChangeId ClusterConnection::make_change_id(uint64_t earlier_change_count) const {

@@ -6,6 +6,7 @@
 #include "base/task_scope.h"
 #include "cluster/client/client.h"
 #include "cluster/run/control_protocol.h"
+#include "cluster/run/program_list.h"
 
 namespace heddle {
 
@@ -59,6 +60,8 @@ class ClusterConnection {
 
   v1::ChangeId make_change_id(uint64_t earlier_change_count) const;
 
+  // Yields the run as the catalog holds it, possibly without its programs.
+  void query_run_record(const std::string& run_id, Callback<RunInfo> on_run);
   // Yields the run. The result and progress are set only if it is running and they are requested.
   void query_run(const std::string& run_id, int64_t max_wait_ms, bool include_live_result,
                  Callback<RunReport> on_report);
@@ -66,6 +69,7 @@ class ClusterConnection {
   const ClientOptions options;
   Transport& transport;
   LedgerClient ledger;
+  ProgramListLoader program_lists{ledger};
   std::optional<int64_t> last_contact_time_ms;  // Of the last answer of a coordinator.
   std::list<RunVerifier> verifiers;             // Of the operations in progress.
   OperationQueue program_copies;                // From baselines.

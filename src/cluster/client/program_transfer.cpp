@@ -90,6 +90,7 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
         upload->sources_by_hash[hash].path = program.paths_by_hash.at(hash);
       }
     }
+    plan_program_list(run);
     validate_run(run);
   });
   if (!validated.is_ok()) {
@@ -100,13 +101,16 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
   const std::shared_ptr<const RunReport> baseline = std::move(submission.baseline);
   const Callback<> on_submitted =
       chain_callback(on_run_id, [=](std::monostate) { on_run_id(upload->run_id); });
-  const Callback<> send_run = chain_callback(on_run_id, [=, this](std::monostate) {
+  const auto send_record = chain_callback<RunInfo>(on_run_id, [=, this](const RunInfo& record) {
     v1::SubmitRunRequest request;
-    request.set_run(encode_run(*shared_run));
+    request.set_run(encode_run(record));
     *request.mutable_change_id() = connection_->make_change_id(/*earlier_change_count=*/0);
     connection_->call_coordinator(
         kSubmitRunMethod, request,
         make_outcome_handler("submission", "status " + upload->run_id, on_submitted));
+  });
+  const Callback<> send_run = chain_callback(on_run_id, [=, this](std::monostate) {
+    store_programs(connection_->ledger, std::move(*shared_run), send_record);
   });
   // The first failure ends the submission, since each queued block would wait for its own timeout.
   const Callback<> on_uploaded = [=, this](const Result<>& uploaded) {

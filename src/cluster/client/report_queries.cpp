@@ -7,6 +7,8 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kProgressIntervalMs = 500;
+// A live result lists every program, so a long one is requested less often.
+constexpr int64_t kProgramsPerProgressIntervalMs = 25;
 constexpr int64_t kStoppingPollIntervalMs = 50;
 constexpr int64_t kSealTimeoutMs = 60'000;
 
@@ -32,6 +34,7 @@ struct RunWait {
   // Initially that of the connection, which has usually just submitted or changed the run.
   std::optional<int64_t> last_contact_time_ms = connection.last_contact_time_ms;
   bool has_seen_run = false;
+  int64_t progress_interval_ms = kProgressIntervalMs;
   std::optional<RunReport> last_progress;
   std::optional<RunReport> first_report;  // It has no result.
 };
@@ -58,6 +61,8 @@ void poll_run(const std::shared_ptr<RunWait>& wait) {
   const auto on_status = [=, &connection](RunReport report) {
     wait->last_contact_time_ms = connection.scope.get_time_ms();
     wait->has_seen_run = true;
+    wait->progress_interval_ms = std::max(
+        kProgressIntervalMs, std::ssize(report.run.programs) / kProgramsPerProgressIntervalMs);
     if (report.run.is_sealed()) {
       return load_stored_result(connection, std::move(report),
                                 add_baseline_bugs(connection, finish_or_retry));
@@ -67,13 +72,14 @@ void poll_run(const std::shared_ptr<RunWait>& wait) {
     if (is_first) wait->first_report = report;
     // The coordinators build no live result of a stopping run.
     if (include_live_result && report.run.phase == RunPhase::kExploring)
-      wait->last_progress = report;
+      wait->last_progress = RunReport{
+          {}, std::move(report.result), std::move(report.progress), {}, report.omits_bugs};
     if (!wait->last_progress) return;
     wait->last_progress->progress.stall_cause = std::move(report.progress.stall_cause);
     wait->last_progress->run = std::move(report.run);
     wait->on_progress(*wait->last_progress);
   };
-  connection.query_run(wait->run_id, is_first ? 0 : kProgressIntervalMs, include_live_result,
+  connection.query_run(wait->run_id, is_first ? 0 : wait->progress_interval_ms, include_live_result,
                        chain_callback<RunReport>(finish_or_retry, on_status));
 }
 

@@ -1,10 +1,10 @@
 heddle_add_component(coordinator
-  SOURCES active_run.cpp catalog.cpp catalog_entry.cpp catalog_migration.cpp
+  SOURCES active_run.cpp batch_planner.cpp catalog.cpp catalog_entry.cpp catalog_migration.cpp
           coordinator.cpp estimate_requests.cpp housekeeper.cpp membership.cpp placement.cpp
-          program_state.cpp program_survey.cpp progress.cpp range_planner.cpp retry_policy.cpp
-          run_planner.cpp run_service.cpp run_survey.cpp scheduler.cpp slot_assigner.cpp
-          subtree_selector.cpp upload_collector.cpp work_estimator.cpp worker_availability.cpp
-          stall_monitor.cpp worker_registry.cpp
+          program_queue.cpp program_state.cpp program_survey.cpp progress.cpp range_planner.cpp
+          retry_policy.cpp run_planner.cpp run_service.cpp run_survey.cpp scheduler.cpp
+          slot_assigner.cpp stall_monitor.cpp subtree_selector.cpp upload_collector.cpp
+          work_estimator.cpp worker_availability.cpp worker_registry.cpp
   LIBRARIES heddle_explorer heddle_ledger heddle_proto heddle_run heddle_verifier)
 # The files share large headers, so one translation unit compiles several times faster.
 set_target_properties(heddle_coordinator PROPERTIES UNITY_BUILD ON)

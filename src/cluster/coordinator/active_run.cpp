@@ -15,7 +15,7 @@ RunSeal summarize_result(const SealedResult& sealed) {
   for (const ProgramResult& program : sealed.result.programs) {
     seal.is_complete &= program.is_complete;
     seal.schedule_count += program.schedule_count + program.sample_count;
-    seal.bug_count += program.bugs.size();
+    seal.bug_count += program.count_bugs();
     seal.divergence_count += program.divergence_count;
     seal.chunk_count += program.statistics.chunk_count;
     seal.reached_loop_limit |= program.reached_loop_limit;
@@ -39,20 +39,11 @@ void begin_stopping(RunInfo& run, StopReason reason) {
   run.seal = {};
 }
 
-ProgramState* find_program(const ActiveRunMap& runs, const v1::ProgramReference& reference) {
-  const auto run = runs.find(reference.run_id());
-  if (run == runs.end() || !run->second->has_program(reference)) return nullptr;
-  return &run->second->get_programs()[reference.program_index()];
-}
-
 ActiveRun::ActiveRun(ActiveRunContext context, const RunInfo& info, bool is_inherited)
     : context_(std::move(context)),
       info_(info),
-      verifier_(context_.ledger, info.run_id, list_tree_limits(info)),
+      loader_(std::in_place, context_.ledger),
       scope_(context_.ledger.get_loop()) {
-  for (uint32_t index = 0; index < info.programs.size(); ++index) {
-    programs_.emplace_back(info, index, verifier_, context_.coordinator_count);
-  }
   if (is_inherited)
     recovery_end_time_ms_ = scope_.get_time_ms() + kTuning.lifecycle.recovery_time_ms;
   if (info.options.deadline_ms) {
@@ -113,6 +104,37 @@ int64_t ActiveRun::get_storage_uptime_ms() const {
   return refresh_failure_time_ms_ ? scope_.get_time_ms() - *refresh_failure_time_ms_ : INT64_MAX;
 }
 
+void ActiveRun::record_event(const std::string& worker_name, const v1::WorkerEvent& event) {
+  const auto find_program = [this](const v1::ProgramReference& reference) {
+    return has_program(reference) ? &programs_[reference.program_index()] : nullptr;
+  };
+  const int64_t now_ms = scope_.get_time_ms();
+  if (ProgramState* program = find_program(event.acknowledged_lease().program())) {
+    program->record_acknowledged_lease(worker_name, event.acknowledged_lease(), now_ms);
+    claiming_indexes_.insert(event.acknowledged_lease().program().program_index());
+    queue_.mark_changed(event.acknowledged_lease().program().program_index());
+  }
+  if (ProgramState* program = find_program(event.released_pieces().program())) {
+    program->record_released_pieces(event.released_pieces());
+  }
+  if (ProgramState* program = find_program(event.estimate().program())) {
+    program->record_estimate(event.estimate());
+    queue_.mark_estimated(event.estimate().program().program_index());
+  }
+  for (const v1::BatchItemReport& item : event.acknowledged_batch().items()) {
+    ProgramState* program = find_program(item.program());
+    if (program == nullptr) return;
+    service_core_ms -= program->service_core_ms;
+    program->record_batch_item(worker_name, item, now_ms);
+    service_core_ms += program->service_core_ms;
+    claiming_indexes_.insert(item.program().program_index());
+    if (item.has_estimate() || !program->is_batchable) {
+      queue_.mark_estimated(item.program().program_index());
+    }
+  }
+  batch_planner_.record_outcome(worker_name, event.acknowledged_batch(), now_ms);
+}
+
 void ActiveRun::refresh_periodically() {
   if (!is_refreshing_) request_refresh();
   scope_.post_task(kTuning.lifecycle.refresh_interval_ms, [this] { refresh_periodically(); });
@@ -127,12 +149,29 @@ void ActiveRun::refresh_ledger(Callback<bool> on_done) {
   start_refresh();
 }
 
+void ActiveRun::load_and_refresh(const Callback<bool>& on_done) {
+  if (verifier_) return verifier_->refresh_chunks(on_done);
+  loader_->load_programs(info_, chain_callback<RunInfo>(on_done, [this, on_done](RunInfo run) {
+                           verifier_.emplace(context_.ledger, run.run_id, list_tree_limits(run));
+                           specs_ = std::move(run.programs);
+                           stored_counts_.resize(specs_.size());
+                           programs_.reserve(specs_.size());
+                           for (uint32_t index = 0; index < specs_.size(); ++index) {
+                             programs_.emplace_back(info_, specs_[index], index, *verifier_,
+                                                    context_.coordinator_count);
+                           }
+                           scope_.post_task(0, [this] { loader_.reset(); });
+                           verifier_->refresh_chunks(on_done);
+                         }));
+}
+
 void ActiveRun::start_refresh() {
   if (is_refreshing_ || next_refresh_callbacks_.empty()) return;
   is_refreshing_ = true;
-  for (ProgramState& program : programs_) program.begin_refresh();
-  verifier_.refresh_chunks([this, callbacks = std::exchange(next_refresh_callbacks_, {})](
-                               Result<bool> is_current) {
+  for (const uint32_t index : claiming_indexes_) programs_[index].begin_refresh();
+  confirming_indexes_.merge(std::exchange(claiming_indexes_, {}));
+  load_and_refresh([this, callbacks =
+                              std::exchange(next_refresh_callbacks_, {})](Result<bool> is_current) {
     record_attempt(refresh_failures_, find_seal_error(is_current, stop_time_ms_.has_value()));
     if (is_refresh_failing_) refresh_failure_time_ms_ = scope_.get_time_ms();
     is_refresh_failing_ = !is_current.is_ok();
@@ -140,12 +179,12 @@ void ActiveRun::start_refresh() {
       if (recovery_end_time_ms_ && !has_refreshed_) {
         log_info("coverage rebuilt",
                  {{"run", info_.run_id},
-                  {"chunk_count", verifier_.get_chunk_count()},
+                  {"chunk_count", verifier_->get_chunk_count()},
                   {"duration_ms", scope_.get_time_ms() - *recovery_end_time_ms_ +
                                       kTuning.lifecycle.recovery_time_ms}});
       }
       has_refreshed_ = true;
-      for (ProgramState& program : programs_) program.finish_refresh();
+      finish_refresh();
       record_throughput();
       context_.on_refresh();
     } else {
@@ -160,14 +199,23 @@ void ActiveRun::start_refresh() {
   });
 }
 
+void ActiveRun::finish_refresh() {
+  confirming_indexes_.merge(verifier_->take_changed_programs());
+  for (const uint32_t index : std::exchange(confirming_indexes_, {})) {
+    programs_[index].finish_refresh();
+    const uint64_t stored_count = programs_[index].get_stored_count();
+    stored_count_ += stored_count - std::exchange(stored_counts_[index], stored_count);
+    queue_.mark_changed(index);
+  }
+}
+
 void ActiveRun::record_throughput() {
   std::vector<ThroughputSample>& samples = info_.throughput;
-  ThroughputSample sample{scope_.get_loop().get_unix_time_ms()};
+  ThroughputSample sample{scope_.get_loop().get_unix_time_ms(), stored_count_};
   if (!samples.empty() &&
       sample.unix_time_ms - samples.back().unix_time_ms < throughput_interval_ms_ * 9 / 10) {
     return;
   }
-  for (const ProgramState& program : programs_) sample.schedule_count += program.get_stored_count();
   if (samples.size() >= kMaxThroughputSamples) {
     for (size_t index = 0; index < samples.size() / 2; ++index) samples[index] = samples[2 * index];
     samples.resize(samples.size() / 2);
@@ -179,12 +227,12 @@ void ActiveRun::record_throughput() {
 void ActiveRun::build_live_result(Callback<RunResult> on_result) {
   refresh_ledger(chain_callback<bool>(on_result, [this, on_result](bool is_current) {
     if (!is_current) return on_result(make_catch_up_error());
-    verifier_.build_live_result(on_result);
+    verifier_->build_live_result(on_result);
   }));
 }
 
 void ActiveRun::advance_lifecycle(bool has_live_lease) {
-  if (is_transitioning_) return;
+  if (is_transitioning_ || !verifier_) return;
   if (stop_time_ms_) {
     if (info_.seal.result_id.empty()) return publish_stopping_status();
     if (!has_live_lease ||
@@ -193,11 +241,9 @@ void ActiveRun::advance_lifecycle(bool has_live_lease) {
     return;
   }
   if (info_.semantics_version != kSemanticsVersion) return stop_run(StopReason::kCancelled);
-  if (std::ranges::all_of(programs_, &ProgramState::is_finished)) return seal_run();
+  if (queue_.is_finished()) return seal_run();
   if (get_time_left_ms() == 0) return stop_run(StopReason::kDeadline);
-  for (uint32_t index = 0; info_.options.fail_fast && index < programs_.size(); ++index) {
-    if (verifier_.has_bug(index)) return stop_run(StopReason::kFailFast);
-  }
+  if (info_.options.fail_fast && verifier_->has_bug()) stop_run(StopReason::kFailFast);
 }
 
 void ActiveRun::stop_run(StopReason reason) {
@@ -228,18 +274,20 @@ void ActiveRun::seal_run() {
   is_transitioning_ = true;
   context_.on_seal_start(info_.run_id);
   // A run without a stop reason has ended by itself, possibly under an earlier leader.
+  std::vector<uint32_t> finished_indexes;
   for (uint32_t index = 0; index < programs_.size(); ++index) {
     if (programs_[index].is_finished || info_.stop_reason == StopReason::kNone) {
-      verifier_.mark_finished(index);
+      finished_indexes.push_back(index);
     }
   }
+  verifier_->mark_finished(std::move(finished_indexes));
   const Callback<> on_error = std::bind_front(&ActiveRun::finish_transition, this);
   const bool was_stopping = stop_time_ms_.has_value();
   context_.ledger.set_reserve_access(info_.run_id, true);
   refresh_ledger(chain_callback<bool>(on_error, [=, this](bool is_current) {
     // A complete report, too, depends on an absence: that of a conflicting record.
     if (!is_current) return on_error(make_catch_up_error());
-    verifier_.prepare_seal(chain_callback<SealedResult>(
+    verifier_->prepare_seal(chain_callback<SealedResult>(
         on_error, [=, this](const SealedResult& sealed) { commit_seal(sealed, was_stopping); }));
   }));
 }
@@ -248,7 +296,7 @@ void ActiveRun::commit_seal(const SealedResult& sealed, bool was_stopping) {
   RunSeal seal = summarize_result(sealed);
   // While the run explores, a reader may count a chunk that this seal lacks.
   if (!was_stopping && !seal.is_complete) return stop_run(StopReason::kNone);
-  seal.lowest_loop_limit = find_lowest_loop_limit(info_, sealed.result);
+  seal.lowest_loop_limit = find_lowest_loop_limit(specs_, sealed.result);
   seal.finish_unix_time_ms = scope_.get_loop().get_unix_time_ms();
   log_info("sealing a run", {{"run", info_.run_id},
                              {"generation", info_.generation},

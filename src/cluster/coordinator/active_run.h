@@ -1,8 +1,9 @@
 // One generation of an unsealed run: its view of the ledger, and its way to the seal.
 #pragma once
 
+#include "cluster/coordinator/batch_planner.h"
 #include "cluster/coordinator/catalog.h"
-#include "cluster/coordinator/program_state.h"
+#include "cluster/run/program_list.h"
 
 namespace heddle {
 
@@ -24,12 +25,19 @@ class ActiveRun {
   ActiveRun(ActiveRunContext context, const RunInfo& info, bool is_inherited);
   ~ActiveRun();
 
+  // As the catalog holds it, possibly without the programs.
   const RunInfo& get_info() const { return info_; }
   // `info` is of the same generation.
   void update_info(const RunInfo& info);
 
+  // Empty until the first refresh has loaded them.
   std::vector<ProgramState>& get_programs() { return programs_; }
   const std::vector<ProgramState>& get_programs() const { return programs_; }
+  ProgramQueue& get_queue() { return queue_; }
+  BatchPlanner& get_batch_planner() { return batch_planner_; }
+  // As of the last refresh.
+  uint64_t get_stored_count() const { return stored_count_; }
+  bool has_finished_all_programs() const { return queue_.is_finished(); }
   bool is_exploring() const { return info_.phase == RunPhase::kExploring; }
   // Whether `reference`, which has this run's ID, names one of its programs in this generation.
   bool has_program(const v1::ProgramReference& reference) const {
@@ -54,6 +62,11 @@ class ActiveRun {
   // Why the run cannot end, if repeated attempts have failed.
   std::optional<Error> get_seal_error() const;
 
+  // Ignores an event that is not about a program of this generation.
+  void record_event(const std::string& worker_name, const v1::WorkerEvent& event);
+  // Whether a worker has reported a stored range since the start of the last refresh.
+  bool has_unverified_claims() const { return !claiming_indexes_.empty(); }
+
   void request_refresh();
   // Yields a result that includes every chunk acknowledged before the call. If this object is
   // destroyed first, `on_result` never runs.
@@ -61,6 +74,10 @@ class ActiveRun {
 
   // Stops the run at its deadline or first bug, and seals it. Only the leader calls this.
   void advance_lifecycle(bool has_live_lease);
+
+  // The scheduler updates these in each round. They include the batches.
+  uint32_t busy_slot_count = 0;
+  int64_t service_core_ms = 0;
 
  private:
   struct FailureHistory {
@@ -74,7 +91,9 @@ class ActiveRun {
   void refresh_periodically();
   // `on_done` receives the value of RunVerifier::refresh_chunks.
   void refresh_ledger(Callback<bool> on_done);
+  void load_and_refresh(const Callback<bool>& on_done);
   void start_refresh();
+  void finish_refresh();
   void record_throughput();
   void stop_run(StopReason reason);
   void publish_stopping_status();
@@ -85,8 +104,17 @@ class ActiveRun {
 
   ActiveRunContext context_;
   RunInfo info_;
-  RunVerifier verifier_;
+  std::optional<ProgramListLoader> loader_;  // Until the following three are set.
+  std::vector<ProgramSpec> specs_;
+  std::optional<RunVerifier> verifier_;
   std::vector<ProgramState> programs_;
+  ProgramQueue queue_{programs_};
+  BatchPlanner batch_planner_{info_, programs_, queue_};
+  // The programs with claimed ranges, and those whose claims the running refresh is to confirm.
+  std::set<uint32_t> claiming_indexes_;
+  std::set<uint32_t> confirming_indexes_;
+  uint64_t stored_count_ = 0;  // The sum of stored_counts_.
+  std::vector<uint64_t> stored_counts_;
 
   std::optional<int64_t> recovery_end_time_ms_;
   std::optional<int64_t> deadline_time_ms_;
@@ -104,8 +132,5 @@ class ActiveRun {
 };
 
 using ActiveRunMap = std::map<std::string, std::unique_ptr<ActiveRun>>;
-
-// Returns null unless `reference` names a program of an unsealed run's current generation.
-ProgramState* find_program(const ActiveRunMap& runs, const v1::ProgramReference& reference);
 
 }  // namespace heddle

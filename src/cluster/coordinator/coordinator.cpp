@@ -103,16 +103,14 @@ class Coordinator::Service {
   }
 
   void handle_worker_event(const std::string& worker_name, const v1::WorkerEvent& event) {
-    if (ProgramState* program = find_program(runs_, event.acknowledged_lease().program())) {
-      program->record_acknowledged_lease(worker_name, event.acknowledged_lease(),
-                                         loop_.get_monotonic_time_ms());
-      scheduler_.request_round();
-    }
-    if (ProgramState* program = find_program(runs_, event.released_pieces().program())) {
-      program->record_released_pieces(event.released_pieces());
-    }
-    if (ProgramState* program = find_program(runs_, event.estimate().program())) {
-      program->record_estimate(event.estimate());
+    for (const v1::ProgramReference* reference :
+         {&event.acknowledged_lease().program(), &event.released_pieces().program(),
+          &event.estimate().program(), &event.acknowledged_batch().program()}) {
+      const auto run = runs_.find(reference->run_id());
+      if (run == runs_.end()) continue;
+      run->second->record_event(worker_name, event);
+      if (event.has_acknowledged_lease() || event.has_acknowledged_batch())
+        scheduler_.request_round();
     }
     if (event.has_uploaded_run_id()) housekeeper_.record_upload(event.uploaded_run_id());
   }

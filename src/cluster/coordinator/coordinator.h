@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,8 @@ struct CoordinatorOptions {
   RetentionPolicy retention;
   int64_t membership_ttl_ms = 3'000;  // Of the metadata lease; it bounds the failover time.
   int64_t lease_timeout_ms = 5'000;   // The ranges of a worker that is silent this long expire.
+  // For tests: if set, it decides whether runs use batches, whatever their sizes.
+  std::optional<bool> uses_batches;
   // Optional. An Error that it throws is the answer to the clients that wait for an exploring run.
   EventLoop::Task check_storage;
 };

@@ -22,18 +22,18 @@ bool send_estimate_command(const ProgramSurvey& survey, int64_t time_budget_ms, 
 
 }  // namespace
 
-void request_prediction(const ProgramSurvey& survey, int64_t now_ms) {
+void request_prediction(const ProgramSurvey& survey, const RoundContext& context) {
   ProgramState& program = *survey.program;
   if (!program.is_sampling() && !program.get_tree_estimate() && program.schedule_time_ms > 0 &&
-      program.age_ms >= program.next_prediction_age_ms &&
-      send_estimate_command(survey, 0, now_ms)) {
-    program.next_prediction_age_ms = program.age_ms + kTuning.estimates.prediction_retry_delay_ms;
+      context.age_ms >= program.next_prediction_age_ms &&
+      send_estimate_command(survey, 0, context.now_ms)) {
+    program.next_prediction_age_ms = context.age_ms + kTuning.estimates.prediction_retry_delay_ms;
   }
 }
 
 void request_probes(const ActiveRun& run, const ProgramSurvey& survey, int64_t now_ms) {
   ProgramState& program = *survey.program;
-  const int64_t first_delay_ms = program.plan.is_borderline
+  const int64_t first_delay_ms = program.get_plan().is_borderline
                                      ? kTuning.rounds.period_ms
                                      : kTuning.estimates.first_probe_delay_ms;
   const int64_t next_time_ms = program.last_estimate_active_time_ms == 0

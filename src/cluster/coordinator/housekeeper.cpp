@@ -60,17 +60,26 @@ void Housekeeper::start_next_audit() {
   std::erase_if(upload_times_ms_, [&](const auto& entry) {
     return scope_.get_time_ms() - entry.second > kUploadMemoryMs;
   });
-  if (audit_verifier_ || !membership_.is_leader()) return;
+  if (audit_loader_ || !membership_.is_leader()) return;
   for (const auto& upload : upload_times_ms_) {
     const RunInfo* run = catalog_.find_run(upload.first);
     if (run == nullptr || run->phase != RunPhase::kSealed) continue;
     forget_uploads(run->run_id);
-    return audit_run(*run,
-                     scope_.bind_callback([this, run_id = run->run_id](const Result<>& audited) {
-                       if (!audited.is_ok()) record_upload(run_id);
-                       scope_.post_task(0, [this] { audit_verifier_.reset(); });
-                     }));
+    return load_and_audit_run(
+        *run, scope_.bind_callback([this, run_id = run->run_id](const Result<>& audited) {
+          if (!audited.is_ok()) record_upload(run_id);
+          scope_.post_task(0, [this] {
+            audit_verifier_.reset();
+            audit_loader_.reset();
+          });
+        }));
   }
+}
+
+void Housekeeper::load_and_audit_run(const RunInfo& run, const Callback<>& on_done) {
+  audit_loader_.emplace(ledger_).load_programs(
+      run, chain_callback<RunInfo>(
+               on_done, [this, on_done](const RunInfo& loaded) { audit_run(loaded, on_done); }));
 }
 
 void Housekeeper::audit_run(const RunInfo& run, const Callback<>& on_done) {

@@ -4,6 +4,7 @@
 #include "cluster/coordinator/catalog.h"
 #include "cluster/coordinator/membership.h"
 #include "cluster/coordinator/upload_collector.h"
+#include "cluster/run/program_list.h"
 #include "storage/verifier/run_verifier.h"
 
 namespace heddle {
@@ -26,6 +27,7 @@ class Housekeeper {
  private:
   void rewrite_copied_values_periodically();
   void start_next_audit();
+  void load_and_audit_run(const RunInfo& run, const Callback<>& on_done);
   void audit_run(const RunInfo& run, const Callback<>& on_done);
   void find_unreported_uploads(const std::vector<StorageStatus>& storage_nodes);
   void apply_retention();
@@ -48,6 +50,7 @@ class Housekeeper {
   // For each run with a chunk outside its seal, the number of its chunks on all storage nodes.
   std::map<std::string, uint64_t> late_copy_counts_;
   int64_t disk_check_end_time_ms_ = 0;  // Until then, the disk limit is checked frequently.
+  std::optional<ProgramListLoader> audit_loader_;  // Set during an audit.
   std::unique_ptr<RunVerifier> audit_verifier_;
   UploadCollector upload_collector_;
   TaskScope scope_;

@@ -4,8 +4,6 @@
 #include <cmath>
 #include <tuple>
 
-#include "cluster/coordinator/scheduling_tuning.h"
-
 namespace heddle {
 namespace {
 
@@ -96,6 +94,8 @@ class SlotPlacer {
     }
     for (size_t index = 0; index < runs_.size(); ++index) {
       run_shares_[index].weight = runs_[index].priority;
+      run_shares_[index].service_ms =
+          static_cast<double>(runs_[index].other_service_core_ms) / runs_[index].priority;
       std::ranges::sort(known_weights[index]);
     }
     for (size_t index = 0; index < programs_.size(); ++index) {
@@ -119,7 +119,8 @@ class SlotPlacer {
       service_ms[program.run_index] += static_cast<double>(program.service_core_ms);
     }
     for (size_t index = 0; index < runs_.size(); ++index) {
-      const double used_ms = service_ms[index] + static_cast<double>(runs_[index].finished_core_ms);
+      const double used_ms =
+          service_ms[index] + static_cast<double>(runs_[index].other_service_core_ms);
       justified_slot_counts_.push_back(
           std::clamp(remaining_ms[index] / kTuning.placement.work_per_slot_ms,
                      1 + used_ms / kTuning.placement.max_service_per_added_slot_ms,
@@ -195,8 +196,9 @@ class SlotPlacer {
   // meet.
   auto get_program_need_key(size_t index) const {
     const uint32_t rank = programs_[index].rank;
-    return std::tuple(rank > 0, is_nearly_finished(index), rank,
-                      program_shares_[index].get_need_key());
+    const Share& share = program_shares_[index];
+    return std::tuple(rank > 0, is_nearly_finished(index), rank, share.slot_count / share.weight,
+                      programs_[index].order_ms, share.service_ms);
   }
 
   void count_slot(const PlacementSlot& slot, int change) {
@@ -312,7 +314,13 @@ class SlotPlacer {
     const Share& donor_share = program_shares_[*donor];
     const bool is_donor_new = donor_share.service_ms <
                               kTuning.placement.max_rebalanced_service_ms * donor_share.slot_count;
-    return (is_starved(share, donor_share, runs_[run_index].time_slice_ms) ||
+    // A program keeps its only slot if it is the cheaper one, or will soon finish.
+    const int64_t time_slice_ms = runs_[run_index].time_slice_ms;
+    const bool may_yield =
+        donor_share.slot_count > 1 ||
+        programs_[*donor].order_ms >
+            std::max(programs_[*target].order_ms, static_cast<double>(time_slice_ms));
+    return ((may_yield && is_starved(share, donor_share, time_slice_ms)) ||
             (is_long(*target) && is_donor_new &&
              is_imbalanced(share, donor_share, kTuning.placement.imbalance_ratio))) &&
            transfer_slot(*donor, *target);

@@ -2,9 +2,9 @@
 //
 // Runs share the slots in proportion to their priorities, but a run takes only as many busy slots
 // as its size justifies. Within a run, lower ranks come first.
-// Within a rank, every program gets one slot, and the rest follow the remaining work, so that
-// programs finish together and few executors start. A busy slot moves only to a lower rank or to
-// correct a large imbalance, because that discards a warm executor.
+// Within a rank, every program gets one slot, the cheapest first, and the rest follow the remaining
+// work, so that programs finish together and few executors start. A busy slot moves only to a lower
+// rank or to correct a large imbalance, because that discards a warm executor.
 #pragma once
 
 #include <cstdint>
@@ -13,15 +13,18 @@
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/scheduling_tuning.h"
+
 namespace heddle {
 
 struct PlacementRun {
   uint32_t priority = 1;
   uint32_t max_slots = 0;  // 0 for no limit.
   // With fewer slots than programs, a program yields its only slot after this much service more
-  // than twice a waiting one's. The doubling makes the number of cold starts logarithmic.
-  int64_t time_slice_ms = 30'000;
-  int64_t finished_core_ms = 0;  // The service of its finished programs.
+  // than twice that of a cheaper one that waits. The doubling makes the number of cold starts
+  // logarithmic.
+  int64_t time_slice_ms = kTuning.placement.max_time_slice_ms;
+  int64_t other_service_core_ms = 0;  // Of its programs that are not in the problem.
 };
 
 struct PlacementProgram {
@@ -31,7 +34,9 @@ struct PlacementProgram {
   int64_t service_core_ms = 0;
   int64_t startup_ms = 0;  // Of a cold executor; 0 if unknown.
   std::set<std::string> excluded_workers;
-  uint32_t rank = 0;  // As in ProgramPlan.
+  // As in ProgramPlan.
+  uint32_t rank = 0;
+  double order_ms = 0;
 };
 
 struct PlacementSlot {

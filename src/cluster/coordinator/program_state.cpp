@@ -34,16 +34,14 @@ std::vector<Prefix> make_sample_partition_keys(size_t partition_count, uint64_t 
 
 }  // namespace
 
-ProgramState::ProgramState(const RunInfo& run, uint32_t program_index, const RunVerifier& verifier,
-                           size_t coordinator_count)
-    : verifier_(verifier),
-      work_{.limits = run.programs[program_index].limits},
-      sample_(run.options.sample) {
+ProgramState::ProgramState(const RunInfo& run, const ProgramSpec& spec, uint32_t program_index,
+                           const RunVerifier& verifier, size_t coordinator_count)
+    : verifier_(verifier), work_{.limits = spec.limits}, sample_(run.options.sample) {
   v1::ProgramReference& reference = *assignment_.mutable_program();
   reference.set_run_id(run.run_id);
   reference.set_generation(run.generation);
   reference.set_program_index(program_index);
-  assignment_.set_manifest_id(run.programs[program_index].manifest_id);
+  assignment_.set_manifest_id(spec.manifest_id);
   assignment_.set_bound(work_.limits.bound);
   if (work_.limits.max_switches) assignment_.set_max_switches(*work_.limits.max_switches);
   assignment_.set_use_replay_executor(run.options.use_replay_executor);
@@ -68,11 +66,16 @@ uint64_t ProgramState::get_stored_count() const {
   return verifier_.get_length_progress(assignment_.program().program_index()).schedule_count;
 }
 
+std::vector<PassId> ProgramState::list_passes(uint32_t max_length) const {
+  std::vector<PassId> pass_ids;
+  const uint32_t bound = sample_ ? 0 : std::min(work_.limits.bound, max_length);
+  for (uint32_t count = 0; count <= bound; ++count) pass_ids.push_back({max_length, count});
+  return pass_ids;
+}
+
 uint64_t ProgramState::count_covered_schedules(uint32_t max_length) const {
   uint64_t count = 0;
-  for (const PassId pass : planned_passes_) {
-    if (pass.max_length == max_length) count += get_coverage(pass).schedule_count;
-  }
+  for (const PassId pass : list_passes(max_length)) count += get_coverage(pass).schedule_count;
   return count;
 }
 
@@ -82,9 +85,7 @@ void ProgramState::set_deepening_limit(uint32_t limit) {
   work_.unswept_count.reset();
   planned_passes_.clear();
   const auto add_passes = [this](uint32_t max_length) {
-    const uint32_t bound = sample_ ? 0 : std::min(work_.limits.bound, max_length);
-    for (uint32_t count = 0; count <= bound; ++count)
-      planned_passes_.push_back({max_length, count});
+    std::ranges::copy(list_passes(max_length), std::back_inserter(planned_passes_));
   };
   const uint32_t sweep_length = work_.limits.max_switches.value_or(kUnlimitedLength);
   for (uint32_t length = 1; length <= std::min(limit, kMaxDeepeningLimit) && length < sweep_length;
@@ -94,12 +95,24 @@ void ProgramState::set_deepening_limit(uint32_t limit) {
   add_passes(sweep_length);
 }
 
+// A prediction from the root alone can be far too high, and prefix length 1 precedes the samples.
+void ProgramState::set_plan(const ProgramPlan& plan) {
+  plan_ = plan;
+  has_new_plan_ = true;
+  const bool is_certain = !plan.is_borderline || (work_.tree && work_.tree->executed_count > 0);
+  assignment_.set_interleaves_samples(plan.is_oversized && is_certain &&
+                                      (get_next_length() > 1 || plan.rank > 0));
+}
+
 void ProgramState::update_deepening_limit(double slot_count) {
+  has_new_plan_ = false;
   const std::optional<WorkEstimate> work = estimate_remaining_work();
   if (!work) return;
   // A sweep that is half finished goes on: if the deadline cuts it, `resume` completes it soonest.
-  const bool is_oversized = plan.is_oversized && 2 * work_.swept_count < work->total_schedule_count;
-  const uint32_t limit = work_.choose_deepening_limit(get_deepening_limit(), is_oversized);
+  const bool is_oversized =
+      plan_.is_oversized && 2 * work_.swept_count < work->total_schedule_count;
+  uint32_t limit = work_.choose_deepening_limit(get_deepening_limit(), is_oversized);
+  if (plan_.is_unit_a_length && get_next_length() == 1) limit = std::max(limit, 1U);
   const bool is_increase = limit > get_deepening_limit();
   if (limit != get_deepening_limit() &&
       (!is_increase || work->core_ms > kTuning.passes.min_interrupted_sweep_ms * slot_count) &&
@@ -142,6 +155,61 @@ void ProgramState::record_acknowledged_lease(const std::string& worker_name,
   pass.claimed.insert(decode_range(lease.range()));
   pass.record_continuation(worker_name, lease);
   retries.record_lease(worker_name, lease, now_ms);
+  is_batchable &= lease.blocked_count() == 0;
+}
+
+void ProgramState::record_batch_item(const std::string& worker_name,
+                                     const v1::BatchItemReport& report, int64_t now_ms) {
+  for (const v1::LeaseReport& lease : report.leases()) {
+    record_acknowledged_lease(worker_name, lease, now_ms);
+  }
+  record_estimate(report.estimate());
+  const int64_t busy_time_ms =
+      std::clamp<int64_t>(report.busy_time_us() / 1000, 0, kMaxRangeDurationMs);
+  service_core_ms += busy_time_ms;
+  is_batchable &= !report.has_failed();
+  if (report.schedule_time_ms() > 0) {
+    schedule_time_ms = report.schedule_time_ms();
+    startup_ms = report.startup_ms();
+    work_.leased_count = static_cast<double>(report.interrupted_lease_ms()) / schedule_time_ms;
+    work_.unswept_count.reset();
+  } else if (report.has_failed()) {
+    timed_out_root_ms_ = static_cast<double>(busy_time_ms);
+  }
+  if (!report.leases().empty() && list_open_leases(get_next_length()).empty()) {
+    raise_next_length(get_next_length() + 1);
+  }
+}
+
+v1::LeaseReport ProgramState::make_lease(PassId pass, const KeyRange& range) const {
+  v1::LeaseReport lease;
+  *lease.mutable_program() = assignment_.program();
+  set_pass_id(lease, pass);
+  lease.set_min_length(get_min_length(pass));
+  *lease.mutable_range() = encode_range(range);
+  lease.set_cursor(lease.range().begin());
+  return lease;
+}
+
+std::vector<v1::LeaseReport> ProgramState::list_open_leases(uint32_t max_length) const {
+  std::vector<v1::LeaseReport> leases;
+  for (const PassId pass : list_passes(std::min(max_length, get_sweep_length()))) {
+    RangeSet taken = get_coverage(pass).covered;
+    if (const auto state = passes.find(pass); state != passes.end()) {
+      for (const RangeSet* set : {&state->second.claimed, &state->second.claimed_before_refresh}) {
+        for (const KeyRange& range : set->get_ranges()) taken.insert(range);
+      }
+    }
+    for (const KeyRange& gap : taken.get_gaps({partition_keys_.front(), partition_keys_.back()})) {
+      leases.push_back(make_lease(pass, gap));
+    }
+  }
+  return leases;
+}
+
+void ProgramState::raise_next_length(uint32_t length) {
+  work_.next_length = std::max(work_.next_length, length);
+  work_.next_length_covered_count = static_cast<double>(count_covered_schedules(work_.next_length));
 }
 
 void ProgramState::record_released_pieces(const v1::ReleasedPieces& pieces) {
@@ -163,7 +231,6 @@ void ProgramState::record_estimate(const v1::EstimateReport& report) {
   }
   const bool has_probes = work_.tree && !work_.tree->is_lower_bound;
   work_.tree = has_probes ? merge_estimates(std::vector{*work_.tree, estimate}) : estimate;
-  is_plan_stale = true;
 }
 
 void ProgramState::begin_refresh() {
@@ -188,6 +255,8 @@ void ProgramState::finish_refresh() {
       static_cast<double>(count_covered_schedules(planned_passes_.back().max_length));
   const LengthProgress& progress =
       verifier_.get_length_progress(assignment_.program().program_index());
+  is_batchable &= !verifier_.has_blocked_record(assignment_.program().program_index());
+  raise_next_length(std::min(progress.completed_switches.value_or(0), kMaxDeepeningLimit) + 1);
   if (!progress.completed_switches || progress.next_length_count == 0) return;
   work_.counted_length = *progress.completed_switches + 1;
   work_.counted_length_schedule_count = static_cast<double>(progress.next_length_count);
@@ -204,7 +273,7 @@ void ProgramState::record_open_passes(PassId first_open_pass, double leased_ms, 
           2 * std::max<uint64_t>(1, count_covered_schedules(closed_length - 1))) {
     work_.max_deepening_limit = closed_length;
   }
-  work_.open_length_covered_count = static_cast<double>(count_covered_schedules(work_.open_length));
+  raise_next_length(get_min_length(first_open_pass));
   if (schedule_time_ms == 0) return;
   work_.leased_count = leased_ms / schedule_time_ms;
   if (is_all_work) work_.unswept_count = work_.leased_count;
@@ -230,8 +299,21 @@ double ProgramState::estimate_subtree_time_ms(PassId pass) const {
          static_cast<double>(stored_count - initial_stored_count_);
 }
 
-double ProgramState::estimate_next_length_core_ms() const {
-  return work_.estimate_open_length_count() * schedule_time_ms;
+PlannedProgram ProgramState::describe_work() const {
+  PlannedProgram planned{.service_core_ms = static_cast<double>(service_core_ms),
+                         .has_first_length = get_next_length() > 1,
+                         .plan = plan_};
+  if (is_sampling()) return planned;  // Samples complete nothing, so the programs take turns.
+  if (const std::optional<WorkEstimate> work = estimate_remaining_work()) {
+    // A prediction from the root can be below the number of prefixes that are known to exist.
+    planned.remaining_core_ms = std::max(
+        work->core_ms, (work_.counted_schedule_count - work_.swept_count) * schedule_time_ms);
+    planned.next_length_core_ms = work_.estimate_next_length_count() * schedule_time_ms;
+  } else if (timed_out_root_ms_ > 0) {
+    planned.next_length_core_ms = kTuning.batches.schedules_per_timed_out_tree * timed_out_root_ms_;
+    planned.remaining_core_ms = planned.next_length_core_ms;
+  }
+  return planned;
 }
 
 }  // namespace heddle

@@ -44,21 +44,29 @@ struct WorkEstimate {
 
 class ProgramState {
  public:
-  ProgramState(const RunInfo& run, uint32_t program_index, const RunVerifier& verifier,
-               size_t coordinator_count);
+  ProgramState(const RunInfo& run, const ProgramSpec& spec, uint32_t program_index,
+               const RunVerifier& verifier, size_t coordinator_count);
 
   // Its slot_index is not set.
   const v1::AssignCommand& get_assignment() const { return assignment_; }
+  const TreeLimits& get_limits() const { return work_.limits; }
   bool is_sampling() const { return sample_.has_value(); }
   const PassCoverage& get_coverage(PassId pass) const;
   uint64_t get_stored_count() const;
+
+  const ProgramPlan& get_plan() const { return plan_; }
+  void set_plan(const ProgramPlan& plan);
+  // Whether update_deepening_limit has not seen the plan.
+  bool has_new_plan() const { return has_new_plan_; }
 
   // The deepening passes up to the deepening limit, then the sweep.
   const std::vector<PassId>& get_planned_passes() const { return planned_passes_; }
   uint32_t get_deepening_limit() const { return assignment_.deepening_limit(); }
   void set_deepening_limit(uint32_t limit);
-  // Sets the limit that suits `plan` and the estimates, for a run with `slot_count` slots.
+  // Sets the limit that suits the plan and the estimates, for `slot_count` slots.
   void update_deepening_limit(double slot_count);
+  uint32_t get_next_length() const { return work_.next_length; }
+  uint32_t get_sweep_length() const { return planned_passes_.back().max_length; }
   // The lowest prefix length of `pass` that no earlier pass covers.
   uint32_t get_min_length(PassId pass) const;
   // Whether deepening passes were planned ahead of `lease` after its grant.
@@ -77,6 +85,14 @@ class ProgramState {
   void record_released_pieces(const v1::ReleasedPieces& pieces);
   void record_estimate(const v1::EstimateReport& report);
 
+  void record_batch_item(const std::string& worker_name, const v1::BatchItemReport& report,
+                         int64_t now_ms);
+
+  // The leases for the keys of the passes of `max_length` that are neither covered nor claimed.
+  std::vector<v1::LeaseReport> list_open_leases(uint32_t max_length) const;
+  // Its ID and slot are not set.
+  v1::LeaseReport make_lease(PassId pass, const KeyRange& range) const;
+
   // Call these around each refresh of the verifier; the second only if it succeeds.
   void begin_refresh();
   void finish_refresh();
@@ -88,14 +104,13 @@ class ProgramState {
   void discard_lease_estimate() { work_.unswept_count.reset(); }
   const std::optional<TreeEstimate>& get_tree_estimate() const { return work_.tree; }
   std::optional<WorkEstimate> estimate_remaining_work() const;
-  double estimate_next_length_core_ms() const;
+  PlannedProgram describe_work() const;
   // The mean time of one subtree of the root in `pass`; 0 until the executors are warm.
   double estimate_subtree_time_ms(PassId pass) const;
 
   std::map<PassId, PassState> passes;
   RetryPolicy retries;
-  ProgramPlan plan;
-  bool is_plan_stale = false;  // An estimate has arrived since the plan was made.
+  bool is_batchable = true;  // Cleared for good by a blocked schedule or a failed item.
 
   // The scheduler updates these in each round.
   bool is_finished = false;  // Every key is verified as covered, or abandoned.
@@ -106,18 +121,23 @@ class ProgramState {
   int64_t active_time_ms = 0;  // The wall time with a busy slot.
   int64_t last_estimate_active_time_ms = 0;
   int64_t next_prediction_age_ms = 0;
-  int64_t age_ms = 0;  // Counted in rounds, so a pause or a clock jump does not add to it.
 
  private:
+  // Their preemption counts ascend from 0.
+  std::vector<PassId> list_passes(uint32_t max_length) const;
   uint64_t count_covered_schedules(uint32_t max_length) const;
+  void raise_next_length(uint32_t length);
 
   const RunVerifier& verifier_;
+  ProgramPlan plan_;
+  bool has_new_plan_ = false;
   WorkEstimator work_;
   ReversalBackoff deepening_backoff_;
   std::vector<PassId> planned_passes_;
   std::optional<SampleSpec> sample_;
   v1::AssignCommand assignment_;
   std::vector<Prefix> partition_keys_;
+  double timed_out_root_ms_ = 0;       // The time after which a batch has cancelled the root, or 0.
   uint64_t initial_stored_count_ = 0;  // When service_core_ms was 0.
 };
 

@@ -188,6 +188,13 @@ uint64_t PassSurvey::count_spare_pieces(int64_t piece_ms) const {
   return count;
 }
 
+bool ProgramSurvey::awaits_retry() const {
+  return !awaits_refresh && std::ranges::all_of(open_passes, [](const PassSurvey& open) {
+    return open.running_leases.empty() &&
+           std::ranges::all_of(open.free_ranges, &FreeRange::is_retry);
+  }) && leases.empty();
+}
+
 void survey_program(ProgramSurvey& survey, const RoundContext& context) {
   ProgramState& program = *survey.program;
   if (program.is_finished) return;
@@ -212,9 +219,9 @@ void survey_program(ProgramSurvey& survey, const RoundContext& context) {
     }
   }
   if (!survey.open_passes.empty()) {
-    program.retries.retry_ranges_during_work(program.age_ms);
+    program.retries.retry_ranges_during_work(context.age_ms);
   } else if (program.retries.retry_abandoned_ranges(passes.back().max_length,
-                                                    program.get_stored_count(), program.age_ms)) {
+                                                    program.get_stored_count(), context.age_ms)) {
     // An open last pass without a free range delays the seal and holds no slot.
     survey.open_passes.push_back({passes.back()});
   }

@@ -14,6 +14,7 @@ struct RoundContext {
   const Membership& membership;
   const RetryCandidates& retry_candidates;
   int64_t now_ms = 0;
+  int64_t age_ms = 0;  // Counted in rounds, so a pause or a clock jump does not add to it.
   int64_t lease_timeout_ms = 0;
   uint32_t slot_count = 0;  // Of the workers that accept work.
   int64_t min_piece_ms = 0;
@@ -57,6 +58,7 @@ struct ProgramSurvey {
   ProgramState* program = nullptr;
   std::vector<SlotHandle> slots;  // Those assigned to the program, on workers that accept work.
   std::vector<LeaseHandle> leases;
+  bool accepts_slots = false;  // If not, it is surveyed only because it has changed.
 
   // survey_program sets the rest.
   std::vector<PassSurvey> open_passes;  // Ascending.
@@ -65,6 +67,8 @@ struct ProgramSurvey {
   bool awaits_refresh = false;  // Whether an open pass lacks only verification.
   std::set<std::string> failing_workers;
 
+  // Whether it only waits for the time or for a worker to retry a blocked range.
+  bool awaits_retry() const;
   bool is_last_pass_open() const {
     return !open_passes.empty() && open_passes.back().pass == program->get_planned_passes().back();
   }

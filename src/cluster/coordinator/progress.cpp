@@ -82,8 +82,8 @@ RunProgress estimate_progress(const ActiveRun& run, double slot_count) {
     const bool is_reliable = (tree && tree->executed_count > 0) || run.get_info().options.sample;
     if (remaining_core_ms[index] <= shares_core_ms[index] || !is_reliable) continue;
     progress.programs[index].is_oversized = true;
-    progress.programs[index].fitting_limits = suggest_limits(
-        programs[index], run.get_info().programs[index].limits, shares_core_ms[index]);
+    progress.programs[index].fitting_limits =
+        suggest_limits(programs[index], programs[index].get_limits(), shares_core_ms[index]);
   }
   return progress;
 }

@@ -192,14 +192,9 @@ class GrantPlanner {
     v1::HeartbeatResponse commands;
     v1::GrantCommand& grant = *commands.add_grants();
     grant.set_slot_index(slot.slot_index);
-    v1::LeaseReport& lease = *grant.mutable_lease();
+    v1::LeaseReport& lease = *grant.mutable_lease() = survey_.program->make_lease(pass, free.range);
     lease.set_lease_id(context_.loop.generate_random_number());
-    *lease.mutable_program() = survey_.program->get_assignment().program();
     lease.set_slot_index(slot.slot_index);
-    set_pass_id(lease, pass);
-    lease.set_min_length(survey_.program->get_min_length(pass));
-    *lease.mutable_range() = encode_range(free.range);
-    lease.set_cursor(lease.range().begin());
     lease.set_has_estimate(free.duration_ms.has_value());
     lease.set_remaining_ms(free.duration_ms.value_or(0));
     slot.worker->add_commands(commands, context_.now_ms);

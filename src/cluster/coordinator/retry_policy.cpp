@@ -19,6 +19,10 @@ void RetryPolicy::record_lease(const std::string& worker_name, const v1::LeaseRe
 
   PassAttempts& attempts = attempts_[get_pass_id(lease)];
   attempts.ranges_by_worker[worker_name].insert(decode_range(lease.range()));
+  if (!lease.has_worker_dependent_failure()) {
+    is_root_blocked_ |= lease.is_root_blocked();
+    return attempts.final_ranges.insert(decode_range(lease.range()));
+  }
   attempts.transient_failure_count += lease.has_transient_failure();
   if (lease.executed_count() == 0 || (lease.blocked_count() >= kMaxBlockedPerLease &&
                                       lease.executed_count() < 10 * kMaxBlockedPerLease)) {
@@ -65,7 +69,7 @@ std::vector<KeyRange> RetryPolicy::plan_retries(PassId pass, const KeyRange& blo
     for (const auto& [name, ranges] : attempts.ranges_by_worker) {
       attempt_count += !failing_workers.contains(name) && ranges.contains(range);
     }
-    if (attempt_count >= required_count) {
+    if (attempt_count >= required_count || attempts.final_ranges.contains(range)) {
       attempts.abandoned.insert(range);
     } else {
       retries.push_back(std::move(range));
@@ -91,7 +95,12 @@ std::set<std::string> RetryPolicy::list_attempting_workers(PassId pass,
 }
 
 const RangeSet& RetryPolicy::get_abandoned_ranges(PassId pass) const {
-  return get_attempts(pass).abandoned;
+  static const RangeSet kAllKeys = [] {
+    RangeSet keys;
+    keys.insert({});
+    return keys;
+  }();
+  return is_root_blocked_ ? kAllKeys : get_attempts(pass).abandoned;
 }
 
 bool RetryPolicy::has_abandoned_range(uint32_t max_length) const {

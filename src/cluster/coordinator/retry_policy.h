@@ -2,7 +2,8 @@
 //
 // A blocked range goes to other workers until enough of them have failed on it. It is then
 // abandoned. If a cause was transient, the abandoned ranges are freed again with exponential
-// backoff. The failures of a worker that fails on most schedules do not count.
+// backoff. The failures of a worker that fails on most schedules do not count. A cause that cannot
+// depend on the worker needs no second attempt, and at the root it abandons every pass.
 #pragma once
 
 #include <map>
@@ -52,6 +53,7 @@ class RetryPolicy {
   struct PassAttempts {
     std::map<std::string, RangeSet> ranges_by_worker;  // The leases that had a blocked schedule.
     RangeSet abandoned;
+    RangeSet final_ranges;  // The leases whose blocked schedules no other worker could run.
     int64_t transient_failure_count = 0;  // Among those leases.
 
     bool has_retryable_range() const { return transient_failure_count > 0 && !abandoned.empty(); }
@@ -68,6 +70,7 @@ class RetryPolicy {
   std::map<PassId, PassAttempts> attempts_;
   std::map<std::string, int64_t> failure_times_ms_;  // By worker name.
   bool has_executed_schedule_ = false;
+  bool is_root_blocked_ = false;  // On any worker.
   std::optional<RetryPeriod> retry_period_;
   std::optional<int64_t> early_retry_age_ms_;  // When retry_ranges_during_work next frees ranges.
   int64_t early_retry_delay_ms_ = 0;

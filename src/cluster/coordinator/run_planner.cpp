@@ -16,57 +16,151 @@ struct Threshold {
   }
 };
 
-// Programs of rank 0 finish together, so an underestimate would leave all of them incomplete.
+// Concurrent programs finish together, so an underestimate would leave all of them incomplete.
 constexpr Threshold kConcurrentThreshold{0.8, 0.95};
 // Estimates from cold executors are too high, so a program that nearly fits is still swept.
 constexpr Threshold kFeasibleThreshold{1.25, 2};
-constexpr Threshold kAllowanceThreshold{0.5, 1};
+constexpr Threshold kAllowanceThreshold{1, 2};
 constexpr double kMaxPredictionError = 20;
 // The allowance of all oversized programs together, as a share of the other programs' work.
-constexpr double kAllowanceShare = 0.05;
+constexpr double kAllowanceShare = 0.1;
+constexpr double kMaxFirstLengthsShare = 0.5;
+// A length that is a larger part of the tree than this is no unit of its own.
+constexpr double kMaxLengthShare = 0.5;
+// A unit counts as at least this part of its program's service. So one whose estimate stays too low
+// eventually follows those that wait, while one that is nearly finished keeps its turn.
+constexpr double kMinCostPerService = 0.25;
+
+using ProgramList = std::vector<PlannedProgram*>;
+
+double get_tree_ms(const PlannedProgram* program) { return program->remaining_core_ms.value_or(0); }
+
+bool has_cheap_length(const PlannedProgram* program) {
+  return program->next_length_core_ms < kMaxLengthShare * get_tree_ms(program);
+}
+
+double get_length_ms(const PlannedProgram* program) {
+  return has_cheap_length(program) ? program->next_length_core_ms : get_tree_ms(program);
+}
+
+void set_unit(PlannedProgram* program, bool prefers_length) {
+  ProgramPlan& plan = program->plan;
+  plan.is_unit_a_length = prefers_length && has_cheap_length(program);
+  plan.unit_core_ms = prefers_length ? get_length_ms(program) : get_tree_ms(program);
+  plan.order_ms = program->remaining_core_ms
+                      ? std::max(plan.unit_core_ms, kMinCostPerService * program->service_core_ms)
+                      : program->service_core_ms;
+}
+
+void sort_by_unit(ProgramList& programs, bool prefers_length) {
+  for (PlannedProgram* program : programs) set_unit(program, prefers_length);
+  std::ranges::stable_sort(programs, {},
+                           [](const PlannedProgram* program) { return program->plan.order_ms; });
+}
+
+// Returns the programs of phase 1, those without an estimate included.
+ProgramList select_first_lengths(const ProgramList& programs, const RunCapacity& capacity) {
+  ProgramList selected;
+  double total_ms = 0;
+  for (PlannedProgram* program : programs) {
+    if (program->has_first_length && program->remaining_core_ms) continue;
+    selected.push_back(program);
+    total_ms += program->service_core_ms + get_length_ms(program);
+  }
+  if (total_ms <= kMaxFirstLengthsShare * capacity.available_core_ms) return selected;
+  std::erase_if(selected, [&](const PlannedProgram* program) {
+    return program->service_core_ms + get_length_ms(program) > capacity.get_equal_share_ms();
+  });
+  return selected;
+}
+
+class RunPlanner {
+ public:
+  explicit RunPlanner(const RunCapacity& capacity) : capacity_(capacity) {}
+
+  void plan_phases(ProgramList programs) {
+    const ProgramList first_lengths = select_first_lengths(programs, capacity_);
+    concurrent_rank_ = last_rank_ = first_lengths.empty() ? 0 : 1;
+    for (const PlannedProgram* program : first_lengths) {
+      if (has_cheap_length(program)) planned_ms_ += program->next_length_core_ms;
+    }
+    sort_by_unit(programs, /*prefers_length=*/false);
+    plan_lengths(plan_trees(programs));
+    for (PlannedProgram* program : first_lengths) {
+      set_unit(program, /*prefers_length=*/true);
+      program->plan.rank = 0;
+    }
+  }
+
+ private:
+  // Returns the oversized programs.
+  ProgramList plan_trees(const ProgramList& programs) {
+    ProgramList oversized;
+    const double available_ms = capacity_.available_core_ms;
+    for (PlannedProgram* program : programs) {
+      ProgramPlan& plan = program->plan;
+      const double total_ms = planned_ms_ + get_tree_ms(program);
+      plan.is_oversized =
+          !kFeasibleThreshold.accepts_value(total_ms, available_ms, !plan.is_oversized);
+      plan.is_borderline = plan.is_oversized && total_ms < kMaxPredictionError * available_ms;
+      if (plan.is_oversized) {
+        oversized.push_back(program);
+        continue;
+      }
+      planned_ms_ = total_ms;
+      plan.is_concurrent =
+          kConcurrentThreshold.accepts_value(total_ms, available_ms, plan.is_concurrent);
+      plan.rank = plan.is_concurrent ? concurrent_rank_ : ++last_rank_;
+    }
+    return oversized;
+  }
+
+  void plan_lengths(ProgramList oversized) {
+    double oversized_ms = 0;
+    for (const PlannedProgram* program : oversized) oversized_ms += program->service_core_ms;
+    const double allowance_ms =
+        kAllowanceShare * (capacity_.used_core_ms - oversized_ms + planned_ms_);
+    sort_by_unit(oversized, /*prefers_length=*/true);
+    for (PlannedProgram* program : oversized) {
+      ProgramPlan& plan = program->plan;
+      planned_ms_ += plan.unit_core_ms;
+      oversized_ms += plan.unit_core_ms;
+      plan.is_concurrent =
+          kAllowanceThreshold.accepts_value(oversized_ms, allowance_ms, plan.is_concurrent);
+      if (plan.is_concurrent) {
+        plan.rank = concurrent_rank_;
+      } else if (planned_ms_ <= capacity_.available_core_ms) {
+        plan.rank = ++last_rank_;
+      } else {
+        plan.rank = kLastRank;
+        plan.order_ms = program->service_core_ms;
+      }
+    }
+  }
+
+  const RunCapacity& capacity_;
+  double planned_ms_ = 0;
+  uint32_t concurrent_rank_ = 0;
+  uint32_t last_rank_ = 0;
+};
 
 }  // namespace
 
-void plan_programs(std::span<PlannedProgram> programs, double available_core_ms) {
-  std::vector<PlannedProgram*> sorted;
-  for (PlannedProgram& program : programs) sorted.push_back(&program);
-  std::ranges::stable_sort(sorted, {}, [](const PlannedProgram* program) {
-    return program->remaining_core_ms.value_or(0);
-  });
-
-  std::vector<PlannedProgram*> oversized;
-  double planned_core_ms = 0;
-  double feasible_service_core_ms = 0;
-  uint32_t last_rank = 0;
-  for (PlannedProgram* program : sorted) {
-    ProgramPlan& plan = program->plan;
-    const double total_ms = planned_core_ms + program->remaining_core_ms.value_or(0);
-    plan.is_oversized =
-        !kFeasibleThreshold.accepts_value(total_ms, available_core_ms, !plan.is_oversized);
-    plan.is_borderline = plan.is_oversized && total_ms < kMaxPredictionError * available_core_ms;
-    if (plan.is_oversized) {
-      oversized.push_back(program);
-      continue;
-    }
-    planned_core_ms = total_ms;
-    feasible_service_core_ms += program->service_core_ms;
-    const bool is_concurrent =
-        kConcurrentThreshold.accepts_value(total_ms, available_core_ms, plan.rank == 0);
-    plan.rank = is_concurrent ? 0 : ++last_rank;
+void plan_programs(std::span<PlannedProgram> programs, const RunCapacity& capacity) {
+  ProgramList list;
+  double total_ms = 0;
+  bool was_all_concurrent = true;
+  for (PlannedProgram& program : programs) {
+    total_ms += get_tree_ms(list.emplace_back(&program));
+    was_all_concurrent &= program.plan.is_concurrent && !program.plan.is_oversized;
   }
-
-  const double allowance_ms = kAllowanceShare * (feasible_service_core_ms + planned_core_ms);
-  std::ranges::stable_sort(oversized, {}, &PlannedProgram::next_length_core_ms);
-  for (PlannedProgram* program : oversized) {
-    planned_core_ms += program->next_length_core_ms;
-    if (kAllowanceThreshold.accepts_value(program->service_core_ms,
-                                          allowance_ms / static_cast<double>(oversized.size()),
-                                          program->plan.rank == 0)) {
-      program->plan.rank = 0;
-    } else {
-      // The programs that cannot finish another length share the last rank.
-      program->plan.rank = planned_core_ms <= available_core_ms ? ++last_rank : UINT32_MAX;
-    }
+  if (!kConcurrentThreshold.accepts_value(total_ms, capacity.available_core_ms,
+                                          was_all_concurrent)) {
+    return RunPlanner(capacity).plan_phases(std::move(list));
+  }
+  for (PlannedProgram* program : list) {
+    program->plan = {};
+    set_unit(program, /*prefers_length=*/false);
   }
 }
 

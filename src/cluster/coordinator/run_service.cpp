@@ -22,7 +22,8 @@ constexpr size_t kMaxLiveResultBytes = size_t{16} << 20;
 void set_live_result(RunResult result, v1::GetRunResponse& response) {
   std::vector<std::vector<BugGroup>*> bug_lists;
   for (ProgramResult& program : result.programs) {
-    bug_lists.insert(bug_lists.end(), {&program.bugs, &program.timing_assumptions});
+    bug_lists.insert(bug_lists.end(),
+                     {&program.bugs, &program.sampled_bugs, &program.timing_assumptions});
   }
   size_t output_bytes = 0;
   size_t max_bug_count = 0;
@@ -51,29 +52,32 @@ v1::GetRunResponse make_run_response(const RunInfo& run) {
 
 // A lower limit would drop explored schedules, and their bugs, from the report.
 void raise_limits(const v1::ChangeRunRequest& request, RunInfo& run) {
-  const auto check_limit = [&](const ProgramSpec& program, std::string_view option,
+  const auto check_limit = [&](const std::string& name, std::string_view option,
                                std::optional<uint32_t> current_limit, uint32_t new_limit) {
     if (current_limit && new_limit >= *current_limit) return;
     throw Error(ErrorCode::kInvalidInput,
                 fmt::format("{} {} is lower than the limit of program {} in run {} ({}); resume "
                             "can only raise a limit, so start a new run for a lower one",
-                            option, new_limit, quote_text(program.name), run.run_id,
+                            option, new_limit, quote_text(name), run.run_id,
                             current_limit ? std::to_string(*current_limit) : "unlimited"));
   };
-  const bool has_switch_limit = std::ranges::any_of(run.programs, [](const ProgramSpec& program) {
-    return program.limits.max_switches.has_value();
-  });
-  for (ProgramSpec& program : run.programs) {
+  const bool has_switch_limit = std::ranges::any_of(
+      list_limit_groups(run),
+      [](const LimitGroup& group) { return group.limits.max_switches.has_value(); });
+  const auto raise = [&](const std::string& name, TreeLimits& limits) {
     if (request.has_bound()) {
-      check_limit(program, "--bound", program.limits.bound, request.bound());
-      program.limits.bound = request.bound();
+      check_limit(name, "--bound", limits.bound, request.bound());
+      limits.bound = request.bound();
     }
     // In a suite with limited programs, the unlimited ones stay unlimited.
-    if (request.has_max_switches() && (program.limits.max_switches || !has_switch_limit)) {
-      check_limit(program, "--max-switches", program.limits.max_switches, request.max_switches());
-      program.limits.max_switches = request.max_switches();
+    if (request.has_max_switches() && (limits.max_switches || !has_switch_limit)) {
+      check_limit(name, "--max-switches", limits.max_switches, request.max_switches());
+      limits.max_switches = request.max_switches();
     }
-  }
+  };
+  for (ProgramSpec& program : run.programs) raise(program.name, program.limits);
+  if (!run.program_list) return;
+  for (LimitGroup& group : run.program_list->groups) raise(group.first_name, group.limits);
 }
 
 v1::ListRunsResponse make_run_page(const Catalog& catalog, const v1::ListRunsRequest& request) {
@@ -127,8 +131,9 @@ void RunService::submit_run(const v1::SubmitRunRequest& request,
   RunInfo submitted = decode_run(request.run());
   RunInfo run{submitted.run_id, submitted.options, std::move(submitted.programs),
               submitted.semantics_version};
+  run.program_list = std::move(submitted.program_list);
   run.submit_unix_time_ms = run.start_unix_time_ms = scope_.get_loop().get_unix_time_ms();
-  log_info("run submitted", {{"run", run.run_id}, {"program_count", run.programs.size()}});
+  log_info("run submitted", {{"run", run.run_id}, {"program_count", count_programs(run)}});
   const auto check_submission = [this, run] {
     check_semantics_version(run);
     validate_run(run);
@@ -294,9 +299,14 @@ void RunService::answer_running_query(uint64_t query_id) {
     progress.cluster_slot_count = context_.scheduler.get_slot_count();
     if (!stall_cause.empty()) progress.mark_stalled(stall_cause);
     v1::GetRunResponse response = make_run_response(run.get_info());
-    set_live_result(std::move(result.get_value()), response);
-    response.set_progress(encode_fields(progress));
-    finish_query(query_id, std::move(response));
+    scope_.run_blocking_task<v1::GetRunResponse>(
+        [response = std::move(response), result = std::move(result.get_value()),
+         progress = std::move(progress)]() mutable {
+          set_live_result(std::move(result), response);
+          response.set_progress(encode_fields(progress));
+          return std::move(response);
+        },
+        std::bind_front(&RunService::finish_query, this, query_id));
   });
 }
 

@@ -1,4 +1,4 @@
-// The programs of each run with their slots and leases, in one scheduling round.
+// The programs of each run that one scheduling round considers, with their slots and leases.
 #pragma once
 
 #include "cluster/coordinator/active_run.h"
@@ -8,14 +8,17 @@ namespace heddle {
 
 struct RunSurvey {
   ActiveRun* run;
-  std::vector<ProgramSurvey> programs;
-  bool has_live_lease = false;
+  std::map<uint32_t, ProgramSurvey> programs;  // By program index.
+  std::vector<SlotHandle> batch_slots;
+  BatchReportMap live_batches;  // Valid until the next heartbeat.
+  bool has_live_lease = false;  // Or a live batch.
+  bool is_surveyed = false;     // The run is exploring and schedulable.
   bool has_new_plan = false;
 };
 
 using RunSurveyMap = std::map<std::string_view, RunSurvey>;
 
-// Sets the slots and the leases of each survey; survey_program sets the rest.
+// Lists the programs that have slots or leases. survey_program sets the rest of their surveys.
 RunSurveyMap collect_surveys(const ActiveRunMap& runs, WorkerRegistry& workers,
                              const RoundContext& context);
 

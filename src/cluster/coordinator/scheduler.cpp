@@ -1,6 +1,7 @@
 #include "cluster/coordinator/scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/coordinator/estimate_requests.h"
 #include "cluster/coordinator/range_planner.h"
@@ -18,6 +19,23 @@ void adopt_deepening_limit(const ProgramSurvey& survey) {
   if (slot_counts.empty()) return;
   const auto get_count = [](const auto& entry) { return entry.second; };
   survey.program->set_deepening_limit(std::ranges::max_element(slot_counts, {}, get_count)->first);
+}
+
+// The service of batch items is added when they are acknowledged.
+void record_service(const RunSurvey& run_survey, bool is_periodic) {
+  ActiveRun& run = *run_survey.run;
+  run.busy_slot_count = std::ranges::count_if(run_survey.batch_slots, [](const SlotHandle& slot) {
+    return is_running_batch(slot.get_report());
+  });
+  for (const auto& [index, survey] : run_survey.programs) {
+    ProgramState& program = *survey.program;
+    run.busy_slot_count += program.busy_slot_count;
+    if (!is_periodic || program.busy_slot_count == 0) continue;
+    const int64_t service_ms = kTuning.rounds.period_ms * program.busy_slot_count;
+    program.service_core_ms += service_ms;
+    run.service_core_ms += service_ms;
+    program.active_time_ms += kTuning.rounds.period_ms;
+  }
 }
 
 }  // namespace
@@ -45,26 +63,19 @@ void Scheduler::request_round() {
 double Scheduler::get_fair_slot_count(const ActiveRun& run) const {
   double total_priority = 0;
   for (const auto& [run_id, other] : runs_) total_priority += other->get_info().options.priority;
-  double busy_slot_count = 0;
-  for (const ProgramState& program : run.get_programs()) busy_slot_count += program.busy_slot_count;
   const RunOptions& options = run.get_info().options;
   const double share = get_slot_count() * (options.priority / total_priority);
-  return std::max(busy_slot_count,
-                  options.max_slots > 0 ? std::min<double>(share, options.max_slots) : share);
+  return std::max<double>(run.busy_slot_count, options.max_slots > 0
+                                                   ? std::min<double>(share, options.max_slots)
+                                                   : share);
 }
 
 void Scheduler::run_periodic_round() {
   availability_.advance_absences();
   run_round(true);
+  age_ms_ += kTuning.rounds.period_ms;
   uint64_t busy_slot_count = 0;
-  for (const auto& [run_id, run] : runs_) {
-    for (ProgramState& program : run->get_programs()) {
-      busy_slot_count += program.busy_slot_count;
-      program.age_ms += kTuning.rounds.period_ms;
-      program.service_core_ms += kTuning.rounds.period_ms * program.busy_slot_count;
-      if (program.busy_slot_count > 0) program.active_time_ms += kTuning.rounds.period_ms;
-    }
-  }
+  for (const auto& [run_id, run] : runs_) busy_slot_count += run->busy_slot_count;
   slot_gauge_.set_value(get_slot_count());
   busy_slot_gauge_.set_value(static_cast<double>(busy_slot_count));
   run_gauge_.set_value(static_cast<double>(runs_.size()));
@@ -73,34 +84,17 @@ void Scheduler::run_periodic_round() {
 
 void Scheduler::run_round(bool is_periodic) {
   const RoundContext context = begin_round();
-  const RunSurveyMap surveys = survey_runs(context, is_periodic);
-  const bool is_leader = membership_.is_leader() && catalog_.is_loaded();
+  RunSurveyMap surveys = collect_surveys(runs_, workers_, context);
   int64_t item_count = get_slot_count();
-  for (const auto& [run_id, run_survey] : surveys) {
-    ActiveRun& run = *run_survey.run;
-    // Each run may also use an equal share of the grant rate, which shortens a small run's tail.
-    int64_t run_slot_count = 0;
-    for (const ProgramSurvey& survey : run_survey.programs) {
-      run_slot_count += std::ssize(survey.slots);
+  for (auto& [run_id, survey] : surveys) {
+    if (survey.run->is_exploring() && survey.run->is_schedulable()) {
+      survey_run(survey, context, is_periodic);
     }
-    const int64_t min_piece_ms =
-        std::clamp(run_slot_count * std::ssize(surveys) / kTuning.pieces.max_grants_per_ms,
-                   kTuning.pieces.min_duration_ms, context.min_piece_ms);
-    for (const ProgramSurvey& survey : run_survey.programs) {
-      if (survey.open_passes.empty()) continue;
-      item_count += 1 + std::ssize(survey.open_passes.back().free_ranges) /
-                            kTuning.rounds.free_ranges_per_item;
-      const size_t grant_count = plan_grants_and_splits(survey, context, min_piece_ms);
-      grant_count_ += grant_count;
-      grant_counter_.add_value(static_cast<double>(grant_count));
-      if (run_survey.has_new_plan) plan_truncations(survey, context);
-      if (is_periodic || is_leader) request_prediction(survey, context.now_ms);
-      if (is_periodic && is_leader) request_probes(run, survey, context.now_ms);
-      if (survey.awaits_refresh) run.request_refresh();
-    }
-    if (is_leader) run.advance_lifecycle(run_survey.has_live_lease);
+    record_service(survey, is_periodic);
+    if (survey.is_surveyed) item_count += command_slots(survey, context, is_periodic);
+    if (is_leader()) survey.run->advance_lifecycle(survey.has_live_lease);
   }
-  if (is_leader) SlotAssigner(runs_, workers_, context).assign_slots(surveys, is_periodic);
+  if (is_leader()) SlotAssigner(workers_, context).assign_slots(surveys, is_periodic);
   workers_.send_responses(membership_.is_member());
   next_round_time_ms_ = context.now_ms + item_count / kTuning.rounds.items_per_ms;
 }
@@ -119,48 +113,83 @@ RoundContext Scheduler::begin_round() {
       membership_,
       availability_.get_retry_candidates(),
       now_ms,
+      age_ms_,
       options_.lease_timeout_ms,
       get_slot_count(),
       std::max(kTuning.pieces.min_duration_ms, busy_slot_count / kTuning.pieces.max_grants_per_ms)};
 }
 
-RunSurveyMap Scheduler::survey_runs(const RoundContext& context, bool is_periodic) {
-  RunSurveyMap surveys = collect_surveys(runs_, workers_, context);
-  for (auto& [run_id, survey] : surveys) {
-    if (!survey.run->is_exploring() || !survey.run->is_schedulable()) continue;
-    survey.has_new_plan = is_periodic || std::ranges::any_of(survey.run->get_programs(),
-                                                             &ProgramState::is_plan_stale);
-    if (survey.has_new_plan) plan_run(survey);
-    for (ProgramSurvey& program : survey.programs) {
-      if (!membership_.is_leader() || !program.program->get_tree_estimate()) {
-        adopt_deepening_limit(program);
-      }
-      survey_program(program, context);
-    }
-  }
-  return surveys;
+bool Scheduler::uses_batches(const ActiveRun& run) const {
+  const RunInfo& info = run.get_info();
+  if (info.options.sample) return false;
+  const size_t program_count = run.get_programs().size();
+  const bool lacks_slots = static_cast<double>(program_count) > std::ceil(get_fair_slot_count(run));
+  return options_.uses_batches.value_or(
+      program_count >= kTuning.batches.min_program_count_with_spare_slots ||
+      (lacks_slots &&
+       (info.options.deadline_ms || program_count >= kTuning.batches.min_program_count)));
 }
 
-void Scheduler::plan_run(RunSurvey& survey) const {
-  const double slot_count = get_fair_slot_count(*survey.run);
-  if (survey.run->get_info().options.sample || slot_count == 0) return;
-  std::vector<ProgramState>& programs = survey.run->get_programs();
-  std::vector<PlannedProgram> planned;
-  planned.reserve(programs.size());
-  for (const ProgramState& program : programs) {
-    const std::optional<WorkEstimate> work = program.estimate_remaining_work();
-    planned.push_back({work ? std::optional(work->core_ms) : std::nullopt,
-                       program.estimate_next_length_core_ms(),
-                       static_cast<double>(program.service_core_ms), program.plan});
+RunCapacity Scheduler::estimate_capacity(const ActiveRun& run) const {
+  const int64_t time_left_ms = run.get_time_left_ms().value_or(kDefaultFinishHorizonMs);
+  const double available_ms =
+      std::max(1.0, get_fair_slot_count(run)) * static_cast<double>(time_left_ms);
+  return {available_ms, static_cast<double>(run.service_core_ms), run.get_programs().size()};
+}
+
+void Scheduler::survey_run(RunSurvey& survey, const RoundContext& context, bool is_periodic) const {
+  ActiveRun& run = *survey.run;
+  ProgramQueue& queue = run.get_queue();
+  if (!queue.is_started()) queue.start_queue(uses_batches(run));
+  survey.is_surveyed = true;
+  run.get_batch_planner().update_batches(survey.live_batches);
+  survey.has_new_plan = queue.is_plan_due(is_periodic, context.now_ms);
+  if (survey.has_new_plan) queue.update_plan(estimate_capacity(run), context.now_ms);
+  queue.select_programs(get_slot_count() + kTuning.rounds.extra_surveyed_program_count,
+                        survey.programs);
+  for (auto& [index, program_survey] : survey.programs) {
+    ProgramState& program = *program_survey.program;
+    if (!membership_.is_leader() || !program.get_tree_estimate()) {
+      adopt_deepening_limit(program_survey);
+    } else if (program.has_new_plan() && program_survey.accepts_slots && !program.is_finished) {
+      program.update_deepening_limit(std::max<double>(1, std::ssize(program_survey.slots)));
+    }
+    survey_program(program_survey, context);
+    queue.record_survey(index, program_survey);
   }
-  const int64_t time_left_ms = survey.run->get_time_left_ms().value_or(kDefaultFinishHorizonMs);
-  plan_programs(planned, slot_count * static_cast<double>(time_left_ms));
-  for (size_t index = 0; index < programs.size(); ++index) {
-    ProgramState& program = programs[index];
-    program.plan = planned[index].plan;
-    program.is_plan_stale = false;
-    if (membership_.is_leader() && !program.is_finished) program.update_deepening_limit(slot_count);
+}
+
+int64_t Scheduler::command_slots(const RunSurvey& run_survey, const RoundContext& context,
+                                 bool is_periodic) {
+  ActiveRun& run = *run_survey.run;
+  // Each run may also use an equal share of the grant rate, which shortens a small run's tail.
+  int64_t run_slot_count = 0;
+  for (const auto& [index, survey] : run_survey.programs)
+    run_slot_count += std::ssize(survey.slots);
+  const int64_t min_piece_ms =
+      std::clamp(run_slot_count * std::ssize(runs_) / kTuning.pieces.max_grants_per_ms,
+                 kTuning.pieces.min_duration_ms, context.min_piece_ms);
+  int64_t item_count = 0;
+  size_t grant_count = 0;
+  for (const auto& [index, survey] : run_survey.programs) {
+    if (survey.open_passes.empty()) continue;
+    item_count +=
+        1 + std::ssize(survey.open_passes.back().free_ranges) / kTuning.rounds.free_ranges_per_item;
+    grant_count += plan_grants_and_splits(survey, context, min_piece_ms);
+    if (is_periodic || run_survey.has_new_plan) plan_truncations(survey, context);
+    if (is_periodic || is_leader()) request_prediction(survey, context);
+    if (is_periodic && is_leader()) request_probes(run, survey, context.now_ms);
+    if (survey.awaits_refresh) run.request_refresh();
   }
+  if (is_leader()) {
+    grant_count += run.get_batch_planner().grant_batches(run_survey.batch_slots,
+                                                         estimate_capacity(run), context);
+    // The periodic refreshes suffice until the last batch is acknowledged.
+    if (!run_survey.has_live_lease && run.has_unverified_claims()) run.request_refresh();
+  }
+  grant_count_ += grant_count;
+  grant_counter_.add_value(static_cast<double>(grant_count));
+  return item_count;
 }
 
 }  // namespace heddle

@@ -29,8 +29,12 @@ class Scheduler {
   // Only a periodic round takes work away from busy slots.
   void run_round(bool is_periodic);
   RoundContext begin_round();
-  RunSurveyMap survey_runs(const RoundContext& context, bool is_periodic);
-  void plan_run(RunSurvey& survey) const;
+  bool is_leader() const { return membership_.is_leader() && catalog_.is_loaded(); }
+  bool uses_batches(const ActiveRun& run) const;
+  RunCapacity estimate_capacity(const ActiveRun& run) const;
+  void survey_run(RunSurvey& survey, const RoundContext& context, bool is_periodic) const;
+  // Sends the commands for the slots that `survey` lists. Returns the size of its work, in items.
+  int64_t command_slots(const RunSurvey& survey, const RoundContext& context, bool is_periodic);
 
   const CoordinatorOptions& options_;
   const Catalog& catalog_;
@@ -40,6 +44,7 @@ class Scheduler {
 
   WorkerAvailability availability_;
   bool is_round_scheduled_ = false;
+  int64_t age_ms_ = 0;  // As in RoundContext.
   int64_t next_round_time_ms_ = 0;
   uint64_t grant_count_ = 0;
   Counter grant_counter_{"heddle_coordinator_grants_total", "Ranges leased to workers."};

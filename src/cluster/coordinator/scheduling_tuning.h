@@ -16,7 +16,38 @@ struct SchedulingTuning {
     // core.
     int64_t items_per_ms = 40;
     int64_t free_ranges_per_item = 4;
+    // Plans of a run are this far apart per unfinished program with an estimate.
+    double plan_interval_per_program_ms = 0.1;
+    // A round surveys this many waiting programs of a run more than the cluster has slots.
+    size_t extra_surveyed_program_count = 32;
   } rounds;
+
+  struct Batches {
+    // A run with this many programs uses batches if it has fewer slots; with a deadline, any does.
+    size_t min_program_count = 32;
+    size_t min_program_count_with_spare_slots = 256;
+    // Each batch costs two heartbeats and one write, so it grows with the size of the cluster.
+    double min_duration_ms = 500;
+    double duration_per_slot_ms = 2;
+    size_t max_item_count = 256;
+    size_t max_leases_per_item = 16;
+    // A longer unit gets slots of its own, which can split it.
+    double max_unit_ms = 1'000;
+    // A program of unknown size gets this part of its equal share of the run, within the limits.
+    double first_item_share = 0.25;
+    double min_budget_ms = 100;
+    double max_budget_ms = 2'000;
+    // An item is cancelled after the equal share, within these limits, or after this many mean
+    // items if that is longer.
+    double min_timeout_ms = 5'000;
+    double max_timeout_ms = 10'000;
+    double mean_items_per_timeout = 10;
+    // The schedules that a tree is assumed to have if its root has timed out.
+    double schedules_per_timed_out_tree = 10;
+    // A worker whose batches fail this often in a row, while another's succeed, waits for the next.
+    uint32_t max_failures_in_a_row = 3;
+    int64_t worker_exclusion_ms = 5'000;
+  } batches;
 
   struct Pieces {
     // The shortest piece grows with the number of busy slots, which bounds the rate of grants, and
@@ -79,6 +110,9 @@ struct SchedulingTuning {
     double max_initial_slot_count = 16;
     double min_service_per_added_slot_ms = 2'500;
     double max_service_per_added_slot_ms = 4'000;
+    // The limits of PlacementRun::time_slice_ms.
+    int64_t min_time_slice_ms = 1'000;
+    int64_t max_time_slice_ms = 30'000;
   } placement;
 
   struct Retries {
@@ -120,6 +154,8 @@ static_assert(kTuning.pieces.deferral_timeout_ms > kTuning.rounds.period_ms);
 // A slot that a lower pass has preempted must get a piece of that pass.
 static_assert(kTuning.pieces.preemption_duration_ms > kTuning.pieces.coarse_duration_ms);
 static_assert(kTuning.pieces.length_preemption_duration_ms > kTuning.pieces.min_duration_ms);
+static_assert(kTuning.batches.max_budget_ms >= 2 * kTuning.batches.max_unit_ms);
+static_assert(kTuning.batches.min_timeout_ms > 2 * kTuning.batches.max_budget_ms);
 static_assert(kTuning.estimates.min_budget_ms <= kTuning.estimates.max_budget_ms);
 static_assert(kTuning.placement.min_service_per_added_slot_ms <=
               kTuning.placement.max_service_per_added_slot_ms);

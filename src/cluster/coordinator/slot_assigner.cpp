@@ -8,24 +8,23 @@ namespace {
 PlacementRun describe_run(const RunInfo& run, uint32_t slot_count) {
   PlacementRun description{run.options.priority, run.options.max_slots};
   if (run.options.deadline_ms) {  // Every program is to get a turn in the first half of the time.
-    description.time_slice_ms =
-        std::min(description.time_slice_ms,
-                 *run.options.deadline_ms * slot_count / std::ssize(run.programs) / 2);
+    description.time_slice_ms = std::clamp(
+        *run.options.deadline_ms * slot_count / static_cast<int64_t>(count_programs(run)) / 2,
+        kTuning.placement.min_time_slice_ms, kTuning.placement.max_time_slice_ms);
   }
   return description;
 }
 
-PlacementProgram describe_program(const ProgramSurvey& survey, size_t run_index,
-                                  const RoundContext& context) {
+PlacementProgram describe_program(const ProgramSurvey& survey, const RoundContext& context) {
   const ProgramState& program = *survey.program;
-  PlacementProgram description{.run_index = run_index,
-                               .demand = program.busy_slot_count,
+  PlacementProgram description{.demand = program.busy_slot_count,
                                .service_core_ms = program.service_core_ms,
                                .startup_ms = program.startup_ms,
                                .excluded_workers = survey.failing_workers,
-                               .rank = program.plan.rank};
-  if (program.plan.is_oversized) {
-    description.remaining_core_ms = program.estimate_next_length_core_ms();
+                               .rank = program.get_plan().rank,
+                               .order_ms = program.get_plan().order_ms};
+  if (program.get_plan().is_unit_a_length) {
+    description.remaining_core_ms = program.get_plan().unit_core_ms;
   } else if (const auto work = program.estimate_remaining_work()) {
     description.remaining_core_ms = work->core_ms;
   }
@@ -78,7 +77,8 @@ bool exclude_partly_connected_workers(const ProgramSurvey& survey,
 void assign_slot(const SlotHandle& slot, const v1::AssignCommand& assignment, int64_t now_ms) {
   if (!slot.worker->accepts_commands() ||
       (is_same_program(slot.get_report().program(), assignment.program()) &&
-       slot.get_report().deepening_limit() == assignment.deepening_limit())) {
+       slot.get_report().deepening_limit() == assignment.deepening_limit() &&
+       slot.get_report().interleaves_samples() == assignment.interleaves_samples())) {
     return;
   }
   v1::HeartbeatResponse commands;
@@ -88,10 +88,8 @@ void assign_slot(const SlotHandle& slot, const v1::AssignCommand& assignment, in
 
 }  // namespace
 
-SlotAssigner::SlotAssigner(const ActiveRunMap& runs, WorkerRegistry& workers,
-                           const RoundContext& context)
-    : runs_(runs),
-      workers_(workers),
+SlotAssigner::SlotAssigner(WorkerRegistry& workers, const RoundContext& context)
+    : workers_(workers),
       context_(context),
       has_failing_link_(std::ranges::any_of(workers.get_workers(), [](const auto& entry) {
         return entry.second.accepts_work() && !entry.second.reaches_all_owners;
@@ -109,35 +107,52 @@ void SlotAssigner::assign_slots(const RunSurveyMap& surveys, bool allow_preempti
   place_slots(problem_, allow_preemption);
   for (size_t index = 0; index < slots_.size(); ++index) {
     const std::optional<size_t> target = problem_.slots[index].program_index;
-    assign_slot(
-        slots_[index],
-        target ? programs_[*target]->get_assignment() : v1::AssignCommand::default_instance(),
-        context_.now_ms);
+    assign_slot(slots_[index],
+                target ? *assignments_[*target] : v1::AssignCommand::default_instance(),
+                context_.now_ms);
   }
 }
 
 void SlotAssigner::add_run(const RunSurvey& run_survey) {
-  PlacementRun run = describe_run(run_survey.run->get_info(), context_.slot_count);
-  for (const ProgramSurvey& survey : run_survey.programs) {
-    if (survey.program->is_finished) {
-      run.finished_core_ms += survey.program->service_core_ms;
-      continue;
-    }
-    problem_indexes_[survey.program] = programs_.size();
-    programs_.push_back(survey.program);
-    problem_.programs.push_back(describe_program(survey, problem_.runs.size(), context_));
-    if (has_failing_link_ &&
-        exclude_partly_connected_workers(survey, workers_.get_workers(),
-                                         problem_.programs.back().excluded_workers)) {
-      disconnected_indexes_.insert(programs_.size() - 1);
+  ActiveRun& run = *run_survey.run;
+  PlacementRun description = describe_run(run.get_info(), context_.slot_count);
+  description.other_service_core_ms = run.service_core_ms;
+  uint32_t batch_rank = kLastRank;
+  if (run_survey.is_surveyed) {
+    BatchPlanner& batches = run.get_batch_planner();
+    if (auto demand = batches.describe_demand(run_survey.batch_slots, context_)) {
+      batch_rank = demand->rank;
+      add_program(batches.get_assignment(), std::move(*demand));
     }
   }
-  problem_.runs.push_back(run);
+  for (const auto& [index, survey] : run_survey.programs) {
+    if (survey.program->is_finished || !survey.accepts_slots) continue;
+    PlacementProgram program = describe_program(survey, context_);
+    description.other_service_core_ms -= program.service_core_ms;
+    // The units of batches are the cheapest of their rank.
+    if (program.rank >= batch_rank && program.rank < kLastRank) ++program.rank;
+    if (has_failing_link_ && exclude_partly_connected_workers(survey, workers_.get_workers(),
+                                                              program.excluded_workers)) {
+      disconnected_indexes_.insert(assignments_.size());
+    }
+    add_program(survey.program->get_assignment(), std::move(program));
+  }
+  problem_.runs.push_back(description);
+}
+
+void SlotAssigner::add_program(const v1::AssignCommand& assignment, PlacementProgram description) {
+  const v1::ProgramReference& reference = assignment.program();
+  problem_indexes_[{reference.run_id(), reference.generation(), reference.program_index()}] =
+      assignments_.size();
+  assignments_.push_back(&assignment);
+  description.run_index = problem_.runs.size();
+  problem_.programs.push_back(std::move(description));
 }
 
 std::optional<size_t> SlotAssigner::find_problem_index(
     const v1::ProgramReference& reference) const {
-  const auto entry = problem_indexes_.find(find_program(runs_, reference));
+  const auto entry = problem_indexes_.find(
+      {reference.run_id(), reference.generation(), reference.program_index()});
   return entry == problem_indexes_.end() ? std::nullopt : std::optional(entry->second);
 }
 

@@ -33,10 +33,7 @@ void StallMonitor::observe_runs_periodically() {
   std::erase_if(marks_by_run_, [this](const auto& entry) { return !runs_.contains(entry.first); });
   bool has_idle_run = false;
   for (const auto& [run_id, run] : runs_) {
-    ProgressMark current{run->get_info().generation, 0, scope_.get_time_ms()};
-    for (const ProgramState& program : run->get_programs()) {
-      current.stored_count += program.get_stored_count();
-    }
+    ProgressMark current{run->get_info().generation, run->get_stored_count(), scope_.get_time_ms()};
     ProgressMark& mark = marks_by_run_.try_emplace(run_id, current).first->second;
     if (mark.generation != current.generation || mark.stored_count != current.stored_count) {
       mark = current;
@@ -99,6 +96,10 @@ std::string StallMonitor::describe_slots(const ActiveRun& run) const {
       if (lease.report.program().run_id() != run_id) continue;
       ++(worker.get_heartbeat().spool_bytes() > 0 ? unacknowledged_count : executing_count);
     }
+    for (const v1::BatchReport& batch : worker.get_heartbeat().batches()) {
+      if (batch.program().run_id() != run_id) continue;
+      ++(worker.get_heartbeat().spool_bytes() > 0 ? unacknowledged_count : executing_count);
+    }
     for (const v1::SlotReport& slot : worker.get_heartbeat().slots()) {
       const bool is_own = slot.program().run_id() == run_id;
       preparing_count += is_own && !slot.is_idle();
@@ -129,7 +130,7 @@ std::string StallMonitor::find_stall_cause(const ActiveRun& run) const {
   // A seal may use the reserve of a full disk.
   if (!run.is_exploring()) return "";
   if (!storage_cause.empty()) return storage_cause;
-  if (std::ranges::all_of(run.get_programs(), &ProgramState::is_finished)) return "";
+  if (run.has_finished_all_programs()) return "";
   if (std::string cause = find_worker_cause(); !cause.empty()) return cause;
   if (idle_ms < kStallTimeoutMs) return "";
   return fmt::format("no new result for {}: {}", format_duration(idle_ms), describe_slots(run));

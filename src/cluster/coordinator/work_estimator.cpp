@@ -25,16 +25,16 @@ std::optional<double> WorkEstimator::estimate_remaining_count() const {
                     total_count * kProbeErrorFactor - swept_count);
 }
 
-double WorkEstimator::estimate_open_length_count() const {
-  if (!tree || open_length >= limits.max_switches.value_or(kUnlimitedLength)) {
+double WorkEstimator::estimate_next_length_count() const {
+  if (!tree || next_length >= limits.max_switches.value_or(kUnlimitedLength)) {
     return estimate_remaining_count().value_or(0);
   }
-  if (open_length == counted_length) {
-    return std::max(0.0, counted_schedule_count - open_length_covered_count);
+  if (next_length == counted_length) {
+    return std::max(0.0, counted_schedule_count - next_length_covered_count);
   }
-  return std::max(tree->get_schedule_count({limits.bound, open_length}),
-                  open_length_covered_count * kProbeErrorFactor) -
-         open_length_covered_count;
+  return std::max(tree->get_schedule_count({limits.bound, next_length}),
+                  next_length_covered_count * kProbeErrorFactor) -
+         next_length_covered_count;
 }
 
 uint32_t WorkEstimator::choose_deepening_limit(uint32_t current_limit, bool is_oversized) const {

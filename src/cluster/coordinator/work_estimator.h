@@ -14,8 +14,8 @@ inline constexpr uint32_t kMaxDeepeningLimit = 64;
 struct WorkEstimator {
   // The schedules that the sweep has not covered.
   std::optional<double> estimate_remaining_count() const;
-  // The schedules that the passes of `open_length` have not covered.
-  double estimate_open_length_count() const;
+  // The schedules that the passes of `next_length` have not covered.
+  double estimate_next_length_count() const;
 
   // Returns the highest prefix length that is to get passes of its own before the sweep. Each of
   // those passes runs the shorter schedules again, and the sweep runs all of them again.
@@ -29,7 +29,8 @@ struct WorkEstimator {
   std::optional<double> unswept_count;  // The leased_count when every remaining pass was open.
 
   uint32_t open_length = kUnlimitedLength;  // The max_length of the first open pass.
-  double open_length_covered_count = 0;
+  uint32_t next_length = 1;                 // The lowest prefix length that is not finished.
+  double next_length_covered_count = 0;
 
   uint32_t max_deepening_limit = kMaxDeepeningLimit;
 

@@ -42,12 +42,14 @@ void SlotHistory::record_program(const v1::ProgramReference& program, int64_t el
 WorkerStatus WorkerState::build_status(int64_t now_ms) const {
   WorkerHealth health = heartbeat_.fault().empty() ? WorkerHealth::kHealthy : WorkerHealth::kFaulty;
   if (is_drained) {
-    const bool has_work = !leases_.empty() || heartbeat_.spool_bytes() > 0 ||
+    const bool has_work = !leases_.empty() || !heartbeat_.batches().empty() ||
+                          heartbeat_.spool_bytes() > 0 ||
                           std::ranges::any_of(heartbeat_.slots(), &v1::SlotReport::has_program);
     health = has_work ? WorkerHealth::kDraining : WorkerHealth::kDrained;
   }
   const auto busy_count =
-      std::ranges::count_if(leases_, [](const auto& entry) { return entry.second.is_running(); });
+      std::ranges::count_if(leases_, [](const auto& entry) { return entry.second.is_running(); }) +
+      std::ranges::count_if(heartbeat_.slots(), is_running_batch);
   return {.node_name = get_name(),
           .health = is_live ? health : WorkerHealth::kUnreachable,
           .fault = heartbeat_.fault(),
@@ -94,6 +96,7 @@ void WorkerState::predict_effects(const v1::HeartbeatResponse& commands, int64_t
     v1::SlotReport& slot = *heartbeat_.mutable_slots(static_cast<int>(assignment.slot_index()));
     if (!is_same_program(slot.program(), assignment.program())) slot.Clear();
     slot.set_deepening_limit(assignment.deepening_limit());
+    slot.set_interleaves_samples(assignment.interleaves_samples());
     if (assignment.has_program()) *slot.mutable_program() = assignment.program();
   }
   for (const v1::GrantCommand& grant : commands.grants()) {
@@ -102,6 +105,10 @@ void WorkerState::predict_effects(const v1::HeartbeatResponse& commands, int64_t
     slot.set_is_warm(true);
     slot.set_is_seeking(true);
     leases_.emplace(grant.lease().lease_id(), decode_lease(grant.lease(), now_ms));
+  }
+  for (const v1::BatchCommand& command : commands.batches()) {
+    heartbeat_.mutable_slots(static_cast<int>(command.slot_index()))->set_is_idle(false);
+    *heartbeat_.add_batches() = command.batch();
   }
   for (const v1::SplitCommand& split : commands.splits()) {
     if (const auto lease = leases_.find(split.lease_id()); lease != leases_.end()) {

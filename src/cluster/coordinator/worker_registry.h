@@ -20,6 +20,10 @@ struct Lease {
   bool is_running() const { return cursor < range.end; }
 };
 
+inline bool is_running_batch(const v1::SlotReport& slot) {
+  return is_batch_reference(slot.program()) && !slot.is_idle();
+}
+
 // The programs that one slot has reported over time.
 struct SlotHistory {
   // `elapsed_ms` is the time since the previous report.
@@ -36,7 +40,8 @@ struct SlotHistory {
 class WorkerState {
  public:
   const std::string& get_name() const { return heartbeat_.worker_name(); }
-  // Its `slots` include the commands in flight; its `leases` are replaced by get_leases().
+  // Its `slots` and `batches` include the commands in flight; its `leases` are replaced by
+  // get_leases().
   const v1::HeartbeatRequest& get_heartbeat() const { return heartbeat_; }
   const std::map<uint64_t, Lease>& get_leases() const { return leases_; }
   const SlotHistory& get_slot_history(size_t slot_index) const {

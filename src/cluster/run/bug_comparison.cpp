@@ -342,6 +342,12 @@ std::vector<IdentifiedBug> identify_bugs(const RunReport& report, size_t program
   return identify_bugs(bugs, report.baseline->programs.at(program_index).bugs);
 }
 
+std::vector<IdentifiedBug> identify_sampled_bugs(const RunReport& report, size_t program_index) {
+  const std::vector<BugGroup>& bugs = report.result.programs[program_index].sampled_bugs;
+  if (!report.baseline) return identify_bugs(bugs);
+  return identify_bugs(bugs, report.baseline->programs.at(program_index).bugs);
+}
+
 std::vector<ProgramDifference> compare_runs(const RunReport& old_report,
                                             const RunReport& new_report) {
   std::vector<ProgramDifference> differences;

@@ -23,6 +23,7 @@ bool is_output_compared(const BugGroup& bug);
 
 // The bugs of a program, where the other run is the baseline of `report`.
 std::vector<IdentifiedBug> identify_bugs(const RunReport& report, size_t program_index);
+std::vector<IdentifiedBug> identify_sampled_bugs(const RunReport& report, size_t program_index);
 
 struct ComparedProgram {
   const ProgramSpec* spec = nullptr;  // Both are null if the run lacks the program.

@@ -7,10 +7,11 @@
 #include "rpc/transport.h"
 #include "search/schedule/key_range.h"
 #include "search/schedule/pass.h"
+#include "search/schedule/tree.h"
 
 namespace heddle {
 
-inline constexpr uint32_t kControlProtocolVersion = 3;
+inline constexpr uint32_t kControlProtocolVersion = 4;
 
 // The longest time for which a coordinator holds a heartbeat.
 inline constexpr int64_t kHeartbeatIntervalMs = 1'000;
@@ -20,6 +21,8 @@ inline constexpr int64_t kLastSampleTimeoutMs = 1'000;
 inline constexpr uint32_t kMaxSplitPieceCount = 1'024;
 // A lease ends after this many blocked schedules, so that a faulty worker is detected early.
 inline constexpr uint64_t kMaxBlockedPerLease = 8;
+// The program index of a slot that takes batches of small programs.
+inline constexpr uint32_t kBatchProgramIndex = UINT32_MAX;
 // Estimated durations of ranges saturate here, so that their sums cannot overflow.
 inline constexpr int64_t kMaxRangeDurationMs = 1'000'000'000'000;
 
@@ -73,6 +76,16 @@ void set_pass_id(auto& message, PassId pass) {
 inline bool is_same_program(const v1::ProgramReference& left, const v1::ProgramReference& right) {
   return left.program_index() == right.program_index() && left.generation() == right.generation() &&
          left.run_id() == right.run_id();
+}
+
+inline bool is_batch_reference(const v1::ProgramReference& reference) {
+  return reference.program_index() == kBatchProgramIndex;
+}
+
+inline TreeLimits get_tree_limits(const v1::AssignCommand& assignment) {
+  TreeLimits limits{assignment.bound()};
+  if (assignment.has_max_switches()) limits.max_switches = assignment.max_switches();
+  return limits;
 }
 
 inline Error make_expired_upload_error() {

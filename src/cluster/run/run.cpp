@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 #include <set>
 
@@ -38,20 +39,46 @@ bool is_run_id(std::string_view text) {
          text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string_view::npos;
 }
 
+std::vector<LimitGroup> list_limit_groups(const RunInfo& run) {
+  if (run.program_list) return run.program_list->groups;
+  std::vector<LimitGroup> groups;
+  for (const ProgramSpec& program : run.programs) {
+    const uint32_t step = program.settings.max_switch_step;
+    auto group = std::ranges::find_if(groups, [&](const LimitGroup& other) {
+      return other.limits == program.limits && other.max_switch_step == step;
+    });
+    if (group == groups.end()) {
+      group = groups.insert(group, {program.limits, program.limits, 0, program.name, step});
+    }
+    ++group->program_count;
+  }
+  return groups;
+}
+
+size_t count_programs(const RunInfo& run) {
+  if (!run.program_list) return run.programs.size();
+  size_t count = 0;
+  for (const LimitGroup& group : run.program_list->groups) count += group.program_count;
+  return count;
+}
+
 void validate_run(const RunInfo& run) {
   if (!is_run_id(run.run_id)) {
     throw Error(ErrorCode::kInvalidInput, quote_text(run.run_id) + " is not a run ID");
   }
-  require_in_range("the number of programs", std::ssize(run.programs), 1, kMaxProgramsPerRun);
+  require_in_range("the number of programs", static_cast<int64_t>(count_programs(run)), 1,
+                   kMaxProgramsPerRun);
   require_in_range("the priority", run.options.priority, 1, kMaxRunPriority);
   require_in_range("the deadline in ms", run.options.deadline_ms.value_or(1), 1, kMaxDeadlineMs);
   if (const auto& sample = run.options.sample) {
     require_in_range("the sample count", sample->sample_count, 1, UINT32_MAX);
     require_in_range("the sample depth", sample->depth, 1, kMaxRunBound);
   }
+  for (const LimitGroup& group : list_limit_groups(run)) {
+    require_in_range("the bound", group.limits.bound, 0, kMaxRunBound);
+  }
   std::set<std::string_view> names;
   for (const ProgramSpec& program : run.programs) {
-    require_in_range("the bound", program.limits.bound, 0, kMaxRunBound);
     if (!names.insert(program.name).second) {
       throw Error(ErrorCode::kInvalidInput,
                   fmt::format("two programs are named {}; rename one", quote_text(program.name)));
@@ -61,8 +88,8 @@ void validate_run(const RunInfo& run) {
   if (run.generation > 1) return;
   if (const size_t size_bytes = encode_run(run).size(); size_bytes > kMaxEncodedRunBytes) {
     throw Error(ErrorCode::kInvalidInput,
-                fmt::format("the run's description has {} bytes, and the limit is {}; split the "
-                            "suite or shorten the names of its programs",
+                fmt::format("the run's description has {} bytes, and the limit is {}; shorten its "
+                            "label",
                             size_bytes, kMaxEncodedRunBytes));
   }
 }

@@ -13,7 +13,7 @@
 
 namespace heddle {
 
-inline constexpr size_t kMaxProgramsPerRun = 2'000;
+inline constexpr size_t kMaxProgramsPerRun = 100'000;
 inline constexpr uint32_t kMaxRunBound = 1'000;
 inline constexpr uint32_t kMaxRunPriority = 1'000;
 
@@ -93,6 +93,21 @@ struct RunSeal {
   std::optional<uint32_t> lowest_loop_limit;
 };
 
+// The programs of a run that were submitted with equal limits.
+struct LimitGroup {
+  TreeLimits submitted_limits;
+  TreeLimits limits;  // A resume can raise them.
+  uint32_t program_count = 0;
+  std::string first_name;
+  uint32_t max_switch_step = 0;  // As in ScheduleSettings.
+};
+
+// Replaces a long list of programs in the catalog; see program_list.h.
+struct ProgramListReference {
+  std::string artifact_id;
+  std::vector<LimitGroup> groups;
+};
+
 struct RunInfo {
   std::string run_id;
   RunOptions options;
@@ -106,6 +121,8 @@ struct RunInfo {
   int64_t start_unix_time_ms = 0;  // Of the submission or the last resume.
   RunSeal seal;                    // If is_sealed(). While stopping, result_id is the status.
   std::vector<ThroughputSample> throughput;
+  // If set, encode_run omits `programs`, and load_programs restores them.
+  std::optional<ProgramListReference> program_list;
 
   bool is_sealed() const { return phase >= RunPhase::kSealed; }
   RunStatus get_status() const {
@@ -119,6 +136,10 @@ std::string_view get_status_name(RunStatus status);
 
 // Whether `text` has 1 to 64 characters, all lowercase letters, digits or hyphens.
 bool is_run_id(std::string_view text);
+
+// These two do not need load_programs.
+std::vector<LimitGroup> list_limit_groups(const RunInfo& run);
+size_t count_programs(const RunInfo& run);
 
 // Throws kInvalidInput if `run` is malformed or exceeds a limit.
 void validate_run(const RunInfo& run);

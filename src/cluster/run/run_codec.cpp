@@ -6,7 +6,8 @@
 
 namespace heddle {
 
-constexpr uint32_t kRunFormatVersion = 2;
+// Version 3 is version 2 with a program_list.
+constexpr uint32_t kRunFormatVersion = 3;
 
 HEDDLE_MAP_STRUCT(SampleSpec, sample_count, depth, first_seed);
 HEDDLE_MAP_STRUCT(TreeLimits, bound, max_switches);
@@ -21,8 +22,11 @@ HEDDLE_MAP_STRUCT(RunOptions, label, deadline_ms, priority, max_slots, fail_fast
 HEDDLE_MAP_STRUCT(ThroughputSample, unix_time_ms, schedule_count);
 HEDDLE_MAP_STRUCT(RunSeal, result_id, finish_unix_time_ms, is_complete, schedule_count, bug_count,
                   divergence_count, chunk_count, reached_loop_limit, lowest_loop_limit);
+HEDDLE_MAP_STRUCT(LimitGroup, submitted_limits, limits, program_count, first_name, max_switch_step);
+HEDDLE_MAP_STRUCT(ProgramListReference, artifact_id, groups);
 HEDDLE_MAP_STRUCT(RunInfo, run_id, options, programs, semantics_version, phase, stop_reason,
-                  generation, submit_unix_time_ms, start_unix_time_ms, seal, throughput);
+                  generation, submit_unix_time_ms, start_unix_time_ms, seal, throughput,
+                  program_list);
 
 // The positional layout of format version 1. It never changes.
 void visit_fields(SampleSpec& sample, auto& visit) {
@@ -54,13 +58,16 @@ void visit_fields(RunInfo& run, auto& visit) {
 }
 
 std::string encode_run(const RunInfo& run) {
-  return encode_message<stored::RunInfo>(encode_fields(kRunFormatVersion), run);
+  stored::RunInfo message;
+  copy_to_proto(run, message);
+  if (run.program_list) message.clear_programs();
+  return encode_fields(run.program_list ? kRunFormatVersion : 2) + message.SerializeAsString();
 }
 
 RunInfo decode_run(std::string_view bytes) {
   BinaryReader reader(bytes);
   RunInfo run;
-  if (const uint64_t version = reader.read_varint(); version == kRunFormatVersion) {
+  if (const uint64_t version = reader.read_varint(); version == 2 || version == kRunFormatVersion) {
     decode_message<stored::RunInfo>(reader.get_remainder(), run);
     for (ProgramSpec& program : run.programs) {
       if (program.settings.cpu_count == 0) program.settings.cpu_count = kDefaultCpuCount;

@@ -50,12 +50,13 @@ struct RunProgress {
   }
 };
 
-// Returns the lowest max_loop_iterations that has removed a choice in a program of `run`.
-inline std::optional<uint32_t> find_lowest_loop_limit(const RunInfo& run, const RunResult& result) {
+// Returns the lowest max_loop_iterations that has removed a choice in one of `programs`.
+inline std::optional<uint32_t> find_lowest_loop_limit(const std::vector<ProgramSpec>& programs,
+                                                      const RunResult& result) {
   std::optional<uint32_t> lowest_limit;
-  for (size_t index = 0; index < run.programs.size(); ++index) {
+  for (size_t index = 0; index < programs.size(); ++index) {
     if (!result.programs[index].reached_loop_limit) continue;
-    const uint32_t limit = run.programs[index].settings.max_loop_iterations;
+    const uint32_t limit = programs[index].settings.max_loop_iterations;
     lowest_limit = std::min(lowest_limit.value_or(limit), limit);
   }
   return lowest_limit;
@@ -74,6 +75,7 @@ struct RunReport {
   std::vector<BugGroup> list_bug_groups(const std::string& program_name) const {
     const ProgramResult& program = result.programs[find_program_index(run, program_name)];
     std::vector<BugGroup> groups = program.bugs;
+    groups.insert(groups.end(), program.sampled_bugs.begin(), program.sampled_bugs.end());
     groups.insert(groups.end(), program.timing_assumptions.begin(),
                   program.timing_assumptions.end());
     return groups;

@@ -28,11 +28,13 @@ ExecutionSlot::~ExecutionSlot() { cancel_executor(); }
 // The range ends first, so that the cancellation is not recorded as a blocked schedule.
 void ExecutionSlot::cancel_executor() {
   if (range_) range_->truncate_range({});
+  if (samples_) samples_->stop_samples();
   if (session_ && session_->executor) session_->executor->cancel_execution();
 }
 
 void ExecutionSlot::assign_program(const v1::AssignCommand& assignment) {
   assignment_.set_deepening_limit(assignment.deepening_limit());
+  assignment_.set_interleaves_samples(assignment.interleaves_samples());
   if (is_same_program(assignment.program(), assignment_.program())) return;
   update_retained_session(assignment.program());
   const bool is_sampling = range_ && assignment_.has_sample_depth();
@@ -42,6 +44,8 @@ void ExecutionSlot::assign_program(const v1::AssignCommand& assignment) {
   is_warm_ = is_warm_up_due_ = false;
   estimate_budget_ms_.reset();
   if (range_) range_->truncate_range({});
+  if (samples_) samples_->stop_samples();
+  if (batch_) batch_->stop_batch();
   if (!retained_ || retained_->session != session_) {
     if (is_sampling) {
       scope_.post_task(kLastSampleTimeoutMs, [this, session = std::weak_ptr(session_)] {
@@ -110,6 +114,19 @@ std::shared_ptr<RangeExecution> ExecutionSlot::start_range(const v1::LeaseReport
   return range_;
 }
 
+bool ExecutionSlot::start_batch(const v1::BatchCommand& command) {
+  if (!is_idle() || !is_same_program(command.batch().program(), assignment_.program()))
+    return false;
+  batch_ = std::make_unique<BatchExecution>(command, context_.options, context_.environment,
+                                            context_.artifacts, context_.loop);
+  start_next_step();
+  return true;
+}
+
+bool ExecutionSlot::is_idle() const {
+  return (is_prepared() || is_batch_reference(assignment_.program())) && !range_ && !batch_;
+}
+
 void ExecutionSlot::request_estimate(int64_t time_budget_ms) {
   if (!is_prepared() || !session_->executor) return;
   estimate_budget_ms_ = std::max(time_budget_ms, estimate_budget_ms_.value_or(0));
@@ -119,10 +136,11 @@ void ExecutionSlot::request_estimate(int64_t time_budget_ms) {
 v1::SlotReport ExecutionSlot::build_report() const {
   v1::SlotReport report;
   if (assignment_.has_program()) *report.mutable_program() = assignment_.program();
-  report.set_is_idle(is_prepared() && !range_);
+  report.set_is_idle(is_idle());
   report.set_is_warm(is_warm_);
   report.set_is_seeking(range_ && range_->is_seeking());
   report.set_deepening_limit(assignment_.deepening_limit());
+  report.set_interleaves_samples(assignment_.interleaves_samples());
   return report;
 }
 
@@ -134,7 +152,9 @@ void ExecutionSlot::start_next_step() {
     run_estimate();
   } else if (range_ && (!context_.spool.is_full() || range_->is_finished())) {
     run_slice();
-  } else if (!session_ && assignment_.has_program()) {
+  } else if (batch_ && (!context_.spool.is_full() || batch_->is_finished())) {
+    run_batch_item();
+  } else if (!session_ && assignment_.has_program() && !is_batch_reference(assignment_.program())) {
     prepare_session();
   } else if (std::exchange(is_warm_up_due_, false) && is_prepared() && !is_warm_) {
     warm_up_executor();
@@ -226,8 +246,7 @@ void ExecutionSlot::warm_up_executor() {
 }
 
 void ExecutionSlot::run_estimate() {
-  TreeLimits limits{assignment_.bound()};
-  if (assignment_.has_max_switches()) limits.max_switches = assignment_.max_switches();
+  const TreeLimits limits = get_tree_limits(assignment_);
   const EstimateOptions options{
       *std::exchange(estimate_budget_ms_, std::nullopt), context_.loop.generate_random_number(),
       [environment = context_.environment] { return environment->get_monotonic_time_us(); },
@@ -238,15 +257,8 @@ void ExecutionSlot::run_estimate() {
       },
       [this](Result<TreeEstimate> result) {
         if (result.is_ok() && !is_session_stale_) {
-          const TreeEstimate& estimate = result.get_value();
-          v1::EstimateReport report;
+          v1::EstimateReport report = make_estimate_report(result.get_value());
           *report.mutable_program() = assignment_.program();
-          for (const std::vector<double>& counts : estimate.counts) {
-            report.add_levels()->mutable_counts()->Add(counts.begin(), counts.end());
-          }
-          report.set_core_seconds_per_schedule(estimate.core_seconds_per_schedule);
-          report.set_executed_count(estimate.executed_count);
-          report.set_is_lower_bound(estimate.is_lower_bound);
           context_.observer.handle_estimate(std::move(report));
         }
         finish_step();
@@ -254,8 +266,18 @@ void ExecutionSlot::run_estimate() {
 }
 
 void ExecutionSlot::run_slice() {
+  const bool runs_samples = assignment_.interleaves_samples() && !range_->is_finished();
+  if (runs_samples && !samples_) {
+    samples_ = std::make_shared<SampleInterleaver>(assignment_, context_.options,
+                                                   context_.loop.generate_random_number());
+  }
+  if (!runs_samples && samples_) samples_->stop_samples();
   scope_.run_blocking_task<SliceResult>(
-      [session = session_, range = range_] { return range->run_slice(*session); },
+      [session = session_, range = range_, samples = samples_] {
+        SliceResult slice = range->run_slice(*session);
+        if (samples) samples->run_due_samples(*session, slice);
+        return slice;
+      },
       [this](Result<SliceResult> slice) {
         if (!slice.is_ok()) {
           is_session_stale_ = true;
@@ -263,10 +285,22 @@ void ExecutionSlot::run_slice() {
           context_.artifacts.invalidate_files();
           slice = range_->abandon_range(slice.get_error().what());
         }
-        if (slice.get_value().is_finished) range_.reset();
+        if (slice.get_value().is_finished) {
+          range_.reset();
+          samples_.reset();
+        }
         context_.observer.handle_slice(lease_id_, std::move(slice.get_value()));
         finish_step();
       });
+}
+
+void ExecutionSlot::run_batch_item() {
+  if (!batch_->is_finished()) return batch_->run_next_item([this] { finish_step(); });
+  scope_.post_task(0, [this] {
+    const std::unique_ptr<BatchExecution> batch = std::move(batch_);
+    context_.observer.handle_batch(batch->get_batch_id(), batch->take_result());
+    finish_step();
+  });
 }
 
 }  // namespace heddle

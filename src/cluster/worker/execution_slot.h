@@ -1,10 +1,11 @@
 // One worker core. It keeps the executor of its assigned program across ranges and passes, and
-// runs one asynchronous step at a time: prepare, warm up, estimate, or a slice. While it works
-// for another run, it also retains one earlier executor; see cluster/run/executor_retention.h.
+// runs one asynchronous step at a time: prepare, warm up, estimate, a slice, or an item of a batch.
+// While it works for another run, it also retains one earlier executor; see
+// cluster/run/executor_retention.h.
 #pragma once
 
-#include "cluster/worker/artifact_cache.h"
-#include "cluster/worker/range_execution.h"
+#include "cluster/worker/batch_execution.h"
+#include "cluster/worker/sample_interleaver.h"
 #include "cluster/worker/spool.h"
 
 namespace heddle {
@@ -18,6 +19,7 @@ class SlotObserver {
   virtual void handle_preparation(const Result<>& prepared) = 0;
   virtual void handle_slice(uint64_t lease_id, SliceResult slice) = 0;
   virtual void handle_estimate(v1::EstimateReport estimate) = 0;
+  virtual void handle_batch(uint64_t batch_id, BatchResult result) = 0;
 };
 
 struct SlotContext {
@@ -37,11 +39,14 @@ class ExecutionSlot {
   void assign_program(const v1::AssignCommand& assignment);
   // Returns null if the slot cannot take `lease`.
   std::shared_ptr<RangeExecution> start_range(const v1::LeaseReport& lease);
+  // Returns false if the slot cannot take the batch.
+  bool start_batch(const v1::BatchCommand& command);
   void request_estimate(int64_t time_budget_ms);
 
   // Starts the next step unless one is running. Call it when the spool has shrunk.
   void start_next_step();
 
+  bool is_busy() const { return range_ || batch_; }
   v1::SlotReport build_report() const;
 
  private:
@@ -53,6 +58,7 @@ class ExecutionSlot {
   };
 
   bool is_prepared() const { return session_ && !is_session_stale_; }
+  bool is_idle() const;
   void finish_step();
   void cancel_executor();
   void release_session(std::shared_ptr<ExecutorSession> session, PinnedManifest manifest);
@@ -65,6 +71,7 @@ class ExecutionSlot {
   void warm_up_executor();
   void run_estimate();
   void run_slice();
+  void run_batch_item();
 
   SlotContext context_;
   v1::AssignCommand assignment_;
@@ -79,7 +86,9 @@ class ExecutionSlot {
   bool is_warm_up_due_ = false;
   bool is_step_running_ = false;
   std::shared_ptr<RangeExecution> range_;
+  std::shared_ptr<SampleInterleaver> samples_;  // Beside range_.
   uint64_t lease_id_ = 0;
+  std::unique_ptr<BatchExecution> batch_;
   std::optional<int64_t> estimate_budget_ms_;  // Set if an estimate is due.
   TaskScope scope_;
 };

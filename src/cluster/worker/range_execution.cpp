@@ -18,6 +18,7 @@ namespace {
 constexpr int64_t kMinSliceTimeUs = 5'000;
 constexpr int64_t kMaxSliceTimeUs = 200'000;
 constexpr uint32_t kCallTimeBudgetMs = 20;
+constexpr int64_t kFirstBugChunkDelayUs = 10'000;
 constexpr double kRateDecayTimeUs = 500'000;
 constexpr uint32_t kMaxAttemptsPerSchedule = 2;
 // Per level of the tree. A smaller piece would cost more in ancestor replays than it saves.
@@ -31,6 +32,8 @@ std::unique_ptr<RangeWalk> make_walk(const v1::AssignCommand& assignment, const 
   return std::make_unique<TreeWalk>(scope.pass, scope.max_switches, range);
 }
 
+}  // namespace
+
 ChunkScope make_chunk_scope(const v1::AssignCommand& assignment, PassId pass) {
   ChunkScope scope{assignment.program().run_id(), assignment.program().program_index(),
                    pass.preemption_count, pass.get_max_switches()};
@@ -38,9 +41,19 @@ ChunkScope make_chunk_scope(const v1::AssignCommand& assignment, PassId pass) {
   return scope;
 }
 
-}  // namespace
+v1::EstimateReport make_estimate_report(const TreeEstimate& estimate) {
+  v1::EstimateReport report;
+  for (const std::vector<double>& counts : estimate.counts) {
+    report.add_levels()->mutable_counts()->Add(counts.begin(), counts.end());
+  }
+  report.set_core_seconds_per_schedule(estimate.core_seconds_per_schedule);
+  report.set_executed_count(estimate.executed_count);
+  report.set_is_lower_bound(estimate.is_lower_bound);
+  return report;
+}
 
-std::string make_blocked_chunk(const ChunkScope& scope, KeyRange range, const std::string& cause) {
+std::string make_blocked_chunk(const ChunkScope& scope, KeyRange range, const std::string& cause,
+                               const ChunkStatistics& statistics) {
   uint64_t record_count = 1;  // The root stands for every key.
   if (scope.kind == ChunkKind::kSample) {
     const uint64_t first_index = get_sample_index(range.begin);
@@ -50,17 +63,19 @@ std::string make_blocked_chunk(const ChunkScope& scope, KeyRange range, const st
   }
   ChunkBuilder builder(scope, range.begin);
   for (; record_count > 0; --record_count) builder.add_record({.blocked_cause = cause});
-  return builder.finish_chunk(range.end);
+  return builder.finish_chunk(range.end, statistics);
 }
 
-void ExecutorSession::warm_up_executor() {
+Execution ExecutorSession::warm_up_executor() {
+  if (!executor) throw Error(ErrorCode::kUnavailable, creation_error);
   const int64_t start_time_us = environment->get_monotonic_time_us();
   const uint64_t start_cpu_time_us = get_cpu_time_us();
   const Prefix root;
-  executor->execute_schedules({&root, 1}, kCallTimeBudgetMs);
+  std::vector<Execution> executions = executor->execute_schedules({&root, 1}, kCallTimeBudgetMs);
   startup_time_us = environment->get_monotonic_time_us() - start_time_us;
   warm_up_statistics.busy_time_us = *startup_time_us;
   warm_up_statistics.cpu_time_us = get_cpu_time_since_us(start_cpu_time_us);
+  return std::move(executions.front());
 }
 
 void ExecutorSession::record_batch(size_t schedule_count, int64_t duration_us) {
@@ -99,18 +114,25 @@ RangeExecution::RangeExecution(const v1::AssignCommand& assignment, const v1::Le
       chunk_interval_ms_(options.min_chunk_interval_ms),
       max_chunk_interval_ms_(options.max_chunk_interval_ms) {}
 
-SliceResult RangeExecution::run_slice(ExecutorSession& session) {
+SliceResult RangeExecution::run_slice(ExecutorSession& session, int64_t max_time_us) {
   const int64_t start_time_us = session.environment->get_monotonic_time_us();
   const uint64_t start_cpu_time_us = session.get_cpu_time_us();
   std::unique_lock lock(mutex_);
   const uint64_t start_count = lease_.executed_count();
   int64_t elapsed_us = 0;
-  const int64_t slice_time_us = std::clamp(busy_time_us_ / 4, kMinSliceTimeUs, kMaxSliceTimeUs);
+  const int64_t slice_time_us =
+      std::min(max_time_us, std::clamp(busy_time_us_ / 4, kMinSliceTimeUs, kMaxSliceTimeUs));
+  const auto is_bug_chunk_due = [&] {
+    return has_new_bug_ &&
+           session.time_since_bug_chunk_us + elapsed_us >= session.bug_chunk_delay_us;
+  };
   while (!walk_->is_finished() && elapsed_us < slice_time_us) {
     run_batch(session, lock);
     elapsed_us = session.environment->get_monotonic_time_us() - start_time_us;
-    if (builder_.is_full() || has_new_bug_ || !finished_chunks_.empty()) break;
+    if (builder_.is_full() || is_bug_chunk_due() || !finished_chunks_.empty()) break;
   }
+  const bool reports_bug = is_bug_chunk_due();
+  session.time_since_bug_chunk_us += elapsed_us;
   busy_time_us_ += elapsed_us;
   const ChunkStatistics warm_up = std::exchange(session.warm_up_statistics, {});
   chunk_statistics_.busy_time_us += warm_up.busy_time_us + elapsed_us;
@@ -122,9 +144,14 @@ SliceResult RangeExecution::run_slice(ExecutorSession& session) {
   const bool is_due =
       std::cmp_greater_equal(chunk_statistics_.busy_time_us, chunk_interval_ms_ * 1000);
   if (remaining.begin > chunk_begin_key_ &&
-      (result.is_finished || is_due || has_new_bug_ || builder_.is_full())) {
+      (result.is_finished || is_due || reports_bug || builder_.is_full())) {
     finish_chunk(std::exchange(chunk_statistics_, {}));
-    has_new_bug_ = false;
+    if (std::exchange(has_new_bug_, false)) {
+      session.time_since_bug_chunk_us = 0;
+      session.bug_chunk_delay_us =
+          std::min(std::max(2 * session.bug_chunk_delay_us, kFirstBugChunkDelayUs),
+                   1000 * max_chunk_interval_ms_);
+    }
     if (is_due) chunk_interval_ms_ = std::min(2 * chunk_interval_ms_, max_chunk_interval_ms_);
   }
   lock.unlock();
@@ -140,10 +167,15 @@ SliceResult RangeExecution::abandon_range(const std::string& cause) {
   if (!finished_chunks_.empty()) range.begin = read_chunk_header(finished_chunks_[0]).range.begin;
   SliceResult result{.is_finished = true};
   if (range.empty()) return result;
-  lease_.set_blocked_count(lease_.blocked_count() + 1);
+  record_blocked_schedule(/*depends_on_worker=*/true);
   lease_.set_has_transient_failure(true);
   result.chunks.push_back(make_blocked_chunk(scope_, std::move(range), cause));
   return result;
+}
+
+void RangeExecution::record_blocked_schedule(bool depends_on_worker) {
+  lease_.set_blocked_count(lease_.blocked_count() + 1);
+  if (depends_on_worker) lease_.set_has_worker_dependent_failure(true);
 }
 
 void RangeExecution::finish_chunk(const ChunkStatistics& statistics) {
@@ -169,7 +201,7 @@ void RangeExecution::store_execution(Execution& execution) {
             .preemption_count = record.preemption_count,
             .blocked_cause = std::move(cause)};
   builder_.add_record(record);
-  lease_.set_blocked_count(lease_.blocked_count() + 1);
+  record_blocked_schedule(/*depends_on_worker=*/true);
 }
 
 void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::mutex>& lock) {
@@ -196,7 +228,7 @@ void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::m
     accept_executions(session, std::move(executions.get_value()));
     if (is_cached_root) {
       chunk_statistics_.ancestor_replay_count = 0;
-    } else {
+    } else if (!is_sampling_ || scope_.pass != kInterleavedSamplePass) {
       session.record_batch(executed_count,
                            session.environment->get_monotonic_time_us() - start_time_us);
     }
@@ -222,18 +254,21 @@ void RangeExecution::accept_executions(ExecutorSession& session,
                                        std::vector<Execution> executions) {
   failed_attempt_count_ = 0;
   // The executor itself blocks a schedule that reaches an unsupported operation.
-  const size_t blocked_count = std::ranges::count_if(executions, [](const Execution& execution) {
-    return execution.record.blocked_cause.has_value();
-  });
-  lease_.set_blocked_count(lease_.blocked_count() + blocked_count);
-  lease_.set_executed_count(lease_.executed_count() + executions.size() - blocked_count);
   for (const Execution& execution : executions) {
+    if (execution.record.blocked_cause) {
+      record_blocked_schedule(!execution.is_blocked_on_any_machine);
+    } else {
+      lease_.set_executed_count(lease_.executed_count() + 1);
+    }
     if (!execution.fallback_reason) continue;
     add_fallback_count(chunk_statistics_.fallback_counts, *execution.fallback_reason, 1);
   }
   walk_->accept_executions(std::move(executions), [&](Execution& execution) {
     store_execution(execution);
     const Record& record = execution.record;
+    if (!is_sampling_ && record.blocked_cause && record.prefix.empty()) {
+      lease_.set_is_root_blocked(true);
+    }
     if (!is_sampling_ &&
         (record.preemption_count < lease_.pass() || record.prefix.size() < lease_.min_length() ||
          record.prefix < begin_key_)) {

@@ -7,6 +7,7 @@
 #include "cluster/run/control_protocol.h"
 #include "cluster/worker/worker.h"
 #include "search/chunk/chunk_builder.h"
+#include "search/explorer/estimator.h"
 #include "search/explorer/range_walk.h"
 
 namespace heddle {
@@ -21,10 +22,15 @@ struct ExecutorSession {
   double recent_time_us = 0;               // Exponentially decaying sums over the later calls.
   double recent_schedule_count = 0;
   std::set<std::pair<Outcome, std::string>> seen_bugs;
+  // A new bug is sent at once only after this much execution since the last such chunk. The delay
+  // doubles each time, so thousands of distinct bugs cost few chunks.
+  int64_t bug_chunk_delay_us = 0;
+  int64_t time_since_bug_chunk_us = 0;
+  int64_t due_sample_time_us = 0;      // For SampleInterleaver. Negative after a long sample.
   ChunkStatistics warm_up_statistics;  // The next slice adds them to its chunk.
 
   // Starts the executor by running the root. Throws if that fails.
-  void warm_up_executor();
+  Execution warm_up_executor();
   void record_batch(size_t schedule_count, int64_t duration_us);
   // Returns 0 before the second call.
   double get_schedule_time_us() const;
@@ -40,9 +46,15 @@ struct SliceResult {
   int64_t busy_time_us = 0;
 };
 
+ChunkScope make_chunk_scope(const v1::AssignCommand& assignment, PassId pass);
+
+// The report's program is not set.
+v1::EstimateReport make_estimate_report(const TreeEstimate& estimate);
+
 // Returns a chunk that blocks `range`, or its first samples, with `cause`. It replaces records that
 // cannot be stored, so that the range gets a bounded number of further attempts.
-std::string make_blocked_chunk(const ChunkScope& scope, KeyRange range, const std::string& cause);
+std::string make_blocked_chunk(const ChunkScope& scope, KeyRange range, const std::string& cause,
+                               const ChunkStatistics& statistics = {});
 
 // Thread-safe. The mutex is released during executor calls, so that the event loop can split the
 // range at once even if a schedule takes seconds.
@@ -51,9 +63,9 @@ class RangeExecution {
   RangeExecution(const v1::AssignCommand& assignment, const v1::LeaseReport& lease,
                  const WorkerOptions& options);
 
-  // Blocks for at most about kMaxSliceTimeUs, or one schedule if that is longer. Throws
-  // kCorruptData if the executor's files are damaged.
-  SliceResult run_slice(ExecutorSession& session);
+  // Blocks for at most about kMaxSliceTimeUs and `max_time_us`, or one schedule if that is longer.
+  // Throws kCorruptData if the executor's files are damaged.
+  SliceResult run_slice(ExecutorSession& session, int64_t max_time_us = INT64_MAX);
   // Ends the range after an exception of run_slice, and discards the records that are not sent.
   SliceResult abandon_range(const std::string& cause);
 
@@ -72,6 +84,7 @@ class RangeExecution {
   void accept_executions(ExecutorSession& session, std::vector<Execution> executions);
   // Replaces the record by a blocked one if no chunk can hold it.
   void store_execution(Execution& execution);
+  void record_blocked_schedule(bool depends_on_worker);
   // Ends the current chunk at the cursor, unless its range would be empty.
   void finish_chunk(const ChunkStatistics& statistics = {});
   v1::LeaseReport build_report_locked() const;

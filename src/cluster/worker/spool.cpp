@@ -8,6 +8,9 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kSpoolWriteDelayMs = 200;
+// A batch has hundreds of chunks, each of which would need a file, and is soon repeated if lost.
+constexpr int64_t kBatchSpoolWriteDelayMs = 5'000;
+constexpr uint64_t kMaxGroupBytes = uint64_t{1} << 20;
 constexpr int64_t kUploadRetryDelayMs = 500;
 constexpr int64_t kUploadStallTimeoutMs = 10'000;
 constexpr uint64_t kMaxSpoolMemoryBytes = uint64_t{64} << 20;  // Reached if the disk fails too.
@@ -31,6 +34,7 @@ Spool::Spool(LedgerClient& ledger, std::shared_ptr<WorkerEnvironment> environmen
         }
         for (const auto& [name, size] : sizes.get_value()) {
           enqueue_entry(std::make_shared<Entry>(Entry{name, size}));
+          start_uploads("");
         }
       });
 }
@@ -50,15 +54,32 @@ bool Spool::is_stalled() const {
 }
 
 void Spool::add_chunk(uint64_t lease_id, std::string bytes) {
+  const EntryPointer entry = make_entry(lease_id, std::move(bytes), kSpoolWriteDelayMs);
+  enqueue_entry(entry);
+  start_uploads(entry->run_id);
+}
+
+void Spool::add_batch_chunks(uint64_t batch_id, std::vector<std::string> chunks) {
+  EntryPointer entry;
+  for (std::string& bytes : chunks) {
+    entry = make_entry(batch_id, std::move(bytes), kBatchSpoolWriteDelayMs);
+    entry->is_grouped = true;
+    enqueue_entry(entry);
+  }
+  if (entry) start_uploads(entry->run_id);
+}
+
+Spool::EntryPointer Spool::make_entry(uint64_t lease_id, std::string bytes,
+                                      int64_t write_delay_ms) {
   EventLoop& loop = scope_.get_loop();
-  const auto entry = std::make_shared<Entry>(
+  auto entry = std::make_shared<Entry>(
       Entry{fmt::format("{}-{:016x}.chunk", loop.get_unix_time_ms(), loop.generate_random_number()),
             bytes.size(), lease_id});
   entry->run_id = read_chunk_header(bytes).scope.run_id;
   entry->bytes = std::make_shared<const std::string>(std::move(bytes));
   memory_bytes_ += entry->size_bytes;
-  scope_.post_task(kSpoolWriteDelayMs, [this, entry] { write_entry(entry); });
-  enqueue_entry(entry);
+  scope_.post_task(write_delay_ms, [this, entry] { write_entry(entry); });
+  return entry;
 }
 
 void Spool::enqueue_entry(const EntryPointer& entry) {
@@ -66,7 +87,6 @@ void Spool::enqueue_entry(const EntryPointer& entry) {
   size_bytes_ += entry->size_bytes;
   size_gauge_.set_value(static_cast<double>(size_bytes_));
   uploads_by_run_[entry->run_id].waiting_entries.push_back(entry);
-  start_uploads(entry->run_id);
 }
 
 void Spool::write_entry(const EntryPointer& entry) {
@@ -92,6 +112,18 @@ void Spool::start_uploads(const std::string& run_id) {
     const EntryPointer entry = uploads.waiting_entries.front();
     uploads.waiting_entries.pop_front();
     ++uploads.active_count;
+    if (entry->is_grouped && entry->bytes) {
+      std::vector<EntryPointer> group{entry};
+      for (uint64_t byte_count = entry->size_bytes; !uploads.waiting_entries.empty();
+           uploads.waiting_entries.pop_front()) {
+        const EntryPointer& next = uploads.waiting_entries.front();
+        byte_count += next->size_bytes;
+        if (next->lease_id != entry->lease_id || !next->bytes || byte_count > kMaxGroupBytes) break;
+        group.push_back(next);
+      }
+      upload_group(group);
+      continue;
+    }
     if (entry->bytes) {
       upload_entry(entry, entry->bytes);
       continue;
@@ -101,17 +133,34 @@ void Spool::start_uploads(const std::string& run_id) {
           return environment->get_spool_store().read_file(name);
         },
         [this, entry](Result<std::string> bytes) {
-          if (!bytes.is_ok()) return remove_entry(entry, bytes.get_error());
+          if (!bytes.is_ok()) return remove_entries({entry}, bytes.get_error());
           upload_entry(entry, std::make_shared<const std::string>(std::move(bytes.get_value())));
         });
   }
   if (uploads.active_count == 0) uploads_by_run_.erase(run_id);
 }
 
+// After an error, each chunk is uploaded by itself, which finds an invalid one and retries the
+// rest.
+void Spool::upload_group(const std::vector<EntryPointer>& entries) {
+  std::vector<std::string> chunks;
+  chunks.reserve(entries.size());
+  for (const EntryPointer& entry : entries) chunks.push_back(*entry->bytes);
+  ledger_.put_chunks(std::move(chunks), [this, entries](const Result<>& stored) {
+    const std::string& run_id = entries.front()->run_id;
+    if (stored.is_ok()) return remove_entries(entries, run_id);
+    RunUploads& uploads = uploads_by_run_.at(run_id);
+    for (const EntryPointer& entry : entries) entry->is_grouped = false;
+    uploads.waiting_entries.insert(uploads.waiting_entries.begin(), entries.begin(), entries.end());
+    --uploads.active_count;
+    start_uploads(run_id);
+  });
+}
+
 void Spool::upload_entry(const EntryPointer& entry,
                          const std::shared_ptr<const std::string>& bytes) {
   ledger_.put_chunk(*bytes, [this, entry, bytes](const Result<>& stored) {
-    if (stored.is_ok()) return remove_entry(entry, read_chunk_header(*bytes).scope.run_id);
+    if (stored.is_ok()) return remove_entries({entry}, read_chunk_header(*bytes).scope.run_id);
     const ErrorCode code = stored.get_error().get_code();
     if (code == ErrorCode::kInvalidInput) {
       auto header = capture_result<ChunkHeader>([&] { return read_chunk_header(*bytes); });
@@ -119,27 +168,30 @@ void Spool::upload_entry(const EntryPointer& entry,
     }
     // A node with another protocol version denies permission until the upgrade is finished.
     if (code != ErrorCode::kUnavailable && code != ErrorCode::kPermissionDenied) {
-      return remove_entry(entry, stored.get_error());
+      return remove_entries({entry}, stored.get_error());
     }
     scope_.post_jittered_task(kUploadRetryDelayMs,
                               [this, entry, bytes] { upload_entry(entry, bytes); });
   });
 }
 
-void Spool::remove_entry(const EntryPointer& entry, Result<std::string> run_id) {
-  entry->is_removed = true;
-  if (entry->bytes) {
-    memory_bytes_ -= entry->size_bytes;
-    entry->bytes.reset();
-  } else {
-    remove_file(entry->file_name);
+void Spool::remove_entries(const std::vector<EntryPointer>& entries, Result<std::string> run_id) {
+  for (const EntryPointer& entry : entries) {
+    entry->is_removed = true;
+    if (entry->bytes) {
+      memory_bytes_ -= entry->size_bytes;
+      entry->bytes.reset();
+    } else {
+      remove_file(entry->file_name);
+    }
+    size_bytes_ -= entry->size_bytes;
   }
-  size_bytes_ -= entry->size_bytes;
   size_gauge_.set_value(static_cast<double>(size_bytes_));
   last_progress_time_ms_ = scope_.get_time_ms();
-  --uploads_by_run_.at(entry->run_id).active_count;
-  start_uploads(entry->run_id);
-  on_removal_(entry->lease_id, std::move(run_id));
+  const Entry& first = *entries.front();
+  --uploads_by_run_.at(first.run_id).active_count;
+  start_uploads(first.run_id);
+  on_removal_(first.lease_id, entries.size(), std::move(run_id));
 }
 
 // A file that remains is uploaded again after a restart, which is harmless.

@@ -16,8 +16,10 @@ namespace heddle {
 
 class Spool {
  public:
-  // Called when a chunk leaves the spool: with its run ID, or with the reason for discarding it.
-  using RemovalHandler = std::function<void(uint64_t lease_id, Result<std::string> run_id)>;
+  // Called when chunks of one lease leave the spool: with their run ID, or with the reason for
+  // discarding them.
+  using RemovalHandler =
+      std::function<void(uint64_t lease_id, size_t chunk_count, Result<std::string> run_id)>;
   // Called before the removal of an intact chunk that storage has refused as invalid.
   using RefusalHandler = std::function<void(uint64_t lease_id, const ChunkHeader&, const Error&)>;
 
@@ -25,6 +27,8 @@ class Spool {
         const WorkerOptions& options, RemovalHandler on_removal, RefusalHandler on_refusal);
 
   void add_chunk(uint64_t lease_id, std::string bytes);
+  // The chunks, which are of one run, share their writes to storage.
+  void add_batch_chunks(uint64_t batch_id, std::vector<std::string> chunks);
 
   uint64_t get_size_bytes() const { return size_bytes_; }
   // Whether execution must pause.
@@ -40,7 +44,8 @@ class Spool {
     uint64_t lease_id = 0;                     // 0 for a chunk from before the restart.
     std::shared_ptr<const std::string> bytes;  // Null once the file is written.
     bool is_removed = false;
-    std::string run_id;  // Empty for a file of an earlier process.
+    std::string run_id;       // Empty for a file of an earlier process.
+    bool is_grouped = false;  // It may share a write with the adjacent entries of its lease.
   };
   using EntryPointer = std::shared_ptr<Entry>;
 
@@ -49,11 +54,14 @@ class Spool {
     size_t active_count = 0;
   };
 
+  EntryPointer make_entry(uint64_t lease_id, std::string bytes, int64_t write_delay_ms);
   void enqueue_entry(const EntryPointer& entry);
   void write_entry(const EntryPointer& entry);
   void start_uploads(const std::string& run_id);
+  void upload_group(const std::vector<EntryPointer>& entries);
   void upload_entry(const EntryPointer& entry, const std::shared_ptr<const std::string>& bytes);
-  void remove_entry(const EntryPointer& entry, Result<std::string> run_id);
+  // Ends the upload of `entries`.
+  void remove_entries(const std::vector<EntryPointer>& entries, Result<std::string> run_id);
   void remove_file(const std::string& file_name);
 
   LedgerClient& ledger_;

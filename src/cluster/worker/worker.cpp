@@ -68,6 +68,13 @@ class Worker::Service final : public SlotObserver {
     std::set<Prefix> refused_keys;  // The begin keys of the chunks that storage has refused.
   };
 
+  // The same for a batch. Its chunks have its ID in place of a lease ID.
+  struct HeldBatch {
+    v1::BatchReport report;
+    v1::AcknowledgedBatch result;
+    size_t unacknowledged_chunk_count = 0;
+  };
+
   int64_t get_time_ms() const { return ledger_.get_loop().get_monotonic_time_ms(); }
 
   void request_heartbeats() {
@@ -120,6 +127,7 @@ class Worker::Service final : public SlotObserver {
       // This heartbeat reaches one coordinator; handle_slice must still notify the others.
       if (!has_estimate_grown(lease.report, report)) lease.report = report;
     }
+    for (const auto& [batch_id, batch] : batches_) *request.add_batches() = batch.report;
     if (get_time_ms() < fault_end_time_ms_) request.set_fault(fault_);
     if (spool_.is_stalled()) request.set_fault("storage does not acknowledge its chunks");
     // A slot may be blocked on the disk in the middle of a range, so the leases must expire too.
@@ -154,6 +162,12 @@ class Worker::Service final : public SlotObserver {
       }
       request_heartbeats();
     }
+    for (const v1::BatchCommand& command : commands.batches()) {
+      if (slots_.at(command.slot_index()).start_batch(command)) {
+        batches_[command.batch().batch_id()] = {command.batch()};
+      }
+      request_heartbeats();
+    }
     for (const v1::TruncateCommand& truncation : commands.truncations()) {
       if (RangeExecution* execution = find_execution(truncation.lease_id())) {
         execution->truncate_range(decode_range(truncation.range()));
@@ -179,9 +193,7 @@ class Worker::Service final : public SlotObserver {
 
   void handle_slice(uint64_t lease_id, SliceResult slice) override {
     HeldLease& lease = leases_.at(lease_id);
-    executed_count_ += slice.executed_count;
-    executed_counter_.add_value(static_cast<double>(slice.executed_count));
-    busy_time_counter_.add_value(static_cast<double>(slice.busy_time_us) / 1e6);
+    record_execution(slice.executed_count, slice.busy_time_us);
     for (std::string& chunk : slice.chunks) {
       ++lease.unacknowledged_chunk_count;
       spool_.add_chunk(lease_id, std::move(chunk));
@@ -208,8 +220,34 @@ class Worker::Service final : public SlotObserver {
     add_event(event);
   }
 
+  void handle_batch(uint64_t batch_id, BatchResult result) override {
+    if (result.download_error) report_fault("download a program", *result.download_error);
+    for (const v1::BatchItemReport& item : result.report.items()) {
+      uint64_t executed_count = 0;
+      for (const v1::LeaseReport& lease : item.leases()) executed_count += lease.executed_count();
+      record_execution(executed_count, item.busy_time_us());
+    }
+    HeldBatch& batch = batches_.at(batch_id);
+    batch.result = std::move(result.report);
+    batch.unacknowledged_chunk_count = result.chunks.size();
+    spool_.add_batch_chunks(batch_id, std::move(result.chunks));
+    release_batch_if_acknowledged(batch_id);
+    request_heartbeats();
+  }
+
+  void record_execution(uint64_t executed_count, int64_t busy_time_us) {
+    executed_count_ += executed_count;
+    executed_counter_.add_value(static_cast<double>(executed_count));
+    busy_time_counter_.add_value(static_cast<double>(busy_time_us) / 1e6);
+  }
+
   // Without a blocked record, the range would be granted again without end.
   void handle_chunk_refusal(uint64_t lease_id, const ChunkHeader& header, const Error& error) {
+    if (const auto batch = batches_.find(lease_id); batch != batches_.end()) {
+      for (v1::BatchItemReport& item : *batch->second.result.mutable_items()) {
+        if (item.program().program_index() == header.scope.program_index) item.set_has_failed(true);
+      }
+    }
     const auto lease = leases_.find(lease_id);
     if (lease == leases_.end() || !lease->second.refused_keys.insert(header.range.begin).second) {
       return;
@@ -219,7 +257,7 @@ class Worker::Service final : public SlotObserver {
     spool_.add_chunk(lease_id, make_blocked_chunk(header.scope, header.range, cause));
   }
 
-  void handle_chunk_removal(uint64_t lease_id, Result<std::string> run_id) {
+  void handle_chunk_removal(uint64_t lease_id, size_t chunk_count, Result<std::string> run_id) {
     if (run_id.is_ok()) {
       v1::WorkerEvent event;
       event.set_uploaded_run_id(run_id.get_value());
@@ -231,8 +269,11 @@ class Worker::Service final : public SlotObserver {
       report_fault("store a chunk", run_id.get_error());
     }
     if (const auto lease = leases_.find(lease_id); lease != leases_.end()) {
-      --lease->second.unacknowledged_chunk_count;
+      lease->second.unacknowledged_chunk_count -= chunk_count;
       release_lease_if_acknowledged(lease_id);
+    } else if (const auto batch = batches_.find(lease_id); batch != batches_.end()) {
+      batch->second.unacknowledged_chunk_count -= chunk_count;
+      release_batch_if_acknowledged(lease_id);
     }
     for (ExecutionSlot& slot : slots_) slot.start_next_step();
   }
@@ -243,15 +284,26 @@ class Worker::Service final : public SlotObserver {
     if (!lease.refused_keys.empty()) {
       lease.report.set_blocked_count(lease.report.blocked_count() + lease.refused_keys.size());
       lease.report.set_has_transient_failure(true);
+      lease.report.set_has_worker_dependent_failure(true);
     }
     v1::WorkerEvent event;
     *event.mutable_acknowledged_lease() = std::move(lease.report);
     leases_.erase(lease_id);
     add_event(event);
-    // A busy worker leaves it to the next heartbeat, which lowers the peak rate of calls.
-    const size_t running_count = std::ranges::count_if(
-        leases_, [](const auto& entry) { return entry.second.execution != nullptr; });
-    if (running_count < slots_.size()) request_heartbeats();
+    request_heartbeats_unless_busy();
+  }
+
+  void release_batch_if_acknowledged(uint64_t batch_id) {
+    if (batches_.at(batch_id).unacknowledged_chunk_count > 0) return;
+    v1::WorkerEvent event;
+    *event.mutable_acknowledged_batch() = std::move(batches_.extract(batch_id).mapped().result);
+    add_event(event);
+    request_heartbeats_unless_busy();
+  }
+
+  // A busy worker leaves its events to the next heartbeat, which lowers the peak rate of calls.
+  void request_heartbeats_unless_busy() {
+    if (!std::ranges::all_of(slots_, &ExecutionSlot::is_busy)) request_heartbeats();
   }
 
   const WorkerOptions options_;
@@ -267,6 +319,7 @@ class Worker::Service final : public SlotObserver {
   int64_t slot_count_change_time_ms_ = 0;
   std::deque<CoordinatorLink> links_;
   std::map<uint64_t, HeldLease> leases_;
+  std::map<uint64_t, HeldBatch> batches_;
 
   std::string fault_;
   int64_t fault_end_time_ms_ = 0;

@@ -69,7 +69,8 @@ void MonitoringExecutor::check_executions(std::vector<Execution>& executions,
           "code without instrumentation ({}): {}; rebuild that code with heddle-cc or heddle-c++ "
           "and keep its symbols, or name it in allow_uninstrumented to leave it unchecked",
           code_description_, *violation);
-      executions[index] = {{.prefix = record.prefix, .blocked_cause = cause}};
+      executions[index] = {.record = {.prefix = record.prefix, .blocked_cause = cause},
+                           .is_blocked_on_any_machine = true};
     }
     return true;
   };

@@ -143,7 +143,10 @@ Execution ReplayExecutor::finish_schedule(const Prefix& prefix,
   Record record = record_builder_.build_record(prefix, result);
   if (prefix.empty()) initial_state_hash_ = result.initial_state_hash;
   if (prefix.empty()) root_step_count_ = result.summary.step_count - result.extended_step_count;
-  if (record.blocked_cause) return {std::move(record)};
+  if (record.blocked_cause) {
+    const bool is_final = !is_blocked_by_resource_limit(record);
+    return {.record = std::move(record), .is_blocked_on_any_machine = is_final};
+  }
 
   if (const auto mismatch = history_.find_mismatch(prefix, result.steps)) {
     record = make_diverged_record(

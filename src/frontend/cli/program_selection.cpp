@@ -35,12 +35,22 @@ std::string find_latest_run_id(Connection& connection, const Submission& submiss
   for (const SubmittedProgram& program : submission.programs) names.insert(program.name);
   std::string run_id;
   size_t max_shared_count = 0;
-  for (const RunInfo& run : connection.call_client<std::vector<RunInfo>>(&Client::list_runs)) {
+  for (RunInfo& run : connection.call_client<std::vector<RunInfo>>(&Client::list_runs)) {
+    if (!run.is_sealed() || excluded_run_ids.contains(run.run_id) ||
+        run.options.sample.has_value() != submission.options.sample.has_value() ||
+        std::min(names.size(), count_programs(run)) <= max_shared_count) {
+      continue;
+    }
+    if (run.program_list) {
+      try {
+        run = connection.call_client<RunInfo>(&Client::get_run, run.run_id);
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::kNotFound) throw;  // It was deleted meanwhile.
+      }
+    }
     const size_t shared_count = std::ranges::count_if(
         run.programs, [&](const ProgramSpec& program) { return names.contains(program.name); });
-    if (run.is_sealed() && !excluded_run_ids.contains(run.run_id) &&
-        shared_count > max_shared_count &&
-        run.options.sample.has_value() == submission.options.sample.has_value()) {
+    if (shared_count > max_shared_count) {
       run_id = run.run_id;
       max_shared_count = shared_count;
     }

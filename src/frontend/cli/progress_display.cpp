@@ -39,7 +39,7 @@ std::string format_progress(const RunReport& report) {
     finished_count += count;
     expected_count += result.is_complete ? count : std::max(count, estimate.value_or(0));
     has_estimate &= result.is_complete || estimate.has_value();
-    bug_count += result.bugs.size();
+    bug_count += result.count_bugs();
   }
   const double fraction =
       has_estimate ? std::min(finished_count / std::max(expected_count, 1.0), 0.99) : 0;
@@ -85,10 +85,13 @@ void ProgressDisplay::show_notice(const std::string& message) {
 
 void ProgressDisplay::show_new_notices(const RunReport& report, size_t program_index) {
   const std::string& name = report.run.programs[program_index].name;
-  for (const BugGroup& bug : report.result.programs[program_index].bugs) {
-    const std::string subject = name + ": found " + describe_bug(bug);
-    if (announced_subjects_.insert(subject).second) {
-      show_notice(subject + " with prefix " + format_prefix(bug.prefix));
+  const ProgramResult& result = report.result.programs[program_index];
+  for (const auto* bugs : {&result.bugs, &result.sampled_bugs}) {
+    for (const BugGroup& bug : *bugs) {
+      const std::string subject = name + ": found " + describe_bug(bug);
+      if (announced_subjects_.insert(subject).second) {
+        show_notice(subject + " with prefix " + format_prefix(bug.prefix));
+      }
     }
   }
   const ProgramProgress& progress = report.progress.programs[program_index];

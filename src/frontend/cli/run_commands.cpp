@@ -15,7 +15,7 @@ namespace heddle {
 namespace {
 
 ExitCode get_run_exit_code(const RunReport& report) {
-  const auto has_bugs = [](const ProgramResult& result) { return !result.bugs.empty(); };
+  const auto has_bugs = [](const ProgramResult& result) { return result.count_bugs() > 0; };
   if (std::ranges::any_of(report.result.programs, has_bugs)) return ExitCode::kBugFound;
   return report.run.get_status() == RunStatus::kComplete ? ExitCode::kSuccess
                                                          : ExitCode::kIncomplete;

@@ -12,7 +12,7 @@ Json build_listed_run_json(const RunInfo& run) {
           {"status", get_status_name(run.get_status())},
           {"limits", describe_run_limits(run)},
           {"is_sample", run.options.sample.has_value()},
-          {"program_count", run.programs.size()},
+          {"program_count", count_programs(run)},
           {"priority", run.options.priority},
           {"submit_unix_time_ms", run.submit_unix_time_ms},
           {"wall_seconds", convert_to_seconds(get_wall_time_ms(run))},

@@ -41,7 +41,7 @@ std::string summarize_samples(const RunInfo& run, std::span<const ProgramResult>
   uint64_t divergence_count = 0;
   for (const ProgramResult& result : results) {
     sample_count += result.sample_count;
-    bug_count += result.bugs.size();
+    bug_count += result.count_bugs();
     for (const BlockedGroup& group : result.blocked_groups) blocked_count += group.prefix_count;
     divergence_count += result.divergence_count;
   }
@@ -83,7 +83,9 @@ std::string describe_baseline(const RunReport& report) {
   uint64_t reused_program_count = 0;
   for (size_t index = 0; index < run.programs.size(); ++index) {
     new_bug_count +=
-        std::ranges::count(identify_bugs(report, index), false, &IdentifiedBug::is_in_other_run);
+        std::ranges::count(identify_bugs(report, index), false, &IdentifiedBug::is_in_other_run) +
+        std::ranges::count(identify_sampled_bugs(report, index), false,
+                           &IdentifiedBug::is_in_other_run);
     reused_program_count += run.programs[index].reused_from.empty() ? 0 : 1;
   }
   return fmt::format("Since the baseline {}: {}. The results of {} were reused.",
@@ -91,10 +93,8 @@ std::string describe_baseline(const RunReport& report) {
                      format_quantity(reused_program_count, "program"));
 }
 
-std::string describe_configured_limits(const ProgramSpec& program) {
-  const uint32_t step = program.settings.max_switch_step;
-  return describe_limits(program.limits) +
-         (step != 0 ? fmt::format(", max_switch_step {}", step) : "");
+std::string describe_configured_limits(const TreeLimits& limits, uint32_t step) {
+  return describe_limits(limits) + (step != 0 ? fmt::format(", max_switch_step {}", step) : "");
 }
 
 std::string describe_loop_limit(uint32_t max_loop_iterations) {
@@ -119,16 +119,19 @@ std::string describe_oversized_tree(const std::optional<TreeLimits>& fitting_lim
 }
 
 std::string describe_limits(const ProgramSpec& program, const ProgramResult& result) {
-  return describe_configured_limits(program) +
+  return describe_configured_limits(program.limits, program.settings.max_switch_step) +
          (result.reached_loop_limit ? describe_loop_limit(program.settings.max_loop_iterations)
                                     : "");
 }
 
 std::string describe_run_limits(const RunInfo& run, std::optional<uint32_t> loop_limit) {
   std::map<std::string, uint64_t> program_counts;
+  for (const LimitGroup& group : list_limit_groups(run)) {
+    program_counts[describe_configured_limits(group.limits, group.max_switch_step)] +=
+        group.program_count;
+  }
   uint32_t max_loop_iterations = UINT32_MAX;
   for (const ProgramSpec& program : run.programs) {
-    ++program_counts[describe_configured_limits(program)];
     max_loop_iterations = std::min(max_loop_iterations, program.settings.max_loop_iterations);
   }
   std::string text;
@@ -151,10 +154,10 @@ std::string summarize_run(const RunReport& report, std::optional<int64_t> wall_t
   uint64_t bug_count = 0;
   for (const ProgramResult& result : report.result.programs) {
     schedule_count += result.schedule_count;
-    bug_count += result.bugs.size();
+    bug_count += result.count_bugs();
   }
   return fmt::format("{} at {}: {}, {}{}", get_status_name(run.get_status()),
-                     describe_run_limits(run, find_lowest_loop_limit(run, report.result)),
+                     describe_run_limits(run, find_lowest_loop_limit(run.programs, report.result)),
                      format_quantity(schedule_count, "schedule"), format_bug_count(bug_count),
                      suffix);
 }
@@ -168,7 +171,7 @@ std::string summarize_program(const RunReport& report, size_t program_index) {
   const RunStatus status = report.get_program_status(program_index);
   std::string summary = fmt::format(
       "{} at {}: {}, {}", get_status_name(status), describe_limits(program, result),
-      format_quantity(result.schedule_count, "schedule"), format_bug_count(result.bugs.size()));
+      format_quantity(result.schedule_count, "schedule"), format_bug_count(result.count_bugs()));
   if (status == RunStatus::kIncomplete) {
     summary += ", " + format_quantity(result.unexplored_prefix_count, "unexplored prefix");
   }

@@ -79,6 +79,7 @@ Json build_program_statistics(const RunReport& report, size_t index) {
   Json json = {
       {"repeated_count", statistics.repeated_count},
       {"reused_count", statistics.reused_count},
+      {"sample_count", statistics.interleaved_sample_count},
       {"cpu_seconds", static_cast<double>(statistics.cpu_time_us) / 1e6},
       {"busy_seconds", static_cast<double>(statistics.busy_time_us) / 1e6},
       {"ancestor_replay_count", statistics.ancestor_replay_count},
@@ -140,6 +141,9 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"divergences", build_json_array(result.divergences, build_divergence_json)},
           {"bugs", build_json_array(identify_bugs(report, index),
                                     std::bind_front(build_bug_json, report.baseline.has_value()))},
+          {"sampled_bugs",
+           build_json_array(identify_sampled_bugs(report, index),
+                            std::bind_front(build_bug_json, report.baseline.has_value()))},
           {"timing_assumptions", build_json_array(identify_bugs(result.timing_assumptions),
                                                   std::bind_front(build_bug_json, false))},
           {"notes", list_program_notes(report, index)},
@@ -214,7 +218,7 @@ std::string format_run_view_json(const RunReport& report, const ReportOptions& o
     }
   }
   size_t trace_count = 0;
-  for (const char* group_key : {"bugs", "timing_assumptions"}) {
+  for (const char* group_key : {"bugs", "sampled_bugs", "timing_assumptions"}) {
     for (size_t index = 0; index < report.run.programs.size(); ++index) {
       for (Json& group : view["programs"][index][group_key]) {
         const Prefix prefix = parse_prefix(group["prefix"].get<std::string>());

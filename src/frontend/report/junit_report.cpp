@@ -46,8 +46,8 @@ void append_test_case(pugi::xml_node suite, const RunReport& report, size_t inde
   }
 
   const std::string text = escape_terminal_lines(format_program_text(report, index, options));
-  if (!result.bugs.empty()) {
-    const BugGroup& bug = result.bugs.front();
+  if (result.count_bugs() > 0) {
+    const BugGroup& bug = (result.bugs.empty() ? result.sampled_bugs : result.bugs).front();
     pugi::xml_node failure = test_case.append_child("failure");
     append_text_attribute(failure, "type", get_outcome_name(bug.kind));
     append_text_attribute(failure, "message", describe_bug(bug) + ": " + bug.message);

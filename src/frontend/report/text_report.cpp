@@ -16,6 +16,8 @@ namespace {
 
 constexpr size_t kMaxOutputLineCount = 10;
 
+constexpr const char* kSampledBugNote = ", found only by random schedules";
+
 std::vector<std::string> split_lines(const std::string& text) {
   std::vector<std::string> lines;
   std::istringstream stream(text);
@@ -88,11 +90,13 @@ std::string format_program_text(const RunReport& report, size_t program_index,
     text += format_line("  ", note);
   }
   for (const std::string& note : list_fallback_notes(result)) text += format_line("  ", note);
-  for (const auto& groups :
-       {identify_bugs(report, program_index), identify_bugs(result.timing_assumptions)}) {
+  for (const auto& [groups, note] :
+       {std::pair(identify_bugs(report, program_index), ""),
+        std::pair(identify_sampled_bugs(report, program_index), kSampledBugNote),
+        std::pair(identify_bugs(result.timing_assumptions), "")}) {
     for (const IdentifiedBug& bug : groups) {
       text +=
-          format_bug_text(*bug.group, describe_identified_bug(report, bug),
+          format_bug_text(*bug.group, describe_identified_bug(report, bug) + note,
                           format_replay_command(report, program_index, bug.group->prefix, options));
     }
   }
@@ -119,10 +123,15 @@ std::string format_status_text(const RunReport& report, const ReportOptions& opt
     for (const std::string& note : list_fallback_notes(report.result.programs[index])) {
       details += format_line("", name + ": " + note);
     }
-    for (const IdentifiedBug& bug : identify_bugs(report, index)) {
-      details += format_line("", name + ": BUG: " + describe_identified_bug(report, bug));
-      details += format_line("  replay: ",
-                             format_replay_command(report, index, bug.group->prefix, options));
+    for (const auto& [bugs, suffix] :
+         {std::pair(identify_bugs(report, index), ""),
+          std::pair(identify_sampled_bugs(report, index), kSampledBugNote)}) {
+      for (const IdentifiedBug& bug : bugs) {
+        details +=
+            format_line("", name + ": BUG: " + describe_identified_bug(report, bug) + suffix);
+        details += format_line("  replay: ",
+                               format_replay_command(report, index, bug.group->prefix, options));
+      }
     }
   }
   return format_text_table(rows) + (details.empty() ? "" : "\n") + details + "\n" +

@@ -18,8 +18,11 @@ inline constexpr uint32_t kMaxChunkRecordCount = 1U << 20;
 // The values are stored.
 enum class ChunkKind : uint8_t {
   kCoverage = 0,  // What the walk of one pass visits in a key range.
-  kSample = 1,    // PCT schedules. The range consists of sample keys, and the pass is 0.
+  kSample = 1,    // PCT schedules. The range consists of sample keys.
 };
+
+// The pass of the sample chunks of a run that explores. Those of a sampling run have pass 0.
+inline constexpr uint32_t kInterleavedSamplePass = 1;
 
 // The key space that a chunk belongs to.
 struct ChunkScope {

@@ -272,6 +272,18 @@ TreeEstimate estimate_tree(Executor& executor, const TreeLimits& limits,
   return estimate;
 }
 
+TreeEstimate predict_tree(const Record& root, const TreeLimits& limits) {
+  TreeEstimate estimate{.counts = {{1}}, .is_lower_bound = true};
+  const std::vector<ChildGroup> groups = list_child_groups(root, limits);
+  if (groups.empty()) return estimate;
+  std::vector<double>& child_counts = estimate.counts.emplace_back(2);
+  for (const ChildGroup& group : groups) {
+    child_counts[group.span->is_preemption] += static_cast<double>(group.get_child_count());
+  }
+  extrapolate_counts(root, limits, estimate);
+  return estimate;
+}
+
 TreeEstimate merge_estimates(std::span<const TreeEstimate> estimates) {
   const auto exact = std::ranges::find_if(estimates, &TreeEstimate::is_exact);
   if (exact != estimates.end()) return *exact;

@@ -52,6 +52,9 @@ struct EstimateOptions {
 TreeEstimate estimate_tree(Executor& executor, const TreeLimits& limits,
                            const EstimateOptions& options = {});
 
+// The exact number of the children of `root`, and predicted counts for the longer prefixes.
+TreeEstimate predict_tree(const Record& root, const TreeLimits& limits);
+
 // Combines estimates of one tree from different seeds, such as one per core.
 TreeEstimate merge_estimates(std::span<const TreeEstimate> estimates);
 

@@ -20,6 +20,7 @@ struct Execution {
   std::string output;
   bool is_reused = false;  // Whether memoized segments replaced part of the execution.
   std::optional<FallbackReason> fallback_reason;
+  bool is_blocked_on_any_machine = false;  // The record is blocked, and no retry can change that.
 };
 
 // Not thread-safe. Calls block. An infrastructure failure throws kUnavailable, and the executor

@@ -21,21 +21,26 @@ constexpr int64_t kStatusTimeoutMs = 2'000;
 
 struct ChunkRequest {
   std::string run_id;
-  ObjectId chunk_id;
+  std::vector<ObjectId> chunk_ids;
   QuorumRequest write;
 };
 
-ChunkRequest make_chunk_request(const std::string& chunk_bytes, bool is_write_back,
+ChunkRequest make_chunk_request(const std::vector<std::string>& chunks, bool is_write_back,
                                 const std::set<std::string>& reserve_run_ids) try {
   v1::PutObjectRequest request;
-  request.set_run_id(read_chunk_header(chunk_bytes).scope.run_id);
+  request.set_run_id(read_chunk_header(chunks.at(0)).scope.run_id);
   request.set_is_write_back(is_write_back);
   request.set_may_use_reserve(reserve_run_ids.contains(request.run_id()));
-  request.mutable_object()->set_kind(static_cast<uint32_t>(ObjectKind::kChunk));
-  request.mutable_object()->set_id(compute_content_hash(chunk_bytes));
-  request.mutable_object()->set_content(chunk_bytes);
+  std::vector<ObjectId> ids;
+  for (const std::string& bytes : chunks) {
+    v1::StorageObject& object =
+        ids.empty() ? *request.mutable_object() : *request.add_further_chunks();
+    object.set_kind(static_cast<uint32_t>(ObjectKind::kChunk));
+    object.set_id(ids.emplace_back(compute_content_hash(bytes)));
+    object.set_content(bytes);
+  }
   return {request.run_id(),
-          request.object().id(),
+          std::move(ids),
           {storage_methods::kPutChunk.path, request.SerializeAsString()}};
 } catch (const Error& error) {
   throw Error(ErrorCode::kInvalidInput, error.what());
@@ -95,24 +100,31 @@ std::optional<int64_t> LedgerClient::get_overload_time_ms() const {
 }
 
 void LedgerClient::put_chunk(std::string chunk_bytes, Callback<> on_done) {
-  write_chunk(std::move(chunk_bytes), /*is_write_back=*/false, std::move(on_done));
+  put_chunks({std::move(chunk_bytes)}, std::move(on_done));
+}
+
+void LedgerClient::put_chunks(std::vector<std::string> chunks, Callback<> on_done) {
+  write_chunks(std::move(chunks), /*is_write_back=*/false, std::move(on_done));
 }
 
 void LedgerClient::write_back_chunk(std::string chunk_bytes, Callback<> on_done) {
-  write_chunk(std::move(chunk_bytes), /*is_write_back=*/true, std::move(on_done));
+  write_chunks({std::move(chunk_bytes)}, /*is_write_back=*/true, std::move(on_done));
 }
 
-void LedgerClient::write_chunk(std::string chunk_bytes, bool is_write_back, Callback<> on_done) {
+void LedgerClient::write_chunks(std::vector<std::string> chunks, bool is_write_back,
+                                Callback<> on_done) {
   replicas_->scope.run_blocking_task<ChunkRequest>(
-      [chunk_bytes = std::move(chunk_bytes), is_write_back, run_ids = replicas_->reserve_run_ids] {
-        return make_chunk_request(chunk_bytes, is_write_back, run_ids);
+      [chunks = std::move(chunks), is_write_back, run_ids = replicas_->reserve_run_ids] {
+        return make_chunk_request(chunks, is_write_back, run_ids);
       },
       [this, on_done = std::move(on_done)](Result<ChunkRequest> result) {
         if (!result.is_ok()) return on_done(result.get_error());
         ChunkRequest& request = result.get_value();
         const auto on_written = [on_done, run_id = request.run_id,
-                                 id = request.chunk_id](const Result<>& written) {
-          if (written.is_ok()) log_info("chunk acknowledged", {{"run", run_id}, {"chunk", id}});
+                                 ids = std::move(request.chunk_ids)](const Result<>& written) {
+          for (const ObjectId& id : ids) {
+            if (written.is_ok()) log_info("chunk acknowledged", {{"run", run_id}, {"chunk", id}});
+          }
           on_done(written);
         };
         write_to_quorum(*replicas_, std::move(request.write), on_written);

@@ -40,6 +40,8 @@ class LedgerClient {
   // Succeeds once a majority has synced the chunk in one epoch. Only kUnavailable is worth a retry:
   // kNotFound means that the run was deleted, and kInvalidInput that the chunk is invalid.
   void put_chunk(std::string chunk_bytes, Callback<> on_done);
+  // The same for one or more chunks of one run, in one write.
+  void put_chunks(std::vector<std::string> chunks, Callback<> on_done);
   // The same for a reader's copy of a stored chunk, which overtakes the run's queued uploads.
   void write_back_chunk(std::string chunk_bytes, Callback<> on_done);
   void get_chunk(const std::string& run_id, const ObjectId& chunk_id,
@@ -68,7 +70,7 @@ class LedgerClient {
   ReplicaSet& get_replicas() const { return *replicas_; }
 
  private:
-  void write_chunk(std::string chunk_bytes, bool is_write_back, Callback<> on_done);
+  void write_chunks(std::vector<std::string> chunks, bool is_write_back, Callback<> on_done);
 
   std::unique_ptr<ReplicaSet> replicas_;
 };

@@ -282,14 +282,19 @@ class StorageNode::Service {
 
   template <bool kIsChunk>
   void put_object(v1::PutObjectRequest& request, const Callback<v1::PutObjectResponse>& respond) {
-    if (kIsChunk != (static_cast<ObjectKind>(request.object().kind()) == ObjectKind::kChunk)) {
-      throw Error(ErrorCode::kInvalidInput, "the object's kind does not match the method");
-    }
-    commit_write({.run_id = request.run_id(),
-                  .object = std::move(*request.mutable_object()),
-                  .may_use_reserve = request.may_use_reserve(),
-                  .is_write_back = request.is_write_back()},
-                 respond);
+    std::vector<StoreWrite> writes;
+    const auto add_write = [&](v1::StorageObject& object) {
+      if (kIsChunk != (static_cast<ObjectKind>(object.kind()) == ObjectKind::kChunk)) {
+        throw Error(ErrorCode::kInvalidInput, "the object's kind does not match the method");
+      }
+      writes.push_back({.run_id = request.run_id(),
+                        .object = std::move(object),
+                        .may_use_reserve = request.may_use_reserve(),
+                        .is_write_back = request.is_write_back()});
+    };
+    add_write(*request.mutable_object());
+    std::ranges::for_each(*request.mutable_further_chunks(), add_write);
+    commit_writes(std::move(writes), respond);
   }
 
   void copy_chunks(v1::CopyChunksRequest& request, const Callback<v1::PutObjectResponse>& respond) {

@@ -1,5 +1,6 @@
 #include "storage/verifier/chunk_set.h"
 
+#include "base/hash.h"
 #include "search/schedule/binary_codec.h"
 
 namespace heddle {
@@ -47,6 +48,12 @@ std::vector<ChunkExtent> ChunkSet::get_extents() const {
   BinaryReader reader(std::string_view(bytes_).substr(kChunkSetHeader.size()));
   while (!reader.empty()) reader(extents.emplace_back());
   return extents;
+}
+
+void fetch_chunk_set(LedgerClient& ledger, const std::string& chunk_set_id,
+                     const Callback<std::string>& on_bytes) {
+  if (!is_content_hash(chunk_set_id)) return on_bytes(chunk_set_id);
+  ledger.get_artifact(chunk_set_id, on_bytes);
 }
 
 }  // namespace heddle

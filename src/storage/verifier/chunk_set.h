@@ -49,4 +49,12 @@ class ChunkSet {
   std::string bytes_;
 };
 
+// A sealed result holds a set of up to this size in place of its ID, which saves a write.
+inline constexpr size_t kMaxInlineChunkSetBytes = 2'048;
+
+// Yields the bytes of the set that an element of RunResult::chunk_set_ids names. `on_bytes` may be
+// called before this returns.
+void fetch_chunk_set(LedgerClient& ledger, const std::string& chunk_set_id,
+                     const Callback<std::string>& on_bytes);
+
 }  // namespace heddle

@@ -26,6 +26,11 @@ bool have_one_throw_site(const BugGroup& left, const BugGroup& right) {
 
 }  // namespace
 
+bool is_same_bug(const BugGroup& left, const BugGroup& right) {
+  return (left.kind == right.kind && left.location == right.location) ||
+         have_one_throw_site(left, right);
+}
+
 void merge_exception_groups(std::vector<BugGroup>& groups) {
   std::vector<BugGroup> merged_groups;
   for (auto begin = groups.begin(); begin != groups.end();) {

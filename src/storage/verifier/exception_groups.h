@@ -12,4 +12,7 @@ namespace heddle {
 // kind and location.
 void merge_exception_groups(std::vector<BugGroup>& groups);
 
+// Whether the two would form one group if they were in one list.
+bool is_same_bug(const BugGroup& left, const BugGroup& right);
+
 }  // namespace heddle

@@ -68,13 +68,19 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
   const bool is_within_limits = scope.pass <= std::min(limits_.bound, pass_id.max_length) &&
                                 pass_id.max_length <= sweep_length_;
   if (range.empty() || (is_coverage && !is_within_limits)) return std::nullopt;
+  for (const auto& [key, group] : records.tally.bugs) {
+    has_bug_ |= group.kind != Outcome::kTimingAssumption;
+  }
+  if (!is_coverage && scope.pass == kInterleavedSamplePass) {
+    if (!interleaved_samples_) interleaved_samples_ = std::make_unique<Tally>();
+    interleaved_samples_->merge_tally(records.tally);
+    statistics_.interleaved_sample_count += records.tally.schedule_count;
+    return std::nullopt;
+  }
   const size_t extent_offset = is_coverage
                                    ? chunk_set_.add_extent({id, summary.size_bytes, range,
                                                             records.begin_path, records.end_path})
                                    : 0;
-  for (const auto& [key, group] : records.tally.bugs) {
-    has_bug_ |= group.kind != Outcome::kTimingAssumption;
-  }
   has_divergence_ |= records.has_divergence;
   if (!records.blocked_sample_cause.empty()) blocked_sample_cause_ = records.blocked_sample_cause;
   has_blocked_record_ |= !records.blocked_prefixes.empty();
@@ -361,6 +367,19 @@ void ProgramCoverage::add_sample_counts(ProgramResult& result) const {
   if (blocked_count > 0) result.blocked_groups.push_back({blocked_sample_cause_, blocked_count});
 }
 
+void ProgramCoverage::add_sampled_bugs(ProgramResult& result) const {
+  Tally tally = *interleaved_samples_;
+  std::erase_if(tally.bugs, [&](const auto& entry) {
+    const BugGroup& group = entry.second;
+    const auto is_same = std::bind_front(is_same_bug, std::cref(group));
+    return group.schedule_count == 0 || group.kind == Outcome::kTimingAssumption ||
+           std::ranges::any_of(result.bugs, is_same);
+  });
+  attach_outputs(tally);
+  for (auto& [key, group] : tally.bugs) result.sampled_bugs.push_back(std::move(group));
+  merge_exception_groups(result.sampled_bugs);
+}
+
 ProgramResult ProgramCoverage::make_result(ProgramResult counts, Tally tally) const {
   ProgramResult result = std::move(counts);
   if (samples_) {
@@ -375,6 +394,7 @@ ProgramResult ProgramCoverage::make_result(ProgramResult counts, Tally tally) co
   }
   merge_exception_groups(result.bugs);
   merge_exception_groups(result.timing_assumptions);
+  if (interleaved_samples_) add_sampled_bugs(result);
   for (const auto& [location, count] : tally.restricted_loop_counts) {
     result.restricted_loops.push_back(location);
   }

@@ -36,6 +36,7 @@ class ProgramCoverage {
   const PassCoverage& get_coverage(PassId pass) const;
   const LengthProgress& get_length_progress() const { return length_progress_; }
   bool has_bug() const { return has_bug_; }
+  bool has_blocked_record() const { return has_blocked_record_; }
   bool has_divergence() const { return has_divergence_; }
 
   // Whether a chunk has copies of records that no digest has compared with the others.
@@ -80,6 +81,7 @@ class ProgramCoverage {
   void compare_boundary(PassState& pass, const Prefix& key, const std::vector<uint64_t>& path);
   void plan_repetition(PassState& pass, const KeyRange& range, Overlap& overlap) const;
   void add_sample_counts(ProgramResult& result) const;
+  void add_sampled_bugs(ProgramResult& result) const;
 
   TreeLimits limits_;
   ChunkSet chunk_set_;
@@ -87,6 +89,8 @@ class ProgramCoverage {
   CoverageIndex coverage_index_;
   CountCorrection correction_{chunk_set_, coverage_index_};
   std::optional<PassState> samples_;
+  // Their ranges are not compared: they start at random, and an overlap only raises a count.
+  std::unique_ptr<Tally> interleaved_samples_;
   // The preemption count of each blocked prefix, and its latest cause.
   std::map<Prefix, std::pair<uint32_t, std::string>> blocked_prefixes_;
   std::string blocked_sample_cause_;  // The latest one.

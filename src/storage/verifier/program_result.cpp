@@ -19,13 +19,14 @@ HEDDLE_MAP_STRUCT(DivergedPrefix, prefix, divergence);
 HEDDLE_MAP_STRUCT(BlockedGroup, cause, prefix_count, first_prefix);
 HEDDLE_MAP_STRUCT(SuppressionCount, rule, schedule_count);
 HEDDLE_MAP_STRUCT(ResultStatistics, repeated_count, reused_count, ancestor_replay_count,
-                  cpu_time_us, busy_time_us, chunk_count, stored_bytes, fallback_counts);
+                  cpu_time_us, busy_time_us, chunk_count, stored_bytes, fallback_counts,
+                  interleaved_sample_count);
 HEDDLE_MAP_STRUCT(ProgramResult, is_complete, completed_bound, completed_switches,
                   next_length_unexplored_count, schedule_count, schedule_counts_by_preemptions,
                   unexplored_prefix_count, divergence_count, divergences, blocked_groups, bugs,
                   suppressions, fairness_excluded_choice, has_switch_points, sample_count,
                   statistics, timing_assumptions, restricted_loops, reached_loop_limit,
-                  queried_name_mask, absent_paths, has_read_cpu_count);
+                  queried_name_mask, absent_paths, has_read_cpu_count, sampled_bugs);
 HEDDLE_MAP_STRUCT(RunResult, programs, chunk_set_ids);
 
 // The positional layout of format version 1. It never changes.
@@ -51,6 +52,7 @@ namespace {
 // Calls `visit` with the member pointer of each list that can grow with the number of schedules.
 void visit_group_lists(auto visit) {
   visit(&ProgramResult::bugs);
+  visit(&ProgramResult::sampled_bugs);
   visit(&ProgramResult::timing_assumptions);
   visit(&ProgramResult::blocked_groups);
 }

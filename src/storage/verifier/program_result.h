@@ -46,6 +46,7 @@ struct ResultStatistics {
   uint64_t chunk_count = 0;
   uint64_t stored_bytes = 0;  // Of the chunks, per replica.
   FallbackCounts fallback_counts;
+  uint64_t interleaved_sample_count = 0;  // The random schedules of a run that explores.
 
   bool operator==(const ResultStatistics&) const = default;
 };
@@ -77,14 +78,16 @@ struct ProgramResult {
   uint64_t queried_name_mask = 0;             // As in Record.
   std::vector<std::string> absent_paths;      // Of all records.
   bool has_read_cpu_count = false;            // As in Record.
+  std::vector<BugGroup> sampled_bugs;         // Those that only its interleaved samples have found.
 
+  size_t count_bugs() const { return bugs.size() + sampled_bugs.size(); }
   bool operator==(const ProgramResult&) const = default;
 };
 
 // The results of a run's programs, by program index.
 struct RunResult {
   std::vector<ProgramResult> programs;
-  // In a sealed result, the artifact that lists each program's chunks; otherwise empty.
+  // In a sealed result, what fetch_chunk_set needs for each program; otherwise empty.
   std::vector<std::string> chunk_set_ids;
 };
 

@@ -44,6 +44,7 @@ std::variant<ProgramResult, ResultBuilder::DeferredResult> ResultBuilder::prepar
 
 void ResultBuilder::build_live_result(int64_t deadline_ms,
                                       const Callback<ProgramResult>& on_result) {
+  if (live_result_) return on_result(*live_result_);
   auto summarized = capture_result<ProgramResult>([&] { return coverage_.count_schedules(); });
   if (!summarized.is_ok()) return on_result(summarized);
   update_correction(
@@ -54,8 +55,13 @@ void ResultBuilder::build_live_result(int64_t deadline_ms,
 
 void ResultBuilder::finish_live_result(const ProgramResult& summarized, int64_t deadline_ms,
                                        const Callback<ProgramResult>& on_result) {
-  if (!needs_audit(summarized, /*is_exact=*/false))
-    return on_result(make_provisional_result(summarized));
+  if (!needs_audit(summarized, /*is_exact=*/false)) {
+    ProgramResult result = make_provisional_result(summarized);
+    if (result.count_bugs() == 0 && result.timing_assumptions.empty()) {
+      live_result_ = std::make_unique<ProgramResult>(result);
+    }
+    return on_result(std::move(result));
+  }
   if (!live_) live_ = std::make_unique<LiveAudits>();
   LiveAudits& live = *live_;
   const Callback<> build_again = chain_callback(

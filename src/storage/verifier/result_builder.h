@@ -18,6 +18,9 @@ class ResultBuilder {
   // has not ended at `deadline_ms` continues in the background, for a later call.
   void build_live_result(int64_t deadline_ms, const Callback<ProgramResult>& on_result);
 
+  // Call it after each change of `coverage`.
+  void discard_live_result() { live_result_.reset(); }
+
   // Returns the exact result, or a function for it if that needs an audit. Throws kInternal.
   std::variant<ProgramResult, DeferredResult> prepare_exact_result();
 
@@ -47,6 +50,8 @@ class ResultBuilder {
 
   const AuditContext& context_;
   ProgramCoverage& coverage_;
+  // The last one, if it needed no audit and has no outputs, which can be large.
+  std::unique_ptr<ProgramResult> live_result_;
   // Most programs need neither.
   std::unique_ptr<SegmentedAudit> audit_;
   std::unique_ptr<LiveAudits> live_;

@@ -27,7 +27,7 @@ size_t get_segment_concurrency(const EventLoop& loop) {
 void limit_run_outputs(RunResult& result) {
   std::vector<BugOutput> outputs;
   for (ProgramResult& program : result.programs) {
-    for (auto* groups : {&program.bugs, &program.timing_assumptions}) {
+    for (auto* groups : {&program.bugs, &program.sampled_bugs, &program.timing_assumptions}) {
       for (BugGroup& group : *groups) outputs.push_back({&group, group.output});
     }
   }
@@ -52,6 +52,7 @@ class RunVerifier::State {
         upload_queue_(ledger.get_loop(), kMaxConcurrentChunkSetUploads),
         audit_context_{ledger.get_replicas(), scope_, run_id_, segment_queue_, audit_segment_bytes},
         scope_(ledger.get_loop()) {
+    builders_.reserve(programs_.size());
     for (ProgramCoverage& program : programs_) {
       builders_.emplace_back(audit_context_, program);
     }
@@ -73,11 +74,12 @@ class RunVerifier::State {
     });
   }
 
-  void mark_finished(uint32_t program_index) {
-    calls_.add_operation([this, program_index](const EventLoop::Task& release) {
-      programs_.at(program_index).mark_finished();
-      release();
-    });
+  void mark_finished(std::vector<uint32_t> program_indexes) {
+    calls_.add_operation(
+        [this, indexes = std::move(program_indexes)](const EventLoop::Task& release) {
+          for (const uint32_t index : indexes) programs_.at(index).mark_finished();
+          release();
+        });
   }
 
   void refresh_chunks(const Callback<bool>& on_done) {
@@ -150,12 +152,14 @@ class RunVerifier::State {
   void store_seal(const Callback<SealedResult>& on_sealed, const ExactResultPointer& contents) {
     contents->result.chunk_set_ids.resize(programs_.size());
     const auto store_chunk_set = [this, contents](size_t index, const Callback<>& on_done) {
-      store_artifact(
-          programs_[index].get_chunk_set().copy_bytes(contents->chunk_set_versions[index]),
-          chain_callback<std::string>(on_done, [=](const std::string& id) {
-            contents->result.chunk_set_ids[index] = id;
-            on_done(std::monostate());
-          }));
+      const auto on_id = chain_callback<std::string>(on_done, [=](std::string id) {
+        contents->result.chunk_set_ids[index] = std::move(id);
+        on_done(std::monostate());
+      });
+      std::string bytes =
+          programs_[index].get_chunk_set().copy_bytes(contents->chunk_set_versions[index]);
+      if (bytes.size() <= kMaxInlineChunkSetBytes) return on_id(std::move(bytes));
+      store_artifact(std::move(bytes), on_id);
     };
     const auto store_result = [=, this](std::monostate) {
       store_artifact(encode_run_result(contents->result),
@@ -168,6 +172,8 @@ class RunVerifier::State {
   }
 
   uint64_t get_chunk_count() const { return chunk_count_; }
+  bool has_bug() const { return has_bug_; }
+  std::set<uint32_t> take_changed_programs() { return std::exchange(changed_indexes_, {}); }
 
   void stream_listing(const ListingRequest& request, const Callback<>& on_done) {
     if (request.program_index >= programs_.size()) {
@@ -182,7 +188,7 @@ class RunVerifier::State {
                      std::move(bytes.get_value()), on_done);
     };
     if (request.chunk_set_id.empty()) return list_chunks(program.get_chunk_set().get_bytes());
-    ledger_.get_artifact(request.chunk_set_id, scope_.bind_callback(list_chunks));
+    fetch_chunk_set(ledger_, request.chunk_set_id, scope_.bind_callback(list_chunks));
   }
 
  private:
@@ -226,6 +232,8 @@ class RunVerifier::State {
     if (auto overlap = programs_[program_index].add_chunk(id, summary)) {
       overlaps_.push_back(std::move(*overlap));
     }
+    unchecked_indexes_.insert(program_index);
+    has_bug_ |= programs_[program_index].has_bug();
   }
 
   // An overlap whose chunks cannot be read stays in overlaps_ for the next call.
@@ -235,9 +243,17 @@ class RunVerifier::State {
         overlap_queue_, overlaps_.size(),
         [this, next](size_t, const Callback<>& on_read) { read_overlap((*next)++, on_read); },
         [this, on_done](const Result<>& result) {
-          if (result.is_ok()) std::ranges::for_each(programs_, &ProgramCoverage::check_passes);
+          if (result.is_ok()) check_changed_programs();
           on_done(result);
         });
+  }
+
+  void check_changed_programs() {
+    for (const uint32_t index : unchecked_indexes_) {
+      programs_[index].check_passes();
+      builders_[index].discard_live_result();
+    }
+    changed_indexes_.merge(std::exchange(unchecked_indexes_, {}));
   }
 
   void read_overlap(std::list<Overlap>::iterator overlap, const Callback<>& on_done) {
@@ -263,6 +279,10 @@ class RunVerifier::State {
   std::vector<ProgramCoverage> programs_;
   std::vector<ResultBuilder> builders_;
   uint64_t chunk_count_ = 0;
+  bool has_bug_ = false;
+  std::set<uint32_t>
+      unchecked_indexes_;  // The programs with chunks that check_passes has not seen.
+  std::set<uint32_t> changed_indexes_;
   std::list<Overlap> overlaps_;
   ChunkFeed feed_;
   OperationQueue calls_;
@@ -293,9 +313,13 @@ const LengthProgress& RunVerifier::get_length_progress(uint32_t program_index) c
   return state_->get_program(program_index).get_length_progress();
 }
 
-bool RunVerifier::has_bug(uint32_t program_index) const {
-  return state_->get_program(program_index).has_bug();
+bool RunVerifier::has_blocked_record(uint32_t program_index) const {
+  return state_->get_program(program_index).has_blocked_record();
 }
+
+bool RunVerifier::has_bug() const { return state_->has_bug(); }
+
+std::set<uint32_t> RunVerifier::take_changed_programs() { return state_->take_changed_programs(); }
 
 uint64_t RunVerifier::get_chunk_count() const { return state_->get_chunk_count(); }
 
@@ -308,7 +332,9 @@ void RunVerifier::build_exact_result(Callback<RunResult> on_result) {
       on_result, [on_result](const auto& exact) { on_result(std::move(exact->result)); }));
 }
 
-void RunVerifier::mark_finished(uint32_t program_index) { state_->mark_finished(program_index); }
+void RunVerifier::mark_finished(std::vector<uint32_t> program_indexes) {
+  state_->mark_finished(std::move(program_indexes));
+}
 
 void RunVerifier::prepare_seal(Callback<SealedResult> on_sealed) {
   auto store_seal = std::bind_front(&State::store_seal, state_.get(), on_sealed);

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -77,7 +78,10 @@ class RunVerifier {
   // The coverage summary. The samples of a sampling run are in pass 0.
   const PassCoverage& get_coverage(uint32_t program_index, PassId pass) const;
   const LengthProgress& get_length_progress(uint32_t program_index) const;
-  bool has_bug(uint32_t program_index) const;
+  bool has_blocked_record(uint32_t program_index) const;
+  bool has_bug() const;
+  // Returns the indexes of the programs whose summary has changed since the last call.
+  std::set<uint32_t> take_changed_programs();
   uint64_t get_chunk_count() const;
 
   // The result for live status. Its schedule counts are exact, except that they can include the
@@ -89,9 +93,9 @@ class RunVerifier {
   // The exact result of the refreshed chunks. It streams the chunks of each incomplete program.
   void build_exact_result(Callback<RunResult> on_result);
 
-  // Notes that the workers' attempts at every unexplored key of a program are used up. A prefix
-  // below a schedule that they could not replay is then blocked, and no longer pending.
-  void mark_finished(uint32_t program_index);
+  // Notes that the workers' attempts at every unexplored key of these programs are used up. A
+  // prefix below a schedule that they could not replay is then blocked, and no longer pending.
+  void mark_finished(std::vector<uint32_t> program_indexes);
 
   // Stores the exact result and its chunk sets as artifacts, for the seal's catalog record.
   // Later calls do not wait for the uploads.

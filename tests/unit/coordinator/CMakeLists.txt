@@ -4,6 +4,7 @@ heddle_add_unit_test(coordinator
   LIBRARIES heddle_simulated_cluster)
 set_target_properties(coordinator_test PROPERTIES UNITY_BUILD ON)
 
+heddle_add_unit_test(batch SOURCES batch_test.cpp LIBRARIES heddle_simulated_cluster)
 heddle_add_unit_test(recovery SOURCES recovery_test.cpp LIBRARIES heddle_simulated_cluster)
 heddle_add_unit_test(size_limit SOURCES size_limit_test.cpp LIBRARIES heddle_simulated_cluster)
 heddle_add_unit_test(deepening SOURCES deepening_test.cpp LIBRARIES heddle_simulated_cluster)

@@ -23,7 +23,8 @@ TEST(DeepeningTest, AnOversizedTreeCompletesALengthInTheTimeOfThatLimit) {
         get_wall_time_ms(cluster.wait_for_run(cluster.submit_run({program})));
     program.limits.max_switches.reset();
     const std::string run_id = cluster.submit_run({program});
-    cluster.simulation.run_for(limited_time_ms * 5 / 4 + 500);
+    const int64_t sample_time_ms = limited_time_ms / 4;
+    cluster.simulation.run_for(limited_time_ms * 5 / 4 + 500 + sample_time_ms);
     EXPECT_EQ(cluster.get_status(run_id).result.programs[0].completed_switches, 2);
   }
 }
@@ -76,6 +77,29 @@ TEST(DeepeningTest, ACompleteResultDoesNotDependOnTheOrder) {
   EXPECT_EQ(swept, deepened);
   EXPECT_EQ(cluster.read_listing(swept_id, ListingKind::kSchedules),
             cluster.read_listing(deepened_id, ListingKind::kSchedules));
+}
+
+TEST(DeepeningTest, OnlyAnOversizedProgramSpendsAFifthOfItsTimeOnSamples) {
+  SimulatedCluster cluster;
+  for (const std::string& name : cluster.worker_names) {
+    cluster.get_environment(name).change_execution = [](Execution& execution) {
+      const size_t length = execution.record.prefix.size();
+      if (length == 1 || length == 5) {
+        execution.record.findings = {{Outcome::kAssertion, "length " + std::to_string(length)}};
+      }
+    };
+  }
+  const RunReport report = cluster.wait_for_run(
+      cluster.submit_run({kOversizedProgram, kSmallProgram}, {.deadline_ms = 30'000}));
+  const ProgramResult& oversized = report.result.programs[0];
+  ASSERT_EQ(std::pair(oversized.bugs.size(), oversized.sampled_bugs.size()), std::pair(1UL, 1UL));
+  EXPECT_EQ(oversized.sampled_bugs[0].location, "length 5");
+  EXPECT_EQ(oversized.sample_count, 0);
+  const uint64_t sample_time_us =
+      oversized.statistics.interleaved_sample_count * kOversizedProgram.schedule_time_us;
+  EXPECT_NEAR(static_cast<double>(sample_time_us) / oversized.statistics.busy_time_us, 0.2, 0.03);
+  EXPECT_TRUE(report.result.programs[1].is_complete);
+  EXPECT_EQ(report.result.programs[1].statistics.interleaved_sample_count, 0);
 }
 
 // The free switches of the root's last child look like a huge subtree, but all are leaves.
@@ -161,18 +185,44 @@ TEST(DeepeningTest, DISABLED_AShortDeadlineCompletesAsManyProgramsAsFit) {
   EXPECT_EQ(std::ranges::count_if(report.result.programs, &ProgramResult::is_complete), 3);
 }
 
-TEST(RunPlannerTest, AdmitsTheShortestProgramsAndThenTheCheapestLengths) {
-  std::vector<PlannedProgram> programs = {{1e9, 5'000, 100}, {600},           {300},
-                                          {std::nullopt},    {1e12, 50, 100}, {1e15, 1e6, 1}};
-  plan_programs(programs, 920);
+std::vector<uint32_t> plan_ranks(std::vector<PlannedProgram>& programs, double available_core_ms) {
+  plan_programs(programs, {available_core_ms, 0, programs.size()});
   std::vector<uint32_t> ranks;
+  for (const PlannedProgram& program : programs) ranks.push_back(program.plan.rank);
+  return ranks;
+}
+
+TEST(RunPlannerTest, AdmitsTheShortestProgramsAndThenTheCheapestLengths) {
+  std::vector<PlannedProgram> programs = {{1e9, 5'000}, {600, 600},  {300, 300},
+                                          {1e12, 50},   {1e12, 200}, {1e15, 1e6}};
+  EXPECT_EQ(plan_ranks(programs, 920),
+            (std::vector<uint32_t>{kLastRank, 1, 0, 0, kLastRank, kLastRank}));
   for (const PlannedProgram& program : programs) {
-    ranks.push_back(program.plan.rank);
     EXPECT_EQ(program.plan.is_oversized, program.remaining_core_ms > 1e6);
   }
-  EXPECT_EQ(ranks, (std::vector<uint32_t>{UINT32_MAX, 1, 0, 0, UINT32_MAX, 0}));
-  plan_programs(programs, 1'000);
-  EXPECT_EQ(programs[4].plan.rank, 2);
+  EXPECT_EQ(plan_ranks(programs, 1'200), (std::vector<uint32_t>{kLastRank, 0, 0, 0, 1, kLastRank}));
+}
+
+TEST(RunPlannerTest, AFirstLengthAboveTheEqualShareComesFirstOnlyIfAllOfThemFit) {
+  std::vector<PlannedProgram> programs(10, {20, 20});
+  programs[0] = {.remaining_core_ms = 1e9, .next_length_core_ms = 50, .has_first_length = false};
+  programs[1] = {.remaining_core_ms = 1e9, .next_length_core_ms = 200, .has_first_length = false};
+  std::vector<uint32_t> ranks = plan_ranks(programs, 1'000);
+  EXPECT_EQ(std::tuple(ranks[0], ranks[1], ranks[2]), std::tuple(0, 0, 1));
+
+  programs[1].next_length_core_ms = 600;
+  ranks = plan_ranks(programs, 1'000);
+  EXPECT_LT(ranks[0], ranks[2]);
+  EXPECT_GT(ranks[1], ranks[2]);
+}
+
+TEST(RunPlannerTest, AProgramWhoseEstimateStaysTooLowFollowsTheOthers) {
+  std::vector<PlannedProgram> programs = {{10, 10, 300}, {100, 100}};
+  plan_ranks(programs, 1e6);
+  EXPECT_LT(programs[0].plan.order_ms, programs[1].plan.order_ms);
+  programs[0].service_core_ms = 500;
+  plan_ranks(programs, 1e6);
+  EXPECT_GT(programs[0].plan.order_ms, programs[1].plan.order_ms);
 }
 
 }  // namespace

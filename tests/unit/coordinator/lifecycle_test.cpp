@@ -191,11 +191,8 @@ TEST(LifecycleTest, StatusOfAStoppingRunDoesNotWaitForTheSeal) {
 
 TEST(LifecycleTest, ListsRunsInPages) {
   SimulatedCluster cluster({.storage_count = 1, .coordinator_count = 1, .worker_count = 0});
-  Submission submission = cluster.make_submission({kSmallProgram});
-  submission.programs.resize(kMaxProgramsPerRun / 2, submission.programs.front());
-  for (size_t index = 0; index < submission.programs.size(); ++index) {
-    submission.programs[index].name = std::string(190, 'x') + std::to_string(index);
-  }
+  const Submission submission =
+      cluster.make_submission({kSmallProgram}, {.label = std::string(200'000, 'x')});
   std::vector<std::string> expected_ids;
   while (expected_ids.size() < 25) {
     expected_ids.insert(expected_ids.begin(),
@@ -316,7 +313,7 @@ TEST(LifecycleTest, WorkersGetTheStoredSampleSeedUnchanged) {
   LedgerClient ledger(node, node, {cluster.storage_names});
   const RunInfo run{"run", {.sample = SampleSpec{.first_seed = 2}}, {{"program"}}};
   const RunVerifier verifier(ledger, run.run_id, list_tree_limits(run));
-  EXPECT_EQ(ProgramState(run, 0, verifier, 1).get_assignment().sample_seed(), 2);
+  EXPECT_EQ(ProgramState(run, run.programs[0], 0, verifier, 1).get_assignment().sample_seed(), 2);
 }
 
 }  // namespace

@@ -137,6 +137,20 @@ TEST(SchedulingTest, WorkersKeepTheChunksThatAnotherProtocolVersionRefuses) {
               kLargeCount + report.result.programs[0].statistics.ancestor_replay_count, 700);
 }
 
+TEST(SchedulingTest, DistinctBugsShareChunksAndTheFirstIsSentAtOnce) {
+  SimulatedCluster cluster({.worker_count = 1});
+  cluster.get_environment("worker-0").change_execution = [](Execution& execution) {
+    if (execution.record.prefix.empty()) return;
+    execution.record.findings = {{Outcome::kAssertion, format_prefix(execution.record.prefix)}};
+  };
+  const std::string run_id = cluster.submit_run({kSmallProgram});
+  cluster.simulation.run_for(150);
+  EXPECT_FALSE(cluster.get_status(run_id).result.programs[0].bugs.empty());
+  const ProgramResult result = cluster.wait_for_run(run_id).result.programs[0];
+  EXPECT_EQ(result.bugs.size(), kSmallCount - 1);
+  EXPECT_LT(result.statistics.chunk_count, 50);
+}
+
 TEST(SchedulingTest, AnOversizedProgramDoesNotStarveTheOthers) {
   for (const size_t worker_count : {1, 8}) {
     SimulatedCluster cluster({.worker_count = worker_count});

@@ -296,7 +296,7 @@ bool check_random_run(uint32_t seed) {
   }
 
   run.is_finished = draw_number(2) == 0;
-  if (run.is_finished) run.verifier.mark_finished(0);
+  if (run.is_finished) run.verifier.mark_finished({0});
   const ExpectedResult expected(run);
   const ProgramResult live = run.build_live_result();
   expected.check_live_counts(live);

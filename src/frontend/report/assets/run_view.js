@@ -24,9 +24,13 @@ function countSchedules(program) {
   return program.schedule_count + program.sample_count;
 }
 
+function countBugs(program) {
+  return program.bugs.length + program.sampled_bugs.length;
+}
+
 function createMetrics({ programs, statistics, status, sample }) {
   const sumPrograms = (getValue) => sumValues(programs.map(getValue));
-  const bugCount = sumPrograms((program) => program.bugs.length);
+  const bugCount = sumPrograms((program) => countBugs(program));
   const completeCount = programs.filter((program) => program.status === "complete").length;
   const remainingSeconds = statistics.estimated_remaining_seconds;
   const timeMetrics = status === "running"
@@ -81,7 +85,7 @@ function createProgramTable({ programs, sample, stop_reason }) {
     ...passHeadings, "Schedules", "Unexplored"],
     programs.map((program) => [
       createName(program.name),
-      createBugBadge(program.bugs.length),
+      createBugBadge(countBugs(program)),
       [createStatusBadge(program.status, sample),
         program.status === "incomplete" && createIncompleteCauses(program, !sample && stop_reason),
         program.caveats.map((caveat) => createElement("p", { class: "cause warning" }, caveat))],
@@ -114,7 +118,7 @@ function describeTimes({ statistics, start_unix_time_ms, deadline_ms }) {
 }
 
 function createRunSummary(report) {
-  const bugCount = sumValues(report.programs.map((program) => program.bugs.length));
+  const bugCount = sumValues(report.programs.map((program) => countBugs(program)));
   return createElement("div", { class: "stack" },
     createElement("div", {},
       createElement("div", { class: "row" },
@@ -158,7 +162,7 @@ class RunView {
     const previousCards = this.#bugCardsByKey;
     this.#bugCardsByKey = new Map();
     for (const program of report.programs) {
-      for (const bug of [...program.bugs, ...program.timing_assumptions]) {
+      for (const bug of [...program.bugs, ...program.sampled_bugs, ...program.timing_assumptions]) {
         const key = JSON.stringify([program.name, bug.kind, bug.location, bug.prefix, bug.output, bug.deviations]);
         const card = previousCards.get(key) ?? this.#bugs.appendChild(this.#createBugCard(program, bug));
         updateChildren(card.querySelector(".bug-count"), new Text(describeBugCounts(bug)));

@@ -34,7 +34,7 @@ async function fetchRunList() {
   await Promise.allSettled(list.runs.filter((run) => run.status === "running").map(async (run) => {
     const { programs } = JSON.parse(await fetchText("run", { run: run.run_id }));
     run.schedule_count = sumValues(programs.map(countSchedules));
-    run.bug_count = sumValues(programs.map((program) => program.bugs.length));
+    run.bug_count = sumValues(programs.map((program) => program.bugs.length + program.sampled_bugs.length));
   }));
   return JSON.stringify(list);
 }
