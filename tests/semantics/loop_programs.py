@@ -18,7 +18,7 @@ __attribute__((noinline)) static uint64_t mix_byte(uint64_t sum, const uint8_t* 
   return (sum ^ *byte) * 0x100000001b3;
 }
 __attribute__((noinline)) static void store_byte(uint8_t* byte, uint64_t sum) { *byte = sum >> 9; }
-static inline uint64_t find_lower_bound(const Node* node, uint64_t key) {
+__attribute__((noinline)) static const Node* find_lower_bound(const Node* node, uint64_t key) {
   const Node* bound = NULL;
   while (node != NULL) {
     if (node->key < key) {
@@ -28,7 +28,7 @@ static inline uint64_t find_lower_bound(const Node* node, uint64_t key) {
       node = node->left;
     }
   }
-  return bound != NULL ? bound->value : 0;
+  return bound;
 }
 static volatile uint64_t spin_count;
 """
@@ -51,7 +51,8 @@ STATEMENTS = [
 INSTRUMENTED_STATEMENTS = [
     "sum = mix_byte(sum, {pointer});",
     "store_byte({pointer}, sum);",
-    "sum += find_lower_bound(root, {element} % 256);",
+    "sum += (uintptr_t)find_lower_bound(root, {element} % 256);",
+    "sum += (uintptr_t)find_lower_bound(root, (sum >> 20) % 256);",
     "{{ uint8_t local = {element}; sum = mix_byte(sum, &local); }}",
     "{{ Record record = *(Record*)({pointer}); sum += record.bytes[sum % 24]; }}",
 ]

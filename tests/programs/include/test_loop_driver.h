@@ -12,7 +12,7 @@
 #include "test_threads.h"
 
 enum { kPageSize = 4096, kArenaSize = 6 * kPageSize, kPointerCount = 3, kTableSize = 128 };
-enum { kNodeCount = 31, kCaseCount = 4, kWarmUpCount = 30 };
+enum { kNodeCount = 31, kCaseCount = 4, kWarmUpCount = 30, kPaddingSize = 1024 };
 
 typedef struct Node {
   uint64_t key;
@@ -114,9 +114,23 @@ static uint8_t* draw_byte(const Kernel* kernel) {
   return byte - radius + draw_number(2 * radius);
 }
 
+// The kernel's frames are below the padding, where the driver's calls do not overwrite them.
+__attribute__((noinline)) static void call_kernel_below_padding(void) {
+  __asm__ volatile("" : : "r"(__builtin_alloca(kPaddingSize)));
+  driver.result = kKernels[driver.kernel_index].function(&arguments);
+}
+
+// Those frames hold the return addresses of callbacks, which translated code stores late.
+__attribute__((noinline, no_sanitize("thread"))) static uint64_t hidden_hash_dead_frames(void) {
+  const volatile uint64_t* word = (uint64_t*)__builtin_frame_address(0) - kPaddingSize / 8;
+  uint64_t hash = 0;
+  for (int count = 0; count < 64; ++count) hash = 31 * hash + *--word;
+  return hash;
+}
+
 __attribute__((noinline)) static void run_kernel_segment(void) {
   ++step_count;
-  driver.result = kKernels[driver.kernel_index].function(&arguments);
+  call_kernel_below_padding();
   ++step_count;
 }
 
@@ -139,7 +153,7 @@ __attribute__((noinline)) static void prepare_probe(void) {
 }
 
 __attribute__((noinline)) static void finish_probe(void) {
-  uint64_t hash = 31 * driver.hash + driver.result;
+  uint64_t hash = 31 * driver.hash + driver.result + hidden_hash_dead_frames();
   for (const uint8_t* byte = driver.arena; byte < driver.arena + kArenaSize; byte += 8) {
     hash = (hash ^ *(const uint64_t*)byte) * 0x9e3779b97f4a7c15;
     hash ^= hash >> 32;

@@ -21,23 +21,48 @@ bool has_scope_table(uint64_t frame_address) {
 // Must precede each change of `entry`, which may belong to another frame.
 [[gnu::always_inline]] inline void unmark_entry(ScopeEntry& entry) {
   if (entry.is_marked == 0) return;
+  // The size comes first: a load cannot take its bytes from a narrower store.
+  uint64_t size = entry.size;
+  asm("" : "+r"(size), "+m"(entry));
   entry.is_marked = 0;
-  heddle_unmark_frame_bytes(to_address(&entry) >> 32 << 32 | entry.variable_address, entry.size);
+  heddle_unmark_frame_bytes(to_address(&entry) >> 32 << 32 | entry.variable_address, size);
+}
+
+// Stores all bit fields at once, so that the old ones are not read.
+[[gnu::always_inline]] inline void store_entry(ScopeEntry& entry, const ScopeEntry& value) {
+  using AliasedWord [[gnu::may_alias]] = uint64_t;
+  auto* words = reinterpret_cast<volatile AliasedWord*>(&entry);
+  words[0] = value.frame_address | uint64_t{value.code_address} << 32;
+  words[1] = value.variable_address | uint64_t{value.size} << 32 | uint64_t{value.is_marked} << 56;
+}
+
+[[gnu::always_inline]] inline void store_entries(uint64_t frame_address, uint32_t number,
+                                                 uint32_t entry_count, uint64_t address,
+                                                 uint32_t size, const void* code) {
+  store_entry(get_scope_entry(frame_address, 0),
+              {.frame_address = static_cast<uint32_t>(frame_address), .size = entry_count});
+  store_entry(get_scope_entry(frame_address, number),
+              {.frame_address = static_cast<uint32_t>(frame_address),
+               .code_address = static_cast<uint32_t>(to_address(code)),
+               .variable_address = static_cast<uint32_t>(address),
+               .size = std::min(size, kMaxScopeEntrySize),
+               .is_marked = 1});
 }
 
 [[gnu::always_inline]] inline void add_entry(uint64_t frame_address, uint32_t number,
                                              uint32_t entry_count, uint64_t address, uint32_t size,
                                              const void* code) {
-  ScopeEntry& header = get_scope_entry(frame_address, 0);
-  ScopeEntry& entry = get_scope_entry(frame_address, number);
-  unmark_entry(header);
-  unmark_entry(entry);
-  header = {.frame_address = static_cast<uint32_t>(frame_address), .size = entry_count};
-  entry = {.frame_address = static_cast<uint32_t>(frame_address),
-           .code_address = static_cast<uint32_t>(to_address(code)),
-           .variable_address = static_cast<uint32_t>(address),
-           .size = std::min(size, kMaxScopeEntrySize),
-           .is_marked = 1};
+  unmark_entry(get_scope_entry(frame_address, 0));
+  unmark_entry(get_scope_entry(frame_address, number));
+  store_entries(frame_address, number, entry_count, address, size, code);
+}
+
+// Keeps the calls of unmark_entry, and so the saving of registers, out of the usual path.
+[[gnu::noinline]] void end_scope_over_marks(uint64_t frame_address, uint32_t number,
+                                            uint32_t entry_count, uint64_t address, uint32_t size,
+                                            const void* code) {
+  add_entry(frame_address, number, entry_count, address, size, code);
+  heddle_mark_ended_scope(address, size);
 }
 
 }  // namespace
@@ -62,7 +87,12 @@ HEDDLE_EXPORT void __heddle_begin_scope(uint64_t frame_address, uint32_t number)
 HEDDLE_EXPORT void __heddle_end_scope(uint64_t frame_address, uint32_t number, uint32_t entry_count,
                                       uint64_t address, uint32_t size) {
   if (!has_scope_table(frame_address)) return;
-  add_entry(frame_address, number, entry_count, address, size, __builtin_return_address(0));
+  const void* const code = __builtin_return_address(0);
+  if (get_scope_entry(frame_address, 0).is_marked != 0 ||
+      get_scope_entry(frame_address, number).is_marked != 0) [[unlikely]] {
+    return end_scope_over_marks(frame_address, number, entry_count, address, size, code);
+  }
+  store_entries(frame_address, number, entry_count, address, size, code);
   heddle_mark_ended_scope(address, size);
 }
 

@@ -25,9 +25,10 @@ enum Mark : uint8_t {
   kFreed = 0x40,
   kAllocated = 0x80,
 
-  // With race rules, a callback returns early only if the bytes have this mark too. Translated code
-  // sets it with kCheckedRead, to no effect.
+  // In native code with race rules, a callback returns early only if the bytes have this mark too.
   kNeedsNoReport = 0x08,
+  // In translated code, the bytes are in no thread area, and so in no returned frame.
+  kOutsideStacks = 0x08,
 };
 
 // In a line's flag byte, whose other bits are its line marks.

@@ -74,6 +74,16 @@ void Assembler::emit_load_address(Register destination, const Memory& source) {
   emit_instruction({0x8d}, destination, source, 8);
 }
 
+void Assembler::emit_conditional_move(uint8_t condition, Register destination, Register source) {
+  emit_integer(kRexWide | destination / 8 << 2 | source / 8, 1);
+  emit_bytes({0x0f, static_cast<uint8_t>(0x40 | condition),
+              static_cast<uint8_t>(0xc0 | destination % 8 << 3 | source % 8)});
+}
+
+void Assembler::emit_store_condition(uint8_t condition, const Memory& destination) {
+  emit_instruction({0x0f, static_cast<uint8_t>(0x90 | condition)}, 0, destination, 1);
+}
+
 void Assembler::emit_add(Register destination, const Memory& source) {
   emit_instruction({0x03}, destination, source, 8);
 }

@@ -62,6 +62,8 @@ class Assembler {
   void emit_store_immediate(const Memory& destination, int32_t value, uint32_t size);
   void emit_move_immediate(Register destination, uint64_t value);
   void emit_load_address(Register destination, const Memory& source);
+  void emit_conditional_move(uint8_t condition, Register destination, Register source);
+  void emit_store_condition(uint8_t condition, const Memory& destination);
 
   // These change the flags.
   void emit_add(Register destination, const Memory& source);

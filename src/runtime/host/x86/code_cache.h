@@ -16,6 +16,9 @@ struct TranslatorData {
   std::array<uint64_t, 16> saved_registers;
   uint64_t saved_flags;
   StridedLoopState loop_state;
+  bool selects_second_return_address;
+  // By the low 16 bits of a callback's address: whether its basic code has seen a thread area.
+  std::array<bool, 1 << 16> has_stack_access;
   // By the low 16 bits of an indirect transfer's target: code that compares the target with the
   // known ones. For a jump or call the target is in rax, and for a return it is on the stack.
   std::array<uint64_t, 1 << 16> indirect_entries;
@@ -26,6 +29,10 @@ static_assert(sizeof(TranslatorData) <= kTranslatorData.size());
 
 inline TranslatorData& get_translator_data() {
   return *to_pointer<TranslatorData>(kTranslatorData.begin);
+}
+
+inline bool& get_stack_access_flag(const Instruction& callback) {
+  return get_translator_data().has_stack_access[callback.address & UINT16_MAX];
 }
 
 // `field` must be part of the TranslatorData, the ControlBlock or the CodeCache.
@@ -88,6 +95,12 @@ class CodeCache {
     const auto [entry, is_new] = constant_addresses_.try_emplace(value, constants_.get_address());
     if (is_new) constants_.emit_integer(value, sizeof value);
     return Memory::at(entry->second);
+  }
+
+  Memory add_constant_pair(uint64_t first, uint64_t second) {
+    const uint64_t address = constants_.get_address();
+    for (const uint64_t value : {first, second}) constants_.emit_integer(value, sizeof value);
+    return Memory::at(address);
   }
 
   int32_t& add_counter(int32_t value) {

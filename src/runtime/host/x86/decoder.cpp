@@ -243,6 +243,9 @@ void add_value_operation(const DecodedInstruction& decoded, Instruction& instruc
       instruction.destination == instruction.source) {
     instruction.uses = 0;
     instruction.kills |= to_state(instruction.destination);
+    instruction.value_operation = ValueOperation::kMove;
+    instruction.source = kNoRegister;
+    return;
   }
   const bool is_move = decoded.is_one_of(
       {ZYDIS_MNEMONIC_MOV, ZYDIS_MNEMONIC_MOVZX, ZYDIS_MNEMONIC_MOVSX, ZYDIS_MNEMONIC_MOVSXD});

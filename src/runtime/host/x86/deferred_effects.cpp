@@ -8,6 +8,7 @@ namespace {
 struct DeferredEffects {
   StateSet state = 0;
   uint64_t return_address = 0;
+  uint64_t second_return_address = 0;
 };
 
 // Sets GuestOperation::free_state to the dead state, and returns the live state at each block's
@@ -41,6 +42,7 @@ void complete_effects(StateSet state, StateSet dead_state, DeferredEffects& defe
     operations.push_back({{.address = deferred.return_address - 1,
                            .next = deferred.return_address,
                            .flow = Flow::kStoreReturnSlot,
+                           .second_return_address = deferred.second_return_address,
                            .operands = {{{.memory = {kRsp, -8}, .is_written = true, .size = 8}}},
                            .operand_count = 1},
                           dead_state | deferred.state});
@@ -64,7 +66,10 @@ void plan_block_effects(Block& block, DeferredEffects& deferred) {
     deferred.state &= ~instruction.kills;
     if (instruction.flow == Flow::kCallback) {
       deferred.state |= instruction.kills & ~kAllFlags;
-      if ((instruction.kills & kReturnSlot) != 0) deferred.return_address = instruction.next;
+      if ((instruction.kills & kReturnSlot) != 0) {
+        deferred.return_address = instruction.next;
+        deferred.second_return_address = instruction.second_return_address;
+      }
     }
     operations.push_back(std::move(operation));
   }

@@ -27,6 +27,8 @@ struct MarkGroup {
   MemoryOperand base;
   std::vector<MarkedAccess> accesses;  // In program order.
   std::vector<FrameCheck> frame_checks;
+  // If not, each of those callbacks has kOutsideStacks, and needs its check only without that mark.
+  bool always_checks_frames = false;
 };
 
 enum class CallbackPayment : uint8_t {

@@ -3,6 +3,8 @@
 #include <map>
 #include <queue>
 
+#include "runtime/host/x86/if_conversion.h"
+
 namespace heddle::runtime {
 namespace {
 
@@ -185,6 +187,7 @@ Fragment build_basic_fragment(GuestCode& code, uint64_t address) {
 
 Fragment build_optimized_fragment(GuestCode& code, uint64_t address, const BlockProfile& profile) {
   Fragment fragment = FragmentBuilder(code, profile, kMaxFragmentLength).build_fragment(address);
+  convert_branches(fragment);
   fragment.peel_loops();
   fragment.merge_blocks();
   return fragment;

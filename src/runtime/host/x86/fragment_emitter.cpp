@@ -148,6 +148,8 @@ class FragmentEmitter {
         }
         return emit_copy(operation);
       case Flow::kCallback:
+        if (&area_ == &cache_.basic) emit_stack_access_profile(instruction);
+        return;
       case Flow::kBranch:
       case Flow::kReturnGuard:
         return;
@@ -161,12 +163,20 @@ class FragmentEmitter {
       case Flow::kReturn:
         return emit_return();
       case Flow::kStoreReturnSlot:
-        main_.emit_push(cache_.add_constant(instruction.next));
+        emit_return_address_push(instruction);
         [[fallthrough]];
       case Flow::kInlinedReturn:
         return main_.emit_load_address(kRsp, {kRsp, 8});
       case Flow::kClearRegister:
         return main_.emit_move_immediate(instruction.destination, 0);
+      case Flow::kMove:
+        return emit_move(instruction);
+      case Flow::kConditionalMove:
+        return main_.emit_conditional_move(instruction.condition, instruction.destination,
+                                           instruction.source);
+      case Flow::kSelectReturnAddress:
+        return main_.emit_store_condition(
+            instruction.condition, to_memory(get_translator_data().selects_second_return_address));
       case Flow::kSystemCall:
         main_.emit_move_immediate(kRcx, instruction.next);
         return link_to_guest(main_.emit_jump(0), to_address(heddle_system_call_entry));
@@ -184,6 +194,38 @@ class FragmentEmitter {
       default:
         return emit_loop_operation(operation);
     }
+  }
+
+  void emit_return_address_push(const Instruction& instruction) {
+    if (instruction.second_return_address == 0) {
+      return main_.emit_push(cache_.add_constant(instruction.next));
+    }
+    const Memory pair =
+        cache_.add_constant_pair(instruction.next, instruction.second_return_address);
+    main_.emit_store(get_save_slot(kRax), kRax);
+    main_.emit_load(kRax, to_memory(get_translator_data().selects_second_return_address), 1);
+    main_.emit_push({kNoRegister, pair.displacement, kRax, sizeof(uint64_t)});
+    main_.emit_load(kRax, get_save_slot(kRax));
+  }
+
+  void emit_move(const Instruction& move) {
+    if (move.value_operation == ValueOperation::kLoadAddress) {
+      main_.emit_load_address(move.destination, move.operands[0].memory);
+    } else if (move.operand_count != 0) {
+      main_.emit_load(move.destination, move.operands[0].memory);
+    } else if (move.source != kNoRegister) {
+      main_.emit_load_address(move.destination, {move.source});
+    } else {
+      main_.emit_move_immediate(move.destination, move.immediate);
+    }
+  }
+
+  // A callback overwrites r10 and the flags.
+  void emit_stack_access_profile(const Instruction& callback) {
+    emit_thread_area_test(main_, kR10, {kRdi});
+    const uint64_t skip = main_.emit_branch(kNotZero, 0);
+    main_.emit_store_immediate(to_memory(get_stack_access_flag(callback)), 1, 1);
+    Assembler::patch_jump(skip, main_.get_address());
   }
 
   void emit_loop_operation(const GuestOperation& operation) {

@@ -41,6 +41,9 @@ enum class Flow : uint8_t {
   kInlinedReturn,    // Removes the return address.
   kStoreReturnSlot,  // Stores `next` below the stack pointer.
   kClearRegister,    // Clears `destination`.
+  kMove,  // Does its value_operation, which is kMove or kLoadAddress, and changes no flag.
+  kConditionalMove,      // From `source` to `destination`.
+  kSelectReturnAddress,  // Notes whether `condition` holds, and so second_return_address applies.
 
   // These operate on the StridedLoopState.
   kStartLoop,               // Sets marked_iteration_count.
@@ -86,6 +89,8 @@ struct Instruction {
   StateSet kills = 0;    // Overwritten whatever the old value was.
   StateSet changes = 0;  // May be changed, in whole or in part.
   const AccessCallback* callback = nullptr;
+  // For a callback that stands for two calls, and for kStoreReturnSlot after it; otherwise 0.
+  uint64_t second_return_address = 0;
   const char* unsupported_feature = nullptr;
 
   std::array<MemoryOperand, 2> operands{};

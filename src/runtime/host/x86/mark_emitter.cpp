@@ -10,7 +10,7 @@
 namespace heddle::runtime {
 namespace {
 
-static_assert(kInput == kTouched << 1, "a read derives kInput by multiplying its new marks by 3");
+static_assert(kInput == kTouched << 1, "a read derives kInput by doubling a missing kTouched");
 
 // Returns the accesses in pieces of 1, 2, 4 or 8 bytes.
 std::vector<MarkedAccess> split_into_words(std::span<const MarkedAccess> accesses) {
@@ -33,7 +33,10 @@ class GroupEmitter {
         side_(area.side),
         group_(group),
         words_(split_into_words(group.accesses)),
-        free_state_(free_state) {}
+        free_state_(free_state) {
+    for (MarkedAccess& word : words_)
+      word.marks &= group.always_checks_frames ? ~kOutsideStacks : UINT8_MAX;
+  }
 
   void emit_group() {
     const MemoryOperand& base = group_.base;
@@ -41,7 +44,7 @@ class GroupEmitter {
     const bool needs_address_register = base.absolute_address != 0 || base.is_thread_local ||
                                         std::abs(int64_t{base.memory.displacement}) > INT32_MAX / 2;
     if (needs_address_register) load_base_address();
-    if (!group_.frame_checks.empty()) emit_frame_checks();
+    if (group_.always_checks_frames) emit_combined_frame_check();
     if (!words_.empty()) {
       const uint64_t test_begin = main_.get_address();
       emit_tests();
@@ -107,24 +110,26 @@ class GroupEmitter {
     assembler.emit_operation(kCompare, temporary_, -window);
   }
 
-  // One comparison covers all checks. Those for which is_below_stack_pointer holds suspect a page.
-  void emit_frame_checks() {
-    using PageStatus = PageTracker::PageStatus;
-    static_assert(sizeof(PageStatus) == 8, "the size is computed by a shift");
-    const auto get_distance = [](const FrameCheck& check) {
-      return check.offset - check.stack_offset;
-    };
+  static int32_t get_distance(const FrameCheck& check) { return check.offset - check.stack_offset; }
+
+  // One comparison covers all checks.
+  void emit_combined_frame_check() {
     const auto [lowest, highest] = std::ranges::minmax(group_.frame_checks, {}, get_distance);
-    Assembler& cold = cache_.cold;
     emit_stack_comparison(
         main_, get_distance(lowest),
         HEDDLE_RETURNED_FRAMES_SIZE + get_distance(highest) - get_distance(lowest));
-    const uint64_t next_code = main_.emit_branch(kNotBelow, cold.get_address());
+    const uint64_t next_code = main_.emit_branch(kNotBelow, cache_.cold.get_address());
+    emit_frame_checks();
+    cache_.cold.emit_jump(next_code);
+  }
 
-    cold.emit_load_address(temporary_, {kRsp});
-    cold.emit_shift_right(temporary_, HEDDLE_THREAD_AREAS_SHIFT);
-    cold.emit_operation(kCompare, temporary_, HEDDLE_THREAD_AREAS_PREFIX);
-    cold.emit_branch(kNotZero, next_code);
+  // The checks for which is_below_stack_pointer holds suspect a page.
+  void emit_frame_checks() {
+    using PageStatus = PageTracker::PageStatus;
+    static_assert(sizeof(PageStatus) == 8, "the size must be a scale of an index register");
+    Assembler& cold = cache_.cold;
+    emit_thread_area_test(cold, temporary_, {kRsp});
+    const uint64_t other_stack = cold.emit_branch(kNotZero, 0);
     const uint64_t first_flag =
         to_address(&page_tracker->statuses[kPageFlags.begin].has_use_after_free);
     for (const FrameCheck& check : group_.frame_checks) {
@@ -138,7 +143,7 @@ class GroupEmitter {
       cold.emit_store_immediate({temporary_}, 1, 1);
       Assembler::patch_jump(skip, cold.get_address());
     }
-    cold.emit_jump(next_code);
+    Assembler::patch_jump(other_stack, cold.get_address());
   }
 
   // The words with the same size and marks share one branch.
@@ -159,27 +164,34 @@ class GroupEmitter {
     }
   }
 
-  void emit_updates() {
-    // A single test leaves the missing marks in the temporary register.
-    bool has_missing_marks = words_.size() == 1;
+  void emit_word_updates(Assembler& assembler, uint8_t omitted_marks) const {
     for (const MarkedAccess& word : words_) {
       const Memory shadow = get_shadow_operand(word);
-      uint8_t marks = word.marks;
-      if ((marks & kInput) != 0) {
-        const uint8_t read_marks = marks & (kTouched | kCheckedRead);
-        marks &= ~(read_marks | kInput);
-        if (!has_missing_marks || marks != 0) {
-          side_.emit_load(temporary_, shadow, word.size);
-          side_.emit_and_not(temporary_, cache_.add_constant(repeat_marks(read_marks, word.size)));
-        }
-        side_.emit_load_address(temporary_, {temporary_, 0, temporary_, 2});
-        if (marks != 0) {
-          side_.emit_add(temporary_, cache_.add_constant(repeat_marks(marks, word.size)));
-        }
-      } else if (!has_missing_marks) {
-        side_.emit_load(temporary_, cache_.add_constant(repeat_marks(marks, word.size)));
+      const Memory added =
+          cache_.add_constant(repeat_marks(word.marks & ~(kInput | omitted_marks), word.size));
+      if ((word.marks & kInput) != 0) {
+        assembler.emit_load(temporary_, shadow, word.size);
+        assembler.emit_and_not(temporary_, cache_.add_constant(repeat_marks(kTouched, word.size)));
+        assembler.emit_load_address(temporary_, {temporary_, 0, temporary_});
+        assembler.emit_add(temporary_, added);
+      } else {
+        assembler.emit_load(temporary_, added);
       }
-      side_.emit_or(shadow, temporary_, word.size);
+      assembler.emit_or(shadow, temporary_, word.size);
+    }
+  }
+
+  void emit_updates() {
+    const bool expects_no_stack = !group_.frame_checks.empty() && !group_.always_checks_frames;
+    if (expects_no_stack) {
+      emit_thread_area_test(side_, temporary_, get_address(0));
+      side_.emit_branch(kZero, cache_.cold.get_address());
+    }
+    emit_word_updates(side_, 0);
+    if (expects_no_stack) {
+      emit_frame_checks();
+      emit_word_updates(cache_.cold, kOutsideStacks);
+      cache_.cold.emit_jump(side_.get_address());
     }
 
     std::ranges::sort(words_, {}, &MarkedAccess::offset);
@@ -232,6 +244,12 @@ class GroupEmitter {
 };
 
 }  // namespace
+
+void emit_thread_area_test(Assembler& assembler, Register temporary, const Memory& address) {
+  assembler.emit_load_address(temporary, address);
+  assembler.emit_shift_right(temporary, HEDDLE_THREAD_AREAS_SHIFT);
+  assembler.emit_operation(kCompare, temporary, HEDDLE_THREAD_AREAS_PREFIX);
+}
 
 void emit_mark_groups(CodeCache& cache, CodeArea& area, std::span<const MarkGroup> groups,
                       StateSet free_state) {

@@ -10,6 +10,9 @@ namespace heddle::runtime {
 void emit_mark_groups(CodeCache& cache, CodeArea& area, std::span<const MarkGroup> groups,
                       StateSet free_state);
 
+// Sets the zero flag if `address` is in a thread area.
+void emit_thread_area_test(Assembler& assembler, Register temporary, const Memory& address);
+
 // Calls `emit`, whose code may change the flags even if `free_state` lacks them.
 void emit_preserving_flags(Assembler& assembler, StateSet free_state, auto emit) {
   if ((free_state & kAllFlags) == kAllFlags) return emit();

@@ -5,6 +5,7 @@
 #include "runtime/host/shadow/byte_marks.h"
 #include "runtime/host/shadow/monitored_code.h"
 #include "runtime/host/x86/access_marks.h"
+#include "runtime/host/x86/code_cache.h"
 #include "runtime/host/x86/value_tracker.h"
 
 namespace heddle::runtime {
@@ -83,8 +84,8 @@ uint64_t make_point(BlockIndex index, size_t position) {
 // early, as long as each write keeps its order with the reads that could become inputs.
 class BlockMarkPlanner {
  public:
-  BlockMarkPlanner(const GuestCode& code, Block& block, PathState& state)
-      : code_(code), operations_(block.operations), state_(state) {}
+  BlockMarkPlanner(const GuestCode& code, bool has_profile, Block& block, PathState& state)
+      : code_(code), has_profile_(has_profile), operations_(block.operations), state_(state) {}
 
   void plan_block(BlockIndex index) {
     for (; position_ < operations_.size(); ++position_) {
@@ -97,8 +98,8 @@ class BlockMarkPlanner {
       }
       for_each_access(instruction, [&](const MemoryOperand& operand, uint8_t marks, uint8_t bit) {
         if ((operation.strided_accesses & bit) != 0) return;
-        add_access(operand, marks);
-        if (instruction.flow == Flow::kCallback) add_frame_check(instruction, operand);
+        if (instruction.flow == Flow::kCallback) return add_callback(instruction, operand, marks);
+        add_access(operand, marks, nullptr);
       });
       if (instruction.flow != Flow::kCallback && instruction.may_reach_host()) {
         start_run(position_ + 1);
@@ -127,7 +128,7 @@ class BlockMarkPlanner {
     open_groups_.clear();
   }
 
-  void add_frame_check(const Instruction& instruction, const MemoryOperand& operand) {
+  void add_callback(const Instruction& instruction, const MemoryOperand& operand, uint8_t marks) {
     const SymbolicValue address = state_.values.get_value(kRdi);
     SymbolicValue stack_pointer = state_.values.get_value(kRsp);
     const bool is_return_address_pushed = (instruction.kills & kReturnSlot) == 0;
@@ -137,24 +138,29 @@ class BlockMarkPlanner {
         (address.symbol == stack_pointer.symbol &&
          stack_pointer.offset - 1 - address.offset >= HEDDLE_RETURNED_FRAMES_SIZE) ||
         std::ranges::count(state_.checked_addresses, checked) != 0) {
-      return;
+      return add_access(operand, marks, nullptr);
     }
     state_.checked_addresses.push_back(checked);
+    const bool expects_stack = !has_profile_ || get_stack_access_flag(instruction);
+    add_access(operand, expects_stack ? marks : marks | kOutsideStacks, &stack_pointer);
+    // This is the access's group, if it has one.
     const OpenGroup& group = find_group(operand, 0, &stack_pointer);
+    get_marks(group).always_checks_frames |= expects_stack;
     get_marks(group).frame_checks.push_back(
         {get_distance(address, group.address),
          get_distance(stack_pointer, registers_[group.position][kRsp])});
   }
 
-  void add_access(const MemoryOperand& operand, uint8_t marks) {
+  // `stack_pointer` is as in find_group.
+  void add_access(const MemoryOperand& operand, uint8_t marks, const SymbolicValue* stack_pointer) {
     const SymbolicValue address = state_.values.get_address(operand);
     if ((marks & kInput) != 0 && address.symbol == 0 && code_.is_constant(address.offset)) return;
     marks &= ~state_.get_known_marks(address, operand.size);
     if ((marks & kTouched) == 0) marks &= ~kInput;
     if (marks == 0) return;
-    state_.add_marks(address, operand.size, marks & ~kInput);
+    state_.add_marks(address, operand.size, marks & ~(kInput | kOutsideStacks));
 
-    OpenGroup& group = find_group(operand, marks, nullptr);
+    OpenGroup& group = find_group(operand, marks, stack_pointer);
     group.marks |= marks;
     const MarkedAccess access{get_distance(address, group.address), operand.size, marks};
     std::vector<MarkedAccess>& accesses = get_marks(group).accesses;
@@ -239,6 +245,7 @@ class BlockMarkPlanner {
   }
 
   const GuestCode& code_;
+  const bool has_profile_;
   std::vector<GuestOperation>& operations_;
   PathState& state_;
   size_t position_ = 0;
@@ -251,15 +258,18 @@ class BlockMarkPlanner {
 // that the loop may change. The planner guesses those, and repeats until the back edges agree.
 class MarkPlanner {
  public:
-  MarkPlanner(Fragment& fragment, const GuestCode& code)
-      : fragment_(fragment), code_(code), blocks_(fragment.blocks.size()) {}
+  MarkPlanner(Fragment& fragment, const GuestCode& code, bool has_profile)
+      : fragment_(fragment),
+        code_(code),
+        has_profile_(has_profile),
+        blocks_(fragment.blocks.size()) {}
 
   void plan_fragment() {
     do {
       for (BlockIndex index = 0; index < blocks_.size(); ++index) {
         PathState state = join_predecessors(index);
         if (fragment_.is_loop_header(index)) blocks_[index].initial_state = state;
-        BlockMarkPlanner(code_, fragment_.blocks[index], state).plan_block(index);
+        BlockMarkPlanner(code_, has_profile_, fragment_.blocks[index], state).plan_block(index);
         blocks_[index].final_state = std::move(state);
       }
     } while (widen_loop_headers());
@@ -329,13 +339,14 @@ class MarkPlanner {
 
   Fragment& fragment_;
   const GuestCode& code_;
+  const bool has_profile_;
   std::vector<BlockState> blocks_;
 };
 
 }  // namespace
 
-void plan_marks(Fragment& fragment, const GuestCode& code) {
-  MarkPlanner(fragment, code).plan_fragment();
+void plan_marks(Fragment& fragment, const GuestCode& code, bool has_profile) {
+  MarkPlanner(fragment, code, has_profile).plan_fragment();
 }
 
 }  // namespace heddle::runtime

@@ -9,6 +9,7 @@ namespace heddle::runtime {
 
 // Sets each GuestOperation::mark_groups. Requires GuestOperation::free_state and the budget's
 // charges.
-void plan_marks(Fragment& fragment, const GuestCode& code);
+// `has_profile` says that the code has run, and so has set get_stack_access_flag.
+void plan_marks(Fragment& fragment, const GuestCode& code, bool has_profile);
 
 }  // namespace heddle::runtime

@@ -67,7 +67,7 @@ Translator::Entry& Translator::get_entry(uint64_t guest_address) {
   Fragment fragment = build_basic_fragment(code_, guest_address);
   plan_deferred_effects(fragment);
   plan_single_charges(fragment);
-  plan_marks(fragment, code_);
+  plan_marks(fragment, code_, false);
   entry.code = cache_.basic.main.get_address();
   // A process with exclusive marks runs only one schedule.
   if (monitor_marking != MonitorMarking::kExclusive) {
@@ -102,7 +102,7 @@ uint64_t Translator::optimize_block(uint64_t guest_address) {
   plan_deferred_effects(fragment);
   plan_strided_loops(fragment, cache_.loops);
   plan_combined_charges(fragment);
-  plan_marks(fragment, code_);
+  plan_marks(fragment, code_, true);
   cache_.optimized.main.align_with_nops(16);
   entry.code = cache_.optimized.main.get_address();
   emit_fragment(cache_, cache_.optimized, fragment);
