@@ -71,8 +71,9 @@ def find_failing_test(defect: dict[str, str], directory: Path) -> str | None:
         shutil.copytree(BUILD_DIRECTORY / name, directory / name, symlinks=True)
     build_mutant(defect, "heddle_runtime", directory / "lib/libheddle_runtime.so")
     options = ["--exitfirst", "-k", defect["tests"], f"--basetemp={directory}/tests"]
+    module = defect.get("module", "test_equivalent_schedules.py")
     output = subprocess.run(
-        [sys.executable, "-m", "pytest", *options, "tests/semantics/test_equivalent_schedules.py"],
+        [sys.executable, "-m", "pytest", *options, f"tests/semantics/{module}"],
         cwd=SOURCE_DIRECTORY,
         env=os.environ | {"HEDDLE_BUILD_DIRECTORY": str(directory), "COLUMNS": "200"},
         stdout=subprocess.PIPE,

@@ -5,32 +5,14 @@ import random
 KERNEL_COUNT = 16
 POINTER_COUNT = 3
 SPIN_LINE_COUNT = 61
-PREAMBLE = """#include "test_loop_driver.h"
+HIDDEN_PREAMBLE = """#include "test_loop_kernel.h"
 
-#define HIDDEN __attribute__((noinline, no_sanitize("thread")))
-#define DEFINE_TYPES(bits)                                                  \\
-  typedef uint##bits##_t __attribute__((may_alias)) Aligned##bits;          \\
-  typedef uint##bits##_t __attribute__((may_alias, aligned(1))) Packed##bits;
-DEFINE_TYPES(8) DEFINE_TYPES(16) DEFINE_TYPES(32) DEFINE_TYPES(64)
-typedef struct __attribute__((may_alias)) { uint8_t bytes[24]; } Record;
-
-__attribute__((noinline)) static uint64_t mix_byte(uint64_t sum, const uint8_t* byte) {
-  return (sum ^ *byte) * 0x100000001b3;
+uint64_t hidden_hash_dead_frames(void) {
+  const volatile uint64_t* word = (uint64_t*)__builtin_frame_address(0) - kPaddingSize / 8;
+  uint64_t hash = 0;
+  for (int count = 0; count < 64; ++count) hash = 31 * hash + *--word;
+  return hash;
 }
-__attribute__((noinline)) static void store_byte(uint8_t* byte, uint64_t sum) { *byte = sum >> 9; }
-__attribute__((noinline)) static const Node* find_lower_bound(const Node* node, uint64_t key) {
-  const Node* bound = NULL;
-  while (node != NULL) {
-    if (node->key < key) {
-      node = node->right;
-    } else {
-      bound = node;
-      node = node->left;
-    }
-  }
-  return bound;
-}
-static volatile uint64_t spin_count;
 """
 # {element} is at a strided pointer, and {next} follows it.
 STATEMENTS = [
@@ -78,7 +60,7 @@ def generate_kernel(generator, name):
     # A buffer that the segment has written is no input.
     prologue = generator.choice(["", "", "for (int n = 0; n < 50; ++n) pointer_0[n] = n;"])
     definition = [
-        f"{'HIDDEN' if is_hidden else ''} uint64_t {name}(const Arguments* arguments) {{",
+        f"uint64_t {name}(const Arguments* arguments) {{",
         *pointers,
         "uint8_t* table = arguments->table;",
         "const Node* root = arguments->root;",
@@ -95,23 +77,28 @@ def generate_kernel(generator, name):
     return "\n".join(definition), entry
 
 
-def generate_program(seed):
-    """Returns the source text. The functions `hidden_*` are not instrumented."""
+def generate_sources(seed):
+    """Returns the text of the instrumented source, and of the one that defines `hidden_*`."""
     generator = random.Random(seed)
-    kernels = [
-        generate_kernel(generator, f"{'hidden' if index % 5 == 4 else 'kernel'}_{index}")
-        for index in range(KERNEL_COUNT)
-    ]
-    lines = [
-        PREAMBLE,
-        *(definition for definition, _ in kernels),
+    lines = ['#include "test_loop_driver.h"']
+    hidden_lines = [HIDDEN_PREAMBLE]
+    entries = []
+    for index in range(KERNEL_COUNT):
+        is_hidden = index % 5 == 4
+        name = f"{'hidden' if is_hidden else 'kernel'}_{index}"
+        definition, entry = generate_kernel(generator, name)
+        lines.append(f"uint64_t {name}(const Arguments*);")
+        (hidden_lines if is_hidden else lines).append(definition)
+        entries.append(entry)
+    lines += [
         "const Kernel kKernels[] = {",
-        *(entry for _, entry in kernels),
+        *entries,
         "};",
         f"const int kKernelCount = {KERNEL_COUNT};",
+        "static volatile uint64_t spin_count;",
         "void spin_through_lines(void) {",
         "for (uint64_t count = 0;; ++count) {",
         *["spin_count = count;"] * SPIN_LINE_COUNT,
         "}}",
     ]
-    return "\n".join(lines) + "\n"
+    return "\n".join(lines) + "\n", "\n".join(hidden_lines) + "\n"

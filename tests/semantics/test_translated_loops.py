@@ -3,17 +3,17 @@
 import pytest
 
 from semantics.batches import list_batch_indexes, make_compile_options
-from semantics.loop_programs import generate_program
+from semantics.loop_programs import generate_sources
 from support.compiler import compile_text
 from support.executors import compare_executors
 
-SEED_COUNTS_BY_MODE = {"bytes": 1, "races": 2, "fault": 4, "count": 2, "returned_frame": 1}
+SEED_COUNTS_BY_MODE = {"bytes": 1, "races": 2, "fault": 4, "count": 2, "lifetime": 3}
 REQUIRED_KINDS_BY_MODE = {
     "bytes": "exit_code",
     "races": "data_race",
     "fault": "crash",
     "count": "hang",
-    "returned_frame": "use_after_free",
+    "lifetime": "use_after_free",
 }
 
 
@@ -21,9 +21,11 @@ REQUIRED_KINDS_BY_MODE = {
 @pytest.mark.parametrize("mode", SEED_COUNTS_BY_MODE)
 @pytest.mark.parametrize("batch_index", list_batch_indexes(2))
 def test_translated_loops_change_no_record(client, tmp_path, batch_index, mode):
-    binary = compile_text(
-        generate_program(batch_index), **make_compile_options(batch_index, "-mavx2")
+    source, hidden_source = generate_sources(batch_index)
+    hidden_object = compile_text(
+        hidden_source, flags=["-O3", "-mavx2", "-fPIC", "-c"], instrument=False
     )
+    binary = compile_text(source, **make_compile_options(batch_index, "-mavx2", hidden_object))
     entries = [
         {
             "name": f"seed_{seed}",
@@ -40,6 +42,5 @@ def test_translated_loops_change_no_record(client, tmp_path, batch_index, mode):
     for name in (entry["name"] for entry in entries):
         records = comparison.check_program(name)
         kinds |= {finding["kind"] for record in records for finding in record["findings"]}
-        # A suspect in main's stack needs a replay.
-        assert len(comparison.list_fallback_causes(name)) == (mode == "returned_frame")
+        assert mode == "lifetime" or comparison.list_fallback_causes(name) == []
     assert REQUIRED_KINDS_BY_MODE[mode] in kinds

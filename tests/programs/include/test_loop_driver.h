@@ -1,33 +1,18 @@
 // The driver of the programs that tests/semantics/loop_programs.py generates.
 // Usage: PROGRAM MODE SEED
 //
-// A kernel is a loop over three pointers and a table, which may all overlap. Each mode makes one
-// kind of error in its translation change the schedule's record.
+// Each mode makes one kind of error in the translation of a kernel change the schedule's record.
 #pragma once
 
 #include <stdint.h>
 #include <string.h>
 #include <sys/mman.h>
 
+#include "test_loop_kernel.h"
 #include "test_threads.h"
 
-enum { kPageSize = 4096, kArenaSize = 6 * kPageSize, kPointerCount = 3, kTableSize = 128 };
-enum { kNodeCount = 31, kCaseCount = 4, kWarmUpCount = 30, kPaddingSize = 1024 };
-
-typedef struct Node {
-  uint64_t key;
-  struct Node* left;
-  struct Node* right;
-  uint64_t value;
-} Node;
-
-typedef struct {
-  uint8_t* pointers[kPointerCount];
-  uint8_t* table;
-  Node* root;
-  int64_t count;
-  int64_t exit_index;  // The iteration in which a kernel with an early exit takes it.
-} Arguments;
+enum { kPageSize = 4096, kArenaSize = 6 * kPageSize };
+enum { kNodeCount = 31, kCaseCount = 4, kWarmUpCount = 30 };
 
 typedef struct {
   uint64_t (*function)(const Arguments*);
@@ -114,18 +99,11 @@ static uint8_t* draw_byte(const Kernel* kernel) {
   return byte - radius + draw_number(2 * radius);
 }
 
-// The kernel's frames are below the padding, where the driver's calls do not overwrite them.
+// The kernel's frames are below the padding, where the driver's calls do not overwrite them. They
+// hold the return addresses of callbacks, which translated code stores late.
 __attribute__((noinline)) static void call_kernel_below_padding(void) {
   __asm__ volatile("" : : "r"(__builtin_alloca(kPaddingSize)));
   driver.result = kKernels[driver.kernel_index].function(&arguments);
-}
-
-// Those frames hold the return addresses of callbacks, which translated code stores late.
-__attribute__((noinline, no_sanitize("thread"))) static uint64_t hidden_hash_dead_frames(void) {
-  const volatile uint64_t* word = (uint64_t*)__builtin_frame_address(0) - kPaddingSize / 8;
-  uint64_t hash = 0;
-  for (int count = 0; count < 64; ++count) hash = 31 * hash + *--word;
-  return hash;
 }
 
 __attribute__((noinline)) static void run_kernel_segment(void) {
@@ -209,19 +187,43 @@ static void draw_faulting_arguments(const Kernel* kernel) {
   if (draw_number(4) == 0) arguments.table = NULL;
 }
 
-__attribute__((noinline)) static void point_into_own_frame(int index) {
-  _Alignas(8) uint8_t bytes[kArenaSize];
-  memcpy(bytes, initial_bytes, kArenaSize);
-  uint8_t* volatile center = bytes + kArenaSize / 2;
-  arguments.pointers[index] = center;
-}
-
-// The first iterations, which set their own marks, are above the stack pointer.
-__attribute__((noinline)) static uint64_t scan_returned_frame(int64_t count) {
-  const volatile uint64_t* word = (uint64_t*)__builtin_frame_address(0) + 100;
+__attribute__((noinline)) static uint64_t scan_down(const volatile uint64_t* word, int64_t count) {
   uint64_t zero = 0;
   for (; count != 0; --count) zero &= *--word;
   return zero;
+}
+
+// The first iterations, which set their own marks, are above the stack pointer.
+__attribute__((noinline)) static void scan_into_returned_frame(void) {
+  static __typeof__(scan_down)* volatile scan = scan_down;
+  for (int count = 0; count < 100; ++count) scan((uint64_t*)initial_bytes + 100, 90);
+  ++step_count;
+  scan((uint64_t*)__builtin_alloca(1024) + 100, 200);
+}
+
+// The callback gets hot before it sees a stack.
+__attribute__((noinline)) static void read_returned_frame(void) {
+  static const volatile uint64_t* volatile word;
+  for (int count = 0; count < 3000; ++count) {
+    word = count < 2999 ? (uint64_t*)initial_bytes : (uint64_t*)__builtin_frame_address(0) - 200;
+    (void)*word;
+  }
+}
+
+// Each iteration reads a block before and after a call that may free it.
+__attribute__((noinline)) static void read_around_free(void) {
+  static char* volatile pointer;
+  for (int count = 0; count < 3000; ++count) {
+    pointer = malloc(8);
+    char* const freed = pointer;
+    static volatile char* volatile words[2];
+    words[0] = words[1] = (char*)initial_bytes;
+    words[count == 2999] = count == 2999 ? freed : words[0];
+    volatile char* const byte = words[1];
+    (void)*byte;
+    free(freed);
+    (void)*byte;
+  }
 }
 
 static void note_child_run(void) { has_child_run = 1; }
@@ -251,10 +253,10 @@ int main(int argument_count, char** argument_values) {
     if (has_child_led) run_kernel_segment();
     driver.probe_index = 0;
     finish_probe();
-  } else if (strcmp(mode, "returned_frame") == 0) {
-    for (int count = 0; count < 20; ++count) scan_returned_frame(driver.probe_index + 90);
-    point_into_own_frame(0);
-    scan_returned_frame(driver.probe_index + 3000);
+  } else if (strcmp(mode, "lifetime") == 0) {
+    const ThreadFunction functions[] = {scan_into_returned_frame, read_returned_frame,
+                                        read_around_free};
+    join_thread(start_thread(functions[atoi(argument_values[2]) % 3]));
   } else if (has_child_led) {
     for (int index = 0; index < kKernelCount; ++index) {
       draw_arguments(&kKernels[index], driver.arena);
