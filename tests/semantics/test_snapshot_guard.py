@@ -14,7 +14,7 @@ SOURCE = """#include <sys/mman.h>
     static void check_phase(void) {
       const unsigned current_phase = phase;
       if (current_phase == 1) value = *seed;
-      if (current_phase == 2 && REPLAYS_ROOT) __builtin_ia32_rdtsc();
+      if (current_phase == 2 && REPLAYS_ROOT) __asm__ volatile("std; cld");
       ++value;
       ++value;
     }

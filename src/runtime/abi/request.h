@@ -23,8 +23,7 @@ enum class Service : uint8_t {
   kAcquireThread,  // All that the thread `value` has done so far happens before what follows.
   kReportChange,   // The guest has changed the atomic at `object`.
   kProcessFence,   // Acts as a seq_cst fence in every thread, as membarrier does.
-  // Returns the virtual time in nanoseconds. If `value` is 1 the program reads it, so the reading
-  // has deviations, and the reply may be kNeedsStepReply.
+  // Returns the virtual time in nanoseconds. `value` is a ReadingSource.
   kReadClock,
   kOfferDelay,     // Offers a delay until the virtual time `value`. Returns 1 if taken.
   kReadCpuClock,   // The CPU time of thread `value`, or of the process if that is no thread.
@@ -77,6 +76,12 @@ enum class PageProtection : uint8_t {
   kNoAccess,
   kBeyondFile,  // As kNoAccess, but an access raises SIGBUS.
   kOutdated,    // The model does not know the content, so an access is refused.
+};
+
+enum class ReadingSource : uint8_t {
+  kKernel,            // The reading has no deviations.
+  kProgram,           // The reply may be kNeedsStepReply.
+  kTimestampCounter,  // As kProgram, but it never begins a step.
 };
 
 // The current step cannot have deviations. The guest must make a kFileOperation with this `value`,

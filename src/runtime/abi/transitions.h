@@ -97,8 +97,8 @@ void heddle_write_output(const void* address, size_t size);
 
 // Labels that the translator and the signal handlers refer to.
 extern const char heddle_leave_guest[], heddle_end_part[], heddle_begin_part[],
-    heddle_thread_entry[], heddle_system_call_entry[], heddle_helper_entry[],
-    heddle_helper_return[], heddle_run_helper[], heddle_run_touch_page[],
+    heddle_thread_entry[], heddle_system_call_entry[], heddle_rdtsc_entry[], heddle_rdtscp_entry[],
+    heddle_helper_entry[], heddle_helper_return[], heddle_run_helper[], heddle_run_touch_page[],
     heddle_run_translator_exit[], heddle_run_avx_translator_exit[], heddle_copy_instruction[],
     heddle_copy_failure[], heddle_signal_return[], heddle_exempt_begin[], heddle_exempt_end[],
     heddle_callbacks_begin[], heddle_callback_return[], heddle_read_range_callback[],

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "runtime/abi/x87_state.h"
 #include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/kernel/core/scheduling.h"
 #include "runtime/guest/libc/libc_wrapper.h"
@@ -61,7 +62,8 @@ timespec read_clock(clockid_t clock) {
         clock, call_service(Service::kReadCpuClock, nullptr, get_cpu_clock_thread(clock)));
   }
   while (true) {
-    const Word reply = call_service(Service::kReadClock, nullptr, 1);
+    const Word reply =
+        call_service(Service::kReadClock, nullptr, static_cast<Word>(ReadingSource::kProgram));
     if (reply != kNeedsStepReply) return to_clock_time(clock, reply);
     call_operation(OperationKind::kFileOperation, nullptr, 0, kNeedsStepReply, kNoWait);
   }
@@ -78,6 +80,19 @@ uint64_t to_virtual_time(clockid_t clock, timespec time) {
 timespec get_time_after(const timespec& duration) {
   return to_clock_time(CLOCK_MONOTONIC,
                        call_service(Service::kReadClock) + get_nanoseconds_since(0, duration));
+}
+
+// For abi/timestamp_counter.S. `cpu_number` may be null.
+extern "C" uint64_t heddle_emulate_timestamp_counter(uint64_t* cpu_number) {
+  constexpr uint64_t kInitialTickCount = uint64_t{1} << 48;
+  constexpr uint64_t kTicksPerNs = 3;
+  if (cpu_number != nullptr) *cpu_number = current_thread_id % get_cpu_count();
+  uint64_t time_ns = 0;
+  call_preserving_x87_state([&] {
+    time_ns = call_service(Service::kReadClock, nullptr,
+                           static_cast<Word>(ReadingSource::kTimestampCounter));
+  });
+  return kInitialTickCount + kTicksPerNs * time_ns;
 }
 
 HEDDLE_EXPORT int clock_gettime(clockid_t clock, timespec* time) noexcept {

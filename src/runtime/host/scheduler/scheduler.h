@@ -69,10 +69,6 @@ class Scheduler {
 
   // For a helper that the running segment has called.
   void report_watched_access(AccessKind kind, AddressRange range, const Context& context);
-  // The running segment reads the virtual time at `context`.
-  uint64_t read_timestamp_counter_ns(const Context& context) {
-    return static_cast<uint64_t>(time_.read_program_clock(context, false));
-  }
 
   // As LoopPolicy::restrict_switch_points.
   void restrict_switch_points(runtime_api::ScheduleResult& result) const;

@@ -81,9 +81,12 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
       loops_.get_polling_loops().note_progress();
       state_.blocked.invalidate_threads(state_.sync.get_object(request.object).dependents);
       return 0;
-    case Service::kReadClock:
-      return request.value != 0 ? time_.read_program_clock(state_.threads[thread].context)
-                                : time_.read_clock_ns();
+    case Service::kReadClock: {
+      const auto source = static_cast<ReadingSource>(request.value);
+      if (source == ReadingSource::kKernel) return time_.read_clock_ns();
+      return time_.read_program_clock(state_.threads[thread].context,
+                                      source == ReadingSource::kProgram);
+    }
     case Service::kOfferDelay:
       return time_.offer_timer_delay(static_cast<uint64_t>(request.value),
                                      state_.threads[thread].context);

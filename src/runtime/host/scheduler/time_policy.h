@@ -53,7 +53,7 @@ class TimePolicy {
 
   // The services of the running thread, at `context`. They are described in request.h.
 
-  Word read_program_clock(const Context& context, bool can_begin_step = true);
+  Word read_program_clock(const Context& context, bool can_begin_step);
   uint64_t read_clock_ns(bool is_equal = false);
   bool offer_timer_delay(uint64_t deadline_ns, const Context& context);
   void note_failed_check() { time_jumps_.note_failed_check(); }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "runtime/abi/transitions.h"
+
 namespace heddle::runtime {
 namespace {
 
@@ -35,7 +37,7 @@ bool is_repeated_string(const DecodedInstruction& decoded) {
 
 const char* find_unsupported_feature(const DecodedInstruction& decoded) {
   switch (decoded.meta.category) {
-    case ZYDIS_CATEGORY_SYSTEM:  // Includes rdtsc.
+    case ZYDIS_CATEGORY_SYSTEM:
     case ZYDIS_CATEGORY_RDRAND:
     case ZYDIS_CATEGORY_RDSEED:
     case ZYDIS_CATEGORY_RDPID:
@@ -179,6 +181,7 @@ void add_control_flow(const DecodedInstruction& decoded, Instruction& instructio
       return;
     case ZYDIS_CATEGORY_SYSCALL:
       instruction.flow = Flow::kSystemCall;
+      instruction.target = to_address(heddle_system_call_entry);
       instruction.uses = kAllState;
       return;
     default:
@@ -293,6 +296,13 @@ Instruction decode_instruction(uint64_t address) {
   if (decoded.is_one_of({ZYDIS_MNEMONIC_UD1, ZYDIS_MNEMONIC_UD2})) {
     instruction.uses = kAllState;
     instruction.changes = kAllState & ~to_state(kRsp);
+    return instruction;
+  }
+  if (decoded.is_one_of({ZYDIS_MNEMONIC_RDTSC, ZYDIS_MNEMONIC_RDTSCP})) {
+    instruction.flow = Flow::kSystemCall;
+    instruction.target = to_address(decoded.mnemonic == ZYDIS_MNEMONIC_RDTSC ? heddle_rdtsc_entry
+                                                                             : heddle_rdtscp_entry);
+    instruction.uses = kAllState;
     return instruction;
   }
   if (const char* feature = find_unsupported_feature(decoded))

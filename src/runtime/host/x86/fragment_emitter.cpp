@@ -178,8 +178,10 @@ class FragmentEmitter {
         return main_.emit_store_condition(
             instruction.condition, to_memory(get_translator_data().selects_second_return_address));
       case Flow::kSystemCall:
-        main_.emit_move_immediate(kRcx, instruction.next);
-        return link_to_guest(main_.emit_jump(0), to_address(heddle_system_call_entry));
+        main_.emit_move_immediate(
+            instruction.target == to_address(heddle_system_call_entry) ? kRcx : kRax,
+            instruction.next);
+        return link_to_guest(main_.emit_jump(0), instruction.target);
       case Flow::kHelper:
         return CodeCache::emit_helper_call(main_,
                                            cache_.add_constant(to_address(heddle_run_helper)));

@@ -28,7 +28,7 @@ enum class Flow : uint8_t {
   kIndirectJump,
   kIndirectCall,
   kReturn,
-  kSystemCall,
+  kSystemCall,      // Also rdtsc and rdtscp. The guest code at `target` emulates it.
   kCallback,        // A call of an access callback, or the body of one.
   kHelper,          // heddle_helper_entry.
   kLeaveGuest,      // heddle_leave_guest.

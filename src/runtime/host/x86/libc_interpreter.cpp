@@ -175,8 +175,11 @@ class LibcInterpreter {
   }
 
   void transfer_control(const Instruction& instruction) {
-    if (instruction.flow == Flow::kUnsupported) {
-      // libc has these only as traps, so the guest may execute the instruction without the flags.
+    if (instruction.flow == Flow::kUnsupported ||
+        (instruction.flow == Flow::kSystemCall &&
+         instruction.target != to_address(heddle_system_call_entry))) {
+      // libc has these only as traps and rdtsc, so the guest may execute the instruction without
+      // the flags.
       is_abandoned_ = true;
     } else if (instruction.flow == Flow::kSystemCall) {
       registers_.general[kR11] = instruction.next;

@@ -1,5 +1,4 @@
 // The timestamp counter follows the virtual clock, so a trace that depends on it is deterministic.
-// fallback: rdtsc
 #include <unistd.h>
 
 #include "test_threads.h"

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "runtime/host/machine/native/segment.h"
+#include "runtime/host/machine/native/timestamp_counter.h"
 
 namespace heddle::runtime {
 namespace {
@@ -42,6 +43,7 @@ SegmentResult rerun_native_code(const SegmentEntry& entry, const GranuleSet& wat
   const SegmentKey& key = entry.key;
   const auto prepare_page = std::exchange(page_tracker->prepare_page, nullptr);
   set_pages_watched(true);
+  const TimestampCounterTrap trap;
   const SegmentResult result =
       execute_segment(key.thread, key.context, key.reply, key.context.rip, collector);
   set_pages_watched(false);

@@ -63,7 +63,7 @@ void handle_fault(int signal, siginfo_t* information, void* signal_context) {
     return check_single_step(*static_cast<ucontext_t*>(signal_context));
   }
   if (signal == SIGSEGV && information->si_code == SI_KERNEL &&
-      kGuestMemory.contains(registers[REG_RSP]) && emulate_timestamp_counter(registers)) {
+      kGuestMemory.contains(registers[REG_RSP]) && redirect_timestamp_counter(registers)) {
     return;
   }
   if (signal == SIGILL && emulate_replaced_instruction(registers)) return;

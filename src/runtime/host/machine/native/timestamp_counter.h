@@ -1,5 +1,5 @@
-// rdtsc and rdtscp read the virtual clock. The kernel makes them fault, and the handler emulates
-// them.
+// rdtsc and rdtscp read the virtual clock. The kernel makes them fault, and the handler continues
+// at abi/timestamp_counter.S.
 #pragma once
 
 #include <cstdint>
@@ -18,6 +18,6 @@ class TimestampCounterTrap {
 
 // `registers` are those of a general protection fault in the guest. Returns false if it is at
 // another instruction.
-bool emulate_timestamp_counter(uint64_t* registers);
+bool redirect_timestamp_counter(uint64_t* registers);
 
 }  // namespace heddle::runtime
