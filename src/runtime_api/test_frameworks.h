@@ -1,5 +1,5 @@
 // What the runtime and the loader of programs know of each test framework. How a binary lists and
-// selects its cases is in execution/executor/case_adapters.h.
+// selects its cases is in execution/executor/cases/case_adapter.h.
 #pragma once
 
 #include <algorithm>

@@ -138,6 +138,8 @@ std::optional<int64_t> TomlTable::get_duration_ms(std::string_view key) const {
   }
 }
 
+bool TomlTable::has_key(std::string_view key) const { return node_->table.contains(key); }
+
 std::vector<std::string> TomlTable::get_strings(std::string_view key) const {
   constexpr std::string_view kExpected = "an array of strings";
   std::vector<std::string> strings;

@@ -18,6 +18,8 @@ class TomlTable {
   // Throws if the table has a key outside `known_keys`.
   void check_keys(const std::vector<std::string_view>& known_keys) const;
 
+  bool has_key(std::string_view key) const;
+
   // For an absent key, each returns nothing or an empty container.
   std::optional<std::string> get_string(std::string_view key) const;
   std::optional<uint64_t> get_integer(std::string_view key, uint64_t min, uint64_t max) const;

@@ -16,6 +16,8 @@
 namespace heddle {
 namespace {
 
+constexpr size_t kMaxLoadErrorBytes = 2'000;
+
 // Builds the image on first use, and reports every failure but a refusal as kUnavailable.
 class LazyExecutor final : public Executor {
  public:
@@ -53,6 +55,7 @@ class LazyExecutor final : public Executor {
   }
 
   void verify_files() override {
+    if (!program_.manifest.load_error.empty()) return;
     if (!entry_) return create_image();
     const VerificationDepth depth = std::exchange(has_new_problem_, false)
                                         ? VerificationDepth::kAllFiles
@@ -102,6 +105,10 @@ class LazyExecutor final : public Executor {
   }
 
   Executor& get_executor() {
+    if (const std::string& cause = program_.manifest.load_error; !cause.empty()) {
+      throw Error(ErrorCode::kPermissionDenied,
+                  make_record_text("the program cannot be loaded: " + cause, kMaxLoadErrorBytes));
+    }
     if (!entry_) create_image();
     const ProgramImage& image = entry_->image;
     const std::lock_guard lock(mutex_);

@@ -29,6 +29,7 @@ std::string read_verified_file(const Program& program, const ProgramFile& file) 
 
 std::unique_ptr<ImageDirectory> create_code_directory(const Program& program,
                                                       const std::filesystem::path& work_directory) {
+  check_loaded(program.manifest);
   auto code = std::make_unique<ImageDirectory>(work_directory);
   const std::filesystem::path& directory = code->directory.get_path();
   const auto install_redirected_binary = [&](const ProgramFile& file, const std::string& name) {

@@ -55,6 +55,7 @@ std::string encode_manifest(const Manifest& manifest) {
   v1::ProgramManifest message;
   message.set_format_version(kManifestFormatVersion);
   message.set_semantics_version(manifest.semantics_version);
+  message.set_load_error(manifest.load_error);
   encode_file(manifest.executable, *message.mutable_executable());
   for (const auto& file : manifest.libraries) encode_file(file, *message.add_libraries());
   for (const auto& file : manifest.input_files) encode_file(file, *message.add_input_files());
@@ -112,7 +113,10 @@ Manifest decode_manifest(std::string_view bytes) {
 
   Manifest manifest;
   manifest.semantics_version = message.semantics_version();
-  manifest.executable = decode_file(message.executable(), is_valid_binary);
+  manifest.load_error = message.load_error();
+  if (manifest.load_error.empty()) {
+    manifest.executable = decode_file(message.executable(), is_valid_binary);
+  }
   for (const auto& file : message.libraries()) {
     manifest.libraries.push_back(decode_file(file, is_valid_binary));
   }
@@ -167,6 +171,7 @@ std::string compute_configuration_id(const Manifest& manifest, const std::string
 }
 
 std::vector<std::string> list_file_hashes(const Manifest& manifest) {
+  if (!manifest.load_error.empty()) return {};
   std::set<std::string> hashes = {manifest.executable.hash};
   for (const auto& file : manifest.libraries) hashes.insert(file.hash);
   for (const auto& file : manifest.input_files) {

@@ -54,6 +54,8 @@ struct Manifest {
   std::vector<std::string> uninstrumented_functions;
   std::vector<MonitoredCode> monitored_code;
   uint32_t semantics_version = kSemanticsVersion;  // Of the release that submitted the program.
+  // If set, the program has no files, and its root is blocked with this cause.
+  std::string load_error;
 
   bool operator==(const Manifest&) const = default;
 };

@@ -11,7 +11,9 @@
 #include "base/text.h"
 #include "execution/program/code_audit.h"
 #include "execution/program/elf_file.h"
+#include "execution/program/file_hashes.h"
 #include "execution/program/input_files.h"
+#include "execution/program/libtool_wrapper.h"
 #include "execution/program/shared_libraries.h"
 #include "execution/program/suppressions.h"
 #include "execution/program/uninstrumented_code.h"
@@ -23,36 +25,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxArgumentBytes = 100'000;  // Of all arguments and environment variables.
-constexpr const char* kSearchPathVariable = "LD_LIBRARY_PATH";
 
 template <typename... Arguments>
 [[noreturn]] void reject_program(fmt::format_string<Arguments...> format, Arguments&&... values) {
   throw Error(ErrorCode::kInvalidInput, fmt::format(format, std::forward<Arguments>(values)...));
-}
-
-void check_command_and_environment(const ProgramSource& source) {
-  if (source.command.empty() || source.command.front().empty()) {
-    reject_program("the command is empty; name the test program");
-  }
-  std::string all_text;
-  for (const std::string& argument : source.command) all_text += argument + ' ';
-  for (const auto& [name, value] : source.environment) {
-    if (name.empty() || name.find('=') != std::string::npos) {
-      reject_program("{} is not a valid environment variable name", quote_text(name));
-    }
-    if ((name.starts_with("LD_") && name != kSearchPathVariable) || name == "GLIBC_TUNABLES" ||
-        name == runtime_api::kControlVariable) {
-      reject_program("Heddle controls the environment variable {}; remove it", quote_text(name));
-    }
-    all_text.append(name).append(value);
-  }
-  if (all_text.find('\0') != std::string::npos) {
-    reject_program("an argument or environment variable contains a NUL character; remove it");
-  }
-  if (all_text.size() > kMaxArgumentBytes) {
-    reject_program("the arguments and environment exceed {} bytes; pass the data in an input file",
-                   kMaxArgumentBytes);
-  }
 }
 
 // Returns the `search_path` of the current directory for a loader that runs in `directory`. An
@@ -78,11 +54,15 @@ class ProgramLoader {
 
   Program load_files() {
     Manifest& manifest = program_.manifest;
-    const fs::path path = source_.base_directory / get_command_name();
+    fs::path path = source_.base_directory / get_command_name();
     if (!fs::is_regular_file(path)) {
       reject_program("{} {}; build it with heddle-cc or heddle-c++, or correct the path",
                      get_command_name(),
                      fs::exists(path) ? "is not a regular file" : "does not exist");
+    }
+    if (std::optional<LibtoolProgram> wrapped = read_libtool_wrapper(path)) {
+      path = std::move(wrapped->path);
+      wrapper_search_path_ = std::move(wrapped->search_path);
     }
     const ElfFile executable(path);
     const std::vector<SharedLibrary> libraries = resolve_libraries(executable, path);
@@ -93,14 +73,14 @@ class ProgramLoader {
                      get_command_name());
     }
 
-    manifest.executable = add_file(path.filename(), path, executable.get_bytes());
+    manifest.executable = add_file(path.filename(), path);
     binaries_.push_back({manifest.executable.name, ElfFile(path)});
     for (const SharedLibrary& library : libraries) {
       if (library.name.starts_with("libtsan.")) {
         reject_program("{} links {}; remove -fsanitize=thread from its link options",
                        get_command_name(), library.name);
       }
-      manifest.libraries.push_back(add_file(library.name, library.path, read_file(library.path)));
+      manifest.libraries.push_back(add_file(library.name, library.path));
       if (is_system_library(library.name)) continue;
       binaries_.push_back({library.name, ElfFile(library.path)});
     }
@@ -140,12 +120,22 @@ class ProgramLoader {
     } else if (const char* inherited = std::getenv(kSearchPathVariable)) {
       query.search_path = rebase_search_path(inherited, source_.base_directory);
     }
+    if (!wrapper_search_path_.empty()) {
+      query.search_path =
+          wrapper_search_path_ + (query.search_path.empty() ? "" : ":") + query.search_path;
+    }
     return list_shared_libraries(query);
   }
 
-  ProgramFile add_file(const std::string& name, const fs::path& path, std::string_view bytes) {
-    ProgramFile file{name, compute_content_hash(bytes)};
-    program_.paths_by_hash.emplace(file.hash, fs::canonical(path));
+  ProgramFile add_file(const std::string& name, const fs::path& path) {
+    const fs::path canonical_path = fs::canonical(path);
+    if (fs::file_size(canonical_path) > kDefaultMaxFileBytes) {
+      reject_program("{} exceeds the limit of {} bytes", path.string(), kDefaultMaxFileBytes);
+    }
+    ProgramFile file{name, source_.file_hashes != nullptr
+                               ? source_.file_hashes->get_hash(canonical_path)
+                               : compute_file_hash(canonical_path)};
+    program_.paths_by_hash.emplace(file.hash, canonical_path);
     return file;
   }
 
@@ -155,19 +145,45 @@ class ProgramLoader {
     manifest.undeclared_paths = list_undeclared_paths(source_, manifest.input_files);
     for (ProgramFile& input : manifest.input_files) {
       const fs::path path = find_input_source(source_, input.name);
-      if (S_ISREG(input.mode)) input.hash = add_file(input.name, path, read_file(path)).hash;
+      if (S_ISREG(input.mode)) input.hash = add_file(input.name, path).hash;
     }
   }
 
   const ProgramSource& source_;
   Program program_;
+  std::string wrapper_search_path_;
   std::vector<NamedBinary> binaries_;
 };
 
 }  // namespace
 
+void check_command(const ProgramSource& source) {
+  if (source.command.empty() || source.command.front().empty()) {
+    reject_program("the command is empty; name the test program");
+  }
+  std::string all_text;
+  for (const std::string& argument : source.command) all_text += argument + ' ';
+  for (const auto& [name, value] : source.environment) {
+    if (name.empty() || name.find('=') != std::string::npos) {
+      reject_program("{} is not a valid environment variable name", quote_text(name));
+    }
+    if ((name.starts_with("LD_") && name != kSearchPathVariable) || name == "GLIBC_TUNABLES" ||
+        name == runtime_api::kControlVariable) {
+      reject_program("Heddle controls the environment variable {}; remove it", quote_text(name));
+    }
+    all_text.append(name).append(value);
+  }
+  if (all_text.find('\0') != std::string::npos) {
+    reject_program("an argument or environment variable contains a NUL character; remove it");
+  }
+  if (all_text.size() > kMaxArgumentBytes) {
+    reject_program("the arguments and environment exceed {} bytes; pass the data in an input file",
+                   kMaxArgumentBytes);
+  }
+}
+
 Program load_program(const ProgramSource& source) {
-  check_command_and_environment(source);
+  check_command(source);
   Program program;
   try {
     program = ProgramLoader(source).load_files();
@@ -175,15 +191,25 @@ Program load_program(const ProgramSource& source) {
     reject_program("cannot read {}: {}", error.path1().string(), error.code().message());
   }
   Manifest& manifest = program.manifest;
-  manifest.arguments.assign(source.command.begin() + 1, source.command.end());
-  manifest.environment = source.environment;
-  manifest.environment.erase(kSearchPathVariable);
   manifest.settings = source.settings;
   if (!source.suppressions_file.empty()) {
     manifest.suppressions = parse_suppressions(
         read_file(source.base_directory / source.suppressions_file), source.suppressions_file);
   }
+  return replace_command(std::move(program), source);
+}
+
+Program replace_command(Program program, const ProgramSource& source) {
+  Manifest& manifest = program.manifest;
+  manifest.arguments.assign(source.command.begin() + 1, source.command.end());
+  manifest.environment = source.environment;
+  manifest.environment.erase(kSearchPathVariable);
   return program;
+}
+
+void check_loaded(const Manifest& manifest) {
+  if (!manifest.load_error.empty())
+    reject_program("the program was not loaded: {}", manifest.load_error);
 }
 
 Program locate_program(Manifest manifest, const fs::path& artifact_directory) {

@@ -10,6 +10,10 @@
 
 namespace heddle {
 
+class FileHashes;
+
+inline constexpr const char* kSearchPathVariable = "LD_LIBRARY_PATH";
+
 struct ProgramSource {
   std::filesystem::path base_directory = ".";  // Relative paths below start here.
   std::vector<std::string> command;
@@ -20,6 +24,7 @@ struct ProgramSource {
   // Patterns for function or library names whose invisible atomic instructions are accepted.
   std::vector<std::string> allow_uninstrumented;
   bool inherits_standard_input = false;  // Whether a native run would read that of this process.
+  FileHashes* file_hashes = nullptr;     // Optional.
 };
 
 // A manifest and the locations of its files on this machine.
@@ -39,6 +44,15 @@ struct Program {
 // remedy, if a file is missing, if the executable has no Heddle runtime, or if the program contains
 // synchronization that the runtime cannot see.
 Program load_program(const ProgramSource& source);
+
+// The part of load_program that checks the arguments and the environment.
+void check_command(const ProgramSource& source);
+
+// Returns `program` with the arguments and the environment of `source`.
+Program replace_command(Program program, const ProgramSource& source);
+
+// Throws kInvalidInput if `manifest` has a load_error.
+void check_loaded(const Manifest& manifest);
 
 // Returns the program whose files are `artifact_directory`/HASH.
 Program locate_program(Manifest manifest, const std::filesystem::path& artifact_directory);

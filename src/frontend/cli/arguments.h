@@ -23,6 +23,7 @@ struct Arguments {
   bool lists_ranges = false;
 
   std::string suite_file;
+  std::string ctest_directory;
   std::vector<std::string> program_command;  // The words after "--".
   SuiteOptions suite_options;
   std::vector<std::string> program_patterns;

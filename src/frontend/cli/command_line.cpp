@@ -226,6 +226,10 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     SuiteOptions& options = arguments_.suite_options;
     add_string_option(app, "SUITE", "", "A suite file; or end with -- PROGRAM [ARGS...]",
                       arguments_.suite_file);
+    add_string_option(app, "--ctest", "BUILD_DIRECTORY", "Take the programs from its CTest tests",
+                      arguments_.ctest_directory);
+    app.add_flag("--keep-going", options.keep_going,
+                 "Report a program that cannot be loaded as blocked, and run the others");
     add_list_option(app, "--program", "PATTERN", "Only the programs with such a name; repeatable",
                     arguments_.program_patterns);
     add_budget_options(app);
@@ -242,6 +246,16 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     app.add_flag_callback(
         "--doctest", [&options] { options.program.doctest = true; },
         "Treat each doctest case as a program");
+    const auto add_argument_option = [&](const char* name, const char* description,
+                                         std::optional<std::vector<std::string>>& target) {
+      add_value_option(app, name, "TEXT", description, [&target](const std::string& text) {
+        (target ? *target : target.emplace()).push_back(text);
+      });
+    };
+    add_argument_option("--list-argument", "Makes the program print a case per line; repeatable",
+                        options.program.list_arguments);
+    add_argument_option("--case-argument", "Makes it run the case {case}; repeatable",
+                        options.program.case_arguments);
   }
 
   void add_start_commands() {

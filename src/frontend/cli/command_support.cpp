@@ -10,6 +10,7 @@
 #include "cluster/node/embedded_server.h"
 #include "frontend/cli/program_selection.h"
 #include "frontend/report/text_report.h"
+#include "frontend/suite/ctest_suite.h"
 #include "frontend/web/client_views.h"
 
 namespace heddle {
@@ -67,6 +68,15 @@ Connection open_connection(const Arguments& arguments) {
 }
 
 Submission load_programs(const Arguments& arguments) {
+  if (!arguments.ctest_directory.empty()) {
+    if (!arguments.suite_file.empty() || !arguments.program_command.empty()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "--ctest replaces the suite file and -- PROGRAM; give only one of them");
+    }
+    return load_matching_programs(
+        read_ctest_suite(arguments.ctest_directory, arguments.suite_options),
+        arguments.program_patterns);
+  }
   if (arguments.suite_file.empty() == arguments.program_command.empty()) {
     throw Error(ErrorCode::kInvalidInput, "give either a suite file or -- PROGRAM [ARGS...]");
   }

@@ -144,6 +144,7 @@ ExitCode execute_export(const Arguments& arguments) {
   const TemporaryDirectory artifacts;
   const auto program = connection.call_client<Program>(&Client::fetch_program_files,
                                                        spec.manifest_id, artifacts.get_path());
+  check_loaded(program.manifest);
   write_program_files(program, output_directory);
   print_message(fmt::format("exported {} to {}; this command explores it{}", quote_text(spec.name),
                             arguments.output_directory,

@@ -21,9 +21,7 @@ bool matches_program(const std::string& pattern, const std::string& name,
 // The test cases of an entry are named ENTRY/CASE, and are known only once it is loaded. `pattern`
 // can match one only if a leading part of it matches "ENTRY/".
 bool may_match_entry(const std::string& pattern, const SuiteProgram& entry) {
-  const ProgramOptions& options = entry.options;
-  const bool has_cases = options.gtest.value() || options.catch2.value() || options.doctest.value();
-  for (size_t size = 1; has_cases && size <= pattern.size(); ++size) {
+  for (size_t size = 1; entry.may_have_cases() && size <= pattern.size(); ++size) {
     if (matches_program(pattern.substr(0, size), entry.name + "/", 0)) return true;
   }
   return matches_program(pattern, entry.name);
@@ -84,23 +82,25 @@ std::shared_ptr<const RunReport> fetch_latest_baseline(Connection& connection,
 
 Submission load_matching_programs(Suite suite, const std::vector<std::string>& patterns) {
   if (patterns.empty()) return load_submission(suite);
-  const auto remove_others = [&](auto& programs, auto is_match) {
-    std::erase_if(programs, [&](const auto& program) {
-      return std::ranges::none_of(
-          patterns, [&](const std::string& pattern) { return is_match(pattern, program); });
-    });
-  };
-  remove_others(suite.programs, may_match_entry);
-  Submission submission = load_submission(suite);
-  remove_others(submission.programs,
-                [](const std::string& pattern, const SubmittedProgram& program) {
-                  return matches_program(pattern, program.name);
-                });
+  std::erase_if(suite.programs, [&](const SuiteProgram& entry) {
+    return std::ranges::none_of(
+        patterns, [&](const std::string& pattern) { return may_match_entry(pattern, entry); });
+  });
+  Submission submission = load_submission(suite, [&](const std::string& name) {
+    return std::ranges::any_of(
+        patterns, [&](const std::string& pattern) { return matches_program(pattern, name); });
+  });
   for (const std::string& pattern : patterns) {
     const auto is_match = [&](const SubmittedProgram& program) {
       return matches_program(pattern, program.name);
     };
-    if (std::ranges::any_of(submission.programs, is_match)) continue;
+    // The cases of an entry that cannot be loaded are unknown.
+    const auto is_unloadable = [](const SubmittedProgram& program) {
+      return !program.program.manifest.load_error.empty();
+    };
+    if (std::ranges::any_of(submission.programs, is_match) ||
+        std::ranges::any_of(submission.programs, is_unloadable))
+      continue;
     throw Error(
         ErrorCode::kInvalidInput,
         fmt::format(

@@ -39,6 +39,7 @@ ExitCode execute_replay(const Arguments& arguments) {
   const ReplayTarget target = arguments.run_id.empty()
                                   ? ReplayTarget{load_programs(arguments).programs.at(0).program}
                                   : fetch_replay_target(arguments, artifacts.get_path());
+  check_loaded(target.program.manifest);
   if (is_hash) prefix = find_hashed_prefix(arguments.prefix, target.reported_bugs);
   const Trace trace = capture_trace(target.program, prefix, target.reported_bugs);
   print_output(arguments.format == "json" ? format_trace_json(trace)

@@ -2,105 +2,196 @@
 
 #include <fmt/core.h>
 
-#include <functional>
+#include <algorithm>
 
 #include "base/parallel.h"
 #include "base/subprocess.h"
+#include "base/task_scope.h"
 #include "base/text.h"
-#include "execution/executor/test_cases.h"
-#include "execution/program/assertion_modes.h"
+#include "execution/executor/cases/case_listing.h"
+#include "frontend/suite/program_loading.h"
 
 namespace heddle {
 namespace {
 
-ScheduleSettings make_schedule_settings(const ProgramOptions& options) {
-  ScheduleSettings settings;
-  settings.max_step_accesses = options.max_step_accesses.value();
-  settings.max_steps = options.max_steps.value();
-  settings.step_cpu_limit_ms = options.step_cpu_limit_ms.value();
-  settings.memory_limit_mib = options.memory_limit_mib.value();
-  settings.max_output_bytes = options.max_output_bytes.value();
-  settings.max_spurious_events = options.max_spurious_events.value();
-  settings.max_loop_iterations = options.max_loop_iterations.value();
-  settings.max_switch_step = options.max_switch_step.value_or(0);
-  settings.cpu_count = options.cpu_count.value();
-  settings.max_stall_ms = options.max_stall_ms.value();
-  settings.memory_model = options.memory_model.value();
-  settings.race_check = options.race_check.value();
-  return settings;
+void check_program_count(size_t count) {
+  if (count <= kMaxProgramsPerRun) return;
+  throw Error(ErrorCode::kInvalidInput,
+              fmt::format("the suite has {} programs, and a run at most {}; divide it, or select "
+                          "some with --program",
+                          count, kMaxProgramsPerRun));
 }
 
-Program load_entry(const SuiteProgram& entry) {
-  const ProgramOptions& options = entry.options;
-  Program program = load_program({.base_directory = entry.base_directory,
-                                  .command = entry.command,
-                                  .files = options.files,
-                                  .environment = options.environment,
-                                  .settings = make_schedule_settings(options),
-                                  .suppressions_file = options.suppressions.value(),
-                                  .allow_uninstrumented = options.allow_uninstrumented,
-                                  .inherits_standard_input = entry.location.empty()});
-  read_assertion_modes(program);
-  return program;
-}
-
-// Calls `function`, and adds the position of `entry` in the suite file to its errors.
-void call_with_location(const SuiteProgram& entry, const std::function<void()>& function) {
-  try {
-    function();
-  } catch (const Error& error) {
-    if (entry.location.empty()) throw;
-    throw Error(error.get_code(), fmt::format("{}: program {}: {}", entry.location,
-                                              quote_text(entry.name), error.what()));
+// Returns null if the entry is one program.
+std::unique_ptr<CaseAdapter> create_case_adapter(const ProgramOptions& options,
+                                                 const Program& program, CaseRunner& runner) {
+  const bool has_listing = options.list_arguments.has_value();
+  if (options.gtest.value() + options.catch2.value() + options.doctest.value() + has_listing > 1) {
+    throw Error(ErrorCode::kInvalidInput,
+                "more than one of gtest, catch2, doctest and list_arguments is set; set only the "
+                "program's framework");
   }
+  const auto has_placeholder = [](const std::string& text) {
+    return contains_text(text, kCasePlaceholder);
+  };
+  if ((has_listing || options.case_arguments) &&
+      (!has_listing ||
+       std::ranges::none_of(options.case_arguments.value_or(Lines()), has_placeholder))) {
+    throw Error(ErrorCode::kInvalidInput,
+                "list_arguments and case_arguments need each other, and one of the case_arguments "
+                "must contain {case}");
+  }
+  if (options.gtest.value()) return create_google_test_adapter(program, runner);
+  if (options.catch2.value()) return create_catch2_adapter(program, runner);
+  if (options.doctest.value()) return create_doctest_adapter(program, runner);
+  if (!has_listing) return nullptr;
+  return create_listing_adapter(program, runner, *options.list_arguments, *options.case_arguments);
 }
 
-std::optional<TestFramework> get_test_framework(const ProgramOptions& options) {
-  if (options.gtest.value() + options.catch2.value() + options.doctest.value() > 1) {
-    throw Error(
-        ErrorCode::kInvalidInput,
-        "more than one of gtest, catch2 and doctest is set; set only the program's framework");
+// The programs of one entry of the suite.
+class EntryPrograms {
+ public:
+  EntryPrograms(const SuiteProgram& entry, Result<Program> program)
+      : entry_(entry), program_(std::move(program)) {}
+
+  void list_cases(CaseRunner& runner, const NameFilter& is_selected) {
+    const Result<> listed = capture_result([&] {
+      const Program& program = program_.get_value();
+      adapter_ = create_case_adapter(entry_.options, program, runner);
+      is_detected_ = !adapter_ && entry_.detects_framework;
+      if (is_detected_) adapter_ = detect_case_adapter(program, runner);
+      if (!adapter_) return;
+      const Lines names = adapter_->list_cases();
+      if (names.empty()) reject_binary(program, "lists no enabled test case");
+      for (size_t index = 0; index < names.size(); ++index) {
+        if (is_selected && adapter_->has_final_names() &&
+            !is_selected(make_case_name(names[index])))
+          continue;
+        cases_.push_back({index, names[index]});
+      }
+    });
+    if (listed.is_ok()) return;
+    adapter_.reset();
+    if (!is_detected_) program_ = listed.get_error();
   }
-  if (options.gtest.value()) return TestFramework::kGoogleTest;
-  if (options.catch2.value()) return TestFramework::kCatch2;
-  if (options.doctest.value()) return TestFramework::kDoctest;
-  return std::nullopt;
+
+  size_t get_case_count() const { return cases_.size(); }
+  size_t get_program_count() const { return adapter_ ? cases_.size() : 1; }
+
+  // Thread-safe for different indexes.
+  void verify_case(size_t index) {
+    ListedCase& listed = cases_[index];
+    listed.result = capture_result<TestCase>([&] { return adapter_->verify_case(listed.index); });
+  }
+
+  // Calls `on_program` with the name and the result of each program. A binary whose framework was
+  // only detected stays one program if it cannot be split.
+  void take_programs(const std::function<void(const std::string&, Result<TestCase>)>& on_program) {
+    const auto is_faulty = [](const ListedCase& listed) { return !listed.result.is_ok(); };
+    if (!adapter_ || (is_detected_ && std::ranges::any_of(cases_, is_faulty))) {
+      if (!program_.is_ok()) return on_program(entry_.name, program_.get_error());
+      return on_program(entry_.name, TestCase{.program = std::move(program_.get_value())});
+    }
+    std::map<std::string, int> counts_by_name;
+    for (ListedCase& listed : cases_) {
+      std::string name =
+          make_case_name(is_faulty(listed) ? listed.name : listed.result.get_value().name);
+      make_name_unique(name, counts_by_name);
+      on_program(name, std::move(listed.result));
+    }
+  }
+
+ private:
+  struct ListedCase {
+    size_t index;
+    std::string name;
+    Result<TestCase> result = TestCase();
+  };
+
+  std::string make_case_name(const std::string& name) const {
+    return entry_.name + "/" + escape_terminal_text(name);
+  }
+
+  const SuiteProgram& entry_;
+  Result<Program> program_;
+  std::unique_ptr<CaseAdapter> adapter_;
+  bool is_detected_ = false;
+  std::vector<ListedCase> cases_;
+};
+
+// The adapters have no further use once this returns.
+void split_entries(std::vector<EntryPrograms>& entries, const NameFilter& is_selected) {
+  CaseRunner runner;
+  run_in_parallel(entries.size(), get_available_core_count(),
+                  [&](size_t index) { entries[index].list_cases(runner, is_selected); });
+  size_t program_count = 0;
+  std::vector<std::pair<EntryPrograms*, size_t>> cases;
+  for (EntryPrograms& entry : entries) {
+    program_count += entry.get_program_count();
+    for (size_t index = 0; index < entry.get_case_count(); ++index)
+      cases.emplace_back(&entry, index);
+  }
+  check_program_count(program_count);
+  run_in_parallel(cases.size(), get_available_core_count(),
+                  [&](size_t index) { cases[index].first->verify_case(cases[index].second); });
 }
 
-void add_program(const SuiteProgram& entry, Program program, Submission& submission) {
-  const ProgramOptions& options = entry.options;
-  const TreeLimits limits{static_cast<uint32_t>(options.bound.value()), options.max_switches};
-  const std::optional<TestFramework> framework = get_test_framework(options);
-  if (!framework) {
-    submission.programs.push_back({entry.name, std::move(program), limits});
-    return;
-  }
-  for (TestCaseProgram& test_case : split_test_cases(program, *framework)) {
-    submission.programs.push_back({entry.name + "/" + test_case.name, std::move(test_case.program),
-                                   limits, test_case.is_skipped});
-  }
-}
-
-}  // namespace
-
-Submission load_submission(const Suite& suite) {
-  Submission submission;
-  RunOptions& options = submission.options;
+RunOptions make_run_options(const Suite& suite) {
+  RunOptions options;
   options.label = suite.label;
   options.deadline_ms = suite.options.deadline_ms;
   options.priority = suite.options.priority.value_or(options.priority);
   options.fail_fast = suite.options.fail_fast.value_or(false);
   options.use_replay_executor = suite.options.executor == "replay";
-  const std::vector<SuiteProgram>& entries = suite.programs;
-  std::vector<Program> programs(entries.size());
-  run_in_parallel(entries.size(), get_available_core_count(), [&](size_t index) {
-    call_with_location(entries[index], [&] { programs[index] = load_entry(entries[index]); });
-  });
+  return options;
+}
+
+[[noreturn]] void reject_faulty_programs(const std::vector<Error>& errors, size_t program_count) {
+  std::string message;
+  for (const Error& error : errors)
+    message += fmt::format("{}{}", message.empty() ? "" : "\n", error.what());
+  if (program_count > errors.size()) {
+    message += fmt::format("\n{} of {} programs cannot be loaded; --keep-going runs the others",
+                           errors.size(), program_count);
+  }
+  throw Error(errors.front().get_code(), message);
+}
+
+}  // namespace
+
+Submission load_submission(const Suite& suite, const NameFilter& is_selected) {
+  check_program_count(suite.programs.size());
+  std::vector<EntryPrograms> entries;
+  for (Result<Program>& program : load_entries(suite.programs)) {
+    entries.emplace_back(suite.programs[entries.size()], std::move(program));
+  }
+  if (std::ranges::any_of(suite.programs, &SuiteProgram::may_have_cases))
+    split_entries(entries, is_selected);
+
+  Submission submission{make_run_options(suite)};
+  std::vector<Error> errors;
   for (size_t index = 0; index < entries.size(); ++index) {
-    call_with_location(entries[index], [&] {
-      add_program(entries[index], std::move(programs[index]), submission);
+    const SuiteProgram& entry = suite.programs[index];
+    const TreeLimits limits{static_cast<uint32_t>(entry.options.bound.value()),
+                            entry.options.max_switches};
+    entries[index].take_programs([&](const std::string& name, Result<TestCase> result) {
+      if (result.is_ok()) {
+        if (is_selected && !is_selected(name)) return;
+        submission.programs.push_back(
+            {name, std::move(result.get_value().program), limits, result.get_value().is_skipped});
+        return;
+      }
+      const Error& error = result.get_error();
+      submission.programs.push_back({name, make_unloadable_program(entry, error.what()), limits});
+      errors.push_back(
+          entry.location.empty()
+              ? error
+              : Error(error.get_code(), fmt::format("{}: program {}: {}", entry.location,
+                                                    quote_text(entry.name), error.what())));
     });
   }
+  if (!errors.empty() && !suite.options.keep_going)
+    reject_faulty_programs(errors, submission.programs.size());
   return submission;
 }
 

@@ -30,11 +30,15 @@ ProgramOptions merge_program_options(std::initializer_list<ProgramOptions> layer
     override_value(merged.gtest, layer.gtest);
     override_value(merged.catch2, layer.catch2);
     override_value(merged.doctest, layer.doctest);
+    override_value(merged.list_arguments, layer.list_arguments);
+    override_value(merged.case_arguments, layer.case_arguments);
     override_value(merged.suppressions, layer.suppressions);
     append_strings(merged.files, layer.files);
     append_strings(merged.allow_uninstrumented, layer.allow_uninstrumented);
     for (const auto& [name, value] : layer.environment) merged.environment[name] = value;
   }
+  if (merged.list_arguments && merged.list_arguments->empty())
+    merged.list_arguments = merged.case_arguments = std::nullopt;
   return merged;
 }
 
@@ -59,6 +63,11 @@ ProgramOptions read_program_options(const TomlTable& table,
   options.gtest = table.get_boolean(declare_key("gtest"));
   options.catch2 = table.get_boolean(declare_key("catch2"));
   options.doctest = table.get_boolean(declare_key("doctest"));
+  for (const auto& [key, arguments] : {std::pair("list_arguments", &options.list_arguments),
+                                       std::pair("case_arguments", &options.case_arguments)}) {
+    // An empty list removes an inherited one.
+    if (table.has_key(declare_key(key))) *arguments = table.get_strings(key);
+  }
   options.suppressions = table.get_string(declare_key("suppressions"));
   options.files = table.get_strings(declare_key("files"));
   options.allow_uninstrumented = table.get_strings(declare_key("allow_uninstrumented"));
@@ -106,6 +115,18 @@ SuiteProgram read_program(const TomlTable& table, const std::filesystem::path& s
 
 }  // namespace
 
+bool SuiteProgram::may_have_cases() const {
+  return detects_framework || options.gtest.value() || options.catch2.value() ||
+         options.doctest.value() || options.list_arguments || options.case_arguments;
+}
+
+void make_name_unique(std::string& name, std::map<std::string, int>& counts_by_name) {
+  const int count = ++counts_by_name[name];
+  if (count == 1) return;
+  name += " (" + std::to_string(count) + ")";
+  make_name_unique(name, counts_by_name);
+}
+
 ProgramOptions get_default_program_options() {
   const ScheduleSettings settings;
   return {.bound = TreeLimits().bound,
@@ -133,6 +154,7 @@ Suite read_suite_file(const std::filesystem::path& path, const SuiteOptions& ove
   override_value(suite.options.priority, overrides.priority);
   override_value(suite.options.fail_fast, overrides.fail_fast);
   override_value(suite.options.executor, overrides.executor);
+  suite.options.keep_going = overrides.keep_going;
 
   std::set<std::string> names;
   for (const TomlTable& program_table : table.get_tables("program")) {

@@ -9,10 +9,14 @@ namespace heddle {
 
 struct SuiteProgram {
   std::string name;
-  std::string location;  // "FILE:LINE"; empty for a program from the command line.
+  std::string location;  // "FILE:LINE" or "CTest"; empty for a program from the command line.
   std::filesystem::path base_directory = ".";  // Its relative paths start here.
   std::vector<std::string> command;
   ProgramOptions options;
+  bool detects_framework = false;  // Whether the binary is split into cases without a setting.
+  std::string import_error;        // If set, the program cannot be loaded for this cause.
+
+  bool may_have_cases() const;
 };
 
 struct Suite {
@@ -21,7 +25,11 @@ struct Suite {
   std::vector<SuiteProgram> programs;
 };
 
-// The built-in defaults. Of the optional members, max_switches and max_switch_step are unset.
+// Appends " (2)" to the second occurrence of a name, and so on.
+void make_name_unique(std::string& name, std::map<std::string, int>& counts_by_name);
+
+// The built-in defaults. Of the optional members, max_switches, max_switch_step, list_arguments and
+// case_arguments are unset.
 ProgramOptions get_default_program_options();
 
 // In the result of both functions, each program's options are final: the built-in defaults, then

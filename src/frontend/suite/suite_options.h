@@ -32,6 +32,8 @@ struct ProgramOptions {
   std::optional<bool> gtest;
   std::optional<bool> catch2;
   std::optional<bool> doctest;
+  std::optional<std::vector<std::string>> list_arguments;
+  std::optional<std::vector<std::string>> case_arguments;
   std::optional<std::string> suppressions;
   // These accumulate instead of replacing the inherited values.
   std::vector<std::string> files;
@@ -88,6 +90,7 @@ struct SuiteOptions {
   std::optional<bool> fail_fast;
   std::optional<std::string> executor;  // "auto" or "replay".
   ProgramOptions program;
+  bool keep_going = false;  // Only an option sets it.
 };
 
 }  // namespace heddle

@@ -1,0 +1,156 @@
+#include <algorithm>
+#include <functional>
+#include <span>
+
+#include "execution/executor/cases/case_listing.h"
+
+namespace heddle {
+namespace {
+
+// The listing has a line "Suite." for each suite, then a line "  Case" for each of its cases. Both
+// may end in a comment.
+Lines parse_google_test_listing(const Lines& listing) {
+  Lines names;
+  std::string suite;
+  for (const std::string& full_line : listing) {
+    const std::string line = full_line.substr(0, full_line.find("  # "));
+    if (!line.starts_with("  ")) {
+      suite = line;
+    } else if (suite.ends_with('.')) {
+      names.push_back(suite + line.substr(2));
+    }
+  }
+  return names;
+}
+
+bool is_disabled_google_test(const std::string& name) {
+  return name.starts_with("DISABLED_") || contains_text(name, ".DISABLED_") ||
+         contains_text(name, "/DISABLED_");
+}
+
+constexpr const char* kGoogleTestFilterOption = "--gtest_filter=";
+constexpr std::string_view kGoogleTestStartMark = "[ RUN      ] ";
+constexpr std::string_view kGoogleTestEmptyMark = " 0 tests from 0 test ";
+
+Program add_google_test_filter(const Program& program, const std::string& filter) {
+  return add_arguments(program, {kGoogleTestFilterOption + filter});
+}
+
+// A filter cannot escape its operators, so a wildcard replaces each.
+std::string make_google_test_filter(std::string name) {
+  std::ranges::replace_if(
+      name,
+      [](char character) {
+        return contains_text(":-*", {&character, 1});
+      },
+      '?');
+  return name;
+}
+
+bool matches_google_test_filter(const std::string& filter, const std::string& name) {
+  return std::ranges::equal(filter, name,
+                            [](char left, char right) { return left == '?' || left == right; });
+}
+
+class GoogleTestAdapter final : public CaseAdapter {
+ public:
+  GoogleTestAdapter(Program program, CaseRunner& runner)
+      : program_(std::move(program)), runner_(runner) {}
+
+  Lines list_cases() override {
+    // A program has one case, which belongs to shard 0.
+    const auto shard = program_.manifest.environment.find("GTEST_SHARD_INDEX");
+    if ((shard != program_.manifest.environment.end() && shard->second != "0") ||
+        std::ranges::count(program_.manifest.arguments, "--gtest_list_tests") > 0) {
+      reject_binary(program_, "would run no case with GTEST_SHARD_INDEX or --gtest_list_tests");
+    }
+    empty_listing_ = runner_.read_listing(add_google_test_filter(program_, kUnusedCaseName),
+                                          {"--gtest_list_tests"});
+    names_ = list_names(program_);
+    includes_disabled_cases_ =
+        std::ranges::any_of(names_, is_disabled_google_test) && runs_disabled_cases();
+    if (!includes_disabled_cases_) std::erase_if(names_, is_disabled_google_test);
+    return names_;
+  }
+
+  TestCase verify_case(size_t index) const override {
+    const std::string filter = make_google_test_filter(names_[index]);
+    TestCase test_case{names_[index], add_google_test_filter(program_, filter)};
+    Lines matching_names{test_case.name};
+    if (contains_text(filter, "?")) {
+      // If the wildcards match other cases, a shard selects one.
+      const auto matches_filter = std::bind_front(matches_google_test_filter, filter);
+      matching_names.clear();
+      std::ranges::copy_if(names_, std::back_inserter(matching_names), matches_filter);
+      if (matching_names.size() > 1) {
+        auto& environment = test_case.program.manifest.environment;
+        environment["GTEST_TOTAL_SHARDS"] = std::to_string(matching_names.size());
+        environment["GTEST_SHARD_INDEX"] =
+            std::to_string(std::ranges::count_if(std::span(names_).first(index), matches_filter));
+      }
+    }
+    // The program may have replaced the default printer, or failed earlier. A listing ignores
+    // shards.
+    if (!run_case(test_case) && list_names(test_case.program) != matching_names)
+      reject_selection(test_case);
+    return test_case;
+  }
+
+ private:
+  Lines list_names(const Program& program) const {
+    Lines names = parse_google_test_listing(
+        remove_own_output(runner_.read_listing(program, {"--gtest_list_tests"}), empty_listing_));
+    if (!includes_disabled_cases_) std::erase_if(names, is_disabled_google_test);
+    return names;
+  }
+
+  // The listing always has the disabled cases. An argument, a variable, a flag file or the main
+  // function can enable them, so only an execution shows whether they run.
+  bool runs_disabled_cases() const {
+    const runtime_api::ScheduleResult result = runner_.run_root_schedule(
+        add_google_test_filter(program_, "DISABLED_*:*.DISABLED_*:*/DISABLED_*"));
+    if (contains_text(result.output, kGoogleTestStartMark)) return true;
+    if (contains_text(result.output, kGoogleTestEmptyMark)) return false;
+    // The program has replaced the default printer.
+    const runtime_api::ScheduleResult empty_result =
+        runner_.run_root_schedule(add_google_test_filter(program_, kUnusedCaseName));
+    return result.output != empty_result.output ||
+           result.summary.fingerprint != empty_result.summary.fingerprint ||
+           result.findings.size() != empty_result.findings.size();
+  }
+
+  // Sets `test_case.is_skipped`, and returns whether the output shows the start of the case.
+  bool run_case(TestCase& test_case) const {
+    bool has_started = false;
+    bool has_skip_message = false;
+    const runtime_api::ScheduleResult result = runner_.run_root_schedule(test_case.program);
+    for (const std::string& line : split_lines(result.output)) {
+      const bool is_start = contains_text(line, kGoogleTestStartMark);
+      if ((is_start && !line.ends_with("] " + test_case.name)) ||
+          contains_text(line, kGoogleTestEmptyMark)) {
+        reject_selection(test_case);
+      }
+      has_started |= is_start;
+      has_skip_message |= line.ends_with(": Skipped");
+      // A global environment has skipped all cases.
+      test_case.is_skipped |=
+          !has_started && has_skip_message && line.ends_with("] Global test environment tear-down");
+      test_case.is_skipped |= contains_text(line, "[  SKIPPED ] ");
+    }
+    return has_started;
+  }
+
+  const Program program_;
+  CaseRunner& runner_;
+  std::string empty_listing_;
+  bool includes_disabled_cases_ = true;
+  Lines names_;
+};
+
+}  // namespace
+
+std::unique_ptr<CaseAdapter> create_google_test_adapter(Program program, CaseRunner& runner) {
+  return std::make_unique<GoogleTestAdapter>(std::move(program), runner);
+}
+
+}  // namespace heddle
