@@ -1,4 +1,6 @@
 // The Client methods that upload and download programs.
+#include <fcntl.h>
+
 #include "base/file.h"
 #include "base/hash.h"
 #include "cluster/client/baseline.h"
@@ -35,16 +37,10 @@ void upload_artifacts(const std::shared_ptr<ArtifactUpload>& upload, const Callb
     on_done(Error(ErrorCode::kInvalidInput,
                   path.string() + " changed during the submission; submit again after the build"));
   };
-  const auto on_bytes = [=](std::string bytes) {
-    upload->connection.ledger.put_artifact(upload->run_id, std::move(bytes),
-                                           chain_callback<std::string>(on_done, on_stored));
-  };
-  upload->connection.scope.run_blocking_task<std::string>(
-      [source] {
-        return source.path.empty() ? source.manifest_bytes
-                                   : read_file(source.path, kMaxArtifactBytes);
-      },
-      chain_callback<std::string>(on_done, on_bytes));
+  LedgerClient& ledger = upload->connection.ledger;
+  const Callback<std::string> on_id = chain_callback<std::string>(on_done, on_stored);
+  source.path.empty() ? ledger.put_artifact(upload->run_id, source.manifest_bytes, on_id)
+                      : ledger.put_artifact_file(upload->run_id, source.path, on_id);
 }
 
 void download_files(ClusterConnection& connection, const std::shared_ptr<const Program>& program,
@@ -52,15 +48,19 @@ void download_files(ClusterConnection& connection, const std::shared_ptr<const P
   const auto entry = program->paths_by_hash.upper_bound(previous_hash);
   if (entry == program->paths_by_hash.end()) return on_program(*program);
   const std::string hash = entry->first;
-  connection.ledger.get_artifact(hash, [=, &connection](Result<std::string> bytes) {
-    connection.scope.run_blocking_task(
-        [path = entry->second, bytes = std::move(bytes)]() mutable {
-          write_file_atomically(path, bytes.get_value(), 0500);
-        },
-        chain_callback(on_program, [=, &connection](std::monostate) {
-          download_files(connection, program, hash, on_program);
-        }));
-  });
+  const auto file = std::make_shared<FileDescriptor>();
+  const auto write_part = [file, path = entry->second](std::string_view part) {
+    if (file->get() < 0) {
+      std::filesystem::remove(path);
+      *file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, 0500);
+    }
+    write_descriptor(file->get(), path.string(), part);
+  };
+  connection.ledger.stream_artifact(hash, write_part,
+                                    chain_callback(on_program, [=, &connection](std::monostate) {
+                                      file->reset();
+                                      download_files(connection, program, hash, on_program);
+                                    }));
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
 #include "base/log.h"
 
 namespace heddle {
@@ -34,6 +33,11 @@ std::vector<std::string> evict_files(FileStore& store, std::map<std::string, int
   return evicted_names;
 }
 
+void convert_to_local_failure(const std::function<void()>& write_file) {
+  const Result<> written = capture_result(write_file);
+  if (!written.is_ok()) throw Error(ErrorCode::kInternal, written.get_error().what());
+}
+
 }  // namespace
 
 ArtifactCache::ArtifactCache(LedgerClient& ledger, std::shared_ptr<WorkerEnvironment> environment,
@@ -45,91 +49,112 @@ ArtifactCache::ArtifactCache(LedgerClient& ledger, std::shared_ptr<WorkerEnviron
 
 void ArtifactCache::fetch_program(const std::string& manifest_id,
                                   Callback<PinnedManifest> on_manifest) {
-  requests_.push_back({manifest_id, std::move(on_manifest)});
-  if (requests_.size() == 1) fetch_manifest();
+  const auto [request, is_new] = requests_.try_emplace(manifest_id);
+  request->second.callbacks.push_back(std::move(on_manifest));
+  if (is_new) fetch_manifest(manifest_id);
 }
 
-void ArtifactCache::fetch_manifest() {
-  const std::string& manifest_id = requests_.front().manifest_id;
+void ArtifactCache::fetch_manifest(const std::string& manifest_id) {
   if (const PinnedManifest manifest = pinned_manifests_[manifest_id].lock()) {
-    return fetch_files(manifest);
+    return fetch_files(manifest_id, manifest);
   }
   if (const auto cached = manifest_bytes_.find(manifest_id); cached != manifest_bytes_.end()) {
-    return fetch_files(std::make_shared<const Manifest>(decode_manifest(cached->second)));
+    return fetch_files(manifest_id,
+                       std::make_shared<const Manifest>(decode_manifest(cached->second)));
   }
   ledger_.get_artifact(manifest_id, [this, manifest_id](Result<std::string> bytes) {
     auto manifest = capture_result<PinnedManifest>(
         [&] { return std::make_shared<const Manifest>(decode_manifest(bytes.get_value())); });
-    if (!manifest.is_ok()) return finish_request(manifest);
+    if (!manifest.is_ok()) return finish_request(manifest_id, manifest);
     if (manifest_byte_count_ > kMaxCachedManifestBytes) {
       manifest_bytes_.clear();
       manifest_byte_count_ = 0;
     }
     manifest_byte_count_ += bytes.get_value().size();
     manifest_bytes_[manifest_id] = std::move(bytes.get_value());
-    fetch_files(manifest.get_value());
+    fetch_files(manifest_id, manifest.get_value());
   });
 }
 
-void ArtifactCache::fetch_files(const PinnedManifest& manifest) {
-  Request& request = requests_.front();
+void ArtifactCache::fetch_files(const std::string& manifest_id, const PinnedManifest& manifest) {
+  const auto retry = [=, this] { fetch_files(manifest_id, manifest); };
+  if (eviction_count_ > 0) return tasks_after_evictions_.push_back(retry);
+  Request& request = requests_.at(manifest_id);
   std::erase_if(pinned_manifests_, [](const auto& entry) { return entry.second.expired(); });
-  pinned_manifests_[request.manifest_id] = request.manifest = manifest;
-  if (!std::exchange(is_invalidated_, false)) return list_missing_files();
-  use_times_ms_.clear();
-  enforce_size_limit(0, [this] { list_missing_files(); });
-}
-
-void ArtifactCache::list_missing_files() {
-  Request& request = requests_.front();
-  for (const std::string& hash : list_file_hashes(*request.manifest)) {
-    if (const auto cached = use_times_ms_.find(hash); cached != use_times_ms_.end()) {
-      cached->second = scope_.get_time_ms();
-    } else {
-      request.missing_hashes.push_back(hash);
-    }
+  pinned_manifests_[manifest_id] = request.manifest = manifest;
+  if (std::exchange(is_invalidated_, false)) {
+    use_times_ms_.clear();
+    return enforce_size_limit(0, retry);
   }
-  fetch_next_file();
+  request.missing_hashes = list_file_hashes(*manifest);
+  fetch_next_file(manifest_id);
 }
 
-void ArtifactCache::fetch_next_file() {
-  Request& request = requests_.front();
+void ArtifactCache::fetch_next_file(const std::string& manifest_id) {
+  Request& request = requests_.at(manifest_id);
+  for (; !request.missing_hashes.empty(); request.missing_hashes.pop_back()) {
+    const auto cached = use_times_ms_.find(request.missing_hashes.back());
+    if (cached == use_times_ms_.end()) break;
+    cached->second = scope_.get_time_ms();
+  }
   if (request.missing_hashes.empty()) {
-    const auto finish = [this] { finish_request(requests_.front().manifest); };
+    const auto finish = [=, this] {
+      finish_request(manifest_id, requests_.at(manifest_id).manifest);
+    };
     return request.has_stored_file ? enforce_size_limit(max_size_bytes_, finish) : finish();
   }
-  const std::string hash = request.missing_hashes.back();
+  const std::string hash = std::move(request.missing_hashes.back());
   request.missing_hashes.pop_back();
+  fetch_file(hash, [=, this](Result<bool> is_stored) {
+    if (!is_stored.is_ok()) return finish_request(manifest_id, is_stored.get_error());
+    requests_.at(manifest_id).has_stored_file |= is_stored.get_value();
+    fetch_next_file(manifest_id);
+  });
+}
+
+void ArtifactCache::finish_request(const std::string& manifest_id,
+                                   const Result<PinnedManifest>& result) {
+  const auto request = requests_.extract(manifest_id);
+  for (const Callback<PinnedManifest>& on_manifest : request.mapped().callbacks) {
+    scope_.post_task(0, [on_manifest, result] { on_manifest(result); });
+  }
+}
+
+void ArtifactCache::fetch_file(const std::string& hash, Callback<bool> on_file) {
+  std::vector<Callback<bool>>& callbacks = file_callbacks_[hash];
+  callbacks.push_back(std::move(on_file));
+  if (callbacks.size() > 1) return;
   scope_.run_blocking_task<bool>(
       [environment = environment_, hash] {
-        return compute_content_hash(environment->get_artifact_store().read_file(hash)) == hash;
+        return environment->get_artifact_store().compute_hash(hash) == hash;
       },
       [this, hash](Result<bool> is_intact) {
-        if (!is_intact.is_ok() || !is_intact.get_value()) return download_file(hash);
-        use_times_ms_[hash] = scope_.get_time_ms();
-        fetch_next_file();
+        is_intact.is_ok() && is_intact.get_value() ? finish_file(hash, false) : download_file(hash);
       });
 }
 
 void ArtifactCache::download_file(const std::string& hash) {
-  ledger_.get_artifact(hash, [this, hash](Result<std::string> bytes) {
-    if (!bytes.is_ok()) return finish_request(bytes.get_error());
-    store_file(hash, std::move(bytes.get_value()));
-  });
+  const std::shared_ptr<FileWriter> writer = environment_->get_artifact_store().create_writer(hash);
+  // The tasks own the environment, whose store the writer uses.
+  const auto write_part = [environment = environment_, writer](std::string_view part) {
+    convert_to_local_failure([&] { writer->append_bytes(part); });
+  };
+  const auto commit_file = [environment = environment_, writer] {
+    convert_to_local_failure([&] { writer->finish_file(); });
+    return true;
+  };
+  const Callback<bool> on_file = [this, hash](const Result<bool>& result) {
+    finish_file(hash, result);
+  };
+  ledger_.stream_artifact(hash, write_part, chain_callback(on_file, [=, this](std::monostate) {
+                            scope_.run_blocking_task<bool>(commit_file, on_file);
+                          }));
 }
 
-void ArtifactCache::store_file(const std::string& hash, std::string bytes) {
-  requests_.front().has_stored_file = true;
-  scope_.run_blocking_task(
-      [environment = environment_, hash, bytes = std::move(bytes)] {
-        environment->get_artifact_store().write_file(hash, bytes);
-      },
-      [this, hash](const Result<>& written) {
-        if (!written.is_ok())
-          return finish_request(Error(ErrorCode::kInternal, written.get_error().what()));
-        use_times_ms_[hash] = scope_.get_time_ms();
-        fetch_next_file();
-      });
+void ArtifactCache::finish_file(const std::string& hash, const Result<bool>& result) {
+  if (result.is_ok()) use_times_ms_[hash] = scope_.get_time_ms();
+  const auto callbacks = file_callbacks_.extract(hash);
+  for (const Callback<bool>& on_file : callbacks.mapped()) on_file(result);
 }
 
 // This lists the whole cache, so it runs once per program and not once per file.
@@ -137,10 +162,13 @@ void ArtifactCache::enforce_size_limit(uint64_t max_size_bytes, EventLoop::Task 
   std::map<std::string, int64_t> use_times_ms = use_times_ms_;
   for (const auto& [manifest_id, pinned] : pinned_manifests_) {
     if (const PinnedManifest manifest = pinned.lock()) {
-      for (const std::string& name : list_file_hashes(*manifest))
-        use_times_ms[name] = kPinnedUseTime;
+      for (const std::string& name : list_file_hashes(*manifest)) {
+        use_times_ms[name] = use_times_ms[name + std::string(FileWriter::kPartialSuffix)] =
+            kPinnedUseTime;
+      }
     }
   }
+  ++eviction_count_;
   scope_.run_blocking_task<std::vector<std::string>>(
       [environment = environment_, use_times_ms, max_size_bytes] {
         return evict_files(environment->get_artifact_store(), use_times_ms, max_size_bytes);
@@ -152,15 +180,10 @@ void ArtifactCache::enforce_size_limit(uint64_t max_size_bytes, EventLoop::Task 
           log_warning("cannot evict cached files", {{"cause", evicted_names.get_error().what()}});
           use_times_ms_.clear();  // It is unknown which files were evicted.
         }
+        --eviction_count_;
         on_done();
+        for (const EventLoop::Task& task : std::exchange(tasks_after_evictions_, {})) task();
       });
-}
-
-void ArtifactCache::finish_request(Result<PinnedManifest> result) {
-  scope_.post_task(0, [on_manifest = std::move(requests_.front().on_manifest),
-                       result = std::move(result)] { on_manifest(result); });
-  requests_.pop_front();
-  if (!requests_.empty()) fetch_manifest();
 }
 
 }  // namespace heddle

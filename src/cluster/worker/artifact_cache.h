@@ -1,9 +1,8 @@
 // The programs' files on a worker's disk, named by content hash and evicted least recently used
-// first. A worker downloads one file at a time, which bounds the load on storage when a thousand
-// workers start together.
+// first. Programs are fetched concurrently, so that a large file delays only those that need it.
+// The LedgerClient bounds the load on storage when a thousand workers start together.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "base/task_scope.h"
@@ -27,28 +26,33 @@ class ArtifactCache {
   void invalidate_files() { is_invalidated_ = true; }
 
  private:
+  // The fetch of one program, whose files are fetched one after another.
   struct Request {
-    std::string manifest_id;
-    Callback<PinnedManifest> on_manifest;
+    std::vector<Callback<PinnedManifest>> callbacks;
     PinnedManifest manifest;
     std::vector<std::string> missing_hashes;
     bool has_stored_file = false;
   };
 
-  // These work on the first request.
-  void fetch_manifest();
-  void fetch_files(const PinnedManifest& manifest);
-  void list_missing_files();
-  void fetch_next_file();
+  void fetch_manifest(const std::string& manifest_id);
+  void fetch_files(const std::string& manifest_id, const PinnedManifest& manifest);
+  void fetch_next_file(const std::string& manifest_id);
+  void finish_request(const std::string& manifest_id, const Result<PinnedManifest>& result);
+
+  // Yields whether it has stored the file. Concurrent calls share one check and one download.
+  void fetch_file(const std::string& hash, Callback<bool> on_file);
   void download_file(const std::string& hash);
-  void store_file(const std::string& hash, std::string bytes);
+  void finish_file(const std::string& hash, const Result<bool>& result);
   void enforce_size_limit(uint64_t max_size_bytes, EventLoop::Task on_done);
-  void finish_request(Result<PinnedManifest> result);
 
   LedgerClient& ledger_;
   std::shared_ptr<WorkerEnvironment> environment_;
   uint64_t max_size_bytes_;
-  std::deque<Request> requests_;
+  std::map<std::string, Request> requests_;                            // By manifest ID.
+  std::map<std::string, std::vector<Callback<bool>>> file_callbacks_;  // By hash.
+  // An eviction spares only the files that were pinned at its start, so later pins wait for it.
+  size_t eviction_count_ = 0;
+  std::vector<EventLoop::Task> tasks_after_evictions_;
   // By manifest ID, so that a run goes on while only lagging storage nodes are up.
   std::map<std::string, std::string> manifest_bytes_;
   size_t manifest_byte_count_ = 0;

@@ -1,8 +1,10 @@
 #include "cluster/worker/system_environment.h"
 
+#include <fcntl.h>
 #include <link.h>
 #include <malloc.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <ctime>
 
@@ -21,6 +23,41 @@
 
 namespace heddle {
 namespace {
+
+// Either directory may have been removed.
+void create_store_directory(const std::filesystem::path& directory) {
+  mkdir(directory.parent_path().c_str(), S_IRWXU);
+  std::filesystem::create_directory(directory);
+}
+
+class DirectoryWriter final : public FileWriter {
+ public:
+  DirectoryWriter(std::filesystem::path path, mode_t file_mode)
+      : path_(std::move(path)), file_mode_(file_mode) {}
+  ~DirectoryWriter() override {
+    if (file_.get() >= 0) unlink(partial_path_.c_str());
+  }
+
+  void append_bytes(std::string_view bytes) override {
+    if (file_.get() < 0) {
+      create_store_directory(path_.parent_path());
+      unlink(partial_path_.c_str());
+      file_ = open_file(partial_path_, O_WRONLY | O_CREAT | O_EXCL, file_mode_);
+    }
+    write_descriptor(file_.get(), partial_path_, bytes);
+  }
+
+  void finish_file() override {
+    std::filesystem::rename(partial_path_, path_);
+    file_.reset();
+  }
+
+ private:
+  const std::filesystem::path path_;
+  const std::string partial_path_ = path_.string().append(kPartialSuffix);
+  const mode_t file_mode_;
+  FileDescriptor file_;
+};
 
 class DirectoryStore final : public FileStore {
  public:
@@ -44,14 +81,18 @@ class DirectoryStore final : public FileStore {
     return heddle::read_file(directory_ / name);
   }
   void write_file(const std::string& name, std::string_view bytes) override {
-    // Either directory may have been removed.
-    mkdir(directory_.parent_path().c_str(), S_IRWXU);
-    std::filesystem::create_directory(directory_);
+    create_store_directory(directory_);
     (is_durable_ ? write_file_durably : write_file_atomically)(directory_ / name, bytes,
                                                                file_mode_);
   }
   void remove_file(const std::string& name) override { std::filesystem::remove(directory_ / name); }
   uint64_t get_available_bytes() override { return std::filesystem::space(directory_).available; }
+  std::string compute_hash(const std::string& name) override {
+    return compute_file_hash(directory_ / name);
+  }
+  std::unique_ptr<FileWriter> create_writer(const std::string& name) override {
+    return std::make_unique<DirectoryWriter>(directory_ / name, file_mode_);
+  }
 
  private:
   std::filesystem::path directory_;

@@ -11,6 +11,17 @@
 
 namespace heddle {
 
+// A new file, which gets its name only once it is complete.
+class FileWriter {
+ public:
+  // Until then, its name in the store is the final one with this suffix, if it has any.
+  static constexpr std::string_view kPartialSuffix = ".partial";
+
+  virtual ~FileWriter() = default;
+  virtual void append_bytes(std::string_view bytes) = 0;
+  virtual void finish_file() = 0;
+};
+
 // Files that survive a restart of the worker. A power loss may truncate or remove any of them.
 class FileStore {
  public:
@@ -22,6 +33,10 @@ class FileStore {
   virtual void remove_file(const std::string& name) = 0;
   // The free space of its file system.
   virtual uint64_t get_available_bytes() = 0;
+
+  // The defaults hold the whole file in memory. create_writer does not block.
+  virtual std::string compute_hash(const std::string& name);
+  virtual std::unique_ptr<FileWriter> create_writer(const std::string& name);
 };
 
 class WorkerEnvironment {

@@ -1,4 +1,9 @@
 // The artifact methods of LedgerClient.
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "base/file.h"
 #include "base/hash.h"
 #include "search/schedule/binary_codec.h"
 #include "storage/ledger/replica_set.h"
@@ -12,18 +17,46 @@ constexpr size_t kMaxUnconditionalUploadBytes = size_t{32} << 10;
 // A submission must be refused within 15 s without a majority, loading of its programs included.
 constexpr int64_t kUploadErrorTimeoutMs = 6'000;
 
+// A download requests this many blocks at a time, so that other downloads get their turn.
+constexpr size_t kDownloadWindowBlockCount = 8;
+
+// Returns the block `index`, which is empty beyond the end.
+using BlockReader = std::function<std::string(size_t index)>;
+enum class BlockSource { kMemory, kDisk };
+using PartWriter = std::function<void(std::string_view)>;
+
 struct ArtifactLayout {
   ObjectId artifact_id;
   std::vector<ObjectId> block_ids;
 };
 
-ArtifactLayout compute_layout(std::string_view bytes) {
-  ArtifactLayout layout{compute_content_hash(bytes)};
-  if (bytes.size() <= kBlockBytes) return {layout.artifact_id, {layout.artifact_id}};
-  for (size_t offset = 0; offset < bytes.size(); offset += kBlockBytes) {
-    layout.block_ids.push_back(compute_content_hash(bytes.substr(offset, kBlockBytes)));
+ArtifactLayout compute_layout(const BlockReader& read_block) {
+  ArtifactLayout layout;
+  ContentHasher hasher;
+  for (size_t size = kBlockBytes; size == kBlockBytes;) {
+    const std::string block = read_block(layout.block_ids.size());
+    size = block.size();
+    if (size == 0 && !layout.block_ids.empty()) break;
+    hasher.add_bytes(block);
+    layout.block_ids.push_back(compute_content_hash(block));
   }
+  layout.artifact_id = hasher.finish_hash();
   return layout;
+}
+
+std::string read_file_block(const std::string& path, size_t index) {
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  const uint64_t file_size = std::filesystem::file_size(path);
+  if (file_size > kMaxArtifactBytes) {
+    throw Error(ErrorCode::kInvalidInput,
+                fmt::format("{} exceeds the limit of {} bytes", path, kMaxArtifactBytes));
+  }
+  const uint64_t offset = std::min(file_size, index * kBlockBytes);
+  std::string block(std::min(kBlockBytes, file_size - offset), '\0');
+  const ssize_t size = pread(file.get(), block.data(), block.size(), static_cast<off_t>(offset));
+  if (size < 0) throw_system_error("read " + path);
+  block.resize(size);
+  return block;
 }
 
 void put_block(ReplicaSet& replicas, const std::string& run_id, ObjectKind kind, const ObjectId& id,
@@ -42,74 +75,124 @@ void put_block(ReplicaSet& replicas, const std::string& run_id, ObjectKind kind,
   write_to_quorum(replicas, std::move(request), std::move(on_done));
 }
 
-void download_blocks(ReplicaSet& replicas, const std::shared_ptr<const ArtifactLayout>& layout,
-                     const Callback<std::string>& on_bytes) {
-  const auto blocks = std::make_shared<std::vector<std::string>>(layout->block_ids.size());
-  const auto download_block = [&replicas, layout, blocks](size_t index, const Callback<>& on_done) {
-    fetch_objects(replicas, "", {layout->block_ids[index]},
+void upload_artifact(ReplicaSet& replicas, const std::string& run_id, const BlockReader& read_block,
+                     BlockSource source, const Callback<std::string>& on_artifact_id) {
+  const auto upload_blocks = [=, &replicas](ArtifactLayout computed_layout) {
+    const auto layout = std::make_shared<const ArtifactLayout>(std::move(computed_layout));
+    const size_t block_count = layout->block_ids.size();
+    const auto upload_block = [=, &replicas](size_t index, const Callback<>& on_done) {
+      if (index == block_count) {
+        return put_block(replicas, run_id, ObjectKind::kBlockIndex, layout->artifact_id,
+                         encode_block_index(layout->artifact_id, layout->block_ids), on_done);
+      }
+      const auto on_block = [=, &replicas](const std::string& block) {
+        put_block(replicas, run_id, ObjectKind::kBlock, layout->block_ids[index], block, on_done);
+      };
+      if (source == BlockSource::kMemory) return on_block(read_block(index));
+      replicas.scope.run_blocking_task<std::string>(std::bind_front(read_block, index),
+                                                    chain_callback<std::string>(on_done, on_block));
+    };
+    run_operations(replicas.block_uploads, block_count + (block_count > 1 ? 1 : 0), upload_block,
+                   chain_callback(on_artifact_id,
+                                  [=](std::monostate) { on_artifact_id(layout->artifact_id); }));
+  };
+  replicas.scope.run_blocking_task<ArtifactLayout>(
+      [read_block] { return compute_layout(read_block); },
+      chain_callback<ArtifactLayout>(on_artifact_id, upload_blocks));
+}
+
+struct Download {
+  ArtifactLayout layout;
+  PartWriter write_part;
+  ContentHasher hasher{};
+  size_t written_block_count = 0;
+};
+
+void download_blocks(ReplicaSet& replicas, const std::shared_ptr<Download>& download,
+                     const Callback<>& on_done) {
+  const size_t first_index = download->written_block_count;
+  const size_t remaining_count = download->layout.block_ids.size() - first_index;
+  if (remaining_count == 0) {
+    return on_done(capture_result([&] {
+      require_valid(download->hasher.finish_hash() == download->layout.artifact_id,
+                    "the blocks of an artifact do not match its ID");
+    }));
+  }
+  const auto blocks = std::make_shared<std::vector<std::string>>(
+      std::min(remaining_count, kDownloadWindowBlockCount));
+  const auto download_block = [=, &replicas](size_t index, const Callback<>& on_block) {
+    fetch_objects(replicas, "", {download->layout.block_ids[first_index + index]},
                   [=](Result<std::vector<FetchedObject>> objects) {
-                    if (!objects.is_ok()) return on_done(objects.get_error());
+                    if (!objects.is_ok()) return on_block(objects.get_error());
                     (*blocks)[index] = std::move(objects.get_value().front().content);
-                    on_done(std::monostate());
+                    on_block(std::monostate());
                   });
   };
-  const auto join_blocks = [layout, blocks] {
-    std::string bytes;
-    bytes.reserve(blocks->size() * kBlockBytes);
-    for (std::string& block : *blocks) bytes += std::exchange(block, {});
-    require_valid(compute_content_hash(bytes) == layout->artifact_id,
-                  "the blocks of an artifact do not match its ID");
-    return bytes;
+  const auto write_blocks = [download, blocks] {
+    for (const std::string& block : std::exchange(*blocks, {})) {
+      download->hasher.add_bytes(block);
+      download->write_part(block);
+      ++download->written_block_count;
+    }
   };
+  const Callback<> on_written = chain_callback(
+      on_done, [=, &replicas](std::monostate) { download_blocks(replicas, download, on_done); });
   run_operations(replicas.block_downloads, blocks->size(), download_block,
-                 [&replicas, join_blocks, on_bytes](const Result<>& result) {
-                   if (!result.is_ok()) return on_bytes(result.get_error());
-                   replicas.scope.run_blocking_task<std::string>(join_blocks, on_bytes);
-                 });
+                 chain_callback(on_done, [=, &replicas](std::monostate) {
+                   replicas.scope.run_blocking_task(write_blocks, on_written);
+                 }));
+}
+
+// Passes an artifact of one block to `on_content`, and writes any other by `write_part`.
+void download_artifact(ReplicaSet& replicas, const std::string& artifact_id,
+                       const PartWriter& write_part,
+                       const std::function<void(std::string)>& on_content,
+                       const Callback<>& on_done) {
+  replicas.block_downloads.add_operation([=, &replicas](const EventLoop::Task& release) {
+    fetch_objects(
+        replicas, "", {artifact_id}, [=, &replicas](Result<std::vector<FetchedObject>> objects) {
+          release();
+          if (!objects.is_ok()) return on_done(objects.get_error());
+          auto& [kind, content] = objects.get_value().front();
+          if (kind != ObjectKind::kBlockIndex) return on_content(std::move(content));
+          download_blocks(replicas,
+                          std::make_shared<Download>(
+                              Download{{artifact_id, decode_block_index(content)}, write_part}),
+                          on_done);
+        });
+  });
 }
 
 }  // namespace
 
 void LedgerClient::put_artifact(const std::string& run_id, std::string bytes,
                                 Callback<std::string> on_artifact_id) {
-  const auto content = std::make_shared<const std::string>(std::move(bytes));
-  const auto upload_blocks = [this, run_id, content, on_artifact_id = std::move(on_artifact_id)](
-                                 Result<ArtifactLayout> result) {
-    if (!result.is_ok()) return on_artifact_id(result.get_error());
-    const auto layout = std::make_shared<const ArtifactLayout>(std::move(result.get_value()));
-    const size_t block_count = layout->block_ids.size();
-    const auto upload_block = [=, this](size_t index, Callback<> on_done) {
-      if (index < block_count) {
-        return put_block(*replicas_, run_id, ObjectKind::kBlock, layout->block_ids[index],
-                         std::string_view(*content).substr(index * kBlockBytes, kBlockBytes),
-                         std::move(on_done));
-      }
-      put_block(*replicas_, run_id, ObjectKind::kBlockIndex, layout->artifact_id,
-                encode_block_index(layout->artifact_id, layout->block_ids), std::move(on_done));
-    };
-    run_operations(replicas_->block_uploads, block_count + (block_count > 1 ? 1 : 0), upload_block,
-                   [layout, on_artifact_id](const Result<>& upload) {
-                     if (!upload.is_ok()) return on_artifact_id(upload.get_error());
-                     on_artifact_id(layout->artifact_id);
-                   });
-  };
-  replicas_->scope.run_blocking_task<ArtifactLayout>([content] { return compute_layout(*content); },
-                                                     upload_blocks);
+  const auto read_block =
+      [content = std::make_shared<const std::string>(std::move(bytes))](size_t index) {
+        return content->substr(std::min(index * kBlockBytes, content->size()), kBlockBytes);
+      };
+  upload_artifact(*replicas_, run_id, read_block, BlockSource::kMemory, on_artifact_id);
+}
+
+void LedgerClient::put_artifact_file(const std::string& run_id, std::string path,
+                                     Callback<std::string> on_artifact_id) {
+  upload_artifact(*replicas_, run_id, std::bind_front(read_file_block, std::move(path)),
+                  BlockSource::kDisk, on_artifact_id);
 }
 
 void LedgerClient::get_artifact(const std::string& artifact_id, Callback<std::string> on_bytes) {
-  replicas_->block_downloads.add_operation(
-      [this, artifact_id, on_bytes = std::move(on_bytes)](const EventLoop::Task& release) {
-        fetch_objects(
-            *replicas_, "", {artifact_id}, [=, this](Result<std::vector<FetchedObject>> objects) {
-              release();
-              if (!objects.is_ok()) return on_bytes(objects.get_error());
-              auto& [kind, content] = objects.get_value().front();
-              if (kind != ObjectKind::kBlockIndex) return on_bytes(std::move(content));
-              const ArtifactLayout layout{artifact_id, decode_block_index(content)};
-              download_blocks(*replicas_, std::make_shared<ArtifactLayout>(layout), on_bytes);
-            });
-      });
+  const auto bytes = std::make_shared<std::string>();
+  download_artifact(
+      *replicas_, artifact_id, [bytes](std::string_view part) { bytes->append(part); }, on_bytes,
+      chain_callback(on_bytes, [=](std::monostate) { on_bytes(std::move(*bytes)); }));
+}
+
+void LedgerClient::stream_artifact(const std::string& artifact_id, PartWriter write_part,
+                                   Callback<> on_done) {
+  const auto on_content = [=, this](std::string content) {
+    replicas_->scope.run_blocking_task(std::bind_front(write_part, std::move(content)), on_done);
+  };
+  download_artifact(*replicas_, artifact_id, write_part, on_content, on_done);
 }
 
 }  // namespace heddle

@@ -51,6 +51,13 @@ class LedgerClient {
   void put_artifact(const std::string& run_id, std::string bytes,
                     Callback<std::string> on_artifact_id);
   void get_artifact(const std::string& artifact_id, Callback<std::string> on_bytes);
+  // The same for a file, of which only a few blocks are in memory at a time. `write_part` gets the
+  // content in order, off the loop, and may throw; the content is verified only after its last
+  // call.
+  void put_artifact_file(const std::string& run_id, std::string path,
+                         Callback<std::string> on_artifact_id);
+  void stream_artifact(const std::string& artifact_id,
+                       std::function<void(std::string_view)> write_part, Callback<> on_done);
 
   // Whether this client's writes of the run may use the reserve of a full disk, as a seal's do.
   void set_reserve_access(const std::string& run_id, bool may_use_reserve);

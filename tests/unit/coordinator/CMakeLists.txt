@@ -11,3 +11,5 @@ heddle_add_unit_test(deepening SOURCES deepening_test.cpp LIBRARIES heddle_simul
 heddle_add_unit_test(peak_load SOURCES peak_load_test.cpp LIBRARIES heddle_simulated_cluster)
 heddle_add_unit_test(stall SOURCES stall_test.cpp LIBRARIES heddle_simulated_cluster)
 target_link_libraries(stall_test PRIVATE gmock)
+heddle_add_unit_test(artifact_cache
+  SOURCES artifact_cache_test.cpp LIBRARIES heddle_simulated_cluster)
