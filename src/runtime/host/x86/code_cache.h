@@ -12,9 +12,17 @@
 
 namespace heddle::runtime {
 
+// The arguments and results of the code that a ReductionRunner emits.
+struct ReductionFrame {
+  std::array<uint64_t, 16> registers;
+  std::array<uint64_t, 16> host_registers;
+  uint64_t iteration_count;
+};
+
 struct TranslatorData {
   std::array<uint64_t, 16> saved_registers;
   uint64_t saved_flags;
+  ReductionFrame reduction_frame;
   StridedLoopState loop_state;
   bool selects_second_return_address;
   // By the low 16 bits of a callback's address: whether its basic code has seen a thread area.
@@ -54,6 +62,7 @@ struct TranslatorExit {
     kX87Pointers,     // Check the fnstenv at `guest_address` and continue at `code_address`.
     kExtendLoop,      // Call StridedLoop::extend_loop and continue at `code_address`.
     kEndLoop,         // Call StridedLoop::end_loop and continue at `code_address`.
+    kReductionLoop,   // Call ReductionRunner::skip_iterations for `guest_address`.
     kStop,            // The instruction at `guest_address` is an empty loop or is not supported.
   };
 

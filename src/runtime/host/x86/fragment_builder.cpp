@@ -17,8 +17,9 @@ constexpr uint64_t kMinExecutionCount = kHotExecutionCount / 3;
 class FragmentBuilder {
  public:
   // Blocks are added while the fragment has fewer than `max_length` instructions.
-  FragmentBuilder(GuestCode& code, const BlockProfile& profile, size_t max_length)
-      : code_(code), profile_(profile), max_length_(max_length) {}
+  FragmentBuilder(GuestCode& code, const BlockProfile& profile, const BoundaryTest& is_boundary,
+                  size_t max_length)
+      : code_(code), profile_(profile), is_boundary_(is_boundary), max_length_(max_length) {}
 
   Fragment build_fragment(uint64_t address) {
     fragment_.add_block({.successors = {0}, .execution_count = get_execution_count(address)});
@@ -66,7 +67,8 @@ class FragmentBuilder {
         !position.return_addresses.empty() &&
         std::ranges::count(position.return_addresses, position.return_addresses.back()) > 1;
     if (length_ >= max_length_ || (edge.is_conditional && count < kMinExecutionCount) ||
-        is_recursive || position.return_addresses.size() > kMaxInlineDepth) {
+        is_recursive || position.return_addresses.size() > kMaxInlineDepth ||
+        (length_ != 0 && is_boundary_(position.address))) {
       return add_exit({.address = position.address,
                        .target = position.address,
                        .flow = Flow::kJump,
@@ -98,7 +100,8 @@ class FragmentBuilder {
       }
       address = instruction.next;
       if (!instruction.falls_through() || instruction.flow == Flow::kBranch ||
-          block.operations.size() == kMaxBlockLength || profile_(address)) {
+          block.operations.size() == kMaxBlockLength || profile_(address) ||
+          is_boundary_(address)) {
         ++length_;
         return instruction;
       }
@@ -171,6 +174,7 @@ class FragmentBuilder {
 
   GuestCode& code_;
   const BlockProfile& profile_;
+  const BoundaryTest& is_boundary_;
   const size_t max_length_;
   Fragment fragment_;
   std::map<Position, BlockIndex> indexes_;
@@ -180,13 +184,15 @@ class FragmentBuilder {
 
 }  // namespace
 
-Fragment build_basic_fragment(GuestCode& code, uint64_t address) {
+Fragment build_basic_fragment(GuestCode& code, uint64_t address, const BoundaryTest& is_boundary) {
   const BlockProfile profile = [](uint64_t /*address*/) { return std::nullopt; };
-  return FragmentBuilder(code, profile, 1).build_fragment(address);
+  return FragmentBuilder(code, profile, is_boundary, 1).build_fragment(address);
 }
 
-Fragment build_optimized_fragment(GuestCode& code, uint64_t address, const BlockProfile& profile) {
-  Fragment fragment = FragmentBuilder(code, profile, kMaxFragmentLength).build_fragment(address);
+Fragment build_optimized_fragment(GuestCode& code, uint64_t address, const BlockProfile& profile,
+                                  const BoundaryTest& is_boundary) {
+  Fragment fragment =
+      FragmentBuilder(code, profile, is_boundary, kMaxFragmentLength).build_fragment(address);
   convert_branches(fragment);
   fragment.peel_loops();
   fragment.merge_blocks();

@@ -64,7 +64,7 @@ Translator::Entry& Translator::get_entry(uint64_t guest_address) {
   Entry& entry = entries_[guest_address];
   if (entry.code != 0) return entry;
   if (cache_.is_full()) exit_with_error("the code cache is full");
-  Fragment fragment = build_basic_fragment(code_, guest_address);
+  Fragment fragment = build_basic_fragment(code_, guest_address, is_boundary_);
   plan_deferred_effects(fragment);
   plan_single_charges(fragment);
   plan_marks(fragment, code_, false);
@@ -98,13 +98,15 @@ uint64_t Translator::optimize_block(uint64_t guest_address) {
     if (known == entries_.end()) return std::nullopt;
     return kHotExecutionCount - static_cast<uint32_t>(*known->second.remaining_count);
   };
-  Fragment fragment = build_optimized_fragment(code_, guest_address, get_execution_count);
+  Fragment fragment =
+      build_optimized_fragment(code_, guest_address, get_execution_count, is_boundary_);
   plan_deferred_effects(fragment);
   plan_strided_loops(fragment, cache_.loops);
   plan_combined_charges(fragment);
   plan_marks(fragment, code_, true);
   cache_.optimized.main.align_with_nops(16);
   entry.code = cache_.optimized.main.get_address();
+  reductions_.emit_loop_entry(cache_.optimized.main, guest_address);
   emit_fragment(cache_, cache_.optimized, fragment);
   for (const uint64_t jump : std::exchange(entry.jumps, {})) {
     Assembler::patch_jump(jump, entry.code);
@@ -144,6 +146,8 @@ uint64_t Translator::handle_exit(uint64_t exit_index, ScratchRegisters& register
     case TranslatorExit::Kind::kEndLoop:
       exit.loop->end_loop(get_translator_data().loop_state, exit.progress);
       return exit.code_address;
+    case TranslatorExit::Kind::kReductionLoop:
+      return reductions_.skip_iterations(exit.guest_address, registers);
     case TranslatorExit::Kind::kStop:
       break;
   }

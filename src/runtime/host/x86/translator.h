@@ -7,7 +7,8 @@
 #pragma once
 
 #include "runtime/host/x86/code_cache.h"
-#include "runtime/host/x86/guest_code.h"
+#include "runtime/host/x86/fragment_builder.h"
+#include "runtime/host/x86/loops/reduction_runner.h"
 
 namespace heddle::runtime {
 
@@ -17,6 +18,7 @@ class Translator {
   Translator();
 
   uint64_t get_translation(uint64_t guest_address) { return get_entry(guest_address).code; }
+  GuestCode& get_guest_code() { return code_; }
 
   // Returns where translated code continues.
   uint64_t handle_exit(uint64_t exit_index, ScratchRegisters& registers);
@@ -41,6 +43,9 @@ class Translator {
 
   GuestCode code_;
   CodeCache cache_;
+  ReductionRunner reductions_{cache_, code_};
+  const BoundaryTest is_boundary_ =
+      std::bind_front(&ReductionRunner::is_loop_boundary, &reductions_);
   StridedMarker strided_marker_;
   tsl::robin_map<uint64_t, Entry, AddressHash> entries_;
 };

@@ -61,7 +61,9 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
     segment_ = {&sites_[combine_hashes(context.rip, context.rsp) % sites_.size()],
                 get_miss_tick_count(), 0, std::exchange(exempt_pages_, {})};
   }
-  const SegmentResult& result = run_part({reply, context, thread});
+  SegmentKey key{reply, context, thread};
+  dead_registers_.clear_dead_registers(key.context);
+  const SegmentResult& result = run_part(key);
   if (!result.is_divisible) return result;
 
   // Each part starts with the whole budget of accesses, so it would reach the limit too late.

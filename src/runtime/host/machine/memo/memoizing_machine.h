@@ -3,6 +3,7 @@
 #pragma once
 
 #include "runtime/host/machine/memo/cache_limits.h"
+#include "runtime/host/machine/memo/dead_registers.h"
 #include "runtime/host/machine/memo/division_policy.h"
 #include "runtime/host/machine/memo/segment_cache.h"
 #include "runtime/host/machine/memo/segment_recorder.h"
@@ -118,6 +119,7 @@ class MemoizingMachine final : public Machine {
   std::optional<WatchedAccessCache> watched_accesses_;
   std::optional<TapeFollower> follower_;
   Translator translator_;
+  DeadRegisterFilter dead_registers_{translator_.get_guest_code()};
   AccessCollector segment_collector_;
   SegmentResult edited_result_;
   bool has_parts_ = false;        // Whether a cached entry may end with Service::kEndPart.
