@@ -30,7 +30,7 @@ def test_translated_loops_change_no_record(client, tmp_path, batch_index, mode):
         {
             "name": f"seed_{seed}",
             "command": [binary, mode, seed],
-            "bound": 0 if mode == "bytes" else 1,
+            "bound": 1,
             "max_switches": 1,
             "max_step_accesses": 40_000_000,
             "allow_uninstrumented": ["hidden_*"],

@@ -201,27 +201,24 @@ __attribute__((noinline)) static void scan_into_returned_frame(void) {
   scan((uint64_t*)__builtin_alloca(1024) + 100, 200);
 }
 
-// The callback gets hot before it sees a stack.
+// Each of these two loops has a defect in its last iteration, which takes the same path as the
+// others. That path is hot by then.
+enum { kHotCount = 5000 };
+
 __attribute__((noinline)) static void read_returned_frame(void) {
-  static const volatile uint64_t* volatile word;
-  for (int count = 0; count < 3000; ++count) {
-    word = count < 2999 ? (uint64_t*)initial_bytes : (uint64_t*)__builtin_frame_address(0) - 200;
-    (void)*word;
-  }
+  const volatile uint64_t* volatile words[] = {(uint64_t*)initial_bytes,
+                                               (uint64_t*)__builtin_frame_address(0) - 200};
+  for (volatile unsigned count = 1; count <= kHotCount; ++count) (void)*words[count / kHotCount];
 }
 
-// Each iteration reads a block before and after a call that may free it.
+// The translator can tell that both reads have one address.
 __attribute__((noinline)) static void read_around_free(void) {
-  static char* volatile pointer;
-  for (int count = 0; count < 3000; ++count) {
-    pointer = malloc(8);
-    char* const freed = pointer;
-    static volatile char* volatile words[2];
-    words[0] = words[1] = (char*)initial_bytes;
-    words[count == 2999] = count == 2999 ? freed : words[0];
-    volatile char* const byte = words[1];
+  for (volatile unsigned count = 1; count <= kHotCount; ++count) {
+    uint8_t* volatile bytes[] = {initial_bytes, malloc(8)};
+    register volatile uint8_t* byte __asm__("r15") = bytes[count / kHotCount];
+    __asm__ volatile("" : "+r"(byte));
     (void)*byte;
-    free(freed);
+    free(bytes[1]);
     (void)*byte;
   }
 }

@@ -4,7 +4,6 @@
 #include <immintrin.h>
 
 #include <cstring>
-#include <type_traits>
 
 #include "runtime/host/shadow/marks.h"
 
@@ -14,6 +13,10 @@ inline constexpr uint8_t kCheckedAccess = kCheckedRead | kCheckedWrite;
 
 using Vector16 = long long __attribute__((vector_size(16)));
 using Vector32 = long long __attribute__((vector_size(32)));
+
+inline bool is_zero(uint64_t bits) { return bits == 0; }
+inline bool is_zero(Vector16 bits) { return _mm_testz_si128(bits, bits) != 0; }
+inline bool is_zero(Vector32 bits) { return _mm256_testz_si256(bits, bits) != 0; }
 
 // Adds marks to each byte of a word or vector.
 template <typename Bytes>
@@ -57,13 +60,23 @@ template <typename Bytes>
     store_marks(offset, load_updated(offset));
   }
   store_marks(last_offset, last);
-  if constexpr (std::is_integral_v<Bytes>) {
-    return (previous_marks & update.repeat_byte(kCheckedAccess)) != 0;
-  } else if constexpr (sizeof(Bytes) == 16) {
-    return _mm_testz_si128(previous_marks, update.repeat_byte(kCheckedAccess)) == 0;
-  } else {
-    return _mm256_testz_si256(previous_marks, update.repeat_byte(kCheckedAccess)) == 0;
-  }
+  return !is_zero(previous_marks & update.repeat_byte(kCheckedAccess));
+}
+
+// Returns whether the shadow of `range` has `marks`, apart from kInput. It may miss that for a
+// `range` of less than 4 or more than 64 bytes.
+[[gnu::always_inline]] inline bool has_shadow_marks(AddressRange range, uint8_t marks) {
+  const auto test_ends = [&]<typename Bytes>(Bytes first) {
+    Bytes last;
+    std::memcpy(&first, get_shadow(range.begin), sizeof first);
+    std::memcpy(&last, get_shadow(range.end - sizeof last), sizeof last);
+    return is_zero(~(first & last) & MarkUpdate<Bytes>::repeat_byte(marks & ~kInput));
+  };
+  const uint64_t size = range.size();
+  if (size > 32) return size <= 64 && test_ends(Vector32{});
+  if (size >= 16) return test_ends(Vector16{});
+  if (size >= 8) return test_ends(uint64_t{});
+  return size >= 4 && test_ends(uint32_t{});
 }
 
 // Adds `marks` to the shadow as mark_range does. `range` must be a non-empty part of one touched

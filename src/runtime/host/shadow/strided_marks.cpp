@@ -1,6 +1,7 @@
 #include "runtime/host/shadow/strided_marks.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/host/shadow/access_set.h"
 

@@ -29,6 +29,8 @@ struct PathState {
     SymbolicValue address;
     uint32_t size;
     uint8_t marks;
+
+    bool operator==(const MarkedRange&) const = default;
   };
 
   // An address, and the stack pointer with which it was compared.
@@ -59,14 +61,21 @@ struct PathState {
   }
 
   void forget_marks(uint8_t marks) {
+    if (marks == 0) return;
     for (MarkedRange& range : marked_ranges) range.marks &= ~marks;
+  }
+
+  // The states of one fragment mostly list the same ranges in the same order.
+  uint8_t get_common_marks(const MarkedRange& range, size_t index) const {
+    if (index < marked_ranges.size() && marked_ranges[index] == range) return range.marks;
+    return range.marks == 0 ? 0 : range.marks & get_known_marks(range.address, range.size);
   }
 
   // Leaves the registers as they are.
   void intersect_with(const PathState& other) {
     values.intersect_memory(other.values);
-    for (MarkedRange& range : marked_ranges) {
-      range.marks &= other.get_known_marks(range.address, range.size);
+    for (size_t index = 0; index < marked_ranges.size(); ++index) {
+      marked_ranges[index].marks = other.get_common_marks(marked_ranges[index], index);
     }
     std::erase_if(marked_ranges, [](const MarkedRange& range) { return range.marks == 0; });
     std::erase_if(checked_addresses, [&](const CheckedAddress& checked) {
@@ -326,8 +335,9 @@ class MarkPlanner {
                                    initial.values.find_different_registers(unknown_values);
     header.varying_registers |= new_registers;
     uint8_t new_marks = 0;
-    for (const PathState::MarkedRange& range : initial.marked_ranges) {
-      new_marks |= range.marks & ~repeated.get_known_marks(range.address, range.size);
+    for (size_t number = 0; number < initial.marked_ranges.size(); ++number) {
+      const PathState::MarkedRange& range = initial.marked_ranges[number];
+      new_marks |= range.marks & ~repeated.get_common_marks(range, number);
     }
     header.removed_marks |= new_marks;
     const bool loses_check = std::ranges::any_of(initial.checked_addresses, [&](const auto& item) {
