@@ -156,12 +156,16 @@ struct BatchRequest {
   // control_plan and a control_fidelity, and has time_jumps even if no check fails.
   bool tracks_control_plan = false;
   ControlPlan control_plan;
+  // For Mode::kReplay, with only prefixes and a trace_detail. The root then leaves a checkpoint: a
+  // process that has run the steps through the first thread creation. Later schedules may be forked
+  // from it, until the session ends or a request lacks this flag.
+  bool uses_checkpoint = false;
 
   // Whether the result has a sampled_prefix.
   bool is_sampled() const { return sample.depth != 0 || !guide.steps.empty(); }
   void visit_fields(auto& visit) {
     visit(prefixes, time_budget_ms, trace_detail, sample, watched_addresses, guide, time_control,
-          tracks_control_plan, control_plan);
+          tracks_control_plan, control_plan, uses_checkpoint);
   }
 };
 

@@ -82,7 +82,7 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
       run.programs.back().has_assertions = program.has_assertions;
       run.programs.back().source_file_count = program.source_file_count;
       run.programs.back().ndebug_file_count = program.ndebug_file_count;
-      if (!manifest.undeclared_paths.empty()) {
+      if (!manifest.undeclared_paths.empty() || manifest.root_fingerprint != 0) {
         run.programs.back().program_id = compute_program_identity(manifest);
       }
       upload->sources_by_hash[manifest_id].manifest_bytes = manifest_bytes;

@@ -12,8 +12,8 @@ namespace {
 constexpr size_t kMaxFallbackCauseBytes = 200;
 constexpr const char* kFasterReplayCause = "replay is faster";
 // A tree whose root has at most this many children is replayed, up to that many schedules.
-constexpr size_t kMaxDeferringChildCount = 4;
-constexpr size_t kMaxDeferredCount = 16;
+constexpr size_t kMaxDeferringChildCount = 8;
+constexpr size_t kMaxDeferredCount = 24;
 
 // Replay decides all other cases, so that both executors give the same records.
 bool has_memoized_record(const runtime_api::ScheduleResult& result) {
@@ -90,6 +90,7 @@ bool AutoExecutor::select_memoization() {
       fallback_reason_ = {kFasterReplayCause};
       return false;
     }
+    replay_.set_checkpoint_use(false);
     check_root();
   }
   if (state_ != State::kMemoizing) return false;
@@ -100,11 +101,11 @@ bool AutoExecutor::select_memoization() {
 }
 
 bool AutoExecutor::is_memoizer_deferred() {
-  const Record& root = replay_.get_root_execution().record;
-  if (!costs_.compares_cpu_times || !replay_.is_process_reused() ||
-      deferred_count_ >= kMaxDeferredCount) {
+  if (!costs_.compares_cpu_times || deferred_count_ >= kMaxDeferredCount ||
+      !replay_.reuses_process())
     return false;
-  }
+  replay_.set_checkpoint_use(true);
+  const Record& root = replay_.get_root_execution().record;
   size_t child_count = 0;
   for (const SwitchPointSpan& span : root.switch_points)
     child_count += span.step_count * span.alternatives.size();

@@ -5,7 +5,8 @@
 // replay is used.
 //
 // A memoizer must translate all code after the first thread creation, which for a test framework's
-// end costs as much as several replays. So a tiny tree of a binary with several cases is replayed.
+// end costs as much as several replays. So a tiny tree of a binary with several cases is replayed,
+// from a checkpoint.
 #pragma once
 
 #include <random>

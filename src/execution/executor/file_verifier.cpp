@@ -100,13 +100,11 @@ uint64_t FileVerifier::verify_files(VerificationDepth depth) const try {
   for (const auto& [size, file] : files_by_size_) total_bytes += size;
   const auto interval_us = static_cast<int64_t>(total_bytes / kAffordableBytesPerMicrosecond);
   const int64_t time_us = get_steady_time_us();
-  uint64_t visited_bytes = 0;
   uint64_t read_bytes = 0;
   for (const auto& [size, file] : files_by_size_) {
     const std::atomic_ref read_change_time_ns(file.read_change_time_ns);
     const std::atomic_ref next_read_time_us(file.next_read_time_us);
-    visited_bytes += size;
-    const bool is_affordable = visited_bytes <= kAlwaysReadBytes || time_us >= next_read_time_us;
+    const bool is_affordable = time_us >= next_read_time_us;
     const InodeState state = read_inode_state(file.path);
     const bool is_read = state.change_time_ns != read_change_time_ns ||
                          depth == VerificationDepth::kAllFiles ||

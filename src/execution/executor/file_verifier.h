@@ -25,8 +25,7 @@ class FileChecksum {
 // Which files a verification reads. A faulty disk changes a file's content, but not its inode.
 enum class VerificationDepth {
   kChangedFiles,  // Those whose inode has changed since they were last read.
-  // Also the smallest ones up to kAlwaysReadBytes in total, and the others as often as 2% of the
-  // time allows.
+  // Also the others, as often as 2% of the time allows: every 0.1 s for 10 MB of files.
   kAffordableFiles,
   kAllFiles,
 };
@@ -34,8 +33,6 @@ enum class VerificationDepth {
 // Once all files are added and shared, verify_files is thread-safe.
 class FileVerifier {
  public:
-  static constexpr uint64_t kAlwaysReadBytes = uint64_t{16} << 20;
-
   // `bytes` is the correct content of the existing file `path`.
   void add_file(const std::filesystem::path& path, std::string_view bytes);
   void add_file(const std::filesystem::path& path, const FileChecksum& checksum);

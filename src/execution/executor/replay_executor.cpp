@@ -21,15 +21,20 @@ ReplayExecutor::ReplayExecutor(const ProgramImage& image)
       symbolizer_(image, process_.get_modules()),
       record_builder_(symbolizer_, image.get_manifest(), process_),
       max_batch_size_(kMaxReplayBatchStepCount / (image.get_manifest().settings.max_steps + 1UL) +
-                      1) {}
+                      1),
+      submitted_root_fingerprint_(image.get_manifest().root_fingerprint) {}
 
 const Execution& ReplayExecutor::get_root_execution() {
-  if (!root_) root_ = replay_schedule({});
+  if (!root_) root_ = replay_schedule({}, uses_checkpoint_);
   return *root_;
 }
 
 const Execution& ReplayExecutor::confirm_root() {
-  if (!is_root_confirmed_) root_ = confirm_record(get_root_execution().record);
+  const Record& root = get_root_execution().record;
+  is_root_confirmed_ |= uses_checkpoint_ && submitted_root_fingerprint_ != 0 &&
+                        root.fingerprint == submitted_root_fingerprint_ && root.findings.empty() &&
+                        !root.blocked_cause && !root.divergence;
+  if (!is_root_confirmed_) root_ = confirm_record(root);
   is_root_confirmed_ = true;
   return *root_;
 }
@@ -40,11 +45,13 @@ std::vector<Execution> ReplayExecutor::execute_schedules(std::span<const Prefix>
   prefixes = prefixes.first(std::min(prefixes.size(), max_batch_size_));
   std::vector<Execution> executions;
   for (runtime_api::ScheduleResult& result :
-       process_.run_batch({{prefixes.begin(), prefixes.end()},
-                           time_budget_ms,
-                           runtime_api::TraceDetail::kSteps})) {
+       process_.run_batch({.prefixes = {prefixes.begin(), prefixes.end()},
+       .time_budget_ms = time_budget_ms,
+       .trace_detail = runtime_api::TraceDetail::kSteps,
+       .uses_checkpoint = uses_checkpoint_})) {
     // A failure throws only for the first prefix, so the caller knows which schedule failed.
     if (result.summary.status == runtime_api::ScheduleStatus::kFailed && !executions.empty()) break;
+    if (uses_checkpoint_) --schedule_count_;  // The mean cost is that of a whole schedule.
     Execution execution = finish_schedule(prefixes[executions.size()], result);
     try {
       if (needs_confirmation(execution.record)) execution = confirm_record(execution.record);
@@ -127,9 +134,13 @@ Execution ReplayExecutor::compare_with_replay(const Record& expected) {
       make_diverged_record(expected.prefix, describe_mismatch(expected, actual.record)));
 }
 
-Execution ReplayExecutor::replay_schedule(const Prefix& prefix) {
+Execution ReplayExecutor::replay_schedule(const Prefix& prefix, bool uses_checkpoint) {
   runtime_api::ScheduleResult result =
-      process_.run_schedule(prefix, runtime_api::TraceDetail::kSteps);
+      std::move(process_
+                    .run_batch({.prefixes = {prefix},
+                                .trace_detail = runtime_api::TraceDetail::kSteps,
+                                .uses_checkpoint = uses_checkpoint})
+                    .front());
   return finish_schedule(prefix, result);
 }
 

@@ -41,7 +41,10 @@ class ReplayExecutor final : public Executor {
 
   runtime_api::BatchRequest make_sample_request(uint64_t seed, uint32_t depth);
   RecordBuilder& get_record_builder() { return record_builder_; }
-  bool is_process_reused() const { return process_.is_process_reused(); }
+  bool reuses_process() { return process_.reuses_process(); }
+  // Sets BatchRequest::uses_checkpoint for the root's first run and for execute_schedules. The run
+  // of Manifest::root_fingerprint then counts as the root's second one. Confirmations stay fresh.
+  void set_checkpoint_use(bool uses_checkpoint) { uses_checkpoint_ = uses_checkpoint; }
   double get_mean_schedule_cpu_seconds() const;
 
  private:
@@ -51,7 +54,7 @@ class ReplayExecutor final : public Executor {
   bool is_best_example(const Record& record, const Finding& finding) const;
   int plan_confirmations(const Record& record);
   Execution compare_with_replay(const Record& expected);
-  Execution replay_schedule(const Prefix& prefix);
+  Execution replay_schedule(const Prefix& prefix, bool uses_checkpoint = false);
   Execution finish_schedule(const Prefix& prefix, runtime_api::ScheduleResult& result);
   void explain_deviations(Execution& execution);
   std::string find_step_location(const Prefix& prefix, uint32_t step_index);
@@ -61,7 +64,9 @@ class ReplayExecutor final : public Executor {
   Symbolizer symbolizer_;
   RecordBuilder record_builder_;
   const size_t max_batch_size_;
+  const uint64_t submitted_root_fingerprint_;
   StepHistory history_;
+  bool uses_checkpoint_ = false;
 
   std::optional<Execution> root_;
   bool is_root_confirmed_ = false;

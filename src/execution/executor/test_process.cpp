@@ -169,9 +169,9 @@ std::string TestProcess::make_start_key() const {
   // A manifest is the one canonical encoding of the settings.
   Manifest manifest = image_.get_manifest();
   manifest.arguments = std::move(options.command);
-  return fmt::format("{} {} {} {} {}", static_cast<int>(mode_), is_long_test_,
-                     get_job_memory_budget_bytes(), options.working_directory.string(),
-                     encode_manifest(manifest));
+  manifest.root_fingerprint = 0;
+  return fmt::format("{} {} {} {}", static_cast<int>(mode_), is_long_test_,
+                     options.working_directory.string(), encode_manifest(manifest));
 }
 
 bool TestProcess::send_configuration() const {
@@ -241,6 +241,18 @@ bool TestProcess::end_session() {
   return true;
 }
 
+bool TestProcess::reuses_process() {
+  set_busy(true);
+  require_session();
+  set_busy(false);
+  return session_start_cpu_seconds_ > 0;
+}
+
+void TestProcess::require_session() {
+  has_session_ = has_session_ || begin_session();
+  if (!has_session_) fail_process("did not accept a request");
+}
+
 void TestProcess::set_busy(bool is_busy) {
   const std::lock_guard lock(mutex_);
   if (is_busy && is_cancelled_) throw Error(ErrorCode::kUnavailable, "the execution was cancelled");
@@ -289,8 +301,8 @@ std::vector<runtime_api::ScheduleResult> TestProcess::run_on_fitting_snapshot(
 std::vector<runtime_api::ScheduleResult> TestProcess::exchange_batch(
     const runtime_api::BatchRequest& request) {
   const ScheduleSettings& settings = image_.get_manifest().settings;
-  has_session_ = has_session_ || begin_session();
-  if (!has_session_ || !runtime_api::send_message(socket_.get(), request)) {
+  require_session();
+  if (!runtime_api::send_message(socket_.get(), request)) {
     fail_process("did not accept a request");
   }
   runtime_api::BatchResponse response;

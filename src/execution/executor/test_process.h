@@ -40,8 +40,8 @@ class TestProcess {
 
   // Empty before the first result.
   const std::vector<runtime_api::Module>& get_modules() const { return modules_; }
-  // Whether an earlier session, of any program, has started the process.
-  bool is_process_reused() const { return session_start_cpu_seconds_ > 0; }
+  // Begins the session, and returns whether an earlier one, of any program, has used its process.
+  bool reuses_process();
   // As in BatchResponse, and not validated.
   const std::vector<uint64_t>& get_counters() const { return counters_; }
   double get_cpu_seconds() const { return previous_cpu_seconds_ + current_cpu_seconds_; }
@@ -57,6 +57,7 @@ class TestProcess {
   std::string make_start_key() const;
   bool send_configuration() const;
   bool begin_session();
+  void require_session();
   bool end_session();
   void set_busy(bool is_busy);
   std::vector<runtime_api::ScheduleResult> exchange_batch(const runtime_api::BatchRequest& request);

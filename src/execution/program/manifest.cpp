@@ -55,6 +55,7 @@ std::string encode_manifest(const Manifest& manifest) {
   v1::ProgramManifest message;
   message.set_format_version(kManifestFormatVersion);
   message.set_semantics_version(manifest.semantics_version);
+  message.set_root_fingerprint(manifest.root_fingerprint);
   message.set_load_error(manifest.load_error);
   encode_file(manifest.executable, *message.mutable_executable());
   for (const auto& file : manifest.libraries) encode_file(file, *message.add_libraries());
@@ -113,6 +114,7 @@ Manifest decode_manifest(std::string_view bytes) {
 
   Manifest manifest;
   manifest.semantics_version = message.semantics_version();
+  manifest.root_fingerprint = message.root_fingerprint();
   manifest.load_error = message.load_error();
   if (manifest.load_error.empty()) {
     manifest.executable = decode_file(message.executable(), is_valid_binary);
@@ -155,6 +157,7 @@ Manifest decode_manifest(std::string_view bytes) {
 
 std::string compute_program_identity(Manifest manifest) {
   manifest.undeclared_paths.clear();
+  manifest.root_fingerprint = 0;
   return compute_content_hash(encode_manifest(manifest));
 }
 

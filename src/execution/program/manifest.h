@@ -54,6 +54,8 @@ struct Manifest {
   std::vector<std::string> uninstrumented_functions;
   std::vector<MonitoredCode> monitored_code;
   uint32_t semantics_version = kSemanticsVersion;  // Of the release that submitted the program.
+  // Of a passing run of the root at submission, or 0. No record depends on it.
+  uint64_t root_fingerprint = 0;
   // If set, the program has no files, and its root is blocked with this cause.
   std::string load_error;
 
@@ -66,8 +68,8 @@ std::string encode_manifest(const Manifest& manifest);
 // Throws kCorruptData for malformed bytes or unsafe file names, kInvalidInput for a later version.
 Manifest decode_manifest(std::string_view bytes);
 
-// Returns the SHA-256 hash of the encoded manifest without its undeclared paths, in hexadecimal.
-// Those paths change with unrelated files, and affect only whether a schedule is refused.
+// Returns the SHA-256 hash of the encoded manifest without its root_fingerprint and its undeclared
+// paths. Those paths change with unrelated files, and affect only whether a schedule is refused.
 std::string compute_program_identity(Manifest manifest);
 
 // Returns a short hash of what decides how much of the program's code runs and is checked, apart

@@ -40,7 +40,7 @@ TEST_F(FileVerifierTest, TheNextCallDetectsSilentDamage) {
 
 TEST_F(FileVerifierTest, ALargeFileIsReadAgainOnlyIfItsInodeHasChanged) {
   FileVerifier verifier = create_verified_file("small");
-  const std::string large_content(FileVerifier::kAlwaysReadBytes, 'a');
+  const std::string large_content(size_t{16} << 20, 'a');
   const std::filesystem::path path = directory_.get_path() / "file";
   write_file_atomically(path, large_content);
   verifier.add_file(path, large_content);
@@ -49,10 +49,9 @@ TEST_F(FileVerifierTest, ALargeFileIsReadAgainOnlyIfItsInodeHasChanged) {
   constexpr size_t kCallCount = 200;
   uint64_t read_bytes = 0;
   for (size_t index = 0; index < kCallCount; ++index) {
-    const uint64_t size = verifier.verify_files(VerificationDepth::kAffordableFiles);
-    ASSERT_GE(size, std::string_view("intact").size());
-    read_bytes += size;
+    read_bytes += verifier.verify_files(VerificationDepth::kAffordableFiles);
   }
+  EXPECT_GE(read_bytes, large_content.size());
   EXPECT_LT(read_bytes, kCallCount / 2 * large_content.size());
 
   damage_file(".");

@@ -64,6 +64,8 @@ runtime_api::ScheduleResult CaseRunner::run_root_schedule(Program program) {
   program.manifest.settings.max_output_bytes = kMaxCapturedOutputBytes;
   program.manifest.settings.race_check = false;
   const ImageCache::Entry entry = image_cache_.get_image(program);
+  entry.image.set_length(
+      ProgramImage::Length::kShort);  // A long case must not delay the submission.
   return TestProcess(entry.image, runtime_api::Mode::kReplay)
       .run_schedule({}, runtime_api::TraceDetail::kNone);
 }

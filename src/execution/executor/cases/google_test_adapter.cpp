@@ -137,6 +137,10 @@ class GoogleTestAdapter final : public CaseAdapter {
           !has_started && has_skip_message && line.ends_with("] Global test environment tear-down");
       test_case.is_skipped |= contains_text(line, "[  SKIPPED ] ");
     }
+    if (result.summary.status == runtime_api::ScheduleStatus::kExecuted &&
+        result.findings.empty()) {
+      test_case.program.manifest.root_fingerprint = result.summary.fingerprint;
+    }
     return has_started;
   }
 

@@ -1,6 +1,8 @@
 // The runners that execute the program's own code from its start.
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -30,20 +32,37 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
 
   void run_schedule(const Prefix& prefix, const runtime_api::BatchRequest& request,
                     runtime_api::ScheduleResult& result) override {
+    const TimestampCounterTrap trap;
+    run_first_steps(prefix, request, result);
+    run_other_steps(prefix, request, result);
+  }
+
+  // The two halves of run_schedule, which need a TimestampCounterTrap. The first ends with the
+  // first thread creation or before the first entry of `prefix`. It returns false if the schedule
+  // has ended.
+  bool run_first_steps(const Prefix& prefix, const runtime_api::BatchRequest& request,
+                       runtime_api::ScheduleResult& result) {
     attach_helpers(scheduler_, result.output);
     intercept_system_calls();
-    const TimestampCounterTrap trap;
     scheduler_.get_time_policy().set_control(request.time_control);
     scheduler_.start_main(start_);
-    if (!request.tracks_control_plan &&
-        run_sequential_steps(scheduler_, request.trace_detail, result, prefix) && prefix.empty()) {
+    if (request.tracks_control_plan ||
+        !run_sequential_steps(scheduler_, request.trace_detail, result, prefix))
+      return false;
+    if (prefix.empty())
       result.initial_state_hash = hash_guest_state(scheduler_.get_thread(0).context);
-    }
+    return true;
+  }
+
+  void run_other_steps(const Prefix& prefix, const runtime_api::BatchRequest& request,
+                       runtime_api::ScheduleResult& result) {
     finish_schedule(scheduler_, prefix, request, *this, result);
     result.summary.approached_limits |= list_approached_segment_limits();
     capture_unflushed_output();
   }
 
+  bool can_fork() const { return machine_.can_fork(); }
+  uint32_t get_step_count() const { return scheduler_.get_progress().step_count; }
   Detector& get_detector() { return scheduler_.get_detector(); }
 
   // Returns the pages that a second run must watch to complete the result.
@@ -119,10 +138,33 @@ class MonitoringRunner final : public SingleScheduleRunner<MonitoringMachine> {
   ConflictMonitor monitor_{undo_log_, happens_before_, machine_.get_monitored_accesses()};
 };
 
+struct ChildReport {
+  runtime_api::ScheduleResult result;
+  std::vector<uint64_t> suspect_pages;
+
+  void visit_fields(auto& visit) { visit(result, suspect_pages); }
+};
+
+// Returns the ID of a child whose control socket is connected to `socket`, or a negative error
+// number. Returns 0 in that child, which cannot reach the executor.
+int64_t fork_connected_child(int& socket) {
+  int sockets[2] = {-1, -1};
+  int64_t child = call_kernel(SYS_socketpair, AF_UNIX, SOCK_STREAM, 0, &sockets);
+  if (child == 0) child = call_kernel(SYS_clone, SIGCHLD, 0);
+  if (child == 0) {
+    call_kernel(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+    call_kernel(SYS_dup2, sockets[1], runtime_api::kControlDescriptor);
+    call_kernel(SYS_close, sockets[0]);
+  }
+  call_kernel(SYS_close, sockets[1]);
+  socket = sockets[0];
+  return child;
+}
+
 // Runs each schedule in a child process. Pages stay watched from one schedule to the next, so a
 // recurring race rarely needs a second run.
 template <typename ChildRunner>
-class ReplayRunner final : public ScheduleRunner {
+class ReplayRunner : public ScheduleRunner {
  public:
   explicit ReplayRunner(const Context& start) : child_runner_(start) {}
 
@@ -143,30 +185,29 @@ class ReplayRunner final : public ScheduleRunner {
     }
   }
 
+ protected:
+  // Call it in the child process.
+  ChildRunner& prepare_child_runner() {
+    start_watchdog();
+    for (uint64_t page : watched_pages_) child_runner_.get_detector().watch_page(page);
+    return child_runner_;
+  }
+
+  [[noreturn]] void send_report(ChildReport& report) {
+    report.suspect_pages = child_runner_.list_suspect_pages();
+    exit_process(runtime_api::send_message(runtime_api::kControlDescriptor, report) ? 0 : 1);
+  }
+
  private:
   static constexpr size_t kMaxRetainedPageCount = 256;
 
-  struct ChildReport {
-    runtime_api::ScheduleResult result;
-    std::vector<uint64_t> suspect_pages;
-
-    void visit_fields(auto& visit) { visit(result, suspect_pages); }
-  };
-
   ChildReport run_child(const Prefix& prefix, const runtime_api::BatchRequest& request) {
-    int sockets[2] = {-1, -1};
-    int64_t child = call_kernel(SYS_socketpair, AF_UNIX, SOCK_STREAM, 0, &sockets);
-    if (child == 0) child = call_kernel(SYS_clone, SIGCHLD, 0);
-    if (child == 0) {
-      // The child's socket replaces the control socket, which the program must not reach.
-      call_kernel(SYS_dup2, sockets[1], runtime_api::kControlDescriptor);
-      for (int socket : sockets) call_kernel(SYS_close, socket);
-      report_to_parent(prefix, request);
-    }
-    call_kernel(SYS_close, sockets[1]);
+    int socket = -1;
+    const int64_t child = fork_connected_child(socket);
+    if (child == 0) report_to_parent(prefix, request);
     ChildReport report;
-    const bool has_report = child > 0 && runtime_api::receive_message(sockets[0], report);
-    call_kernel(SYS_close, sockets[0]);
+    const bool has_report = child > 0 && runtime_api::receive_message(socket, report);
+    call_kernel(SYS_close, socket);
     int status = 0;
     if (child > 0) call_kernel(SYS_wait4, child, &status, 0, 0);
     if (has_report) return report;
@@ -186,24 +227,107 @@ class ReplayRunner final : public ScheduleRunner {
 
   [[noreturn]] void report_to_parent(const Prefix& prefix,
                                      const runtime_api::BatchRequest& request) {
-    call_kernel(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
-    start_watchdog();
     ChildReport report;
-    Detector& detector = child_runner_.get_detector();
-    for (uint64_t page : watched_pages_) detector.watch_page(page);
-    child_runner_.run_schedule(prefix, request, report.result);
-    report.suspect_pages = child_runner_.list_suspect_pages();
-    exit_process(runtime_api::send_message(runtime_api::kControlDescriptor, report) ? 0 : 1);
+    prepare_child_runner().run_schedule(prefix, request, report.result);
+    send_report(report);
   }
 
   ChildRunner child_runner_;
   std::vector<uint64_t> watched_pages_;
 };
 
+// Adds BatchRequest::uses_checkpoint. A test framework's start is most of a small case, and this
+// runs it once. Any schedule that the checkpoint cannot finish runs from the start.
+class CheckpointingRunner final : public ReplayRunner<SingleScheduleRunner<NativeMachine>> {
+ public:
+  using ReplayRunner::ReplayRunner;
+
+  void run_schedule(const Prefix& prefix, const runtime_api::BatchRequest& request,
+                    runtime_api::ScheduleResult& result) override {
+    if (!request.uses_checkpoint || prefix.empty()) end_session();
+    if (request.uses_checkpoint && prefix.empty()) start_checkpoint(request);
+    if (checkpoint_id_ > 0 && (prefix.empty() || prefix.front().step >= status_.step_count)) {
+      ChildReport report;
+      const bool has_report = (prefix.empty() || runtime_api::send_message(socket_, prefix)) &&
+                              runtime_api::receive_message(socket_, report);
+      if (!has_report || !runtime_api::receive_message(socket_, status_)) end_session();
+      if (has_report && report.suspect_pages.empty()) {
+        result = std::move(report.result);
+        return;
+      }
+    }
+    ReplayRunner::run_schedule(prefix, request, result);
+  }
+
+  uint64_t get_child_cpu_time_us() const override { return status_.cpu_time_us; }
+
+  void end_session() override {
+    if (socket_ >= 0) call_kernel(SYS_close, std::exchange(socket_, -1));
+    if (checkpoint_id_ > 0) call_kernel(SYS_wait4, checkpoint_id_, 0, 0, 0);
+    checkpoint_id_ = 0;
+    status_ = {};
+  }
+
+ private:
+  // The pages that a larger checkpoint keeps could double a job's memory.
+  static constexpr int64_t kMaxCheckpointKib = 256 << 10;
+
+  // A checkpoint sends it after each ChildReport.
+  struct CheckpointStatus {
+    uint64_t step_count = 0;
+    uint64_t cpu_time_us = 0;
+  };
+
+  void start_checkpoint(const runtime_api::BatchRequest& request) {
+    checkpoint_id_ = fork_connected_child(socket_);
+    if (checkpoint_id_ != 0) return;
+    auto& runner = prepare_child_runner();
+    const TimestampCounterTrap trap;
+    ChildReport report;
+    const bool can_continue = runner.run_first_steps({}, request, report.result);
+    rusage usage{};
+    call_kernel(SYS_getrusage, RUSAGE_SELF, &usage);
+    Prefix prefix;
+    if (can_continue && runner.can_fork() && usage.ru_maxrss <= kMaxCheckpointKib) {
+      prefix = fork_schedules(runner.get_step_count());
+      // A child inherits neither of these.
+      start_watchdog();
+      intercept_system_calls();
+    }
+    if (!prefix.empty()) report.result.initial_state_hash = 0;
+    runner.run_other_steps(prefix, request, report.result);
+    send_report(report);
+  }
+
+  // Forks a child for the root and for each prefix that arrives, and returns that prefix in it.
+  static Prefix fork_schedules(uint32_t step_count) {
+    const itimerval no_timer{};
+    call_kernel(SYS_setitimer, ITIMER_PROF, &no_timer, 0);
+    for (Prefix prefix;;) {
+      const int64_t child = call_kernel(SYS_clone, SIGCHLD, 0);
+      if (child == 0) {
+        call_kernel(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+        return prefix;
+      }
+      int status = 0;
+      if (child < 0 || call_kernel(SYS_wait4, child, &status, 0, 0) != child || status != 0 ||
+          !runtime_api::send_message(runtime_api::kControlDescriptor,
+                                     CheckpointStatus{step_count, get_cpu_time_us()}) ||
+          !runtime_api::receive_message(runtime_api::kControlDescriptor, prefix)) {
+        exit_process(0);
+      }
+    }
+  }
+
+  int64_t checkpoint_id_ = 0;
+  int socket_ = -1;
+  CheckpointStatus status_;
+};
+
 }  // namespace
 
 std::unique_ptr<ScheduleRunner> create_replay_runner(const Context& start) {
-  return std::make_unique<ReplayRunner<SingleScheduleRunner<NativeMachine>>>(start);
+  return std::make_unique<CheckpointingRunner>(start);
 }
 
 std::unique_ptr<ScheduleRunner> create_monitoring_replay_runner(const Context& start) {

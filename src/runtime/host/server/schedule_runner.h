@@ -18,6 +18,11 @@ class ScheduleRunner {
 
   // For BatchResponse::counters.
   virtual std::span<const uint64_t> get_counters() const { return {}; }
+
+  // Of the child processes that are still running, and their children.
+  virtual uint64_t get_child_cpu_time_us() const { return 0; }
+  // Ends those processes.
+  virtual void end_session() {}
 };
 
 // `start` is the context in which the program starts.

@@ -1,7 +1,6 @@
 #include "runtime/host/server/sessions.h"
 
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -22,18 +21,6 @@ using runtime_api::kControlDescriptor;
 uint64_t get_monotonic_time_us() {
   constexpr uint64_t kTicksPerMicrosecond = 2'500;
   return __builtin_ia32_rdtsc() / kTicksPerMicrosecond;
-}
-
-uint64_t get_cpu_time_us() {
-  uint64_t total_us = 0;
-  for (int scope : {RUSAGE_SELF, RUSAGE_CHILDREN}) {
-    rusage usage{};
-    call_kernel(SYS_getrusage, scope, &usage);
-    for (const timeval& time : {usage.ru_utime, usage.ru_stime}) {
-      total_us += time.tv_sec * 1'000'000 + time.tv_usec;
-    }
-  }
-  return total_us;
 }
 
 // The strings of argv after the first one.
@@ -83,7 +70,10 @@ class SessionServer {
     runtime_api::BatchResponse response{.modules = modules_};
     for (runtime_api::BatchRequest request;; response.modules.clear(), response.results.clear()) {
       if (!runtime_api::receive_message(kControlDescriptor, request)) exit_process(0);
-      if (request.prefixes.empty()) return;
+      if (request.prefixes.empty()) {
+        if (runner_) runner_->end_session();
+        return;
+      }
       if (!runner_) runner_ = create_runner(request.prefixes.front());
       run_batch(request, response);
       if (!runtime_api::send_message(kControlDescriptor, response)) exit_process(0);
@@ -130,7 +120,8 @@ class SessionServer {
         break;
     }
     response.counters.assign(runner_->get_counters().begin(), runner_->get_counters().end());
-    response.cpu_time_us = parent_cpu_time_us_ + get_cpu_time_us();
+    response.cpu_time_us =
+        parent_cpu_time_us_ + get_cpu_time_us() + runner_->get_child_cpu_time_us();
   }
 
   const runtime_api::Configuration& configuration_;

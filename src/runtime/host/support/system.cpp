@@ -2,6 +2,7 @@
 
 #include <asm/prctl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <charconv>
@@ -80,6 +81,18 @@ void discard_memory(AddressRange range) {
   const uint64_t begin = align_up(range.begin, kPageSize);
   const uint64_t end = range.end / kPageSize * kPageSize;
   if (begin < end) call_kernel(SYS_madvise, begin, end - begin, MADV_DONTNEED);
+}
+
+uint64_t get_cpu_time_us() {
+  uint64_t total_us = 0;
+  for (int scope : {RUSAGE_SELF, RUSAGE_CHILDREN}) {
+    rusage usage{};
+    call_kernel(SYS_getrusage, scope, &usage);
+    for (const timeval& time : {usage.ru_utime, usage.ru_stime}) {
+      total_us += time.tv_sec * 1'000'000 + time.tv_usec;
+    }
+  }
+  return total_us;
 }
 
 std::string format_address(uint64_t address) {

@@ -54,4 +54,7 @@ class PageTable {
       reinterpret_cast<Element*>(reserve_host_memory((kPageFlags.size() + 1) * sizeof(Element)));
 };
 
+// Of this process and the children that it has reaped.
+uint64_t get_cpu_time_us();
+
 }  // namespace heddle::runtime

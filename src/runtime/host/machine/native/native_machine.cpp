@@ -95,6 +95,7 @@ void NativeMachine::handle_system_call() {
     result.refusal = "unmapping more than 8 TiB of pages that have several mappings";
   }
   if (result.snapshot_obstacle != nullptr) snapshot_obstacle_ = result.snapshot_obstacle;
+  can_fork_ &= !result.prevents_fork;
   set_system_call_result(call, result.value, result_);
   if (result.refusal != nullptr) {
     result_.request = {{.service = Service::kRefuse}, to_address(result.refusal)};

@@ -20,6 +20,8 @@ class NativeMachine : public Machine {
   void prepare_thread(ThreadId thread) override;
 
   const char* get_snapshot_obstacle() const { return snapshot_obstacle_; }
+  // Whether a forked child would get an exact and private copy of the guest.
+  bool can_fork() const { return can_fork_; }
   const PageProtections& get_protections() const { return protections_; }
 
   // Runs a segment from `code`, which is context.rip or its translation.
@@ -56,6 +58,7 @@ class NativeMachine : public Machine {
   size_t watched_alias_change_count_ = 0;
   ThreadId mapped_thread_count_ = 1;
   const char* snapshot_obstacle_ = nullptr;
+  bool can_fork_ = true;
 };
 
 }  // namespace heddle::runtime

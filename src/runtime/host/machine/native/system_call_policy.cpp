@@ -106,6 +106,14 @@ const char* find_snapshot_obstacle(const SystemCall& call) {
   return makes_constants_writable(call) ? "writable code or constants" : nullptr;
 }
 
+bool prevents_fork(const SystemCall& call) {
+  constexpr uint64_t kDescriptorCalls[] = {SYS_open, SYS_openat, SYS_creat, SYS_memfd_create};
+  const uint64_t advice = call.arguments[2];
+  return is_call_in(kDescriptorCalls, call.number) ||
+         (call.number == SYS_mmap && (call.arguments[3] & MAP_SHARED) != 0) ||
+         (call.number == SYS_madvise && (advice == MADV_DONTFORK || advice == MADV_WIPEONFORK));
+}
+
 }  // namespace
 
 SystemCallResult execute_system_call(SystemCall call) {
@@ -123,6 +131,7 @@ SystemCallResult execute_system_call(SystemCall call) {
   // A failed mprotect may have changed a part of its range.
   if (result.value >= 0 || call.number == SYS_mprotect) {
     result.snapshot_obstacle = find_snapshot_obstacle(call);
+    result.prevents_fork = prevents_fork(call);
   }
   return result;
 }

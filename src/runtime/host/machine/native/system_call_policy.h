@@ -12,6 +12,8 @@ struct SystemCallResult {
   const char* refusal = nullptr;  // If set, names the call.
   // If set, says why a snapshot cannot describe guest memory from now on.
   const char* snapshot_obstacle = nullptr;
+  // Whether the call has created state that a forked child would share or lack.
+  bool prevents_fork = false;
 };
 
 SystemCallResult execute_system_call(SystemCall call);
