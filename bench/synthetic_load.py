@@ -12,6 +12,7 @@ import json
 import os
 import re
 import resource
+import shutil
 import signal
 import subprocess
 import sys
@@ -270,6 +271,18 @@ def measure_run(cluster: LoadedCluster, options: argparse.Namespace) -> bool:
     return bool(options.deadline and counts[0] == listed_count)
 
 
+def measure_catch_up(cluster: LoadedCluster) -> None:
+    """Prints how fast storage-1 recovers from an empty directory."""
+    data_directory = cluster.directory / "storage-1/data"
+    cluster.kill_node("storage-1")
+    shutil.rmtree(data_directory.rename(cluster.directory / "removed"))
+    start_time = time.time()
+    cluster.start_nodes()
+    seconds = time.time() - start_time
+    size_mib = int(subprocess.check_output(["du", "-sm", data_directory]).split()[0])
+    print(f"an empty node caught up in {seconds:.1f} s: {size_mib / seconds:.0f} MiB/s")
+
+
 def measure_cancellation(cluster: LoadedCluster, options: argparse.Namespace) -> bool:
     """Prints the times of `cancel` and of `status`. Returns whether the seal omits no record."""
     cluster.submit_run(options)
@@ -286,6 +299,8 @@ def measure_cancellation(cluster: LoadedCluster, options: argparse.Namespace) ->
     for phase, seconds in (("running", running_seconds), ("stopping", cluster.status_seconds)):
         print(f"status while {phase}: maximum {max(seconds):.2f} s of {len(seconds)} calls")
     print(f"cancellation to sealed report: {seal_seconds:.1f} s")
+    if options.storage_fault:
+        measure_catch_up(cluster)
     return count_schedules(report) >= live_count
 
 

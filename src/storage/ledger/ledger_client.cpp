@@ -53,6 +53,7 @@ ReplicaSet::ReplicaSet(EventLoop& loop, Transport& transport, LedgerClientOption
       node_names(std::move(options.storage_node_names)),
       timeout_ms(options.timeout_ms),
       unanswered_write_bytes(node_names.size()),
+      unanswered_read_counts(node_names.size()),
       block_uploads(loop, kMaxConcurrentUploads),
       block_downloads(loop, kMaxConcurrentDownloads),
       scope(loop) {

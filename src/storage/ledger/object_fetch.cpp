@@ -36,11 +36,12 @@ FetchedBatch verify_batch(const v1::GetObjectsRequest& request, const std::strin
 class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
  public:
   ObjectFetch(ReplicaSet& replicas, std::string run_id, std::vector<ObjectId> ids,
-              Callback<std::vector<FetchedObject>> on_objects)
+              Callback<std::vector<FetchedObject>> on_objects, bool spreads_load)
       : replicas_(replicas),
         run_id_(std::move(run_id)),
         ids_(std::move(ids)),
         on_objects_(std::move(on_objects)),
+        spreads_load_(spreads_load),
         errors_(replicas.get_node_count()) {}
 
   void fetch_remainder() {
@@ -59,8 +60,17 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
     size_t absent_count = 0;  // Caught-up nodes that lack the next object.
   };
 
+  // A node that hangs accumulates unanswered reads, so it is rarely chosen.
+  size_t choose_first_node() const {
+    const std::vector<size_t>& counts = replicas_.unanswered_read_counts;
+    const auto least_busy = std::ranges::min_element(counts);
+    const size_t preferred = replicas_.preferred_node_index;
+    return spreads_load_ && *least_busy < counts[preferred] ? least_busy - counts.begin()
+                                                            : preferred;
+  }
+
   void start_round() {
-    round_ = {round_.number + 1, replicas_.preferred_node_index, replicas_.get_time_ms()};
+    round_ = {round_.number + 1, choose_first_node(), replicas_.get_time_ms()};
     ask_next_node();
   }
 
@@ -82,11 +92,13 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
         self->record_read_time(self->replicas_.get_time_ms() - round.start_time_ms);
       self->handle_batch(node, std::move(batch));
     };
+    ++replicas_.unanswered_read_counts[node];
     replicas_.transport.send_request(
         replicas_.node_names[node],
         (run_id_.empty() ? storage_methods::kGetBlocks : storage_methods::kGetChunks).path,
         request->SerializeAsString(), replicas_.timeout_ms,
-        replicas_.scope.bind_callback([self, request, on_batch](Result<std::string> bytes) {
+        replicas_.scope.bind_callback([self, node, request, on_batch](Result<std::string> bytes) {
+          --self->replicas_.unanswered_read_counts[node];
           if (!bytes.is_ok()) return on_batch(bytes.get_error());
           self->replicas_.scope.run_blocking_task<FetchedBatch>(
               [request, bytes = std::move(bytes.get_value())] {
@@ -148,6 +160,7 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
   const std::string run_id_;
   const std::vector<ObjectId> ids_;
   Callback<std::vector<FetchedObject>> on_objects_;
+  const bool spreads_load_;
   std::vector<FetchedObject> objects_;
   std::vector<std::string> errors_;
   NodeMask denying_nodes_ = 0;
@@ -159,11 +172,10 @@ class ObjectFetch : public std::enable_shared_from_this<ObjectFetch> {
 }  // namespace
 
 void fetch_objects(ReplicaSet& replicas, const std::string& run_id, std::vector<ObjectId> ids,
-                   Callback<std::vector<FetchedObject>> on_objects) {
+                   Callback<std::vector<FetchedObject>> on_objects, bool spreads_load) {
   replicas.scope.post_task(0, [fetch = std::make_shared<ObjectFetch>(
-                                   replicas, run_id, std::move(ids), std::move(on_objects))] {
-    fetch->fetch_remainder();
-  });
+                                   replicas, run_id, std::move(ids), std::move(on_objects),
+                                   spreads_load)] { fetch->fetch_remainder(); });
 }
 
 }  // namespace heddle

@@ -57,6 +57,19 @@ void append_chunk_entry(std::string_view id, std::string_view summary, std::stri
                                       make_tag(v1::LedgerEntry::kSummaryFieldNumber), summary));
 }
 
+struct LogEntry {
+  uint64_t sequence = 0;
+  ObjectKind kind{};
+  std::string_view id;
+  std::string_view summary;
+};
+
+LogEntry decode_log_entry(std::string_view value) {
+  LogEntry entry;
+  BinaryReader{value}(entry.sequence, entry.kind, entry.id, entry.summary);
+  return entry;
+}
+
 // Calls add_entry(page, kind, id, summary) for the log entries in (after_sequence, last_sequence]
 // until it returns false.
 template <typename Page>
@@ -65,11 +78,7 @@ Page read_log_page(Disk& disk, const std::string& run_id, uint64_t after_sequenc
   Page page;
   page.set_last_sequence(last_sequence);
   const auto visit_entry = [&](std::string_view, std::string_view value) {
-    uint64_t sequence = 0;
-    ObjectKind kind{};
-    std::string_view id;
-    std::string_view summary;
-    BinaryReader{value}(sequence, kind, id, summary);
+    const auto [sequence, kind, id, summary] = decode_log_entry(value);
     if (add_entry(page, kind, id, summary)) return true;
     page.set_last_sequence(sequence);
     return false;
@@ -111,7 +120,9 @@ void validate_write(StoreWrite& write) try {
   if (kind != ObjectKind::kChunk && !write.object->has_content()) return;
   require_valid(is_object_intact(kind, write.object->id(), write.object->content()),
                 "the content exceeds its size limit or does not match the object ID");
-  if (kind == ObjectKind::kChunk) write.summary = summarize_written_chunk(write);
+  // A peer has checked the records of the same bytes, which takes ten times as long as the hash.
+  if (kind == ObjectKind::kChunk && write.summary.empty())
+    write.summary = summarize_written_chunk(write);
 } catch (const Error& error) {
   throw Error(ErrorCode::kInvalidInput, fmt::format("write refused: {}", error.what()));
 }
@@ -312,6 +323,15 @@ std::optional<std::string> ObjectStore::read_chunk(const std::string& run_id,
   return disk_->read_value(make_run_key(run_id, kChunkTag, *sequence + id));
 }
 
+std::string ObjectStore::read_summary(const std::string& run_id, const ObjectId& id) const {
+  const auto sequence = disk_->read_value(make_marker_key(run_id, ObjectKind::kChunk, id));
+  const auto value =
+      sequence ? disk_->read_value(make_run_key(run_id, kLogTag, *sequence)) : std::nullopt;
+  if (!value) return "";
+  const LogEntry entry = decode_log_entry(*value);
+  return std::string(entry.id == id ? entry.summary : "");
+}
+
 v1::GetObjectsResponse ObjectStore::read_objects(const v1::GetObjectsRequest& request) const {
   v1::GetObjectsResponse response;
   size_t byte_count = 0;
@@ -320,6 +340,10 @@ v1::GetObjectsResponse ObjectStore::read_objects(const v1::GetObjectsRequest& re
         request.run_id().empty() ? disk_->read_value("b" + id) : read_chunk(request.run_id(), id);
     if (!value) break;
     *response.add_objects() = decode_stored_object(id, *value);
+    if (request.includes_summaries()) {
+      response.add_summaries(read_summary(request.run_id(), id));
+      byte_count += response.summaries().rbegin()->size();
+    }
     if ((byte_count += value->size()) >= kPageBytes) break;
   }
   return response;

@@ -19,7 +19,7 @@ using RunStates = std::map<std::string, v1::StoredRunState>;
 struct StoreWrite {
   std::string run_id;
   std::optional<v1::StorageObject> object;  // If unset, the write deletes the run.
-  std::string summary;                      // Set by validate_write, for a chunk.
+  std::string summary;  // Of a chunk. validate_write sets it, unless a peer has.
   // If set, the write stores only this, also on a full disk.
   std::optional<v1::CatalogRecord> catalog_record;
   bool may_use_reserve = false;  // See FreeSpace.
@@ -101,6 +101,7 @@ class ObjectStore {
   struct Transaction;
 
   std::optional<std::string> read_chunk(const std::string& run_id, const ObjectId& id) const;
+  std::string read_summary(const std::string& run_id, const ObjectId& id) const;
   void salvage_objects(DiskReader& damaged);
   WriteStatus add_object(const StoreWrite& write, Transaction& transaction);
   void delete_run(const std::string& run_id, Transaction& transaction);

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "rpc/transport.h"
 #include "storage/ledger/catalog_replica.h"
+#include "storage/ledger/run_copy.h"
 
 namespace heddle {
 
@@ -21,9 +22,8 @@ struct MergeState {
 // repair.
 class PeerMerger {
  public:
-  // The mergers of one replica share `transfers`, so that they do not fetch an object twice.
   PeerMerger(EventLoop& loop, Transport& transport, const StorageNodeOptions& options,
-             LocalReplica& replica, CatalogReplica& catalog, OperationQueue& transfers,
+             LocalReplica& replica, CatalogReplica& catalog, TransferQueues& transfers,
              size_t peer_index);
 
   bool has_finished_round() const { return has_finished_round_; }
@@ -36,12 +36,9 @@ class PeerMerger {
   void handle_epoch(const v1::ExchangeEpochResponse& response);
   void merge_catalog();
   void merge_runs();
-  // If `page` is of another incarnation than the round, ends the round and returns false.
-  bool check_incarnation(const auto& page);
-  void merge_next_run();
-  void handle_page(const v1::ListEntriesResponse& page);
-  void merge_page(const v1::ListEntriesResponse& page);
-  void copy_missing_objects(const Callback<>& on_done);
+  RunCopyContext make_copy_context();
+  void merge_deletions();
+  void copy_runs();
   void store_writes(std::vector<StoreWrite> writes, const Callback<>& on_done);
   void finish_round(const Result<>& result);
 
@@ -49,7 +46,7 @@ class PeerMerger {
   const StorageNodeOptions& options_;
   LocalReplica& replica_;
   CatalogReplica& catalog_;
-  OperationQueue& transfers_;
+  TransferQueues& transfers_;
   const size_t peer_index_;
   const std::string& peer_name_;
   bool has_finished_round_ = false;
@@ -69,9 +66,9 @@ class PeerMerger {
   bool is_peer_catalog_caught_up_ = false;
   bool may_use_reserve_ = false;
   bool is_disk_full_ = false;
-  std::deque<v1::StoredRunState> remaining_runs_;
-  std::deque<v1::LedgerEntry> missing_entries_;
+  std::vector<v1::StoredRunState> changed_runs_;  // As the peer has them.
 
+  OperationQueue run_queue_;
   TaskScope scope_;
 };
 

@@ -36,6 +36,7 @@ class ReplicaSet {
   const std::vector<std::string> node_names;
   const int64_t timeout_ms;
   std::vector<uint64_t> unanswered_write_bytes;  // By node.
+  std::vector<size_t> unanswered_read_counts;    // By node.
   size_t preferred_node_index;                   // The node that answered the last read first.
   std::optional<int64_t> peak_read_time_ms;      // A decaying maximum over the recent reads.
   std::optional<int64_t> overload_time_ms;       // See LedgerClient::get_overload_time_ms.
@@ -68,8 +69,9 @@ struct FetchedObject {
 };
 
 // Reads and verifies the chunks of `run_id`, or artifact objects if it is empty, from any nodes
-// that have them. Fails with kNotFound if a caught-up majority lacks one.
+// that have them. Fails with kNotFound if a caught-up majority lacks one. Concurrent fetches of
+// bulk data should set `spreads_load`, which first asks the node with the fewest unanswered reads.
 void fetch_objects(ReplicaSet& replicas, const std::string& run_id, std::vector<ObjectId> ids,
-                   Callback<std::vector<FetchedObject>> on_objects);
+                   Callback<std::vector<FetchedObject>> on_objects, bool spreads_load = false);
 
 }  // namespace heddle

@@ -79,7 +79,7 @@ class StorageNode::Service {
   // Everything that is discarded when the store is reopened.
   struct Incarnation {
     LocalReplica replica;
-    OperationQueue transfers;
+    TransferQueues transfers;
     std::optional<CatalogReplica> catalog;
     std::list<PeerMerger> mergers;
     std::optional<OriginCheck> origin_check;
@@ -139,7 +139,7 @@ class StorageNode::Service {
     incarnation_.reset(
         new Incarnation{LocalReplica(loop, options_, node_index_, store_, std::move(contents.runs),
                                      [this](const Error& error) { handle_disk_failure(error); }),
-                        OperationQueue(loop, 1)});
+                        TransferQueues(loop)});
     incarnation_->catalog.emplace(loop, incarnation_->replica, std::move(contents.catalog_records));
     if (const auto previous = std::exchange(failed_incarnation_, {});
         previous && contents.is_exhausted) {

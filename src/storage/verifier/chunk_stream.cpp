@@ -62,7 +62,8 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
                       self->fetch_error_ = chunks.get_error();
                     }
                     on_done(std::monostate());
-                  }));
+                  }),
+                  /*spreads_load=*/true);
   }
 
   void finish_stream() {

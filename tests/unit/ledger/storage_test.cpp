@@ -473,6 +473,31 @@ TEST(StorageTest, LosesNoAcknowledgedOrCountedChunkUnderRandomFaults) {
   }
 }
 
+TEST(StorageRecoveryTest, AnEmptyNodeCopiesManyRunsConcurrentlyAndEachObjectOnce) {
+  constexpr int kRunCount = 200;
+  constexpr int64_t kDelayMs = 10;
+  StorageCluster cluster(3);
+  for (int index = 0; index < kRunCount; ++index) {
+    const std::string run_id = "run" + std::to_string(index);
+    cluster.simulation
+        .await_result<std::string>(
+            [&](auto on_id) { cluster.ledger.put_artifact(run_id, run_id, on_id); })
+        .get_value();
+  }
+  cluster.simulation.run_for(5'000);
+  cluster.simulation.conditions = {kDelayMs * 1'000, kDelayMs * 1'000};
+  int read_count = 0;
+  cluster.simulation.observe_call = [&](const ObservedCall& call) {
+    read_count += call.path.ends_with("GetBlocks");
+  };
+  cluster.wipe_and_restart_node(0);
+  // In simulated time, this is half of one round trip per run.
+  EXPECT_TRUE(cluster.simulation.run_until([&] { return cluster.get_status(0).is_caught_up; },
+                                           kRunCount * kDelayMs));
+  EXPECT_EQ(cluster.get_status(0).object_count, kRunCount);
+  EXPECT_EQ(read_count, kRunCount);
+}
+
 TEST(StorageHealthTest, AnIdleNodeWhoseDiskHangsReportsAFault) {
   StorageCluster cluster(3);
   const auto read_statuses = [&] {
