@@ -11,8 +11,9 @@ namespace {
 const std::string kMemberKeyPrefix = "/heddle/coordinators/";
 constexpr int64_t kMemberPollIntervalMs = 250;
 // The values of the member keys, indexed by Eligibility.
-constexpr std::array<std::string_view, 5> kEligibilityNames = {
-    "standby", "no_worker", "only_drained_workers", "only_partly_connected_workers", "eligible"};
+constexpr std::array<std::string_view, 6> kEligibilityNames = {
+    "standby", "no_worker", "only_drained_workers", "only_partly_connected_workers",
+    "slow",    "eligible"};
 
 std::string encode_eligibility(Eligibility eligibility) {
   return std::string(kEligibilityNames.at(static_cast<size_t>(eligibility)));
@@ -29,7 +30,7 @@ Eligibility decode_eligibility(std::string_view value) {
 Membership::Membership(EventLoop& loop, MetadataStore& metadata, const CoordinatorOptions& options,
                        EventLoop::Task on_change)
     : metadata_(metadata), options_(options), on_change_(std::move(on_change)), scope_(loop) {
-  read_members_periodically();
+  read_members_periodically(scope_.get_time_ms());
   renew_lease();
 }
 
@@ -39,6 +40,11 @@ bool Membership::owns_partition(uint64_t partition_number) const {
 }
 
 void Membership::set_eligibility(Eligibility eligibility) {
+  if (eligibility == Eligibility::kEligible && lag_.is_slow(scope_.get_time_ms())) {
+    eligibility = Eligibility::kSlow;
+    if (eligibility_ != eligibility)
+      log_warning("this coordinator is slow, and yields to any other");
+  }
   if (std::exchange(eligibility_, eligibility) != eligibility) publish_eligibility();
 }
 
@@ -71,23 +77,27 @@ void Membership::publish_eligibility() {
   if (entries_.contains(key) && entries_.at(key) == entry) return;
   is_publishing_ = true;
   metadata_.put_entry(key, entry, scope_.bind_callback([this](const Result<>&) {
-    read_members([this] { is_publishing_ = false; });
+    read_members([this](bool) { is_publishing_ = false; });
   }));
 }
 
-void Membership::read_members_periodically() {
-  read_members(
-      [this] { scope_.post_task(kMemberPollIntervalMs, [this] { read_members_periodically(); }); });
+void Membership::read_members_periodically(int64_t due_time_ms) {
+  read_members([this, due_time_ms](bool has_succeeded) {
+    const int64_t now_ms = scope_.get_time_ms();
+    if (has_succeeded) lag_.record_delay(now_ms - due_time_ms, now_ms);
+    scope_.post_task(kMemberPollIntervalMs,
+                     [this, now_ms] { read_members_periodically(now_ms + kMemberPollIntervalMs); });
+  });
 }
 
-void Membership::read_members(const EventLoop::Task& on_done) {
+void Membership::read_members(const std::function<void(bool)>& on_done) {
   metadata_.list_entries(kMemberKeyPrefix,
                          scope_.bind_callback([this, on_done](Result<MetadataEntries> entries) {
                            if (entries.is_ok()) {
                              entries_ = std::move(entries.get_value());
                              update_owners();
                            }
-                           on_done();
+                           on_done(entries.is_ok());
                          }));
 }
 

@@ -9,6 +9,7 @@
 
 #include "base/task_scope.h"
 #include "cluster/coordinator/coordinator.h"
+#include "cluster/coordinator/lag_detector.h"
 
 namespace heddle {
 
@@ -19,6 +20,7 @@ enum class Eligibility : uint8_t {
   kOnlyDrainedWorkers,
   // Each of its undrained workers is cut off from an owner whose name precedes its own.
   kOnlyPartlyConnectedWorkers,
+  kSlow,  // Membership publishes it in place of kEligible; see LagDetector.
   kEligible,
 };
 
@@ -42,8 +44,8 @@ class Membership {
  private:
   void renew_lease();
   void publish_eligibility();
-  void read_members_periodically();
-  void read_members(const EventLoop::Task& on_done);
+  void read_members_periodically(int64_t due_time_ms);
+  void read_members(const std::function<void(bool has_succeeded)>& on_done);
   void update_owners();
 
   MetadataStore& metadata_;
@@ -56,6 +58,7 @@ class Membership {
   bool is_publishing_ = false;
   MetadataEntries entries_;
   std::vector<std::string> owner_names_;
+  LagDetector lag_;
   TaskScope scope_;
 };
 

@@ -62,6 +62,25 @@ TEST(StallTest, ALongScheduleIsNamed) {
   EXPECT_THAT(read_progress(cluster, run_id, 25'000).stall_cause, HasSubstr("long schedules"));
 }
 
+TEST(StallTest, ASlowCoordinatorYieldsItsPartitionsUntilItRecovers) {
+  SimulatedCluster cluster({.worker_count = 1});
+  cluster.submit_run({make_long_program()});
+  const auto pause_coordinator = [&](int pause_count) {
+    for (int index = 0; index < pause_count; ++index) {
+      cluster.get_node("coordinator-0").set_paused(true);
+      cluster.simulation.run_for(1'000);
+      cluster.get_node("coordinator-0").set_paused(false);
+      cluster.simulation.run_for(40);
+    }
+    cluster.simulation.run_for(1'000);
+    return cluster.get_cluster_status().coordinators[0].partition_count;
+  };
+  EXPECT_GT(pause_coordinator(1), 0U);
+  EXPECT_EQ(pause_coordinator(5), 0U);
+  cluster.simulation.run_for(35'000);
+  EXPECT_GT(pause_coordinator(0), 0U);
+}
+
 TEST(StallTest, NoEstimatePassesTheDeadline) {
   SimulatedCluster cluster({.worker_count = 1});
   const std::string run_id = cluster.submit_run({make_long_program()}, {.deadline_ms = 30'000});
