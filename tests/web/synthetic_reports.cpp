@@ -80,11 +80,13 @@ RunReport make_report(const std::string& text, const std::string& run_id) {
     unfinished.divergences = {{parse_prefix("3:1"), {9, text, text}},
                               {parse_prefix("2:1"), {std::nullopt, text, text}}};
     unfinished.blocked_groups = {{text, 7, parse_prefix("5:2")}};
-  } else if (run_id == "running") {
+  } else if (run_id == "running" || run_id == "stalled" || run_id == "late") {
     report.run.phase = RunPhase::kExploring;
     report.progress.programs[1] = {4, 9000, 60'000, true, TreeLimits{2, 2}};
     report.progress.cluster_slot_count = kWorkerCount;
     report.progress.remaining_ms = 600'000;
+    report.progress.reaches_deadline = run_id == "late";
+    if (run_id == "stalled") report.progress.mark_stalled(text);
   } else if (run_id == "sampled") {
     report.run.options.sample = SampleSpec();
     for (ProgramResult& result : report.result.programs) {

@@ -70,12 +70,13 @@ void poll_run(const std::shared_ptr<RunWait>& wait) {
     if (wait->on_exploring && report.run.phase == RunPhase::kExploring) return wait->on_exploring();
     poll_run(wait);
     if (is_first) wait->first_report = report;
+    std::string stall_cause = report.progress.stall_cause;
     // The coordinators build no live result of a stopping run.
     if (include_live_result && report.run.phase == RunPhase::kExploring)
       wait->last_progress = RunReport{
           {}, std::move(report.result), std::move(report.progress), {}, report.omits_bugs};
     if (!wait->last_progress) return;
-    wait->last_progress->progress.stall_cause = std::move(report.progress.stall_cause);
+    wait->last_progress->progress.stall_cause = std::move(stall_cause);
     wait->last_progress->run = std::move(report.run);
     wait->on_progress(*wait->last_progress);
   };

@@ -218,12 +218,18 @@ std::vector<std::string> list_run_notes(const RunReport& report, const ReportOpt
   if (report.baseline) notes.push_back(describe_baseline(report));
   const std::string_view stop_reason = get_stop_reason_name(run);
   if (!stop_reason.empty()) notes.push_back(fmt::format("Stop reason: {}.", stop_reason));
-  if (run.phase == RunPhase::kExploring) {
-    notes.push_back(progress.cluster_slot_count == 0
-                        ? "The run is waiting for a worker."
-                        : format_quantity(progress.schedules_per_second, "schedule") + "/s.");
-    if (progress.remaining_ms) {
-      notes.back() += " Estimated finish in " + format_duration(*progress.remaining_ms) + ".";
+  if (!progress.stall_cause.empty()) {
+    notes.push_back("The run is stalled: " + progress.stall_cause + ".");
+  } else if (run.phase == RunPhase::kExploring) {
+    notes.push_back(format_quantity(progress.schedules_per_second, "schedule") + "/s.");
+    if (progress.reaches_deadline) {
+      notes.back() += " It will probably be incomplete at its deadline, in " +
+                      format_duration(*progress.remaining_ms) + ".";
+    } else if (progress.remaining_ms) {
+      notes.back() +=
+          fmt::format(" Estimated finish in {}.", progress.remaining_ms > kMaxShownEstimateMs
+                                                      ? "over a year"
+                                                      : format_duration(*progress.remaining_ms));
     }
   }
   if (run.get_status() == RunStatus::kIncomplete && !run.options.sample) {

@@ -160,6 +160,9 @@ Json build_run_statistics(const RunReport& report) {
     json["core_count"] = report.progress.cluster_slot_count;
     json["schedules_per_second"] = report.progress.schedules_per_second;
     json["estimated_remaining_seconds"] = convert_to_seconds(report.progress.remaining_ms);
+    json["reaches_deadline"] = report.progress.reaches_deadline;
+    json["stall_cause"] =
+        report.progress.stall_cause.empty() ? Json() : Json(report.progress.stall_cause);
   }
   return json;
 }

@@ -28,14 +28,20 @@ function countBugs(program) {
   return program.bugs.length + program.sampled_bugs.length;
 }
 
+// The notes give the cause of a stall.
+function createFinishMetric({ estimated_remaining_seconds: seconds, reaches_deadline, stall_cause }) {
+  if (stall_cause) return ["Progress", "stalled", "failure"];
+  const text = seconds === null ? "\u2013" : seconds > 365 * 86400 ? "over a year" : formatDuration(seconds);
+  return [reaches_deadline ? "Deadline in" : "Estimated finish in", text];
+}
+
 function createMetrics({ programs, statistics, status, sample }) {
   const sumPrograms = (getValue) => sumValues(programs.map(getValue));
   const bugCount = sumPrograms((program) => countBugs(program));
   const completeCount = programs.filter((program) => program.status === "complete").length;
-  const remainingSeconds = statistics.estimated_remaining_seconds;
   const timeMetrics = status === "running"
     ? [["Schedules per second", formatCount(statistics.schedules_per_second)],
-      ["Estimated finish in", remainingSeconds === null ? "\u2013" : formatDuration(remainingSeconds)]]
+      createFinishMetric(statistics)]
     : [["Wall time", formatDuration(statistics.wall_seconds)],
       ["CPU time", formatDuration(sumPrograms((program) => program.statistics.cpu_seconds))]];
   const metrics = [
