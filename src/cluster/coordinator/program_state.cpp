@@ -288,6 +288,13 @@ std::optional<WorkEstimate> ProgramState::estimate_remaining_work() const {
   return WorkEstimate{work_.swept_count + *count, *count * schedule_time_ms};
 }
 
+int64_t ProgramState::scale_piece_duration(int64_t duration_ms) const {
+  const double coarse_ms = std::min<double>(
+      kTuning.pieces.min_coarse_schedule_count * schedule_time_ms, kMaxRangeDurationMs);
+  return std::llround(static_cast<double>(duration_ms) *
+                      std::max(1.0, coarse_ms / kTuning.pieces.coarse_duration_ms));
+}
+
 double ProgramState::estimate_subtree_time_ms(PassId pass) const {
   if (sample_ || !work_.tree || active_time_ms < kTuning.passes.chain_warm_up_ms) return 0;
   const uint64_t stored_count = get_stored_count();

@@ -105,6 +105,8 @@ class ProgramState {
   const std::optional<TreeEstimate>& get_tree_estimate() const { return work_.tree; }
   std::optional<WorkEstimate> estimate_remaining_work() const;
   PlannedProgram describe_work() const;
+  // Raises the duration of a piece that suits fast schedules to one that suits this program's.
+  int64_t scale_piece_duration(int64_t duration_ms) const;
   // The mean time of one subtree of the root in `pass`; 0 until the executors are warm.
   double estimate_subtree_time_ms(PassId pass) const;
 

@@ -58,12 +58,13 @@ class PassSurveyor {
       return free.duration_ms.value_or(INT64_MAX);
     });
     // With longer prefixes, the subtrees that share their orders lie in one subtree of the root.
-    result_.uses_chains =
-        result_.pass.max_length == 2 &&
-        survey_.program->estimate_subtree_time_ms(result_.pass) >=
-            static_cast<double>(
-                std::max(kTuning.passes.min_chained_subtree_ms,
-                         kTuning.passes.min_pieces_per_chained_subtree * context_.min_piece_ms));
+    const double min_subtree_ms =
+        std::max(kTuning.passes.min_chained_schedule_count * survey_.program->schedule_time_ms,
+                 static_cast<double>(std::max(
+                     kTuning.passes.min_chained_subtree_ms,
+                     kTuning.passes.min_pieces_per_chained_subtree * context_.min_piece_ms)));
+    result_.uses_chains = result_.pass.max_length == 2 &&
+                          survey_.program->estimate_subtree_time_ms(result_.pass) >= min_subtree_ms;
     state_.uses_chains = result_.uses_chains;
     survey_.open_passes.push_back(std::move(result_));
   }

@@ -87,7 +87,9 @@ class GrantPlanner {
     for (const PassSurvey& pass : passes) {
       grant_free_ranges(pass);
       reserve_slots_for_pending_splits(pass);
-      plan_splits(pass, std::max(kTuning.pieces.coarse_duration_ms, min_piece_ms_));
+      plan_splits(pass,
+                  std::max(survey_.program->scale_piece_duration(kTuning.pieces.coarse_duration_ms),
+                           min_piece_ms_));
     }
     for (const PassSurvey& pass : passes) plan_splits(pass, min_piece_ms_);
   }
@@ -316,7 +318,10 @@ void truncate_at_subtree_ends(const ProgramSurvey& survey, const RoundContext& c
 void preempt_higher_passes(const ProgramSurvey& survey, const RoundContext& context) {
   if (survey.program->busy_slot_count < survey.slots.size()) return;
   const int64_t length_piece_ms =
-      std::max(kTuning.pieces.length_preemption_duration_ms, 2 * context.min_piece_ms);
+      std::max(survey.program->scale_piece_duration(kTuning.pieces.length_preemption_duration_ms),
+               2 * context.min_piece_ms);
+  const int64_t piece_ms =
+      survey.program->scale_piece_duration(kTuning.pieces.preemption_duration_ms);
   int64_t preempted_count = 0;
   int64_t spare_piece_count = 0;         // In the lower passes.
   int64_t spare_length_piece_count = 0;  // The same, for a pass of a higher length than theirs.
@@ -327,14 +332,12 @@ void preempt_higher_passes(const ProgramSurvey& survey, const RoundContext& cont
     }
     for (const LeaseHandle& handle : pass.running_leases) {
       if (preempted_count >= spare_piece_count) break;
-      if (handle.get_remaining_ms() < kTuning.pieces.preemption_duration_ms) continue;
+      if (handle.get_remaining_ms() < piece_ms) continue;
       truncate_lease(survey, context, handle, {});
       ++preempted_count;
     }
     const int64_t retry_count = std::ranges::count_if(pass.free_ranges, &FreeRange::is_retry);
-    spare_piece_count +=
-        static_cast<int64_t>(pass.count_spare_pieces(kTuning.pieces.preemption_duration_ms)) -
-        retry_count;
+    spare_piece_count += static_cast<int64_t>(pass.count_spare_pieces(piece_ms)) - retry_count;
     spare_length_piece_count +=
         static_cast<int64_t>(pass.count_spare_pieces(length_piece_ms)) - retry_count;
   }

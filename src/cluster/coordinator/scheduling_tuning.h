@@ -60,6 +60,8 @@ struct SchedulingTuning {
     int64_t preemption_duration_ms = 2'000;
     // The same for a pass of a higher prefix length, since each length is a result by itself.
     int64_t length_preemption_duration_ms = 250;
+    // Both are at least this many schedules, since each piece first replays its ancestors.
+    double min_coarse_schedule_count = 8;
     int64_t min_startups_if_cold = 4;
     // Slots stop waiting for a split if its worker is silent this long.
     int64_t split_timeout_ms = kHeartbeatIntervalMs + 250;
@@ -75,6 +77,8 @@ struct SchedulingTuning {
     // duration.
     int64_t min_chained_subtree_ms = 500;
     int64_t min_pieces_per_chained_subtree = 3;
+    // A subtree of few slow schedules has little to share, and would need a lease of its own.
+    double min_chained_schedule_count = 32;
     int64_t chain_warm_up_ms = 10'000;
     // A sweep that ends this soon is not interrupted for deepening passes.
     double min_interrupted_sweep_ms = 500;

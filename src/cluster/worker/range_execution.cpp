@@ -18,6 +18,8 @@ namespace {
 constexpr int64_t kMinSliceTimeUs = 5'000;
 constexpr int64_t kMaxSliceTimeUs = 200'000;
 constexpr uint32_t kCallTimeBudgetMs = 20;
+constexpr int64_t kMinSlowAncestorUs = 100'000;
+constexpr size_t kMaxSlowAncestorCount = 32;
 constexpr int64_t kFirstBugChunkDelayUs = 10'000;
 constexpr double kRateDecayTimeUs = 500'000;
 constexpr uint32_t kMaxAttemptsPerSchedule = 2;
@@ -75,7 +77,21 @@ Execution ExecutorSession::warm_up_executor() {
   startup_time_us = environment->get_monotonic_time_us() - start_time_us;
   warm_up_statistics.busy_time_us = *startup_time_us;
   warm_up_statistics.cpu_time_us = get_cpu_time_since_us(start_cpu_time_us);
+  offer_ancestor(executions.front().record, *startup_time_us);
   return std::move(executions.front());
+}
+
+// A record with findings may need an output, which depends on the executor's other examples.
+void ExecutorSession::offer_ancestor(const Record& record, int64_t duration_us) {
+  if (duration_us < kMinSlowAncestorUs || record.switch_points.empty() ||
+      !record.findings.empty() ||
+      std::ranges::count(slow_ancestors, record.prefix, &Record::prefix) > 0) {
+    return;
+  }
+  // The first one is the root, which every seek needs.
+  if (slow_ancestors.size() == kMaxSlowAncestorCount)
+    slow_ancestors.erase(slow_ancestors.begin() + 1);
+  slow_ancestors.push_back(record);
 }
 
 void ExecutorSession::record_batch(size_t schedule_count, int64_t duration_us) {
@@ -204,6 +220,19 @@ void RangeExecution::store_execution(Execution& execution) {
   record_blocked_schedule(/*depends_on_worker=*/true);
 }
 
+bool RangeExecution::reuse_ancestor(ExecutorSession& session) {
+  const Prefix* prefix = walk_->find_planned_ancestor();
+  if (prefix == nullptr) return false;
+  const auto record = std::ranges::find(session.slow_ancestors, *prefix, &Record::prefix);
+  if (record == session.slow_ancestors.end()) return false;
+  if (prefix->empty()) session.executor->reset_examples();  // As TreeWalk::execute_batch does.
+  const uint64_t replay_count = chunk_statistics_.ancestor_replay_count;
+  accept_executions(session, {Execution{*record}});
+  chunk_statistics_.ancestor_replay_count = replay_count;
+  schedule_time_us_ = session.get_schedule_time_us();
+  return true;
+}
+
 void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::mutex>& lock) {
   size_t batch_size = 1;
   if (unbatched_call_count_ > 0) {
@@ -213,6 +242,7 @@ void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::m
   }
   const int64_t start_time_us = session.environment->get_monotonic_time_us();
   walk_->plan_batch(batch_size);
+  if (reuse_ancestor(session)) return;
   lock.unlock();
   auto executions = capture_result<std::vector<Execution>>([&] {
     if (!session.executor) throw Error(ErrorCode::kUnavailable, session.creation_error);
@@ -222,6 +252,10 @@ void RangeExecution::run_batch(ExecutorSession& session, std::unique_lock<std::m
 
   if (executions.is_ok()) {
     const size_t executed_count = executions.get_value().size();
+    if (executed_count == 1 && !is_sampling_) {
+      session.offer_ancestor(executions.get_value().front().record,
+                             session.environment->get_monotonic_time_us() - start_time_us);
+    }
     // A started executor has the root's record, so that call runs no schedule.
     const bool is_cached_root =
         !is_sampling_ && lease_.executed_count() == 0 && session.startup_time_us;

@@ -1,6 +1,7 @@
 // Executes one leased range and encodes its records as chunks.
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <set>
 
@@ -26,11 +27,16 @@ struct ExecutorSession {
   // doubles each time, so thousands of distinct bugs cost few chunks.
   int64_t bug_chunk_delay_us = 0;
   int64_t time_since_bug_chunk_us = 0;
-  int64_t due_sample_time_us = 0;      // For SampleInterleaver. Negative after a long sample.
+  int64_t due_sample_time_us = 0;  // For SampleInterleaver. Negative after a long sample.
+  // The latest slow schedules with children, which a seek then need not run again. The schedules
+  // inside a range always run, so the passes still compare them.
+  std::deque<Record> slow_ancestors;
   ChunkStatistics warm_up_statistics;  // The next slice adds them to its chunk.
 
   // Starts the executor by running the root. Throws if that fails.
   Execution warm_up_executor();
+  // Keeps the record of a call of `duration_us` for slow_ancestors, if it qualifies.
+  void offer_ancestor(const Record& record, int64_t duration_us);
   void record_batch(size_t schedule_count, int64_t duration_us);
   // Returns 0 before the second call.
   double get_schedule_time_us() const;
@@ -81,6 +87,8 @@ class RangeExecution {
 
  private:
   void run_batch(ExecutorSession& session, std::unique_lock<std::mutex>& lock);
+  // Returns false if the planned batch does not start with one of session.slow_ancestors.
+  bool reuse_ancestor(ExecutorSession& session);
   void accept_executions(ExecutorSession& session, std::vector<Execution> executions);
   // Replaces the record by a blocked one if no chunk can hold it.
   void store_execution(Execution& execution);

@@ -27,6 +27,8 @@ class RangeWalk {
 
   // Selects the first schedules that have not run, from 1 to `max_count`. Requires !is_finished().
   virtual void plan_batch(size_t max_count) = 0;
+  // If the batch starts with a proper ancestor of the first key, returns that.
+  virtual const Prefix* find_planned_ancestor() const { return nullptr; }
   // Runs a leading part of the batch. If it throws, the walk is unchanged.
   virtual std::vector<Execution> execute_batch(Executor& executor,
                                                uint32_t time_budget_ms) const = 0;

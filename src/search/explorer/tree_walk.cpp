@@ -59,6 +59,11 @@ void TreeWalk::plan_batch(size_t max_count) {
   }
 }
 
+const Prefix* TreeWalk::find_planned_ancestor() const {
+  const Prefix& prefix = batch_prefixes_.front();
+  return is_proper_ancestor(prefix, range_.begin) ? &prefix : nullptr;
+}
+
 std::vector<Execution> TreeWalk::execute_batch(Executor& executor, uint32_t time_budget_ms) const {
   // The previous walk may have ended with executions beyond its range.
   if (!root_.is_executed) executor.reset_examples();

@@ -24,6 +24,15 @@ TEST(SchedulingTest, KeepsWorkersBusyOnASkewedTree) {
   }
 }
 
+TEST(SchedulingTest, SlowSchedulesAreRarelyReplayed) {
+  SimulatedCluster cluster({.storage_count = 1, .worker_count = 100});
+  const SimulatedProgram program{{.thread_count = 6, .operation_count = 2}, {2, 2}, 2'000'000};
+  const RunReport report = cluster.wait_for_run(cluster.submit_run({program}));
+  expect_complete(report, 2'586);
+  EXPECT_LT(count_executions(cluster), 1.3 * 2'586);
+  EXPECT_LT(get_wall_time_ms(report), 1.4 * 2'586 * 2'000 / 100);
+}
+
 TEST(SchedulingTest, StartsFewExecutorsForASuite) {
   SimulatedCluster cluster({.worker_count = 1, .worker = {.slot_count = 8}});
   const RunReport report = cluster.wait_for_run(cluster.submit_run(std::vector(20, kSmallProgram)));
