@@ -143,7 +143,7 @@ size_t BatchPlanner::grant_batches(const std::vector<SlotHandle>& slots,
     batch.set_batch_id(context.loop.generate_random_number());
     *batch.mutable_program() = assignment_.program();
     hold_batch(batch);
-    slot.worker->add_commands(commands, context.now_ms);
+    slot.worker->add_commands(std::move(commands), context.now_ms);
     ++batch_count;
   }
   return batch_count;

@@ -16,7 +16,7 @@ bool send_estimate_command(const ProgramSurvey& survey, int64_t time_budget_ms, 
   v1::EstimateCommand& command = *commands.add_estimates();
   command.set_slot_index(slot->slot_index);
   command.set_time_budget_ms(time_budget_ms);
-  slot->worker->add_commands(commands, now_ms);
+  slot->worker->add_commands(std::move(commands), now_ms);
   return true;
 }
 

@@ -60,7 +60,7 @@ class GrantPlanner {
       command.set_lease_id(lease_id);
       command.set_piece_count(split.piece_count);
       command.set_min_piece_ms(min_piece_ms_);
-      split.handle.worker->add_commands(commands, context_.now_ms);
+      split.handle.worker->add_commands(std::move(commands), context_.now_ms);
     }
     return grant_count_;
   }
@@ -199,7 +199,7 @@ class GrantPlanner {
     lease.set_slot_index(slot.slot_index);
     lease.set_has_estimate(free.duration_ms.has_value());
     lease.set_remaining_ms(free.duration_ms.value_or(0));
-    slot.worker->add_commands(commands, context_.now_ms);
+    slot.worker->add_commands(std::move(commands), context_.now_ms);
     ++grant_count_;
   }
 
@@ -262,7 +262,7 @@ void truncate_lease(const ProgramSurvey& survey, const RoundContext& context,
   v1::TruncateCommand& command = *commands.add_truncations();
   command.set_lease_id(handle.lease->report.lease_id());
   *command.mutable_range() = encode_range(excluded_range);
-  handle.worker->add_commands(commands, context.now_ms);
+  handle.worker->add_commands(std::move(commands), context.now_ms);
 }
 
 // Leases overlap after a worker outlives its lease, or two coordinators own one partition. The one

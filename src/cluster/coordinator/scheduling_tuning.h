@@ -78,7 +78,7 @@ struct SchedulingTuning {
     int64_t min_chained_subtree_ms = 500;
     int64_t min_pieces_per_chained_subtree = 3;
     // A subtree of few slow schedules has little to share, and would need a lease of its own.
-    double min_chained_schedule_count = 32;
+    double min_chained_schedule_count = 8;
     int64_t chain_warm_up_ms = 10'000;
     // A sweep that ends this soon is not interrupted for deepening passes.
     double min_interrupted_sweep_ms = 500;

@@ -83,7 +83,7 @@ void assign_slot(const SlotHandle& slot, const v1::AssignCommand& assignment, in
   }
   v1::HeartbeatResponse commands;
   (*commands.add_assignments() = assignment).set_slot_index(slot.slot_index);
-  slot.worker->add_commands(commands, now_ms);
+  slot.worker->add_commands(std::move(commands), now_ms);
 }
 
 }  // namespace

@@ -117,10 +117,15 @@ void WorkerState::predict_effects(const v1::HeartbeatResponse& commands, int64_t
   }
 }
 
-void WorkerState::add_commands(const v1::HeartbeatResponse& commands, int64_t now_ms) {
-  if (!unsent_commands_) unsent_commands_.emplace();
-  unsent_commands_->MergeFrom(commands);
+// The items of batches are large and have no predicted effect, so they are never copied.
+void WorkerState::add_commands(v1::HeartbeatResponse commands, int64_t now_ms) {
   predict_effects(commands, now_ms);
+  if (!unsent_commands_) unsent_commands_.emplace();
+  for (v1::BatchCommand& batch : *commands.mutable_batches()) {
+    unsent_batch_items_.push_back(std::move(*batch.mutable_items()));
+    batch.clear_items();
+  }
+  unsent_commands_->MergeFrom(commands);
 }
 
 void WorkerState::send_response(bool is_member) {
@@ -129,6 +134,10 @@ void WorkerState::send_response(bool is_member) {
   if (unsent_commands_) {
     response = unconfirmed_commands_[heartbeat_.sequence()] = *std::exchange(unsent_commands_, {});
   }
+  for (int index = 0; index < response.batches_size(); ++index) {
+    *response.mutable_batches(index)->mutable_items() = std::move(unsent_batch_items_[index]);
+  }
+  unsent_batch_items_.clear();
   response.set_is_member(is_member);
   std::exchange(respond_, nullptr)(std::move(response));
 }

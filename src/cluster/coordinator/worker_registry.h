@@ -54,7 +54,7 @@ class WorkerState {
   bool accepts_commands() const { return respond_ && is_commandable; }
 
   // Requires accepts_commands(). WorkerRegistry::send_responses sends them.
-  void add_commands(const v1::HeartbeatResponse& commands, int64_t now_ms);
+  void add_commands(v1::HeartbeatResponse commands, int64_t now_ms);
 
   // The scheduler sets these before each round.
   bool is_live = true;
@@ -77,6 +77,7 @@ class WorkerState {
 
   Callback<v1::HeartbeatResponse> respond_;  // Set while the last heartbeat is unanswered.
   std::optional<v1::HeartbeatResponse> unsent_commands_;
+  std::vector<google::protobuf::RepeatedPtrField<v1::BatchItem>> unsent_batch_items_;  // Of those.
   std::map<uint64_t, v1::HeartbeatResponse> unconfirmed_commands_;  // By heartbeat sequence.
 
   uint64_t schedules_per_second_ = 0;

@@ -44,7 +44,6 @@ std::variant<ProgramResult, ResultBuilder::DeferredResult> ResultBuilder::prepar
 
 void ResultBuilder::build_live_result(int64_t deadline_ms,
                                       const Callback<ProgramResult>& on_result) {
-  if (live_result_) return on_result(*live_result_);
   auto summarized = capture_result<ProgramResult>([&] { return coverage_.count_schedules(); });
   if (!summarized.is_ok()) return on_result(summarized);
   update_correction(

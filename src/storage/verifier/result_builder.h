@@ -18,7 +18,9 @@ class ResultBuilder {
   // has not ended at `deadline_ms` continues in the background, for a later call.
   void build_live_result(int64_t deadline_ms, const Callback<ProgramResult>& on_result);
 
-  // Call it after each change of `coverage`.
+  // Returns what build_live_result would yield, or null. Discard it after each change of
+  // `coverage`.
+  const ProgramResult* find_live_result() const { return live_result_.get(); }
   void discard_live_result() { live_result_.reset(); }
 
   // Returns the exact result, or a function for it if that needs an audit. Throws kInternal.

@@ -94,14 +94,26 @@ class RunVerifier::State {
     const auto result = std::make_shared<RunResult>();
     result->programs.resize(programs_.size());
     const int64_t deadline_ms = scope_.get_time_ms() + kLiveAuditWaitMs;
-    const auto build_program = [=, this](size_t index, const Callback<>& on_done) {
+    const auto changed_indexes = std::make_shared<std::vector<size_t>>();
+    const auto build_program = [=, this](size_t position, const Callback<>& on_done) {
+      const size_t index = (*changed_indexes)[position];
       builders_[index].build_live_result(deadline_ms,
                                          store_program_result(result->programs[index], on_done));
     };
-    visit_programs(build_program, chain_callback(on_result, [=](std::monostate) {
-                     limit_run_outputs(*result);
-                     on_result(std::move(*result));
-                   }));
+    const Callback<> on_built = chain_callback(on_result, [=](std::monostate) {
+      limit_run_outputs(*result);
+      on_result(std::move(*result));
+    });
+    resolve_overlaps(chain_callback(on_result, [=, this](std::monostate) {
+      for (size_t index = 0; index < programs_.size(); ++index) {
+        if (const ProgramResult* unchanged = builders_[index].find_live_result()) {
+          result->programs[index] = *unchanged;
+        } else {
+          changed_indexes->push_back(index);
+        }
+      }
+      run_operations(result_queue_, changed_indexes->size(), build_program, on_built);
+    }));
   }
 
   // The exact result of the chunks at one moment. Later calls proceed while its audits run.
