@@ -27,11 +27,11 @@ def run_compiler(command: list[str], output_path: Path) -> None:
 
 
 def find_compile_command(source_path: Path) -> list[str]:
-    """Returns the command for the file, or for the unity file that includes it, without input."""
+    """Returns the command for the file, or for the unity file that includes it."""
     for entry in json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text()):
         path = Path(entry["file"])
         if path == source_path or ("Unity" in path.parts and str(source_path) in path.read_text()):
-            return shlex.split(entry["command"])[:-1]
+            return shlex.split(entry["command"])
     raise LookupError(f"{source_path} is not part of the build")
 
 
@@ -42,7 +42,13 @@ def build_mutant(defect: dict[str, str], target: str, output_path: Path) -> None
     object_path = mutant_path.with_suffix(".o")
     mutant_path.write_text(before + defect["mutated"] + after)
 
-    run_compiler([*find_compile_command(source_path), str(mutant_path)], object_path)
+    *command, input_path = find_compile_command(source_path)
+    if Path(input_path) != source_path:
+        # The other files of a unity build may have inlined the original code.
+        unity_text = Path(input_path).read_text().replace(str(source_path), str(mutant_path))
+        mutant_path = mutant_path.with_stem("unity")
+        mutant_path.write_text(unity_text)
+    run_compiler([*command, str(mutant_path)], object_path)
 
     commands = subprocess.check_output(["ninja", "-t", "commands", target], cwd=BUILD_DIRECTORY)
     linker, *arguments = shlex.split(commands.decode().splitlines()[-1].split("&&")[1])

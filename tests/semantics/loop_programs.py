@@ -2,7 +2,7 @@
 
 import random
 
-KERNEL_COUNT = 16
+KERNEL_COUNT = 18
 POINTER_COUNT = 3
 SPIN_LINE_COUNT = 61
 HIDDEN_PREAMBLE = """#include "test_loop_kernel.h"
@@ -38,24 +38,53 @@ INSTRUMENTED_STATEMENTS = [
     "{{ uint8_t local = {element}; sum = mix_byte(sum, &local); }}",
     "{{ Record record = *(Record*)({pointer}); sum += record.bytes[sum % 24]; }}",
 ]
+# The statements of the first kernels. Statement N uses pointer N, whose stride leaves no gap.
+FIXED_BODIES = [
+    ["sum = 31 * sum + {element};", "if (index == exit_index) return sum;", "{element} = sum;"],
+    ["if (sum & 16) {element} = sum;", "sum = 31 * sum + {element};"],
+    # Each path marks one of the two bytes that are read after it.
+    [
+        "volatile uint8_t* pair = table + index % 64 * 2;",
+        "if (sum & 16) sum += pair[0]; else sum ^= pair[1] * 257;",
+        "sum = 31 * sum + pair[0] + 3 * pair[1];",
+    ],
+    # The second read has another base, and aliases the write.
+    [
+        "volatile uint8_t* pair = table + index % 64 * 2;",
+        "sum = 31 * sum + pair[1]; sum += pair[exit_index >> 20]; pair[0] = 1;",
+    ],
+    ["sum += (uintptr_t)find_lower_bound(root, (31 * sum + index) % 251);"],
+]
 
 
-def generate_kernel(generator, name):
-    """Returns the definition of the function `name`, and its element of kKernels."""
+def generate_kernel(generator, name, body):
+    """Returns the definition of the function `name`, and its element of kKernels.
+
+    An empty `body` stands for random statements.
+    """
     is_aligned = generator.random() < 0.6
     sizes = [generator.choice([1, 1, 2, 4, 8, 8]) for _ in range(POINTER_COUNT)]
     strides = [size * generator.choice([1, 1, 1, -1, -1, 2, 3]) for size in sizes]
     if generator.random() < 0.4:
         sizes, strides = sizes[:1] * POINTER_COUNT, strides[:1] * POINTER_COUNT
+    if body:
+        strides = sizes
     is_hidden = name.startswith("hidden")
     lines = []
-    for _ in range(generator.randint(1, 5)):
-        number = generator.randrange(POINTER_COUNT)
-        cast = f"({'Aligned' if is_aligned else 'Packed'}{8 * sizes[number]}*)"
+    templates = STATEMENTS + ([] if is_hidden else INSTRUMENTED_STATEMENTS)
+    for position, template in enumerate(
+        body or generator.choices(templates, k=generator.randint(1, 5))
+    ):
+        number = position if body else generator.randrange(POINTER_COUNT)
+        type_name = f"{'Aligned' if is_aligned else 'Packed'}{8 * sizes[number]}"
         pointer = f"pointer_{number} + index * {strides[number]}"
-        template = generator.choice(STATEMENTS + ([] if is_hidden else INSTRUMENTED_STATEMENTS))
-        elements = [f"({cast}({pointer}))[{index}]" for index in range(2)]
-        lines.append(template.format(element=elements[0], next=elements[1], pointer=pointer))
+        lines.append(
+            template.format(
+                element=f"(({type_name}*)({pointer}))[0]",
+                next=f"(({type_name}*)({pointer}))[1]",
+                pointer=pointer,
+            )
+        )
     pointers = [f"uint8_t* pointer_{n} = arguments->pointers[{n}];" for n in range(POINTER_COUNT)]
     # A buffer that the segment has written is no input.
     prologue = generator.choice(["", "", "for (int n = 0; n < 50; ++n) pointer_0[n] = n;"])
@@ -84,9 +113,11 @@ def generate_sources(seed):
     hidden_lines = [HIDDEN_PREAMBLE]
     entries = []
     for index in range(KERNEL_COUNT):
-        is_hidden = index % 5 == 4
+        is_hidden = index % 5 == 0 and index != 0
         name = f"{'hidden' if is_hidden else 'kernel'}_{index}"
-        definition, entry = generate_kernel(generator, name)
+        definition, entry = generate_kernel(
+            generator, name, FIXED_BODIES[index] if index < len(FIXED_BODIES) else []
+        )
         lines.append(f"uint64_t {name}(const Arguments*);")
         (hidden_lines if is_hidden else lines).append(definition)
         entries.append(entry)

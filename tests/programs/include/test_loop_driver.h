@@ -35,8 +35,11 @@ static volatile struct {
 static Arguments arguments;
 static uint8_t initial_bytes[kArenaSize];
 static Node nodes[kNodeCount];
-static atomic_int step_count, has_child_run;
+static volatile atomic_int segment_flag, has_child_run;
 static uint8_t* raced_bytes[64];
+
+// The reply is the same each time.
+static void end_segment(void) { atomic_store_explicit(&segment_flag, 0, memory_order_relaxed); }
 
 static uint64_t draw_number(uint64_t limit) {
   driver.random = driver.random * 6364136223846793005 + 1442695040888963407;
@@ -107,9 +110,9 @@ __attribute__((noinline)) static void call_kernel_below_padding(void) {
 }
 
 __attribute__((noinline)) static void run_kernel_segment(void) {
-  ++step_count;
+  end_segment();
   call_kernel_below_padding();
-  ++step_count;
+  end_segment();
 }
 
 // Makes each kernel hot.
@@ -119,7 +122,7 @@ __attribute__((noinline)) static void warm_up_kernels(void) {
       draw_arguments(&kKernels[index], driver.arena);
       driver.hash = 31 * driver.hash + kKernels[index].function(&arguments);
     }
-    ++step_count;
+    end_segment();
   }
 }
 
@@ -172,7 +175,7 @@ static void race_with_kernels(uint8_t** arenas) {
   const pthread_t child = start_thread(write_raced_bytes);
   for (int index = 0; index < kKernelCount; ++index) {
     driver.hash += kKernels[index].function(&cases[index]);
-    atomic_fetch_add_explicit(&step_count, 1, memory_order_relaxed);
+    end_segment();
   }
   join_thread(child);
 }
@@ -180,10 +183,10 @@ static void race_with_kernels(uint8_t** arenas) {
 // Moves a pointer so that the kernel leaves the arena in mid-loop, or makes one null.
 static void draw_faulting_arguments(const Kernel* kernel) {
   draw_arguments(kernel, driver.arena);
-  arguments.count = arguments.exit_index = 100;
-  const int index = draw_number(kPointerCount);
+  arguments.count = arguments.exit_index = 500;
+  const int index = driver.kernel_index == 0 ? 0 : draw_number(kPointerCount);
   const int stride = kernel->strides[index];
-  arguments.pointers[index] = driver.arena + (stride > 0 ? kArenaSize : 0) - 70 * stride;
+  arguments.pointers[index] = driver.arena + (stride > 0 ? kArenaSize : 0) - 400 * stride;
   if (draw_number(4) == 0) arguments.table = NULL;
 }
 
@@ -197,7 +200,7 @@ __attribute__((noinline)) static uint64_t scan_down(const volatile uint64_t* wor
 __attribute__((noinline)) static void scan_into_returned_frame(void) {
   static __typeof__(scan_down)* volatile scan = scan_down;
   for (int count = 0; count < 100; ++count) scan((uint64_t*)initial_bytes + 100, 90);
-  ++step_count;
+  end_segment();
   scan((uint64_t*)__builtin_alloca(1024) + 100, 200);
 }
 
@@ -207,7 +210,7 @@ enum { kHotCount = 5000 };
 
 __attribute__((noinline)) static void read_returned_frame(void) {
   const volatile uint64_t* volatile words[] = {(uint64_t*)initial_bytes,
-                                               (uint64_t*)__builtin_frame_address(0) - 200};
+                                               (uint64_t*)__builtin_frame_address(0) - 2000};
   for (volatile unsigned count = 1; count <= kHotCount; ++count) (void)*words[count / kHotCount];
 }
 
@@ -237,10 +240,12 @@ int main(int argument_count, char** argument_values) {
 
   const pthread_t child = start_thread(note_child_run);
   // Some schedules run after one with a fault, and show whether that has left any trace.
-  const bool has_child_led = has_child_run + has_child_run + has_child_run == 2;
+  const int order = has_child_run + has_child_run + has_child_run;
+  const bool has_child_led = order == 2;
   join_thread(child);
   warm_up_kernels();
-  driver.kernel_index = draw_number(kKernelCount);
+  const int seed = atoi(argument_values[2]);
+  driver.kernel_index = seed == 0 ? 0 : draw_number(kKernelCount);
   if (strcmp(mode, "bytes") == 0) {
     probe_bytes();
   } else if (strcmp(mode, "races") == 0) {
@@ -248,12 +253,12 @@ int main(int argument_count, char** argument_values) {
   } else if (strcmp(mode, "fault") == 0) {
     if (has_child_led) draw_faulting_arguments(&kKernels[driver.kernel_index]);
     if (has_child_led) run_kernel_segment();
-    driver.probe_index = 0;
+    driver.hash += order;
     finish_probe();
   } else if (strcmp(mode, "lifetime") == 0) {
     const ThreadFunction functions[] = {scan_into_returned_frame, read_returned_frame,
                                         read_around_free};
-    join_thread(start_thread(functions[atoi(argument_values[2]) % 3]));
+    join_thread(start_thread(functions[seed % 3]));
   } else if (has_child_led) {
     for (int index = 0; index < kKernelCount; ++index) {
       draw_arguments(&kKernels[index], driver.arena);
