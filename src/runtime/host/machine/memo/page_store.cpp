@@ -41,7 +41,7 @@ void PageStore::discard_free_memory() {
 
 const PageContent* PageStore::intern_buffer(PageContent* buffer) {
   const ContentHash hash = hashes_[buffer - buffers_begin_] = hash_content(buffer, kPageSize);
-  PageContent*& content = find_slot(buffer->bytes, hash);
+  PageContent*& content = find_slot(hash);
   if (content == nullptr) return content = buffer;
   release_buffer(buffer);
   return content;
@@ -49,7 +49,7 @@ const PageContent* PageStore::intern_buffer(PageContent* buffer) {
 
 const PageContent* PageStore::intern_copy(const uint8_t* bytes) {
   const ContentHash hash = hash_content(bytes, kPageSize);
-  PageContent*& content = find_slot(bytes, hash);
+  PageContent*& content = find_slot(hash);
   if (content == nullptr) {
     content = allocate_buffer();
     std::memcpy(content->bytes, bytes, kPageSize);
@@ -64,10 +64,10 @@ const PageContent* PageStore::find_content(const ContentHash& hash) const {
                                                                              : nullptr;
 }
 
-PageContent*& PageStore::find_slot(const uint8_t* bytes, const ContentHash& hash) {
+PageContent*& PageStore::find_slot(const ContentHash& hash) {
   for (uint64_t key = hash.low;; ++key) {
     PageContent*& content = contents_by_hash_[key];
-    if (content == nullptr || std::memcmp(content->bytes, bytes, kPageSize) == 0) return content;
+    if (content == nullptr || get_hash(content) == hash) return content;
   }
 }
 

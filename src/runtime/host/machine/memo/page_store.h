@@ -46,8 +46,8 @@ class PageStore {
   void discard_free_memory();
 
  private:
-  // Returns the slot for these bytes, which is null if they are new.
-  PageContent*& find_slot(const uint8_t* bytes, const ContentHash& hash);
+  // Returns the slot for the content with `hash`, which is null if that is new.
+  PageContent*& find_slot(const ContentHash& hash);
 
   PageContent* const buffers_begin_;
   PageContent* buffers_end_;

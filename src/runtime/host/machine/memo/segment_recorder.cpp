@@ -90,9 +90,12 @@ RegionImagePointer SegmentRecorder::record_bytes(std::span<const PageEffect> eff
   };
   uint64_t pages = 0;
   uint64_t line_count = 0;
-  for_each_set([&](const auto& commit, const ByteSet& bytes, const uint8_t* /*values*/) {
+  for_each_set([&](const auto& commit, const ByteSet& bytes, const uint8_t* values) {
     pages |= get_page_bit(commit.touched.page);
     line_count += std::popcount(bytes.lines);
+    if (is_input && commit.original_content != nullptr) return;
+    for_each_bit(bytes.lines,
+                 [&](uint64_t line) { __builtin_prefetch(values + line * kLineSize); });
   });
 
   if (line_count <= max_line_count) {
