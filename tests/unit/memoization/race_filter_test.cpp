@@ -156,6 +156,31 @@ TEST_F(RaceFilterTest, MemoizedSegmentsHaveTheSuspectsOfTheirPages) {
   EXPECT_GT(std::ranges::min(counts_by_emptiness), 5000);
 }
 
+// The runs of the sequence recur, so most of them are applied as composites.
+TEST_F(RaceFilterTest, DeferredSegmentsFreeTheBytesOfTheirPages) {
+  std::vector<SegmentAccesses> segments(600);
+  std::ranges::generate(segments, [&] { return draw_segment(100); });
+  const UndoLog::Position position = undo_log_.mark_position();
+  for (int round = 0; round < 100; ++round) {
+    memory_.set_segment_verified(round != 0);
+    const size_t begin = round == 0 ? 0 : random_.draw_below(20);
+    const size_t end = segments.size() - (round == 0 ? 0 : 50 * random_.draw_below(10));
+    for (const SegmentAccesses& segment : std::span(segments).first(end).subspan(begin)) {
+      const Accessor accessor{0, happens_before_.get_time(0), true};
+      filter_.add_segment(accessor, segment, false);
+      segment.for_each_access([&](const PageAccess& access) {
+        reference_filter_.add_accesses(accessor, {&access, 1});
+      });
+    }
+    for (uint64_t page = kFirstPage; page < kFirstPage + kPageCount; ++page) {
+      ASSERT_EQ(filter_.get_freed_memory().find_freed_granules(page),
+                reference_filter_.get_freed_memory().find_freed_granules(page))
+          << "round " << round;
+    }
+    roll_back(position);
+  }
+}
+
 TEST_F(RaceFilterTest, VerifiedSegmentOnFreedPagesIsSuspect) {
   const SegmentAccesses segment = draw_segment(8);
   std::set<uint64_t> expected;

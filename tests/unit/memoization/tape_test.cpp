@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/host/machine/tape/sparse_byte_set.h"
 #include "runtime/host/machine/tape/tape_comparison.h"
 #include "runtime/host/machine/tape/tape_store.h"
+#include "runtime/host/shadow/sparse_byte_set.h"
 #include "unit/memoization/random_sets.h"
 
 namespace heddle::runtime {

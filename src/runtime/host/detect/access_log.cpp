@@ -69,6 +69,7 @@ void AccessLog::add_segment(const Accessor& accessor, const SegmentAccesses& acc
   Item& item = add_item(accessor, accesses.hash, accesses.weight);
   item.signature = accesses.signature;
   item.address = to_address(&accesses);
+  batch_.last_segment = &accesses;
   item.is_segment = 1;
   item.is_recorded = accessor.is_alone ? 0 : 1;
   if (accesses.hash.low % kMeanBatchSegmentCount == 0) check_batch();
@@ -105,7 +106,15 @@ void AccessLog::check_batch() {
   });
   if (unordered_sum == ContentHash{}) return;
   const ContentHash key = chain_hashes(batch_.hash_sum, unordered_sum);
-  if (passed_checks_[key] != 0) return;
+  // Unlike the table, the segment is in the CPU's cache.
+  ContentHash unused_key{};
+  ContentHash& passed_key =
+      batch_.last_segment != nullptr ? batch_.last_segment->passed_batch : unused_key;
+  if (passed_key == key) return;
+  if (passed_checks_[key] != 0) {
+    passed_key = key;
+    return;
+  }
 
   const ThreadLog& log = logs_[batch_.thread];
   const auto batch = std::span(log.items).subspan(log.counts.item_count + 1 - size, size);

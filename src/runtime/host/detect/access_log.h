@@ -81,6 +81,7 @@ class AccessLog {
     VectorClock clock;
     ContentHash hash_sum;
     uint64_t weight;
+    const SegmentAccesses* last_segment;  // Null if there is none.
   };
 
   struct Comparison {

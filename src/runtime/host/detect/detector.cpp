@@ -58,11 +58,8 @@ void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess>
       ignore_depths_[accessor.thread] > 0 && monitor_marking == MonitorMarking::kOff;
   if (memoized_accesses != nullptr) {
     filter_.add_segment(accessor, *memoized_accesses, ignores_reads);
-    if (!memoized_accesses->has_other_thread_area) accesses = {};
-    for (const PageAccess& access : accesses) {
-      if (!ignores_reads || access.kind != AccessKind::kRead) {
-        filter_stack_accesses(accessor.thread, {&access, 1});
-      }
+    if (memoized_accesses->other_owner_count != 0) {
+      filter_memoized_stack_accesses(accessor.thread, *memoized_accesses, ignores_reads);
     }
     if (!filter_.get_suspects().empty()) collect_suspects();
   } else if (!ignores_reads) {
@@ -176,6 +173,29 @@ void Detector::filter_stack_accesses(ThreadId thread, std::span<const PageAccess
     if (const auto owner = find_other_owner(thread, access.page * kPageSize)) {
       filter_stack_access(*owner, access);
     }
+  }
+}
+
+// Only the owner's frames and dead range decide the check, and they rarely change.
+void Detector::filter_memoized_stack_accesses(ThreadId thread, const SegmentAccesses& accesses,
+                                              bool ignores_reads) {
+  const ThreadId owner = accesses.other_owner;
+  const ThreadArea& area = areas_[owner];
+  const uint64_t address = accesses.lowest_other_address;
+  if (accesses.passed_frames != nullptr && accesses.passed_frames == area.frames &&
+      address >= area.lowest_shared_address &&
+      address >= find_dead_range(owner, find_context_(owner)).end) {
+    return;
+  }
+  const size_t suspect_count = filter_.get_suspects().size();
+  for (const PageAccess& access : accesses.individual) {
+    if (!ignores_reads || access.kind != AccessKind::kRead) {
+      filter_stack_accesses(thread, {&access, 1});
+    }
+  }
+  if (accesses.other_owner_count == 1 && !ignores_reads &&
+      filter_.get_suspects().size() == suspect_count) {
+    accesses.passed_frames = area.frames;
   }
 }
 

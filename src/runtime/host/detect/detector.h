@@ -116,6 +116,8 @@ class Detector {
   void report_access(const Accessor& accessor, const WatchedAccess& watched_access);
   void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
   void filter_stack_accesses(ThreadId thread, std::span<const PageAccess> accesses);
+  void filter_memoized_stack_accesses(ThreadId thread, const SegmentAccesses& accesses,
+                                      bool ignores_reads);
   void filter_stack_access(ThreadId owner, const PageAccess& access);
   AddressRange find_dead_range(ThreadId owner, const Context* context) const;
   bool is_dead_address(ThreadId owner, uint64_t address);

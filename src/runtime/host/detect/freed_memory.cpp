@@ -52,15 +52,14 @@ void FreedMemory::add_verified_segment(const SegmentAccesses& accesses) {
   check_freed_pages(accesses);
   if (!accesses.has_heap_events) return;
   if (deferred_.count == deferred_segments_.size()) deferred_segments_.emplace_back();
-  deferred_segments_[undo_log_.modify(deferred_).count++] = &accesses;
+  deferred_segments_[undo_log_.modify(deferred_).count++] = {&accesses, accesses.hash};
 }
 
 void FreedMemory::set_pages_freed(PageRange pages, bool is_freed) {
   for_each_region(pages, [&](uint64_t region, uint64_t mask) {
     uint64_t& word = freed_pages_.get_members(region);
-    const uint64_t updated = is_freed ? word | mask : word & ~mask;
-    undo_log_.modify(freed_page_count_) += std::popcount(updated) - std::popcount(word);
-    undo_log_.modify(word) = updated;
+    undo_log_.modify(word) = is_freed ? word | mask : word & ~mask;
+    if (is_freed) undo_log_.modify(freed_region_filter_) |= get_region_filter_bit(region);
   });
 }
 
@@ -76,23 +75,79 @@ Granules FreedMemory::find_freed_granules(uint64_t page) {
 }
 
 void FreedMemory::apply_each_deferred_segment() {
-  constexpr uint32_t kPrefetchDistance = 3;
   for (uint32_t index = deferred_.applied_count; index < deferred_.count; ++index) {
-    if (index + 2 * kPrefetchDistance < deferred_.count) {
-      const SegmentAccesses& later = *deferred_segments_[index + 2 * kPrefetchDistance];
-      __builtin_prefetch(later.bulk.regions.data());
-      __builtin_prefetch(later.individual.data());
-      for (const auto& region : deferred_segments_[index + kPrefetchDistance]->bulk.regions) {
-        prefetch_bytes(region.get(), 2 * kLineSize);
-      }
-    }
-    const SegmentAccesses& accesses = *deferred_segments_[index];
-    for (const auto& region : accesses.bulk.regions) log_events(*region);
-    for (const PageAccess& access : accesses.individual) {
+    runs_.add_operation(index, deferred_segments_[index].hash, true);
+  }
+  const auto get_segments = [&](uint32_t begin, uint32_t end) {
+    return std::span(deferred_segments_).subspan(begin, end - begin);
+  };
+  runs_.apply_sequence(
+      [&](uint32_t begin, uint32_t end) { apply_events(get_segments(begin, end)); },
+      [&](uint32_t begin, uint32_t end) { return compose_events(get_segments(begin, end)); },
+      [&](const Composite& regions) {
+        for (const auto& region : regions) prefetch_bytes(region.get(), 2 * kLineSize);
+        for (const auto& region : regions) log_events(*region);
+      });
+  undo_log_.modify(deferred_).applied_count = deferred_.count;
+}
+
+void FreedMemory::apply_events(std::span<const DeferredSegment> segments) {
+  for (const auto [accesses, hash] : segments) {
+    __builtin_prefetch(accesses->bulk.regions.data());
+    prefetch_bytes(accesses->individual.data(), accesses->individual.size_bytes());
+  }
+  for (const auto [accesses, hash] : segments) {
+    for (const auto& region : accesses->bulk.regions) prefetch_bytes(region.get(), 2 * kLineSize);
+    if (!accesses->individual.empty()) __builtin_prefetch(accesses->individual[0].bytes.masks);
+  }
+  for (const auto [accesses, hash] : segments) {
+    for (const auto& region : accesses->bulk.regions) log_events(*region);
+    for (const PageAccess& access : accesses->individual) {
       if (is_heap_event(access)) apply_event(access);
     }
   }
-  undo_log_.modify(deferred_).applied_count = deferred_.count;
+}
+
+FreedMemory::Composite FreedMemory::compose_events(std::span<const DeferredSegment> segments) {
+  constexpr std::array kEventKinds{AccessKind::kAllocate, AccessKind::kFree};
+  Composite regions;
+  for (SparseByteSet& bytes : merged_events_) bytes.clear();
+  const auto erase_bytes = [&](uint64_t page, const ByteSet& bytes) {
+    for (SparseByteSet& merged : merged_events_) merged.erase(page, bytes);
+  };
+  for (const auto [accesses, hash] : segments) {
+    // The merged events follow all others, so they must lose the bytes of a later one.
+    for (const auto& region : accesses->bulk.regions) {
+      const uint64_t number = region->get_region();
+      const uint64_t pages =
+          merged_events_[0].get_pages(number) | merged_events_[1].get_pages(number);
+      for_each_page(number, pages & region->get_heap_event_pages(), [&](uint64_t page) {
+        for (AccessKind kind : kEventKinds) erase_bytes(page, region->get_bytes(kind, page));
+      });
+      if (region->get_heap_event_pages() != 0) regions.push_back(region);
+    }
+    for (const PageAccess& access : accesses->individual) {
+      if (!is_heap_event(access)) continue;
+      for (uint64_t page = access.page; page < access.get_pages().end; ++page) {
+        erase_bytes(page, access.bytes);
+        merged_events_[access.kind == AccessKind::kFree ? 1 : 0].insert(page, access.bytes);
+      }
+    }
+  }
+  std::vector<uint64_t> words;
+  std::array<SparseByteSet::MaskBuffer, kPagesPerRegion> masks;
+  for (size_t index = 0; index < kEventKinds.size(); ++index) {
+    merged_events_[index].for_each_region([&](uint64_t region, uint64_t pages) {
+      std::vector<PageAccess> events;
+      for_each_page(region, pages, [&](uint64_t page) {
+        events.push_back({page, kEventKinds[index],
+                          merged_events_[index].get_bytes(page, masks[events.size()])});
+      });
+      RegionAccesses::encode_accesses(events, words);
+      regions.push_back(std::make_shared<RegionAccesses>(Encoding(words)));
+    });
+  }
+  return regions;
 }
 
 void FreedMemory::apply_event(const PageAccess& event) {
@@ -160,7 +215,7 @@ void FreedMemory::check_region(const RegionAccesses& accesses) {
 }
 
 void FreedMemory::check_freed_pages(const PageAccess& access) {
-  if (freed_page_count_ == 0) return;
+  if (freed_region_filter_ == 0) return;
   freed_pages_.for_each_member(access.get_pages(), [&](uint64_t page) {
     suspects_.push_back({{page, page + 1}, get_granules(access.bytes)});
   });
@@ -170,7 +225,9 @@ void FreedMemory::check_freed_pages(const SegmentAccesses& accesses) {
   const auto has_freed_page = [&](const RegionPages& part) {
     return (freed_pages_.get_members(part.region) & part.pages) != 0;
   };
-  if (freed_page_count_ == 0 || std::ranges::none_of(accesses.pages, has_freed_page)) return;
+  if ((freed_region_filter_ & accesses.region_filter) == 0 ||
+      std::ranges::none_of(accesses.pages, has_freed_page))
+    return;
   accesses.for_each_access([&](const PageAccess& access) { check_freed_pages(access); });
 }
 

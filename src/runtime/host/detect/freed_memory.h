@@ -10,7 +10,9 @@
 #include "runtime/host/detect/freed_bytes.h"
 #include "runtime/host/detect/page_bitmap.h"
 #include "runtime/host/shadow/segment_accesses.h"
+#include "runtime/host/shadow/sparse_byte_set.h"
 #include "runtime/host/support/result_table.h"
+#include "runtime/host/support/run_cache.h"
 #include "runtime/host/support/undo_log.h"
 
 namespace heddle::runtime {
@@ -43,8 +45,17 @@ class FreedMemory {
   void apply_deferred_segments() {
     if (deferred_.applied_count != deferred_.count) apply_each_deferred_segment();
   }
+  // Call this before segments are destroyed, at position 0 of the undo log.
+  void forget_runs() { runs_.clear(); }
 
  private:
+  using Composite = std::vector<InternTable<RegionAccesses>::Pointer>;
+
+  struct DeferredSegment {
+    const SegmentAccesses* accesses;
+    ContentHash hash;
+  };
+
   struct PageRecord {
     FreedBytes* freed;  // Null if nothing is freed.
     uint64_t log_size;  // The part of the region's log that `freed` includes.
@@ -72,6 +83,8 @@ class FreedMemory {
   };
 
   void apply_each_deferred_segment();
+  Composite compose_events(std::span<const DeferredSegment> segments);
+  void apply_events(std::span<const DeferredSegment> segments);
   void apply_event(const PageAccess& event);
   void log_events(const RegionAccesses& accesses);
   void check_access(const PageAccess& access);
@@ -84,10 +97,13 @@ class FreedMemory {
   std::vector<PageGranules>& suspects_;
   RegionTable<RegionRecord> regions_;
   PageBitmap freed_pages_;
-  uint64_t freed_page_count_ = 0;
-  ResultTable passed_pages_;  // By the version of a log, and a RegionAccesses.
-  std::vector<const SegmentAccesses*> deferred_segments_;  // Valid up to deferred_.count.
+  uint64_t freed_region_filter_ = 0;  // As in SegmentAccesses, for a superset of those pages.
+  ResultTable passed_pages_;          // By the version of a log, and a RegionAccesses.
+  std::vector<DeferredSegment> deferred_segments_;  // Valid up to deferred_.count.
   DeferredSegments deferred_{};
+  RunCache<Composite> runs_;
+  // While a run is composed, the bytes whose last event is an individual allocation, or free.
+  std::array<SparseByteSet, 2> merged_events_;
 };
 
 }  // namespace heddle::runtime

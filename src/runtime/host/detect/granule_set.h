@@ -8,6 +8,7 @@
 #include <span>
 
 #include "runtime/host/shadow/access_set.h"
+#include "runtime/host/support/region_table.h"
 
 namespace heddle::runtime {
 
@@ -73,6 +74,15 @@ class GranuleSet {
     bool has_part = false;
     if (!empty()) for_each_part(range, [&](AddressRange /*part*/) { has_part = true; });
     return has_part;
+  }
+
+  // Whether one of the `pages` of `region` has a member.
+  bool has_page(uint64_t region, uint64_t pages) const {
+    uint64_t member_pages = 0;
+    for_each_page(
+        {region * kPagesPerRegion, (region + 1) * kPagesPerRegion},
+        [&](uint64_t page, const Granules& /*members*/) { member_pages |= get_page_bit(page); });
+    return (member_pages & pages) != 0;
   }
 
   // Counts a member once for each of `accesses` that touches it.

@@ -52,6 +52,10 @@ inline ContentHash hash_access(const PageAccess& access) {
   return hash.get_value();
 }
 
+constexpr uint64_t get_region_filter_bit(uint64_t region) {
+  return uint64_t{1} << (region * 0x9e3779b97f4a7c15 >> 58);
+}
+
 struct RegionPages {
   uint64_t region;
   uint64_t pages;
@@ -62,8 +66,15 @@ struct SegmentAccesses {
   ContentHash hash{};
   uint32_t weight = 0;  // The sum of get_filter_weight.
   bool has_heap_events = false;
-  bool has_other_thread_area = false;  // Such accesses are in `individual`.
-  std::vector<RegionPages> pages;      // By ascending region.
+  // Of the accesses to other threads' stacks and TLS, which are in `individual`.
+  uint8_t other_owner_count = 0;  // At most 2.
+  uint16_t other_owner = 0;
+  uint64_t lowest_other_address = UINT64_MAX;
+  // What the Detector and the AccessLog have last found these accesses to pass with.
+  mutable const void* passed_frames = nullptr;
+  mutable ContentHash passed_batch{};
+  uint64_t region_filter = 0;      // A Bloom filter of `pages`.
+  std::vector<RegionPages> pages;  // By ascending region.
   // A page occurs in only one of these two, apart from its kUseAfterFree.
   std::span<const PageAccess> individual;
   BulkAccesses bulk;

@@ -34,8 +34,8 @@ bool for_each_word_part(uint64_t address, uint64_t size, auto visit) {
 }  // namespace
 
 void MemoizingMachine::take_snapshot(Detector& detector, UndoLog& undo_log) {
-  follower_.emplace(memory_, cache_, detector.get_freed_memory(), undo_log, counters_,
-                    limits_.get_tape_bytes());
+  follower_.emplace(memory_, cache_, parts_.images, detector.get_freed_memory(), undo_log,
+                    counters_, limits_.get_tape_bytes());
   watched_accesses_.emplace(detector, *this, memory_);
   watched_granules_ = &detector.get_watched_granules();
   has_snapshot_ = true;
@@ -326,6 +326,7 @@ void MemoizingMachine::shrink_cache() {
   PageStore& store = memory_.get_store();
   watched_accesses_->clear_lists();
   memory_.forget_images();
+  follower_->prepare_eviction();
   const uint64_t limit_bytes = get_cache_limit_bytes();
   const auto has_excess_free_memory = [&] {
     return get_cache_bytes() + get_free_bytes() > limit_bytes + limits_.get_overflow_bytes() / 2;

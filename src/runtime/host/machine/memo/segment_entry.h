@@ -112,6 +112,11 @@ struct SegmentEntry {
     uint64_t last_use = 0;
     uint64_t hit_count = 0;
   } usage;
+  // For the WatchedAccessCache. The watched set only grows, so equal counts mean equal granules.
+  mutable struct Watch {
+    uint32_t watched_count = 0;   // The size of that set when the other member was computed.
+    uint32_t accessed_count = 0;  // Of its granules.
+  } watch;
   std::vector<FootprintPart> footprint;  // Covers `inputs` and `outputs`.
   SegmentKey key;
   SegmentResult result;
@@ -130,7 +135,8 @@ struct SegmentEntry {
   } links;
 
   static constexpr uint64_t get_followed_size() {
-    return sizeof usage + sizeof footprint + sizeof key + sizeof result + sizeof accesses;
+    return sizeof usage + sizeof watch + sizeof footprint + sizeof key + sizeof result +
+           sizeof accesses;
   }
   bool is_applicable(const SegmentKey& current_key, VersionedMemory& memory) const {
     if (key != current_key) return false;

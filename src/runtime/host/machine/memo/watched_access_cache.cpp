@@ -12,7 +12,7 @@ constexpr size_t kMaxListsPerEntry = 16;
 }  // namespace
 
 const std::vector<WatchedAccess>* WatchedAccessCache::find_accesses(const SegmentEntry& entry) {
-  std::vector<AccessList>& lists = get_lists(entry).lists;
+  std::vector<AccessList>& lists = lists_by_entry_[&entry];
   if (!lists.empty() && !lists.back().is_reusable) lists.pop_back();
   for (const AccessList& list : lists) {
     if (std::ranges::all_of(list.stack_words_by_slot,
@@ -24,22 +24,23 @@ const std::vector<WatchedAccess>* WatchedAccessCache::find_accesses(const Segmen
 }
 
 const std::vector<WatchedAccess>& WatchedAccessCache::record_accesses(const SegmentEntry& entry) {
-  std::vector<AccessList>& lists = get_lists(entry).lists;
+  std::vector<AccessList>& lists = lists_by_entry_[&entry];
   if (lists.size() == kMaxListsPerEntry) lists.erase(lists.begin());
   return lists.emplace_back(run_native_code(entry)).accesses;
 }
 
-WatchedAccessCache::EntryLists& WatchedAccessCache::get_lists(const SegmentEntry& entry) {
-  const GranuleSet& watched = detector_.get_watched_granules();
-  EntryLists& lists = lists_by_entry_[&entry];
-  if (std::exchange(lists.watched_count, watched.size()) != watched.size()) {
-    uint64_t count = 0;
+void WatchedAccessCache::count_accessed_granules(const SegmentEntry& entry) {
+  const auto has_watched_page = [&](RegionPages part) {
+    return watched_granules_.has_page(part.region, part.pages);
+  };
+  uint32_t count = 0;
+  if (std::ranges::any_of(entry.accesses.pages, has_watched_page)) {
     entry.accesses.for_each_access([&](const PageAccess& access) {
-      count += watched.count_accessed_members({&access, 1});
+      count += watched_granules_.count_accessed_members({&access, 1});
     });
-    if (std::exchange(lists.accessed_count, count) != count) lists.lists.clear();
   }
-  return lists;
+  if (count != entry.watch.accessed_count) lists_by_entry_.erase(&entry);
+  entry.watch = {static_cast<uint32_t>(watched_granules_.size()), count};
 }
 
 bool WatchedAccessCache::is_in_memory(const std::pair<const uint64_t, uint64_t>& slot_and_word) {

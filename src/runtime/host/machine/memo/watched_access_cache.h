@@ -20,7 +20,8 @@ class WatchedAccessCache {
       : detector_(detector), machine_(machine), memory_(memory) {}
 
   bool has_watched_access(const SegmentEntry& entry) {
-    return !detector_.get_watched_granules().empty() && get_lists(entry).accessed_count != 0;
+    if (entry.watch.watched_count != watched_granules_.size()) count_accessed_granules(entry);
+    return entry.watch.accessed_count != 0;
   }
   // For these two, memory must be as it is before the segment, which must end in a request of the
   // guest. Call the second if the first returns null. The result is valid until the next call.
@@ -39,20 +40,15 @@ class WatchedAccessCache {
     void add_access(const WatchedAccess& access, const StackTable::KnownTrace& stack);
   };
 
-  struct EntryLists {
-    uint64_t watched_count = 0;   // The size of the watched set that the rest refers to.
-    uint64_t accessed_count = 0;  // The set only grows, so equal counts mean equal granules.
-    std::vector<AccessList> lists;
-  };
-
-  EntryLists& get_lists(const SegmentEntry& entry);
+  void count_accessed_granules(const SegmentEntry& entry);
   bool is_in_memory(const std::pair<const uint64_t, uint64_t>& slot_and_word);
   AccessList run_native_code(const SegmentEntry& entry);
 
   Detector& detector_;
+  const GranuleSet& watched_granules_ = detector_.get_watched_granules();
   Machine& machine_;
   VersionedMemory& memory_;
-  std::unordered_map<const SegmentEntry*, EntryLists> lists_by_entry_;
+  std::unordered_map<const SegmentEntry*, std::vector<AccessList>> lists_by_entry_;
   AccessCollector collector_;
 };
 

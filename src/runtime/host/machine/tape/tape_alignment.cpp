@@ -52,16 +52,32 @@ std::optional<TapeStore::Position> TapeFollower::search_last_reference() const {
   return position.event != end ? std::optional(position) : std::nullopt;
 }
 
+TapeFollower::CommonPrefix& TapeFollower::get_common_prefix(uint64_t tape_id) {
+  CommonPrefix& prefix = common_prefixes_[AddressHash()(tape_id) % common_prefixes_.size()];
+  if (prefix.tape_id != tape_id) prefix = {tape_id, 0};
+  return prefix;
+}
+
 bool TapeFollower::try_reference(TapeStore::Position position, uint64_t max_cost) {
   ++position.event;
   const bool is_continued = alignment_ && alignment_->reference.begin == position.begin &&
                             alignment_->reference.event <= position.event;
-  const TapeSpan own_events(is_continued ? alignment_->own_event : begin_, end_);
-  const TapeSpan other_events(is_continued ? alignment_->reference.event : position.begin,
-                              position.event);
+  TapeSpan own_events(is_continued ? alignment_->own_event : begin_, end_);
+  TapeSpan other_events(is_continued ? alignment_->reference.event : position.begin,
+                        position.event);
+  const auto skip_events = [&](uint64_t count) {
+    count = std::min({count, own_events.size(), other_events.size()});
+    own_events = own_events.subspan(count);
+    other_events = other_events.subspan(count);
+  };
+  if (!is_continued) skip_events(get_common_prefix(position.tape_id).size);
   uint64_t cost = own_events.size() / kCommonEventsPerCost;
   if (cost > max_cost) return false;
   const runtime_api::PhaseTimer timer(counters_[runtime_api::kAlignmentTicks]);
+  if (!is_continued) {
+    skip_events(count_common_prefix(own_events, other_events));
+    get_common_prefix(position.tape_id).size = own_events.data() - begin_;
+  }
   // About every fourth event is a segment.
   bool is_usable = comparison_.find_gaps(own_events, other_events,
                                          (max_cost - cost) / (kGapEventCost + kGapSegmentCost / 4));

@@ -3,6 +3,15 @@
 namespace heddle::runtime {
 namespace {
 
+void remove_common_suffix(TapeSpan& left, TapeSpan& right) {
+  const auto count =
+      std::mismatch(left.rbegin(), left.rend(), right.rbegin(), right.rend()).first - left.rbegin();
+  left = left.first(left.size() - count);
+  right = right.first(right.size() - count);
+}
+
+}  // namespace
+
 size_t count_common_prefix(TapeSpan left, TapeSpan right) {
   constexpr size_t kEventsPerLine = kLineSize / sizeof(TapeEvent);
   const size_t size = std::min(left.size(), right.size());
@@ -17,15 +26,6 @@ size_t count_common_prefix(TapeSpan left, TapeSpan right) {
   while (count < size && left[count] == right[count]) ++count;
   return count;
 }
-
-void remove_common_suffix(TapeSpan& left, TapeSpan& right) {
-  const auto count =
-      std::mismatch(left.rbegin(), left.rend(), right.rbegin(), right.rend()).first - left.rbegin();
-  left = left.first(left.size() - count);
-  right = right.first(right.size() - count);
-}
-
-}  // namespace
 
 bool TapeComparison::find_gaps(TapeSpan own_events, TapeSpan other_events,
                                uint64_t max_event_count) {

@@ -8,6 +8,8 @@
 
 namespace heddle::runtime {
 
+size_t count_common_prefix(TapeSpan left, TapeSpan right);
+
 class TapeComparison {
  public:
   // The events between two common ones.

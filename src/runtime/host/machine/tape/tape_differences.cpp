@@ -91,9 +91,8 @@ void TapeDifferences::finish_gaps(FreedMemory& freed_memory) {
 }
 
 uint64_t TapeDifferences::count_lines(const SegmentEntry& entry) {
-  // The lines of an image are inserted without reading their bytes.
-  constexpr uint64_t kImageLinesPerLine = 4;
-  return entry.outputs.lines.size() + entry.accesses.weight / kImageLinesPerLine;
+  // The weight stands for the lines of the images, whose headers are not in the CPU's cache.
+  return entry.outputs.lines.size() + entry.accesses.weight;
 }
 
 bool TapeDifferences::intersects(const TapeEvent& input) const {

@@ -7,8 +7,8 @@
 #pragma once
 
 #include "runtime/host/detect/freed_memory.h"
-#include "runtime/host/machine/tape/sparse_byte_set.h"
 #include "runtime/host/machine/tape/tape_event.h"
+#include "runtime/host/shadow/sparse_byte_set.h"
 
 namespace heddle::runtime {
 

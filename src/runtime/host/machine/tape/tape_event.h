@@ -48,6 +48,13 @@ class TapeEvent {
   }
   bool has_kind_and_argument_of(const TapeEvent& other) const { return head_ == other.head_; }
 
+  ContentHash get_hash() const {
+    SequenceHash hash;
+    hash.add_word(value_);
+    hash.add_word(head_);
+    return hash.get_value();
+  }
+
   Kind get_kind() const { return Kind{head_ % (1 << kKindBitCount)}; }
   bool is_observation() const { return get_kind() > kEnd; }
   bool is_query_input() const { return get_kind() > kQuery; }

@@ -9,10 +9,10 @@ using enum runtime_api::Counter;
 
 // In the unit of TapeDifferences::count_lines, which is about 5 ns.
 constexpr uint64_t kMinHitCost = 100;
-constexpr uint64_t kHitCostPerLine = 8;
+constexpr uint64_t kHitCostPerLine = 4;
 // Of storing a tape, with the memory that it takes from other tapes.
 constexpr uint64_t kStoredEventCost = 1;
-constexpr uint64_t kStoredKeyCost = 8;
+constexpr uint64_t kStoredKeyCost = 3;
 
 }  // namespace
 
@@ -81,7 +81,9 @@ void TapeFollower::prefetch_segments() {
   const TapeEvent* earlier = prefetched_[1];
   if (earlier->get_kind() == TapeEvent::kSegment && differences_.has_values() &&
       cache_.has_entry(earlier->get_argument())) {
-    prefetch_bytes(earlier->get_entry()->footprint.data(), 3 * kLineSize);
+    const SegmentEntry& entry = *earlier->get_entry();
+    prefetch_bytes(entry.footprint.data(), std::span(entry.footprint).size_bytes());
+    __builtin_prefetch(entry.accesses.pages.data());
   }
 }
 
@@ -148,7 +150,7 @@ bool TapeFollower::write_word(WordPart part, uint64_t value) {
   }
   apply_writes();
   if (!memory_.permits_host_write(part.address / kPageSize)) return false;
-  apply_write(part, value);
+  writer_.apply_write(part, value);
   *end_++ = event;
   return true;
 }
@@ -190,34 +192,16 @@ void TapeFollower::end_query(uint64_t result) {
   if (std::exchange(query_, nullptr) + 1 == end_) --end_;
 }
 
-inline void TapeFollower::apply_write(WordPart part, uint64_t value) {
-  memory_.write_line(part.get_line_address(), Line::repeat_word(value, part.address),
-                     part.get_byte_mask());
-}
-
 void TapeFollower::apply_deferred_writes() {
-  const TapeEvent* ahead = first_deferred_;
-  const auto prefetch_next_segment = [&] {
-    while (ahead != end_ && ahead->get_kind() != TapeEvent::kSegment) ++ahead;
-    if (ahead != end_) (ahead++)->get_entry()->outputs.prefetch_lists();
-  };
-  prefetch_next_segment();
-  prefetch_next_segment();
-  for (const TapeEvent& event : TapeSpan(std::exchange(first_deferred_, nullptr), end_)) {
-    if (event.get_kind() == TapeEvent::kSegment) {
-      prefetch_next_segment();
-      event.get_entry()->outputs.write_to_memory(memory_);
-      ++counters_[kLateWriteCount];
-    } else if (event.get_kind() == TapeEvent::kWrite) {
-      apply_write(event.get_word_part(), event.get_value());
-    }
-  }
+  counters_[kLateWriteCount] +=
+      writer_.apply_mutations({std::exchange(first_deferred_, nullptr), end_});
 }
 
 void TapeFollower::roll_back(uint64_t position) {
   end_ = begin_ + position;
   first_deferred_ = next_mutation_ = next_ = nullptr;
   alignment_.reset();
+  for (CommonPrefix& prefix : common_prefixes_) prefix.size = std::min(prefix.size, position);
   keys_.clear();
   costs_ = {};
 }
@@ -229,7 +213,7 @@ void TapeFollower::offer_tape() {
       (alignment_ && store_.is_old(alignment_->reference))) {
     end_alignment();
     alignment_.reset();
-    store_.add_tape(events, keys_);
+    if (const auto id = store_.add_tape(events, keys_)) get_common_prefix(*id).size = events.size();
   }
 }
 

@@ -10,20 +10,23 @@
 #include "runtime/host/machine/tape/tape_comparison.h"
 #include "runtime/host/machine/tape/tape_differences.h"
 #include "runtime/host/machine/tape/tape_store.h"
+#include "runtime/host/machine/tape/tape_writer.h"
 #include "runtime_api/counters.h"
 
 namespace heddle::runtime {
 
 class TapeFollower {
  public:
-  TapeFollower(VersionedMemory& memory, const SegmentCache& cache, FreedMemory& freed_memory,
-               UndoLog& undo_log, runtime_api::Counters& counters, uint64_t max_store_bytes)
+  TapeFollower(VersionedMemory& memory, const SegmentCache& cache, InternTable<RegionImage>& images,
+               FreedMemory& freed_memory, UndoLog& undo_log, runtime_api::Counters& counters,
+               uint64_t max_store_bytes)
       : memory_(memory),
         cache_(cache),
         freed_memory_(freed_memory),
         undo_log_(undo_log),
         counters_(counters),
-        store_(max_store_bytes) {}
+        store_(max_store_bytes),
+        writer_(memory, images) {}
 
   // Brings VersionedMemory up to date. Only this class may use that while writes are deferred.
   void apply_writes() {
@@ -62,6 +65,11 @@ class TapeFollower {
   void roll_back(uint64_t position);
   // Call at the end of a schedule whose accesses to freed bytes are all watched.
   void offer_tape();
+  // Call this at position 0, before entries are evicted.
+  void prepare_eviction() {
+    writer_.forget_runs();
+    freed_memory_.forget_runs();
+  }
   uint64_t get_size_bytes() const { return store_.get_size_bytes(); }
 
  private:
@@ -73,6 +81,12 @@ class TapeFollower {
     kKeyKindCount,
   };
 
+  // The current tape starts with `size` events of a stored one.
+  struct CommonPrefix {
+    uint64_t tape_id;
+    uint64_t size;
+  };
+
   // The last point at which differences_ held.
   struct Alignment {
     TapeStore::Position reference;  // `event` is the next one.
@@ -80,7 +94,6 @@ class TapeFollower {
   };
 
   void apply_deferred_writes();
-  void apply_write(WordPart part, uint64_t value);
   const TapeEvent* find_next_mutation() const;
   // Returns the reference's next observation with the kind and argument of `event`, or null.
   const TapeEvent* find_observation(const TapeEvent& event);
@@ -94,6 +107,7 @@ class TapeFollower {
   std::optional<TapeStore::Position> search_last_reference() const;
   // `position` has the last segment of the current tape.
   bool try_reference(TapeStore::Position position, uint64_t max_cost);
+  CommonPrefix& get_common_prefix(uint64_t tape_id);
   bool try_indexed_reference(uint64_t hash, uint64_t gain_divisor);
 
   VersionedMemory& memory_;
@@ -102,6 +116,7 @@ class TapeFollower {
   UndoLog& undo_log_;
   runtime_api::Counters& counters_;
   TapeStore store_;
+  TapeWriter writer_;
   TapeComparison comparison_;
   TapeDifferences differences_{memory_};
 
@@ -120,7 +135,8 @@ class TapeFollower {
   const TapeEvent* next_mutation_ = nullptr;
   const TapeEvent* next_ = nullptr;
   std::optional<Alignment> alignment_;
-  bool touches_differences_ = false;  // Whether the result of find_segment may.
+  std::array<CommonPrefix, 16> common_prefixes_{};  // By a hash of the ID.
+  bool touches_differences_ = false;                // Whether the result of find_segment may.
   // The reference's next segments, whose entries are being fetched.
   std::array<const TapeEvent*, 4> prefetched_{};
 

@@ -15,9 +15,9 @@ TapeStore::TapeStore(uint64_t max_bytes)
       events_(reinterpret_cast<TapeEvent*>(reserve_growing_memory(capacity_ * sizeof(TapeEvent)))),
       slots_(reinterpret_cast<Slot*>(reserve_huge_page_memory(slot_count_ * sizeof(Slot)))) {}
 
-void TapeStore::add_tape(TapeSpan events, std::span<const Key> keys) {
+std::optional<uint64_t> TapeStore::add_tape(TapeSpan events, std::span<const Key> keys) {
   const uint64_t size = events.size() + 1;
-  if (size > capacity_ / kMinTapeCount) return;
+  if (size > capacity_ / kMinTapeCount) return std::nullopt;
   if (end_offset_ % capacity_ + size > capacity_)
     end_offset_ += capacity_ - end_offset_ % capacity_;
   const uint64_t offset = end_offset_;
@@ -34,6 +34,7 @@ void TapeStore::add_tape(TapeSpan events, std::span<const Key> keys) {
     slots_[hash & (slot_count_ - 1)] = std::bit_cast<Slot>(
         (hash >> kTagShift << kTagShift) | (offset + index) % (uint64_t{1} << kTagShift));
   }
+  return offset;
 }
 
 std::optional<TapeStore::Position> TapeStore::find_position(uint64_t hash,
@@ -46,7 +47,8 @@ std::optional<TapeStore::Position> TapeStore::find_position(uint64_t hash,
     return std::nullopt;
   }
   const TapeEvent* begin = events_ + tape->begin % capacity_;
-  const Position position{begin, begin + (slot.offset - tape->begin), begin + tape->size() - 1};
+  const Position position{begin, begin + (slot.offset - tape->begin), begin + tape->size() - 1,
+                          tape->begin};
   return *position.event == event ? std::optional(position) : std::nullopt;
 }
 

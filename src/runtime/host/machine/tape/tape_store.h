@@ -20,12 +20,14 @@ class TapeStore {
     const TapeEvent* begin;  // Of the tape.
     const TapeEvent* event;
     const TapeEvent* end;  // The tape's kEnd.
+    uint64_t tape_id;      // Never used again.
   };
 
   explicit TapeStore(uint64_t max_bytes);
 
-  // Invalidates all Positions. Drops the oldest tapes, or the new one if it is too long.
-  void add_tape(TapeSpan events, std::span<const Key> keys);
+  // Invalidates all Positions. Drops the oldest tapes, and returns the ID of the new one unless
+  // it is too long.
+  std::optional<uint64_t> add_tape(TapeSpan events, std::span<const Key> keys);
 
   // Returns the position that was last added with `hash`, if it has `event`.
   std::optional<Position> find_position(uint64_t hash, const TapeEvent& event) const;

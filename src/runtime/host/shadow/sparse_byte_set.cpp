@@ -1,6 +1,12 @@
-#include "runtime/host/machine/tape/sparse_byte_set.h"
+#include "runtime/host/shadow/sparse_byte_set.h"
 
 namespace heddle::runtime {
+
+ByteSet SparseByteSet::get_bytes(uint64_t page, MaskBuffer& buffer) const {
+  uint64_t* mask = buffer.data();
+  for_each_bit(get_lines(page), [&](uint64_t line) { *mask++ = get_mask(page, line); });
+  return {get_lines(page), buffer.data()};
+}
 
 bool SparseByteSet::intersects(uint64_t page, const ByteSet& bytes) const {
   uint64_t common = 0;
