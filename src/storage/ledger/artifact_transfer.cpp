@@ -76,11 +76,22 @@ void put_block(ReplicaSet& replicas, const std::string& run_id, ObjectKind kind,
 }
 
 void upload_artifact(ReplicaSet& replicas, const std::string& run_id, const BlockReader& read_block,
-                     BlockSource source, const Callback<std::string>& on_artifact_id) {
+                     BlockSource source, Callback<std::string> on_result) {
+  // The first failure ends the upload, since the other blocks may wait for their turn until they
+  // time out.
+  const Callback<std::string> on_artifact_id =
+      [callback = std::make_shared<Callback<std::string>>(std::move(on_result))](
+          Result<std::string> result) {
+        if (*callback) std::exchange(*callback, nullptr)(std::move(result));
+      };
   const auto upload_blocks = [=, &replicas](ArtifactLayout computed_layout) {
     const auto layout = std::make_shared<const ArtifactLayout>(std::move(computed_layout));
     const size_t block_count = layout->block_ids.size();
-    const auto upload_block = [=, &replicas](size_t index, const Callback<>& on_done) {
+    const auto upload_block = [=, &replicas](size_t index, const Callback<>& on_finished) {
+      const Callback<> on_done = [=](const Result<>& result) {
+        on_finished(result);
+        if (!result.is_ok()) on_artifact_id(result.get_error());
+      };
       if (index == block_count) {
         return put_block(replicas, run_id, ObjectKind::kBlockIndex, layout->artifact_id,
                          encode_block_index(layout->artifact_id, layout->block_ids), on_done);
@@ -171,13 +182,13 @@ void LedgerClient::put_artifact(const std::string& run_id, std::string bytes,
       [content = std::make_shared<const std::string>(std::move(bytes))](size_t index) {
         return content->substr(std::min(index * kBlockBytes, content->size()), kBlockBytes);
       };
-  upload_artifact(*replicas_, run_id, read_block, BlockSource::kMemory, on_artifact_id);
+  upload_artifact(*replicas_, run_id, read_block, BlockSource::kMemory, std::move(on_artifact_id));
 }
 
 void LedgerClient::put_artifact_file(const std::string& run_id, std::string path,
                                      Callback<std::string> on_artifact_id) {
   upload_artifact(*replicas_, run_id, std::bind_front(read_file_block, std::move(path)),
-                  BlockSource::kDisk, on_artifact_id);
+                  BlockSource::kDisk, std::move(on_artifact_id));
 }
 
 void LedgerClient::get_artifact(const std::string& artifact_id, Callback<std::string> on_bytes) {

@@ -55,8 +55,12 @@ class ExecutorTest : public testing::TestWithParam<ExecutorKind> {
   // Returns a letter per execution: diverged, blocked, memoized or replayed.
   std::string summarize_executions() const {
     std::string summary;
-    for (const auto& [record, output, is_reused, fallback_reason] : executions_) {
-      summary += record.divergence ? 'd' : record.blocked_cause ? 'b' : is_reused ? 'm' : 'r';
+    for (const Execution& execution : executions_) {
+      const Record& record = execution.record;
+      summary += record.divergence      ? 'd'
+                 : record.blocked_cause ? 'b'
+                 : execution.is_reused  ? 'm'
+                                        : 'r';
     }
     return summary;
   }
