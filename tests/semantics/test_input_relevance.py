@@ -99,8 +99,14 @@ def test_frame_pointer_is_no_dead_register(client, tmp_path):
           atomic_load_explicit(&flag, memory_order_relaxed);
           shared_value = 1;
         }
-        static void call_writer(void) { write_value(); }
+        static void call_writer(void) {
+          write_value();
+          atomic_load_explicit(&flag, memory_order_relaxed);
+        }
         int main(void) { RUN_THREADS(call_writer, call_writer); }"""
     binary = compile_text(source, flags=["-O1", "-fno-omit-frame-pointer"])
-    run = explore_with_both_executors(client, tmp_path, {"command": [binary], "bound": 1})
-    assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["data_race"]
+    # The rule matches only if the unwinder gets past write_value.
+    (tmp_path / "rules.txt").write_text("race:call_writer\n")
+    entry = {"command": [binary], "bound": 1, "suppressions": "rules.txt"}
+    program = explore_with_both_executors(client, tmp_path, entry).get_program()
+    assert (program["bugs"], program["statistics"]["fallback_reasons"]) == ([], [])

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kMaxLoopLength = 160;
 constexpr uint64_t kMaxTableIndex = UINT16_MAX;
 // Keeps the arithmetic on strides and offsets far from an overflow.
-constexpr int64_t kMaxStride = 1 << 16;
+constexpr int64_t kMaxReductionStride = 1 << 16;
 
 // The x86 condition codes of the ordered comparisons.
 enum OrderCondition : uint8_t {
@@ -139,7 +139,8 @@ class IterationAnalysis {
     const auto stride = static_cast<int64_t>(value.linear.constant);
     const bool is_induction = value.kind == Value::kLinear &&
                               value.linear.factors == LinearValue::of_variable(reg).factors;
-    if (!is_induction || stride > kMaxStride || stride < -kMaxStride) return std::nullopt;
+    if (!is_induction || stride > kMaxReductionStride || stride < -kMaxReductionStride)
+      return std::nullopt;
     return stride;
   }
 
@@ -417,8 +418,8 @@ class IterationAnalysis {
     };
     const auto stream = std::ranges::find_if(loop_.streams, [&](const ReadStream& other) {
       return other.marks == access.marks && other.address.factors == access.address.factors &&
-             get_stride(access.address) != 0 && get_offset(other) < kMaxStride &&
-             get_offset(other) > -kMaxStride;
+             get_stride(access.address) != 0 && get_offset(other) < kMaxReductionStride &&
+             get_offset(other) > -kMaxReductionStride;
     });
     access.stream_index = stream - loop_.streams.begin();
     if (stream == loop_.streams.end()) return loop_.streams.push_back(access);
@@ -490,7 +491,7 @@ uint64_t ReductionLoop::count_repetitions(const LoopVariables& variables) const 
   const int64_t left_stride = condition.left.get_stride(strides);
   const int64_t right_stride = condition.right.get_stride(strides);
   const auto is_small = [](int64_t stride) {
-    return stride <= kMaxStride && stride >= -kMaxStride;
+    return stride <= kMaxReductionStride && stride >= -kMaxReductionStride;
   };
   if (!is_small(left_stride) || !is_small(right_stride) || left_stride == right_stride) return 0;
   // The loop continues while distance + iteration * stride is positive.

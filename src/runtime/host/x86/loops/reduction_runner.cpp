@@ -64,7 +64,7 @@ ReductionRunner::LoopSite* ReductionRunner::find_site(uint64_t guest_address) {
   std::optional<ReductionLoop> loop = find_reduction_loop(code_, guest_address);
   if (!loop || loop->accumulators.size() > kMaxAccumulatorCount) return nullptr;
   exit_addresses_.insert(loop->exit_address);
-  return (sites_[guest_address] = std::make_unique<LoopSite>(std::move(*loop))).get();
+  return (sites_[guest_address] = std::make_unique<LoopSite>(LoopSite{std::move(*loop)})).get();
 }
 
 bool ReductionRunner::is_loop_boundary(uint64_t guest_address) {
