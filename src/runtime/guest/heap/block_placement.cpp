@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "runtime/guest/heap/block_pool.h"
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/scheduling.h"
 

@@ -14,7 +14,7 @@
 
 #include <malloc.h>
 
-#include "runtime/abi/heap_block.h"
+#include "runtime/guest/heap/block_pool.h"
 
 namespace heddle::runtime {
 
@@ -28,7 +28,7 @@ struct BlockOrigin {
   uint64_t replaced_block : 48;
 };
 
-// Precedes the program's bytes, so a write after free does not corrupt the free lists. A padded
+// Is outside the program's bytes, so a write after free does not corrupt the free lists. A padded
 // block has a second header before those bytes.
 struct BlockHeader {
   union {
@@ -41,13 +41,15 @@ struct BlockHeader {
 static_assert(sizeof(BlockHeader) == kBlockHeaderSize);
 
 inline BlockHeader& get_header(uint64_t address) {
-  return *to_pointer<BlockHeader>(address - sizeof(BlockHeader));
+  return *to_pointer<BlockHeader>(BlockPool::locate_header(address));
 }
 
 // Omits BlockDescriptor::size, which would be one more input of the segment. The state of a block
 // that has never been used is 0.
 inline BlockDescriptor read_previous_descriptor(uint64_t block) {
-  return std::bit_cast<BlockDescriptor>(uint64_t{*to_pointer<volatile uint32_t>(block - 4)} << 32);
+  const uint32_t high_half =
+      to_pointer<volatile uint32_t>(to_address(&get_header(block).descriptor))[1];
+  return std::bit_cast<BlockDescriptor>(uint64_t{high_half} << 32);
 }
 
 struct Placement {

@@ -26,6 +26,22 @@ class BlockPool {
     return block - kHeaps.get_slot(thread).begin - kPoolsOffset < kPooledClassCount * kPoolSize;
   }
 
+  // Returns where the header of the block at `address` is. That of a pooled block of a page or more
+  // is in a table of its pool, so that a free writes to no page of the block, which would then have
+  // to be saved and restored.
+  static uint64_t locate_header(uint64_t address) {
+    constexpr uint64_t kFirstOffset = kPoolsOffset + kFirstTableClass * kPoolSize;
+    const uint64_t offset = (address - kHeaps.begin) % kHeaps.slot_size - kFirstOffset;
+    if (offset >= (kPooledClassCount - kFirstTableClass) * kPoolSize ||
+        !kHeaps.get_range().contains(address)) [[likely]] {
+      return address - kBlockHeaderSize;
+    }
+    const BlockPool pool(kHeaps.get_slot_index(address), kFirstTableClass + offset / kPoolSize);
+    const uint64_t slot = pool.get_slot(address);
+    if (pool.get_block(slot) != address) return address - kBlockHeaderSize;
+    return to_address(&pool.get_word(kTableNode)) - (slot + 1) * kBlockHeaderSize;
+  }
+
   uint64_t get_block(uint64_t slot) const { return first_block_ + slot * slot_size_; }
   uint64_t get_slot(uint64_t block) const {
     return static_cast<uint32_t>(block - first_block_) / slot_size_;
@@ -74,7 +90,14 @@ class BlockPool {
   static constexpr uint64_t kFirstSlotNode = 1 + kWordBits + kWordBits * kWordBits;
   // An underflow of the first block by up to this many bytes does not reach the tree.
   static constexpr uint64_t kGuardSize = 256;
+  // The table of headers descends from this node, which such a pool's tree does not reach.
+  static constexpr uint32_t kFirstTableClass = get_size_class(kPageSize);
+  static constexpr uint64_t kMaxTableLength = kPoolSize / kPageSize;
+  static constexpr uint64_t kTableNode = 2 + kWordBits + kMaxTableLength / kWordBits;
 
+  static_assert((kTableNode + 1) * sizeof(uint64_t) + kMaxTableLength * kBlockHeaderSize +
+                    kGuardSize <=
+                kFirstPoolBlockOffset);
   static_assert(kFirstSlotNode * sizeof(uint64_t) + kGuardSize <= kFirstPoolBlockOffset);
   static_assert((kPoolSize - kFirstPoolBlockOffset) / (2 * kBlockHeaderSize) <
                 kWordBits * kWordBits * kWordBits);
