@@ -109,7 +109,8 @@ struct alignas(kPageSize) GuestProcess {
 
 extern GuestConfiguration guest_configuration asm("heddle_guest_configuration");
 extern GuestProcess guest_process;
-extern constinit thread_local ThreadId current_thread_id;
+// The runtime is loaded at start-up, so this needs no call of __tls_get_addr.
+[[gnu::tls_model("initial-exec")]] extern constinit thread_local ThreadId current_thread_id;
 
 inline uint32_t get_cpu_count() { return guest_configuration.settings.cpu_count; }
 

@@ -76,15 +76,19 @@ void* allocate_block(uint64_t size, uint64_t alignment, AllocationOptions option
       identify_site(options.caller, __builtin_frame_address(0), descriptor.size_class);
   const auto [block, origin] =
       is_for_libc ? place_libc_block(descriptor) : place_block(descriptor, site);
-  const BlockDescriptor previous = read_previous_descriptor(block);
+  BlockHeader& header = get_header(block);
+  const BlockDescriptor previous = read_previous_descriptor(header);
   const bool is_reused = previous.state != 0;
 
   uint8_t* pointer = to_pointer(align_up(block, alignment));
   descriptor.is_padded = to_address(pointer) != block;
   descriptor.was_shared = previous.was_shared;
-  get_header(block) = {.origin = origin, .descriptor = descriptor};
+  store_fields(header.origin, origin);
+  store_fields(header.descriptor, descriptor);
   if (descriptor.is_padded) {
-    get_header(to_address(pointer)) = {.link = block, .descriptor = descriptor};
+    BlockHeader& second_header = get_header(to_address(pointer));
+    second_header.link = block;
+    store_fields(second_header.descriptor, descriptor);
   }
   if (descriptor.is_large() && (is_reused || __libc_single_threaded == 0)) {
     call_service(Service::kAllocatePages, to_pointer(block), descriptor.get_block_size());
@@ -128,21 +132,21 @@ bool reserve_move(const BlockHeader& header) {
 
 }  // namespace
 
-HEDDLE_EXPORT void free(void* pointer) noexcept {
+HEDDLE_EXPORT __attribute__((flatten)) void free(void* pointer) noexcept {
   if (pointer == nullptr || !check_block(pointer)) return;
   BlockHeader& header = get_header(to_address(pointer));
   BlockDescriptor descriptor = header.descriptor;
   const uint64_t block = descriptor.is_padded ? header.link : to_address(pointer);
   descriptor.was_shared = heddle_mark_freed_block(pointer, descriptor, block);
   descriptor.state = BlockDescriptor::kFree;
-  header.descriptor = descriptor;
-  release_block(block, descriptor);
+  if (descriptor.is_padded) store_fields(header.descriptor, descriptor);
+  release_block(block, descriptor.is_padded ? get_header(block) : header, descriptor);
   if (descriptor.is_large()) {
     call_service(Service::kFreePages, to_pointer(block), descriptor.get_block_size());
   }
 }
 
-HEDDLE_EXPORT void* malloc(size_t size) noexcept {
+HEDDLE_EXPORT __attribute__((flatten)) void* malloc(size_t size) noexcept {
   return allocate_block(size, kMinAlignment, {.caller = __builtin_return_address(0)});
 }
 

@@ -18,7 +18,7 @@ constexpr uint64_t kQuarantineDivisor = 16;
 
 uint64_t get_memory_limit() { return guest_configuration.settings.memory_limit_mib * kMebibyte; }
 
-void check_memory_limit(const ThreadHeap& heap, bool is_region_full) {
+[[gnu::noinline]] void check_memory_limit(const ThreadHeap& heap, bool is_region_full) {
   const uint64_t total_bytes = heap.unpooled_bytes + heap.libc_bytes + heap.huge_page_bytes +
                                heap.pooled_mebibyte_count * kMebibyte;
   if (is_region_full || total_bytes > get_memory_limit()) {
@@ -37,7 +37,7 @@ uint64_t append_block(BlockDescriptor descriptor, ThreadRegion region, uint64_t&
   return region.get_slot(current_thread_id).begin + offset;
 }
 
-uint64_t create_unpooled_block(ThreadHeap& heap, BlockDescriptor descriptor) {
+[[gnu::noinline]] uint64_t create_unpooled_block(ThreadHeap& heap, BlockDescriptor descriptor) {
   heap.unpooled_block_bytes += descriptor.get_block_size();
   return descriptor.size_class < kPooledClassCount
              ? append_block(descriptor, kHeaps, heap.unpooled_bytes, kPoolsOffset)
@@ -63,25 +63,29 @@ uint64_t take_listed_block(ThreadHeap& heap, BlockDescriptor descriptor) {
 }
 
 bool is_shared_block(uint64_t block) {
-  return block != 0 && read_previous_descriptor(block).was_shared;
+  return block != 0 && read_previous_descriptor(get_header(block)).was_shared;
 }
 
-// Whether an allocation must skip the free `block`, to which a thread may have a stale pointer.
-bool is_quarantined(const ThreadHeap& heap, uint64_t block) {
-  const bool is_suspended =
-      guest_process.heap.is_reuse_suspended || heap.donor_number == current_thread_id + uint64_t{1};
-  return is_suspended && is_shared_block(block) &&
-         heap.quarantined_bytes + read_previous_descriptor(block).get_block_size() <=
+bool is_reuse_suspended(const ThreadHeap& heap) {
+  return guest_process.heap.is_reuse_suspended ||
+         heap.donor_number == current_thread_id + uint64_t{1};
+}
+
+// Whether an allocation must skip the free `block` while reuse is suspended.
+[[gnu::noinline]] bool is_quarantined(const ThreadHeap& heap, uint64_t block) {
+  return is_shared_block(block) &&
+         heap.quarantined_bytes + read_previous_descriptor(get_header(block)).get_block_size() <=
              get_memory_limit() / kQuarantineDivisor;
 }
 
 // Returns 0 if the pool is full.
-uint64_t take_pooled_block(ThreadHeap& heap, BlockDescriptor descriptor) {
+uint64_t take_pooled_block(ThreadHeap& heap, BlockDescriptor descriptor, bool is_suspended) {
   if (descriptor.size_class >= kPooledClassCount) return 0;
   const BlockPool pool(current_thread_id, descriptor.size_class);
   while (const std::optional<uint64_t> slot = pool.take_lowest_slot()) {
     const uint64_t block = pool.get_block(*slot);
-    if (read_previous_descriptor(block).state == 0) {
+    if (read_previous_descriptor(*to_pointer<BlockHeader>(pool.locate_slot_header(*slot))).state ==
+        0) {
       heap.classes[descriptor.size_class].created_slot_count = *slot + 1;
       // An exact sum would be an input of each segment that allocates.
       if (const uint64_t count = pool.count_mebibytes(*slot + 1) - pool.count_mebibytes(*slot)) {
@@ -89,7 +93,7 @@ uint64_t take_pooled_block(ThreadHeap& heap, BlockDescriptor descriptor) {
         check_memory_limit(heap, false);
       }
     }
-    if (!is_quarantined(heap, block)) return block;
+    if (!is_suspended || !is_quarantined(heap, block)) return block;
     heap.quarantined_bytes += descriptor.get_block_size();
   }
   return 0;
@@ -100,18 +104,20 @@ bool is_bulk_site(const ThreadHeap& heap, uint32_t site) {
 }
 
 Placement place_own_block(ThreadHeap& heap, BlockDescriptor descriptor, uint32_t site) {
-  uint64_t block = is_bulk_site(heap, site) ? take_pooled_block(heap, descriptor) : 0;
+  const bool is_suspended = is_reuse_suspended(heap);
+  uint64_t block = is_bulk_site(heap, site) ? take_pooled_block(heap, descriptor, is_suspended) : 0;
   if (block != 0) return {block, {.site = site}};
-  const bool skips_list = is_quarantined(heap, heap.classes[descriptor.size_class].free_list);
+  const bool skips_list =
+      is_suspended && is_quarantined(heap, heap.classes[descriptor.size_class].free_list);
   if (!skips_list && (block = take_listed_block(heap, descriptor)) != 0) {
     return {block, {.site = site, .is_from_list = true}};
   }
-  block = take_pooled_block(heap, descriptor);
+  block = take_pooled_block(heap, descriptor, is_suspended);
   if (block == 0 && descriptor.is_large() && !skips_list) {
     block = pop_block(guest_process.heap.shared_free_lists[descriptor.size_class]);
   }
   if (block == 0) block = create_unpooled_block(heap, descriptor);
-  if (skips_list && read_previous_descriptor(block).state == 0) {
+  if (skips_list && read_previous_descriptor(get_header(block)).state == 0) {
     heap.quarantined_bytes += descriptor.get_block_size();
   }
   return {block, {.site = site}};
@@ -133,9 +139,27 @@ uint64_t take_donated_block(ThreadId donor, BlockDescriptor descriptor) {
   return is_shared_block(state.free_list) ? take_listed_block(heap, descriptor) : 0;
 }
 
+[[gnu::noinline]] Placement replace_by_donated_block(ThreadHeap& heap, BlockDescriptor descriptor,
+                                                     Placement placement) {
+  uint64_t donated_block = pop_block(heap.classes[descriptor.size_class].donated_list);
+  if (donated_block == 0) {
+    donated_block = take_donated_block(heap.donor_number - 1, descriptor);
+    if (donated_block == 0) return placement;
+    call_service(Service::kAcquireThread, nullptr, heap.donor_number - 1);
+  }
+  if (BlockHeader& header = get_header(placement.block);
+      read_previous_descriptor(header).state == 0) {
+    heddle_mark_new_block(to_pointer(placement.block), descriptor,
+                          {placement.block, placement.origin.site});
+    descriptor.state = BlockDescriptor::kFree;
+    store_fields(header.descriptor, descriptor);
+  }
+  placement.origin.replaced_block = placement.block;
+  return {donated_block, placement.origin};
+}
+
 void release_program_block(ThreadHeap& heap, uint64_t block, BlockDescriptor descriptor,
                            BlockOrigin origin) {
-  get_header(block).descriptor = descriptor;
   SizeClassState& state = heap.classes[descriptor.size_class];
   const bool needs_list = descriptor.was_shared || origin.is_from_list;
   if (BlockPool::is_block_of_thread(block, current_thread_id) &&
@@ -172,27 +196,15 @@ void add_unpooled_free_blocks(uint64_t list, struct mallinfo2& statistics) {
 
 }  // namespace
 
-Placement place_block(BlockDescriptor descriptor, uint32_t site) {
+[[gnu::flatten]] Placement place_block(BlockDescriptor descriptor, uint32_t site) {
   ThreadHeap& heap = get_guest_thread().heap;
-  Placement placement = place_own_block(heap, descriptor, site);
+  const Placement placement = place_own_block(heap, descriptor, site);
+  if (heap.donor_number != 0 && heap.donor_number != current_thread_id + uint64_t{1}) [[unlikely]] {
+    return replace_by_donated_block(heap, descriptor, placement);
+  }
   uint64_t& donated_list = heap.classes[descriptor.size_class].donated_list;
-  if (heap.donor_number == 0 || heap.donor_number == current_thread_id + uint64_t{1}) {
-    if (donated_list != 0) donated_list = 0;
-    return placement;
-  }
-  uint64_t donated_block = pop_block(donated_list);
-  if (donated_block == 0) {
-    donated_block = take_donated_block(heap.donor_number - 1, descriptor);
-    if (donated_block == 0) return placement;
-    call_service(Service::kAcquireThread, nullptr, heap.donor_number - 1);
-  }
-  if (read_previous_descriptor(placement.block).state == 0) {
-    heddle_mark_new_block(to_pointer(placement.block), descriptor, {placement.block, site});
-    descriptor.state = BlockDescriptor::kFree;
-    get_header(placement.block).descriptor = descriptor;
-  }
-  placement.origin.replaced_block = placement.block;
-  return {donated_block, placement.origin};
+  if (donated_list != 0) donated_list = 0;
+  return placement;
 }
 
 Placement place_libc_block(BlockDescriptor descriptor) {
@@ -202,11 +214,11 @@ Placement place_libc_block(BlockDescriptor descriptor) {
   return {append_block(descriptor, kLibcHeaps, heap.libc_bytes, kLibcHeaps.slot_size)};
 }
 
-void release_block(uint64_t block, BlockDescriptor descriptor) {
+[[gnu::flatten]] void release_block(uint64_t block, BlockHeader& header,
+                                    BlockDescriptor descriptor) {
   ThreadHeap& heap = get_guest_thread().heap;
-  BlockHeader& header = get_header(block);
   const BlockOrigin origin = header.origin;
-  header.descriptor = descriptor;
+  store_fields(header.descriptor, descriptor);
   if (kLibcHeaps.get_range().contains(block)) {
     return push_block(heap.libc_free_lists[descriptor.size_class], block);
   }
@@ -216,6 +228,7 @@ void release_block(uint64_t block, BlockDescriptor descriptor) {
       push_block(heap.classes[descriptor.size_class].donated_list, block);
     }
     block = origin.replaced_block;
+    store_fields(get_header(block).descriptor, descriptor);
   }
   release_program_block(heap, block, descriptor, origin);
 }

@@ -44,11 +44,17 @@ inline BlockHeader& get_header(uint64_t address) {
   return *to_pointer<BlockHeader>(BlockPool::locate_header(address));
 }
 
+// Stores all bit fields at once. An assignment would read the old ones, and so make them inputs.
+template <typename Fields>
+void store_fields(Fields& destination, Fields fields) {
+  using AliasedWord [[gnu::may_alias]] = uint64_t;
+  reinterpret_cast<volatile AliasedWord&>(destination) = std::bit_cast<uint64_t>(fields);
+}
+
 // Omits BlockDescriptor::size, which would be one more input of the segment. The state of a block
 // that has never been used is 0.
-inline BlockDescriptor read_previous_descriptor(uint64_t block) {
-  const uint32_t high_half =
-      to_pointer<volatile uint32_t>(to_address(&get_header(block).descriptor))[1];
+inline BlockDescriptor read_previous_descriptor(const BlockHeader& header) {
+  const uint32_t high_half = to_pointer<volatile uint32_t>(to_address(&header.descriptor))[1];
   return std::bit_cast<BlockDescriptor>(uint64_t{high_half} << 32);
 }
 
@@ -61,8 +67,8 @@ struct Placement {
 Placement place_block(BlockDescriptor descriptor, uint32_t site);
 // libc's blocks are apart from the program's. `descriptor` must be below kHugePageBlockSize.
 Placement place_libc_block(BlockDescriptor descriptor);
-// `descriptor` is that of the freed block, and replaces the one in its header.
-void release_block(uint64_t block, BlockDescriptor descriptor);
+// `descriptor` is that of the freed block, and replaces the one in its `header`.
+void release_block(uint64_t block, BlockHeader& header, BlockDescriptor descriptor);
 void note_bulk_site(uint32_t site);
 
 struct mallinfo2 collect_heap_statistics();

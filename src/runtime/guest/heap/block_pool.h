@@ -29,17 +29,14 @@ class BlockPool {
   // Returns where the header of the block at `address` is. That of a pooled block of a page or more
   // is in a table of its pool, so that a free writes to no page of the block, which would then have
   // to be saved and restored.
-  static uint64_t locate_header(uint64_t address) {
-    constexpr uint64_t kFirstOffset = kPoolsOffset + kFirstTableClass * kPoolSize;
-    const uint64_t offset = (address - kHeaps.begin) % kHeaps.slot_size - kFirstOffset;
-    if (offset >= (kPooledClassCount - kFirstTableClass) * kPoolSize ||
-        !kHeaps.get_range().contains(address)) [[likely]] {
-      return address - kBlockHeaderSize;
-    }
-    const BlockPool pool(kHeaps.get_slot_index(address), kFirstTableClass + offset / kPoolSize);
-    const uint64_t slot = pool.get_slot(address);
-    if (pool.get_block(slot) != address) return address - kBlockHeaderSize;
-    return to_address(&pool.get_word(kTableNode)) - (slot + 1) * kBlockHeaderSize;
+  [[gnu::always_inline]] static uint64_t locate_header(uint64_t address) {
+    const bool is_in_table_pool = address % kHeaps.slot_size >= kFirstTableOffset;
+    return is_in_table_pool ? locate_table_header(address) : address - kBlockHeaderSize;
+  }
+  uint64_t locate_slot_header(uint64_t slot) const {
+    return slot_size_ > kPageSize
+               ? to_address(&get_word(kTableNode)) - (slot + 1) * kBlockHeaderSize
+               : get_block(slot) - kBlockHeaderSize;
   }
 
   uint64_t get_block(uint64_t slot) const { return first_block_ + slot * slot_size_; }
@@ -92,15 +89,27 @@ class BlockPool {
   static constexpr uint64_t kGuardSize = 256;
   // The table of headers descends from this node, which such a pool's tree does not reach.
   static constexpr uint32_t kFirstTableClass = get_size_class(kPageSize);
+  static constexpr uint64_t kFirstTableOffset = kPoolsOffset + kFirstTableClass * kPoolSize;
   static constexpr uint64_t kMaxTableLength = kPoolSize / kPageSize;
   static constexpr uint64_t kTableNode = 2 + kWordBits + kMaxTableLength / kWordBits;
 
   static_assert((kTableNode + 1) * sizeof(uint64_t) + kMaxTableLength * kBlockHeaderSize +
                     kGuardSize <=
                 kFirstPoolBlockOffset);
+  static_assert(kHeaps.begin % kHeaps.slot_size == 0);
   static_assert(kFirstSlotNode * sizeof(uint64_t) + kGuardSize <= kFirstPoolBlockOffset);
   static_assert((kPoolSize - kFirstPoolBlockOffset) / (2 * kBlockHeaderSize) <
                 kWordBits * kWordBits * kWordBits);
+
+  [[gnu::noinline]] static uint64_t locate_table_header(uint64_t address) {
+    const uint64_t size_class = (address % kHeaps.slot_size - kPoolsOffset) / kPoolSize;
+    if (size_class < kPooledClassCount && kHeaps.get_range().contains(address)) {
+      const BlockPool pool(kHeaps.get_slot_index(address), size_class);
+      const uint64_t slot = pool.get_slot(address);
+      if (pool.get_block(slot) == address) return pool.locate_slot_header(slot);
+    }
+    return address - kBlockHeaderSize;
+  }
 
   static uint64_t get_parent(uint64_t node) { return (node - 1) / kWordBits; }
   static uint64_t get_bit(uint64_t node) { return uint64_t{1} << (node - 1) % kWordBits; }
