@@ -149,3 +149,21 @@ def test_underflow_of_the_first_block_of_a_size_is_reported(client):
       }"""
     program = client.explore_program(compile_text(HEADER + source)).get_program()
     assert [bug["kind"] for bug in program["bugs"]] == ["buffer_overflow"]
+
+
+def test_aligned_blocks_of_a_page_or_more_are_reused_and_checked(client):
+    source = """int main(void) {
+        void* volatile blocks[2];
+        for (size_t alignment = 16; alignment <= 8192; alignment *= 2) {
+          for (int index = 0; index < 2; ++index) {
+            blocks[index] = aligned_alloc(alignment, 8192);
+            assert((uintptr_t)blocks[index] % alignment == 0);
+            assert(malloc_usable_size(blocks[index]) == 8192);
+            free(blocks[index]);
+          }
+          assert(blocks[0] == blocks[1]);
+        }
+        free(blocks[1]);
+      }"""
+    program = client.explore_program(compile_text(HEADER + source)).get_program()
+    assert [bug["kind"] for bug in program["bugs"]] == ["use_after_free"]

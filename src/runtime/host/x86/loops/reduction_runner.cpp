@@ -54,6 +54,13 @@ bool is_readable_range(AddressRange range, uint64_t stack_pointer) {
   return true;
 }
 
+// The loop does not count toward the length of a part, since it has its own results.
+void charge_accesses(int64_t access_count) {
+  ControlBlock& block = get_control_block();
+  const bool is_deferred = block.parts.deferred_budget > access_count;
+  (is_deferred ? block.parts.deferred_budget : block.access_budget) -= access_count;
+}
+
 }  // namespace
 
 ReductionRunner::LoopSite* ReductionRunner::find_site(uint64_t guest_address) {
@@ -152,7 +159,7 @@ bool ReductionRunner::try_skip_iterations(const LoopSite& site, LoopVariables& v
       access_count > get_total_access_budget() || !can_read_operands(loop, variables, count)) {
     return false;
   }
-  get_control_block().access_budget -= access_count;
+  charge_accesses(access_count);
   for (const ReadStream& stream : loop.streams) {
     const AddressRange range = get_stream_range(loop, stream, variables, count);
     mark_guest_range(range.begin, range.size(), stream.marks);
