@@ -14,6 +14,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -108,15 +109,16 @@ class Workspace:
         subprocess.run(command, cwd=self.directory, check=True)
 
     def write_gtest_suite(self, case_count: int, binary_count: int) -> None:
-        suite = ""
         cases_per_binary = case_count // binary_count
-        for index in range(binary_count):
-            macros = [
-                f"-DFIRST_CASE={index * cases_per_binary}",
-                f"-DCASE_COUNT={cases_per_binary}",
-            ]
+
+        def compile_binary(index: int) -> str:
+            first_case = index * cases_per_binary
+            macros = [f"-DFIRST_CASE={first_case}", f"-DCASE_COUNT={cases_per_binary}"]
             self.compile_program(f"cases_{index}", GTEST_SOURCE, *macros, "-lgtest", "-lgtest_main")
-            suite += format_program(f"cases_{index}", [f"./cases_{index}"]) + "gtest = true\n"
+            return format_program(f"cases_{index}", [f"./cases_{index}"]) + "gtest = true\n"
+
+        with ThreadPoolExecutor(self.arguments.jobs) as pool:
+            suite = "".join(pool.map(compile_binary, range(binary_count)))
         (self.directory / "suite.toml").write_text(suite)
 
     def write_counter_suite(self, sizes: list[tuple[int, int]], settings: str = "") -> None:
@@ -193,7 +195,7 @@ def measure_leader_time(workspace: Workspace) -> bool:
             f"{report['statistics']['wall_seconds']:.1f} s of them after the submission; "
             f"the leader took {costs_ms[-1]:.2f} ms per program"
         )
-    return costs_ms[1] <= 1.5 * costs_ms[0]
+    return bool(costs_ms[1] <= 1.5 * costs_ms[0])
 
 
 def measure_equal_deadline(workspace: Workspace) -> bool:
@@ -204,7 +206,7 @@ def measure_equal_deadline(workspace: Workspace) -> bool:
     _, report = workspace.run_heddle("--deadline", f"{int(700 * seconds)}ms", "suite.toml")
     complete_count = count_complete_programs(report)
     print(f"{complete_count} of {case_count} cases complete in 70% of {seconds:.1f} s")
-    return complete_count >= case_count / 2
+    return bool(complete_count >= case_count / 2)
 
 
 def measure_unequal_deadline(workspace: Workspace) -> bool:
@@ -231,7 +233,7 @@ def measure_unequal_deadline(workspace: Workspace) -> bool:
         f"{complete_count} programs complete in {deadline_seconds:.1f} s, {best_count} in the best "
         f"order; {shallow_count} have not covered one switch"
     )
-    return complete_count >= 0.8 * best_count and shallow_count == 0
+    return bool(complete_count >= 0.8 * best_count and shallow_count == 0)
 
 
 def measure_distinct_bugs(workspace: Workspace) -> bool:
