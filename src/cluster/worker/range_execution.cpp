@@ -124,6 +124,7 @@ RangeExecution::RangeExecution(const v1::AssignCommand& assignment, const v1::Le
       scope_(make_chunk_scope(assignment, get_pass_id(lease))),
       is_sampling_(assignment.has_sample_depth()),
       begin_key_(decode_key(lease.range().begin())),
+      granted_end_key_(decode_key(lease.range().end())),
       walk_(make_walk(assignment, scope_, decode_range(lease.range()))),
       builder_(scope_, begin_key_),
       chunk_begin_key_(begin_key_),
@@ -170,6 +171,8 @@ SliceResult RangeExecution::run_slice(ExecutorSession& session, int64_t max_time
     }
     if (is_due) chunk_interval_ms_ = std::min(2 * chunk_interval_ms_, max_chunk_interval_ms_);
   }
+  if (result.is_finished && !is_sampling_ && session.executor)
+    reset_discarded_examples(*session.executor);
   lock.unlock();
   if (!finished_chunks_.empty() && session.executor) session.executor->verify_files();
   result.chunks = std::exchange(finished_chunks_, {});
@@ -187,6 +190,14 @@ SliceResult RangeExecution::abandon_range(const std::string& cause) {
   lease_.set_has_transient_failure(true);
   result.chunks.push_back(make_blocked_chunk(scope_, std::move(range), cause));
   return result;
+}
+
+// Each best example costs a replay, so those that are stored stay known for the next range. A batch
+// may have run beyond the final end or below a blocked schedule, and a seek alone stores nothing.
+void RangeExecution::reset_discarded_examples(Executor& executor) const {
+  const Prefix end_key = walk_->get_remaining_range().end;
+  const bool is_stored = end_key > begin_key_ && lease_.blocked_count() == 0;
+  executor.reset_examples(is_stored ? KeyRange{end_key, granted_end_key_} : KeyRange{});
 }
 
 void RangeExecution::record_blocked_schedule(bool depends_on_worker) {
@@ -225,7 +236,6 @@ bool RangeExecution::reuse_ancestor(ExecutorSession& session) {
   if (prefix == nullptr) return false;
   const auto record = std::ranges::find(session.slow_ancestors, *prefix, &Record::prefix);
   if (record == session.slow_ancestors.end()) return false;
-  if (prefix->empty()) session.executor->reset_examples();  // As TreeWalk::execute_batch does.
   const uint64_t replay_count = chunk_statistics_.ancestor_replay_count;
   accept_executions(session, {Execution{*record}});
   chunk_statistics_.ancestor_replay_count = replay_count;

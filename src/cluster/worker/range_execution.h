@@ -93,6 +93,8 @@ class RangeExecution {
   // Replaces the record by a blocked one if no chunk can hold it.
   void store_execution(Execution& execution);
   void record_blocked_schedule(bool depends_on_worker);
+  // Call it when the range has ended.
+  void reset_discarded_examples(Executor& executor) const;
   // Ends the current chunk at the cursor, unless its range would be empty.
   void finish_chunk(const ChunkStatistics& statistics = {});
   v1::LeaseReport build_report_locked() const;
@@ -103,6 +105,7 @@ class RangeExecution {
   const ChunkScope scope_;
   const bool is_sampling_;
   const Prefix begin_key_;
+  const Prefix granted_end_key_;
   std::unique_ptr<RangeWalk> walk_;
   double schedule_time_us_ = 0;
   int64_t busy_time_us_ = 0;

@@ -8,7 +8,7 @@ namespace heddle {
 namespace {
 
 constexpr int64_t kPassTimePerSampleTime = 4;
-// Each change between samples and passes makes the executor confirm the known bugs again.
+// A shorter range gets no samples, which would need a chunk of their own.
 constexpr int64_t kMinSampleTimeUs = 50'000;
 
 v1::AssignCommand make_sample_assignment(v1::AssignCommand assignment) {
@@ -38,9 +38,9 @@ void SampleInterleaver::run_due_samples(ExecutorSession& session, SliceResult& s
     session.due_sample_time_us += slice.busy_time_us / kPassTimePerSampleTime;
   if (session.due_sample_time_us >= kMinSampleTimeUs) {
     // An example of one kind of schedule must not replace the output of one of the other kind.
-    session.executor->reset_examples();
+    session.executor->swap_examples();
     while (session.due_sample_time_us > 0 && !range_.is_finished()) run_slice(session, slice);
-    session.executor->reset_examples();
+    session.executor->swap_examples();
   }
   if (!slice.is_finished) return;
   stop_samples();

@@ -27,7 +27,8 @@ class AutoExecutor final : public Executor {
   std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
                                            uint32_t time_budget_ms) override;
   Execution sample_schedule(uint64_t seed, uint32_t depth) override;
-  void reset_examples() override { replay_.reset_examples(); }
+  void reset_examples(const KeyRange& range) override { replay_.reset_examples(range); }
+  void swap_examples() override { replay_.swap_examples(); }
   double get_cpu_seconds() const override;
   void cancel_execution() override;
 

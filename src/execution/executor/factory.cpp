@@ -50,8 +50,12 @@ class LazyExecutor final : public Executor {
     return execution;
   }
 
-  void reset_examples() override {
-    if (executor_) executor_->reset_examples();
+  void reset_examples(const KeyRange& range) override {
+    if (executor_) executor_->reset_examples(range);
+  }
+
+  void swap_examples() override {
+    if (executor_) executor_->swap_examples();
   }
 
   void verify_files() override {

@@ -25,7 +25,8 @@ class MonitoringExecutor final : public Executor {
   std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
                                            uint32_t time_budget_ms) override;
   Execution sample_schedule(uint64_t seed, uint32_t depth) override;
-  void reset_examples() override { executor_->reset_examples(); }
+  void reset_examples(const KeyRange& range) override { executor_->reset_examples(range); }
+  void swap_examples() override { executor_->swap_examples(); }
   double get_cpu_seconds() const override;
   void cancel_execution() override;
 

@@ -19,7 +19,7 @@
 namespace heddle {
 namespace {
 
-constexpr size_t kMaxCachedFindingCount = 4096;
+constexpr size_t kMaxCachedFindingCount = 16'384;
 // In libstdc++ 12, std::atomic<std::shared_ptr>::load unlocks with a relaxed operation. In 16,
 // std::barrier loads its lazily allocated state with one. The standard promises the program that
 // these are no races.

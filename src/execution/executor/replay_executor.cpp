@@ -80,14 +80,10 @@ Execution ReplayExecutor::sample_schedule(uint64_t seed, uint32_t depth) {
 // A divergence can remove the best example from the coverage, and then any other takes its place.
 bool ReplayExecutor::needs_confirmation(const Record& record) const {
   return std::ranges::any_of(record.findings, [&](const Finding& finding) {
-    return !diverged_records_.empty() || is_best_example(record, finding);
+    return !diverged_records_.empty() ||
+           best_examples_.is_best_example(finding.kind, finding.location, record.preemption_count,
+                                          record.prefix);
   });
-}
-
-bool ReplayExecutor::is_best_example(const Record& record, const Finding& finding) const {
-  const auto best = best_examples_.find(std::tie(finding.kind, finding.location));
-  return best == best_examples_.end() ||
-         std::tie(record.preemption_count, record.prefix) <= best->second;
 }
 
 // A failure that occurs at random may repeat once by chance. So the first examples, and all of a
@@ -112,8 +108,8 @@ Execution ReplayExecutor::confirm_record(const Record& expected) {
     if (execution.record.divergence) return execution;
   }
   for (const Finding& finding : expected.findings) {
-    if (!is_best_example(expected, finding)) continue;
-    best_examples_[{finding.kind, finding.location}] = {expected.preemption_count, expected.prefix};
+    best_examples_.add_example(finding.kind, finding.location, expected.preemption_count,
+                               expected.prefix);
   }
   if (!expected.findings.empty() && count_deviations(expected.prefix) > 0) {
     explain_deviations(execution);

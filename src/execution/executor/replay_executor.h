@@ -11,6 +11,7 @@
 #include "execution/executor/symbolizer.h"
 #include "execution/executor/test_process.h"
 #include "search/explorer/executor.h"
+#include "search/schedule/best_examples.h"
 
 namespace heddle {
 
@@ -22,7 +23,8 @@ class ReplayExecutor final : public Executor {
   std::vector<Execution> execute_schedules(std::span<const Prefix> prefixes,
                                            uint32_t time_budget_ms) override;
   Execution sample_schedule(uint64_t seed, uint32_t depth) override;
-  void reset_examples() override { best_examples_.clear(); }
+  void reset_examples(const KeyRange& range) override { best_examples_.erase_examples(range); }
+  void swap_examples() override { std::swap(best_examples_, other_examples_); }
   double get_cpu_seconds() const override { return process_.get_cpu_seconds(); }
   void cancel_execution() override { process_.cancel_execution(); }
 
@@ -48,10 +50,6 @@ class ReplayExecutor final : public Executor {
   double get_mean_schedule_cpu_seconds() const;
 
  private:
-  using BugKey = std::tuple<Outcome, std::string>;
-  using ExampleRank = std::tuple<uint32_t, Prefix>;  // The preemption count, then the key.
-
-  bool is_best_example(const Record& record, const Finding& finding) const;
   int plan_confirmations(const Record& record);
   Execution compare_with_replay(const Record& expected);
   Execution replay_schedule(const Prefix& prefix, bool uses_checkpoint = false);
@@ -74,7 +72,8 @@ class ReplayExecutor final : public Executor {
   uint64_t initial_state_hash_ = 0;
   uint64_t schedule_count_ = 0;
   uint64_t confirmed_example_count_ = 0;
-  std::map<BugKey, ExampleRank, std::less<>> best_examples_;
+  BestExamples best_examples_;
+  BestExamples other_examples_;
   std::map<Prefix, Record> diverged_records_;
 };
 

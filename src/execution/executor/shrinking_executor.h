@@ -23,7 +23,8 @@ class ShrinkingExecutor final : public Executor {
     return executor_->execute_schedules(prefixes, time_budget_ms);
   }
   Execution sample_schedule(uint64_t seed, uint32_t depth) override;
-  void reset_examples() override { executor_->reset_examples(); }
+  void reset_examples(const KeyRange& range) override { executor_->reset_examples(range); }
+  void swap_examples() override { executor_->swap_examples(); }
   double get_cpu_seconds() const override {
     return executor_->get_cpu_seconds() + process_.get_cpu_seconds();
   }

@@ -265,7 +265,7 @@ double TreeEstimate::get_schedule_count(const TreeLimits& limits) const {
 TreeEstimate estimate_tree(Executor& executor, const TreeLimits& limits,
                            const EstimateOptions& options) {
   // No probe is stored, so none may remain the best example of a bug, even after an exception.
-  const absl::Cleanup reset_examples = [&] { executor.reset_examples(); };
+  const absl::Cleanup reset_examples = [&] { executor.reset_examples({}); };
   TreeProber prober(executor, limits, options);
   TreeEstimate estimate = prober.run_descents();
   estimate.representatives = prober.draw_representatives();

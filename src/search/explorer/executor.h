@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "search/schedule/fallback_reason.h"
+#include "search/schedule/key_range.h"
 #include "search/schedule/record.h"
 
 namespace heddle {
@@ -15,8 +16,8 @@ namespace heddle {
 struct Execution {
   // For a diverged or blocked record, the caller sets `preemption_count` from the parent.
   Record record;
-  // The end of the program's output. It is set at least when the schedule is the best example (the
-  // fewest preemptions, then the lowest key) of a bug since the last call of reset_examples.
+  // The end of the program's output. It is set at least when the schedule is one of the executor's
+  // BestExamples.
   std::string output;
   bool is_reused = false;  // Whether memoized segments replaced part of the execution.
   std::optional<FallbackReason> fallback_reason;
@@ -39,8 +40,10 @@ class Executor {
   // Runs one PCT schedule with `depth` - 1 priority changes. The record has an ordinary prefix.
   virtual Execution sample_schedule(uint64_t seed, uint32_t depth) = 0;
 
-  // Makes the next schedule of each bug its best example. Call it after executions were discarded.
-  virtual void reset_examples() {}
+  // Forgets the best examples within `range`. Call it after executions there were discarded.
+  virtual void reset_examples(const KeyRange& /*range*/) {}
+  // Exchanges the best examples with a second set, which is for schedules that are stored apart.
+  virtual void swap_examples() {}
 
   // Creates the files that test processes use, and throws kCorruptData if one has changed since.
   // The results since the last call are then invalid.

@@ -65,8 +65,6 @@ const Prefix* TreeWalk::find_planned_ancestor() const {
 }
 
 std::vector<Execution> TreeWalk::execute_batch(Executor& executor, uint32_t time_budget_ms) const {
-  // The previous walk may have ended with executions beyond its range.
-  if (!root_.is_executed) executor.reset_examples();
   return executor.execute_schedules({batch_prefixes_.data(), batch_nodes_.size()}, time_budget_ms);
 }
 

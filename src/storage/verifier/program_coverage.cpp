@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "search/schedule/best_examples.h"
 #include "storage/verifier/bug_outputs.h"
 #include "storage/verifier/exception_groups.h"
 
@@ -13,12 +14,22 @@ PassId get_pass_id(const ChunkScope& scope) { return make_pass_id(scope.max_swit
 
 constexpr size_t kMaxProgramOutputBytes = size_t{64} << 20;
 
-// Copies the end of each example's output into its groups.
+// Copies the end of each best example's output into its groups.
 void attach_outputs(Tally& tally) {
+  std::erase_if(tally.bugs, [](const auto& entry) { return entry.second.schedule_count == 0; });
+  BestExamples examples;
+  for (const auto& [key, group] : tally.bugs) {
+    examples.add_example(group.kind, group.location, group.preemption_count, group.prefix);
+  }
   std::vector<BugOutput> outputs;
   for (auto& [key, group] : tally.bugs) {
+    if (!examples.is_best_example(group.kind, group.location, group.preemption_count,
+                                  group.prefix)) {
+      group.output.clear();
+      continue;
+    }
     const auto output = tally.example_outputs.find(group.prefix);
-    if (group.schedule_count > 0 && output != tally.example_outputs.end()) {
+    if (output != tally.example_outputs.end()) {
       outputs.push_back({&group, output->second});
     }
   }
@@ -372,8 +383,7 @@ void ProgramCoverage::add_sampled_bugs(ProgramResult& result) const {
   std::erase_if(tally.bugs, [&](const auto& entry) {
     const BugGroup& group = entry.second;
     const auto is_same = std::bind_front(is_same_bug, std::cref(group));
-    return group.schedule_count == 0 || group.kind == Outcome::kTimingAssumption ||
-           std::ranges::any_of(result.bugs, is_same);
+    return group.kind == Outcome::kTimingAssumption || std::ranges::any_of(result.bugs, is_same);
   });
   attach_outputs(tally);
   for (auto& [key, group] : tally.bugs) result.sampled_bugs.push_back(std::move(group));
@@ -388,7 +398,6 @@ ProgramResult ProgramCoverage::make_result(ProgramResult counts, Tally tally) co
   }
   attach_outputs(tally);
   for (auto& [key, group] : tally.bugs) {
-    if (group.schedule_count == 0) continue;
     (group.kind == Outcome::kTimingAssumption ? result.timing_assumptions : result.bugs)
         .push_back(std::move(group));
   }

@@ -1,6 +1,9 @@
 // All times in these tests are simulated.
+#include <algorithm>
+
 #include "cluster/coordinator/placement.h"
 #include "cluster/run/control_protocol.h"
+#include "search/schedule/best_examples.h"
 #include "storage/ledger/storage_methods.h"
 #include "unit/coordinator/report_checks.h"
 
@@ -151,12 +154,19 @@ TEST(SchedulingTest, DistinctBugsShareChunksAndTheFirstIsSentAtOnce) {
   cluster.get_environment("worker-0").change_execution = [](Execution& execution) {
     if (execution.record.prefix.empty()) return;
     execution.record.findings = {{Outcome::kAssertion, format_prefix(execution.record.prefix)}};
+    execution.output = "output";
   };
   const std::string run_id = cluster.submit_run({kSmallProgram});
   cluster.simulation.run_for(150);
   EXPECT_FALSE(cluster.get_status(run_id).result.programs[0].bugs.empty());
   const ProgramResult result = cluster.wait_for_run(run_id).result.programs[0];
   EXPECT_EQ(result.bugs.size(), kSmallCount - 1);
+  std::vector<BugGroup> bugs = result.bugs;
+  std::ranges::sort(bugs, {},
+                    [](const BugGroup& bug) { return std::tie(bug.preemption_count, bug.prefix); });
+  for (size_t index = 0; index < bugs.size(); ++index) {
+    EXPECT_EQ(bugs[index].output.empty(), index >= kMaxDescribedBugCount) << index;
+  }
   EXPECT_LT(result.statistics.chunk_count, 50);
 }
 
