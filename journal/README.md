@@ -22,6 +22,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Cache hits whose cost does not depend on the segment's size](constant-cost-hits.md)
 - [The cost of a miss](cheaper-misses.md)
 - [Cheaper steps](cheap-steps.md)
+- [A short path for the usual step](short-path.md)
 - [Divided segments](divided-segments.md)
 - [Predicted schedules](predicted-schedules.md)
 - [Review of predicted schedules, divided segments and the undo logs](prediction-review.md)
@@ -44,6 +45,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Time in clock order](clock-order.md)
 - [Control schedules, clock deviations and the loop limit](control-schedules.md)
 - [Spin loops](spin-loops.md)
+- [Long tests, bounded spins, clock loops and kernel threads](upstream-rules.md)
 - [Ending an infinite loop early without changing its finding](infinite-loops.md)
 - [Race detection on access sets](race-detection.md)
 - [Red zones and the reuse deviation](heap-red-zones-and-reuse.md)

@@ -32,8 +32,10 @@ foreach(target heddle_runtime heddle_runtime_host)
   target_link_libraries(${target} PRIVATE heddle_runtime_api Zydis)
 endforeach()
 # By default GCC copies a ThreadSet in 16-byte halves and then loads all 32 bytes, which defeats
-# store forwarding, and it clears small structs with `rep stos`.
+# store forwarding, and it clears small structs with `rep stos`. A step passes through many small
+# functions, so the limits on inlining are higher; GCC 12 then warns wrongly about vector copies.
 target_compile_options(heddle_runtime_host PRIVATE -mmove-max=256 -mstore-max=256 -fpeel-loops
+  --param=max-inline-insns-auto=120 --param=max-inline-insns-single=200 -Wno-stringop-overflow
   -mmemset-strategy=vector_loop:256:noalign,libcall:-1:noalign)
 set_target_properties(heddle_runtime PROPERTIES
   LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

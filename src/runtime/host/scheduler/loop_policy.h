@@ -34,6 +34,13 @@ class LoopPolicy {
   bool resume_loops_before_relock(const ThreadSet& waiters);
   // Returns the enabled threads that fair scheduling and the starvation check allow.
   ThreadSet select_fair_threads();
+  // For the same thread and enabled threads as at the last step, none of which these rules
+  // excluded: whether they exclude none now either.
+  bool is_choice_unchanged() const {
+    return !fairness_.has_pending_yield() &&
+           !starvation_check_.is_due(state_.progress.step_count, true) &&
+           !extensions_.has_extension();
+  }
   // Whether a switch away from the previous thread is free although that thread may run.
   bool is_preemption_free() const;
   // Starts the SliceExtensions among the step's forced `deviations`.

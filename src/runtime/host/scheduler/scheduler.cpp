@@ -35,6 +35,7 @@ void Scheduler::start_main(const Context& context) {
 
 void Scheduler::resume_after_rollback() {
   state_.ending.reset();
+  is_choice_repeatable_ = false;
   state_.sync.displaced_value.reset();
   state_.detector.resume_after_rollback();
 }

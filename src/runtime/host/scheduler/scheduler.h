@@ -105,6 +105,8 @@ class Scheduler {
 
  private:
   // In scheduler_choices.cpp.
+  bool is_choice_unchanged();
+  uint32_t count_steps_below_limits() const;
   std::optional<Ending> check_step_limits();
   void prioritize_timer_thread();
   bool enable_some_thread();
@@ -123,9 +125,11 @@ class Scheduler {
   uint32_t unlogged_sequential_step_count_ = 0;  // Constant once the undo log has started.
   std::vector<SwitchPointSpan> sequential_spans_;
 
-  // These last for one step.
+  // These describe the last step. A rollback resets is_choice_repeatable_.
   StepOptions options_;
   bool is_sequential_step_ = false;
+  bool is_choice_repeatable_ = false;  // Whether no rule has changed the plain choice of the step.
+  uint32_t repeatable_step_end_ = 0;
 };
 
 }  // namespace heddle::runtime

@@ -14,8 +14,15 @@ constexpr uint32_t kMaxLoggedStepCount = 1 << 18;
 const StepOptions* Scheduler::prepare_step() {
   if (state_.ending) return nullptr;
   state_.undo_log.modify(state_.progress);
-  state_.ending = check_step_limits();
-  if (state_.ending) return nullptr;
+  if (!state_.undo_log.is_logging())
+    unlogged_sequential_step_count_ = state_.progress.sequential_step_count;
+  if (is_choice_unchanged()) [[likely]]
+    return &options_;
+  is_choice_repeatable_ = false;
+  if (const std::optional<Ending> ending = check_step_limits()) {
+    state_.ending = ending;
+    return nullptr;
+  }
   const ThreadId previous = state_.progress.continued_thread;
 
   if (state_.sync.pending_wakeup.count != 0) {
@@ -54,7 +61,37 @@ const StepOptions* Scheduler::prepare_step() {
   options_.enabled = schedulable;
   options_.stalls = state_.waiting;
   if (state_.sync.timer_thread != ThreadSet::kEnd) prioritize_timer_thread();
+  is_choice_repeatable_ = options_.default_thread == previous &&
+                          options_.enabled == state_.enabled && time_.is_idle() &&
+                          options_.excluded.empty() && options_.is_preemptive &&
+                          state_.settings.max_spurious_events == 0;
+  if (is_choice_repeatable_)
+    repeatable_step_end_ = state_.progress.step_count + count_steps_below_limits();
   return &options_;
+}
+
+// The short path. Most steps follow one of the same thread that has changed no input of the rules.
+bool Scheduler::is_choice_unchanged() {
+  const ScheduleProgress& progress = state_.progress;
+  if (!is_choice_repeatable_ || progress.step_count >= repeatable_step_end_ ||
+      progress.previous_thread != options_.default_thread ||
+      state_.sync.pending_wakeup.count != 0 || !time_.is_idle() || !loops_.is_choice_unchanged()) {
+    return false;
+  }
+  state_.update_candidates();
+  return state_.enabled == options_.enabled;
+}
+
+// Returns a number of steps, from the next one on, that check_step_limits is sure to allow.
+uint32_t Scheduler::count_steps_below_limits() const {
+  const StepLimits::Counts counts = state_.progress.get_step_counts();
+  uint32_t count =
+      state_.limits.count_steps_until_limit(counts, state_.progress.has_passed_step_limit);
+  if (!state_.undo_log.is_logging()) return count;
+  count =
+      std::min(count, kMaxLoggedStepCount - (counts.sequential - unlogged_sequential_step_count_));
+  return state_.limits.is_long_test() ? std::min(count, kMaxLoggedStepCount - counts.concurrent)
+                                      : count;
 }
 
 // Linux sends the signal of a timer whether or not the program's threads run.
@@ -75,7 +112,6 @@ std::optional<Ending> Scheduler::check_step_limits() {
   ScheduleProgress& progress = state_.progress;
   const StepLimits& limits = state_.limits;
   const StepLimits::Counts counts = progress.get_step_counts();
-  if (!state_.undo_log.is_logging()) unlogged_sequential_step_count_ = counts.sequential;
   if (limits.find_reached_limits(counts) != 0) {
     if (!limits.is_long_test() || limits.has_reached_long_limit(counts) ||
         (!progress.has_passed_step_limit && !loops_.is_making_progress())) {

@@ -1,5 +1,7 @@
 #include "runtime/host/scheduler/spin_detector.h"
 
+#include <immintrin.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -22,6 +24,14 @@ bool is_typical_of_spin(const RequestHeader& header) {
   return kind == kAtomicLoad || kind == kAtomicExchange || kind == kAtomicCompareExchange ||
          kind == kYield || kind == kSleep ||
          (header.wait_mode == WaitMode::kTry && is_lock_operation(kind));
+}
+
+constexpr uint32_t kPrefetchedVisitCount = 4;
+constexpr int kStackTagBits = 16;
+
+// A hash of memory is odd, so its tag is not 0.
+uint32_t make_visit_tag(uint64_t hash, uint64_t stack_top_hash) {
+  return static_cast<uint32_t>(hash) << kStackTagBits | static_cast<uint16_t>(stack_top_hash);
 }
 
 bool is_relative_sleep(const Request& request) {
@@ -106,8 +116,8 @@ bool SpinDetector::disable_thread(ThreadId thread, const Request& request) {
     if (!is_relative_sleep(request) && !stops_at_counter(thread)) return false;
     --sync_.undo_log.modify(history.counter_stops_left);
   }
-  const uint64_t hash = visits_[thread].hashes[history.end % kVisitCapacity] ^
-                        get_visit(thread, history.end).stack.top;
+  const uint64_t hash =
+      get_visit(thread, history.end).hash ^ get_visit(thread, history.end).stack.top;
   sync_.undo_log.modify(history.repeated_spin_count) =
       hash == history.spin_hash ? history.repeated_spin_count + 1 : 1;
   sync_.undo_log.modify(history.spin_hash) = hash;
@@ -174,51 +184,80 @@ bool SpinDetector::stops_at_counter(ThreadId thread) {
 SpinDetector::Verdict SpinDetector::find_loop(ThreadId thread, const Context& context,
                                               const Request& request) {
   const ThreadHistory& history = histories_[thread];
-  auto& register_hashes = visits_[thread].hashes;
-  uint64_t& hash = register_hashes[history.end % kVisitCapacity];
+  const uint32_t index = history.end % kVisitCapacity;
+  TagBlock& tags = visits_[thread].tags[index / kTagBlockSize];
   Visit& visit = get_visit(thread, history.end);
   if (history.end >= kVisitCapacity) {
-    sync_.undo_log.modify(hash);
+    sync_.undo_log.modify(tags);
     sync_.undo_log.modify(visit);
   }
-  hash = hash_words(context) ^ std::rotl(hash_words(request), 1);
-  StackHashes& hashes = visit.stack = {};
+  __builtin_prefetch(&get_visit(thread, history.end + kPrefetchedVisitCount), 1);
+  visit.hash = hash_words(context) ^ std::rotl(hash_words(request), 1);
+  visit.stack = {};
 
-  // The extent of another stack, such as a coroutine's, is unknown.
-  const AddressRange stack{context.rsp, get_stack_range(thread).end};
+  Verdict verdict = Verdict::kRunning;
   if (!get_stack_range(thread).contains(context.rsp)) {
-    note_side_effect(thread);
-    return Verdict::kRunning;
+    note_side_effect(thread);  // The extent of another stack, such as a coroutine's, is unknown.
+  } else {
+    if (is_typical_of_spin(request.header))
+      visit.stack.top = sync_.machine.hash_stack_top(thread, context);
+    if (history.begin != history.end) verdict = search_visits(thread, context);
   }
-  if (is_typical_of_spin(request.header))
-    hashes.top = sync_.machine.hash_stack_top(thread, context);
-  if (!may_have_earlier_visit(thread, hash)) return Verdict::kRunning;
-  for (uint32_t number = history.end; number-- > history.begin;) {
-    if (register_hashes[number % kVisitCapacity] != hash) continue;
-    const StackHashes& earlier = get_visit(thread, number).stack;
-    if (hashes.top == 0) hashes.top = sync_.machine.hash_stack_top(thread, context);
-    if (earlier.top != hashes.top && earlier.top != 0) continue;
-    if (hashes.full == 0 && stack.size() > kStackTopBytes) {
-      hashes.full = sync_.machine.hash_memory(stack);
-    }
-    if (earlier.top != 0 && earlier.full == hashes.full) return check_loop(thread, number);
-  }
-  return Verdict::kRunning;
+  tags[index % kTagBlockSize] = make_visit_tag(visit.hash, visit.stack.top);
+  return verdict;
 }
 
-// In a counting loop the history is full, and only the pending visit has `hash`. Counting the equal
-// hashes in whole blocks shows that with vector instructions.
-bool SpinDetector::may_have_earlier_visit(ThreadId thread, uint64_t hash) const {
-  constexpr uint32_t kBlockSize = 32;
+void SpinDetector::for_each_match(ThreadId thread, auto matches, auto visit) const {
+  using TagVector [[gnu::vector_size(32), gnu::aligned(4), gnu::may_alias]] = uint32_t;
+  constexpr uint32_t kLaneCount = sizeof(TagVector) / sizeof(uint32_t);
   const ThreadHistory& history = histories_[thread];
-  if (history.end - history.begin <= kBlockSize) return true;
-  uint64_t equal_count = 0;
-  for (uint32_t block = history.begin / kBlockSize; block <= history.end / kBlockSize; ++block) {
-    const uint64_t* hashes = &visits_[thread].hashes[block * kBlockSize % kVisitCapacity];
-    for (uint32_t index = 0; index < kBlockSize; ++index)
-      equal_count += hashes[index] == hash ? 1 : 0;
+  for (uint32_t end = history.end; end > history.begin;) {
+    const uint32_t begin = (end - 1) / kTagBlockSize * kTagBlockSize;
+    const TagBlock& tags = visits_[thread].tags[begin % kVisitCapacity / kTagBlockSize];
+    uint64_t mask = 0;
+    for (uint32_t index = 0; index < kTagBlockSize; index += kLaneCount) {
+      const auto lanes = matches(*reinterpret_cast<const TagVector*>(&tags[index]));
+      mask |= static_cast<uint64_t>(_mm256_movemask_ps(reinterpret_cast<__m256>(lanes))) << index;
+    }
+    for (mask &= (uint64_t{1} << (end - begin)) - 1; mask != 0; mask -= std::bit_floor(mask)) {
+      const uint32_t number = begin + std::bit_width(mask) - 1;
+      if (number < history.begin || visit(number)) return;
+    }
+    end = begin;
   }
-  return equal_count > 1;
+}
+
+SpinDetector::Verdict SpinDetector::search_visits(ThreadId thread, const Context& context) {
+  Visit& visit = get_visit(thread, histories_[thread].end);
+  StackHashes& hashes = visit.stack;
+  const uint32_t register_tag = make_visit_tag(visit.hash, 0);
+  if (hashes.top == 0) {
+    const auto has_register_tag = [=](auto tags) {
+      return (tags ^ register_tag) >> kStackTagBits == 0;
+    };
+    for_each_match(thread, has_register_tag, [&](uint32_t number) {
+      if (get_visit(thread, number).hash != visit.hash) return false;
+      hashes.top = sync_.machine.hash_stack_top(thread, context);
+      return true;
+    });
+    if (hashes.top == 0) return Verdict::kRunning;
+  }
+
+  const AddressRange stack{context.rsp, get_stack_range(thread).end};
+  const uint32_t tag = make_visit_tag(visit.hash, hashes.top);
+  const auto has_tag = [=](auto tags) { return (tags == tag) | (tags == register_tag); };
+  Verdict verdict = Verdict::kRunning;
+  for_each_match(thread, has_tag, [&](uint32_t number) {
+    const Visit& earlier = get_visit(thread, number);
+    if (earlier.hash != visit.hash || (earlier.stack.top != hashes.top && earlier.stack.top != 0))
+      return false;
+    if (hashes.full == 0 && stack.size() > kStackTopBytes)
+      hashes.full = sync_.machine.hash_memory(stack);
+    if (earlier.stack.top == 0 || earlier.stack.full != hashes.full) return false;
+    verdict = check_loop(thread, number);
+    return true;
+  });
+  return verdict;
 }
 
 SpinDetector::Verdict SpinDetector::check_loop(ThreadId thread, uint32_t loop_begin) {

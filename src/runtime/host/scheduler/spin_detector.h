@@ -106,7 +106,8 @@ class SpinDetector {
     uint64_t full;
   };
 
-  struct Visit {
+  struct alignas(kLineSize) Visit {
+    uint64_t hash;  // Of the registers and the request.
     StackHashes stack;
     uint64_t address;
     std::array<uint64_t, 2> old_state;
@@ -144,10 +145,15 @@ class SpinDetector {
     uint64_t counter_stops_left;  // How often stops_at_counter still chooses where it is disabled.
   };
 
+  // A visit's tag has 16 bits of its hash, above 16 of the hash of its stack top. The search for an
+  // equal visit compares a block of them at once.
+  static constexpr uint32_t kTagBlockSize = 32;
+  using TagBlock = std::array<uint32_t, kTagBlockSize>;
+
   // Visit N is at index N % kVisitCapacity. Until the index wraps, a visit overwrites nothing that
   // an earlier step can read, and needs no entry in the undo log.
   struct Visits {
-    std::array<uint64_t, kVisitCapacity> hashes;  // Of the registers and the request.
+    std::array<TagBlock, kVisitCapacity / kTagBlockSize> tags;
     std::array<Visit, kVisitCapacity> details;
     std::array<uint8_t, 5 * kLineSize> padding;  // Spreads the threads over the cache sets.
   };
@@ -172,7 +178,10 @@ class SpinDetector {
     return visits_[thread].details[number % kVisitCapacity];
   }
   Verdict find_loop(ThreadId thread, const Context& context, const Request& request);
-  bool may_have_earlier_visit(ThreadId thread, uint64_t hash) const;
+  Verdict search_visits(ThreadId thread, const Context& context);
+  // Calls `visit` with the number of each earlier visit whose tag `matches`, the latest first,
+  // until that returns true.
+  void for_each_match(ThreadId thread, auto matches, auto visit) const;
   Verdict check_loop(ThreadId thread, uint32_t loop_begin);
   // Returns false if the loop must continue to its sleep, or to an update of its counter.
   bool disable_thread(ThreadId thread, const Request& request);

@@ -46,6 +46,13 @@ class StepLimits {
     return counts.concurrent + counts.sequential >= max_long_count_ / divisor;
   }
 
+  // Until the next limit, of whichever kind the steps are. `counts` must be below it.
+  uint32_t count_steps_until_limit(Counts counts, bool has_passed_first_limit) const {
+    if (has_passed_first_limit) return max_long_count_ - counts.concurrent - counts.sequential;
+    return std::min(max_counts_.concurrent - counts.concurrent,
+                    max_counts_.sequential - counts.sequential);
+  }
+
   // The result is at most max_steps.
   uint32_t get_remaining_step_count(Counts counts) const {
     if (counts.concurrent <= max_counts_.concurrent)

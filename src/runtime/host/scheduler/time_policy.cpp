@@ -29,9 +29,7 @@ void TimePolicy::advance_to_earliest_deadline() {
 }
 
 ThreadSet TimePolicy::update_deadlines() {
-  if (!slices_.has_period() &&
-      (deadlines_.get_timed_threads() | slices_.get_woken_threads()).empty())
-    return {};
+  if (is_idle()) return {};
   const ThreadSet woken = update_period();
   if (loops_.resume_loops_before_relock(deadlines_.take_newly_due_threads()))
     state_.update_candidates();

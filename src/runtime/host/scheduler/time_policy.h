@@ -18,6 +18,11 @@ class TimePolicy {
 
   // No thread is enabled, and some thread is waiting.
   void advance_to_earliest_deadline();
+  // Whether no deadline is pending or has just ended, so that these rules have no effect.
+  bool is_idle() const {
+    return !slices_.has_period() &&
+           (deadlines_.get_timed_threads() | slices_.get_woken_threads()).empty();
+  }
   // Ends the earliest deadline if the enabled threads have used their time slices. Returns the
   // threads that this has enabled.
   ThreadSet update_deadlines();

@@ -56,6 +56,10 @@ class UndoLog {
     static_assert(sizeof(Type) % 8 == 0 && alignof(Type) <= 8);
     auto* memory = reinterpret_cast<Type*>(position_.arena_top);
     position_.arena_top += count * sizeof(Type);
+    // A long schedule writes megabytes of new lines, and reads most of them back at once.
+    for (uint64_t offset = 0; offset < sizeof(Type); offset += kLineSize) {
+      __builtin_prefetch(position_.arena_top + kPrefetchDistance + offset, 1);
+    }
     return memory;
   }
 
@@ -89,6 +93,7 @@ class UndoLog {
     uint64_t size;
   };
 
+  static constexpr uint64_t kPrefetchDistance = 1024;
   static constexpr uint64_t kTagCount = 1024;
   static constexpr int kAddressBitCount = 47;
 
