@@ -167,3 +167,20 @@ def test_aligned_blocks_of_a_page_or_more_are_reused_and_checked(client):
       }"""
     program = client.explore_program(compile_text(HEADER + source)).get_program()
     assert [bug["kind"] for bug in program["bugs"]] == ["use_after_free"]
+
+
+def test_block_that_a_donated_one_has_replaced_has_no_stale_red_zone(client, tmp_path):
+    source = """static void* volatile freed_block;
+      static void free_block(void) { free(freed_block); }
+      int main(void) {
+        freed_block = malloc(40000);
+        RUN_THREADS(free_block);
+        char* volatile block = malloc(40000);
+        const int is_donated = block == freed_block;
+        end_step();
+        free(block);
+        block = malloc(40900);
+        block[40100] = 1;
+        return is_donated;
+      }"""
+    assert list_exit_codes(client, tmp_path, source) == {0, 1}

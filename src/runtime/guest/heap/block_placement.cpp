@@ -149,6 +149,8 @@ uint64_t take_donated_block(ThreadId donor, BlockDescriptor descriptor) {
   }
   if (BlockHeader& header = get_header(placement.block);
       read_previous_descriptor(header).state == 0) {
+    // A free block has only the red zones around it.
+    descriptor.size = descriptor.get_block_size();
     heddle_mark_new_block(to_pointer(placement.block), descriptor,
                           {placement.block, placement.origin.site});
     descriptor.state = BlockDescriptor::kFree;
