@@ -37,6 +37,7 @@ enum MarkerKind : uint8_t {
   // has compiled, and ends one of GCC.
   kEarlierFunction = 128,
   kFunction = 136,
+  kUnsanitizedFunction = 138,  // In addition to kFunction, for no_sanitize("thread").
 };
 
 inline std::string encode_marker(int kind) {

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime_api/accepted_code.h"
 #include "runtime_api/control_plan.h"
 #include "runtime_api/guide.h"
 #include "runtime_api/operation_kind.h"
@@ -90,11 +91,12 @@ struct Configuration {
   // What a memoizing process may use beyond the program's own memory. No record depends on it.
   uint64_t memory_budget_bytes = 0;
   bool has_race_rules = false;  // Whether a suppression of the program can match a race.
+  std::vector<AcceptedCode> accepted_code;
   // The root approaches a limit on steps, so a schedule may pass those up to kLongStepLimit.
   bool is_long_test = false;
 
   void visit_fields(auto& visit) {
-    visit(mode, settings, inputs, memory_budget_bytes, has_race_rules, is_long_test);
+    visit(mode, settings, inputs, memory_budget_bytes, has_race_rules, accepted_code, is_long_test);
   }
 };
 
@@ -178,8 +180,13 @@ struct FindingSite {
   std::string description;  // Such as "write of 4 bytes" or "mutex_lock, held by thread 2".
   uint64_t object = 0;      // The address accessed or awaited, or 0.
   Stack stack;
+  // For an access: whether it is a step, and whether its function has no_sanitize("thread").
+  bool is_step = false;
+  bool is_unsanitized = false;
 
-  void visit_fields(auto& visit) { visit(thread, description, object, stack); }
+  void visit_fields(auto& visit) {
+    visit(thread, description, object, stack, is_step, is_unsanitized);
+  }
 };
 
 // The FindingSite::description of a call of free.
@@ -231,7 +238,7 @@ struct Step {
   uint64_t stored_value = 0;  // The object's value after an atomic operation (the low 64 bits).
   ThreadId thread = 0;
   OperationKind operation = OperationKind::kThreadStart;
-  uint8_t memory_order = 0;  // A std::memory_order, for an atomic operation.
+  uint8_t memory_order = 0;  // A std::memory_order or a plain one, for an atomic operation.
   bool is_forced = false;
   bool is_preemption = false;
 };

@@ -88,6 +88,11 @@ inline const char* get_operation_name(OperationKind kind) {
   return index < kNames.size() ? kNames[index] : "unknown";
 }
 
+// As its memory order, these make a kAtomicLoad or kAtomicStore a plain access whose races are
+// accepted. The step has no effect: the program's own instruction follows it.
+inline constexpr uint8_t kPlainOrder = 6;       // For one word. A load has its value.
+inline constexpr uint8_t kPlainRangeOrder = 7;  // For any number of bytes, without a value.
+
 inline bool is_atomic_operation(OperationKind kind) {
   return kind >= OperationKind::kAtomicLoad && kind <= OperationKind::kAtomicCompareExchange;
 }

@@ -76,7 +76,7 @@ def test_rule_hides_only_races_in_frames_of_the_program(client, tmp_path, rules,
     assert [bug["kind"] for bug in run.get_program()["bugs"]] == expected_kinds
 
 
-def explore_with_rule(client, tmp_path, statements, rule, *options):
+def explore_with_rule(client, tmp_path, statements, rule):
     binary = compile_text(f"""#include "test_threads.h"
         volatile long hit_count, balance;
         __attribute__((noinline)) void increment_counter(volatile long* counter) {{ ++*counter; }}
@@ -84,7 +84,8 @@ def explore_with_rule(client, tmp_path, statements, rule, *options):
         static void update_counters(void) {{ {statements} }}
         int main(void) {{ RUN_THREADS(update_counters, update_counters); }}""")
     (tmp_path / "rules").write_text(rule)
-    return client.explore_program(binary, options=["--suppressions", tmp_path / "rules", *options])
+    options = ["--suppressions", tmp_path / "rules", "--max-switches=0"]
+    return client.explore_program(binary, options=options)
 
 
 def test_rule_for_a_variable_keeps_the_races_on_others(client, tmp_path):
@@ -142,14 +143,14 @@ def test_suppressed_loop_over_a_table_does_not_hide_a_later_access(client, tmp_p
         for (int n = 0; n < 1 << 19; ++n) increment_counter(&table[n % 8]);
         for (int n = 0; n < 16; ++n) increment_counter(&balance);
         ++balance;"""
-    run = explore_with_rule(client, tmp_path, statements, "race:increment_counter", "--bound=0")
+    run = explore_with_rule(client, tmp_path, statements, "race:increment_counter")
     assert run.exit_code == 1
 
 
 @pytest.mark.xfail(reason="a step reports only 256 call stacks of one access")
 def test_many_suppressed_stacks_do_not_hide_a_later_access(client, tmp_path):
     statements = "increment_counter(&balance);" * 256 + "++balance;"
-    run = explore_with_rule(client, tmp_path, statements, "race:increment_counter", "--bound=0")
+    run = explore_with_rule(client, tmp_path, statements, "race:increment_counter")
     assert run.exit_code == 1
 
 

@@ -264,11 +264,23 @@ bool may_be_reclassified(const ProgramDifference& difference, const BugGroup& bu
                              may_hide_bug);
 }
 
+// A failure may need the steps of a race that the later run has too, but does not interleave.
+bool may_need_accepted_race(const ProgramDifference& difference) {
+  const ProgramResult& old_result = *difference.old_program.result;
+  const auto is_race = [](const IdentifiedBug& bug) {
+    return bug.group->kind == Outcome::kDataRace;
+  };
+  return !old_result.suppressions.empty() &&
+         (std::ranges::any_of(difference.new_bugs, is_race) ||
+          difference.new_program.result->uninterleaved_races.size() >
+              old_result.uninterleaved_races.size());
+}
+
 bool proves_fix(const ProgramDifference& difference, const BugGroup& bug) {
   const ProgramResult* result = difference.new_program.result;
   if (result == nullptr || !checks_as_much(difference, bug) ||
       may_end_before_old_bugs(difference) || may_follow_other_memory_bug(difference, bug) ||
-      may_be_reclassified(difference, bug)) {
+      may_be_reclassified(difference, bug) || may_need_accepted_race(difference)) {
     return false;
   }
   const ProgramResult& old_result = *difference.old_program.result;

@@ -127,10 +127,6 @@ void rewrite_accesses(llvm::Function& function) {
     }
   }
   for (llvm::Instruction* instruction : candidates) {
-    // The pass omits a read that a write of the same address follows with no call in between, even
-    // if an atomic operation orders only the write. This call generates no code.
-    llvm::IRBuilder<>(instruction)
-        .CreateIntrinsic(llvm::Intrinsic::donothing, llvm::ArrayRef<llvm::Type*>(), {});
     auto* exchange = llvm::dyn_cast<llvm::AtomicCmpXchgInst>(instruction);
     if (exchange != nullptr && exchange->isWeak()) add_spurious_failure(*exchange);
     auto* update = llvm::dyn_cast<Update>(instruction);

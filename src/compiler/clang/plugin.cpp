@@ -94,6 +94,22 @@ void write_assertion_records(llvm::Module& unit) {
   unit.setModuleInlineAsm(has_macros ? assembly + records.format_assembly(name) : assembly);
 }
 
+// Clang omits SanitizeThread for no_sanitize("thread"), and for some functions that it generates.
+bool is_unsanitized(const llvm::Function& function) {
+  const llvm::DISubprogram* source = function.getSubprogram();
+  return source != nullptr && !source->isArtificial() &&
+         (!function.hasFnAttribute(llvm::Attribute::SanitizeThread) ||
+          function.hasFnAttribute(llvm::Attribute::DisableSanitizerInstrumentation));
+}
+
+void add_function_markers(llvm::Function& function) {
+  using namespace heddle::instrumentation;
+  const std::string markers = encode_marker(kFunction) +
+                              (is_unsanitized(function) ? encode_marker(kUnsanitizedFunction) : "");
+  function.setPrologueData(
+      llvm::ConstantDataArray::getString(function.getContext(), markers, false));
+}
+
 struct InstrumentationPass : llvm::PassInfoMixin<InstrumentationPass> {
   static bool isRequired() { return true; }
 
@@ -101,11 +117,10 @@ struct InstrumentationPass : llvm::PassInfoMixin<InstrumentationPass> {
     write_assertion_records(unit);
     append_source_section(unit);
     heddle::compiler::add_global_red_zones(unit);
-    llvm::Constant* marker = llvm::ConstantDataArray::getString(
-        unit.getContext(), encode_marker(heddle::instrumentation::kFunction), false);
     for (llvm::Function& function : unit) {
       if (function.isDeclarationForLinker()) continue;
-      function.setPrologueData(marker);
+      add_function_markers(function);
+      function.addFnAttr(llvm::Attribute::SanitizeThread);
       heddle::compiler::call_with_lifetime_markers(function,
                                                    heddle::compiler::mark_variable_scopes);
       heddle::compiler::rewrite_accesses(function);
@@ -139,9 +154,14 @@ struct SourcePass : llvm::PassInfoMixin<SourcePass> {
     heddle::compiler::check_array_indexes(unit);
     for (llvm::Function& function : unit) {
       if (function.isDeclaration()) continue;
-      // No attribute of the source, such as no_sanitize, turns the checks off.
+      // An unsanitized function is instrumented too, since its accesses are steps. Until then, it
+      // lacks SanitizeThread, which keeps the inliner from mixing it with other functions.
+      if (is_unsanitized(function)) {
+        function.removeFnAttr(llvm::Attribute::SanitizeThread);
+      } else {
+        function.addFnAttr(llvm::Attribute::SanitizeThread);
+      }
       function.removeFnAttr(llvm::Attribute::DisableSanitizerInstrumentation);
-      function.addFnAttr(llvm::Attribute::SanitizeThread);
       heddle::compiler::announce_sync_builtins(function);
       heddle::compiler::insert_scope_placeholders(function);
     }
@@ -180,6 +200,8 @@ void set_llvm_option(llvm::StringRef name, llvm::StringRef value) {
 void register_pass(llvm::PassBuilder& builder) {
   // The capture analysis would omit members of shared stack objects (LLVM issue 132739).
   set_llvm_option("capture-tracking-max-uses-to-explore", "0");
+  // The read of `++count` must be a step of its own if its races are accepted.
+  set_llvm_option("tsan-instrument-read-before-write", "true");
   // An access that is merged from two branches has no source line.
   set_llvm_option("hoist-common-insts", "false");
   set_llvm_option("sink-common-insts", "false");

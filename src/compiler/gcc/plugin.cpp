@@ -23,6 +23,20 @@ constexpr pass_data kPassData = {.type = GIMPLE_PASS,
                                  .properties_required = PROP_ssa | PROP_cfg,
                                  .todo_flags_finish = TODO_update_ssa};
 
+// No attribute of the source can have a space in its name.
+constexpr const char* kUnsanitizedAttribute = "heddle unsanitized";
+
+bool is_instrumenting() { return (flag_sanitize & SANITIZE_THREAD) != 0; }
+
+// A function with no_sanitize("thread") is instrumented too, since its accesses are steps. Until
+// inlining has ended, it keeps that attribute, which separates it from its callers and callees.
+void replace_no_sanitize_attribute(tree function) {
+  if (sanitize_flags_p(SANITIZE_THREAD, function)) return;
+  DECL_ATTRIBUTES(function) =
+      tree_cons(get_identifier(kUnsanitizedAttribute), NULL_TREE,
+                remove_attribute("no_sanitize", copy_list(DECL_ATTRIBUTES(function))));
+}
+
 std::set<const char*> source_paths;
 
 // Adds the file of `statement`, and those of the calls through which it was inlined.
@@ -83,7 +97,7 @@ class InstrumentationPass final : public gimple_opt_pass {
   opt_pass* clone() override { return new InstrumentationPass(is_for_optimized_code_); }
 
   bool gate(function* /*body*/) override {
-    return is_for_optimized_code_ == (optimize != 0) && sanitize_flags_p(SANITIZE_THREAD);
+    return is_for_optimized_code_ == (optimize != 0) && is_instrumenting();
   }
 
   unsigned execute(function* body) override {
@@ -116,7 +130,7 @@ class SourcePass final : public gimple_opt_pass {
  public:
   SourcePass() : gimple_opt_pass(kSourcePassData, g) {}
 
-  bool gate(function* /*body*/) override { return sanitize_flags_p(SANITIZE_THREAD); }
+  bool gate(function* /*body*/) override { return is_instrumenting(); }
 
   unsigned execute(function* body) override {
     heddle::compiler::flag_irregular_scopes(body);
@@ -136,9 +150,10 @@ class ScopeStartPass final : public gimple_opt_pass {
  public:
   ScopeStartPass() : gimple_opt_pass(kScopePassData, g) {}
 
-  bool gate(function* /*body*/) override { return sanitize_flags_p(SANITIZE_THREAD); }
+  bool gate(function* /*body*/) override { return is_instrumenting(); }
 
   unsigned execute(function* body) override {
+    replace_no_sanitize_attribute(body->decl);
     heddle::compiler::insert_scope_starts(body);
     return 0;
   }
@@ -174,8 +189,13 @@ void (*write_target_epilogue)(FILE*) = nullptr;
 // The marker follows the function's last instruction, so it never runs.
 void write_marked_epilogue(FILE* output) {
   write_target_epilogue(output);
-  if (!sanitize_flags_p(SANITIZE_THREAD)) return;
-  fputs(heddle::compiler::format_marker(heddle::instrumentation::kFunction).c_str(), output);
+  if (!is_instrumenting()) return;
+  using heddle::compiler::format_marker;
+  fputs(format_marker(heddle::instrumentation::kFunction).c_str(), output);
+  if (lookup_attribute(kUnsanitizedAttribute, DECL_ATTRIBUTES(current_function_decl)) !=
+      NULL_TREE) {
+    fputs(format_marker(heddle::instrumentation::kUnsanitizedFunction).c_str(), output);
+  }
 }
 
 void (*select_target_function)(tree) = nullptr;

@@ -53,12 +53,13 @@ Arguments parse_response_file(const std::string& text) {
 }
 
 // The runtime needs a dynamic, position-independent executable. The scan at submission needs its
-// symbols. Clang's legacy pass manager would not load the plugin.
+// symbols. Clang's legacy pass manager would not load the plugin. The runtime redirects the
+// accesses of accepted races through the PLT.
 bool prevents_exploration(std::string_view option) {
   return matches_any(
       option, {"-s", "-static", "--static", "-static-pie", "-static-libstdc++", "-static-libgcc",
-               "-no-pie", "-fno-pie", "-fno-PIE", "-fno-pic", "-fno-PIC", "-flegacy-pass-manager",
-               "-fno-experimental-new-pass-manager"});
+               "-no-pie", "-fno-pie", "-fno-PIE", "-fno-pic", "-fno-PIC", "-fno-plt",
+               "-flegacy-pass-manager", "-fno-experimental-new-pass-manager"});
 }
 
 // The settings of another sanitizer, such as its ignore list, would apply to Heddle's checks.

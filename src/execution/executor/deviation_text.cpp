@@ -76,8 +76,9 @@ std::string describe_effect(const runtime_api::ScheduleResult& result,
 }  // namespace
 
 std::string get_memory_order_name(const runtime_api::Step& step) {
-  static constexpr std::array kNames = {"relaxed", "consume", "acquire",
-                                        "release", "acq_rel", "seq_cst"};
+  static constexpr std::array kNames = {"relaxed", "consume", "acquire", "release",
+                                        "acq_rel", "seq_cst", "plain",   "plain"};
+  static_assert(kNames.size() == runtime_api::kPlainRangeOrder + 1);
   const bool has_order = is_atomic_operation(step.operation) && step.memory_order < kNames.size();
   return has_order ? kNames[step.memory_order] : "";
 }

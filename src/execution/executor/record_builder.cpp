@@ -23,8 +23,11 @@ constexpr size_t kMaxCachedFindingCount = 16'384;
 // In libstdc++ 12, std::atomic<std::shared_ptr>::load unlocks with a relaxed operation. In 16,
 // std::barrier loads its lazily allocated state with one. The standard promises the program that
 // these are no races.
-constexpr const char* kStandardLibraryRules[] = {"race_top:bits/shared_ptr_atomic.h",
-                                                 "race:_M_alloc_state"};
+std::span<const std::string> get_standard_library_rules() {
+  static const std::vector<std::string> kRules = {"race_top:bits/shared_ptr_atomic.h",
+                                                  "race:_M_alloc_state"};
+  return kRules;
+}
 
 bool is_memory_finding(const runtime_api::RawFinding& raw) {
   return raw.kind == Outcome::kDataRace || raw.kind == Outcome::kUseAfterFree ||
@@ -97,10 +100,14 @@ bool RecordBuilder::matches_site(const std::string& rule, const runtime_api::Fin
 
 std::string RecordBuilder::find_suppression(const runtime_api::RawFinding& raw) {
   if (raw.kind != Outcome::kDataRace && raw.kind != Outcome::kUseAfterFree) return "";
-  std::vector<std::string> rules = suppressions_;
-  if (raw.kind == Outcome::kDataRace) {
-    rules.insert(rules.end(), std::begin(kStandardLibraryRules), std::end(kStandardLibraryRules));
-  }
+  const bool is_unsanitized =
+      raw.kind == Outcome::kDataRace &&
+      std::ranges::any_of(raw.sites, &runtime_api::FindingSite::is_unsanitized);
+  return is_unsanitized ? std::string(kUnsanitizedRule) : find_matching_rule(suppressions_, raw);
+}
+
+std::string RecordBuilder::find_matching_rule(std::span<const std::string> rules,
+                                              const runtime_api::RawFinding& raw) {
   for (const std::string& rule : rules) {
     for (size_t index = 0; index < raw.sites.size() && is_grouping_site(raw, index); ++index) {
       if (matches_site(rule, raw.sites[index])) return make_record_text(rule);
@@ -122,9 +129,12 @@ ResolvedFinding RecordBuilder::symbolize_finding(const runtime_api::RawFinding& 
     if (!location.empty()) message += " at " + location;
   }
   const FindingLocation location = locate_finding(raw, symbolizer_);
+  std::string suppression = find_suppression(raw);
+  if (suppression.empty() && raw.kind == Outcome::kDataRace)
+    suppression = find_matching_rule(get_standard_library_rules(), raw);
   return {{raw.kind, make_record_text(location.text), make_record_text(message),
            compute_finding_signature(raw, location, symbolizer_)},
-          find_suppression(raw)};
+          std::move(suppression)};
 }
 
 const ResolvedFinding& RecordBuilder::resolve_finding(const runtime_api::RawFinding& raw) {
@@ -174,16 +184,21 @@ std::string RecordBuilder::describe_failure_after_absent_paths(
                   finding.location.empty() ? "" : ": ", finding.message));
 }
 
-std::vector<std::string> RecordBuilder::locate_loops(
+std::vector<std::string> RecordBuilder::locate_stacks(
     const std::vector<runtime_api::Stack>& stacks) {
-  if (loop_locations_.size() >= kMaxCachedFindingCount) loop_locations_.clear();
+  if (locations_by_stack_.size() >= kMaxCachedFindingCount) locations_by_stack_.clear();
   std::set<std::string_view> locations;
   for (const runtime_api::Stack& stack : stacks) {
-    const auto [entry, is_new] = loop_locations_.try_emplace(stack);
+    const auto [entry, is_new] = locations_by_stack_.try_emplace(stack);
     if (is_new) entry->second = make_record_text(format_location(symbolizer_.resolve_stack(stack)));
     if (!entry->second.empty()) locations.insert(entry->second);
   }
   return {locations.begin(), locations.end()};
+}
+
+std::string RecordBuilder::locate_race(const runtime_api::RawFinding& raw) {
+  return fmt::format(
+      "{}", fmt::join(locate_stacks({raw.sites.front().stack, raw.sites.back().stack}), ", "));
 }
 
 // A pattern matches the failed check, a thread of a deadlock or hang, or a call at which time has
@@ -302,18 +317,21 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
   record.absent_paths = list_absent_paths(record.prefix, result);
   record.has_read_cpu_count = summary.has_read_cpu_count && record.prefix.empty();
   if (!result.restricted_loops.empty()) {
-    record.restricted_loops = locate_loops(result.restricted_loops);
+    record.restricted_loops = locate_stacks(result.restricted_loops);
   }
   std::set<std::string> premature_free_keys;
+  std::set<std::string> uninterleaved_races;
   std::map<std::pair<Outcome, std::string>, size_t> indexes_by_bug;
   const auto is_consequence = [&](const runtime_api::RawFinding& raw) {
     const std::optional<std::string> key = make_premature_free_key(raw);
     return key && !premature_free_keys.insert(*key).second;
   };
   for (const runtime_api::RawFinding& raw : result.findings) {
-    // A finding that a rule of the user suppresses needs no message, location or signature.
-    if (std::string rule = suppressions_.empty() ? "" : find_suppression(raw); !rule.empty()) {
+    // A finding that a rule of the user suppresses needs no message or signature.
+    if (std::string rule = find_suppression(raw); !rule.empty()) {
       matched_rules.insert(std::move(rule));
+      if (!std::ranges::all_of(raw.sites, &runtime_api::FindingSite::is_step))
+        uninterleaved_races.insert(locate_race(raw));
       continue;
     }
     const ResolvedFinding& resolved = resolve_finding(raw);
@@ -330,6 +348,7 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
     }
   }
   record.matched_suppressions.assign(matched_rules.begin(), matched_rules.end());
+  record.uninterleaved_races.assign(uninterleaved_races.begin(), uninterleaved_races.end());
   return record;
 }
 

@@ -50,10 +50,14 @@ class RecordBuilder {
                              const runtime_api::ScheduleResult& result);
   ResolvedFinding symbolize_finding(const runtime_api::RawFinding& raw);
   bool matches_site(const std::string& rule, const runtime_api::FindingSite& site);
+  std::string find_matching_rule(std::span<const std::string> rules,
+                                 const runtime_api::RawFinding& raw);
+  // Only among the rules and attributes of the user.
   std::string find_suppression(const runtime_api::RawFinding& raw);
   std::string describe_long_schedule(bool is_root, const runtime_api::ScheduleResult& result);
   std::string describe_failure_after_absent_paths(const runtime_api::ScheduleResult& result);
-  std::vector<std::string> locate_loops(const std::vector<runtime_api::Stack>& stacks);
+  std::vector<std::string> locate_stacks(const std::vector<runtime_api::Stack>& stacks);
+  std::string locate_race(const runtime_api::RawFinding& raw);
 
   Symbolizer& symbolizer_;
   const std::vector<std::string>& suppressions_;
@@ -61,7 +65,7 @@ class RecordBuilder {
   std::unordered_map<std::string, ResolvedFinding> findings_by_encoding_;
   // By the stack and the object of a site, and then by the rule.
   std::map<std::pair<runtime_api::Stack, uint64_t>, std::map<std::string, bool>> rule_matches_;
-  std::map<runtime_api::Stack, std::string> loop_locations_;
+  std::map<runtime_api::Stack, std::string> locations_by_stack_;
   std::optional<uint8_t> root_approached_limits_;
 };
 

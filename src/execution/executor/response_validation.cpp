@@ -16,9 +16,14 @@ bool is_valid_step(const runtime_api::Step& step) {
   return step.thread < ThreadSet::kEnd && are_valid_booleans(step.is_forced, step.is_preemption);
 }
 
+bool is_valid_site(const runtime_api::FindingSite& site) {
+  return are_valid_booleans(site.is_step, site.is_unsanitized);
+}
+
 bool is_valid_finding(const runtime_api::RawFinding& finding) {
   return finding.kind != Outcome::kPass && finding.kind <= kLastOutcome &&
          are_valid_booleans(finding.is_timing_assumption) &&
+         std::ranges::all_of(finding.sites, is_valid_site) &&
          finding.sites.size() <= size_t{2} * ThreadSet::kEnd;
 }
 

@@ -182,7 +182,8 @@ bool TestProcess::send_configuration() const {
       manifest.settings,
       describe_input_tree(manifest),
       get_job_memory_budget_bytes() / memoizer_count,
-      std::ranges::any_of(manifest.suppressions, is_race_rule),
+      !manifest.accepted_code.empty() || std::ranges::any_of(manifest.suppressions, is_race_rule),
+      manifest.accepted_code,
       is_long_test_};
   if (!runtime_api::send_message(socket_.get(), configuration)) return false;
   if (!runtime_api::is_monitor_mode(mode_)) return true;

@@ -122,12 +122,21 @@ std::string normalize_source_path(const char* path) {
   return path != nullptr ? std::filesystem::path(path).lexically_normal().string() : "";
 }
 
-Frame get_call_site(Dwarf_Die unit, Dwarf_Die call) {
+// Returns null if the file is unknown.
+const char* find_call_file(Dwarf_Die unit, Dwarf_Die call) {
   Dwarf_Files* files = nullptr;
-  if (dwarf_getsrcfiles(&unit, &files, nullptr) != 0) return {};
-  const Dwarf_Word file_index = get_number_attribute(call, DW_AT_call_file);
-  return {.file = normalize_source_path(dwarf_filesrc(files, file_index, nullptr, nullptr)),
+  if (dwarf_getsrcfiles(&unit, &files, nullptr) != 0) return nullptr;
+  return dwarf_filesrc(files, get_number_attribute(call, DW_AT_call_file), nullptr, nullptr);
+}
+
+Frame get_call_site(Dwarf_Die unit, Dwarf_Die call) {
+  return {.file = normalize_source_path(find_call_file(unit, call)),
           .line = static_cast<int>(get_number_attribute(call, DW_AT_call_line))};
+}
+
+// A suffix such as ".cold" or ".constprop.0" marks a part or a clone of the function.
+std::string get_function_name(const ElfSymbol& symbol) {
+  return demangle_name(symbol.name.substr(0, symbol.name.find('.')));
 }
 
 }  // namespace
@@ -190,10 +199,131 @@ std::vector<Frame> DebugInfo::find_frames(uint64_t address) {
       frame.compilation_directory = get_string_attribute(*unit, DW_AT_comp_dir);
   }
   if (const ElfSymbol* symbol = file_.find_symbol(address)) {
-    // A suffix such as ".cold" or ".constprop.0" marks a part or a clone of the function.
-    frames.back().function = demangle_name(symbol->name.substr(0, symbol->name.find('.')));
+    frames.back().function = get_function_name(*symbol);
   }
   return frames;
+}
+
+class DebugInfo::CodeMatcher {
+ public:
+  CodeMatcher(DebugInfo& debug_info, const std::function<bool(const Frame&)>& is_match,
+              bool is_innermost_only, RangeCounts& code)
+      : debug_info_(debug_info),
+        is_match_(is_match),
+        is_innermost_only_(is_innermost_only),
+        code_(code) {}
+
+  void add_unit(Dwarf_Die unit) {
+    unit_ = unit;
+    add_children(unit, 0, false);
+    Dwarf_Lines* lines = nullptr;
+    size_t count = 0;
+    if (dwarf_getsrclines(&unit, &lines, &count) != 0) return;
+    const std::vector<CodeRange> ranges = list_sorted_ranges(unit);
+    for (size_t index = 0; index + 1 < count; ++index) {
+      Dwarf_Line* line = dwarf_onesrcline(lines, index);
+      Dwarf_Addr begin = 0;
+      Dwarf_Addr end = 0;
+      bool is_sequence_end = false;
+      dwarf_lineaddr(line, &begin);
+      dwarf_lineaddr(dwarf_onesrcline(lines, index + 1), &end);
+      dwarf_lineendsequence(line, &is_sequence_end);
+      if (is_sequence_end || begin >= end || !matches_file(dwarf_linesrc(line, nullptr, nullptr)))
+        continue;
+      // The lines of discarded code keep small addresses.
+      const auto next = std::ranges::upper_bound(ranges, begin, {}, &CodeRange::begin_address);
+      if (next != ranges.begin() && end <= std::prev(next)->end_address)
+        code_.add_range(begin, end);
+    }
+  }
+
+ private:
+  static std::vector<CodeRange> list_sorted_ranges(Dwarf_Die entry) {
+    std::vector<CodeRange> ranges;
+    append_code_ranges(entry, ranges);
+    std::ranges::sort(ranges, {}, &CodeRange::begin_address);
+    return ranges;
+  }
+
+  bool matches_file(const char* path) {
+    const auto [entry, is_new] = matches_by_path_.try_emplace(path);
+    if (is_new) entry->second = is_match_({.file = normalize_source_path(path)});
+    return entry->second;
+  }
+
+  bool matches_function(Dwarf_Die function) {
+    Dwarf_Die declaration = find_declaration(function);
+    const auto [entry, is_new] = matches_by_declaration_.try_emplace(dwarf_dieoffset(&declaration));
+    if (is_new) {
+      Frame frame{.qualified_name = debug_info_.find_qualified_name(dwarf_dieoffset(&function))};
+      set_function(frame, function);
+      entry->second = is_match_(frame);
+    }
+    return entry->second;
+  }
+
+  bool matches_symbol(uint64_t address) {
+    const ElfSymbol* symbol = debug_info_.file_.find_symbol(address);
+    return symbol != nullptr && is_match_({.function = get_function_name(*symbol)});
+  }
+
+  void add_children(Dwarf_Die parent, int depth, bool is_parent_match) {
+    if (depth == kMaxEntryDepth) return;
+    find_child_entry(parent, [&](Dwarf_Die& child) {
+      add_entry(child, depth + 1, is_parent_match);
+      return false;
+    });
+  }
+
+  void add_entry(Dwarf_Die entry, int depth, bool is_parent_match) {
+    const bool is_inlined = dwarf_tag(&entry) == DW_TAG_inlined_subroutine;
+    if (!is_inlined && dwarf_tag(&entry) != DW_TAG_subprogram) {
+      return add_children(entry, depth, is_parent_match);
+    }
+    const std::vector<CodeRange> ranges = list_sorted_ranges(entry);
+    bool is_match = !ranges.empty() && matches_function(entry);
+    if (!is_inlined) {
+      is_match = is_match || (!ranges.empty() && matches_symbol(ranges.front().begin_address));
+    } else if (!is_innermost_only_) {
+      is_match = is_match || is_parent_match || matches_file(find_call_file(unit_, entry));
+    }
+    // An inlined call that does not match is cut out of a caller that does.
+    if (const int count = (is_match ? 1 : 0) - (is_inlined && is_parent_match ? 1 : 0);
+        count != 0) {
+      for (const CodeRange& range : ranges)
+        code_.add_range(range.begin_address, range.end_address, count);
+    }
+    // The calls in discarded code keep small addresses.
+    if (!ranges.empty()) return add_children(entry, depth, is_match);
+    find_child_entry(entry, [&](Dwarf_Die& child) {
+      if (is_scope_entry(child)) add_entry(child, depth + 1, false);
+      return false;
+    });
+  }
+
+  DebugInfo& debug_info_;
+  const std::function<bool(const Frame&)>& is_match_;
+  const bool is_innermost_only_;
+  RangeCounts& code_;
+  Dwarf_Die unit_{};
+  std::unordered_map<const char*, bool> matches_by_path_;  // libdw keeps the strings.
+  std::unordered_map<uint64_t, bool> matches_by_declaration_;
+};
+
+void DebugInfo::add_matching_code(const std::function<bool(const Frame&)>& is_match,
+                                  bool is_innermost_only, RangeCounts& code) {
+  CodeMatcher matcher(*this, is_match, is_innermost_only, code);
+  for (const Dwarf_Die& unit : list_units(dwarf_.get())) matcher.add_unit(unit);
+}
+
+std::vector<uint64_t> RangeCounts::list_boundaries() const {
+  std::vector<uint64_t> boundaries;
+  int count = 0;
+  for (const auto& [address, difference] : differences_) {
+    count += difference;
+    if ((count > 0) == (boundaries.size() % 2 == 0)) boundaries.push_back(address);
+  }
+  return boundaries;
 }
 
 std::string DebugInfo::find_source_name(uint64_t address) const {

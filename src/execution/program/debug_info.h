@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -23,6 +24,20 @@ struct CodeRange {
   uint64_t entry_offset = 0;
 };
 
+// Counts for each address how many ranges cover it.
+class RangeCounts {
+ public:
+  void add_range(uint64_t begin, uint64_t end, int count = 1) {
+    differences_[begin] += count;
+    differences_[end] -= count;
+  }
+  // Returns the begin and end of each range of addresses with a positive count.
+  std::vector<uint64_t> list_boundaries() const;
+
+ private:
+  std::map<uint64_t, int> differences_;
+};
+
 // Not thread-safe.
 class DebugInfo {
  public:
@@ -33,10 +48,17 @@ class DebugInfo {
   // enclosing function last. Never empty.
   std::vector<Frame> find_frames(uint64_t address);
 
+  // Adds the code of which find_frames gives a frame, or the innermost frame, that satisfies
+  // `is_match`. That gets the names of a function or of a file, but not both at once.
+  void add_matching_code(const std::function<bool(const Frame&)>& is_match, bool is_innermost_only,
+                         RangeCounts& code);
+
   // Returns the file name of the compilation unit at `address`, or an empty string.
   std::string find_source_name(uint64_t address) const;
 
  private:
+  class CodeMatcher;
+
   struct UnitIndex {
     std::vector<CodeRange> function_ranges;
     // The offset of the parent of each function, namespace and class, by the entry's own offset.

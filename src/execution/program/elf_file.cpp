@@ -81,7 +81,10 @@ void ElfFile::read_symbols() {
       } else if (type == STT_NOTYPE && symbol.st_shndx != SHN_ABS) {
         labels_.push_back({symbol.st_value, symbol.st_size, name});
       } else if (type == STT_FUNC || type == STT_OBJECT) {
-        symbols_.push_back({symbol.st_value, symbol.st_size, name});
+        GElf_Shdr owner{};
+        gelf_getshdr(elf_getscn(elf_.get(), symbol.st_shndx), &owner);
+        symbols_.push_back(
+            {symbol.st_value, symbol.st_size, name, (owner.sh_flags & SHF_WRITE) != 0});
       }
     }
   });

@@ -18,6 +18,7 @@ struct ElfSymbol {
   uint64_t address = 0;
   uint64_t size = 0;
   std::string_view name;  // Mangled.
+  bool is_writable = false;
 };
 
 struct CodeSection {

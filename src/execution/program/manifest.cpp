@@ -22,6 +22,16 @@ void encode_file(const ProgramFile& file, v1::ProgramManifest::File& message) {
   message.set_link_target(file.link_target);
 }
 
+using BoundaryField = google::protobuf::RepeatedField<uint64_t>;
+
+void store_boundaries(const std::vector<uint64_t>& boundaries, BoundaryField& field) {
+  field.Add(boundaries.begin(), boundaries.end());
+}
+
+std::vector<uint64_t> load_boundaries(const BoundaryField& field) {
+  return {field.begin(), field.end()};
+}
+
 bool is_valid_binary(const ProgramFile& file) {
   return is_valid_input_path(file.name) && file.name.find('/') == std::string::npos &&
          is_content_hash(file.hash);
@@ -75,7 +85,15 @@ std::string encode_manifest(const Manifest& manifest) {
     auto& entry = *message.add_monitored_code();
     entry.set_library_name(code.library_name);
     entry.set_description(code.description);
-    entry.mutable_boundaries()->Add(code.boundaries.begin(), code.boundaries.end());
+    store_boundaries(code.boundaries, *entry.mutable_boundaries());
+  }
+  for (const runtime_api::AcceptedCode& code : manifest.accepted_code) {
+    auto& entry = *message.add_accepted_code();
+    entry.set_library_name(code.library_name);
+    store_boundaries(code.stack_boundaries, *entry.mutable_stack_boundaries());
+    store_boundaries(code.top_boundaries, *entry.mutable_top_boundaries());
+    store_boundaries(code.unsanitized_boundaries, *entry.mutable_unsanitized_boundaries());
+    store_boundaries(code.variable_boundaries, *entry.mutable_variable_boundaries());
   }
 
   // The binding stops compiling when ScheduleSettings gains a field that the identity would omit.
@@ -135,9 +153,14 @@ Manifest decode_manifest(std::string_view bytes) {
   manifest.uninstrumented_functions.assign(message.uninstrumented_functions().begin(),
                                            message.uninstrumented_functions().end());
   for (const auto& code : message.monitored_code()) {
-    manifest.monitored_code.push_back({code.library_name(),
-                                       code.description(),
-                                       {code.boundaries().begin(), code.boundaries().end()}});
+    manifest.monitored_code.push_back(
+        {code.library_name(), code.description(), load_boundaries(code.boundaries())});
+  }
+  for (const auto& code : message.accepted_code()) {
+    manifest.accepted_code.push_back({code.library_name(), load_boundaries(code.stack_boundaries()),
+                                      load_boundaries(code.top_boundaries()),
+                                      load_boundaries(code.unsanitized_boundaries()),
+                                      load_boundaries(code.variable_boundaries())});
   }
   manifest.settings = {
       .max_step_accesses = message.max_step_accesses(),
@@ -168,6 +191,7 @@ std::string compute_configuration_id(const Manifest& manifest, const std::string
                          .arguments = manifest.arguments,
                          .environment = manifest.environment,
                          .monitored_code = manifest.monitored_code};
+  if (!manifest.settings.race_check) configuration.suppressions = manifest.suppressions;
   for (MonitoredCode& code : configuration.monitored_code) code.boundaries.clear();
   return compute_content_hash(encode_manifest(configuration) + assertion_modes)
       .substr(0, kIdLength);

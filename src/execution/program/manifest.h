@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime_api/accepted_code.h"
 #include "search/schedule/settings.h"
 
 namespace heddle {
@@ -53,6 +54,7 @@ struct Manifest {
   // because its binary does not identify it. Reports list it.
   std::vector<std::string> uninstrumented_functions;
   std::vector<MonitoredCode> monitored_code;
+  std::vector<runtime_api::AcceptedCode> accepted_code;  // It follows from the files and the rules.
   uint32_t semantics_version = kSemanticsVersion;  // Of the release that submitted the program.
   // Of a passing run of the root at submission, or 0. No record depends on it.
   uint64_t root_fingerprint = 0;
@@ -73,8 +75,8 @@ Manifest decode_manifest(std::string_view bytes);
 std::string compute_program_identity(Manifest manifest);
 
 // Returns a short hash of what decides how much of the program's code runs and is checked, apart
-// from the settings: the arguments, the environment, the input files, the monitored code and
-// Program::assertion_modes.
+// from the settings: the arguments, the environment, the input files, the monitored code,
+// Program::assertion_modes and, if no race check shows their effect, the suppressions.
 std::string compute_configuration_id(const Manifest& manifest, const std::string& assertion_modes);
 
 // Returns the distinct hashes of the executable, the libraries and the input files.

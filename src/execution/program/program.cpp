@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "base/text.h"
+#include "execution/program/accepted_races.h"
 #include "execution/program/code_audit.h"
 #include "execution/program/elf_file.h"
 #include "execution/program/file_hashes.h"
@@ -93,6 +94,11 @@ class ProgramLoader {
     }
     audit_program_code(binaries_, ElfFile(runtime_entry->path), source_.allow_uninstrumented,
                        manifest);
+    if (!source_.suppressions_file.empty()) {
+      manifest.suppressions = parse_suppressions(
+          read_file(source_.base_directory / source_.suppressions_file), source_.suppressions_file);
+    }
+    manifest.accepted_code = find_accepted_code(binaries_, manifest.suppressions);
     return std::move(program_);
   }
 
@@ -192,10 +198,6 @@ Program load_program(const ProgramSource& source) {
   }
   Manifest& manifest = program.manifest;
   manifest.settings = source.settings;
-  if (!source.suppressions_file.empty()) {
-    manifest.suppressions = parse_suppressions(
-        read_file(source.base_directory / source.suppressions_file), source.suppressions_file);
-  }
   return replace_command(std::move(program), source);
 }
 

@@ -16,20 +16,11 @@
 namespace heddle {
 namespace {
 
-constexpr std::string_view kRaceRule = "race:";
-constexpr std::string_view kTopFrameRaceRule = "race_top:";
-
 // The types after the first three concern reports that only ThreadSanitizer makes. They are
 // accepted so that one file serves both tools.
 constexpr auto kRuleTypes = std::to_array<std::string_view>(
     {kRaceRule, kTopFrameRaceRule, kTimingRule,
      "called_from_lib:", "deadlock:", "mutex:", "signal:", "thread:"});
-
-bool matches_frame(std::string_view pattern, const Frame& frame) {
-  return matches_pattern(pattern, frame.function) ||
-         matches_pattern(pattern, frame.qualified_name) || matches_pattern(pattern, frame.file) ||
-         matches_pattern(pattern, frame.module);
-}
 
 // Functions that share their code, so that a stack has only one of the names.
 constexpr auto kFunctionAliases = std::to_array<std::array<std::string_view, 2>>(
@@ -65,6 +56,12 @@ bool matches_pattern(std::string_view pattern, std::string_view text) {
   }
   if (!anchors_end) glob += '*';
   return !text.empty() && fnmatch(glob.c_str(), std::string(text).c_str(), 0) == 0;
+}
+
+bool matches_frame(std::string_view pattern, const Frame& frame) {
+  return matches_pattern(pattern, frame.function) ||
+         matches_pattern(pattern, frame.qualified_name) || matches_pattern(pattern, frame.file) ||
+         matches_pattern(pattern, frame.module);
 }
 
 bool matches_stack(std::string_view pattern, std::span<const Frame> stack) {

@@ -14,11 +14,19 @@ namespace heddle {
 // and a trailing `$` its end. Nothing matches an empty `text`.
 bool matches_pattern(std::string_view pattern, std::string_view text);
 
-// Whether `pattern` matches the function, file or module of a frame of the program.
+// Whether `pattern` matches the function, file or module of `frame`.
+bool matches_frame(std::string_view pattern, const Frame& frame);
+
+// Whether `pattern` matches a frame of the program.
 bool matches_stack(std::string_view pattern, std::span<const Frame> stack);
 
 // Such a rule makes a check that fails after more than max_stall a timing assumption.
 inline constexpr std::string_view kTimingRule = "timing:";
+
+inline constexpr std::string_view kRaceRule = "race:";
+inline constexpr std::string_view kTopFrameRaceRule = "race_top:";
+// Reports list this attribute like a rule.
+inline constexpr std::string_view kUnsanitizedRule = "no_sanitize(\"thread\")";
 
 // Returns the distinct "TYPE:PATTERN" rules of `text`, sorted. Throws kInvalidInput with
 // `file_name` and the line number.

@@ -125,6 +125,20 @@ std::vector<std::string> list_outdated_functions(const ElfFile& binary) {
   return names;
 }
 
+std::vector<ElfSymbol> list_unsanitized_functions(const ElfFile& binary) {
+  const std::string marker = instrumentation::encode_marker(instrumentation::kUnsanitizedFunction);
+  const auto has_marker = [&](const auto& code) {
+    return code.bytes.find(marker) != std::string_view::npos;
+  };
+  if (std::ranges::none_of(binary.list_code_sections(), has_marker)) return {};
+  std::vector<ElfSymbol> functions;
+  for (const CodePart& part : list_code_parts(binary)) {
+    if (part.has_declared_size && has_marker(part))
+      functions.push_back({part.address, part.bytes.size()});
+  }
+  return functions;
+}
+
 CodeClassification classify_code(const ElfFile& binary) {
   const ExemptCode exempt_code(binary);
   const auto is_test_framework = [&](auto name) {

@@ -34,6 +34,9 @@ bool has_instrumentation(const ElfFile& binary);
 // Returns the functions that the GCC plugin of an earlier release may have miscompiled.
 std::vector<std::string> list_outdated_functions(const ElfFile& binary);
 
+// Returns the functions that have the attribute no_sanitize("thread"), without their names.
+std::vector<ElfSymbol> list_unsanitized_functions(const ElfFile& binary);
+
 // A function counts as instrumented if a symbol or its unwind information gives its extent, and it
 // contains the compiler plugins' marker.
 CodeClassification classify_code(const ElfFile& binary);

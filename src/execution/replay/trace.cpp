@@ -48,6 +48,11 @@ std::string describe_step_value(const runtime_api::Step& step,
   if (step.operation == OperationKind::kThreadCreate ||
       step.operation == OperationKind::kThreadStart)
     return "";
+  if (step.memory_order == runtime_api::kPlainRangeOrder ||
+      (step.memory_order == runtime_api::kPlainOrder &&
+       step.operation == OperationKind::kAtomicStore)) {
+    return "";
+  }
   std::string value = describe_number(step.value, symbolizer);
   if (!is_atomic_operation(step.operation)) return step.value == 0 ? "" : value;
   std::string stored_value = describe_number(step.stored_value, symbolizer);

@@ -18,9 +18,14 @@ std::string describe_share(uint64_t count, uint64_t total_count, std::string_vie
 
 bool has_ndebug_file(const ProgramSpec& program) { return program.ndebug_file_count != 0; }
 
+bool has_uninterleaved_race(const ProgramResult& result) {
+  return !result.uninterleaved_races.empty();
+}
+
 }  // namespace
 
-std::vector<std::string> list_program_caveats(const ProgramSpec& program) {
+std::vector<std::string> list_program_caveats(const RunReport& report, size_t program_index) {
+  const ProgramSpec& program = report.run.programs[program_index];
   std::vector<std::string> caveats;
   if (has_ndebug_file(program)) {
     caveats.emplace_back(kNdebugCaveat);
@@ -29,21 +34,30 @@ std::vector<std::string> list_program_caveats(const ProgramSpec& program) {
           describe_share(program.ndebug_file_count, program.source_file_count, "source files");
     }
   }
+  for (const std::string& location : report.result.programs[program_index].uninterleaved_races) {
+    caveats.push_back(fmt::format("the suppressed race at {} is not fully interleaved", location));
+  }
   return caveats;
 }
 
-std::string format_program_caveats(const ProgramSpec& program) {
+std::string format_program_caveats(const RunReport& report, size_t program_index) {
   std::string text;
-  for (const std::string& caveat : list_program_caveats(program)) text += "; " + caveat;
+  for (const std::string& caveat : list_program_caveats(report, program_index))
+    text += "; " + caveat;
   return text;
 }
 
-std::string format_run_caveats(const RunInfo& run) {
-  if (run.programs.size() == 1) return format_program_caveats(run.programs.front());
-  const uint64_t count = std::ranges::count_if(run.programs, has_ndebug_file);
-  if (count == 0) return "";
-  return fmt::format("; {}{}", kNdebugCaveat,
-                     describe_share(count, run.programs.size(), "programs"));
+std::string format_run_caveats(const RunReport& report) {
+  const size_t program_count = report.run.programs.size();
+  if (program_count == 1) return format_program_caveats(report, 0);
+  const auto format_caveat = [&](std::string_view caveat, uint64_t count) {
+    return count == 0
+               ? ""
+               : fmt::format("; {}{}", caveat, describe_share(count, program_count, "programs"));
+  };
+  return format_caveat(kNdebugCaveat, std::ranges::count_if(report.run.programs, has_ndebug_file)) +
+         format_caveat("suppressed races are not fully interleaved",
+                       std::ranges::count_if(report.result.programs, has_uninterleaved_race));
 }
 
 }  // namespace heddle

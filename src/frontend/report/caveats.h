@@ -10,10 +10,10 @@
 namespace heddle {
 
 // Returns phrases such as "assertions are compiled out (NDEBUG)".
-std::vector<std::string> list_program_caveats(const ProgramSpec& program);
+std::vector<std::string> list_program_caveats(const RunReport& report, size_t program_index);
 
 // These return an empty string, or each caveat after "; ".
-std::string format_program_caveats(const ProgramSpec& program);
-std::string format_run_caveats(const RunInfo& run);
+std::string format_program_caveats(const RunReport& report, size_t program_index);
+std::string format_run_caveats(const RunReport& report);
 
 }  // namespace heddle

@@ -148,7 +148,7 @@ std::string describe_run_limits(const RunInfo& run, std::optional<uint32_t> loop
 std::string summarize_run(const RunReport& report, std::optional<int64_t> wall_time_ms) {
   const RunInfo& run = report.run;
   const std::string suffix =
-      (wall_time_ms ? ", " + format_duration(*wall_time_ms) : "") + format_run_caveats(run);
+      (wall_time_ms ? ", " + format_duration(*wall_time_ms) : "") + format_run_caveats(report);
   if (run.options.sample) return summarize_samples(run, report.result.programs) + suffix;
   uint64_t schedule_count = 0;
   uint64_t bug_count = 0;
@@ -165,7 +165,7 @@ std::string summarize_run(const RunReport& report, std::optional<int64_t> wall_t
 std::string summarize_program(const RunReport& report, size_t program_index) {
   const ProgramResult& result = report.result.programs[program_index];
   const ProgramSpec& program = report.run.programs[program_index];
-  const std::string caveats = format_program_caveats(program);
+  const std::string caveats = format_program_caveats(report, program_index);
   if (report.run.options.sample) return summarize_samples(report.run, {&result, 1}) + caveats;
   const TreeLimits& limits = program.limits;
   const RunStatus status = report.get_program_status(program_index);

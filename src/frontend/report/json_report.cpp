@@ -105,7 +105,7 @@ Json build_program_json(const RunReport& report, size_t index) {
   const ProgramResult& result = report.result.programs[index];
   return {{"name", program.name},
           {"status", get_status_name(report.get_program_status(index))},
-          {"caveats", list_program_caveats(program)},
+          {"caveats", list_program_caveats(report, index)},
           {"skipped", program.is_skipped},
           {"program_id", program.get_program_id()},
           {"reused_from", program.reused_from.empty() ? Json() : Json(program.reused_from)},
@@ -133,6 +133,7 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"has_read_cpu_count", result.has_read_cpu_count},
           {"reached_loop_limit", result.reached_loop_limit},
           {"suppressions", build_json_array(result.suppressions, build_suppression_json)},
+          {"uninterleaved_races", result.uninterleaved_races},
           {"uninstrumented_functions", program.uninstrumented_functions},
           {"ndebug_file_count", program.ndebug_file_count},
           {"unexplored_prefix_count", result.unexplored_prefix_count},

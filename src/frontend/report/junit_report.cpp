@@ -41,7 +41,7 @@ void append_test_case(pugi::xml_node suite, const RunReport& report, size_t inde
   if (result.completed_switches) {
     append_property(test_case, "completed_switches", std::to_string(*result.completed_switches));
   }
-  for (const std::string& caveat : list_program_caveats(report.run.programs[index])) {
+  for (const std::string& caveat : list_program_caveats(report, index)) {
     append_property(test_case, "caveat", caveat);
   }
 

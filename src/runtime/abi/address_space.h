@@ -44,6 +44,9 @@ inline constexpr AddressRange kShadow{(kGuestBegin - kShadowDistance) & -kPageSi
                                       (kGuestMemory.end - kShadowDistance) & -kPageSize};
 inline constexpr AddressRange kHostMemory{0x0400'0000'0000, 0x0c00'0000'0000};
 
+// Constant tables that the host builds for guest/sanitizer/accepted_accesses.h.
+inline constexpr uint64_t kAcceptedAccessTables = 0x5700'0000'0000;
+
 // Each thread has one slot in each of these regions.
 struct ThreadRegion {
   uint64_t begin;

@@ -44,10 +44,11 @@ enum class Service : uint8_t {
   // mapping of the same addresses. Both return `value`.
   kReleaseAddresses,
   kAcquireAddresses,
-  kDoubleFree,      // Of `object`.
-  kInvalidIndex,    // The thread accesses element `value` of an array of length `operand`.
-  kIgnoreAccesses,  // Adds `value` to the thread's count of open regions without race checks.
-  kIgnoreRange,     // Races on the `value` bytes at `object` are intended.
+  kDoubleFree,        // Of `object`.
+  kInvalidIndex,      // The thread accesses element `value` of an array of length `operand`.
+  kIsInAcceptedCall,  // Returns whether a race: rule matches a frame of the thread's stack.
+  kIgnoreAccesses,    // Adds `value` to the thread's count of open regions without race checks.
+  kIgnoreRange,       // Races on the `value` bytes at `object` are intended.
   // Moves the pending Request of the thread `value` to `object`. At its next step, that thread runs
   // the code at `operand`, whose result becomes the reply. Returns an Interruption.
   kInterruptThread,
@@ -137,6 +138,14 @@ struct Request {
   Word value = 0;
   Word operand = 0;  // The expected value of a compare-exchange, or a deadline.
 };
+
+inline bool is_plain_access(const RequestHeader& header) {
+  return header.order == runtime_api::kPlainOrder || header.order == runtime_api::kPlainRangeOrder;
+}
+
+inline bool is_plain_store(const RequestHeader& header) {
+  return is_plain_access(header) && header.operation == OperationKind::kAtomicStore;
+}
 
 // A thread that reaches max_step_accesses may be polling a flag that a signal handler sets. It then
 // sleeps until a signal arrives, with the `object`, `value` and `operand` of a Service::kHang.

@@ -28,8 +28,8 @@ size_t estimate_summary_bytes(const RangeSummary& summary) {
   for (const auto& [prefix, output] : tally.example_outputs) {
     size += estimate_entry_bytes(prefix) + output.size();
   }
-  for (const auto* counts :
-       {&tally.suppression_counts, &tally.restricted_loop_counts, &tally.absent_path_counts}) {
+  for (const auto* counts : {&tally.suppression_counts, &tally.restricted_loop_counts,
+                             &tally.absent_path_counts, &tally.uninterleaved_race_counts}) {
     for (const auto& [text, count] : *counts) size += estimate_entry_bytes() + text.size();
   }
   for (const Prefix& prefix : summary.blocked_prefixes) size += estimate_entry_bytes(prefix);
@@ -43,7 +43,7 @@ size_t estimate_summary_bytes(const RangeSummary& summary) {
 size_t estimate_entry_bytes(const Record& record) {
   return (1 + record.findings.size()) * estimate_entry_bytes(record.prefix) +
          (record.matched_suppressions.size() + record.restricted_loops.size() +
-          record.absent_paths.size()) *
+          record.absent_paths.size() + record.uninterleaved_races.size()) *
              estimate_entry_bytes();
 }
 
@@ -185,7 +185,8 @@ bool ChunkBuilder::add_record(const Record& record, std::string_view output, boo
     if (state_->header.scope.kind == ChunkKind::kCoverage) {
       encoded.spans = encode_spans(record.switch_points, record.prefix, state_->span_buffer);
     }
-    const bool has_system_queries = !record.absent_paths.empty() || record.has_read_cpu_count;
+    const bool has_system_queries = !record.absent_paths.empty() || record.has_read_cpu_count ||
+                                    !record.uninterleaved_races.empty();
     const bool has_queries = has_system_queries || record.queried_name_mask != 0;
     if (!record.findings.empty() || !record.matched_suppressions.empty() ||
         !record.restricted_loops.empty() || has_queries) {
@@ -200,6 +201,7 @@ bool ChunkBuilder::add_record(const Record& record, std::string_view output, boo
       }
       if (has_queries) details_writer(record.queried_name_mask);
       if (has_system_queries) details_writer(record.absent_paths, record.has_read_cpu_count);
+      if (!record.uninterleaved_races.empty()) details_writer(record.uninterleaved_races);
     }
     if (record.reached_step_limit) encoded.flags |= kStepLimitFlag;
     if (record.fairness_excluded_choice) encoded.flags |= kFairnessFlag;

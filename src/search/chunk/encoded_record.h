@@ -32,6 +32,7 @@ struct RecordFindings {
   uint64_t queried_name_mask = 0;
   std::vector<std::string> absent_paths;
   bool has_read_cpu_count = false;
+  std::vector<std::string> uninterleaved_races;
 
   void visit_fields(auto& reader) {
     reader(findings, matched_suppressions);
@@ -40,6 +41,7 @@ struct RecordFindings {
     for (Finding& finding : findings) reader(finding.signature);
     if (!reader.empty()) reader(queried_name_mask);
     if (!reader.empty()) reader(absent_paths, has_read_cpu_count);
+    if (!reader.empty()) reader(uninterleaved_races);
   }
 };
 

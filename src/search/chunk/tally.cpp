@@ -69,14 +69,9 @@ void merge_counts(Tally& tally, const Tally& other, auto merge_count) {
   for (const auto& [key, group] : other.bugs) {
     merge_count(tally.bugs.at(key).schedule_count, group.schedule_count);
   }
-  for (const auto& [rule, count] : other.suppression_counts) {
-    merge_count(tally.suppression_counts[rule], count);
-  }
-  for (const auto& [path, count] : other.absent_path_counts) {
-    merge_count(tally.absent_path_counts[path], count);
-  }
-  for (const auto& [location, count] : other.restricted_loop_counts) {
-    merge_count(tally.restricted_loop_counts[location], count);
+  for (const auto counts : {&Tally::suppression_counts, &Tally::restricted_loop_counts,
+                            &Tally::absent_path_counts, &Tally::uninterleaved_race_counts}) {
+    for (const auto& [text, count] : other.*counts) merge_count((tally.*counts)[text], count);
   }
 }
 
@@ -148,6 +143,8 @@ void TallyBuilder::count_record(const EncodedRecord& record) {
   for (const auto& [group, finding] : groups_) ++group->schedule_count;
   for (const std::string& rule : findings_.matched_suppressions) ++tally_.suppression_counts[rule];
   for (const std::string& line : findings_.restricted_loops) ++tally_.restricted_loop_counts[line];
+  for (const std::string& location : findings_.uninterleaved_races)
+    ++tally_.uninterleaved_race_counts[location];
 }
 
 }  // namespace heddle

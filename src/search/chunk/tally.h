@@ -26,6 +26,7 @@ struct Tally {
   std::map<Prefix, std::string> example_outputs;  // Without the empty ones.
   std::map<std::string, uint64_t> absent_path_counts;
   bool has_read_cpu_count = false;
+  std::map<std::string, uint64_t> uninterleaved_race_counts;  // By location.
 
   // `other` must count a disjoint set of schedules.
   void merge_tally(const Tally& other);

@@ -90,6 +90,10 @@ struct Record {
   std::vector<std::string> absent_paths;
   bool has_read_cpu_count = false;  // Only for the root.
 
+  // The locations of the suppressed races that have an access that was no step, sorted. Some orders
+  // of those accesses are not explored.
+  std::vector<std::string> uninterleaved_races;
+
   Outcome get_outcome() const { return findings.empty() ? Outcome::kPass : findings.front().kind; }
   bool operator==(const Record&) const = default;
 };

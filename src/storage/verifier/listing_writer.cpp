@@ -43,13 +43,14 @@ void append_record_json(std::string_view program_name_json, const Record& record
       FMT_COMPILE(R"({{"program":{},"prefix":"{}","preemption_count":{},"outcome":"{}",)"
                   R"("fingerprint":"{:016x}","findings":{},"matched_suppressions":{},)"
                   R"("reached_step_limit":{},"fairness_excluded_choice":{},)"
-                  R"("restricted_loops":{},"switch_points":[)"),
+                  R"("restricted_loops":{},"uninterleaved_races":{},"switch_points":[)"),
       program_name_json, format_prefix(record.prefix), record.preemption_count,
       get_outcome_name(record.get_outcome()), record.fingerprint,
       format_findings_json(record.findings),
       record.matched_suppressions.empty() ? "[]" : format_json_line(record.matched_suppressions),
       record.reached_step_limit, record.fairness_excluded_choice,
-      record.restricted_loops.empty() ? "[]" : format_json_line(record.restricted_loops));
+      record.restricted_loops.empty() ? "[]" : format_json_line(record.restricted_loops),
+      record.uninterleaved_races.empty() ? "[]" : format_json_line(record.uninterleaved_races));
   for (std::string_view separator; const SwitchPointSpan& span : record.switch_points) {
     if (span.kind != ChoiceKind::kThread) continue;
     fmt::format_to(output, FMT_COMPILE(R"({}{{"first_step":{},"step_count":{},"alternatives":[)"),

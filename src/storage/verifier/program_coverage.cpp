@@ -407,6 +407,9 @@ ProgramResult ProgramCoverage::make_result(ProgramResult counts, Tally tally) co
   for (const auto& [location, count] : tally.restricted_loop_counts) {
     result.restricted_loops.push_back(location);
   }
+  for (const auto& [location, count] : tally.uninterleaved_race_counts) {
+    result.uninterleaved_races.push_back(location);
+  }
   for (const auto& [rule, count] : tally.suppression_counts) {
     result.suppressions.push_back({rule, count});
   }

@@ -26,7 +26,8 @@ HEDDLE_MAP_STRUCT(ProgramResult, is_complete, completed_bound, completed_switche
                   unexplored_prefix_count, divergence_count, divergences, blocked_groups, bugs,
                   suppressions, fairness_excluded_choice, has_switch_points, sample_count,
                   statistics, timing_assumptions, restricted_loops, reached_loop_limit,
-                  queried_name_mask, absent_paths, has_read_cpu_count, sampled_bugs);
+                  queried_name_mask, absent_paths, has_read_cpu_count, sampled_bugs,
+                  uninterleaved_races);
 HEDDLE_MAP_STRUCT(RunResult, programs, chunk_set_ids);
 
 // The positional layout of format version 1. It never changes.

@@ -79,6 +79,7 @@ struct ProgramResult {
   std::vector<std::string> absent_paths;      // Of all records.
   bool has_read_cpu_count = false;            // As in Record.
   std::vector<BugGroup> sampled_bugs;         // Those that only its interleaved samples have found.
+  std::vector<std::string> uninterleaved_races;  // As in Record.
 
   size_t count_bugs() const { return bugs.size() + sampled_bugs.size(); }
   bool operator==(const ProgramResult&) const = default;

@@ -74,6 +74,8 @@ void PageHistories::check_page(const Viewpoint& viewpoint, uint64_t page,
           ++excused_count_;
         } else {
           conflicts |= get_granules(entry->bytes) & get_granules(access.bytes);
+          // Otherwise each step of a long accepted race would walk all earlier ones.
+          if (conflicts == get_granules(access.bytes)) break;
         }
       }
     }

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "runtime/guest/kernel/core/kernel_thread.h"
+#include "runtime/guest/sanitizer/accepted_accesses.h"
 #include "runtime/guest/state.h"
+#include "runtime/host/detect/accepted_code.h"
 #include "runtime/host/support/word_hash.h"
 
 namespace heddle::runtime {
@@ -363,7 +365,13 @@ runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,
     description =
         access.kind == AccessKind::kWrite ? "close of a descriptor" : "use of a descriptor";
   }
-  return {access.thread, description, address, stacks_.get_stack(access.stack_index)};
+  const runtime_api::Stack& stack = stacks_.get_stack(access.stack_index);
+  return {access.thread,
+          description,
+          address,
+          stack,
+          is_atomic_access(access.kind) || std::ranges::any_of(stack, is_stepped_access_code),
+          is_unsanitized_code(find_access_instruction(access.stack_index))};
 }
 
 bool RaceReporter::is_called_by_system_library(uint32_t stack_index, int frame_count) const {

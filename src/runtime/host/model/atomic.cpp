@@ -263,6 +263,7 @@ Word execute_atomic(Operation& operation) {
   const Request& request = operation.request;
   const RequestHeader& header = request.header;
   if ((header.atomic_flags & kLargeObjectFlag) != 0) return execute_large_atomic(operation);
+  if (is_plain_access(header)) return is_plain_store(header) ? 0 : operation.state;
   const AtomicResult result = execute_atomic_access(
       operation,
       {AtomicValue(operation.state), AtomicValue(request.value), request.operand, header.size});
@@ -296,7 +297,7 @@ bool may_change_object(SyncState& sync, const Request& request) {
   if (kind == OperationKind::kAtomicLoad) return false;
   Word state = 0;
   if (!(is_atomic_operation(kind) || kind == OperationKind::kSemaphoreWait) ||
-      (header.atomic_flags & kLargeObjectFlag) != 0 ||
+      (header.atomic_flags & kLargeObjectFlag) != 0 || is_plain_access(header) ||
       !sync.machine.read_word(request.object, header.size, state)) {
     return true;
   }

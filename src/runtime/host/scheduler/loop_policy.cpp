@@ -137,7 +137,7 @@ void LoopPolicy::note_change(const Operation& operation) {
 bool LoopPolicy::note_step(const Operation& operation, Word old_state, Word reply) {
   const ThreadId thread = operation.thread;
   const OperationKind kind = operation.request.header.operation;
-  const bool is_changed = operation.state != old_state;
+  const bool is_changed = operation.state != old_state || is_plain_store(operation.request.header);
   state_.spins.note_step(operation, old_state);
   if (is_kernel_command(operation.request, KernelCommand::kUseStream)) {
     // A loop that logs can be a spin. Another thread's call may change what its calls return.

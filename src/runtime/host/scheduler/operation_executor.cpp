@@ -73,14 +73,16 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
     return 0;
   }
   state_.blocked.note_operation(kind, operation.object, operation.state, is_changed);
-  if (is_changed) {
+  const bool has_effect = is_changed || is_plain_store(request.header);
+  if (has_effect) {
     if (!is_lock_operation(kind)) sync.stream_calls.note_publication(thread);
     time_.note_change(operation);
     loops_.note_change(operation);
   }
-  if (size != 0 && state_.is_detecting) check_access(operation, old_state, time, clock);
+  if (size != 0 && state_.is_detecting && !is_plain_access(request.header))
+    check_access(operation, old_state, time, clock);
   if (step == nullptr) return reply;
-  time_.note_step(operation, is_changed, reply);
+  time_.note_step(operation, has_effect, reply);
   if (loops_.note_step(operation, old_state, reply)) time_.note_waiting_loop();
   const Word stored_value = operation.older_state.value_or(operation.state);
   if (is_atomic_operation(kind)) step->stored_value = static_cast<uint64_t>(stored_value);

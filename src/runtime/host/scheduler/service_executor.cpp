@@ -1,5 +1,6 @@
 #include "runtime/host/scheduler/service_executor.h"
 
+#include "runtime/host/detect/accepted_code.h"
 #include "runtime/host/model/atomic.h"
 
 namespace heddle::runtime {
@@ -155,6 +156,9 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
                                           request.operand, state_.threads[thread].context);
       }
       return 0;
+    case Service::kIsInAcceptedCall:
+      return has_accepted_frame(state_.stacks.get_table().get_stack(
+          state_.stacks.find_stack_index(thread, state_.threads[thread].context)));
     case Service::kIgnoreAccesses:
       state_.detector.change_ignore_depth(thread, static_cast<int64_t>(request.value));
       return 0;

@@ -260,12 +260,19 @@ SpinDetector::Verdict SpinDetector::search_visits(ThreadId thread, const Context
   return verdict;
 }
 
+bool SpinDetector::has_other_value(const Visit& visit) const {
+  Word state = 0;
+  sync_.machine.read_word(visit.address, visit.size, state);
+  return state != std::bit_cast<Word>(visit.old_state);
+}
+
 SpinDetector::Verdict SpinDetector::check_loop(ThreadId thread, uint32_t loop_begin) {
   ThreadHistory& history = histories_[thread];
   // No other thread changed these objects, or the visits would have been dropped.
   Verdict verdict = Verdict::kSpinning;
   for (uint32_t number = loop_begin; number < history.end; ++number) {
     const Visit& visit = get_visit(thread, number);
+    if (visit.is_plain_load && visit.size != 0 && has_other_value(visit)) return Verdict::kRunning;
     if (!visit.is_changed) continue;
     verdict = Verdict::kSpinningWithChanges;
     uint32_t first = loop_begin;
@@ -273,9 +280,7 @@ SpinDetector::Verdict SpinDetector::check_loop(ThreadId thread, uint32_t loop_be
            get_visit(thread, first).size != visit.size) {
       ++first;
     }
-    Word state = 0;
-    sync_.machine.read_word(visit.address, visit.size, state);
-    if (state != std::bit_cast<Word>(get_visit(thread, first).old_state)) return Verdict::kRunning;
+    if (has_other_value(get_visit(thread, first))) return Verdict::kRunning;
   }
   sync_.undo_log.modify(history.loop_begin) = loop_begin;
   return verdict;
@@ -304,6 +309,8 @@ void SpinDetector::note_step(const Operation& operation, Word old_state) {
   visit.is_sleep = is_relative_sleep(operation.request);
   visit.is_robust_lock =
       kind == OperationKind::kMutexLock && (operation.request.value & kRobustMutexFlag) != 0;
+  visit.is_plain_load = is_plain_access(operation.request.header) && !visit.is_store;
+  if (visit.is_plain_load) undo_log.insert_thread(sets_.plain_readers, operation.thread);
   if (visit.is_wake) undo_log.insert_thread(sets_.wakers, operation.thread);
   if (++numbers.end - numbers.begin == kMaxLoopLength) ++numbers.begin;
   if (visit.size != 0) undo_log.insert_thread(operation.object.observers, operation.thread);
@@ -382,9 +389,21 @@ void SpinDetector::note_overlapping_change(ThreadId thread, AddressRange range) 
   }
 }
 
+// A load of more than one word has no stored value, so any write may have changed it. The other
+// loads of a thread that does not spin yet are compared in check_loop.
+void SpinDetector::note_plain_write() {
+  for (ThreadId reader : sets_.plain_readers& sync_.unfinished_threads) {
+    const bool is_spinning = sets_.spinning.contains(reader);
+    drop_visits(reader, [&](const Visit& visit) {
+      return visit.is_plain_load && (visit.size == 0 || (is_spinning && has_other_value(visit)));
+    });
+  }
+}
+
 void SpinDetector::note_shared_write(ThreadId thread) {
   note_side_effect(thread);
   if (spin_series_.verdict_count != 0) sync_.undo_log.modify(spin_series_) = {};
+  if (!sets_.plain_readers.empty()) note_plain_write();
   if (sets_.without_objects.empty()) return;
   const ThreadSet pollers = sets_.without_objects;
   for (ThreadId poller : pollers) interrupt_spin(poller);

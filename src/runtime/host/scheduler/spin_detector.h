@@ -119,6 +119,7 @@ class SpinDetector {
     bool is_wake;
     bool is_sleep;
     bool is_robust_lock;
+    bool is_plain_load;  // Its object may change without a step.
 
     bool overlaps(AddressRange range) const {
       return address < range.end && address + size > range.begin;
@@ -171,6 +172,7 @@ class SpinDetector {
     ThreadSet without_objects;  // Spinning threads whose loop only yields or sleeps.
     ThreadSet writers;          // Spinning threads whose loop changes or stores to an object.
     ThreadSet interruptible;    // Spinning threads that get an iteration before a change.
+    ThreadSet plain_readers;    // The threads that have ever had a plain load as a step.
     ThreadSet wakers;           // The threads that have ever made a signal or futex wake.
   };
 
@@ -182,6 +184,7 @@ class SpinDetector {
   // Calls `visit` with the number of each earlier visit whose tag `matches`, the latest first,
   // until that returns true.
   void for_each_match(ThreadId thread, auto matches, auto visit) const;
+  bool has_other_value(const Visit& visit) const;
   Verdict check_loop(ThreadId thread, uint32_t loop_begin);
   // Returns false if the loop must continue to its sleep, or to an update of its counter.
   bool disable_thread(ThreadId thread, const Request& request);
@@ -192,6 +195,7 @@ class SpinDetector {
   void drop_other_observers(ThreadId thread, uint64_t address, SyncObject& object);
   // Drops the visits of `thread` up to the last one for which `is_outdated` holds.
   void drop_visits(ThreadId thread, auto is_outdated);
+  void note_plain_write();
   void enable_thread(ThreadId thread);
 
   SyncState& sync_;

@@ -7,6 +7,7 @@
 #include "runtime/guest/libc/operand_checks.h"
 #include "runtime/guest/libstdcxx/library_hooks.h"
 #include "runtime/guest/state.h"
+#include "runtime/host/detect/accepted_code.h"
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/machine/native/virtual_cpu.h"
 #include "runtime/host/machine/native/watched_accesses.h"
@@ -84,6 +85,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   remove_process_randomness();
   replace_machine_dependent_instructions();
   redirect_libc_imports();
+  redirect_accepted_code(configuration.accepted_code);
   install_library_hooks();
   install_operand_checks();
   if (guest_configuration.failure_formats != 0) read_framework_symbols();

@@ -1,0 +1,187 @@
+#include "runtime/guest/sanitizer/accepted_accesses.h"
+
+#include <sys/single_threaded.h>
+
+#include <cstring>
+#include <utility>
+
+#include "runtime/guest/host_calls.h"
+
+// The linker defines the boundaries of this section.
+#define HEDDLE_STEPPED_ACCESS [[gnu::section("heddle_stepped_accesses"), gnu::noipa]]
+extern "C" const char __start_heddle_stepped_accesses[], __stop_heddle_stepped_accesses[];
+
+namespace heddle::runtime {
+
+#define HEDDLE_FOR_EACH_SIZE(visit) visit(1) visit(2) visit(4) visit(8) visit(16)
+#define HEDDLE_DECLARE_CALLBACKS(size) void __tsan_read##size(void*), __tsan_write##size(void*);
+
+extern "C" {
+HEDDLE_FOR_EACH_SIZE(HEDDLE_DECLARE_CALLBACKS)
+void __tsan_read_range(void* address, size_t size);
+void __tsan_write_range(void* address, size_t size);
+}
+
+constinit AcceptedAccessTables accepted_access_tables{};
+
+namespace {
+
+using enum OperationKind;
+using WordCallback = void (*)(void*);
+using RangeCallback = void (*)(void*, size_t);
+
+[[gnu::tls_model("initial-exec")]] constinit thread_local uint8_t acceptance_flags = 0;
+
+bool may_be_accepted(const void* address) {
+  return acceptance_flags != 0 ||
+         accepted_access_tables.variable_extent.contains(to_address(address));
+}
+
+// Returns the flags for one call of a replacement.
+uint8_t take_acceptance_flags() {
+  return std::exchange(acceptance_flags, acceptance_flags & ~kAcceptedAccessFlag);
+}
+
+bool needs_step(const void* pointer, uint8_t flags) {
+  const uint64_t address = to_address(pointer);
+  if (__libc_single_threaded != 0 || get_stack_range(current_thread_id).contains(address))
+    return false;
+  if ((flags & kAcceptedAccessFlag) != 0 ||
+      is_within_boundaries(accepted_access_tables.variable_boundaries, address)) {
+    return true;
+  }
+  if (acceptance_flags != 0 && call_service(Service::kIsInAcceptedCall) == 0) acceptance_flags = 0;
+  return acceptance_flags != 0;
+}
+
+// `word_size` is 0 unless the access is to one word.
+void request_plain_step(OperationKind operation, const void* address, uint8_t word_size) {
+  heddle_call_host(
+      {.operation = operation,
+       .size = word_size,
+       .order = word_size != 0 ? runtime_api::kPlainOrder : runtime_api::kPlainRangeOrder},
+      to_address(address), 0, 0);
+}
+
+// The frame of a HEDDLE_STEPPED_ACCESS function must stay on the stack during its last call.
+[[gnu::always_inline]] inline void prevent_tail_call() { asm volatile(""); }
+
+HEDDLE_STEPPED_ACCESS void heddle_step_word(void* address, OperationKind operation, uint8_t size,
+                                            WordCallback check) {
+  request_plain_step(operation, address, size);
+  check(address);
+  prevent_tail_call();
+}
+
+HEDDLE_STEPPED_ACCESS void heddle_step_range(void* address, size_t size, OperationKind operation,
+                                             RangeCallback check) {
+  request_plain_step(operation, address, 0);
+  check(address, size);
+  prevent_tail_call();
+}
+
+// `function` is memmove, memset or memcmp. The whole call is one step.
+using MemoryFunction = uint64_t (*)(void*, void*, size_t);
+
+HEDDLE_STEPPED_ACCESS uint64_t heddle_step_call(void* first, void* second, size_t size,
+                                                MemoryFunction function, OperationKind operation,
+                                                const void* address) {
+  request_plain_step(operation, address, 0);
+  const uint64_t result = function(first, second, size);
+  prevent_tail_call();
+  return result;
+}
+
+// An access that is no step ends with a tail call, so that its stack has no frame of this file.
+[[gnu::noinline]] void check_accepted_word(void* address, OperationKind operation, uint8_t size,
+                                           WordCallback check) {
+  if (!needs_step(address, take_acceptance_flags())) return check(address);
+  heddle_step_word(address, operation, size, check);
+}
+
+template <OperationKind kOperation, uint8_t kSize, WordCallback kCheck>
+void access_word(void* address) {
+  if (!may_be_accepted(address)) [[likely]]
+    return kCheck(address);
+  check_accepted_word(address, kOperation, kSize, kCheck);
+}
+
+template <OperationKind kOperation, RangeCallback kCheck>
+void access_range(void* address, size_t size) {
+  if (!may_be_accepted(address) || !needs_step(address, take_acceptance_flags()))
+    return kCheck(address, size);
+  heddle_step_range(address, size, kOperation, kCheck);
+}
+
+void update_table_pointer(void** table_pointer, void* new_table) {
+  if (*table_pointer != new_table)
+    return access_word<kAtomicStore, 8, __tsan_write8>(table_pointer);
+  take_acceptance_flags();
+}
+
+extern "C" uint64_t move_bytes(void*, void*, size_t) asm("memmove");
+extern "C" uint64_t fill_bytes(void*, void*, size_t) asm("memset");
+extern "C" uint64_t compare_bytes(void*, void*, size_t) asm("memcmp");
+
+// `kOperation` is the access to `first`. A pointer `second` is read.
+template <MemoryFunction kFunction, OperationKind kOperation, bool kHasSecondPointer>
+uint64_t call_memory_function(void* first, void* second, size_t size) {
+  const uint8_t flags = take_acceptance_flags();
+  if (size != 0 && needs_step(first, flags)) {
+    return heddle_step_call(first, second, size, kFunction, kOperation, first);
+  }
+  if (size != 0 && kHasSecondPointer && needs_step(second, flags)) {
+    return heddle_step_call(first, second, size, kFunction, kAtomicLoad, second);
+  }
+  return kFunction(first, second, size);
+}
+
+void ignore_call() {}
+
+}  // namespace
+
+// Keeps the vector registers, which hold the call's arguments. The entry also gets the program's
+// own calls of __tsan_init.
+extern "C" [[gnu::target("general-regs-only")]] uint64_t heddle_route_accepted_call(
+    uint64_t return_address) {
+  const RedirectedCall* call = accepted_access_tables.calls;
+  for (size_t count = accepted_access_tables.call_count; count > 1; count -= count / 2) {
+    if (call[count / 2].return_address <= return_address) call += count / 2;
+  }
+  if (call->return_address != return_address) return reinterpret_cast<uint64_t>(ignore_call);
+  acceptance_flags |= call->flags;
+  return call->target;
+}
+
+uint64_t find_access_replacement(std::string_view name) {
+  const auto remove_prefix = [&](std::string_view prefix) {
+    const bool has_prefix = name.starts_with(prefix);
+    if (has_prefix) name.remove_prefix(prefix.size());
+    return has_prefix;
+  };
+  const bool is_callback = remove_prefix("__tsan_");
+  if (name == "memcpy" || name == "memmove")
+    return to_address(call_memory_function<move_bytes, kAtomicStore, true>);
+  if (name == "memset") return to_address(call_memory_function<fill_bytes, kAtomicStore, false>);
+  if (name == "memcmp" || name == "bcmp")
+    return to_address(call_memory_function<compare_bytes, kAtomicLoad, true>);
+  if (!is_callback) return 0;
+  remove_prefix("unaligned_");
+#define HEDDLE_MATCH_CALLBACKS(size)                                                              \
+  if (name == "read" #size) return to_address(access_word<kAtomicLoad, size, __tsan_read##size>); \
+  if (name == "write" #size) return to_address(access_word<kAtomicStore, size, __tsan_write##size>);
+  HEDDLE_FOR_EACH_SIZE(HEDDLE_MATCH_CALLBACKS)
+  if (name == "read_range") return to_address(access_range<kAtomicLoad, __tsan_read_range>);
+  if (name == "write_range") return to_address(access_range<kAtomicStore, __tsan_write_range>);
+  if (name == "vptr_read") return to_address(access_word<kAtomicLoad, 8, __tsan_read8>);
+  if (name == "vptr_update") return to_address(update_table_pointer);
+  return 0;
+}
+
+bool is_stepped_access_code(uint64_t code_address) {
+  return AddressRange{to_address(__start_heddle_stepped_accesses),
+                      to_address(__stop_heddle_stepped_accesses)}
+      .contains(code_address);
+}
+
+}  // namespace heddle::runtime
