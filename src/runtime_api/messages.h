@@ -176,6 +176,9 @@ using Stack = std::vector<uint64_t>;
 
 // One thread's part in a finding: the failing thread, an access of a race, or a blocked thread.
 struct FindingSite {
+  // The sites that are treated apart. No behaviour depends on `description`.
+  enum class Role : uint8_t { kOther, kFree, kJoin, kThrow };
+
   ThreadId thread = 0;
   std::string description;  // Such as "write of 4 bytes" or "mutex_lock, held by thread 2".
   uint64_t object = 0;      // The address accessed or awaited, or 0.
@@ -183,28 +186,39 @@ struct FindingSite {
   // For an access: whether it is a step, and whether its function has no_sanitize("thread").
   bool is_step = false;
   bool is_unsanitized = false;
+  Role role = Role::kOther;
 
   void visit_fields(auto& visit) {
-    visit(thread, description, object, stack, is_step, is_unsanitized);
+    visit(thread, description, object, stack, is_step, is_unsanitized, role);
   }
 };
 
-// The FindingSite::description of a call of free.
-inline constexpr const char* kFreeDescription = "free";
-
-// A finding before symbolization and suppression.
+// A finding before symbolization and suppression. No behaviour depends on `message`.
 struct RawFinding {
+  enum class Origin : uint8_t {
+    kProgram,
+    // A test framework has printed a failed check or an exception, before the exit code.
+    kFrameworkCheck,
+    kFrameworkException,
+    kRuntime,  // No failure: the site locates the `detail` of the result.
+  };
+
   Outcome kind = Outcome::kPass;
   std::string message;
-  std::string location;  // "path:line" for an assertion; else empty, and `sites` gives it.
+  std::string location;  // "path:line" for a failed check; else empty, and `sites` gives it.
   std::vector<FindingSite> sites;
   // The runtime sets this if the finding shares the verdict of a check that has failed after more
   // than max_stall. If the control schedules show a bug, the executor replaces it by `time_note`.
   bool is_timing_assumption = false;
   std::string time_note;  // Names the TimeJump, for the message.
+  Origin origin = Origin::kProgram;
+  std::string check_text;  // The asserted expression, or the text that a framework has printed.
+  bool may_be_expected = false;  // The framework has also reported failures that it expects.
+  int32_t signal = 0;            // For a crash by a signal.
 
   void visit_fields(auto& visit) {
-    visit(kind, message, location, sites, is_timing_assumption, time_note);
+    visit(kind, message, location, sites, is_timing_assumption, time_note, origin, check_text,
+          may_be_expected, signal);
   }
 };
 
@@ -294,6 +308,7 @@ enum Limit : uint8_t {
   // Only within the runtime: kAccessLimit, in a loop whose state is known to repeat.
   kAccessLimitInCycle = 32,
   kLongStepLimit = 64,  // On all steps, under Configuration::is_long_test.
+  kMemoryLimit = 128,   // Only with ScheduleStatus::kRefused.
 };
 
 // A schedule approaches a limit if it uses this fraction of it.

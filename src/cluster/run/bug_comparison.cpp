@@ -20,18 +20,16 @@ namespace {
 
 bool has_no_signature(const BugGroup& bug) { return bug.signature.empty(); }
 
-std::string_view get_signature_part(const BugGroup& bug, size_t offset, size_t size) {
-  return std::string_view(bug.signature).substr(std::min(offset, bug.signature.size()), size);
+BugSignature decode_first_signature(const BugGroup& bug) {
+  return std::move(decode_signatures(bug.signature).front());
 }
 
 // Earlier versions gave one signature to different bugs, such as those in two overloads.
 bool has_current_signature(const BugGroup& bug) {
-  return get_signature_part(bug, kSignatureLength, 1).starts_with(kSignatureVersion);
+  return decode_first_signature(bug).version == BugSignature::kCurrentVersion;
 }
 
-bool has_exact_signature(const BugGroup& bug) {
-  return get_signature_part(bug, kSignatureLength + 1, 1).starts_with(kExactMark);
-}
+bool has_exact_signature(const BugGroup& bug) { return decode_first_signature(bug).is_exact; }
 
 // Two failures are the same if they have one of their two keys in common.
 using ComparisonKeys = std::array<std::string, 2>;
@@ -39,12 +37,8 @@ using ComparisonKeys = std::array<std::string, 2>;
 // Returns the hash and the alias of each signature of `bug`. Without an alias, they are equal.
 std::vector<ComparisonKeys> list_id_hashes(const BugGroup& bug) {
   std::vector<ComparisonKeys> hashes;
-  for (size_t offset = 0; offset <= bug.signature.size();) {
-    const std::string signature =
-        bug.signature.substr(offset, bug.signature.find(kSignatureSeparator, offset) - offset);
-    hashes.push_back({signature.substr(0, kSignatureLength),
-                      signature.substr(signature.find(kAliasMark) + 1, kSignatureLength)});
-    offset += signature.size() + 1;
+  for (const BugSignature& signature : decode_signatures(bug.signature)) {
+    hashes.push_back({signature.hash, signature.alias_hash.value_or(signature.hash)});
   }
   return hashes;
 }
@@ -58,18 +52,6 @@ std::set<std::string> collect_id_hashes(const BugGroup& bug) {
 bool has_any_id_hash(const BugGroup& bug, const std::set<std::string>& hashes) {
   return std::ranges::any_of(collect_id_hashes(bug),
                              [&](const std::string& hash) { return hashes.contains(hash); });
-}
-
-// Returns those of the example.
-std::vector<std::string_view> list_property_hashes(const BugGroup& bug) {
-  const size_t end =
-      std::min(bug.signature.find_first_of({kAliasMark, kThrowSiteMark, kSignatureSeparator}),
-               bug.signature.size());
-  std::vector<std::string_view> hashes;
-  for (size_t offset = kSignatureLength + 2; offset < end; offset += kPropertyHashLength) {
-    hashes.push_back(get_signature_part(bug, offset, kPropertyHashLength));
-  }
-  return hashes;
 }
 
 // Returns the files of `location` without the callers of waits, which older results lack.
@@ -92,10 +74,10 @@ std::vector<std::string> list_bug_ids(const std::vector<BugGroup>& bugs) {
   for (const size_t index : indexes) {
     const BugGroup& bug = bugs[index];
     ids[index] = uses_signatures
-                     ? bug.signature.substr(0, kSignatureLength)
+                     ? decode_first_signature(bug).hash
                      : compute_content_hash(
                            list_location_files(bug.location).append(get_outcome_name(bug.kind)))
-                           .substr(0, kSignatureLength);
+                           .substr(0, BugSignature::kHashLength);
     const size_t count = ++counts_by_signature[ids[index]];
     if (count > 1) ids[index] += "-" + std::to_string(count);
   }
@@ -113,7 +95,7 @@ std::vector<ComparisonKeys> list_comparison_keys(const BugGroup& bug, const std:
                                         bug.message, output_hash);
     return {ComparisonKeys{key, key}};
   }
-  const std::string suffix = id.substr(kSignatureLength) + "\n" + output_hash;
+  const std::string suffix = id.substr(BugSignature::kHashLength) + "\n" + output_hash;
   std::vector<ComparisonKeys> keys = list_id_hashes(bug);
   for (ComparisonKeys& alternatives : keys) {
     for (std::string& key : alternatives) key += suffix;
@@ -194,9 +176,7 @@ bool checks_as_much(const ProgramDifference& difference, const BugGroup& bug) {
 }
 
 uint64_t count_ended_schedules(const BugGroup& bug) {
-  constexpr std::array kEndingKinds{Outcome::kAssertion, Outcome::kCrash, Outcome::kExitCode,
-                                    Outcome::kDeadlock, Outcome::kHang};
-  return std::ranges::count(kEndingKinds, bug.kind) > 0 ? bug.schedule_count : 0;
+  return ends_schedule(bug.kind) ? bug.schedule_count : 0;
 }
 
 bool always_ends_in_bug(const ProgramResult& result) {
@@ -215,8 +195,14 @@ bool may_end_before_old_bugs(const ProgramDifference& difference) {
           !always_ends_in_bug(*difference.old_program.result));
 }
 
-// Returns the global variable of all races of `bug`, or an empty string.
+// Returns a key for the global variable of all races of `bug`, or an empty string.
 std::string find_raced_variable(const BugGroup& bug) {
+  const std::vector<BugSignature> signatures = decode_signatures(bug.signature);
+  return signatures.size() == 1 ? signatures.front().variable_hash.value_or("") : "";
+}
+
+// The same for a stored result of rules version 5 or earlier, where only the message names it.
+std::string parse_raced_variable(const BugGroup& bug) {
   static const std::regex kVariable(R"( bytes? \(([^+)]+))");
   std::smatch match;
   const bool is_named = bug.kind == Outcome::kDataRace && list_id_hashes(bug).size() == 1 &&
@@ -228,12 +214,18 @@ std::string find_raced_variable(const BugGroup& bug) {
 // A step reports only its first access to a byte, and a schedule only the first use after free
 // between two threads. A known bug may have gained such an access too.
 bool may_follow_other_memory_bug(const ProgramDifference& difference, const BugGroup& bug) {
-  if (bug.kind < Outcome::kDataRace) return false;
-  const std::string variable = find_raced_variable(bug);
+  if (!is_memory_outcome(bug.kind)) return false;
+  // Only runs of equal rules are compared here.
+  constexpr uint32_t kFirstVersionWithVariableHash = 6;
+  const auto find_variable =
+      difference.new_program.semantics_version >= kFirstVersionWithVariableHash
+          ? find_raced_variable
+          : parse_raced_variable;
+  const std::string variable = find_variable(bug);
   const auto may_hide_bug = [&](const IdentifiedBug& other) {
     const Outcome kind = other.group->kind;
-    if (other.is_in_other_run ? kind != bug.kind : kind < Outcome::kDataRace) return false;
-    const std::string other_variable = find_raced_variable(*other.group);
+    if (other.is_in_other_run ? kind != bug.kind : !is_memory_outcome(kind)) return false;
+    const std::string other_variable = find_variable(*other.group);
     return variable.empty() || other_variable.empty() || variable == other_variable;
   };
   return std::ranges::any_of(difference.new_bugs, may_hide_bug) ||
@@ -242,14 +234,17 @@ bool may_follow_other_memory_bug(const ProgramDifference& difference, const BugG
 
 // Returns whether the later run may have `bug` under another ID, or as a timing assumption.
 bool may_be_reclassified(const ProgramDifference& difference, const BugGroup& bug) {
-  const std::vector<std::string_view> hashes = list_property_hashes(bug);
+  const BugSignature signature = decode_first_signature(bug);
+  const std::vector<std::string>& hashes = signature.property_hashes;
   const auto may_be_same_bug = [&](const IdentifiedBug& other) {
-    return !has_exact_signature(bug) || !has_exact_signature(*other.group) ||
-           std::ranges::find_first_of(hashes, list_property_hashes(*other.group)) != hashes.end();
+    const BugSignature other_signature = decode_first_signature(*other.group);
+    return !signature.is_exact || !other_signature.is_exact ||
+           std::ranges::find_first_of(hashes, other_signature.property_hashes) != hashes.end();
   };
   // Equal lines are numbered, so after an edit of one, the next has its ID.
   const auto has_equal_lines = [&](const IdentifiedBug& other) {
-    return other.group->kind == bug.kind && list_property_hashes(*other.group) == hashes;
+    return other.group->kind == bug.kind &&
+           decode_first_signature(*other.group).property_hashes == hashes;
   };
   // A timing assumption has the signature that it would have as a bug. A new one may also end the
   // schedules in which the bug would follow.
@@ -288,7 +283,7 @@ bool proves_fix(const ProgramDifference& difference, const BugGroup& bug) {
     return std::ranges::count(old_result.suppressions, suppression.rule, &SuppressionCount::rule) ==
            0;
   };
-  if (bug.kind >= Outcome::kDataRace && std::ranges::any_of(result->suppressions, is_new_rule))
+  if (is_memory_outcome(bug.kind) && std::ranges::any_of(result->suppressions, is_new_rule))
     return false;
   if (result->is_complete) return true;
   const bool covers_old_run = !old_result.is_complete &&

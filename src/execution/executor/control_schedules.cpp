@@ -1,9 +1,11 @@
 #include "execution/executor/control_schedules.h"
 
 #include <algorithm>
+#include <csignal>
 
 #include "base/error.h"
 #include "base/text.h"
+#include "search/schedule/outcome.h"
 
 namespace heddle {
 namespace {
@@ -26,7 +28,7 @@ bool is_cut(const runtime_api::ScheduleSummary& summary) {
 // Races and memory errors do not end a schedule, and have their own verdicts.
 bool has_crashed_or_hung(const runtime_api::ScheduleResult& result) {
   const Outcome outcome = result.findings.empty() ? Outcome::kPass : result.findings.front().kind;
-  return outcome == Outcome::kCrash || outcome == Outcome::kDeadlock || outcome == Outcome::kHang;
+  return outcome == Outcome::kCrash || is_wait_outcome(outcome);
 }
 
 bool has_long_work(const std::vector<TimeJump>& jumps) {
@@ -56,7 +58,7 @@ ControlSchedules::Verdict ControlSchedules::classify_failure(
   if (verdict == Verdict::kTimingAssumption || !has_long_work(failure.jumps)) return verdict;
   const Verdict work_verdict = classify_work(failure);
   // SIGPIPE is a crash, so it stays a bug unless a control schedule passes.
-  const bool is_sigpipe = result.findings.front().message.starts_with("terminated by signal 13 ");
+  const bool is_sigpipe = result.findings.front().signal == SIGPIPE;
   return is_sigpipe && work_verdict == Verdict::kUnknown ? verdict
                                                          : std::max(verdict, work_verdict);
 }

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <charconv>
+#include <csignal>
 #include <map>
 #include <regex>
 
 #include "base/hash.h"
+#include "search/schedule/outcome.h"
 
 namespace heddle {
 namespace {
@@ -13,22 +15,22 @@ namespace {
 constexpr size_t kMaxFailureFrameCount = 3;
 constexpr size_t kMaxWaitFrameCount = 4;
 
-bool is_join_site(const runtime_api::FindingSite& site) {
-  return site.description.starts_with(
-      runtime_api::get_operation_name(runtime_api::OperationKind::kThreadJoin));
-}
+using Origin = runtime_api::RawFinding::Origin;
+using Role = runtime_api::FindingSite::Role;
+
+bool is_join_site(const runtime_api::FindingSite& site) { return site.role == Role::kJoin; }
 
 // An assertion identifies the check, unless it is constant or tests the parameter of a function
 // that is named like a check.
-bool is_helper_assertion(const std::string& message, const Frame* frame) {
-  static const std::regex kConstant(R"(assertion failed: ((0|false)( *&&.*)?|!".*"))");
-  static const std::regex kVariable(R"(assertion failed: \w+)");
+bool is_helper_assertion(const std::string& expression, const Frame* frame) {
+  static const std::regex kConstant(R"((0|false)( *&&.*)?|!".*")");
+  static const std::regex kVariable(R"(\w+)");
   static const std::regex kHelperName(
       R"((\w+::)*(\w+_)?(assert|check|ensure|expect|require|verify)(_?(true|that|impl|condition|invariant))?(\(.*)?)",
       std::regex::icase);
   constexpr size_t kMaxMatchedNameSize = 200;
-  return std::regex_match(message, kConstant) ||
-         (frame != nullptr && std::regex_match(message, kVariable) &&
+  return std::regex_match(expression, kConstant) ||
+         (frame != nullptr && std::regex_match(expression, kVariable) &&
           std::regex_match(frame->function.substr(0, kMaxMatchedNameSize), kHelperName));
 }
 
@@ -98,22 +100,16 @@ FindingLocation locate_framework_failure(const runtime_api::RawFinding& raw,
                                          std::span<const Frame> stack, Symbolizer& symbolizer) {
   static const std::regex kException("unexpected exception with messages?:|THREW exception:");
   static const std::regex kWhitespace(R"(\s+)");
-  constexpr std::string_view kMessageMark = " failure: ";
   constexpr size_t kMaxMessageSize = 200;
   FindingLocation location = parse_location(raw.location, {}, symbolizer);
   std::smatch exception;
-  size_t start = raw.message.find(kMessageMark);
-  if (std::regex_search(raw.message, exception, kException)) {
-    start = exception.position();
-  } else if (location.frames.empty() && start != std::string::npos) {
-    start += kMessageMark.size();
-  } else {
-    return location;
-  }
+  const bool has_heading = std::regex_search(raw.check_text, exception, kException);
+  if (!has_heading && !location.frames.empty()) return location;
+  const size_t start = has_heading ? exception.position() : 0;
   const std::string message =
-      remove_numbers(std::regex_replace(raw.message.substr(start), kWhitespace, " "));
+      remove_numbers(std::regex_replace(raw.check_text.substr(start), kWhitespace, " "));
   FindingLocation throw_site = locate_user_frame(stack);
-  if (raw.sites.front().description == "throw" && !throw_site.text.empty()) {
+  if (raw.sites.front().role == Role::kThrow && !throw_site.text.empty()) {
     append_callers(throw_site, stack, ", ", kMaxFailureFrameCount);
     throw_site.exception_message = message;
     throw_site.text += ": " + message.substr(0, kMaxMessageSize);
@@ -129,9 +125,9 @@ FindingLocation locate_framework_failure(const runtime_api::RawFinding& raw,
 FindingLocation locate_failure(const runtime_api::RawFinding& raw, Symbolizer& symbolizer) {
   const std::vector<Frame> stack = symbolizer.resolve_stack(raw.sites.front().stack);
   const bool is_exit = raw.kind == Outcome::kExitCode;
-  if (!raw.location.empty() && raw.kind != Outcome::kAssertion) {
+  if (raw.origin == Origin::kFrameworkCheck || raw.origin == Origin::kFrameworkException) {
     FindingLocation location = locate_framework_failure(raw, stack, symbolizer);
-    if (!raw.message.ends_with("(this failure may be an expected one)")) return location;
+    if (!raw.may_be_expected) return location;
     return {location.text + " or a later check"};
   }
   FindingLocation location = raw.location.empty() ? locate_user_frame(stack)
@@ -141,8 +137,9 @@ FindingLocation locate_failure(const runtime_api::RawFinding& raw, Symbolizer& s
     const std::string& last_line = raw.sites.front().description;
     return {raw.message + (last_line.empty() ? "" : " after: " + remove_numbers(last_line))};
   }
-  if (is_exit || raw.message.ends_with("(SIGABRT)") ||
-      is_helper_assertion(raw.message, find_user_frame(stack))) {
+  if (is_exit || raw.signal == SIGABRT ||
+      (raw.kind == Outcome::kAssertion &&
+       is_helper_assertion(raw.check_text, find_user_frame(stack)))) {
     append_callers(location, stack, ", ", kMaxFailureFrameCount);
   }
   return location;
@@ -153,13 +150,13 @@ FindingLocation locate_failure(const runtime_api::RawFinding& raw, Symbolizer& s
 // A thread that joins a blocked thread is not a cause, and would split one deadlock into many
 // groups.
 bool is_grouping_site(const runtime_api::RawFinding& raw, size_t index) {
-  if (raw.kind == Outcome::kDataRace || raw.kind == Outcome::kUseAfterFree) return index < 2;
-  if (raw.kind != Outcome::kDeadlock && raw.kind != Outcome::kHang) return index == 0;
+  if (is_conflict_outcome(raw.kind)) return index < 2;
+  if (!is_wait_outcome(raw.kind)) return index == 0;
   return !is_join_site(raw.sites[index]) || std::ranges::all_of(raw.sites, is_join_site);
 }
 
 FindingLocation locate_finding(const runtime_api::RawFinding& raw, Symbolizer& symbolizer) {
-  const bool is_wait = raw.kind == Outcome::kDeadlock || raw.kind == Outcome::kHang;
+  const bool is_wait = is_wait_outcome(raw.kind);
   if (raw.sites.size() == 1 && !is_wait) return locate_failure(raw, symbolizer);
   std::map<std::string, std::vector<Frame>> frames_by_text;
   for (size_t index = 0; index < raw.sites.size(); ++index) {

@@ -53,21 +53,29 @@ FrameIdentity identify_frame(const Frame& frame, Symbolizer& symbolizer) {
           duplicates.empty() ? "" : file->directory_prefix, duplicates};
 }
 
-// Returns the asserted expression and the global variables. Other messages hold values, which
-// depend on the schedule.
+// A suffix such as ".2" numbers the static variables of a file, and "+8" is a member's offset.
+std::string identify_variable(const runtime_api::FindingSite& site, Symbolizer& symbolizer) {
+  const std::string name = symbolizer.find_symbol_name(site.object);
+  return name.substr(0, name.find_first_of(".+"));
+}
+
+// Returns the asserted expression and the global variables. Messages hold values, which depend on
+// the schedule.
 std::string identify_subject(const runtime_api::RawFinding& raw, Symbolizer& symbolizer) {
   std::set<std::string> parts;
-  for (const runtime_api::FindingSite& site : raw.sites) {
-    // A suffix such as ".2" numbers the static variables of a file, and "+8" is a member's offset.
-    const std::string variable = symbolizer.find_symbol_name(site.object);
-    if (!variable.empty()) parts.insert(variable.substr(0, variable.find_first_of(".+")));
-  }
-  if (raw.message.starts_with("assertion failed: ")) {
-    std::string expression = raw.message;
+  for (const runtime_api::FindingSite& site : raw.sites)
+    parts.insert(identify_variable(site, symbolizer));
+  parts.erase("");
+  if (raw.kind == Outcome::kAssertion) {
+    std::string expression = "assertionfailed:" + raw.check_text;  // Stored IDs hash this text.
     std::erase(expression, ' ');
     parts.insert(std::move(expression));
   }
   return fmt::format("{}", fmt::join(parts, ","));
+}
+
+std::string hash_property(const std::string& text) {
+  return compute_content_hash(text).substr(0, BugSignature::kPropertyHashLength);
 }
 
 // Replaces each source line in `text`, such as "/src/log.cpp:40", by its identity, and removes the
@@ -99,9 +107,6 @@ std::string compute_finding_signature(const runtime_api::RawFinding& raw,
   std::multiset<std::string> lines;
   std::multiset<std::string> alias_lines;
   std::set<std::string> property_hashes;
-  const auto add_property = [&](const std::string& text) {
-    property_hashes.insert(compute_content_hash(text).substr(0, kPropertyHashLength));
-  };
   bool is_exact = !location.frames.empty();
   for (const Frame& frame : location.frames) {
     const FrameIdentity identity = identify_frame(frame, symbolizer);
@@ -110,8 +115,8 @@ std::string compute_finding_signature(const runtime_api::RawFinding& raw,
     alias_lines.insert(
         fmt::format("{} {}{}", function, identity.duplicate_directories, identity.line));
     is_exact &= !identity.line_hash.empty();
-    add_property(identity.line_hash);
-    add_property(fmt::format("{} {}", function, subject));
+    property_hashes.insert(hash_property(identity.line_hash));
+    property_hashes.insert(hash_property(fmt::format("{} {}", function, subject)));
   }
   const bool has_alias = alias_lines != lines;
   if (location.frames.empty()) lines.insert(remove_line_numbers(location.text));
@@ -119,14 +124,20 @@ std::string compute_finding_signature(const runtime_api::RawFinding& raw,
     return compute_content_hash(fmt::format("{}\n{}\n{}\n{}", get_outcome_name(raw.kind),
                                             fmt::join(texts, ","), subject,
                                             is_exact ? "" : symbolizer.get_code_hash()))
-        .substr(0, kSignatureLength);
+        .substr(0, BugSignature::kHashLength);
   };
-  std::string signature =
-      fmt::format("{}{}{}{}", hash_lines(lines), kSignatureVersion,
-                  is_exact ? kExactMark : kInexactMark, fmt::join(property_hashes, ""));
-  if (has_alias) signature += kAliasMark + hash_lines(alias_lines);
-  if (!location.exception_message.empty()) signature += kThrowSiteMark;
-  return signature;
+  BugSignature signature{.hash = hash_lines(lines),
+                         .version = BugSignature::kCurrentVersion,
+                         .is_exact = is_exact,
+                         .property_hashes = {property_hashes.begin(), property_hashes.end()},
+                         .is_throw_site = !location.exception_message.empty()};
+  if (has_alias) signature.alias_hash = hash_lines(alias_lines);
+  if (raw.kind == Outcome::kDataRace && !raw.sites.empty()) {
+    const std::string variable = identify_variable(raw.sites.front(), symbolizer);
+    if (!variable.empty())
+      signature.variable_hash = hash_property(remove_generated_names(variable));
+  }
+  return encode_signature(signature);
 }
 
 }  // namespace heddle

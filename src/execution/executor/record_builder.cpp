@@ -29,17 +29,11 @@ std::span<const std::string> get_standard_library_rules() {
   return kRules;
 }
 
-bool is_memory_finding(const runtime_api::RawFinding& raw) {
-  return raw.kind == Outcome::kDataRace || raw.kind == Outcome::kUseAfterFree ||
-         raw.kind == Outcome::kBufferOverflow;
-}
-
 // One premature free gives a finding for each access to the object and for each block that it owns.
 // Returns a key that those findings of one schedule share, or nothing if `raw` involves no free.
 std::optional<std::string> make_premature_free_key(const runtime_api::RawFinding& raw) {
-  if (!is_memory_finding(raw) || raw.sites.size() < 2 ||
-      (raw.sites[0].description != runtime_api::kFreeDescription &&
-       raw.sites[1].description != runtime_api::kFreeDescription)) {
+  constexpr auto kFree = runtime_api::FindingSite::Role::kFree;
+  if (raw.sites.size() < 2 || (raw.sites[0].role != kFree && raw.sites[1].role != kFree)) {
     return std::nullopt;
   }
   return fmt::format("{} {} {}", raw.sites[0].thread, raw.sites[1].thread, raw.message);
@@ -74,12 +68,6 @@ std::string make_record_text(std::string_view text, size_t max_bytes) {
   return escape_terminal_lines(text.substr(0, max_bytes)) + (text.size() > max_bytes ? "..." : "");
 }
 
-bool is_blocked_by_resource_limit(const Record& record) {
-  const std::string cause = record.blocked_cause.value_or("");
-  return cause.find("raise step_cpu_limit_ms") != std::string::npos ||
-         cause.find("more memory than memory_limit_mib") != std::string::npos;
-}
-
 Record make_diverged_record(Prefix prefix, Divergence divergence) {
   return {.prefix = std::move(prefix),
           .divergence = Divergence{divergence.step, make_record_text(divergence.expected),
@@ -99,7 +87,7 @@ bool RecordBuilder::matches_site(const std::string& rule, const runtime_api::Fin
 }
 
 std::string RecordBuilder::find_suppression(const runtime_api::RawFinding& raw) {
-  if (raw.kind != Outcome::kDataRace && raw.kind != Outcome::kUseAfterFree) return "";
+  if (!is_conflict_outcome(raw.kind)) return "";
   const bool is_unsanitized =
       raw.kind == Outcome::kDataRace &&
       std::ranges::any_of(raw.sites, &runtime_api::FindingSite::is_unsanitized);
@@ -242,14 +230,18 @@ std::optional<std::string> RecordBuilder::classify_timing(const Prefix& prefix,
 Record RecordBuilder::make_blocked_record(Prefix prefix, std::string cause,
                                           const runtime_api::ScheduleResult& result) {
   for (const runtime_api::RawFinding& raw : result.findings) {
-    if (!is_memory_finding(raw) || raw.is_timing_assumption) continue;
+    if (!is_memory_outcome(raw.kind) || raw.is_timing_assumption) continue;
     const auto& [finding, suppression] = resolve_finding(raw);
     if (!suppression.empty()) continue;
     cause += fmt::format("; before that, the schedule has a {} at {}",
                          get_outcome_name(finding.kind), finding.location);
     break;
   }
-  return {.prefix = std::move(prefix), .blocked_cause = std::move(cause)};
+  const runtime_api::Limit limit = result.summary.exceeded_limit;
+  Record record{.prefix = std::move(prefix), .blocked_cause = std::move(cause)};
+  if (limit == runtime_api::kCpuTimeLimit) record.blocked_kind = BlockedKind::kCpuTimeLimit;
+  if (limit == runtime_api::kMemoryLimit) record.blocked_kind = BlockedKind::kMemoryLimit;
+  return record;
 }
 
 Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& result) {
@@ -263,8 +255,8 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
   }
   if (summary.status == runtime_api::ScheduleStatus::kRefused) {
     std::string cause = result.detail;
-    // A finding whose message is the detail locates the refused operation.
-    if (!result.findings.empty() && result.findings.front().message == result.detail) {
+    if (!result.findings.empty() &&
+        result.findings.front().origin == runtime_api::RawFinding::Origin::kRuntime) {
       const std::string& location = resolve_finding(result.findings.front()).finding.location;
       if (!location.empty()) cause += " at " + location;
     }
@@ -300,7 +292,7 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
   }
 
   if (prefix.empty() && !result.absent_paths.empty() && !result.findings.empty() &&
-      !is_memory_finding(result.findings.front()) &&
+      !is_memory_outcome(result.findings.front().kind) &&
       !result.findings.front().is_timing_assumption) {
     std::string cause = describe_failure_after_absent_paths(result);
     return make_blocked_record(std::move(prefix), std::move(cause), result);
@@ -343,7 +335,7 @@ Record RecordBuilder::build_record(Prefix prefix, runtime_api::ScheduleResult& r
           indexes_by_bug.try_emplace({finding.kind, finding.location}, record.findings.size());
       if (is_new) record.findings.push_back(finding);
       if (finding.kind == Outcome::kDataRace) {
-        merge_race_signature(record.findings[entry->second].signature, finding.signature);
+        merge_race_signatures(record.findings[entry->second].signature, finding.signature);
       }
     }
   }

@@ -69,9 +69,6 @@ class RecordBuilder {
   std::optional<uint8_t> root_approached_limits_;
 };
 
-// Whether measured CPU time or memory has blocked the schedule. Another run of it may end.
-bool is_blocked_by_resource_limit(const Record& record);
-
 Record make_diverged_record(Prefix prefix, Divergence divergence);
 
 }  // namespace heddle

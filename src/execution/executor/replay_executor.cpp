@@ -120,7 +120,9 @@ Execution ReplayExecutor::confirm_record(const Record& expected) {
 Execution ReplayExecutor::compare_with_replay(const Record& expected) {
   Execution actual = replay_schedule(expected.prefix);
   if (actual.record.divergence || actual.record == expected) return actual;
-  if (is_blocked_by_resource_limit(expected) || is_blocked_by_resource_limit(actual.record)) {
+  // Measured CPU time or memory may block only one of the two runs.
+  if (expected.blocked_kind != BlockedKind::kOther ||
+      actual.record.blocked_kind != BlockedKind::kOther) {
     return actual;
   }
   // The schedule has diverged whatever the next run gives; that run may show the differing step.
@@ -151,7 +153,7 @@ Execution ReplayExecutor::finish_schedule(const Prefix& prefix,
   if (prefix.empty()) initial_state_hash_ = result.initial_state_hash;
   if (prefix.empty()) root_step_count_ = result.summary.step_count - result.extended_step_count;
   if (record.blocked_cause) {
-    const bool is_final = !is_blocked_by_resource_limit(record);
+    const bool is_final = record.blocked_kind == BlockedKind::kOther;
     return {.record = std::move(record), .is_blocked_on_any_machine = is_final};
   }
 

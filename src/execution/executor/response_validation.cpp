@@ -22,7 +22,7 @@ bool is_valid_site(const runtime_api::FindingSite& site) {
 
 bool is_valid_finding(const runtime_api::RawFinding& finding) {
   return finding.kind != Outcome::kPass && finding.kind <= kLastOutcome &&
-         are_valid_booleans(finding.is_timing_assumption) &&
+         are_valid_booleans(finding.is_timing_assumption, finding.may_be_expected) &&
          std::ranges::all_of(finding.sites, is_valid_site) &&
          finding.sites.size() <= size_t{2} * ThreadSet::kEnd;
 }

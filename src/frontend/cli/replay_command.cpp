@@ -5,6 +5,7 @@
 #include "frontend/cli/command_support.h"
 #include "frontend/cli/commands.h"
 #include "frontend/report/description.h"
+#include "search/schedule/outcome.h"
 
 namespace heddle {
 namespace {
@@ -46,9 +47,7 @@ ExitCode execute_replay(const Arguments& arguments) {
                                           : format_trace_text(trace, !arguments.shows_all_steps));
   if (arguments.uses_gdb) debug_schedule(target.program, prefix, arguments.gdb_arguments);
   if (trace.record.divergence) return ExitCode::kIncomplete;
-  const auto is_bug = [](const Finding& finding) {
-    return finding.kind != Outcome::kTimingAssumption;
-  };
+  const auto is_bug = [](const Finding& finding) { return is_bug_outcome(finding.kind); };
   return std::ranges::any_of(trace.record.findings, is_bug) ? ExitCode::kBugFound
                                                             : ExitCode::kSuccess;
 }

@@ -10,6 +10,7 @@
 #include "frontend/report/description.h"
 #include "frontend/report/text_table.h"
 #include "search/schedule/example_output.h"
+#include "search/schedule/outcome.h"
 
 namespace heddle {
 namespace {
@@ -43,7 +44,7 @@ std::string format_output_text(const std::string& output) {
 
 std::string describe_identified_bug(const RunReport& report, const IdentifiedBug& bug) {
   std::string description = describe_bug(*bug.group);
-  if (!report.baseline || bug.group->kind == Outcome::kTimingAssumption) return description;
+  if (!report.baseline || !is_bug_outcome(bug.group->kind)) return description;
   return fmt::format("{} ({}, ID {})", description, bug.is_in_other_run ? "known" : "NEW", bug.id);
 }
 

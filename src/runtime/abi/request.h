@@ -67,7 +67,7 @@ enum class Service : uint8_t {
   kAssertion,    // `object` is the expression, `value` the file and `operand` the line.
   kCrash,        // `object` is the message or null, `value` the signal and `operand` the address.
   kHang,         // `object` is the message, `value` an instruction address and `operand` a Limit.
-  kRefuse,       // `object` names what is not modelled.
+  kRefuse,       // `object` names what is not modelled. `value` is 0 or kMemoryLimit.
   kNeedsReplay,  // `object` names what the memoizing executor cannot do.
 };
 

@@ -180,6 +180,7 @@ bool ChunkBuilder::add_record(const Record& record, std::string_view output, boo
   } else if (record.blocked_cause) {
     encoded.flags = kBlockedFlag;
     details_writer(*record.blocked_cause);
+    if (record.blocked_kind != BlockedKind::kOther) details_writer(record.blocked_kind);
   } else {
     encoded.fingerprint = record.fingerprint;
     if (state_->header.scope.kind == ChunkKind::kCoverage) {

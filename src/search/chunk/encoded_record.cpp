@@ -10,6 +10,16 @@ namespace {
 
 constexpr uint8_t kResultFlags = UINT8_MAX - kReusedFlag - kOutputFlag;
 
+struct BlockedDetails {
+  std::string cause;
+  BlockedKind kind = BlockedKind::kOther;  // That value is omitted.
+
+  void visit_fields(auto& reader) {
+    reader(cause);
+    if (!reader.empty()) reader(kind);
+  }
+};
+
 }  // namespace
 
 Outcome EncodedRecord::get_outcome() const {
@@ -38,7 +48,9 @@ Record EncodedRecord::decode_record() const {
   if (has_flag(kDivergedFlag)) {
     record.divergence = decode_fields<Divergence>(details);
   } else if (has_flag(kBlockedFlag)) {
-    record.blocked_cause = decode_fields<std::string>(details);
+    auto [cause, kind] = decode_fields<BlockedDetails>(details);
+    record.blocked_cause = std::move(cause);
+    record.blocked_kind = kind;
   } else {
     record.fingerprint = fingerprint;
     decode_spans(spans, prefix, {true, true}, record.switch_points);

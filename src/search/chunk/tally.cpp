@@ -33,14 +33,14 @@ bool improve_example(BugGroup& group, uint32_t preemption_count, const Prefix& p
                      uint64_t fingerprint, const auto& finding) {
   const bool is_race = group.kind == Outcome::kDataRace;
   if (std::tie(preemption_count, prefix) >= std::tie(group.preemption_count, group.prefix)) {
-    if (is_race) merge_race_signature(group.signature, finding.signature);
+    if (is_race) merge_race_signatures(group.signature, finding.signature);
     return false;
   }
   group.prefix = prefix;
   group.fingerprint = fingerprint;
   group.message = finding.message;
   const std::string previous_signature = std::exchange(group.signature, finding.signature);
-  if (is_race) merge_race_signature(group.signature, previous_signature);
+  if (is_race) merge_race_signatures(group.signature, previous_signature);
   return std::exchange(group.preemption_count, preemption_count) != UINT32_MAX;
 }
 

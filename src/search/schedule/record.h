@@ -11,7 +11,7 @@
 
 namespace heddle {
 
-// The values are stored.
+// The values are stored. outcome.h has their properties.
 enum class Outcome : uint8_t {
   kPass = 0,
   kAssertion = 1,
@@ -47,7 +47,8 @@ struct Finding {
   Outcome kind = Outcome::kPass;
   std::string location;  // Such as "log.h:88". Bugs are grouped by kind and location.
   std::string message;
-  std::string signature;  // Identifies the bug across rebuilds. Rules before version 3 have none.
+  // Identifies the bug across rebuilds; see signature.h. Rules before version 3 have none.
+  std::string signature;
 
   bool operator==(const Finding&) const = default;
 };
@@ -58,6 +59,14 @@ struct Divergence {
   std::string actual;
 
   bool operator==(const Divergence&) const = default;
+};
+
+// The causes of a blocked schedule that are treated apart. The values are stored.
+enum class BlockedKind : uint8_t {
+  kOther = 0,
+  // These depend on measurements, so another run of the schedule may end.
+  kCpuTimeLimit = 1,
+  kMemoryLimit = 2,
 };
 
 struct Record {
@@ -93,6 +102,7 @@ struct Record {
   // The locations of the suppressed races that have an access that was no step, sorted. Some orders
   // of those accesses are not explored.
   std::vector<std::string> uninterleaved_races;
+  BlockedKind blocked_kind = BlockedKind::kOther;  // With `blocked_cause`.
 
   Outcome get_outcome() const { return findings.empty() ? Outcome::kPass : findings.front().kind; }
   bool operator==(const Record&) const = default;

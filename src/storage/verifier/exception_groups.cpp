@@ -15,7 +15,8 @@ constexpr ptrdiff_t kMaxListedTextCount = 20;
 // Returns the part of the location before the exception's text, or an empty view if it has none.
 std::string_view get_throw_site(const BugGroup& group) {
   const size_t end = group.location.find(": ");
-  if (!group.signature.ends_with(kThrowSiteMark) || end == std::string::npos) return {};
+  if (end == std::string::npos || !decode_signatures(group.signature).back().is_throw_site)
+    return {};
   return std::string_view(group.location).substr(0, end + 2);
 }
 
@@ -45,7 +46,7 @@ void merge_exception_groups(std::vector<BugGroup>& groups) {
     ptrdiff_t text_count = 0;
     while (++begin != end) {
       merged.schedule_count += begin->schedule_count;
-      merged.signature += kSignatureSeparator + begin->signature;
+      append_signatures(merged.signature, begin->signature);
       if (++text_count > kMaxListedTextCount) continue;
       merged.message += fmt::format("\nwith prefix {}: {}", format_prefix(begin->prefix),
                                     begin->location.substr(get_throw_site(*begin).size()));

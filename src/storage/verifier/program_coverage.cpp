@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "search/schedule/best_examples.h"
+#include "search/schedule/outcome.h"
 #include "storage/verifier/bug_outputs.h"
 #include "storage/verifier/exception_groups.h"
 
@@ -80,7 +81,7 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
                                 pass_id.max_length <= sweep_length_;
   if (range.empty() || (is_coverage && !is_within_limits)) return std::nullopt;
   for (const auto& [key, group] : records.tally.bugs) {
-    has_bug_ |= group.kind != Outcome::kTimingAssumption;
+    has_bug_ |= is_bug_outcome(group.kind);
   }
   if (!is_coverage && scope.pass == kInterleavedSamplePass) {
     if (!interleaved_samples_) interleaved_samples_ = std::make_unique<Tally>();
@@ -398,7 +399,7 @@ ProgramResult ProgramCoverage::make_result(ProgramResult counts, Tally tally) co
   }
   attach_outputs(tally);
   for (auto& [key, group] : tally.bugs) {
-    (group.kind == Outcome::kTimingAssumption ? result.timing_assumptions : result.bugs)
+    (is_bug_outcome(group.kind) ? result.bugs : result.timing_assumptions)
         .push_back(std::move(group));
   }
   merge_exception_groups(result.bugs);

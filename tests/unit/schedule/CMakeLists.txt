@@ -1,1 +1,1 @@
-heddle_add_unit_test(schedule SOURCES schedule_test.cpp LIBRARIES heddle_schedule)
+heddle_add_unit_test(schedule SOURCES schedule_test.cpp signature_test.cpp LIBRARIES heddle_schedule)

@@ -4,6 +4,7 @@
 
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/scheduling.h"
+#include "runtime_api/messages.h"
 
 namespace heddle::runtime {
 
@@ -22,7 +23,8 @@ uint64_t get_memory_limit() { return guest_configuration.settings.memory_limit_m
   const uint64_t total_bytes = heap.unpooled_bytes + heap.libc_bytes + heap.huge_page_bytes +
                                heap.pooled_mebibyte_count * kMebibyte;
   if (is_region_full || total_bytes > get_memory_limit()) {
-    end_schedule(Service::kRefuse, "using more memory than memory_limit_mib");
+    end_schedule(Service::kRefuse, "using more memory than memory_limit_mib",
+                 runtime_api::kMemoryLimit);
   }
 }
 

@@ -353,8 +353,8 @@ runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,
                                                        uint64_t address) const {
   static constexpr std::array kNames = {"read", "write", "atomic read", "atomic write"};
   const auto kind = static_cast<size_t>(access.kind);
-  std::string description = access.kind == AccessKind::kRedZone ? "allocation of an adjacent block"
-                                                                : runtime_api::kFreeDescription;
+  std::string description =
+      access.kind == AccessKind::kRedZone ? "allocation of an adjacent block" : "free";
   if (access.kind == AccessKind::kAllocate) description = "allocation";
   if (kind < kNames.size()) {
     description = std::string(kNames[kind]) + " of " + std::to_string(access.access_size) +
@@ -365,13 +365,15 @@ runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,
     description =
         access.kind == AccessKind::kWrite ? "close of a descriptor" : "use of a descriptor";
   }
+  const bool is_free = access.kind == AccessKind::kFree || access.kind == kEarlierFree;
   const runtime_api::Stack& stack = stacks_.get_stack(access.stack_index);
   return {access.thread,
           description,
           address,
           stack,
           is_atomic_access(access.kind) || std::ranges::any_of(stack, is_stepped_access_code),
-          is_unsanitized_code(find_access_instruction(access.stack_index))};
+          is_unsanitized_code(find_access_instruction(access.stack_index)),
+          is_free ? runtime_api::FindingSite::Role::kFree : runtime_api::FindingSite::Role::kOther};
 }
 
 bool RaceReporter::is_called_by_system_library(uint32_t stack_index, int frame_count) const {

@@ -30,6 +30,7 @@ std::vector<FindingSite> list_waiting_threads(const Scheduler& scheduler) {
     FindingSite site = locate_thread(scheduler, thread);
     if (kind == OperationKind::kThreadJoin) {
       site.description = "join of thread " + std::to_string(request.object);
+      site.role = FindingSite::Role::kJoin;
       joins.push_back(std::move(site));
       continue;
     }
@@ -104,13 +105,17 @@ void refine_framework_failure(const Scheduler& scheduler, RawFinding& finding) {
   Machine& machine = scheduler.get_sync_state().machine;
   const FrameworkState& framework = guest_process.output.framework;
   const ThrowSites::Site& site = scheduler.get_throw_sites().get_reported_site();
-  if (site.exception != 0 && has_exception_report(finding.message) &&
+  if (site.exception != 0 && finding.origin == RawFinding::Origin::kFrameworkException &&
       !read_guest_flag(machine, &framework.has_discarded_check)) {
     finding.sites = {
         {site.thread, "throw", 0, scheduler.get_call_stacks().get_stack(site.stack_index)}};
+    finding.sites.front().role = FindingSite::Role::kThrow;
   }
   if (read_guest_flag(machine, &framework.has_unidentified_expected_failure)) {
-    finding.message += "\n(this failure may be an expected one)";
+    constexpr std::string_view kNote = "\n(this failure may be an expected one)";
+    finding.may_be_expected = true;
+    finding.message += kNote;
+    finding.check_text += kNote;
   }
 }
 
@@ -125,8 +130,11 @@ void add_cause_of_exit(const Scheduler& scheduler, RawFinding& finding) {
     finding.location = check.substr(0, separator_index);
     std::string text = check.substr(separator_index + format.separator.size());
     text = text.substr(0, text.find("\n\n"));
+    text.erase(text.find_last_not_of('\n') + 1);
     finding.message += " after a " + std::string(format.framework->name) + " failure: " + text;
-    finding.message.erase(finding.message.find_last_not_of('\n') + 1);
+    finding.origin = has_exception_report(text) ? RawFinding::Origin::kFrameworkException
+                                                : RawFinding::Origin::kFrameworkCheck;
+    finding.check_text = std::move(text);
     return refine_framework_failure(scheduler, finding);
   }
   FindingSite& site = finding.sites.front();
@@ -164,9 +172,10 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
   if (request.header.service == Service::kNone && value == 0) return;
 
   const std::string text = request.object != 0 ? machine.read_string(request.object) : "";
-  const auto add_finding = [&](Outcome kind, std::string message, std::string location = "") {
-    result.findings.push_back(
-        {kind, std::move(message), std::move(location), {locate_thread(scheduler, thread)}});
+  const auto add_finding = [&](Outcome kind, std::string message,
+                               std::string location = "") -> RawFinding& {
+    return result.findings.emplace_back(RawFinding{
+        kind, std::move(message), std::move(location), {locate_thread(scheduler, thread)}});
   };
   const auto set_status = [&](ScheduleStatus status, std::string detail) {
     result.summary.status = status;
@@ -174,18 +183,23 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
   };
   const auto refuse_operation = [&](const std::string& operation) {
     set_status(ScheduleStatus::kRefused, "not supported: " + operation);
-    add_finding(Outcome::kCrash, result.detail);  // It only carries the stack.
+    add_finding(Outcome::kCrash, result.detail).origin = RawFinding::Origin::kRuntime;
   };
   const auto signal = static_cast<int>(value);
+  const auto add_crash = [&](std::string message) {
+    add_finding(Outcome::kCrash, std::move(message)).signal = signal;
+  };
   switch (request.header.service) {
     case Service::kNone:
       add_finding(Outcome::kExitCode, "exit code " + std::to_string(value));
       return add_cause_of_exit(scheduler, result.findings.back());
     case Service::kAssertion:
-      return add_finding(Outcome::kAssertion, "assertion failed: " + text,
-                         machine.read_string(value) + ":" + std::to_string(operand));
+      add_finding(Outcome::kAssertion, "assertion failed: " + text,
+                  machine.read_string(value) + ":" + std::to_string(operand))
+          .check_text = text;
+      return;
     case Service::kCrash:
-      if (signal == 0 || signal == SIGPIPE) return add_finding(Outcome::kCrash, text);
+      if (signal == 0 || signal == SIGPIPE) return add_crash(text);
       if (signal == SIGSEGV &&
           machine.get_protection(operand / kPageSize) == PageProtection::kOutdated) {
         return refuse_operation("a page of a writable private mapping whose file has changed");
@@ -194,7 +208,7 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
         return refuse_operation("a signal handler (sigaction) for " +
                                 describe_signal(signal, operand));
       }
-      return add_finding(Outcome::kCrash, describe_signal(signal, operand));
+      return add_crash(describe_signal(signal, operand));
     case Service::kHang:
       // Translated code cannot wait for a signal at max_step_accesses.
       if (scheduler.get_sync_state().undo_log.is_logging() && has_any_signal_handler(machine)) {
@@ -202,10 +216,12 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
       }
       return describe_hung_step(scheduler, thread, result);
     case Service::kRefuse:
+      if (value == runtime_api::kMemoryLimit)
+        result.summary.exceeded_limit = runtime_api::kMemoryLimit;
       return refuse_operation(text);
     default:
       set_status(ScheduleStatus::kNeedsReplay, text);
-      add_finding(Outcome::kCrash, text);  // It only carries the stack.
+      add_finding(Outcome::kCrash, text).origin = RawFinding::Origin::kRuntime;
       if (value != 0) result.findings.back().sites.front().stack = {value};
   }
 }

@@ -65,7 +65,8 @@ bool mark_guest_range(uint64_t address, uint64_t size, uint8_t marks) {
   if (is_invalid || size > guest_configuration.settings.memory_limit_mib * kMebibyte) {
     get_control_block().context = get_helper_caller();
     if (is_invalid) abandon_segment(Service::kCrash, nullptr, SIGSEGV, address);
-    abandon_segment(Service::kRefuse, "an access to more memory than memory_limit_mib");
+    abandon_segment(Service::kRefuse, "an access to more memory than memory_limit_mib",
+                    runtime_api::kMemoryLimit);
   }
   return mark_range({address, address + size}, marks);
 }

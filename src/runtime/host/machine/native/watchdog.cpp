@@ -147,7 +147,8 @@ void check_watchdog(ucontext_t& context) {
   const bool is_translated = kCodeCache.contains(instruction);
   if (is_memory_exhausted()) {
     if (is_translated) exit_with_error("the memoizing executor exceeds memory_limit_mib");
-    abandon_segment(Service::kRefuse, "using more memory than memory_limit_mib");
+    abandon_segment(Service::kRefuse, "using more memory than memory_limit_mib",
+                    runtime_api::kMemoryLimit);
   }
   if (const uint64_t loop = is_translated ? 0 : find_empty_loop(instruction)) {
     report_empty_loop(loop);
