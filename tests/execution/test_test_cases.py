@@ -346,10 +346,7 @@ def compile_long_text_test():
     return compile_text(source, "log.cpp", flags=["-O0", "-g1", "-lgtest_main", "-lgtest"])
 
 
-IS_CUT = pytest.mark.xfail(reason="the runtime reads 1,024 bytes of a failure's text")
-
-
-@pytest.mark.parametrize("start_length", [200, pytest.param(1100, marks=IS_CUT)])
+@pytest.mark.parametrize("start_length", [200, 1100, 9000, 40000])
 def test_exception_texts_with_a_long_common_start_differ(client, start_length):
     for bound in (0, 1):
         options = ["--baseline=latest", f"--bound={bound}", f"--env=START_LENGTH={start_length}"]

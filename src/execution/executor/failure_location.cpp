@@ -1,6 +1,7 @@
 #include "execution/executor/failure_location.h"
 
 #include <algorithm>
+#include <cctype>
 #include <charconv>
 #include <csignal>
 #include <map>
@@ -14,6 +15,9 @@ namespace {
 
 constexpr size_t kMaxFailureFrameCount = 3;
 constexpr size_t kMaxWaitFrameCount = 4;
+constexpr std::string_view kWordCharacters =
+    "0123456789_abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
+constexpr std::string_view kDigits = kWordCharacters.substr(0, 10);
 
 using Origin = runtime_api::RawFinding::Origin;
 using Role = runtime_api::FindingSite::Role;
@@ -81,17 +85,49 @@ FindingLocation parse_location(const std::string& text, std::span<const Frame> s
   return locate_user_frame({&frame, 1});
 }
 
-// Replaces each word that has a digit by "#", except for source lines such as "log2.c:40" or
-// "log2.c(40)".
-std::string remove_numbers(const std::string& line) {
-  static const std::regex kNumber(R"((\w+\.[ch]\w*[:(]\d+)|-?\w*\d\w*)");
+// Returns the size of the source line, such as "log2.c:40" or "log2.c(40", at the start of `text`,
+// or 0.
+size_t measure_source_line(std::string_view text) {
+  const auto skip_characters = [&](std::string_view characters, size_t offset) {
+    return std::min(text.find_first_not_of(characters, offset), text.size());
+  };
+  const size_t dot = skip_characters(kWordCharacters, 0);
+  if (dot == 0 || (!text.substr(dot).starts_with(".c") && !text.substr(dot).starts_with(".h")))
+    return 0;
+  const size_t separator = skip_characters(kWordCharacters, dot + 1);
+  if (separator == text.size() || (text[separator] != ':' && text[separator] != '(')) return 0;
+  const size_t end = skip_characters(kDigits, separator + 1);
+  return end > separator + 1 ? end : 0;
+}
+
+// Replaces each word that has a digit by "#", with its minus sign, except for source lines. A
+// regular expression would overflow the stack on a long word.
+std::string remove_numbers(std::string_view rest) {
   std::string text;
-  auto rest = line.begin();
-  for (std::sregex_iterator match(line.begin(), line.end(), kNumber), end; match != end; ++match) {
-    text += match->prefix().str() + ((*match)[1].matched ? match->str() : "#");
-    rest = (*match)[0].second;
+  while (!rest.empty()) {
+    const size_t line_size = measure_source_line(rest);
+    const std::string_view word = rest.substr(
+        0, line_size != 0 ? line_size
+                          : rest.find_first_not_of(kWordCharacters, rest[0] == '-' ? 1 : 0));
+    const bool is_number = line_size == 0 && word.find_first_of(kDigits) != std::string_view::npos;
+    // A minus sign that starts no number may precede a source line.
+    const size_t size = word.empty() || (!is_number && rest[0] == '-') ? 1 : word.size();
+    text += is_number ? "#" : rest.substr(0, size);
+    rest.remove_prefix(size);
   }
-  return text.append(rest, line.end());
+  return text;
+}
+
+std::string collapse_white_space(std::string_view text) {
+  std::string result;
+  for (const unsigned char character : text) {
+    if (std::isspace(character) == 0) {
+      result += static_cast<char>(character);
+    } else if (!result.ends_with(' ')) {
+      result += ' ';
+    }
+  }
+  return result;
 }
 
 // A framework reports an exception, or an unexpected call of a mock, with no line or with that of
@@ -99,26 +135,24 @@ std::string remove_numbers(const std::string& line) {
 FindingLocation locate_framework_failure(const runtime_api::RawFinding& raw,
                                          std::span<const Frame> stack, Symbolizer& symbolizer) {
   static const std::regex kException("unexpected exception with messages?:|THREW exception:");
-  static const std::regex kWhitespace(R"(\s+)");
   constexpr size_t kMaxMessageSize = 200;
   FindingLocation location = parse_location(raw.location, {}, symbolizer);
   std::smatch exception;
   const bool has_heading = std::regex_search(raw.check_text, exception, kException);
   if (!has_heading && !location.frames.empty()) return location;
   const size_t start = has_heading ? exception.position() : 0;
-  const std::string message =
-      remove_numbers(std::regex_replace(raw.check_text.substr(start), kWhitespace, " "));
-  FindingLocation throw_site = locate_user_frame(stack);
-  if (raw.sites.front().role == Role::kThrow && !throw_site.text.empty()) {
-    append_callers(throw_site, stack, ", ", kMaxFailureFrameCount);
-    throw_site.exception_message = message;
-    throw_site.text += ": " + message.substr(0, kMaxMessageSize);
-    if (message.size() > kMaxMessageSize) {
-      throw_site.text += "... (hash " + compute_content_hash(message).substr(0, 8) + ")";
-    }
-    return throw_site;
+  const std::string message = remove_numbers(collapse_white_space(raw.check_text.substr(start)));
+  std::string suffix = ": " + message.substr(0, kMaxMessageSize);
+  if (raw.origin == Origin::kFrameworkException && message.size() > kMaxMessageSize) {
+    suffix += "... (hash " + compute_content_hash(message).substr(0, 8) + ")";
   }
-  return {location.text + ": " + message.substr(0, kMaxMessageSize)};
+  FindingLocation throw_site = locate_user_frame(stack);
+  if (raw.sites.front().role != Role::kThrow || throw_site.text.empty())
+    return {location.text + suffix};
+  append_callers(throw_site, stack, ", ", kMaxFailureFrameCount);
+  throw_site.exception_message = message;
+  throw_site.text += suffix;
+  return throw_site;
 }
 
 // For a finding with one site.

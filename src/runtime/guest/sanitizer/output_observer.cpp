@@ -44,22 +44,29 @@ bool contains_phrase(std::string_view text, std::string_view phrase) {
   return false;
 }
 
-// Returns whether the first line of `output` is a failed check.
-bool record_failed_check(std::string_view output, FailedCheck& check) {
-  for (size_t index = 0; index < output.size() && output[index] != '\n'; ++index) {
-    if (output[index] != ':' || !has_separator_at(output, index)) continue;
-    const std::string_view text = output.substr(0, check.size() - 1);
-    copy_unchecked(check.data(), text.data(), text.size());
-    check[text.size()] = 0;
-    return true;
+void append_to_check(std::string_view output, FailedCheck& check) {
+  const size_t size = std::min(output.size(), check.text.size() - 1 - check.size);
+  copy_unchecked(&check.text[check.size], output.data(), size);
+  check.size += size;
+  check.text[check.size] = 0;
+  for (const char character : output.substr(size)) {
+    if (character < '0' || character > '9')
+      check.overflow_hash = check.overflow_hash * 131 + static_cast<uint8_t>(character);
   }
-  return false;
+}
+
+// When its buffer is full, stdio writes whole blocks, which may end with a line.
+bool may_continue_in_next_write(std::string_view output) {
+  constexpr size_t kMinBlockSize = 1024;
+  return !output.ends_with('\n') || output.size() % kMinBlockSize == 0;
 }
 
 // `line` follows a failed check. doctest repeats the heading of a case for each of its subcases.
 void discard_expected_failure(std::string_view line, FrameworkState& state) {
   if (contains_phrase(line, " so marking it as not failed") && !state.is_check_confirmed) {
-    guest_process.output.failed_check[0] = 0;
+    FailedCheck& check = guest_process.output.failed_check;
+    check.text[0] = 0;
+    check.size = check.open_descriptor = check.overflow_hash = 0;
     state.has_discarded_check = true;
   }
   if (contains_phrase(line, "assertions: ") && contains_phrase(line, " failed as expected")) {
@@ -72,7 +79,7 @@ void track_framework_case(const OutputLine& line, FrameworkState& state) {
   size_t size = 0;
   for (; line.text[size] != 0; ++size) hash = hash * 131 + static_cast<uint8_t>(line.text[size]);
   const std::string_view text(line.text.data(), size);
-  const bool has_check = guest_process.output.failed_check[0] != 0;
+  const bool has_check = guest_process.output.failed_check.size != 0;
   if (state.is_before_heading) {
     state.is_before_heading = false;
     state.is_check_confirmed |= has_check && hash != state.case_hash;
@@ -144,13 +151,29 @@ uint8_t detect_failure_formats() {
   return formats;
 }
 
+bool starts_with_failure(std::string_view output) {
+  for (size_t index = 0; index < output.size() && output[index] != '\n'; ++index) {
+    if (output[index] == ':' && has_separator_at(output, index)) return true;
+  }
+  return false;
+}
+
 void observe_output(int descriptor, std::string_view output) {
   OutputLine& line = get_guest_thread().output.last_lines[descriptor - 1];
   FailedCheck& check = guest_process.output.failed_check;
   const bool has_framework = guest_configuration.failure_formats != 0;
+  const uint8_t open_descriptor = may_continue_in_next_write(output) ? descriptor : 0;
+  const auto extend_check = [&] {
+    append_to_check(output, check);
+    check.open_descriptor = open_descriptor;
+  };
+  if (has_framework && check.open_descriptor == descriptor) extend_check();
   bool is_check_new = false;
   while (!output.empty()) {
-    if (has_framework && check[0] == 0) is_check_new = record_failed_check(output, check);
+    if (has_framework && check.size == 0 && starts_with_failure(output)) {
+      extend_check();
+      is_check_new = true;
+    }
     size_t size = 1;
     while (size < output.size() && output[size - 1] != '\n') ++size;
     record_last_line(output.substr(0, size), line);
@@ -161,7 +184,7 @@ void observe_output(int descriptor, std::string_view output) {
     }
     if (has_framework) track_framework_case(line, guest_process.output.framework);
   }
-  if (is_check_new && check[0] != 0) call_service(Service::kReportFailedCheck);
+  if (is_check_new && check.size != 0) call_service(Service::kReportFailedCheck);
 }
 
 bool has_exception_report(std::string_view text) {
@@ -190,9 +213,10 @@ void observe_caught_exception(const void* exception) {
   }
   // doctest does not flush its report.
   const FailedCheck& check = guest_process.output.failed_check;
-  if (has_exception_report(check[0] != 0
-                               ? std::string_view(check.data(), check.size())
-                               : std::string_view(stdout->_IO_write_base, stdout->_IO_write_ptr))) {
+  const std::string_view text =
+      check.size != 0 ? std::string_view(check.text.data(), check.size)
+                      : std::string_view(stdout->_IO_write_base, stdout->_IO_write_ptr);
+  if (has_exception_report(check.size != 0 ? text.substr(0, kMaxCheckSize) : text)) {
     guest_process.output.framework.ignores_exceptions = true;
     call_service(Service::kReportException, exception);
   }

@@ -23,8 +23,17 @@ inline constexpr auto kFailureFormats = std::to_array<FailureFormat>({
     {&runtime_api::kDoctestTraits, ": FATAL ERROR: "},
 });
 
-// The first failed check of a test framework, from the start of its line; or empty.
-using FailedCheck = std::array<char, 1024>;
+// Of a failure that is no exception, only this many bytes are reported.
+inline constexpr size_t kMaxCheckSize = 1023;
+
+// The first failed check of a test framework, from the start of its line to the end of that write.
+// The text of an exception identifies its bug, so all of it counts.
+struct FailedCheck {
+  uint32_t size;            // 0 if there is none.
+  uint8_t open_descriptor;  // That of a write that has ended within the text, or 0.
+  uint64_t overflow_hash;   // Of the bytes that do not fit, without digits; 0 if there are none.
+  std::array<char, 16 * 1024> text;  // Null-terminated.
+};
 
 // doctest and Catch2 print the failures that a case expects as they print others.
 struct FrameworkState {
@@ -48,9 +57,9 @@ struct ThreadOutput {
 };
 
 struct ProcessOutput {
-  FailedCheck failed_check;
   FrameworkState framework;
   OutputLine first_failure_line;  // The first line of any thread that reports a failed check.
+  FailedCheck failed_check;
 };
 
 // Host: returns a mask with bit N set if the program contains the signature of kFailureFormats[N].
@@ -58,6 +67,9 @@ uint8_t detect_failure_formats();
 
 // Inspects the bytes of one write to the standard output (1) or the standard error (2).
 void observe_output(int descriptor, std::string_view output);
+
+// Whether the first line of `output` starts a failure of a test framework.
+bool starts_with_failure(std::string_view output);
 
 // Whether `text` has a test framework's words for an unexpected exception.
 bool has_exception_report(std::string_view text);

@@ -119,21 +119,42 @@ void refine_framework_failure(const Scheduler& scheduler, RawFinding& finding) {
   }
 }
 
+// Returns the FailedCheck from `offset` on. The exception's text may have empty lines, so only one
+// that precedes a rule, a bracket or another failure ends it.
+std::string read_exception_report(Machine& machine, size_t offset) {
+  const FailedCheck& check = guest_process.output.failed_check;
+  std::string text = machine.read_string(to_address(check.text.data()) + offset, check.text.size());
+  for (size_t end = 0; (end = text.find("\n\n", end)) != std::string::npos; ++end) {
+    const std::string_view rest = std::string_view(text).substr(end + 2);
+    if (rest.starts_with("========") || rest.starts_with("--------") ||
+        rest.starts_with("[  FAILED  ]") || starts_with_failure(rest)) {
+      return text.substr(0, end);
+    }
+  }
+  Word hash = 0;
+  machine.read_word(to_address(&check.overflow_hash), sizeof check.overflow_hash, hash);
+  if (hash != 0) text += " ... ";
+  for (; hash != 0; hash /= 26) text += static_cast<char>('a' + hash % 26);  // Numbers are ignored.
+  return text;
+}
+
 // Adds the first failed check in the output, or else the last line that the thread has printed.
 void add_cause_of_exit(const Scheduler& scheduler, RawFinding& finding) {
   Machine& machine = scheduler.get_sync_state().machine;
   const std::string check =
-      machine.read_string(to_address(guest_process.output.failed_check.data()));
+      machine.read_string(to_address(guest_process.output.failed_check.text.data()), kMaxCheckSize);
   for (const FailureFormat& format : kFailureFormats) {
     const size_t separator_index = check.find(format.separator);
     if (separator_index >= check.find('\n')) continue;
     finding.location = check.substr(0, separator_index);
-    std::string text = check.substr(separator_index + format.separator.size());
-    text = text.substr(0, text.find("\n\n"));
+    const size_t text_offset = separator_index + format.separator.size();
+    std::string text = check.substr(text_offset, check.find("\n\n", text_offset) - text_offset);
+    const bool is_exception = has_exception_report(text);
+    if (is_exception) text = read_exception_report(machine, text_offset);
     text.erase(text.find_last_not_of('\n') + 1);
     finding.message += " after a " + std::string(format.framework->name) + " failure: " + text;
-    finding.origin = has_exception_report(text) ? RawFinding::Origin::kFrameworkException
-                                                : RawFinding::Origin::kFrameworkCheck;
+    finding.origin = is_exception ? RawFinding::Origin::kFrameworkException
+                                  : RawFinding::Origin::kFrameworkCheck;
     finding.check_text = std::move(text);
     return refine_framework_failure(scheduler, finding);
   }
