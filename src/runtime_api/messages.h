@@ -177,7 +177,7 @@ using Stack = std::vector<uint64_t>;
 // One thread's part in a finding: the failing thread, an access of a race, or a blocked thread.
 struct FindingSite {
   // The sites that are treated apart. No behaviour depends on `description`.
-  enum class Role : uint8_t { kOther, kFree, kJoin, kThrow };
+  enum class Role : uint8_t { kOther, kWrite, kFree, kJoin, kThrow };
 
   ThreadId thread = 0;
   std::string description;  // Such as "write of 4 bytes" or "mutex_lock, held by thread 2".

@@ -199,3 +199,28 @@ def test_removing_the_rule_fixes_nothing(client, tmp_path, race_check):
         (tmp_path / "rules").write_text(rules)
         run_ids.append(client.explore_suite(write_suite(tmp_path / "suite.toml", [entry])).run_id)
     assert "1 unverified" in client.run_command("diff", *run_ids).stdout
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_kinds"),
+    [
+        ("*old_block", []),
+        ("*old_block = 1", ["use_after_free"]),
+        ("free((int*)old_block)", ["use_after_free"]),
+    ],
+)
+def test_rule_hides_no_heap_corruption(client, tmp_path, statement, expected_kinds):
+    source = f"""#include "test_threads.h"
+        int* block;
+        void use_block(void) {{
+          volatile int* old_block = block;
+          block = 0;
+          if (old_block) {statement};
+        }}
+        void free_block(void) {{ int* old_block = block; block = 0; free(old_block); }}
+        int main(void) {{ block = calloc(1, 4); RUN_THREADS(use_block, free_block); }}"""
+    (tmp_path / "rules").write_text("race:_block$")
+    run = client.explore_program(
+        compile_text(source), options=["--suppressions", tmp_path / "rules"]
+    )
+    assert [bug["kind"] for bug in run.get_program()["bugs"]] == expected_kinds

@@ -29,6 +29,14 @@ std::span<const std::string> get_standard_library_rules() {
   return kRules;
 }
 
+// A read of a freed block can be intended, as in a lock-free stack that discards the value. A write
+// or a second free corrupts the heap, which is a failure behind an accepted race and no part of it.
+bool corrupts_heap(const runtime_api::RawFinding& raw) {
+  using Role = runtime_api::FindingSite::Role;
+  return raw.kind == Outcome::kUseAfterFree && raw.sites.size() > 1 &&
+         (raw.sites[0].role == Role::kWrite || raw.sites[0].role == Role::kFree);
+}
+
 // One premature free gives a finding for each access to the object and for each block that it owns.
 // Returns a key that those findings of one schedule share, or nothing if `raw` involves no free.
 std::optional<std::string> make_premature_free_key(const runtime_api::RawFinding& raw) {
@@ -87,7 +95,7 @@ bool RecordBuilder::matches_site(const std::string& rule, const runtime_api::Fin
 }
 
 std::string RecordBuilder::find_suppression(const runtime_api::RawFinding& raw) {
-  if (!is_conflict_outcome(raw.kind)) return "";
+  if (!is_conflict_outcome(raw.kind) || corrupts_heap(raw)) return "";
   const bool is_unsanitized =
       raw.kind == Outcome::kDataRace &&
       std::ranges::any_of(raw.sites, &runtime_api::FindingSite::is_unsanitized);

@@ -18,6 +18,13 @@ bool is_invalidation(AccessKind kind) {
   return kind == AccessKind::kFree || kind == AccessKind::kRedZone;
 }
 
+runtime_api::FindingSite::Role get_site_role(AccessKind kind) {
+  using Role = runtime_api::FindingSite::Role;
+  if (kind == AccessKind::kFree || kind == kEarlierFree) return Role::kFree;
+  return kind == AccessKind::kWrite || kind == AccessKind::kAtomicWrite ? Role::kWrite
+                                                                        : Role::kOther;
+}
+
 bool is_heap_address(uint64_t address) {
   return kHeaps.get_range().contains(address) || kLibcHeaps.get_range().contains(address) ||
          kHugePageHeaps.get_range().contains(address);
@@ -365,7 +372,6 @@ runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,
     description =
         access.kind == AccessKind::kWrite ? "close of a descriptor" : "use of a descriptor";
   }
-  const bool is_free = access.kind == AccessKind::kFree || access.kind == kEarlierFree;
   const runtime_api::Stack& stack = stacks_.get_stack(access.stack_index);
   return {access.thread,
           description,
@@ -373,7 +379,7 @@ runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,
           stack,
           is_atomic_access(access.kind) || std::ranges::any_of(stack, is_stepped_access_code),
           is_unsanitized_code(find_access_instruction(access.stack_index)),
-          is_free ? runtime_api::FindingSite::Role::kFree : runtime_api::FindingSite::Role::kOther};
+          get_site_role(access.kind)};
 }
 
 bool RaceReporter::is_called_by_system_library(uint32_t stack_index, int frame_count) const {
