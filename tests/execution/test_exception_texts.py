@@ -24,7 +24,7 @@ SOURCE = """
         try { throw 0; } catch (int) {}
       }
       std::string text;
-      for (int count = atoi(getenv("LINE_COUNT")); count > 0; --count) text += "a long paragraph\\n\\n";
+      for (int count = atoi(getenv("LINE_COUNT")); count > 0; --count) text += "paragraph\\n\\n";
       throw std::runtime_error(text + read_word("ending"));
     }"""
 

@@ -131,27 +131,48 @@ def test_rule_hides_exactly_the_races_of_its_accesses(client, tmp_path):
     check_finding_lines(run, MIXED_ACCESSES_SOURCE, "data_race")
 
 
-@pytest.mark.xfail(reason="a step reports only 131,072 repetitions of one access")
-def test_long_suppressed_loop_does_not_hide_a_later_access(client, tmp_path):
-    statements = "for (int n = 0; n < 1 << 17; ++n) increment_counter(&balance); ++balance;"
-    assert explore_with_rule(client, tmp_path, statements, "race:increment_counter").exit_code == 1
+def mark_missed(statements, reason):
+    return pytest.param(statements, marks=pytest.mark.xfail(reason=reason))
 
 
-@pytest.mark.xfail(reason="after 2**20 repetitions in all, a step reports only 16 of one access")
-def test_suppressed_loop_over_a_table_does_not_hide_a_later_access(client, tmp_path):
-    statements = """static volatile long table[8];
-        for (int n = 0; n < 1 << 19; ++n) increment_counter(&table[n % 8]);
-        for (int n = 0; n < 16; ++n) increment_counter(&balance);
-        ++balance;"""
-    run = explore_with_rule(client, tmp_path, statements, "race:increment_counter")
-    assert run.exit_code == 1
-
-
-@pytest.mark.xfail(reason="a step reports only 256 call stacks of one access")
-def test_many_suppressed_stacks_do_not_hide_a_later_access(client, tmp_path):
-    statements = "increment_counter(&balance);" * 256 + "++balance;"
-    run = explore_with_rule(client, tmp_path, statements, "race:increment_counter")
-    assert run.exit_code == 1
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "for (int n = 0; n < 1000; ++n) increment_counter(&balance);",
+        mark_missed(
+            "for (int n = 0; n < 1 << 17; ++n) increment_counter(&balance);",
+            "a step reports only 131,072 repetitions of one access",
+        ),
+        mark_missed(
+            """for (int n = 0; n < 1 << 19; ++n) increment_counter(&table[n % 8]);
+            for (int n = 0; n < 16; ++n) increment_counter(&balance);""",
+            "after 2**20 repetitions in all, a step reports only 16 of one access",
+        ),
+        mark_missed(
+            "increment_counter(&balance);" * 256,
+            "a step reports only 256 call stacks of one access",
+        ),
+    ],
+    ids=["short_loop", "long_loop", "table", "many_stacks"],
+)
+def test_suppressed_accesses_without_steps_do_not_hide_a_later_one(client, tmp_path, statements):
+    binary = compile_text(f"""#include "test_threads.h"
+        volatile long* shared;
+        __attribute__((noinline)) void increment_counter(volatile long* counter) {{ ++*counter; }}
+        static void clear_balance(void) {{ *shared = 0; }}
+        int main(void) {{
+          _Alignas(128) volatile long counters[9] = {{0}};
+          volatile long* table = counters + 1;
+          #define balance counters[0]
+          shared = &balance;
+          const pthread_t thread = start_thread(clear_balance);
+          {statements}
+          ++balance;
+          join_thread(thread);
+        }}""")
+    (tmp_path / "rules").write_text("race:increment_counter")
+    options = ["--suppressions", tmp_path / "rules", "--max-switches=0"]
+    assert client.explore_program(binary, options=options).exit_code == 1
 
 
 @pytest.mark.xfail(reason="after 1,024 findings, replaced accesses count per instruction")

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "runtime/guest/sanitizer/accepted_accesses.h"
 #include "runtime/host/support/program_objects.h"
@@ -45,6 +46,13 @@ uint64_t get_relative_target(uint64_t end) {
   return end + distance;
 }
 
+// What accepted code covers beside its own accesses.
+enum class Coverage : uint8_t {
+  kNoCalls,          // A memory function is the top frame of its accesses.
+  kMemoryFunctions,  // The compiler also calls them to copy structures.
+  kAllCallees,
+};
+
 // A call has a 32-bit distance, which cannot reach the runtime. So it goes through the PLT entry of
 // __tsan_init, which each instrumented object has and which has no other purpose.
 class CallRedirector {
@@ -58,12 +66,15 @@ class CallRedirector {
       if (const uint64_t replacement = find_access_replacement(relocation.name);
           replacement != 0 && is_runtime_code(*to_pointer<uint64_t>(relocation.address))) {
         replacements_by_slot_[relocation.address] = replacement;
+        if (!relocation.name.starts_with("__tsan_") || relocation.name.starts_with("__tsan_mem")) {
+          memory_function_slots_.insert(relocation.address);
+        }
       }
     }
   }
 
   // `boundaries` are addresses in the file.
-  void collect_calls(const std::vector<uint64_t>& boundaries, bool covers_callees) {
+  void collect_calls(const std::vector<uint64_t>& boundaries, Coverage coverage) {
     for (size_t index = 0; index + 1 < boundaries.size() && entry_stub_ != 0; index += 2) {
       const uint64_t end = object_.load_bias + boundaries[index + 1];
       uint64_t address = object_.load_bias + boundaries[index];
@@ -75,7 +86,7 @@ class CallRedirector {
         // The linker relaxes a call through the GOT to one with a prefix.
         if (instruction && instruction->mnemonic == ZYDIS_MNEMONIC_CALL &&
             instruction->opcode == kCallOpcode && length <= kCallLength + 1) {
-          add_call(address, covers_callees);
+          add_call(address, coverage);
         }
       }
     }
@@ -137,11 +148,13 @@ class CallRedirector {
     return 0;
   }
 
-  void add_call(uint64_t return_address, bool covers_callees) {
+  void add_call(uint64_t return_address, Coverage coverage) {
+    const bool covers_callees = coverage == Coverage::kAllCallees;
     const uint64_t target = get_relative_target(return_address);
     const uint64_t slot = find_jump_slot(target);
     const uint64_t replacement =
         replacements_by_slot_.contains(slot) ? replacements_by_slot_.at(slot) : 0;
+    if (coverage == Coverage::kNoCalls && memory_function_slots_.contains(slot)) return;
     if (slot == entry_slot_ || (replacement == 0 && !covers_callees)) return;
     const auto [entry, is_new] = calls_.try_emplace(
         return_address, RedirectedCall{return_address, replacement != 0 ? replacement : target});
@@ -155,6 +168,7 @@ class CallRedirector {
   const std::vector<AddressRange> segments_;
   std::map<uint64_t, RedirectedCall>& calls_;
   std::map<uint64_t, uint64_t> replacements_by_slot_;
+  std::set<uint64_t> memory_function_slots_;
   std::vector<uint64_t> return_addresses_;
   bool is_instrumented_ = false;
   uint64_t entry_slot_ = 0;
@@ -204,9 +218,9 @@ void redirect_accepted_code(std::span<const AcceptedCode> modules) {
     const auto code =
         std::ranges::find(modules, path.substr(path.rfind('/') + 1), &AcceptedCode::library_name);
     if (code == modules.end()) continue;
-    redirector.collect_calls(code->stack_boundaries, true);
-    redirector.collect_calls(code->top_boundaries, false);
-    redirector.collect_calls(code->unsanitized_boundaries, false);
+    redirector.collect_calls(code->stack_boundaries, Coverage::kAllCallees);
+    redirector.collect_calls(code->top_boundaries, Coverage::kNoCalls);
+    redirector.collect_calls(code->unsanitized_boundaries, Coverage::kMemoryFunctions);
     redirector.patch_calls();
     for (const auto member :
          {&AcceptedCode::stack_boundaries, &AcceptedCode::unsanitized_boundaries,

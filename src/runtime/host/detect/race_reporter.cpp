@@ -145,11 +145,17 @@ bool RaceReporter::is_new_finding(uint32_t stack_index, uint32_t earlier_stack_i
 
 bool RaceReporter::is_new_conflict(const WordAccess& current, const WordAccess& earlier,
                                    uint64_t address) {
+  // A race of a plain access that is a step is suppressed, so its callers matter little.
+  const bool is_step = is_plain_step(current.stack_index);
+  const bool is_earlier_step = is_plain_step(earlier.stack_index);
+  const bool is_accepted =
+      (is_step || is_earlier_step) && findings_.size() >= kMaxRepeatedFindingCount;
   const bool is_replaced = (earlier.replaced_mask >> address % sizeof(uint64_t) & 1) != 0;
-  if (is_replaced && findings_.size() >= kMaxReplacedFindingCount) {
-    return is_new_key(
-        hash_words(std::array<uint64_t, 4>{find_access_instruction(current.stack_index),
-                                           find_access_instruction(earlier.stack_index)}));
+  if (is_accepted || (is_replaced && findings_.size() >= kMaxReplacedFindingCount)) {
+    return is_new_key(hash_words(std::array<uint64_t, 4>{
+        find_access_instruction(current.stack_index), find_access_instruction(earlier.stack_index),
+        is_step ? 1U : 0U,
+        (is_earlier_step ? 1U : 0U) + (is_invalidation(earlier.kind) ? 2U : 0U)}));
   }
   if (is_new_finding(current.stack_index, earlier.stack_index)) return true;
   // A suppression may name only the global variable of the first finding with these stacks.
@@ -157,6 +163,15 @@ bool RaceReporter::is_new_conflict(const WordAccess& current, const WordAccess& 
          is_new_key(
              hash_words(std::array<uint64_t, 4>{stacks_.get_group(current.stack_index),
                                                 stacks_.get_group(earlier.stack_index), address}));
+}
+
+bool RaceReporter::is_plain_step(uint32_t stack_index) const {
+  // At most the frames of a callback or memory function are inside that of the step.
+  constexpr size_t kMaxDepth = 4;
+  const std::span stack = stacks_.get_stack(stack_index);
+  return guest_configuration.has_race_rules &&
+         std::ranges::any_of(stack.first(std::min(stack.size(), kMaxDepth)),
+                             is_stepped_access_code);
 }
 
 uint64_t RaceReporter::find_access_instruction(uint32_t stack_index) const {
@@ -346,6 +361,7 @@ inline void RaceReporter::record_word(WordHistory& history, const WordAccess& cu
                happens_before_.is_ordered(earlier.thread, earlier.time, current.thread)) {
       // As in ThreadSanitizer, a rule for a block's initialization covers its allocation too.
       if (keeps_replaced_accesses && earlier.kind <= AccessKind::kAtomicWrite &&
+          !is_plain_step(earlier.stack_index) &&
           stacks_.get_group(earlier.stack_index) != stacks_.get_group(current.stack_index)) {
         earlier.replaced_mask |= byte_mask;
       } else {
@@ -372,12 +388,13 @@ runtime_api::FindingSite RaceReporter::describe_access(const WordAccess& access,
     description =
         access.kind == AccessKind::kWrite ? "close of a descriptor" : "use of a descriptor";
   }
-  const runtime_api::Stack& stack = stacks_.get_stack(access.stack_index);
+  runtime_api::Stack stack = stacks_.get_stack(access.stack_index);
+  std::erase_if(stack, is_stepped_access_code);
   return {access.thread,
           description,
           address,
-          stack,
-          is_atomic_access(access.kind) || std::ranges::any_of(stack, is_stepped_access_code),
+          std::move(stack),
+          is_atomic_access(access.kind) || is_plain_step(access.stack_index),
           is_unsanitized_code(find_access_instruction(access.stack_index)),
           get_site_role(access.kind)};
 }

@@ -95,6 +95,7 @@ class RaceReporter {
   bool is_new_key(uint64_t key);
   bool is_new_finding(uint32_t stack_index, uint32_t earlier_stack_index);
   bool is_new_conflict(const WordAccess& current, const WordAccess& earlier, uint64_t address);
+  bool is_plain_step(uint32_t stack_index) const;
   // Returns the innermost frame outside the runtime, or 0.
   uint64_t find_access_instruction(uint32_t stack_index) const;
   bool is_ignored(uint64_t address) const;
