@@ -175,7 +175,6 @@ def test_suppressed_accesses_without_steps_do_not_hide_a_later_one(client, tmp_p
     assert client.explore_program(binary, options=options).exit_code == 1
 
 
-@pytest.mark.xfail(reason="after 1,024 findings, replaced accesses count per instruction")
 def test_many_suppressed_stacks_do_not_hide_another_caller(client, tmp_path):
     statements = (
         "count_event(&hit_count);" * 24 + "increment_counter(&balance); count_event(&balance);"
