@@ -53,6 +53,21 @@ def test_listed_cases_become_programs(client, tmp_path, listing_program):
     assert "7" in message
 
 
+def test_many_cases_share_a_manifest_and_keep_their_commands(client, tmp_path, listing_program):
+    listing = ["--list-argument=--list", "--list-argument=20", "--case-argument=--run={case}"]
+    options = [*listing, "--env=MODE=x"]
+    run = client.explore_program(listing_program, options=options)
+    assert len({program["program_id"] for program in run.report["programs"]}) == 20
+    selection = ["--program", "cases/7"]
+    arguments = (run.run_id, *selection, tmp_path / "export")
+    command = client.run_command("export", *arguments, exit_codes=(0,)).stdout
+    assert "MODE=x" in command and command.endswith("--run=7\n")
+
+    alone = client.explore_program(listing_program, options=[*options, *selection])
+    assert alone.get_program()["program_id"] == run.get_program("cases/7")["program_id"]
+    assert alone.list_records() == run.list_records("cases/7")
+
+
 @pytest.mark.parametrize(
     ("options", "cause"),
     [

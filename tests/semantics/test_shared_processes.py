@@ -53,7 +53,7 @@ MODES = ["first", "pass", "lost", "race", "sequential", "anonymous", "aliased", 
 
 def test_records_do_not_depend_on_earlier_programs(client, tmp_path):
     binary = compile_text(SOURCE)
-    modes = [*MODES, "pass" + "x" * 200, "pass again"]
+    modes = [*MODES, "pass" + "x" * 300, *(f"pass {index}" for index in range(8))]
     programs = [{"name": mode, "command": [binary, mode, "last"]} for mode in modes]
     run = client.explore_suite(write_suite(tmp_path / "suite.toml", programs), ["--jobs=1"])
     buggy_names = {program["name"] for program in run.report["programs"] if program["bugs"]}

@@ -93,8 +93,7 @@ class Client {
   void fetch_program(const std::string& run_id, const std::string& program_name,
                      const std::filesystem::path& artifact_directory, Callback<Program> on_program);
   // The same for a program of any release.
-  void fetch_program_files(const std::string& manifest_id,
-                           const std::filesystem::path& artifact_directory,
+  void fetch_program_files(const ProgramSpec& spec, const std::filesystem::path& artifact_directory,
                            Callback<Program> on_program);
 
   // Queries each coordinator and storage node once. Never fails.

@@ -43,6 +43,51 @@ void upload_artifacts(const std::shared_ptr<ArtifactUpload>& upload, const Callb
                       : ledger.put_artifact_file(upload->run_id, source.path, on_id);
 }
 
+// Returns the specification of each program, and adds its artifacts to `upload`.
+std::vector<ProgramSpec> describe_programs(const std::vector<SubmittedProgram>& programs,
+                                           ArtifactUpload& upload) {
+  // Each artifact costs a synced write, and each byte of a patch is in every assignment.
+  constexpr size_t kMinSharingProgramCount = 16;
+  constexpr size_t kMaxPatchBytes = 1024;
+  std::map<std::string, size_t> counts_by_shared_manifest;
+  std::vector<std::pair<decltype(counts_by_shared_manifest)::iterator, std::string>> parts;
+  for (const SubmittedProgram& submitted : programs) {
+    Manifest shared_manifest = submitted.program.manifest;
+    std::string patch = extract_manifest_patch(shared_manifest);
+    parts.emplace_back(
+        counts_by_shared_manifest.try_emplace(encode_manifest(shared_manifest)).first,
+        std::move(patch));
+    ++parts.back().first->second;
+  }
+
+  std::vector<ProgramSpec> specs;
+  for (const auto& [name, program, limits, is_skipped] : programs) {
+    const Manifest& manifest = program.manifest;
+    const auto& [shared_manifest, patch] = parts[specs.size()];
+    const bool is_shared =
+        shared_manifest->second >= kMinSharingProgramCount && patch.size() <= kMaxPatchBytes;
+    const std::string manifest_bytes =
+        is_shared ? shared_manifest->first : encode_manifest(manifest);
+    const std::string manifest_id = compute_content_hash(manifest_bytes);
+    ProgramSpec& spec =
+        specs.emplace_back(ProgramSpec{name, limits, manifest_id, manifest.settings,
+                                       manifest.uninstrumented_functions, is_skipped});
+    spec.configuration_id = compute_configuration_id(manifest, program.assertion_modes);
+    spec.has_assertions = program.has_assertions;
+    spec.source_file_count = program.source_file_count;
+    spec.ndebug_file_count = program.ndebug_file_count;
+    if (is_shared) spec.manifest_patch = patch;
+    if (std::string identity = compute_program_identity(manifest); identity != manifest_id)
+      spec.program_id = std::move(identity);
+    if (!upload.sources_by_hash.try_emplace(manifest_id, ArtifactUpload::Source{{}, manifest_bytes})
+             .second)
+      continue;
+    for (const std::string& hash : list_file_hashes(manifest))
+      upload.sources_by_hash[hash].path = program.paths_by_hash.at(hash);
+  }
+  return specs;
+}
+
 void download_files(ClusterConnection& connection, const std::shared_ptr<const Program>& program,
                     const std::string& previous_hash, const Callback<Program>& on_program) {
   const auto entry = program->paths_by_hash.upper_bound(previous_hash);
@@ -71,25 +116,7 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
               std::move(submission.options)};
   const auto upload = std::make_shared<ArtifactUpload>(ArtifactUpload{*connection_, run.run_id});
   const Result<> validated = capture_result([&] {
-    for (const auto& [name, program, limits, is_skipped] : submission.programs) {
-      const Manifest& manifest = program.manifest;
-      const std::string manifest_bytes = encode_manifest(manifest);
-      const std::string manifest_id = compute_content_hash(manifest_bytes);
-      run.programs.push_back({name, limits, manifest_id, manifest.settings,
-                              manifest.uninstrumented_functions, is_skipped});
-      run.programs.back().configuration_id =
-          compute_configuration_id(manifest, program.assertion_modes);
-      run.programs.back().has_assertions = program.has_assertions;
-      run.programs.back().source_file_count = program.source_file_count;
-      run.programs.back().ndebug_file_count = program.ndebug_file_count;
-      if (!manifest.undeclared_paths.empty() || manifest.root_fingerprint != 0) {
-        run.programs.back().program_id = compute_program_identity(manifest);
-      }
-      upload->sources_by_hash[manifest_id].manifest_bytes = manifest_bytes;
-      for (const std::string& hash : list_file_hashes(manifest)) {
-        upload->sources_by_hash[hash].path = program.paths_by_hash.at(hash);
-      }
-    }
+    run.programs = describe_programs(submission.programs, *upload);
     plan_program_list(run);
     validate_run(run);
   });
@@ -129,30 +156,33 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
     upload_artifacts(upload, on_uploaded);
 }
 
-void Client::fetch_program_files(const std::string& manifest_id,
+void Client::fetch_program_files(const ProgramSpec& spec,
                                  const std::filesystem::path& artifact_directory,
                                  Callback<Program> on_program) {
   const auto on_manifest = [=, this](Result<std::string> bytes) {
-    auto program = capture_result<Program>(
-        [&] { return locate_program(decode_manifest(bytes.get_value()), artifact_directory); });
+    auto program = capture_result<Program>([&] {
+      return locate_program(
+          apply_manifest_patch(decode_manifest(bytes.get_value()), spec.manifest_patch),
+          artifact_directory);
+    });
     if (!program.is_ok()) return on_program(program);
     download_files(*connection_, std::make_shared<const Program>(std::move(program.get_value())),
                    "", on_program);
   };
-  connection_->ledger.get_artifact(manifest_id, on_manifest);
+  connection_->ledger.get_artifact(spec.manifest_id, on_manifest);
 }
 
 void Client::fetch_program(const std::string& run_id, const std::string& program_name,
                            const std::filesystem::path& artifact_directory,
                            Callback<Program> on_program) {
   connection_->query_run(run_id, 0, false, [=, this](Result<RunReport> report) {
-    auto manifest_id = capture_result<std::string>([&] {
+    auto spec = capture_result<ProgramSpec>([&] {
       const RunInfo& run = report.get_value().run;
       check_semantics_version(run);
-      return run.programs[find_program_index(run, program_name)].manifest_id;
+      return run.programs[find_program_index(run, program_name)];
     });
-    if (!manifest_id.is_ok()) return on_program(manifest_id.get_error());
-    fetch_program_files(manifest_id.get_value(), artifact_directory, on_program);
+    if (!spec.is_ok()) return on_program(spec.get_error());
+    fetch_program_files(spec.get_value(), artifact_directory, on_program);
   });
 }
 

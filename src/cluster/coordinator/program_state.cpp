@@ -42,6 +42,7 @@ ProgramState::ProgramState(const RunInfo& run, const ProgramSpec& spec, uint32_t
   reference.set_generation(run.generation);
   reference.set_program_index(program_index);
   assignment_.set_manifest_id(spec.manifest_id);
+  assignment_.set_manifest_patch(spec.manifest_patch);
   assignment_.set_bound(work_.limits.bound);
   if (work_.limits.max_switches) assignment_.set_max_switches(*work_.limits.max_switches);
   assignment_.set_use_replay_executor(run.options.use_replay_executor);

@@ -42,6 +42,7 @@ struct ProgramSpec {
   bool has_assertions = false;
   uint32_t source_file_count = 0;
   uint32_t ndebug_file_count = 0;
+  std::string manifest_patch;  // For apply_manifest_patch; empty if the manifest is complete.
 
   const std::string& get_program_id() const {
     return program_id.empty() ? manifest_id : program_id;

@@ -16,7 +16,7 @@ HEDDLE_MAP_STRUCT(ScheduleSettings, max_step_accesses, max_stall_ms, max_steps, 
                   max_switch_step, cpu_count, race_check, memory_model);
 HEDDLE_MAP_STRUCT(ProgramSpec, name, limits, manifest_id, settings, uninstrumented_functions,
                   is_skipped, reused_from, program_id, configuration_id, has_assertions,
-                  source_file_count, ndebug_file_count);
+                  source_file_count, ndebug_file_count, manifest_patch);
 HEDDLE_MAP_STRUCT(RunOptions, label, deadline_ms, priority, max_slots, fail_fast,
                   use_replay_executor, sample, baseline_run_id, baseline_result_id);
 HEDDLE_MAP_STRUCT(ThroughputSample, unix_time_ms, schedule_count);

@@ -33,6 +33,14 @@ std::vector<std::string> evict_files(FileStore& store, std::map<std::string, int
   return evicted_names;
 }
 
+// The result keeps the pin of `manifest`.
+PinnedManifest apply_pinned_patch(const PinnedManifest& manifest, const std::string& patch) {
+  if (patch.empty()) return manifest;
+  const auto owner = std::make_shared<std::pair<PinnedManifest, Manifest>>(
+      manifest, apply_manifest_patch(*manifest, patch));
+  return {owner, &owner->second};
+}
+
 void convert_to_local_failure(const std::function<void()>& write_file) {
   const Result<> written = capture_result(write_file);
   if (!written.is_ok()) throw Error(ErrorCode::kInternal, written.get_error().what());
@@ -47,10 +55,14 @@ ArtifactCache::ArtifactCache(LedgerClient& ledger, std::shared_ptr<WorkerEnviron
       max_size_bytes_(max_size_bytes),
       scope_(ledger.get_loop()) {}
 
-void ArtifactCache::fetch_program(const std::string& manifest_id,
+void ArtifactCache::fetch_program(const std::string& manifest_id, const std::string& manifest_patch,
                                   Callback<PinnedManifest> on_manifest) {
   const auto [request, is_new] = requests_.try_emplace(manifest_id);
-  request->second.callbacks.push_back(std::move(on_manifest));
+  request->second.callbacks.push_back(
+      [manifest_patch, on_manifest = std::move(on_manifest)](Result<PinnedManifest> manifest) {
+        on_manifest(capture_result<PinnedManifest>(
+            [&] { return apply_pinned_patch(manifest.get_value(), manifest_patch); }));
+      });
   if (is_new) fetch_manifest(manifest_id);
 }
 

@@ -20,7 +20,8 @@ class ArtifactCache {
                 uint64_t max_size_bytes);
 
   // Fails with kUnavailable only if storage is unreachable; a local failure is kInternal.
-  void fetch_program(const std::string& manifest_id, Callback<PinnedManifest> on_manifest);
+  void fetch_program(const std::string& manifest_id, const std::string& manifest_patch,
+                     Callback<PinnedManifest> on_manifest);
 
   // Makes the next fetch evict all unused files, and the next fetches check the others again.
   void invalidate_files() { is_invalidated_ = true; }

@@ -32,7 +32,8 @@ void BatchExecution::stop_batch() {
 void BatchExecution::fetch_next_program() {
   next_manifest_.reset();
   if (next_index_ == command_.items_size()) return;
-  artifacts_.fetch_program(command_.items(next_index_).assignment().manifest_id(),
+  const v1::AssignCommand& assignment = command_.items(next_index_).assignment();
+  artifacts_.fetch_program(assignment.manifest_id(), assignment.manifest_patch(),
                            scope_.bind_callback([this](Result<PinnedManifest> manifest) {
                              next_manifest_ = std::move(manifest);
                              start_item_if_fetched();

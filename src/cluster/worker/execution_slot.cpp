@@ -231,7 +231,8 @@ void ExecutionSlot::prepare_session(bool is_retry) {
           finish_step();
         });
   };
-  context_.artifacts.fetch_program(assignment_.manifest_id(), on_manifest);
+  context_.artifacts.fetch_program(assignment_.manifest_id(), assignment_.manifest_patch(),
+                                   on_manifest);
 }
 
 // An error is ignored: if it persists, the first range reports it as a blocked schedule.

@@ -59,24 +59,36 @@ ProgramFile decode_file(const v1::ProgramManifest::File& message,
   return file;
 }
 
-}  // namespace
-
-std::string encode_manifest(const Manifest& manifest) {
-  v1::ProgramManifest message;
-  message.set_format_version(kManifestFormatVersion);
-  message.set_semantics_version(manifest.semantics_version);
-  message.set_root_fingerprint(manifest.root_fingerprint);
-  message.set_load_error(manifest.load_error);
-  encode_file(manifest.executable, *message.mutable_executable());
-  for (const auto& file : manifest.libraries) encode_file(file, *message.add_libraries());
-  for (const auto& file : manifest.input_files) encode_file(file, *message.add_input_files());
-  for (const auto& path : manifest.undeclared_paths) message.add_undeclared_paths(path);
+void encode_command(const Manifest& manifest, v1::ProgramManifest& message) {
   for (const auto& argument : manifest.arguments) message.add_arguments(argument);
   for (const auto& [name, value] : manifest.environment) {
     auto& variable = *message.add_environment();
     variable.set_name(name);
     variable.set_value(value);
   }
+  message.set_root_fingerprint(manifest.root_fingerprint);
+}
+
+void decode_command(const v1::ProgramManifest& message, Manifest& manifest) {
+  manifest.arguments.assign(message.arguments().begin(), message.arguments().end());
+  for (const auto& variable : message.environment()) {
+    manifest.environment[variable.name()] = variable.value();
+  }
+  manifest.root_fingerprint = message.root_fingerprint();
+}
+
+}  // namespace
+
+std::string encode_manifest(const Manifest& manifest) {
+  v1::ProgramManifest message;
+  message.set_format_version(kManifestFormatVersion);
+  message.set_semantics_version(manifest.semantics_version);
+  message.set_load_error(manifest.load_error);
+  encode_file(manifest.executable, *message.mutable_executable());
+  for (const auto& file : manifest.libraries) encode_file(file, *message.add_libraries());
+  for (const auto& file : manifest.input_files) encode_file(file, *message.add_input_files());
+  for (const auto& path : manifest.undeclared_paths) message.add_undeclared_paths(path);
+  encode_command(manifest, message);
   for (const auto& rule : manifest.suppressions) message.add_suppressions(rule);
   for (const auto& name : manifest.uninstrumented_functions) {
     message.add_uninstrumented_functions(name);
@@ -132,7 +144,6 @@ Manifest decode_manifest(std::string_view bytes) {
 
   Manifest manifest;
   manifest.semantics_version = message.semantics_version();
-  manifest.root_fingerprint = message.root_fingerprint();
   manifest.load_error = message.load_error();
   if (manifest.load_error.empty()) {
     manifest.executable = decode_file(message.executable(), is_valid_binary);
@@ -145,10 +156,7 @@ Manifest decode_manifest(std::string_view bytes) {
   }
   manifest.undeclared_paths.assign(message.undeclared_paths().begin(),
                                    message.undeclared_paths().end());
-  manifest.arguments.assign(message.arguments().begin(), message.arguments().end());
-  for (const auto& variable : message.environment()) {
-    manifest.environment[variable.name()] = variable.value();
-  }
+  decode_command(message, manifest);
   manifest.suppressions.assign(message.suppressions().begin(), message.suppressions().end());
   manifest.uninstrumented_functions.assign(message.uninstrumented_functions().begin(),
                                            message.uninstrumented_functions().end());
@@ -175,6 +183,24 @@ Manifest decode_manifest(std::string_view bytes) {
       .cpu_count = message.cpu_count() != 0 ? message.cpu_count() : kDefaultCpuCount,
       .race_check = message.race_check(),
       .memory_model = static_cast<MemoryModel>(message.memory_model())};
+  return manifest;
+}
+
+std::string extract_manifest_patch(Manifest& manifest) {
+  v1::ProgramManifest message;
+  encode_command(manifest, message);
+  manifest.arguments.clear();
+  manifest.environment.clear();
+  manifest.root_fingerprint = 0;
+  return message.SerializeAsString();
+}
+
+Manifest apply_manifest_patch(Manifest manifest, std::string_view patch) {
+  v1::ProgramManifest message;
+  if (!message.ParseFromArray(patch.data(), static_cast<int>(patch.size()))) {
+    throw Error(ErrorCode::kCorruptData, "the patch of the program manifest is malformed");
+  }
+  if (!patch.empty()) decode_command(message, manifest);
   return manifest;
 }
 

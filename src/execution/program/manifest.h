@@ -70,6 +70,12 @@ std::string encode_manifest(const Manifest& manifest);
 // Throws kCorruptData for malformed bytes or unsafe file names, kInvalidInput for a later version.
 Manifest decode_manifest(std::string_view bytes);
 
+// The cases of a binary share one stored manifest, and each has a patch with its arguments, its
+// environment and its root_fingerprint. The first function moves those from `manifest` to the
+// patch. The second moves them back, and throws kCorruptData.
+std::string extract_manifest_patch(Manifest& manifest);
+Manifest apply_manifest_patch(Manifest manifest, std::string_view patch);
+
 // Returns the SHA-256 hash of the encoded manifest without its root_fingerprint and its undeclared
 // paths. Those paths change with unrelated files, and affect only whether a schedule is refused.
 std::string compute_program_identity(Manifest manifest);

@@ -142,8 +142,8 @@ ExitCode execute_export(const Arguments& arguments) {
   const auto run = connection.call_client<RunInfo>(&Client::get_run, arguments.run_id);
   const ProgramSpec& spec = run.programs[find_program_index(run, arguments.program_name)];
   const TemporaryDirectory artifacts;
-  const auto program = connection.call_client<Program>(&Client::fetch_program_files,
-                                                       spec.manifest_id, artifacts.get_path());
+  const auto program =
+      connection.call_client<Program>(&Client::fetch_program_files, spec, artifacts.get_path());
   check_loaded(program.manifest);
   write_program_files(program, output_directory);
   print_message(fmt::format("exported {} to {}; this command explores it{}", quote_text(spec.name),

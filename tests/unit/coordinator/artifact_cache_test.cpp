@@ -42,7 +42,7 @@ TEST_F(ArtifactCacheTest, ALargeDownloadDoesNotDelayAnotherProgram) {
   ArtifactCache cache(ledger_, {std::shared_ptr<void>(), &environment}, UINT64_MAX);
   std::vector<std::string> finished_ids;
   for (const std::string& id : {large_id, large_id, small_id}) {
-    cache.fetch_program(id, [&, id](const Result<PinnedManifest>& manifest) {
+    cache.fetch_program(id, "", [&, id](const Result<PinnedManifest>& manifest) {
       EXPECT_TRUE(manifest.is_ok());
       finished_ids.push_back(id);
     });
