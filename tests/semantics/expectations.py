@@ -25,6 +25,7 @@ KEYS = {
     "settings",
     "status",
 }
+MAX_SUITE_PROGRAM_COUNT = 8
 # The programs that each test run also builds with other toolchains.
 COMMON_SAMPLES = {"variable_after_block", "reentered_scopes", "structure_copy", "string_operands"}
 TOOLCHAIN_SAMPLES = {
@@ -32,6 +33,12 @@ TOOLCHAIN_SAMPLES = {
     "clang-19+libc++": COMMON_SAMPLES | {"string_append", "weak_pointer", "promise_exception"},
     "gcc+debian-13": {"formatted_operands", "string_operands"},
 }
+
+
+def make_suite_name(source, compiler):
+    """One process runs a whole suite, so a large directory has several."""
+    index = sorted(source.parent.glob("*.c*")).index(source) // MAX_SUITE_PROGRAM_COUNT
+    return "-".join([*source.parts[-3:-1], compiler, str(index)])
 
 
 @dataclass
@@ -48,7 +55,7 @@ class ProgramCase:
         misplaced_keys = {key for key in KEYS - self.values.keys() if f" {key}: " in comments}
         assert not misplaced_keys, f"{self.source}: {misplaced_keys} must start a comment line"
         self.name = f"{self.source.stem}-O{self.optimization_level}"
-        self.suite_name = "-".join([*self.source.parts[-3:-1], self.compiler])
+        self.suite_name = make_suite_name(self.source, self.compiler)
         self.bound = int(self.values.get("bound", 2))
 
     def get_integers(self, key):

@@ -2,6 +2,8 @@ import os
 import subprocess
 import tomllib
 
+import pytest
+
 from support.paths import BUILD_DIRECTORY, SOURCE_DIRECTORY
 
 
@@ -18,8 +20,9 @@ def run_simulator(temporary_directory, *seeds):
     return lines
 
 
-def test_fixed_seeds_keep_the_promises(tmp_path):
-    assert len(run_simulator(tmp_path, 1, 200)) == 200
+@pytest.mark.parametrize("first_seed", range(1, 201, 25))
+def test_fixed_seeds_keep_the_promises(tmp_path, first_seed):
+    assert len(run_simulator(tmp_path, first_seed, first_seed + 24)) == 25
 
 
 def test_formerly_failing_seeds_keep_the_promises(tmp_path):
