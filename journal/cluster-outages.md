@@ -14,6 +14,9 @@ Refusing a revoked caller in the handshake is cheapest, but the caller then sees
 certificate and answers with the cause. The client does check in the handshake: before, it uploaded programs to a revoked server and only discarded the answer.
 The serial number is read with `ASN1_get_object`, since `d2i_X509` takes 0.3 ms and every command loads the whole list.
 
+`cluster init` parsed the whole list for each revocation, and every bundle's cluster file. With 1,000 workers on their own hosts, removing them all now takes 1.8 s of CPU time instead of 145 s,
+and an unchanged run 1.1 s instead of 28 s (single runs).
+
 ## Name lookups
 
 Recreating a failing channel has two faults: it aborts a slow handshake, and calls wait on the new channel where they used to fail at once.

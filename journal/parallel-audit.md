@@ -24,6 +24,9 @@ A two-core coordinator with 20 billion records in incomplete programs would need
 An empty node copied at 29 MiB/s: one batch of one run at a time, each fetched, checked record by record, and synced. It now takes the peer's summaries, checks hashes only, and overlaps 32 runs and
 eight batches. The billion records above were copied in 31 s, 326 MiB/s. The two changes were not measured apart.
 
+After all nodes restarted during a night, `status` failed for 50 s. In a simulation of that, the copies from the last peer shared the run's write queue with the draining spools,
+were refused as overload, and each refusal ended the round, so no node caught up. They now bypass that limit. The night itself was not repeated.
+
 A node still writes each byte 4 to 5 times. Blob files would end that, but RocksDB collects them by age, which does not free a deleted run among retained ones, and the salvage reads only table files.
 A column family whose chunk keys ascend across runs would make compactions trivial moves. Neither was built.
 

@@ -242,6 +242,9 @@ void GrpcClient::send_request(const std::string& node_name, const std::string& p
   }
   const auto call = std::make_shared<UnaryCall>();
   call->context.set_deadline(gpr_time_from_millis(timeout_ms, GPR_TIMESPAN));
+  if (request.size() > kMaxSmallMessageBytes) {
+    call->context.AddMetadata(kRequestBytesHeader, std::to_string(request.size()));
+  }
   state_->begin_call(call->context);
   call->reader =
       grpc::GenericStub(state_->get_channel(node_name))

@@ -12,7 +12,13 @@ namespace heddle {
 inline constexpr char kProtocolVersionHeader[] = "heddle-protocol-version";
 inline constexpr char kRpcProtocolVersion[] = "5";
 
+// The size of a request that is not small, so that a server can refuse it before it is received.
+inline constexpr char kRequestBytesHeader[] = "heddle-request-bytes";
+
 inline constexpr int kMaxMessageBytes = 64 << 20;
+// A server takes and sends such messages however many bytes it holds, so that bulk data cannot
+// displace heartbeats and queries.
+inline constexpr size_t kMaxSmallMessageBytes = size_t{32} << 10;
 
 // One end of a mutual TLS connection, in PEM format. The common name of a certificate is its role,
 // and a server's certificate has its node name as a DNS name.

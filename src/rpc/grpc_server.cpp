@@ -8,6 +8,7 @@
 #include <grpcpp/server_builder.h>
 
 #include <atomic>
+#include <charconv>
 #include <mutex>
 #include <thread>
 #include <unordered_set>
@@ -27,6 +28,7 @@ constexpr int kHandshakeTimeoutMs = 20'000;
 struct PendingLoad {
   std::atomic<size_t> call_count = 0;
   std::atomic<size_t> request_bytes = 0;
+  std::atomic<size_t> response_bytes = 0;
 };
 
 struct IncomingCall {
@@ -34,6 +36,11 @@ struct IncomingCall {
   ~IncomingCall() {
     --load.call_count;
     load.request_bytes -= request_bytes;
+    load.response_bytes -= response_bytes;
+  }
+
+  void set_request_bytes(size_t byte_count) {
+    load.request_bytes += byte_count - std::exchange(request_bytes, byte_count);
   }
 
   PendingLoad& load;
@@ -41,6 +48,7 @@ struct IncomingCall {
   grpc::GenericServerAsyncReaderWriter stream{&context};
   grpc::ByteBuffer request;
   size_t request_bytes = 0;
+  size_t response_bytes = 0;
   int64_t start_time_ms = 0;
 };
 
@@ -68,6 +76,20 @@ std::string get_protocol_version(const grpc::ServerContext& context) {
   const auto header = context.client_metadata().find(kProtocolVersionHeader);
   if (header == context.client_metadata().end()) return "none";
   return {header->second.data(), header->second.size()};
+}
+
+size_t get_declared_request_bytes(const grpc::ServerContext& context) {
+  const auto header = context.client_metadata().find(kRequestBytesHeader);
+  size_t byte_count = 0;
+  if (header != context.client_metadata().end()) {
+    std::from_chars(header->second.begin(), header->second.end(), byte_count);
+  }
+  return std::min<size_t>(byte_count, kMaxMessageBytes);
+}
+
+Error make_pending_limit_error(std::string_view subject) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("the node has too many pending {}; retry later", subject)};
 }
 
 grpc::Status make_status(const Error& error) {
@@ -143,17 +165,24 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
       return send_error(call, Error(ErrorCode::kPermissionDenied,
                                     "the caller's certificate is revoked; use the current bundle"));
     }
-    if (load.call_count > kMaxPendingCallCount || load.request_bytes > kMaxPendingRequestBytes) {
-      return send_error(
-          call, Error(ErrorCode::kUnavailable, "the node has too many pending calls; retry later"));
+    const size_t request_bytes = get_declared_request_bytes(call->context);
+    if (load.call_count > kMaxPendingCallCount ||
+        (request_bytes > kMaxSmallMessageBytes &&
+         load.request_bytes + request_bytes > max_pending_bytes)) {
+      return send_error(call, make_pending_limit_error("calls"));
     }
+    call->set_request_bytes(request_bytes);
     call->stream.Read(&call->request, make_step_tag(&State::post_request, call));
   }
 
   void post_request(const Call& call) {
     std::string request = drain_byte_buffer(call->request);
-    call->request_bytes = request.size();
-    load.request_bytes += request.size();
+    if (request.size() > std::max(call->request_bytes, kMaxSmallMessageBytes)) {
+      return send_error(
+          call, Error(ErrorCode::kInvalidInput,
+                      fmt::format("the request exceeds its header {}", kRequestBytesHeader)));
+    }
+    call->set_request_bytes(request.size());
     unanswered_calls.emplace(++last_call_id, call);
     const uint32_t role = uses_tls ? get_certificate_role(call->context) : uint32_t{kClientRole};
     auto responder = std::make_shared<Responder>(weak_from_this(), last_call_id);
@@ -184,6 +213,12 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
                                     fmt::format("the response of {} exceeds the limit of {} bytes",
                                                 call->context.method(), kMaxMessageBytes)));
     }
+    const size_t response_bytes = response.get_value().size();
+    if (response_bytes > kMaxSmallMessageBytes &&
+        load.response_bytes + response_bytes > max_pending_bytes) {
+      return send_error(call, make_pending_limit_error("responses"));
+    }
+    load.response_bytes += call->response_bytes = response_bytes;
     call->stream.WriteAndFinish(make_byte_buffer(response.get_value()), {}, grpc::Status::OK,
                                 make_completion_tag([call](bool) {}));
   }
@@ -196,6 +231,7 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
   EventLoop& loop;
   const HandlerTable& handlers;
   bool uses_tls = false;
+  size_t max_pending_bytes = 0;
   RevocationList revoked_certificates;
   std::unordered_set<std::string> accepted_certificates;
   PendingLoad load;
@@ -219,10 +255,11 @@ struct GrpcServer::State : std::enable_shared_from_this<State> {
 
 GrpcServer::GrpcServer(EventLoop& loop, const HandlerTable& handlers,
                        const std::string& listen_address,
-                       const std::optional<TlsIdentity>& identity)
+                       const std::optional<TlsIdentity>& identity, size_t max_pending_bytes)
     : state_(std::make_shared<State>(loop, handlers)) {
   configure_grpc();
   state_->uses_tls = identity.has_value();
+  state_->max_pending_bytes = max_pending_bytes;
   if (identity) state_->revoked_certificates = identity->revoked_certificates;
   state_->listener.emplace(listen_address);
   grpc::ServerBuilder builder;

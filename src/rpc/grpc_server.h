@@ -15,13 +15,16 @@ namespace heddle {
 // address must be a Unix socket in a private directory.
 class GrpcServer {
  public:
-  // Past either limit on unanswered calls, new calls fail with kUnavailable.
+  // Past this limit on unanswered calls, new calls fail with kUnavailable.
   static constexpr size_t kMaxPendingCallCount = 50'000;
-  static constexpr size_t kMaxPendingRequestBytes = size_t{512} << 20;
+  // A large request or response fails with kUnavailable if the server would hold more bytes of
+  // requests, or of responses, with it. Partly transferred ones count.
+  static constexpr size_t kDefaultMaxPendingBytes = size_t{512} << 20;
 
   // Throws kUnavailable if it cannot listen on `listen_address`.
   GrpcServer(EventLoop& loop, const HandlerTable& handlers, const std::string& listen_address,
-             const std::optional<TlsIdentity>& identity);
+             const std::optional<TlsIdentity>& identity,
+             size_t max_pending_bytes = kDefaultMaxPendingBytes);
   ~GrpcServer();
 
   // The TCP port, which the system chooses if `listen_address` has port 0.

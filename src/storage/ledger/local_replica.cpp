@@ -46,10 +46,14 @@ void LocalReplica::write_objects(std::vector<StoreWrite> writes, Callback<WriteS
   std::string run_id = writes.empty() ? "" : writes.front().run_id;
   // A run's write-backs queue as a separate run. No run ID has a slash.
   if (!writes.empty() && writes.front().is_write_back) run_id += "/";
+  // Without repair, no majority catches up and every query fails. A group without writes only
+  // waits for a commit.
+  const bool is_repair = writes.empty() || writes.front().is_repair;
+  if (is_repair) run_id = "/repair";
   // A run may queue as many bytes as remain free, so N overloading runs leave 1 / (N + 1) of the
   // limit to the others. A run with no queued write is never refused.
   const auto [run, is_first_write] = queued_bytes_by_run_.try_emplace(run_id, 0);
-  if (!is_first_write && run->second + queued_bytes_ >= options_.max_queued_bytes) {
+  if (!is_first_write && !is_repair && run->second + queued_bytes_ >= options_.max_queued_bytes) {
     return on_status(Error(ErrorCode::kUnavailable,
                            fmt::format("{}: {} bytes of writes are queued, {} of them for this run",
                                        kOverloadMessage, queued_bytes_, run->second)));

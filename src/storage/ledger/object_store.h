@@ -24,6 +24,8 @@ struct StoreWrite {
   std::optional<v1::CatalogRecord> catalog_record;
   bool may_use_reserve = false;  // See FreeSpace.
   bool is_write_back = false;    // See PutObjectRequest.
+  // It is copied from a peer. TransferQueues bounds such writes, so overload refuses none.
+  bool is_repair = false;
 };
 
 struct StoreContents {

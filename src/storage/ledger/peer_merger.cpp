@@ -161,7 +161,10 @@ void PeerMerger::copy_runs() {
 }
 
 void PeerMerger::store_writes(std::vector<StoreWrite> writes, const Callback<>& on_done) {
-  for (StoreWrite& write : writes) write.may_use_reserve = may_use_reserve_;
+  for (StoreWrite& write : writes) {
+    write.may_use_reserve = may_use_reserve_;
+    write.is_repair = true;
+  }
   replica_.write_objects(std::move(writes), [this, on_done](Result<WriteStatus> status) {
     if (!status.is_ok()) return on_done(status.get_error());
     if (status.get_value() == WriteStatus::kDiskFull) {

@@ -498,6 +498,32 @@ TEST(StorageRecoveryTest, AnEmptyNodeCopiesManyRunsConcurrentlyAndEachObjectOnce
   EXPECT_EQ(read_count, kRunCount);
 }
 
+TEST(StorageRecoveryTest, ANodeCatchesUpWhileUploadsOverloadIt) {
+  StorageCluster cluster(3);
+  cluster.node_options.max_queued_bytes = 10'000;
+  cluster.stop_node(0);
+  put_chunks(cluster, 0, 600);
+  // The node serves once it has merged from storage-1, and then finds these chunks on storage-2.
+  cluster.disks[1]->restore_contents({});
+  cluster.simulation.block_link("storage-0", "storage-2");
+  cluster.simulation.block_link("storage-1", "storage-2");
+  for (size_t index = 0; index < 2; ++index) {
+    cluster.start_node(index);
+    cluster.get_process(index).max_blocking_delay_us = 20'000;
+  }
+  uint64_t next_number = 1'000;
+  std::function<void()> upload_chunk = [&] {
+    cluster.ledger.put_chunk(make_numbered_chunk(next_number++), [&](auto) { upload_chunk(); });
+  };
+  for (int index = 0; index < 200; ++index) upload_chunk();
+  cluster.simulation.run_for(5'000);
+  ASSERT_TRUE(cluster.get_status(0).is_serving);
+  ASSERT_FALSE(cluster.get_status(0).is_caught_up);
+  cluster.simulation.heal_network();
+  EXPECT_TRUE(
+      cluster.simulation.run_until([&] { return cluster.get_status(0).is_caught_up; }, 5'000));
+}
+
 TEST(StorageHealthTest, AnIdleNodeWhoseDiskHangsReportsAFault) {
   StorageCluster cluster(3);
   const auto read_statuses = [&] {

@@ -170,6 +170,30 @@ TEST_F(TransportTest, UnansweredCallTimesOut) {
   EXPECT_EQ(send_call(connect_worker()).get_value(), "hello");
 }
 
+TEST_F(TransportTest, PendingBytesDisplaceOnlyLargeMessages) {
+  const std::string large_message(700'000, 'x');
+  server_.emplace(loop_, handlers_, address_, issue_identity(kServerName, "storage"),
+                  /*max_pending_bytes=*/1 << 20);
+  std::vector<Callback<std::string>> pending;
+  handlers_.register_handler("/test/Hang", kWorkerRole,
+                             [&](auto, const auto& respond) { pending.push_back(respond); });
+  GrpcTransport worker = connect_worker();
+  std::vector<Result<std::string>> responses;
+  for (const std::string& request : {large_message, std::string(), std::string()}) {
+    worker.send_request(kServerName, "/test/Hang", request, 120'000,
+                        [&](auto response) { responses.push_back(std::move(response)); });
+  }
+  loop_.run_until([&] { return pending.size() == 3; });
+  EXPECT_FALSE(send_call(worker, kEchoPath, large_message).is_ok());
+  EXPECT_TRUE(send_call(worker).is_ok());
+
+  pending[0](large_message);
+  pending[1](large_message + large_message);
+  pending[2](std::string("small"));
+  loop_.run_until([&] { return responses.size() == 3; });
+  EXPECT_EQ(std::ranges::count_if(responses, &Result<std::string>::is_ok), 2);
+}
+
 TEST_F(TransportTest, ReconnectsAfterAServerRestart) {
   GrpcTransport worker = connect_worker();
   ASSERT_TRUE(send_call(worker).is_ok());
