@@ -36,6 +36,8 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [What more reuse could gain](reuse-bounds.md)
 - [Heddle's cost per schedule: decomposition and floor (e407710)](new-work.md)
 - [Partial-order reduction for Heddle](reduction.md)
+- [Heap pools: addresses that depend less on the interleaving](heap-pools.md)
+- [Dead registers, reductions, and values that are only compared](input-relevance.md)
 - [Chains of subtrees](subtree-chains.md)
 
 ## Semantics and detectors

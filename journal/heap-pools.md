@@ -1,0 +1,57 @@
+# Heap pools: addresses that depend less on the interleaving
+
+## Problem
+
+[The study of new work](new-work.md) found that most misses of the replication tests, and 40% of `lease_table_1`'s, differ from an earlier
+segment only in addresses. Its allocator gained 1.3x on `lease_table_1` and nothing elsewhere. This entry explains that, from the differing words
+that `experiments/input-relevance/miss_probe.patch` prints.
+
+| Seen in | The differing words | Cause |
+|---|---|---|
+| `lease_table`, `raft_log`, `snapshot_transfer` | Thousands of words, all moved by one distance | One bump pointer served all size classes. The thread that happened to grow a shared vector had all its later blocks moved. |
+| `read_repair`, `hinted_handoff`, final checks | The same nodes, permuted | A last-in-first-out list keeps the order of a container's destruction for ever. |
+| `crdt_merge`, `shard_rebalancing` | 1 word changed and 3 moved, of 20,000 to 50,000 | One block of a reuse deviation, or of a freed message, had become a node of a container. |
+| `shard_rebalancing` | 6,000 of 600,000 words moved | A donated block shifted the thread's later addresses by one. |
+| All | The allocator's sums, and a free block's old size | `used_bytes`, `block_bytes` and whole headers were read by each call. |
+
+The study's allocator removed only the first and the fourth cause. It still reused the blocks of short runs of frees inside containers,
+kept the permutations of temporaries, and added a counter per size class as an input. One differing word is enough for a miss.
+Its class "addresses" is also too large, as the study says: a search tree that was filled in another order has another shape.
+
+## Options
+
+The table has the executed share of the program, in percent, which does not depend on the machine's load. Each figure is one run of a chain of five subtrees, with 400 to
+5,600 schedules, on inputs about a tenth of the suite's. The counts of schedules are equal within 2.5%, since only the offers of reuse differ.
+
+| Rule | `chain` | `crdt` | `group` | `repair` | `snapshot` | `shard` | `raft` | `hinted` |
+|---|---|---|---|---|---|---|---|---|
+| e407710 | 2.87 | 3.23 | 4.32 | 0.95 | 0.31 | 1.37 | 0.49 | 0.42 |
+| Pools per call site; no list, so no ABA bug by default | 0.91 | 2.12 | 2.70 | 0.30 | 0.09 | 0.51 | 0.29 | 0.47 |
+| Pools per call site, and a list for single shared blocks | 1.13 | 2.77 | 2.91 | 0.32 | 0.22 | | | |
+| The same, but a donated block shifts the others | 1.27 | 3.09 | 2.93 | 0.34 | 0.23 | | | |
+| The same list, reused only for equal sizes | 1.44 | 2.80 | 3.00 | 0.34 | 0.18 | | | |
+| Pools per class; a class with a bulk allocation never uses the list | 1.16 | 2.21 | 2.90 | 0.36 | 0.17 | | 0.32 | 0.47 |
+| Pools per class; a run of 17 frees empties the list | 1.16 | 2.71 | 3.61 | 0.65 | 0.22 | 0.51 | 0.32 | 0.47 |
+| **Pools per class; only bulk sites bypass the list** | 1.16 | 2.67 | 2.97 | 0.36 | 0.22 | 0.51 | 0.32 | 0.47 |
+
+A wrong guess: pools per call site were expected to be the largest gain. They gain nothing over pools per class, and cost a page each.
+The chosen rule is the cheapest that keeps e407710's order for every allocation outside a bulk site. The rule by class would lose the ABA bugs of a
+lock-free structure whose nodes have the size of some container's. Having no list at all would gain 1.1 to 2.4x more in five programs, and lose all of them.
+
+What is lost: a bulk site no longer gets, by default, a block that another thread has created. A stale access to that block is then reported at once, but a
+mere comparison of addresses is not. Of a cleared container, a donor offers its last freed block and then those below it, and no longer the exact order of the frees.
+
+## Later changes
+
+- GCC assigned the header's bit fields by reading the old word, which made the old size an input again. Headers are now stored as words.
+- Each free of a block wrote its header, so a destructor dirtied one page per payload. Headers of blocks from 4 KiB on are now in a table. In one profile of `log_append_1` and
+  `lease_table_1`, the samples in `prepare_page` and in page copies fell from 2,253 to 1,684, of 29,000. The total was within the noise.
+- The number of the current thread cost a call of `__tls_get_addr` in each guest function.
+- A bug of the first version: a new large block that a donated one had replaced kept its inner red zone. Its next allocation was suspect, so the executor watched those
+  bytes and emptied its cache. No record changed, and no test sees that; a print in `watch_suspects` showed two such events in `snapshot_transfer`, and none after the fix.
+
+## What remains
+
+- A donated block inside a container still makes every later visit of that container new. Only a cache that renames addresses could avoid that.
+- A shared vector's address depends on the thread that last grew it. That is 10 to 14% of the miss time of `lease_table`'s replay.
+- A site becomes a bulk site only outside divisible segments. Counting there too changed none of seven programs' figures.
