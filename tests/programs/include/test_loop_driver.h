@@ -204,7 +204,7 @@ __attribute__((noinline)) static void scan_into_returned_frame(void) {
   scan((uint64_t*)__builtin_alloca(1024) + 100, 200);
 }
 
-// Each of these two loops has a defect in its last iteration, which takes the same path as the
+// Each of these loops has a defect in a late iteration, which takes the same path as the
 // others. That path is hot by then.
 enum { kHotCount = 5000 };
 
@@ -223,6 +223,18 @@ __attribute__((noinline)) static void read_around_free(void) {
     (void)*byte;
     free(bytes[1]);
     (void)*byte;
+  }
+}
+
+__attribute__((noinline)) static void read_between_scopes(void) {
+  static const volatile uint64_t* volatile words[2];
+  words[0] = (uint64_t*)initial_bytes;
+  for (volatile unsigned count = 1; count <= kHotCount + 1; ++count) {
+    {
+      uint64_t local = count;
+      words[1] = &local;
+    }
+    (void)*words[count / kHotCount * (count % 2 ^ 1)];
   }
 }
 
@@ -257,8 +269,8 @@ int main(int argument_count, char** argument_values) {
     finish_probe();
   } else if (strcmp(mode, "lifetime") == 0) {
     const ThreadFunction functions[] = {scan_into_returned_frame, read_returned_frame,
-                                        read_around_free};
-    join_thread(start_thread(functions[seed % 3]));
+                                        read_around_free, read_between_scopes};
+    join_thread(start_thread(functions[seed % 4]));
   } else if (has_child_led) {
     for (int index = 0; index < kKernelCount; ++index) {
       draw_arguments(&kKernels[index], driver.arena);

@@ -93,23 +93,4 @@ inline constexpr uint64_t kMinLongRangeSize = 3 * kLineSize;
   return true;
 }
 
-// The same for a heap event on at most 8 bytes, in a line that has marks only in its shadow.
-[[gnu::always_inline]] inline bool try_mark_word(AddressRange range, uint8_t marks) {
-  uint64_t word = 0;
-  if (range.size() > sizeof word || range.begin % kLineSize > kLineSize - sizeof word ||
-      !kGuestMemory.contains(range.begin) || *get_line_flags(range.begin) != kHasShadowMarks ||
-      get_page_flag(range.begin / kPageSize) == kUntouchedPage) {
-    return false;
-  }
-  using Update = MarkUpdate<uint64_t>;
-  std::memcpy(&word, get_shadow(range.begin), sizeof word);
-  const uint64_t mask = _bzhi_u64(UINT64_MAX, 8 * range.size());
-  if ((word & mask & Update::repeat_byte(kCheckedAccess)) != 0) {
-    note_replaced_access(range.begin / kPageSize, marks);
-  }
-  word ^= (word ^ Update(marks).apply_to(word)) & mask;
-  std::memcpy(get_shadow(range.begin), &word, sizeof word);
-  return true;
-}
-
 }  // namespace heddle::runtime

@@ -108,6 +108,23 @@ void Assembler::emit_operation(ImmediateOperation operation, Register destinatio
   emit_integer(value, is_short ? 1 : 4);
 }
 
+void Assembler::emit_or(Register destination, const Memory& source) {
+  emit_instruction({0x0b}, destination, source, 8);
+}
+
+void Assembler::emit_clear(Register destination) {
+  if (destination >= kR8) emit_bytes({kRex | 5});
+  emit_bytes({0x31, static_cast<uint8_t>(0xc0 | destination % 8 * 9)});
+}
+
+void Assembler::emit_vector_clearing() {
+  emit_bytes({0xc5, 0xf8, 0x77});  // vzeroupper
+  for (uint8_t index = 0; index < 16; ++index) {
+    if (index >= 8) emit_bytes({kRex | 5});
+    emit_bytes({0x0f, 0x57, static_cast<uint8_t>(0xc0 | index % 8 * 9)});  // xorps
+  }
+}
+
 void Assembler::emit_and(Register destination, const Memory& source, uint32_t size) {
   emit_instruction({select_opcode(0x23, size)}, destination, source, size);
 }
@@ -127,6 +144,7 @@ void Assembler::emit_shift_right(Register destination, uint8_t count) {
 }
 
 void Assembler::emit_and_not(Register destination, const Memory& source) {
+  if (source.is_shadow) emit_bytes({0x65});
   emit_bytes({0xc4, static_cast<uint8_t>((get_extension_bits(destination, source) ^ 7) << 5 | 2),
               static_cast<uint8_t>(0x80 | (destination ^ 15) << 3), 0xf2});
   emit_memory_operand(destination, source);

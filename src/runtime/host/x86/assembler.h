@@ -64,10 +64,14 @@ class Assembler {
   void emit_load_address(Register destination, const Memory& source);
   void emit_conditional_move(uint8_t condition, Register destination, Register source);
   void emit_store_condition(uint8_t condition, const Memory& destination);
+  // Clears ymm0 to ymm15.
+  void emit_vector_clearing();
 
   // These change the flags.
   void emit_add(Register destination, const Memory& source);
   void emit_or(const Memory& destination, Register source, uint32_t size);
+  void emit_or(Register destination, const Memory& source);
+  void emit_clear(Register destination);
   void emit_and(Register destination, const Memory& source, uint32_t size);
   void emit_compare(Register left, const Memory& right);
   void emit_subtract(Register destination, Register source);

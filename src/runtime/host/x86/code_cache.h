@@ -106,9 +106,9 @@ class CodeCache {
     return Memory::at(entry->second);
   }
 
-  Memory add_constant_pair(uint64_t first, uint64_t second) {
+  Memory add_constants(std::span<const uint64_t> values) {
     const uint64_t address = constants_.get_address();
-    for (const uint64_t value : {first, second}) constants_.emit_integer(value, sizeof value);
+    constants_.emit_copy(to_address(values.data()), values.size_bytes());
     return Memory::at(address);
   }
 

@@ -76,6 +76,7 @@ struct Block {
 struct Fragment {
   // Block 0 is the entry and has no predecessor.
   std::vector<Block> blocks;
+  std::vector<uint64_t> block_addresses;  // Of the basic blocks that it includes.
 
   // Removes unreachable blocks, puts the others in reverse postorder and lists their predecessors.
   // An edge then leads to a higher index unless it closes a loop.

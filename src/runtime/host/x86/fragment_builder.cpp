@@ -75,6 +75,7 @@ class FragmentBuilder {
                        .uses = code_.find_live_state(position.address, kAllState)});
     }
     const BlockIndex index = fragment_.add_block({.execution_count = count});
+    fragment_.block_addresses.push_back(position.address);
     // Each iteration of a basic block must pass its counter.
     if (max_length_ > 1) indexes_[position] = index;
     add_successors(index, list_instructions(position.address, fragment_.blocks[index]), edge);

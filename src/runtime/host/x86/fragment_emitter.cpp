@@ -4,6 +4,7 @@
 
 #include "runtime/host/machine/native/virtual_cpu.h"
 #include "runtime/host/x86/mark_emitter.h"
+#include "runtime/host/x86/scope_emitter.h"
 
 namespace heddle::runtime {
 namespace {
@@ -68,10 +69,19 @@ class FragmentEmitter {
                              block.refunded_access_count, 8);
       });
     }
+    uint64_t rax_value = 0;  // If it is a known address.
     for (const GuestOperation& operation : block.operations) {
       if (operation.instruction.flow == Flow::kCallback) emit_callback_exits(operation);
       emit_mark_groups(cache_, area_, operation.mark_groups, operation.free_state);
-      emit_instruction(operation);
+      const Instruction& instruction = operation.instruction;
+      if (instruction.flow != Flow::kHelper || &area_ != &cache_.optimized ||
+          !emit_scope_helper(cache_, rax_value)) {
+        emit_instruction(operation);
+      }
+      if ((instruction.changes & to_state(kRax)) != 0) {
+        const bool is_constant = instruction.value_operation == ValueOperation::kLoadAddress;
+        rax_value = is_constant ? instruction.relative_address : 0;
+      }
     }
     if (block.successors.empty()) return;
     BlockIndex next = block.successors[0];
@@ -203,7 +213,7 @@ class FragmentEmitter {
       return main_.emit_push(cache_.add_constant(instruction.next));
     }
     const Memory pair =
-        cache_.add_constant_pair(instruction.next, instruction.second_return_address);
+        cache_.add_constants(std::array{instruction.next, instruction.second_return_address});
     main_.emit_store(get_save_slot(kRax), kRax);
     main_.emit_load(kRax, to_memory(get_translator_data().selects_second_return_address), 1);
     main_.emit_push({kNoRegister, pair.displacement, kRax, sizeof(uint64_t)});

@@ -98,8 +98,20 @@ uint64_t Translator::optimize_block(uint64_t guest_address) {
     if (known == entries_.end()) return std::nullopt;
     return kHotExecutionCount - static_cast<uint32_t>(*known->second.remaining_count);
   };
+  // A block that a fragment includes gets hot only by other entries, such as the start of a part.
+  // It needs no further copy of the loops around it.
+  const auto is_boundary = [&](uint64_t address) {
+    const auto known = entry.is_included ? entries_.find(address) : entries_.end();
+    return (known != entries_.end() && known->second.is_optimized) || is_boundary_(address);
+  };
   Fragment fragment =
-      build_optimized_fragment(code_, guest_address, get_execution_count, is_boundary_);
+      build_optimized_fragment(code_, guest_address, get_execution_count, is_boundary);
+  entry.is_optimized = true;
+  for (const uint64_t address : fragment.block_addresses) {
+    if (const auto known = entries_.find(address); known != entries_.end()) {
+      known.value().is_included = true;
+    }
+  }
   plan_deferred_effects(fragment);
   plan_strided_loops(fragment, cache_.loops);
   plan_combined_charges(fragment);

@@ -29,7 +29,9 @@ class Translator {
     uint64_t code = 0;                         // The best one.
     uint64_t basic_code = 0;                   // After the counter.
     const int32_t* remaining_count = nullptr;  // Executions until the block is hot.
-    std::vector<uint64_t> jumps;               // The ends of those to `code`.
+    bool is_optimized = false;
+    bool is_included = false;     // In any optimized fragment.
+    std::vector<uint64_t> jumps;  // The ends of those to `code`.
   };
 
   // The reference is valid until the next call.

@@ -11,34 +11,23 @@ AddressRange get_marked_part(uint64_t address, uint64_t size) {
   return {address, address + std::min(size, kMaxMarkedSize)};
 }
 
-[[gnu::noinline]] uint64_t track_any_variable(uint64_t address, uint64_t size, uint8_t marks,
-                                              AccessKind kind) {
-  track_range(get_marked_part(address, size), marks, kind);
-  return 0;
-}
-
-// A loop may start and end the scope of a small variable in each iteration.
-[[gnu::always_inline]] inline uint64_t track_variable(uint64_t address, uint64_t size,
-                                                      uint8_t marks, AccessKind kind) {
-  const bool is_marked = monitor_marking != MonitorMarking::kExclusive &&
-                         try_mark_word({address, address + size}, marks);
-  return is_marked ? 0 : track_any_variable(address, size, marks, kind);
-}
-
 }  // namespace
 
 extern "C" {
 
 uint64_t heddle_on_mark_ended_scope(uint64_t address, uint64_t size) {
-  return track_variable(address, size, kFreed, AccessKind::kScopeEnd);
+  track_range(get_marked_part(address, size), kFreed, AccessKind::kScopeEnd);
+  return 0;
 }
 
 uint64_t heddle_on_mark_frame_red_zone(uint64_t address, uint64_t size) {
-  return track_variable(address, size, kFreed, AccessKind::kFrameRedZone);
+  track_range(get_marked_part(address, size), kFreed, AccessKind::kFrameRedZone);
+  return 0;
 }
 
 uint64_t heddle_on_unmark_frame_bytes(uint64_t address, uint64_t size) {
-  return track_variable(address, size, kAllocated, AccessKind::kFrameUnmark);
+  track_range(get_marked_part(address, size), kAllocated, AccessKind::kFrameUnmark);
+  return 0;
 }
 
 uint64_t heddle_on_mark_global_red_zone(uint64_t address, uint64_t size) {
