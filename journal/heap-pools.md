@@ -41,6 +41,25 @@ lock-free structure whose nodes have the size of some container's. Having no lis
 What is lost: a bulk site no longer gets, by default, a block that another thread has created. A stale access to that block is then reported at once, but a
 mere comparison of addresses is not. Of a cleared container, a donor offers its last freed block and then those below it, and no longer the exact order of the frees.
 
+## Gain at full size
+
+`window_executor 0.6 3 4` at fdcf3c0, with the arguments of `replication.toml`: three cold subtrees, one run each, on a loaded machine. The first build has the allocator of e407710, and
+neither dead registers nor reductions. Reductions do not change the executed share. Equal runs differ by 30% or more in time.
+
+| Program | Schedules | Executed, percent | Core-ms per schedule |
+|---|---|---|---|
+| `raft_log` | 1,783, 1,783 | 0.40, 0.26 | 3.8, 4.0 |
+| `chain_replication` | 509, 509 | 0.75, 0.31 | 11.2, 9.0 |
+| `read_repair` | 811, 826 | 0.84, 0.31 | 5.7, 3.7 |
+| `group_commit` | 916, 916 | 3.23, 2.45 | 17.8, 15.1 |
+| `snapshot_transfer` | 180, 180 | 1.77, 0.61 | 9.8, 8.0 |
+| `crdt_merge` | 1,551, 1,548 | 9.52, 7.22 | 51.1, 49.1 |
+| `hinted_handoff` | 1,205, 1,205 | 0.56, 0.51 | 3.4, 3.4 |
+| `shard_rebalancing` | 1,485, 1,485 | 1.60, 1.09 | 22.1, 16.1 |
+| Geometric mean of the ratios | | 1.7 | 1.2 |
+
+A small `lease_table`, with 100 transactions of 2,300 updates, went from 26% to 15 to 17% executed under each of seven rules with pools. In `test_programs.py`, one pinned count changed, by 0.14%.
+
 ## Later changes
 
 - GCC assigned the header's bit fields by reading the old word, which made the old size an input again. Headers are now stored as words.
