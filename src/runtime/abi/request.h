@@ -15,6 +15,7 @@ enum class Service : uint8_t {
   kNone,           // The request is the visible operation `operation`.
   kEndPart,        // The segment goes on in another part, whose reply is `value`.
   kEndThread,      // Returns only if no other thread is left.
+  kDetachThread,   // Nothing will join the thread `value`.
   kReuseTls,       // The new thread `value` gets the %fs base of the joined thread `operand`.
   kFence,          // With `order`.
   kAcquire,        // A happens-before edge from `object`. Returns `value`.

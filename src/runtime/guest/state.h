@@ -48,6 +48,7 @@ struct GuestThread {
   std::array<char, 16> name;
   StackAttributes stack;
   ThreadOutput output;
+  // These two outlast the thread, if another gets its number.
   ThreadHeap heap;
   std::array<AcquiredOnce, kOnceSlotCount> acquired_onces;
   KeyValues keys;
@@ -103,7 +104,8 @@ struct alignas(kPageSize) GuestProcess {
   std::array<uint64_t, kOnceSlotCount> once_completion_counts;
   StartArguments start;
   ProcessOutput output;
-  ThreadId last_sized_thread;  // The last thread with a requested_stack_size, or 0.
+  bool has_reused_thread_number;
+  ThreadId last_sized_thread;  // The highest thread with a requested_stack_size, or 0.
   uint8_t last_cpu_number;     // 1 + the last result of sched_getcpu in any thread, or 0.
 };
 

@@ -123,7 +123,7 @@ void inherit_thread_attributes(ThreadId child, const pthread_attr_t* attributes)
     inherited.policy = policy;
     inherited.priority = parameters.sched_priority;
   }
-  if (inherited != ThreadAttributes{}) attribute_table.threads[child] = inherited;
+  if (inherited != attribute_table.threads[child]) attribute_table.threads[child] = inherited;
 }
 
 HEDDLE_EXPORT int pthread_setaffinity_np(pthread_t handle, size_t size,

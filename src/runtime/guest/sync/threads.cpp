@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "runtime/abi/scope_table.h"
+#include "runtime/guest/kernel/core/kernel_thread.h"
 #include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/kernel/thread_attributes.h"
 #include "runtime/guest/libc/glibc_internals.h"
@@ -146,16 +147,15 @@ void note_reusable_thread(GuestThread& joined) {
 // of its thread-local variables. That is a deviation.
 void offer_descriptor_reuse(GuestThread& thread) {
   ThreadId& reusable = get_guest_thread().descriptor.reusable_thread;
-  if (reusable == 0 || !offer_deviation(ChoiceKind::kOtherReuse)) return;
+  if (reusable == 0 || guest_process.has_reused_thread_number ||
+      !offer_deviation(ChoiceKind::kOtherReuse))
+    return;
   const GuestThread& joined = get_guest_thread(reusable);
   reusable = joined.descriptor.next_reusable_thread;
   const uint64_t address = get_handle(joined);
   thread.descriptor.tls_source_thread = kThreadAreas.get_slot_index(address);
   get_guest_thread(thread.descriptor.tls_source_thread).descriptor.handle_successor = thread.id;
-  // memset would be a checked write.
-  for (uint64_t offset = 0; offset < _thread_db_sizeof_pthread; offset += sizeof(uint64_t)) {
-    *to_pointer<volatile uint64_t>(address + offset) = 0;
-  }
+  clear_bytes(to_pointer(address), _thread_db_sizeof_pthread);
   const auto& unused = *to_pointer<DescriptorHeader>(get_thread_pointer(thread.id));
   initialize_descriptor(address, thread.id, unused.dynamic_thread_vector);
   call_service(Service::kReuseTls, nullptr, thread.id, thread.descriptor.tls_source_thread);
@@ -190,6 +190,26 @@ int join_thread(pthread_t handle, void** result, Wait wait) {
   return exit_if_cancelled(error);
 }
 
+// `thread` has ended, and a new one gets its number, its descriptor and its heap.
+void reset_thread(GuestThread& thread) {
+  // The lists of DescriptorReuse may name this thread, so none is used any more.
+  guest_process.has_reused_thread_number = true;
+  const ThreadId id = thread.id;
+  const uint64_t random_counter = thread.random_counter;
+  clear_bytes(&thread, offsetof(GuestThread, heap));
+  thread.random_counter = random_counter;
+  clear_bytes(&thread.keys, offsetof(KeyValues, values) + thread.keys.limit * sizeof(KeyValue));
+  KernelThread& kernel_thread = get_kernel_thread(id);
+  kernel_thread.pending_signals = 0;
+  kernel_thread.alternate_stack = {};
+  kernel_thread.is_in_cancellation_point = false;
+
+  auto* descriptor = to_pointer<DescriptorHeader>(get_thread_pointer(id));
+  VectorEntry* dynamic_thread_vector = descriptor->dynamic_thread_vector;
+  clear_bytes(descriptor, _thread_db_sizeof_pthread);
+  initialize_descriptor(to_address(descriptor), id, dynamic_thread_vector);
+}
+
 // The thread cannot start before the current step ends. Its start acquires the object `id`.
 GuestThread& create_thread(ThreadRole role, void* (*routine)(void*), void* argument) {
   const ThreadId id =
@@ -200,8 +220,8 @@ GuestThread& create_thread(ThreadRole role, void* (*routine)(void*), void* argum
   }
   ++get_guest_thread().created_thread_count;
   get_guest_thread().heap.moved_bytes = 0;
-  create_descriptor(id);
   GuestThread& thread = get_guest_thread(id);
+  thread.id == id ? reset_thread(thread) : create_descriptor(id);
   thread.id = id;
   thread.routine = routine;
   thread.argument = argument;
@@ -287,9 +307,12 @@ HEDDLE_EXPORT int pthread_create(pthread_t* handle, const pthread_attr_t* attrib
   GuestThread& thread = create_thread(ThreadRole::kProgram, routine, argument);
   const ThreadId id = thread.id;
   thread.is_detached = detach_state == PTHREAD_CREATE_DETACHED;
+  if (thread.is_detached) call_service(Service::kDetachThread, nullptr, id);
   thread.stack.supplied_range = is_stack_supplied ? stack : AddressRange{};
   thread.stack.requested_size = is_stack_supplied ? 0 : stack.size();
-  if (thread.stack.requested_size != 0) guest_process.last_sized_thread = id;
+  if (thread.stack.requested_size != 0) {
+    guest_process.last_sized_thread = std::max(guest_process.last_sized_thread, id);
+  }
   inherit_thread_attributes(id, attributes);
   thread.signals.blocked_mask = get_guest_thread().signals.blocked_mask;
   offer_descriptor_reuse(thread);
@@ -330,9 +353,11 @@ HEDDLE_EXPORT int pthread_clockjoin_np(pthread_t handle, void** result, clockid_
 }
 
 HEDDLE_EXPORT int pthread_detach(pthread_t handle) noexcept {
-  if (std::exchange(resolve_handle(handle).is_detached, true)) {
+  GuestThread& thread = resolve_handle(handle);
+  if (std::exchange(thread.is_detached, true)) {
     end_schedule(Service::kCrash, "detach of a thread that is detached");
   }
+  call_service(Service::kDetachThread, nullptr, thread.id);
   return 0;
 }
 

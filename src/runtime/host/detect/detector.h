@@ -76,6 +76,11 @@ class Detector {
     if (has_shared_stack(thread)) update_frames(thread, context);
   }
   void check_ended_thread(ThreadId thread);
+  // A new thread gets the number `thread`, and so its stack and TLS.
+  void reset_thread(ThreadId thread) {
+    undo_log_.modify(areas_[thread]) = {};
+    undo_log_.modify(ignore_depths_[thread]) = 0;
+  }
   // The TLS of the ended thread `donor` is live again until `successor` ends.
   void transfer_tls(ThreadId donor, ThreadId successor) {
     undo_log_.modify(areas_[donor]).tls_successor = successor;

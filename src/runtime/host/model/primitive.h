@@ -76,6 +76,9 @@ struct LockState {
   }
 };
 
+// Returns the number of the thread that `parent` creates next, or ThreadSet::kEnd if none is free.
+ThreadId choose_thread_number(SyncState& sync, ThreadId parent);
+
 // Moves `threads` from the waiters of `object` to the woken threads.
 void wake_threads(SyncState& sync, SyncObject& object, ThreadSet threads);
 

@@ -86,10 +86,13 @@ struct SyncState {
   // By line number, the mask of the bytes that belong to an AtomicCell.
   StableMap<uint64_t> cell_masks;
 
-  uint64_t thread_count = 1;
+  uint64_t thread_count = 1;        // The thread numbers that have been used.
   uint64_t ended_wait_count = 0;    // Of sleeps and timeouts.
   uint64_t copied_store_count = 0;  // By merge_cell_histories.
   ThreadSet unfinished_threads{{1}};
+  // Those that are joined or detached, and whose descriptor no other thread has taken.
+  ThreadSet released_threads;
+  uint64_t last_created_thread = 0;
   ThreadSet kernel_threads;                 // Those whose ThreadRole is not kProgram.
   uint64_t timer_thread = ThreadSet::kEnd;  // The one of ThreadRole::kKernelTimer.
   ThreadSet woken_threads;                  // Waiters that were signalled and have not resumed.

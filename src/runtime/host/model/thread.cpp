@@ -7,7 +7,15 @@ namespace {
 
 Word create_thread(Operation& operation) {
   SyncState& sync = operation.sync;
-  const ThreadId child = sync.undo_log.modify(sync.thread_count)++;
+  const ThreadId child = choose_thread_number(sync, operation.thread);
+  if (child == sync.thread_count) {
+    ++sync.undo_log.modify(sync.thread_count);
+  } else {
+    sync.undo_log.erase_thread(sync.released_threads, child);
+    sync.undo_log.erase_thread(sync.cancelled_threads, child);
+    sync.clock.reset_thread(child);
+  }
+  sync.undo_log.modify(sync.last_created_thread) = child;
   sync.undo_log.modify(sync.unfinished_threads).insert(child);
   const auto role = static_cast<ThreadRole>(operation.request.value);
   if (role != ThreadRole::kProgram) sync.undo_log.insert_thread(sync.kernel_threads, child);
@@ -31,6 +39,7 @@ bool has_thread_finished(const Operation& operation) {
 
 Word finish_join(Operation& operation) {
   operation.acquire_object();
+  operation.sync.undo_log.insert_thread(operation.sync.released_threads, operation.request.object);
   return 0;
 }
 
@@ -45,6 +54,22 @@ Word cancel_thread(Operation& operation) {
 bool is_sleep_ready(const Operation& /*operation*/) { return false; }
 
 }  // namespace
+
+// The new thread continues the vector clock of the old one with its number. That hides no race if
+// the old one's end happens before the creation.
+ThreadId choose_thread_number(SyncState& sync, ThreadId parent) {
+  if (sync.thread_count < kMaxThreadCount) return sync.thread_count;
+  const ThreadSet free_numbers = sync.released_threads - sync.unfinished_threads;
+  ThreadId first_free = ThreadSet::kEnd;
+  for (ThreadId offset = 1; offset <= kMaxThreadCount; ++offset) {
+    const ThreadId thread = (sync.last_created_thread + offset) % kMaxThreadCount;
+    if (thread == 0 || !free_numbers.contains(thread)) continue;
+    if (!sync.happens_before.has_unordered_access(parent, sync.get_object(thread).clock))
+      return thread;
+    if (first_free == ThreadSet::kEnd) first_free = thread;
+  }
+  return first_free;
+}
 
 const Primitive kCreatePrimitive{create_thread};
 const Primitive kStartPrimitive{start_thread};

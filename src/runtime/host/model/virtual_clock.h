@@ -39,6 +39,12 @@ class VirtualClock {
   uint64_t get_process_cpu_time_ns() const { return state_.cpu_time_ns; }
   uint64_t get_thread_cpu_time_ns(ThreadId thread) const { return thread_cpu_times_ns_[thread]; }
 
+  // A new thread gets the number `thread`.
+  void reset_thread(ThreadId thread) {
+    undo_log_.modify(thread_cpu_times_ns_[thread]) = 0;
+    undo_log_.modify(reading_weights_[thread]) = 0;
+  }
+
   // Advances the time by one reading, which takes at most `max_duration_ns`.
   void add_reading(const Reading& reading, uint64_t max_duration_ns);
 

@@ -37,9 +37,11 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
     state_.ending = Ending::kRequest;
     return request.value;
   }
-  if (kind == OperationKind::kThreadCreate && sync.thread_count == kMaxThreadCount) {
+  if (kind == OperationKind::kThreadCreate &&
+      choose_thread_number(sync, thread) == ThreadSet::kEnd) {
     state_.end_schedule(thread,
-                        {{.service = Service::kRefuse}, to_address("more than 255 threads")});
+                        {{.service = Service::kRefuse},
+                         to_address("more than 255 threads that are running or not yet joined")});
     return 0;
   }
   Operation operation{sync, thread, request, *suspended.object};
@@ -142,7 +144,9 @@ void OperationExecutor::check_access(const Operation& operation, Word old_state,
 }
 
 void OperationExecutor::add_thread(ThreadId parent, ThreadId child) {
-  state_.is_first_creation = child == 1;
+  state_.is_first_creation = state_.sync.thread_count == 2;
+  state_.detector.reset_thread(child);
+  state_.spins.note_side_effect(child);
   loops_.get_polling_loops().restart_all_series();
   time_.note_thread_creation(parent, child);
   const Context& parent_context = state_.threads[parent].context;

@@ -35,7 +35,11 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
       state_.spins.note_thread_end();
       state_.blocked.invalidate_threads(state_.blocked.get_threads());
       return std::nullopt;
+    case Service::kDetachThread:
+      state_.undo_log.insert_thread(state_.sync.released_threads, request.value);
+      return 0;
     case Service::kReuseTls:
+      state_.undo_log.erase_thread(state_.sync.released_threads, request.operand);
       state_.undo_log.modify(state_.threads[request.value].context).tls_source_thread =
           request.operand;
       state_.detector.transfer_tls(request.operand, request.value);
