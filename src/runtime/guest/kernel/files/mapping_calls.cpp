@@ -264,6 +264,9 @@ int64_t map_memory(uint64_t address, uint64_t size, int protection, int flags, i
   if (offset % kPageSize != 0) return -EINVAL;
   if (size > kGuestMemory.end) return -ENOMEM;
   size = align_up(size, kPageSize);
+  // The kernel may ignore a hint, and allocators give low ones, where guest memory cannot be.
+  if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0 && !kGuestMemory.contains(address))
+    address = 0;
   const AddressRange addresses{address, address + size};
   if ((flags & MAP_ANONYMOUS) != 0) return map_anonymous_pages(addresses, protection, flags);
   OpenFile* file = find_file(descriptor);
