@@ -21,9 +21,11 @@ def test_schedule_that_a_limit_blocks(client):
         int main(void) {
           start_thread(start_helper);
           start_thread(do_nothing);
-          for (int index = is_started ? 120 : 40; index > 0; --index) ++count;
+          for (int index = is_started ? 7000 : 2000; index > 0; --index) ++count;
         }""")
-    run = client.explore_program(binary, options=["--bound=1", "--max-steps=100"])
+    run = client.explore_program(
+        binary, options=["--bound=1", "--max-steps=100", "--max-switch-step=2"]
+    )
     check_replay_is_refused(run, "1:1")
 
 

@@ -61,7 +61,8 @@ void refuse_unless_absent(std::string_view path) {
       runtime_api::is_placeholder_path(absolute_path) || is_time_zone_rule(path)) {
     return;
   }
-  if (is_prefix("/sys/") || is_prefix("/proc/")) {
+  // The executable's directory is below /proc/self/fd, and a real one has other files.
+  if (is_prefix("/sys/") || (is_prefix("/proc/") && !is_prefix("/proc/self/fd/"))) {
     call_service(Service::kReportAbsentPath, absolute_path.data(), absolute_path.size());
     return;
   }
