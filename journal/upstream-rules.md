@@ -48,3 +48,25 @@ choice while it is enabled, no stall passes its deadline, and the interrupted th
 
 Buffered AIO runs inside `io_submit`, as on Linux. Otherwise a test that polls once for the completion would fail only under Heddle. A worker
 is reused, so its clock carries edges from earlier requests to later completions, which can hide a race between their submitters.
+
+## Checks on real projects
+
+All were built at `-O1`, and ran on a loaded machine.
+
+| Project | Result |
+|---|---|
+| canonical/raft: 111 cases of its libuv backend on files, roots only, with `RAFT_TMP_EXT4=/tmp` | 107 pass, among them those that skip themselves for another file system. Two need `/proc/sys/fs/aio-max-nr`, one `/proc/1/root`, and one looks for `/abcdef`. |
+| mimalloc's `test-api` | Past the `/sys` path, it was blocked by an `mmap` hint at 2 TiB, which is now ignored. Its root then ran for more than the 25 s that it was given. |
+| Abseil's `Mutex.*`: 34 cases, roots only, 40 s on two cores | 18 pass, one is blocked by a timeout that ends during work, and the deadline left 15. A long root holds a core for up to a minute. |
+
+Three Abseil cases at `max_switches = 1`, in single cold runs on one core. All schedules but the root were memoized.
+
+| Case | Schedules | Core-ms per schedule | Native ms |
+|---|---|---|---|
+| `LockWhen` | 185 | 17 | 3.7 |
+| `MutexReaderDecrementBug` | 339 | 21 | 2.8 |
+| `CondVarWaitSignalsAwait` | 101 of about 6,200 | 213 | 4.1 |
+
+The aim was 3 native runs. In the last case 91,593 of the root's 92,702 steps are one poll, and each still costs a request and a cache entry, mostly in the machine.
+The next step is to let the guest repeat an unchanged poll up to a budget without a request, and to count those steps at once. The budget must end at a prefix entry
+and at the limits of the loop rules, and the fingerprint must not depend on where it ends.
