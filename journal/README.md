@@ -50,6 +50,8 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Long tests, bounded spins, clock loops and kernel threads](upstream-rules.md)
 - [Ending an infinite loop early without changing its finding](infinite-loops.md)
 - [Race detection on access sets](race-detection.md)
+- [Accepted races interleave](accepted-races.md)
+- [The wrappers add no warning](wrapper-warnings.md)
 - [Red zones and the reuse deviation](heap-red-zones-and-reuse.md)
 - [Use after the end of a scope](scope-marks.md)
 - [Checking array indexes](array-indexes.md)

@@ -10,6 +10,6 @@
 
 Its tester found that a schedule-dependent text then gave a message of 99,519 bytes, so a message lists at most 20 further texts.
 
-**Open.** The runtime reads 1,024 bytes of a failure's text, so a later difference is still unnoticed. No fix was tried: it was found last.
+The runtime also kept only 1,024 bytes of one write, up to the first empty line. It now keeps 16 KiB across writes, and a hash of the rest without its digits.
 
-**Test.** `test_exception_texts_with_a_long_common_start_differ`, whose longer case is an expected failure, and `test_message_lists_at_most_20_further_texts`.
+**Test.** `test_exception_texts.py`, `test_exception_texts_with_a_long_common_start_differ` and `test_message_lists_at_most_20_further_texts`.

@@ -6,7 +6,7 @@
 
 **Cause.** A header of libc [records the state](ndebug-called-fixed.md), and GCC's plugin only adds to such a record. `assert` is not affected, since it needs that header.
 
-**Open.** No fix was tried, since none could still be tested. GCC's plugin could write the first record too, but it must then tell such a file from a preprocessed one, whose macros it
-cannot see. Adding `-include stdlib.h` avoids the bug.
+**Fix.** Both plugins follow the macro themselves: GCC's through the preprocessor's callbacks, and Clang's through `-fdebug-macro`, whose data it then removes.
+That also sees a late definition under Clang. The record of `features.h` remains for files that are preprocessed separately.
 
-**Test.** `test_ndebug_without_a_libc_header_prevents_a_fix` is an expected failure.
+**Test.** `test_ndebug_without_a_libc_header_prevents_a_fix`.

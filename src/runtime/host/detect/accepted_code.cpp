@@ -62,6 +62,10 @@ class CallRedirector {
     for (const SymbolRelocation& relocation : object.list_symbol_relocations()) {
       if (relocation.type != R_X86_64_JUMP_SLOT && relocation.type != R_X86_64_GLOB_DAT) continue;
       if (relocation.name == "__tsan_init") add_entry_slot(relocation.address);
+      if (relocation.name.starts_with("__tsan_") || relocation.name.starts_with("__heddle_") ||
+          relocation.name == "__assert_fail") {
+        leaf_slots_.insert(relocation.address);
+      }
       // The program may define a memory function itself.
       if (const uint64_t replacement = find_access_replacement(relocation.name);
           replacement != 0 && is_runtime_code(*to_pointer<uint64_t>(relocation.address))) {
@@ -83,10 +87,12 @@ class CallRedirector {
         const std::optional<ZydisDecodedInstruction> instruction = decode_code(code, address);
         const uint64_t length = instruction ? instruction->length : 1;
         address += length;
+        if (!instruction || instruction->mnemonic != ZYDIS_MNEMONIC_CALL) continue;
         // The linker relaxes a call through the GOT to one with a prefix.
-        if (instruction && instruction->mnemonic == ZYDIS_MNEMONIC_CALL &&
-            instruction->opcode == kCallOpcode && length <= kCallLength + 1) {
+        if (instruction->opcode == kCallOpcode && length <= kCallLength + 1) {
           add_call(address, coverage);
+        } else {
+          has_covered_callees_ |= coverage == Coverage::kAllCallees;
         }
       }
     }
@@ -101,6 +107,9 @@ class CallRedirector {
       object_.patch_memory(end - sizeof distance, &distance, sizeof distance);
     }
   }
+
+  // Whether the code of a race: rule may call other code of the program.
+  bool has_covered_callees() const { return has_covered_callees_; }
 
   void replace_imports() const {
     if (!is_instrumented_) return;
@@ -155,7 +164,8 @@ class CallRedirector {
     const uint64_t replacement =
         replacements_by_slot_.contains(slot) ? replacements_by_slot_.at(slot) : 0;
     if (coverage == Coverage::kNoCalls && memory_function_slots_.contains(slot)) return;
-    if (slot == entry_slot_ || (replacement == 0 && !covers_callees)) return;
+    if (replacement == 0 && (!covers_callees || leaf_slots_.contains(slot))) return;
+    has_covered_callees_ |= replacement == 0;
     const auto [entry, is_new] = calls_.try_emplace(
         return_address, RedirectedCall{return_address, replacement != 0 ? replacement : target});
     if (is_new) return_addresses_.push_back(return_address);
@@ -169,6 +179,8 @@ class CallRedirector {
   std::map<uint64_t, RedirectedCall>& calls_;
   std::map<uint64_t, uint64_t> replacements_by_slot_;
   std::set<uint64_t> memory_function_slots_;
+  std::set<uint64_t> leaf_slots_;  // Of other functions that never call the program.
+  bool has_covered_callees_ = false;
   std::vector<uint64_t> return_addresses_;
   bool is_instrumented_ = false;
   uint64_t entry_slot_ = 0;
@@ -207,13 +219,13 @@ void publish_tables(const std::map<uint64_t, RedirectedCall>& calls,
 void redirect_accepted_code(std::span<const AcceptedCode> modules) {
   if (modules.empty()) return;
   accepted_code = new AcceptedCode;
-  const bool covers_other_code = std::ranges::any_of(modules, [](const AcceptedCode& code) {
-    return !code.stack_boundaries.empty() || !code.variable_boundaries.empty();
-  });
+  bool covers_other_code = false;
   std::map<uint64_t, RedirectedCall> calls;
-  for (const ProgramObject& object : list_program_objects()) {
-    CallRedirector redirector(object, calls);
-    if (covers_other_code) redirector.replace_imports();
+  const std::vector<ProgramObject> objects = list_program_objects();
+  std::vector<CallRedirector> redirectors;
+  redirectors.reserve(objects.size());
+  for (const ProgramObject& object : objects) {
+    CallRedirector& redirector = redirectors.emplace_back(object, calls);
     const std::string_view path = object.path;
     const auto code =
         std::ranges::find(modules, path.substr(path.rfind('/') + 1), &AcceptedCode::library_name);
@@ -222,12 +234,14 @@ void redirect_accepted_code(std::span<const AcceptedCode> modules) {
     redirector.collect_calls(code->top_boundaries, Coverage::kNoCalls);
     redirector.collect_calls(code->unsanitized_boundaries, Coverage::kMemoryFunctions);
     redirector.patch_calls();
+    covers_other_code |= redirector.has_covered_callees() || !code->variable_boundaries.empty();
     for (const auto member :
          {&AcceptedCode::stack_boundaries, &AcceptedCode::unsanitized_boundaries,
           &AcceptedCode::variable_boundaries}) {
       add_boundaries((*code).*member, object.load_bias, accepted_code->*member);
     }
   }
+  if (covers_other_code) std::ranges::for_each(redirectors, &CallRedirector::replace_imports);
   publish_tables(calls, accepted_code->variable_boundaries);
 }
 
