@@ -26,8 +26,8 @@ extern "C" {
 // A helper; see native/instruction_cache.cpp.
 void heddle_describe_instruction(const void* instruction, InstructionAccess* access);
 void __tsan_atomic_thread_fence(int order);
-void __tsan_read_range(void* address, long size);
-void __tsan_write_range(void* address, long size);
+void __tsan_read_range(void* address, size_t size);
+void __tsan_write_range(void* address, size_t size);
 }
 
 namespace {
