@@ -13,7 +13,6 @@ class RunAheadTest : public testing::Test {
  protected:
   static constexpr uint32_t kFirstChildStep = 100;
   static constexpr uint32_t kChildCount = 40;
-  static constexpr ThreadId kThreadCount = 3;
   static constexpr uint64_t kMissTickCount = uint64_t{1} << 45;
 
   static uint64_t get_fingerprint(const Prefix& prefix) {
@@ -45,11 +44,12 @@ class RunAheadTest : public testing::Test {
       }
       ++miss_count;
       cached_order_ = get_order(prefix);
-      run_ahead_.advance_partners(prefix, {.preemption_count = 2}, kMissTickCount, kThreadCount);
+      run_ahead_.advance_partners(prefix, {.preemption_count = 2}, kMissTickCount, thread_count_);
     }
     return miss_count;
   }
 
+  ThreadId thread_count_ = 3;
   Prefix cached_order_;
   std::map<PrefixEntry, uint32_t> attempt_counts_;
   RunAhead run_ahead_{
@@ -69,6 +69,14 @@ TEST_F(RunAheadTest, UnrelatedSubtreeIsDropped) {
   const uint32_t attempt_count = attempt_counts_[{20, 2}];
   EXPECT_GT(attempt_count, 0U);
   EXPECT_LT(attempt_count, 3 * kChildCount);
+}
+
+TEST_F(RunAheadTest, SearchAmongManyUnrelatedSubtreesEnds) {
+  thread_count_ = 40;
+  explore_subtree({15, 2});
+  uint32_t attempt_count = 0;
+  for (const auto& [entry, count] : attempt_counts_) attempt_count += count;
+  EXPECT_LT(attempt_count, 15 * kChildCount);
 }
 
 }  // namespace

@@ -20,6 +20,9 @@ constexpr uint64_t kRecentRequestCount = 4096;
 // up to which they are kept.
 constexpr uint64_t kSearchPercent = 60;
 constexpr uint64_t kMaxPercent = 100;
+// With more failed attempts, nearly every schedule has costly segments of its own.
+constexpr uint64_t kFreeFailureCount = 256;
+constexpr uint64_t kMaxFailuresPerSuccess = 8;
 
 }  // namespace
 
@@ -41,6 +44,9 @@ void RunAhead::advance_partners(const Prefix& prefix, const runtime_api::Schedul
   if (Prefix parent(prefix.begin(), prefix.end() - 1); parent != parent_)
     enter_subtree(std::move(parent));
   miss_tick_count_ += miss_tick_count;
+  if (failure_count_ > kFreeFailureCount + kMaxFailuresPerSuccess * success_count_) {
+    return partners_.clear();
+  }
   // Only a few schedules are left in a finished partner.
   if (!finished_partners_.contains(parent_)) find_partners(thread_count);
   if (!partners_.empty() && !is_within_budget(kMaxPercent)) partners_.pop_back();
@@ -66,6 +72,8 @@ void RunAhead::enter_subtree(Prefix parent) {
   tried_candidate_count_ = 0;
   miss_tick_count_ /= 2;
   spent_tick_count_ /= 2;
+  success_count_ /= 2;
+  failure_count_ /= 2;
 }
 
 // The candidates are the parent's next siblings in key order. Those with the same choice are the
@@ -94,7 +102,7 @@ void RunAhead::try_partner(PrefixEntry last_entry) {
   Prefix parent = parent_;
   parent.back() = last_entry;
   runtime_api::ScheduleResult result;
-  if (finished_partners_.contains(parent) || !try_schedule_(parent, result)) return;
+  if (finished_partners_.contains(parent) || !try_schedule(parent, result)) return;
   const uint32_t count = result.summary.preemption_count;
   Partner& partner =
       partners_.emplace_back(Partner{std::move(parent), std::move(result.switch_points)});
@@ -122,7 +130,7 @@ bool RunAhead::try_child(Partner& partner, PendingChild& child) {
   prefix.push_back(child.entry);
   if (encoded_results_.contains(prefix)) return true;
   runtime_api::ScheduleResult result;
-  if (!try_schedule_(prefix, result)) {
+  if (!try_schedule(prefix, result)) {
     if (++child.attempt_count < kMaxAttemptCount) return false;
     ++partner.skipped_count;
     return true;
@@ -133,6 +141,12 @@ bool RunAhead::try_child(Partner& partner, PendingChild& child) {
   result_bytes_ +=
       encoded_results_.emplace(std::move(prefix), encoder.bytes).first->second.capacity();
   return true;
+}
+
+bool RunAhead::try_schedule(const Prefix& prefix, runtime_api::ScheduleResult& result) {
+  const bool is_successful = try_schedule_(prefix, result);
+  ++(is_successful ? success_count_ : failure_count_);
+  return is_successful;
 }
 
 bool RunAhead::is_requested(uint32_t preemption_count) const {

@@ -57,6 +57,7 @@ class RunAhead {
   bool advance_partner(Partner& partner);
   // Returns false if `child` remains pending.
   bool try_child(Partner& partner, PendingChild& child);
+  bool try_schedule(const Prefix& prefix, runtime_api::ScheduleResult& result);
   bool is_requested(uint32_t preemption_count) const;
   bool is_within_budget(uint64_t percent_of_misses) const {
     return 100 * spent_tick_count_ <= percent_of_misses * miss_tick_count_;
@@ -74,9 +75,11 @@ class RunAhead {
   Prefix parent_;
   std::list<Partner> partners_;
   uint32_t tried_candidate_count_ = 0;
-  // These two are halved for each new subtree.
+  // These four are halved for each new subtree.
   uint64_t miss_tick_count_ = 0;
   uint64_t spent_tick_count_ = 0;
+  uint64_t success_count_ = 0;  // Of try_schedule.
+  uint64_t failure_count_ = 0;
 };
 
 }  // namespace heddle::runtime
