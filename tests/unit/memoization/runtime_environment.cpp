@@ -23,6 +23,17 @@ extern "C" bool heddle_copy_or_fail(void* destination, const void* source, size_
   return true;
 }
 
+BlockHeap& get_dense_heap() {
+  static BlockHeap heap;
+  if (!heap.has_memory()) {
+    const uint64_t begin = to_address(reserve_host_memory(kGibibyte));
+    heap.assign_memory({begin, begin + kGibibyte});
+  }
+  return heap;
+}
+
+void* allocate_dense_block(size_t size) { return get_dense_heap().allocate_block(size); }
+
 uint8_t* reserve_growing_memory(uint64_t size) { return reserve_host_memory(size); }
 uint8_t* reserve_huge_page_memory(uint64_t size) { return reserve_host_memory(size); }
 

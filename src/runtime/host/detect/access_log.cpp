@@ -7,23 +7,27 @@ namespace {
 // additional segment changes only one batch.
 constexpr uint64_t kMeanBatchSegmentCount = 16;
 constexpr uint32_t kMaxBatchSize = 128;
+constexpr size_t kItemPrefetchDistance = 4;
 // With more items whose signatures match, the result for a range is worth a slot of the table.
 constexpr size_t kMaxCandidateCount = 4;
 // In the unit of get_filter_weight.
 constexpr uint64_t kItemComparisonCost = 8;
 constexpr uint64_t kSignaturesPerCostUnit = 8;
+constexpr uint64_t kWeightPerUnionCost = 2;
+constexpr uint64_t kMinUnionCost = 128;
 
 const BulkAccesses kNoBulkAccesses;
 
 }  // namespace
 
 std::span<const PageAccess> AccessLog::Item::get_individual_accesses() const {
-  return is_segment != 0 ? to_pointer<SegmentAccesses>(address)->individual
-                         : std::span(to_pointer<const PageAccess>(address), 1);
+  return source.is_segment != 0 ? to_pointer<SegmentAccesses>(source.address)->individual
+                                : std::span(to_pointer<const PageAccess>(source.address), 1);
 }
 
 const BulkAccesses& AccessLog::Item::get_bulk_accesses() const {
-  return is_segment != 0 ? to_pointer<SegmentAccesses>(address)->bulk : kNoBulkAccesses;
+  return source.is_segment != 0 ? to_pointer<SegmentAccesses>(source.address)->bulk
+                                : kNoBulkAccesses;
 }
 
 // Calls visit(span of PageAccess).
@@ -58,6 +62,7 @@ inline AccessLog::Item& AccessLog::add_item(const Accessor& accessor, const Cont
   }
   counts.weight += weight;
   Item& item = log.items[counts.item_count];
+  __builtin_prefetch(&item + kItemPrefetchDistance, 1);
   item.hash_sum = (&item)[-1].hash_sum + (accessor.is_alone ? ContentHash{} : hash);
   item.time = counts.last_time;
   item.fenced_write = accessor.fenced_write;
@@ -68,10 +73,8 @@ void AccessLog::add_segment(const Accessor& accessor, const SegmentAccesses& acc
   if (accesses.weight == 0) return;
   Item& item = add_item(accessor, accesses.hash, accesses.weight);
   item.signature = accesses.signature;
-  item.address = to_address(&accesses);
+  item.source = {to_address(&accesses), 1, accessor.is_alone ? 0U : 1U};
   batch_.last_segment = &accesses;
-  item.is_segment = 1;
-  item.is_recorded = accessor.is_alone ? 0 : 1;
   if (accesses.hash.low % kMeanBatchSegmentCount == 0) check_batch();
 }
 
@@ -81,9 +84,8 @@ void AccessLog::add_access(const Accessor& accessor, const PageAccess& access) {
   AccessSignature signature;
   signature.add_access(access);
   item.signature = signature;
-  item.address = to_address(&(*undo_log_.allocate<PageAccess>() = access));
-  item.is_segment = 0;
-  item.is_recorded = accessor.is_alone ? 0 : 1;
+  item.source = {to_address(&(*undo_log_.allocate<PageAccess>() = access)), 0,
+                 accessor.is_alone ? 0U : 1U};
 }
 
 // Calls visit(log, index of its last item that happens before the batch) for each other thread that
@@ -119,7 +121,16 @@ void AccessLog::check_batch() {
   const ThreadLog& log = logs_[batch_.thread];
   const auto batch = std::span(log.items).subspan(log.counts.item_count + 1 - size, size);
   const uint64_t failure_count = count_failures();
-  if (!compare_with_ranges(batch)) {
+  if (unordered_.hash_sum != unordered_sum) unordered_ = {unordered_sum, 0, kMinUnionCost};
+  if (passes_union(batch)) {
+    passed_checks_[key] = 1;
+    return;
+  }
+  const uint64_t earlier_cost = comparison_cost_;
+  const bool is_compared = compare_with_ranges(batch);
+  unordered_.comparison_cost += comparison_cost_ - earlier_cost;
+  if (!is_compared) {
+    unordered_.comparison_cost += batch_.weight;
     update_histories();
     for (const Item& item : batch) {
       const Viewpoint viewpoint{batch_.thread, item.time - 1, batch_.clock};
@@ -143,13 +154,84 @@ void AccessLog::update_histories() {
     if (log.copied.item_count == log.counts.item_count) continue;
     for (uint64_t index = log.copied.item_count + 1; index <= log.counts.item_count; ++index) {
       const Item& item = log.items[index];
-      if (item.is_recorded == 0) continue;
+      if (item.source.is_recorded == 0) continue;
       item.for_each_part([&](std::span<const PageAccess> accesses) {
         histories_.record_accesses({thread, item.time, false, item.fenced_write}, accesses);
       });
     }
     undo_log_.modify(log.copied) = {log.counts.item_count, log.counts.weight};
   }
+}
+
+bool AccessLog::passes_union(std::span<const Item> batch) {
+  if (!unordered_.has_union && !build_union()) return false;
+  bool has_conflict = false;
+  for (const Item& item : batch) {
+    for (const PageAccess& access : item.get_individual_accesses()) {
+      has_conflict |= conflicts_with_union(access);
+    }
+    for (const auto& region : item.get_bulk_accesses().regions) {
+      uint64_t pages = 0;
+      for (const SparseByteSet& bytes : unions_) pages |= bytes.get_pages(region->get_region());
+      for (AccessKind kind : {AccessKind::kRead, AccessKind::kWrite}) {
+        for_each_page(region->get_region(), pages & region->get_pages(kind), [&](uint64_t page) {
+          has_conflict |= conflicts_with_union({page, kind, region->get_bytes(kind, page)});
+        });
+      }
+    }
+  }
+  return !has_conflict;
+}
+
+// The union is built once the comparisons with the same accesses have cost as much.
+bool AccessLog::build_union() {
+  if (unordered_.comparison_cost < unordered_.next_union_cost) return false;
+  const auto for_each_item = [&](auto visit) {
+    for_each_unordered_range([&](const ThreadLog& log, uint32_t index) {
+      while (index != log.counts.item_count && visit(log.items[++index])) continue;
+    });
+  };
+  uint64_t cost = 0;
+  for_each_item([&](const Item& item) {
+    cost += item.source.is_segment != 0
+                ? to_pointer<SegmentAccesses>(item.source.address)->weight
+                : get_filter_weight(item.get_individual_accesses().front().bytes);
+    for (const PageAccess& access : item.get_individual_accesses()) {
+      cost += (access.page_count - 1) * get_filter_weight(access.bytes);
+    }
+    return cost / kWeightPerUnionCost <= unordered_.comparison_cost;
+  });
+  if (cost / kWeightPerUnionCost > unordered_.comparison_cost) {
+    unordered_.next_union_cost = 2 * unordered_.comparison_cost;
+    return false;
+  }
+  for (SparseByteSet& bytes : unions_) bytes.clear();
+  for_each_item([&](const Item& item) {
+    if (item.source.is_recorded == 0) return true;
+    item.for_each_part([&](std::span<const PageAccess> accesses) {
+      for (const PageAccess& access : accesses) {
+        if (!is_read_or_write(access.kind)) continue;
+        for (uint64_t page = access.page; page < access.get_pages().end; ++page) {
+          unions_[static_cast<size_t>(access.kind)].insert(page, access.bytes);
+        }
+      }
+    });
+    return true;
+  });
+  return unordered_.has_union = true;
+}
+
+bool AccessLog::conflicts_with_union(const PageAccess& access) const {
+  bool has_conflict = false;
+  for (size_t kind = 0; kind < unions_.size() && is_read_or_write(access.kind); ++kind) {
+    const SparseByteSet& bytes = unions_[kind];
+    if (bytes.empty() || !are_conflicting(static_cast<AccessKind>(kind), access.kind)) continue;
+    for_each_region(access.get_pages(), [&](uint64_t region, uint64_t pages) {
+      for_each_page(region, pages & bytes.get_pages(region),
+                    [&](uint64_t page) { has_conflict |= bytes.intersects(page, access.bytes); });
+    });
+  }
+  return has_conflict;
 }
 
 bool AccessLog::compare_with_ranges(std::span<const Item> batch) {
@@ -176,7 +258,9 @@ bool AccessLog::compare_with_range(const Comparison& comparison, const Item* ite
   uint32_t index = begin;
   for (; index != end && count != candidates.size(); ++index) {
     candidates[count] = &items[index];
-    count += items[index].signature.intersects(comparison.conflicts) ? items[index].is_recorded : 0;
+    count += items[index].signature.intersects(comparison.conflicts)
+                 ? items[index].source.is_recorded
+                 : 0;
   }
   if ((comparison_cost_ += (index - begin) / kSignaturesPerCostUnit) > comparison.max_cost) {
     return false;

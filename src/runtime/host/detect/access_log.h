@@ -3,14 +3,15 @@
 // Each thread has a log of its accesses. Those that do not happen before a new access are the ends
 // of the other threads' logs, and a sum of hashes identifies them. Consecutive accesses of a thread
 // with one vector clock form a batch. Whether a batch conflicts with the unordered accesses is a
-// function of the two sums, so it is computed once: by comparing the pairs, or by PageHistories if
-// that is cheaper.
+// function of the two sums, so it is computed once: by comparing the pairs. Where that gets costly,
+// the batch is compared with the union of the unordered accesses, or with PageHistories.
 #pragma once
 
 #include <functional>
 
 #include "runtime/host/detect/page_histories.h"
 #include "runtime/host/shadow/segment_accesses.h"
+#include "runtime/host/shadow/sparse_byte_set.h"
 #include "runtime/host/support/result_table.h"
 
 namespace heddle::runtime {
@@ -44,12 +45,17 @@ class AccessLog {
   void update_histories();
 
  private:
-  struct Item {
-    AccessSignature signature;
-    ContentHash hash_sum;   // Of the thread's recorded items up to this one.
+  // It is assigned as a whole, since the store to one member would wait for a load.
+  struct Source {
     uint64_t address : 62;  // Of a SegmentAccesses or a PageAccess.
     uint64_t is_segment : 1;
     uint64_t is_recorded : 1;  // Otherwise later accesses are not compared with it.
+  };
+
+  struct Item {
+    AccessSignature signature;
+    ContentHash hash_sum;  // Of the thread's recorded items up to this one.
+    Source source;
     uint32_t time;
     FencedWriteId fenced_write;
 
@@ -90,9 +96,21 @@ class AccessLog {
     uint64_t max_cost;
   };
 
+  // The unordered accesses of the last batch that was not known to pass.
+  struct UnorderedAccesses {
+    ContentHash hash_sum;
+    uint64_t comparison_cost;  // Of all batches since `hash_sum` has changed.
+    uint64_t next_union_cost;  // The value of `comparison_cost` at which a union may pay.
+    bool has_union;
+  };
+
   Item& add_item(const Accessor& accessor, const ContentHash& hash, uint64_t weight);
   void check_batch();
   void for_each_unordered_range(auto visit) const;
+  // Returns false if the batch may conflict, or if no union is worth its cost.
+  bool passes_union(std::span<const Item> batch);
+  bool build_union();
+  bool conflicts_with_union(const PageAccess& access) const;
   // These two return false if the comparisons have become more costly than the use of histories_.
   bool compare_with_ranges(std::span<const Item> batch);
   bool compare_with_range(const Comparison& comparison, const Item* items, uint32_t begin,
@@ -112,6 +130,8 @@ class AccessLog {
   std::array<ThreadLog, kMaxThreadCount> logs_;
   ThreadId thread_limit_ = 0;  // Of all schedules so far.
   Batch batch_{};
+  UnorderedAccesses unordered_{};
+  std::array<SparseByteSet, 4> unions_;  // By kind, from kRead to kAtomicWrite.
   uint64_t comparison_cost_ = 0;  // As a weight, since the last rollback or update_histories.
   uint64_t excused_count_ = 0;    // As in PageHistories.
   ResultTable passed_checks_;     // By the hashes of both sides.

@@ -43,7 +43,7 @@ void FreedMemory::add_segment(const SegmentAccesses& accesses) {
   check_freed_pages(accesses);
   for (const auto& region : accesses.bulk.regions) {
     check_region(*region);
-    log_events(*region);
+    log_events(RegionEvents(*region));
   }
   add_accesses(accesses.individual);
 }
@@ -84,9 +84,8 @@ void FreedMemory::apply_each_deferred_segment() {
   runs_.apply_sequence(
       [&](uint32_t begin, uint32_t end) { apply_events(get_segments(begin, end)); },
       [&](uint32_t begin, uint32_t end) { return compose_events(get_segments(begin, end)); },
-      [&](const Composite& regions) {
-        for (const auto& region : regions) prefetch_bytes(region.get(), 2 * kLineSize);
-        for (const auto& region : regions) log_events(*region);
+      [&](const Composite& composite) {
+        for (const RegionEvents& events : composite.events) log_events(events);
       });
   undo_log_.modify(deferred_).applied_count = deferred_.count;
 }
@@ -101,7 +100,7 @@ void FreedMemory::apply_events(std::span<const DeferredSegment> segments) {
     if (!accesses->individual.empty()) __builtin_prefetch(accesses->individual[0].bytes.masks);
   }
   for (const auto [accesses, hash] : segments) {
-    for (const auto& region : accesses->bulk.regions) log_events(*region);
+    for (const auto& region : accesses->bulk.regions) log_events(RegionEvents(*region));
     for (const PageAccess& access : accesses->individual) {
       if (is_heap_event(access)) apply_event(access);
     }
@@ -110,7 +109,7 @@ void FreedMemory::apply_events(std::span<const DeferredSegment> segments) {
 
 FreedMemory::Composite FreedMemory::compose_events(std::span<const DeferredSegment> segments) {
   constexpr std::array kEventKinds{AccessKind::kAllocate, AccessKind::kFree};
-  Composite regions;
+  Composite composite;
   for (SparseByteSet& bytes : merged_events_) bytes.clear();
   const auto erase_bytes = [&](uint64_t page, const ByteSet& bytes) {
     for (SparseByteSet& merged : merged_events_) merged.erase(page, bytes);
@@ -124,7 +123,7 @@ FreedMemory::Composite FreedMemory::compose_events(std::span<const DeferredSegme
       for_each_page(number, pages & region->get_heap_event_pages(), [&](uint64_t page) {
         for (AccessKind kind : kEventKinds) erase_bytes(page, region->get_bytes(kind, page));
       });
-      if (region->get_heap_event_pages() != 0) regions.push_back(region);
+      if (region->get_heap_event_pages() != 0) composite.events.emplace_back(*region);
     }
     for (const PageAccess& access : accesses->individual) {
       if (!is_heap_event(access)) continue;
@@ -144,10 +143,11 @@ FreedMemory::Composite FreedMemory::compose_events(std::span<const DeferredSegme
                           merged_events_[index].get_bytes(page, masks[events.size()])});
       });
       RegionAccesses::encode_accesses(events, words);
-      regions.push_back(std::make_shared<RegionAccesses>(Encoding(words)));
+      composite.events.emplace_back(*composite.merged_accesses.emplace_back(
+          std::make_unique<RegionAccesses>(Encoding(words))));
     });
   }
-  return regions;
+  return composite;
 }
 
 void FreedMemory::apply_event(const PageAccess& event) {
@@ -169,15 +169,15 @@ void FreedMemory::apply_event(const PageAccess& event) {
   }
 }
 
-void FreedMemory::log_events(const RegionAccesses& accesses) {
-  if (accesses.get_heap_event_pages() == 0) return;
-  RegionRecord& region = regions_[accesses.get_region()];
+void FreedMemory::log_events(const RegionEvents& events) {
+  if (events.pages == 0) return;
+  RegionRecord& region = regions_[events.region];
   if (region.events == nullptr) region.events = new std::vector<LoggedEvents>;
   RegionRecord::Log& log = undo_log_.modify(region.log);
   region.events->resize(log.size++);
-  region.events->push_back({&accesses, accesses.get_heap_event_pages()});
-  log.version = chain_hashes(log.version, accesses.get_heap_event_hash());
-  region.pages_with_frees |= accesses.get_pages(AccessKind::kFree);
+  region.events->push_back({events.accesses, events.pages});
+  log.version = chain_hashes(log.version, events.hash);
+  region.pages_with_frees |= events.freed_pages;
 }
 
 // A deferred segment was applied in an earlier schedule, so `pages_with_frees` includes its pages.

@@ -49,7 +49,27 @@ class FreedMemory {
   void forget_runs() { runs_.clear(); }
 
  private:
-  using Composite = std::vector<InternTable<RegionAccesses>::Pointer>;
+  // What a region's log needs of a RegionAccesses.
+  struct RegionEvents {
+    explicit RegionEvents(const RegionAccesses& source)
+        : accesses(&source),
+          region(source.get_region()),
+          pages(source.get_heap_event_pages()),
+          freed_pages(source.get_pages(AccessKind::kFree)),
+          hash(source.get_heap_event_hash()) {}
+
+    const RegionAccesses* accesses;
+    uint64_t region;
+    uint64_t pages;
+    uint64_t freed_pages;
+    ContentHash hash;
+  };
+
+  struct Composite {
+    std::vector<RegionEvents> events;
+    std::vector<std::unique_ptr<RegionAccesses>>
+        merged_accesses;  // Some of `events` refer to these.
+  };
 
   struct DeferredSegment {
     const SegmentAccesses* accesses;
@@ -86,7 +106,7 @@ class FreedMemory {
   Composite compose_events(std::span<const DeferredSegment> segments);
   void apply_events(std::span<const DeferredSegment> segments);
   void apply_event(const PageAccess& event);
-  void log_events(const RegionAccesses& accesses);
+  void log_events(const RegionEvents& events);
   void check_access(const PageAccess& access);
   void check_region(const RegionAccesses& accesses);
   void check_freed_pages(const PageAccess& access);

@@ -74,7 +74,7 @@ struct SegmentAccesses {
   mutable const void* passed_frames = nullptr;
   mutable ContentHash passed_batch{};
   uint64_t region_filter = 0;      // A Bloom filter of `pages`.
-  std::vector<RegionPages> pages;  // By ascending region.
+  DenseVector<RegionPages> pages;  // By ascending region.
   // A page occurs in only one of these two, apart from its kUseAfterFree.
   std::span<const PageAccess> individual;
   BulkAccesses bulk;

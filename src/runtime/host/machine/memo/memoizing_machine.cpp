@@ -19,6 +19,10 @@ using runtime_api::PhaseTimer;
 // The parts of an infinite loop are hits, which the watchdog does not probe for a cycle.
 constexpr uint64_t kMaxDividedAccessCount = uint64_t{1} << 32;
 
+uint64_t get_heap_bytes() {
+  return get_host_heap().get_allocated_bytes() + get_dense_heap().get_allocated_bytes();
+}
+
 // Calls visit(WordPart, its offset in bits) until that returns false, and returns the last result.
 bool for_each_word_part(uint64_t address, uint64_t size, auto visit) {
   constexpr uint64_t kWordSize = sizeof(uint64_t);
@@ -40,7 +44,7 @@ void MemoizingMachine::take_snapshot(Detector& detector, UndoLog& undo_log) {
   watched_granules_ = &detector.get_watched_granules();
   has_snapshot_ = true;
   memory_.start_tracking(native_machine_.get_protections());
-  fixed_host_bytes_ = get_host_heap().get_allocated_bytes();
+  fixed_host_bytes_ = get_heap_bytes();
   discard_memory(kShadow);
 }
 
@@ -342,22 +346,24 @@ void MemoizingMachine::shrink_cache() {
     store.sweep_contents();
     if (has_excess_free_memory()) {
       get_host_heap().discard_free_memory();
+      get_dense_heap().discard_free_memory();
       store.discard_free_memory();
     }
   } while (!cache_.is_empty() &&
            (get_cache_bytes() > limit_bytes / 8 * 7 || has_excess_free_memory()));
   // What remains of an empty cache is the translator's and the scheduler's.
-  if (cache_.is_empty()) fixed_host_bytes_ = get_host_heap().get_allocated_bytes();
+  if (cache_.is_empty()) fixed_host_bytes_ = get_heap_bytes();
 }
 
 uint64_t MemoizingMachine::get_cache_bytes() {
-  return std::max(get_host_heap().get_allocated_bytes(), fixed_host_bytes_) - fixed_host_bytes_ +
+  return std::max(get_heap_bytes(), fixed_host_bytes_) - fixed_host_bytes_ +
          memory_.get_log_bytes() + memory_.get_store().get_size_bytes() -
          memory_.get_initial_content_bytes();
 }
 
 uint64_t MemoizingMachine::get_free_bytes() {
-  return get_host_heap().get_free_bytes() + memory_.get_store().get_free_bytes();
+  return get_host_heap().get_free_bytes() + get_dense_heap().get_free_bytes() +
+         memory_.get_store().get_free_bytes();
 }
 
 uint64_t MemoizingMachine::get_cache_limit_bytes() const {

@@ -105,6 +105,9 @@ struct SegmentEntry {
   SegmentEntry() = default;
   SegmentEntry(const SegmentEntry&) = delete;  // `result` points into the entry.
 
+  static void* operator new(size_t size) { return allocate_dense_block(size); }
+  static void operator delete(void* pointer) { get_dense_heap().free_block(pointer); }
+
   // For the caches.
   struct Usage {
     uint64_t serial_number = 0;
@@ -117,7 +120,7 @@ struct SegmentEntry {
     uint32_t watched_count = 0;   // The size of that set when the other member was computed.
     uint32_t accessed_count = 0;  // Of its granules.
   } watch;
-  std::vector<FootprintPart> footprint;  // Covers `inputs` and `outputs`.
+  DenseVector<FootprintPart> footprint;  // Covers `inputs` and `outputs`.
   SegmentKey key;
   SegmentResult result;
   SegmentAccesses accesses;
@@ -134,9 +137,9 @@ struct SegmentEntry {
     bool has_stable_successor = false;
   } links;
 
-  static constexpr uint64_t get_followed_size() {
-    return sizeof usage + sizeof watch + sizeof footprint + sizeof key + sizeof result +
-           sizeof accesses;
+  void prefetch_followed_members() const {
+    const uint64_t begin = to_address(this) & -kLineSize;
+    prefetch_bytes(to_pointer(begin), runtime::to_address(&accesses.individual) - begin);
   }
   bool is_applicable(const SegmentKey& current_key, VersionedMemory& memory) const {
     if (key != current_key) return false;

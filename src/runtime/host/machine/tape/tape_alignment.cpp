@@ -13,7 +13,8 @@ constexpr uint64_t kCommonEventsPerCost = 8;
 constexpr uint64_t kFollowedEventGain = 50;
 // An alignment may cost this part of the possible gain, by how well its kind of key predicts.
 constexpr uint64_t kPermutationGainDivisor = 2;
-constexpr uint64_t kStateGainDivisor = 16;
+constexpr uint64_t kRecentGainDivisor = 4;
+constexpr uint64_t kLastGainDivisor = 64;
 constexpr uint64_t kPairGainDivisor = 32;
 
 }  // namespace
@@ -22,7 +23,8 @@ void TapeFollower::find_reference() {
   const auto keys = std::span(keys_).last(kKeyKindCount);
   for (const TapeStore::Key& key : keys) store_.prefetch_slot(key.hash);
   if (try_indexed_reference(keys[kAllSegments].hash, kPermutationGainDivisor) ||
-      try_indexed_reference(keys[kLastSegments].hash, kStateGainDivisor)) {
+      try_indexed_reference(keys[kRecentSegments].hash, kRecentGainDivisor) ||
+      try_indexed_reference(keys[kLastSegments].hash, kLastGainDivisor)) {
     return;
   }
   const std::optional<TapeStore::Position> position = search_last_reference();

@@ -13,6 +13,7 @@ constexpr uint64_t kHitCostPerLine = 4;
 // Of storing a tape, with the memory that it takes from other tapes.
 constexpr uint64_t kStoredEventCost = 1;
 constexpr uint64_t kStoredKeyCost = 3;
+constexpr int kRecentSegmentCount = 16;
 
 }  // namespace
 
@@ -77,7 +78,7 @@ void TapeFollower::prefetch_segments() {
     ++event;
   } while (event->get_kind() != TapeEvent::kSegment && event->get_kind() != TapeEvent::kEnd);
   prefetched_ = {prefetched_[1], prefetched_[2], prefetched_[3], event};
-  prefetch_bytes(event->get_entry(), SegmentEntry::get_followed_size());
+  if (event->get_kind() == TapeEvent::kSegment) event->get_entry()->prefetch_followed_members();
   const TapeEvent* earlier = prefetched_[1];
   if (earlier->get_kind() == TapeEvent::kSegment && differences_.has_values() &&
       cache_.has_entry(earlier->get_argument())) {
@@ -101,8 +102,10 @@ inline void TapeFollower::append_segment(const SegmentEntry& entry) {
   const uint64_t hash = AddressHash()(entry.usage.serial_number);
   const uint64_t index = end_ - 1 - begin_;
   std::array<uint64_t, kKeyKindCount>& states = undo_log_.modify(key_states_);
-  states[kLastSegments] +=
-      hash - std::exchange(undo_log_.modify(last_segment_hashes_[entry.key.thread]), hash);
+  ThreadHashes& hashes = undo_log_.modify(thread_hashes_[entry.key.thread]);
+  const uint64_t recent_hash = (hashes.recent_segments << 64 / kRecentSegmentCount) + hash;
+  states[kLastSegments] += hash - std::exchange(hashes.last_segment, hash);
+  states[kRecentSegments] += recent_hash - std::exchange(hashes.recent_segments, recent_hash);
   states[kAllSegments] += hash;
   for (uint64_t kind = 0; kind < kKeyKindCount; ++kind) {
     keys_.push_back({combine_hashes(states[kind], hash + kind), index});

@@ -75,10 +75,16 @@ class TapeFollower {
  private:
   // What the keys of a segment's position identify, in their order in keys_.
   enum KeyKind {
-    kLastPair,      // It and the segment before.
-    kLastSegments,  // The last segment of each thread, which nearly determine the rest.
-    kAllSegments,   // The multiset of all segments so far.
+    kLastPair,        // It and the segment before.
+    kLastSegments,    // The last segment of each thread, which nearly determine the rest.
+    kRecentSegments,  // The last few of each thread, which tell more about its data.
+    kAllSegments,     // The multiset of all segments so far.
     kKeyKindCount,
+  };
+
+  struct ThreadHashes {
+    uint64_t last_segment;
+    uint64_t recent_segments;
   };
 
   // The current tape starts with `size` events of a stored one.
@@ -127,7 +133,7 @@ class TapeFollower {
   TapeEvent* query_ = nullptr;                 // Until end_query.
   const TapeEvent* known_query_ = nullptr;     // The same query on the reference, or null.
   std::array<uint64_t, kKeyKindCount> key_states_{};
-  std::array<uint64_t, kMaxThreadCount> last_segment_hashes_{};
+  std::array<ThreadHashes, kMaxThreadCount> thread_hashes_{};
   std::vector<TapeStore::Key> keys_;  // Since the last rollback.
 
   // These two are null unless the schedule is aligned. The first follows the last common mutation,
