@@ -73,10 +73,10 @@ TEST_F(RunAheadTest, UnrelatedSubtreeIsDropped) {
 
 TEST_F(RunAheadTest, SearchAmongManyUnrelatedSubtreesEnds) {
   thread_count_ = 40;
-  explore_subtree({15, 2});
+  for (uint32_t step = 16; step > 12; --step) explore_subtree({step, 2});
   uint32_t attempt_count = 0;
   for (const auto& [entry, count] : attempt_counts_) attempt_count += count;
-  EXPECT_LT(attempt_count, 15 * kChildCount);
+  EXPECT_LT(attempt_count, 4 * 1600);
 }
 
 }  // namespace

@@ -20,8 +20,8 @@ constexpr uint64_t kRecentRequestCount = 4096;
 // up to which they are kept.
 constexpr uint64_t kSearchPercent = 60;
 constexpr uint64_t kMaxPercent = 100;
-// With more failed attempts, nearly every schedule has costly segments of its own.
-constexpr uint64_t kFreeFailureCount = 256;
+// With more failed attempts, no further partner is tried.
+constexpr uint64_t kFreeFailureCount = 1024;
 constexpr uint64_t kMaxFailuresPerSuccess = 8;
 
 }  // namespace
@@ -44,11 +44,10 @@ void RunAhead::advance_partners(const Prefix& prefix, const runtime_api::Schedul
   if (Prefix parent(prefix.begin(), prefix.end() - 1); parent != parent_)
     enter_subtree(std::move(parent));
   miss_tick_count_ += miss_tick_count;
-  if (failure_count_ > kFreeFailureCount + kMaxFailuresPerSuccess * success_count_) {
-    return partners_.clear();
-  }
+  const bool is_failing =
+      failure_count_ > kFreeFailureCount + kMaxFailuresPerSuccess * success_count_;
   // Only a few schedules are left in a finished partner.
-  if (!finished_partners_.contains(parent_)) find_partners(thread_count);
+  if (!is_failing && !finished_partners_.contains(parent_)) find_partners(thread_count);
   if (!partners_.empty() && !is_within_budget(kMaxPercent)) partners_.pop_back();
   const runtime_api::PhaseTimer timer(spent_tick_count_);
   partners_.remove_if([&](Partner& partner) { return !advance_partner(partner); });
