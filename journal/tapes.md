@@ -55,3 +55,56 @@ The first version took the latest tape with the same last segment in each thread
 - **Wrong guess:** the gaps were expected to be permutations of the same segments. In `chain_replication` 790 of 810 segments in gaps had no
   partner. The latest tape was often that of a reuse deviation, in which the small segments of system calls are equal and all large ones differ.
 - A limit per attempt failed on the library tests, which lose their reference 100 to 300 times per schedule.
+- A further key, the last 16 segments of each thread, tells the variants apart. In one concurrent pair of 18 s runs the followed share of the hits went from 97.7 to
+  98.4% in `chain_replication` and from 84.7 to 88.9% in `async_logger`, and stayed within 0.5 points in two other programs.
+
+## After the first version
+
+The machine was loaded, and the time of one binary varied by a factor of 2. So these changes were judged by their functions' share of a
+`perf` profile, before and after, from one run each.
+
+| Change | Program | Before | After |
+|---|---|---|---|
+| Composites for deferred writes: applying lines, against that plus composing and updating pages | `async_logger` | 12.8% | 11.1% |
+| | `seqlock_1` | 7.7% | 6.4% |
+| | `chain_replication` | 30% | 27% |
+| Composites for deferred allocations and frees | `async_logger` | 7.3% | 4.7% |
+| | `chain_replication` | 5.9% | 8.9%; the composites then got copies of the headers that they had loaded |
+| The last passed batch in the entry, instead of only in a table | `failover_1` | 9.4% | 3.2% |
+| The last passed frames in the entry, for accesses to other stacks | `failover_1` | 11.3% | about 3% |
+| Remembering the common prefix with recent tapes | `seqlock_1` | 3.0% | 1.3% |
+| The count of watched granules in the entry, instead of a hash table | `snapshot_transfer` | 16.5% | 0.8% |
+| Storing tapes more often, and counting an image's lines fully in the cost of a gap: time in alignments | `chain_replication`, `read_repair` | 14%, 12% | 8%, 7% |
+
+**Composites gained far less than expected.** They were meant to make the deferred writes five times cheaper. But the runs that must be
+applied end at a miss, and a schedule with misses has runs that recur only a few times. They stay because their cost does not grow with
+the length of a known run.
+
+The union of the unordered accesses and the separate heap for entries were not measured apart from each other.
+
+## Running ahead
+
+Tapes do not subsume it, since it saves misses. But it starts at the first eviction, which every worker of a night reaches, and then may
+cost as much as the misses. One process for 200 s with a budget of 2,000 MiB, both builds at the same time:
+
+| Program | Core-ms with | Without | Steps per schedule with | Without |
+|---|---|---|---|---|
+| `log_append_1` | 5.6 | 5.3 | 659 | 529 |
+| `lease_table_3` | 14.5 | 12.2 | 294 | 144 |
+
+In the order of a chain, 5% of the attempts succeeded in `lease_table_3`, 28% in `compaction`, 36% in `lease_table_1` and 80% in `log_append_1`. It
+now tries no further partner while fewer than one attempt in nine succeeds. The gain of that rule was not measured. Dropping the partners that
+it already had was wrong, as a unit test showed: a good partner's results come late, beside the failures of the bad ones.
+
+## What stands in the way
+
+| Program | Scheduler and detector | Following | Alignments | Other hits, and applying writes | Race filter | Misses and the kernel |
+|---|---|---|---|---|---|---|
+| `async_logger` | 32% | 19% | 10% | 16% | 15% | 8% |
+| `chain_replication` | 20% | 25% | 7% | 16% | 20% | 11% |
+
+- A followed segment still reads nine cache lines of its entry, and writes two of the filter's log. Steps are bound by memory, not by instructions.
+- `lease_table` follows a tape in only 55 to 68% of its hits, since most of its schedules are new orders. Misses are two thirds of its time.
+- A gap's images are inserted, compared and erased byte by byte: 11,000 to 21,000 lines per schedule in four replication tests. About half of
+  those belong to an image that both gaps have. Comparing each page's sequence of writers would skip them, for at most 8% of the time. Not built.
+- The kernel had 2% of the time once the cache was full, and 5 to 18% while it grew. That is the clearing of its pages, once per process, so it was left alone.
