@@ -12,7 +12,7 @@ from support.paths import SOURCE_DIRECTORY
 
 TINY_JOB_MEMORY_MIB = 8  # The cache has 1 MiB, and one schedule may add 2 MiB.
 SCENARIO_COUNT = 23  # Of random_conflicts.c.
-OBSERVATION_SCENARIO_COUNT = 10  # Of delayed_observations.c.
+OBSERVATION_SCENARIO_COUNT = 11  # Of delayed_observations.c.
 SCENARIOS_WITH_VARIANTS = {1, 3, 5, 6}
 DEVIATIONS = {"stall", "yields", "stale", "delay", "spurious", "reuse", "short", "late", "equal"}
 OUTCOMES = {"pass", "data_race", "use_after_free", "crash", "assertion"}
