@@ -8,10 +8,12 @@ namespace heddle {
 
 BatchExecution::BatchExecution(v1::BatchCommand command, const WorkerOptions& options,
                                std::shared_ptr<WorkerEnvironment> environment,
-                               ArtifactCache& artifacts, EventLoop& loop)
+                               std::shared_ptr<SlotTimer> timer, ArtifactCache& artifacts,
+                               EventLoop& loop)
     : command_(std::move(command)),
       options_(options),
       environment_(std::move(environment)),
+      timer_(std::move(timer)),
       artifacts_(artifacts),
       start_time_ms_(loop.get_monotonic_time_ms()),
       scope_(loop) {
@@ -55,8 +57,8 @@ void BatchExecution::start_item_if_fetched() {
   if (is_stopped_) return scope_.post_task(0, std::exchange(on_item_done_, nullptr));
 
   running_item_ = std::make_shared<BatchItemExecution>(
-      std::move(*command_.mutable_items(next_index_++)), options_, environment_,
-      scope_.get_loop().generate_random_number());
+      std::move(*command_.mutable_items(next_index_++)), options_,
+      ExecutorSession{environment_, timer_}, scope_.get_loop().generate_random_number());
   has_item_timed_out_ = false;
   scope_.post_task(command_.item_timeout_ms(), [this, index = next_index_] {
     if (!running_item_ || next_index_ != index) return;

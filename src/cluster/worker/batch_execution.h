@@ -15,8 +15,8 @@ struct BatchResult {
 class BatchExecution {
  public:
   BatchExecution(v1::BatchCommand command, const WorkerOptions& options,
-                 std::shared_ptr<WorkerEnvironment> environment, ArtifactCache& artifacts,
-                 EventLoop& loop);
+                 std::shared_ptr<WorkerEnvironment> environment, std::shared_ptr<SlotTimer> timer,
+                 ArtifactCache& artifacts, EventLoop& loop);
   BatchExecution(const BatchExecution&) = delete;
   BatchExecution& operator=(const BatchExecution&) = delete;
   ~BatchExecution() { stop_batch(); }
@@ -37,6 +37,7 @@ class BatchExecution {
   v1::BatchCommand command_;
   const WorkerOptions& options_;
   const std::shared_ptr<WorkerEnvironment> environment_;
+  const std::shared_ptr<SlotTimer> timer_;
   ArtifactCache& artifacts_;
   const int64_t start_time_ms_;
 

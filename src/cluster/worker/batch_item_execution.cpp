@@ -19,9 +19,8 @@ constexpr double kMaxFirstPassesRatio = 3;
 }  // namespace
 
 BatchItemExecution::BatchItemExecution(v1::BatchItem item, WorkerOptions options,
-                                       std::shared_ptr<WorkerEnvironment> environment,
-                                       uint64_t random_number)
-    : item_(std::move(item)), options_(std::move(options)), session_{std::move(environment)} {
+                                       ExecutorSession session, uint64_t random_number)
+    : item_(std::move(item)), options_(std::move(options)), session_(std::move(session)) {
   *result_.report.mutable_program() = item_.assignment().program();
   if (item_.assignment().interleaves_samples())
     samples_.emplace(item_.assignment(), options_, random_number);
@@ -105,7 +104,7 @@ void BatchItemExecution::store_blocked_root(const Execution& root) {
   }
   result_.chunks.push_back(make_blocked_chunk(
       make_chunk_scope(item_.assignment(), get_pass_id(lease)), decode_range(lease.range()),
-      root.record.blocked_cause.value_or(""), session_.warm_up_statistics));
+      root.record.blocked_cause.value_or(""), session_.add_timing(session_.warm_up_statistics)));
 }
 
 bool BatchItemExecution::run_planned_leases(const TreeEstimate& tree) {

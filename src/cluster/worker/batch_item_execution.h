@@ -15,8 +15,8 @@ struct BatchItemResult {
 
 class BatchItemExecution {
  public:
-  BatchItemExecution(v1::BatchItem item, WorkerOptions options,
-                     std::shared_ptr<WorkerEnvironment> environment, uint64_t random_number);
+  BatchItemExecution(v1::BatchItem item, WorkerOptions options, ExecutorSession session,
+                     uint64_t random_number);
 
   // Blocks. Call it once. If `manifest` is an error, the root is stored as blocked.
   BatchItemResult run_item(Result<PinnedManifest> manifest);

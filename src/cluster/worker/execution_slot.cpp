@@ -23,6 +23,12 @@ constexpr uint64_t kMinAvailableBytes = uint64_t{512} << 20;
 
 }  // namespace
 
+ExecutionSlot::ExecutionSlot(const SlotContext& context, uint32_t slot_index)
+    : context_(context),
+      timer_(
+          std::make_shared<SlotTimer>(context.environment, context.options.node_name, slot_index)),
+      scope_(context.loop) {}
+
 ExecutionSlot::~ExecutionSlot() { cancel_executor(); }
 
 // The range ends first, so that the cancellation is not recorded as a blocked schedule.
@@ -117,7 +123,7 @@ std::shared_ptr<RangeExecution> ExecutionSlot::start_range(const v1::LeaseReport
 bool ExecutionSlot::start_batch(const v1::BatchCommand& command) {
   if (!is_idle() || !is_same_program(command.batch().program(), assignment_.program()))
     return false;
-  batch_ = std::make_unique<BatchExecution>(command, context_.options, context_.environment,
+  batch_ = std::make_unique<BatchExecution>(command, context_.options, context_.environment, timer_,
                                             context_.artifacts, context_.loop);
   start_next_step();
   return true;
@@ -148,6 +154,8 @@ void ExecutionSlot::start_next_step() {
   if (is_step_running_) return;
   if (session_ && is_session_stale_ && !range_ && !estimate_budget_ms_) leave_session();
   is_step_running_ = true;
+  if (!is_busy()) timer_->enter_run(assignment_.program().run_id());
+  timer_->start_activity(Activity::kOffCpu, context_.loop);
   if (estimate_budget_ms_) {
     run_estimate();
   } else if (range_ && (!context_.spool.is_full() || range_->is_finished())) {
@@ -155,10 +163,13 @@ void ExecutionSlot::start_next_step() {
   } else if (batch_ && (!context_.spool.is_full() || batch_->is_finished())) {
     run_batch_item();
   } else if (!session_ && assignment_.has_program() && !is_batch_reference(assignment_.program())) {
+    timer_->start_activity(Activity::kPreparation, context_.loop);
     prepare_session();
   } else if (std::exchange(is_warm_up_due_, false) && is_prepared() && !is_warm_) {
     warm_up_executor();
   } else {
+    timer_->start_activity(is_busy() ? Activity::kWaitingForStorage : Activity::kWaitingForWork,
+                           context_.loop);
     is_step_running_ = false;
   }
 }
@@ -204,7 +215,8 @@ void ExecutionSlot::prepare_session(bool is_retry) {
       context_.observer.handle_preparation(manifest.get_error());
       return finish_step();
     }
-    const auto session = std::make_shared<ExecutorSession>(ExecutorSession{context_.environment});
+    const auto session =
+        std::make_shared<ExecutorSession>(ExecutorSession{context_.environment, timer_});
     scope_.run_blocking_task(
         [session, manifest, use_replay = assignment_.use_replay_executor()]() mutable {
           session->executor =

@@ -33,7 +33,7 @@ struct SlotContext {
 
 class ExecutionSlot {
  public:
-  explicit ExecutionSlot(const SlotContext& context) : context_(context), scope_(context.loop) {}
+  ExecutionSlot(const SlotContext& context, uint32_t slot_index);
   ~ExecutionSlot();
 
   void assign_program(const v1::AssignCommand& assignment);
@@ -74,6 +74,7 @@ class ExecutionSlot {
   void run_batch_item();
 
   SlotContext context_;
+  const std::shared_ptr<SlotTimer> timer_;
   v1::AssignCommand assignment_;
   PinnedManifest manifest_;
   std::shared_ptr<ExecutorSession> session_;

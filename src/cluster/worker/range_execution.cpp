@@ -78,6 +78,7 @@ Execution ExecutorSession::warm_up_executor() {
   warm_up_statistics.busy_time_us = *startup_time_us;
   warm_up_statistics.cpu_time_us = get_cpu_time_since_us(start_cpu_time_us);
   offer_ancestor(executions.front().record, *startup_time_us);
+  unreported_cpu_time_us += warm_up_statistics.cpu_time_us;
   return std::move(executions.front());
 }
 
@@ -118,6 +119,26 @@ uint64_t ExecutorSession::get_cpu_time_since_us(uint64_t start_cpu_time_us) cons
   return std::max(get_cpu_time_us(), start_cpu_time_us) - start_cpu_time_us;
 }
 
+ChunkStatistics ExecutorSession::add_timing(ChunkStatistics statistics) {
+  const auto subtract = [](uint64_t left, uint64_t right) { return left - std::min(left, right); };
+  ActivityTimes cpu_times;
+  if (executor) {
+    ActivityTimes total = executor->get_memoizer_times();
+    total.add_time(
+        Activity::kReplay,
+        subtract(static_cast<uint64_t>(executor->get_cpu_seconds() * 1e6), total.get_total_us()));
+    for (const Activity activity : ActivityTimes::list_activities()) {
+      cpu_times.add_time(activity, subtract(total.get_time_us(activity),
+                                            reported_executor_times.get_time_us(activity)));
+    }
+    reported_executor_times.add_times(cpu_times);
+  }
+  cpu_times.add_time(Activity::kWorkerProcess,
+                     subtract(std::exchange(unreported_cpu_time_us, 0), cpu_times.get_total_us()));
+  statistics.timing = timer->take_timing(cpu_times);
+  return statistics;
+}
+
 RangeExecution::RangeExecution(const v1::AssignCommand& assignment, const v1::LeaseReport& lease,
                                const WorkerOptions& options)
     : lease_(lease),
@@ -153,8 +174,9 @@ SliceResult RangeExecution::run_slice(ExecutorSession& session, int64_t max_time
   busy_time_us_ += elapsed_us;
   const ChunkStatistics warm_up = std::exchange(session.warm_up_statistics, {});
   chunk_statistics_.busy_time_us += warm_up.busy_time_us + elapsed_us;
-  chunk_statistics_.cpu_time_us +=
-      warm_up.cpu_time_us + session.get_cpu_time_since_us(start_cpu_time_us);
+  const uint64_t cpu_time_us = session.get_cpu_time_since_us(start_cpu_time_us);
+  chunk_statistics_.cpu_time_us += warm_up.cpu_time_us + cpu_time_us;
+  session.unreported_cpu_time_us += cpu_time_us;
 
   const KeyRange remaining = walk_->get_remaining_range();
   SliceResult result{{}, lease_.executed_count() - start_count, remaining.empty(), elapsed_us};
@@ -162,7 +184,7 @@ SliceResult RangeExecution::run_slice(ExecutorSession& session, int64_t max_time
       std::cmp_greater_equal(chunk_statistics_.busy_time_us, chunk_interval_ms_ * 1000);
   if (remaining.begin > chunk_begin_key_ &&
       (result.is_finished || is_due || reports_bug || builder_.is_full())) {
-    finish_chunk(std::exchange(chunk_statistics_, {}));
+    finish_chunk(session.add_timing(std::exchange(chunk_statistics_, {})));
     if (std::exchange(has_new_bug_, false)) {
       session.time_since_bug_chunk_us = 0;
       session.bug_chunk_delay_us =

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/run/control_protocol.h"
+#include "cluster/worker/slot_timer.h"
 #include "cluster/worker/worker.h"
 #include "search/chunk/chunk_builder.h"
 #include "search/explorer/estimator.h"
@@ -16,6 +17,7 @@ namespace heddle {
 // A slot's executor, and what is known about it across ranges. One blocking task at a time uses it.
 struct ExecutorSession {
   std::shared_ptr<WorkerEnvironment> environment;
+  std::shared_ptr<SlotTimer> timer;
   std::unique_ptr<Executor> executor;  // If null, every schedule is blocked by `creation_error`.
   std::string creation_error;
 
@@ -32,6 +34,9 @@ struct ExecutorSession {
   // inside a range always run, so the passes still compare them.
   std::deque<Record> slow_ancestors;
   ChunkStatistics warm_up_statistics;  // The next slice adds them to its chunk.
+  // For add_timing. A range and its interleaved samples share these.
+  ActivityTimes reported_executor_times;
+  uint64_t unreported_cpu_time_us = 0;
 
   // Starts the executor by running the root. Throws if that fails.
   Execution warm_up_executor();
@@ -43,6 +48,8 @@ struct ExecutorSession {
   // Of the test processes and the calling thread.
   uint64_t get_cpu_time_us() const;
   uint64_t get_cpu_time_since_us(uint64_t start_cpu_time_us) const;
+  // Completes the statistics of a chunk with the slot's time since its previous one.
+  ChunkStatistics add_timing(ChunkStatistics statistics);
 };
 
 struct SliceResult {

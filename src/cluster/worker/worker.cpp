@@ -45,7 +45,8 @@ class Worker::Service final : public SlotObserver {
             loop, [environment] { environment->probe_disk(); }, kHungDiskTimeoutMs),
         scope_(loop) {
     for (uint32_t index = 0; index < options_.slot_count; ++index) {
-      slots_.emplace_back(SlotContext{loop, options_, environment, artifacts_, spool_, *this});
+      slots_.emplace_back(SlotContext{loop, options_, environment, artifacts_, spool_, *this},
+                          index);
     }
     for (const std::string& name : options_.coordinator_names) {
       links_.emplace_back(

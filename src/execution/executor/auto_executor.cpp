@@ -166,7 +166,9 @@ std::vector<runtime_api::ScheduleResult> AutoExecutor::run_memoized_batch(
     memoizer_.set_shared_cache(shared_cache_->get_descriptor());
   }
   try {
-    return memoizer_.run_batch(request);
+    std::vector<runtime_api::ScheduleResult> results = memoizer_.run_batch(request);
+    memoizer_timer_.add_batch(memoizer_.get_counters(), memoizer_.get_cpu_seconds());
+    return results;
   } catch (const Error& error) {
     isolated_count_ = request.prefixes.size() - 1;
     return {

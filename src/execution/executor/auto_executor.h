@@ -14,6 +14,7 @@
 
 #include "execution/executor/batch_limiter.h"
 #include "execution/executor/memoization_policy.h"
+#include "execution/executor/memoizer_timer.h"
 #include "execution/executor/replay_executor.h"
 #include "execution/executor/shared_cache_lane.h"
 
@@ -30,6 +31,7 @@ class AutoExecutor final : public Executor {
   void reset_examples(const KeyRange& range) override { replay_.reset_examples(range); }
   void swap_examples() override { replay_.swap_examples(); }
   double get_cpu_seconds() const override;
+  ActivityTimes get_memoizer_times() const override { return memoizer_timer_.get_times(); }
   void cancel_execution() override;
 
  private:
@@ -51,6 +53,7 @@ class AutoExecutor final : public Executor {
   const ProgramImage& image_;
   std::optional<SharedCacheLane> shared_cache_;  // From the memoizer's first use on.
   TestProcess memoizer_;
+  MemoizerTimer memoizer_timer_;
   size_t deferred_count_ = 0;  // The schedules that were replayed before check_root.
   State state_ = State::kUnchecked;
   MemoizationCosts costs_;

@@ -68,6 +68,9 @@ class LazyExecutor final : public Executor {
   }
 
   double get_cpu_seconds() const override { return executor_ ? executor_->get_cpu_seconds() : 0; }
+  ActivityTimes get_memoizer_times() const override {
+    return executor_ ? executor_->get_memoizer_times() : ActivityTimes();
+  }
 
   void cancel_execution() override {
     const std::lock_guard lock(mutex_);

@@ -28,6 +28,7 @@ class MonitoringExecutor final : public Executor {
   void reset_examples(const KeyRange& range) override { executor_->reset_examples(range); }
   void swap_examples() override { executor_->swap_examples(); }
   double get_cpu_seconds() const override;
+  ActivityTimes get_memoizer_times() const override { return executor_->get_memoizer_times(); }
   void cancel_execution() override;
 
  private:

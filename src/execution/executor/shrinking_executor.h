@@ -28,6 +28,7 @@ class ShrinkingExecutor final : public Executor {
   double get_cpu_seconds() const override {
     return executor_->get_cpu_seconds() + process_.get_cpu_seconds();
   }
+  ActivityTimes get_memoizer_times() const override { return executor_->get_memoizer_times(); }
   void cancel_execution() override;
 
  private:

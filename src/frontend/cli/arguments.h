@@ -21,6 +21,7 @@ struct Arguments {
   std::string program_name;
   std::string output_directory;
   bool lists_ranges = false;
+  bool prints_timing = false;
 
   std::string suite_file;
   std::string ctest_directory;

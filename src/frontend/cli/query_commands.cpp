@@ -7,6 +7,7 @@
 #include "frontend/report/cluster_json.h"
 #include "frontend/report/cluster_text.h"
 #include "frontend/report/diff_report.h"
+#include "frontend/report/text_report.h"
 #include "frontend/web/client_views.h"
 
 namespace heddle {
@@ -41,8 +42,12 @@ ExitCode execute_status(const Arguments& arguments) {
 
 ExitCode execute_report(const Arguments& arguments) {
   Connection connection = open_connection(arguments);
-  print_report(connection, arguments,
-               connection.call_client<RunReport>(&Client::get_report, arguments.run_id));
+  const auto report = connection.call_client<RunReport>(&Client::get_report, arguments.run_id);
+  if (arguments.prints_timing && arguments.format == "text") {
+    print_output(format_timing_text(report));
+  } else {
+    print_report(connection, arguments, report);
+  }
   return ExitCode::kSuccess;
 }
 

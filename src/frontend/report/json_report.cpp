@@ -8,6 +8,7 @@
 #include "frontend/report/caveats.h"
 #include "frontend/report/coverage_notes.h"
 #include "frontend/report/description.h"
+#include "frontend/report/timing_json.h"
 #include "search/schedule/example_output.h"
 #include "search/schedule/outcome.h"
 
@@ -156,7 +157,8 @@ Json build_run_statistics(const RunReport& report) {
   Json json = {{"label", run.options.label},
                {"generation", run.generation},
                {"submit_unix_time_ms", run.submit_unix_time_ms},
-               {"wall_seconds", convert_to_seconds(get_wall_time_ms(run))}};
+               {"wall_seconds", convert_to_seconds(get_wall_time_ms(run))},
+               {"timing", build_timing_json(report)}};
   if (!run.is_sealed()) {
     json["core_count"] = report.progress.cluster_slot_count;
     json["schedules_per_second"] = report.progress.schedules_per_second;
@@ -214,6 +216,7 @@ std::string format_run_view_json(const RunReport& report, const ReportOptions& o
   view["notes"] = list_run_notes(report, options);
   view["start_unix_time_ms"] = report.run.start_unix_time_ms;
   view["deadline_ms"] = convert_optional(report.run.options.deadline_ms);
+  view["timing_chart"] = build_timing_chart_json(report);
   view["throughput"] = build_json_array(report.run.throughput, build_throughput_json);
   for (size_t index = 0; index < report.run.programs.size(); ++index) {
     view["programs"][index]["model"] = describe_model(report.run.programs[index].settings);

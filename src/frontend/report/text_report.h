@@ -14,4 +14,7 @@ std::string format_program_text(const RunReport& report, size_t program_index,
 // The short form for `heddle status`: a table row per program and a line per bug.
 std::string format_status_text(const RunReport& report, const ReportOptions& options);
 
+// Where the run's time went, for `heddle report --timing`.
+std::string format_timing_text(const RunReport& report);
+
 }  // namespace heddle

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "search/schedule/activity.h"
 #include "search/schedule/fallback_reason.h"
 #include "search/schedule/key_range.h"
 
@@ -36,12 +37,24 @@ struct ChunkScope {
   void visit_fields(auto& visit) { visit(run_id, program_index, pass, max_switches, kind); }
 };
 
+// Who produced a chunk, and how that core spent the time since its previous chunk of the run.
+struct ChunkTiming {
+  std::string worker_name;
+  uint32_t slot_index = 0;
+  int64_t end_unix_time_ms = 0;
+  ActivityTimes times;
+
+  bool operator==(const ChunkTiming&) const = default;
+  void visit_fields(auto& visit) { visit(worker_name, slot_index, end_unix_time_ms, times); }
+};
+
 // What producing one chunk cost. It is not part of any record.
 struct ChunkStatistics {
   uint64_t ancestor_replay_count = 0;
   uint64_t cpu_time_us = 0;        // Of the test processes and the worker.
   uint64_t busy_time_us = 0;       // Wall time of the worker core.
   FallbackCounts fallback_counts;  // It follows the header, from chunk version 2 on.
+  ChunkTiming timing;              // It follows those, from version 3 on.
 
   void visit_fields(auto& visit) { visit(ancestor_replay_count, cpu_time_us, busy_time_us); }
 };

@@ -15,8 +15,8 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "stored words are little-endian");
 
 constexpr std::string_view kChunkMagic = "HDLC";
-// Version 1 is the subset without deviations and fallback counts.
-constexpr char kChunkVersion = 2;
+// Version 2 is the subset without timing, and version 1 also lacks deviations and fallback counts.
+constexpr char kChunkVersion = 3;
 constexpr int kCompressionLevel = 3;
 
 std::string compute_checksum(std::string_view bytes) {
@@ -68,6 +68,7 @@ BinaryReader open_chunk(std::string_view chunk_bytes, ChunkHeader& header) {
                 "a chunk's checksum does not match");
   reader(header);
   if (version >= 2) reader(header.statistics.fallback_counts);
+  if (version >= 3) reader(header.statistics.timing);
   require_valid(header.scope.kind <= ChunkKind::kSample, "a chunk's kind is unknown");
   require_valid(header.record_count <= kMaxChunkRecordCount, "a chunk has too many records");
   require_valid(header.range.begin <= header.range.end && header.range.end <= get_end_key(),
@@ -84,10 +85,10 @@ ChunkHeader read_chunk_header(std::string_view chunk_bytes) {
 }
 
 std::string pack_chunk(const ChunkHeader& header, const ChunkColumns& columns) {
-  const std::string body =
-      encode_fields(header, header.statistics.fallback_counts, columns.fingerprints,
-                    compress_column(columns.flags), compress_column(columns.prefixes),
-                    compress_column(columns.spans), compress_column(columns.texts));
+  const std::string body = encode_fields(
+      header, header.statistics.fallback_counts, header.statistics.timing, columns.fingerprints,
+      compress_column(columns.flags), compress_column(columns.prefixes),
+      compress_column(columns.spans), compress_column(columns.texts));
   return std::string(kChunkMagic) + kChunkVersion + compute_checksum(body) + body;
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "search/schedule/activity.h"
 #include "search/schedule/fallback_reason.h"
 #include "search/schedule/key_range.h"
 #include "search/schedule/record.h"
@@ -51,6 +52,8 @@ class Executor {
 
   // The CPU time of all test processes so far.
   virtual double get_cpu_seconds() const = 0;
+  // The part of that time in the memoizing process.
+  virtual ActivityTimes get_memoizer_times() const { return {}; }
 
   // Makes the current and all later calls throw kUnavailable. Callable from any thread.
   virtual void cancel_execution() = 0;

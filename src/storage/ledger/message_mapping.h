@@ -10,6 +10,7 @@
 
 #include "proto/stored.pb.h"
 #include "search/chunk/bug_group.h"
+#include "search/schedule/activity.h"
 #include "search/schedule/binary_codec.h"
 #include "search/schedule/fallback_reason.h"
 #include "search/schedule/key_range.h"
@@ -121,6 +122,7 @@ struct MessageMapping<std::pair<Key, Value>> {
   }
 };
 
+HEDDLE_MAP_STRUCT(ActivityTimes, times_us);
 HEDDLE_MAP_STRUCT(Divergence, step, expected, actual);
 HEDDLE_MAP_STRUCT(FallbackReason, cause, location);
 HEDDLE_MAP_STRUCT(BugGroup, kind, location, schedule_count, prefix, preemption_count, fingerprint,

@@ -17,8 +17,9 @@ struct MessageMapping<std::pair<Outcome, std::string>> {
 
 HEDDLE_MAP_STRUCT(ChunkScope, run_id, program_index, pass, max_switches, kind);
 HEDDLE_MAP_STRUCT(KeyRange, begin, end);
+HEDDLE_MAP_STRUCT(ChunkTiming, worker_name, slot_index, end_unix_time_ms, times);
 HEDDLE_MAP_STRUCT(ChunkStatistics, ancestor_replay_count, cpu_time_us, busy_time_us,
-                  fallback_counts);
+                  fallback_counts, timing);
 HEDDLE_MAP_STRUCT(ChunkHeader, scope, range, record_count, statistics);
 HEDDLE_MAP_STRUCT(Tally, schedule_count, reused_count, fairness_excluded_choice, has_switch_points,
                   bugs, suppression_counts, restricted_loop_counts, reached_loop_limit,

@@ -6,6 +6,6 @@ heddle_add_component(audit
 
 heddle_add_component(verifier
   SOURCES chunk_stream.cpp count_correction.cpp coverage_index.cpp overlap.cpp piece_index.cpp
-          program_coverage.cpp result_builder.cpp program_result.cpp run_verifier.cpp
-          segmented_audit.cpp
+          program_coverage.cpp result_builder.cpp program_result.cpp run_timing.cpp
+          run_verifier.cpp segmented_audit.cpp
   LIBRARIES heddle_audit heddle_ledger)

@@ -28,7 +28,11 @@ HEDDLE_MAP_STRUCT(ProgramResult, is_complete, completed_bound, completed_switche
                   statistics, timing_assumptions, restricted_loops, reached_loop_limit,
                   queried_name_mask, absent_paths, has_read_cpu_count, sampled_bugs,
                   uninterleaved_races);
-HEDDLE_MAP_STRUCT(RunResult, programs, chunk_set_ids);
+HEDDLE_MAP_STRUCT(PhaseTiming, core_count, median_ms, percentile_90_ms, last_ms);
+HEDDLE_MAP_STRUCT(CoreTiming, worker_name, slot_index, start_ms, end_ms, last_program_index, times);
+HEDDLE_MAP_STRUCT(RunTiming, worker_count, first_range_start, pass_ends, last_range_end, last_cores,
+                  start_ms, interval_ms, intervals);
+HEDDLE_MAP_STRUCT(RunResult, programs, chunk_set_ids, timing);
 
 // The positional layout of format version 1. It never changes.
 void visit_fields(DivergedPrefix& value, auto& visit) { visit(value.prefix, value.divergence); }

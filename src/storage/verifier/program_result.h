@@ -10,6 +10,7 @@
 #include "search/chunk/bug_group.h"
 #include "search/schedule/fallback_reason.h"
 #include "search/schedule/record.h"
+#include "storage/verifier/run_timing.h"
 
 namespace heddle {
 
@@ -90,6 +91,7 @@ struct RunResult {
   std::vector<ProgramResult> programs;
   // In a sealed result, what fetch_chunk_set needs for each program; otherwise empty.
   std::vector<std::string> chunk_set_ids;
+  RunTiming timing;
 };
 
 // The versioned binary form, for messages and artifacts. decode_run_result throws kCorruptData.

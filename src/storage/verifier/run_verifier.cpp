@@ -93,6 +93,7 @@ class RunVerifier::State {
   void build_live_result(const Callback<RunResult>& on_result) {
     const auto result = std::make_shared<RunResult>();
     result->programs.resize(programs_.size());
+    result->timing = timing_.build_timing();
     const int64_t deadline_ms = scope_.get_time_ms() + kLiveAuditWaitMs;
     const auto changed_indexes = std::make_shared<std::vector<size_t>>();
     const auto build_program = [=, this](size_t position, const Callback<>& on_done) {
@@ -127,6 +128,7 @@ class RunVerifier::State {
   void prepare_exact_result(const Callback<ExactResultPointer>& on_prepared) {
     const auto exact = std::make_shared<ExactResult>();
     exact->result.programs.resize(programs_.size());
+    exact->result.timing = timing_.build_timing();
     exact->chunk_set_versions.resize(programs_.size());
     const auto prepare_program = [=, this](size_t index, const Callback<>& on_done) {
       on_done(capture_result([&] {
@@ -241,6 +243,8 @@ class RunVerifier::State {
     const uint32_t program_index = summary.header.scope.program_index;
     if (program_index >= programs_.size()) return;
     ++chunk_count_;
+    // The chunks of a reused program were copied from another run.
+    if (summary.header.scope.run_id == run_id_) timing_.add_chunk(summary.header);
     if (auto overlap = programs_[program_index].add_chunk(id, summary)) {
       overlaps_.push_back(std::move(*overlap));
     }
@@ -291,6 +295,7 @@ class RunVerifier::State {
   std::vector<ProgramCoverage> programs_;
   std::vector<ResultBuilder> builders_;
   uint64_t chunk_count_ = 0;
+  RunTimingBuilder timing_;
   bool has_bug_ = false;
   std::set<uint32_t>
       unchecked_indexes_;  // The programs with chunks that check_passes has not seen.

@@ -147,6 +147,7 @@ class RunView {
   #summary = createElement("div", { class: "stack" });
   #bugs = createElement("div", { class: "stack", id: "bugs" });
   #programs = createElement("div", { class: "stack", id: "programs" });
+  #timing = createElement("div", { class: "stack", id: "timing" });
   #bugCardsByKey = new Map();
   #loadTrace;
 
@@ -160,11 +161,12 @@ class RunView {
   showReport(report) {
     document.title = `Heddle: ${report.run_id}`;
     if (!this.#summary.isConnected) {
-      document.querySelector("main").replaceChildren(this.#summary, this.#programs, this.#bugs);
+      document.querySelector("main").replaceChildren(this.#summary, this.#programs, this.#bugs, this.#timing);
     }
     updateChildren(this.#summary, createRunSummary(report));
     updateChildren(this.#programs,
       createCard("Programs", createProgramTable(report), createProgramNotes(report.programs)));
+    updateChildren(this.#timing, ...[createTimingCard(report.statistics.timing, report.timing_chart)].filter(Boolean));
     const previousCards = this.#bugCardsByKey;
     this.#bugCardsByKey = new Map();
     for (const program of report.programs) {

@@ -1,17 +1,9 @@
 // Draws schedules per second over time.
 
-const CHART_WIDTH = 1100;
 const CHART_HEIGHT = 130;
-const CHART_MARGIN = { left: 64, top: 8, bottom: 20 };
 // Schedules are counted a chunk at a time, and a core stores a chunk every few seconds.
 const AVERAGING_WINDOW_MS = 16000;
 const MAX_FIRST_SAMPLE_DELAY_MS = 5000;
-
-// Returns the lowest number of the form {1, 2, 4, 6, 8} x 10^N that is at least `value`.
-function roundUpAxisLimit(value) {
-  const magnitude = 10 ** Math.floor(Math.log10(value));
-  return magnitude * [1, 2, 4, 6, 8, 10].find((factor) => magnitude * factor >= value);
-}
 
 // Returns, for each sample but the first, its time in seconds and the mean rate before it.
 function computeMovingAverage(samples, originMs) {
@@ -53,26 +45,19 @@ function createThroughputChart(samples, startMs, submitMs) {
 
   const duration = Math.max(...intervals.map(({ end }) => end));
   const maxRate = roundUpAxisLimit(Math.max(2, ...intervals.map(({ rate }) => rate)));
-  const { left, top, bottom } = CHART_MARGIN;
-  const getX = (seconds) => left + (seconds / duration) * (CHART_WIDTH - left);
-  const getY = (rate) => top + (1 - rate / maxRate) * (CHART_HEIGHT - top - bottom);
+  const { left } = CHART_MARGIN;
+  const getX = (seconds) => getChartX(seconds / duration);
+  const getY = (rate) => getChartY(rate / maxRate, CHART_HEIGHT);
   const line = `M${left} ${getY(intervals[0].rate)}` +
     intervals.map(({ end, rate }) => `L${getX(end)} ${getY(rate)}`).join("");
 
-  const rateAxis = [0, maxRate / 2, maxRate].map((rate) => [
-    createSvgElement("path", { class: "grid", d: `M${left} ${getY(rate)}H${CHART_WIDTH}` }),
-    createSvgElement("text", { x: left - 8, y: getY(rate) + 4, "text-anchor": "end" }, formatCount(rate)),
-  ]);
-  const timeAxis = [0.25, 0.5, 0.75, 1].map((fraction) =>
-    createSvgElement("text", { x: getX(fraction * duration), y: CHART_HEIGHT - 3, "text-anchor": "end" },
-      formatDuration(fraction * duration)));
   // A coordinator keeps the samples of a running run only in memory.
   const missingMs = samples[0].unix_time_ms - submitMs;
   return createCard("Schedules per second",
     missingMs > MAX_FIRST_SAMPLE_DELAY_MS && createElement("p", { class: "muted missing-history" },
       `The chart lacks the first ${formatDuration(missingMs / 1000)} of the run, as after a restart of the coordinators.`),
     createSvgElement("svg", { class: "chart accent", viewBox: `0 0 ${CHART_WIDTH} ${CHART_HEIGHT}` },
-      rateAxis, timeAxis,
+      createChartAxes(maxRate, duration, CHART_HEIGHT),
       createSvgElement("path", { class: "area", d: `${line}V${getY(0)}H${left}Z` }),
       createSvgElement("path", { class: "line", d: line })));
 }
