@@ -2,6 +2,8 @@
 
 import subprocess
 
+import pytest
+
 from support.compiler import compile_text
 from support.executors import explore_with_both_executors
 from support.paths import BINARY_DIRECTORY
@@ -44,6 +46,22 @@ def test_root_that_fails_after_an_absent_path_is_blocked(client, tmp_path):
     (group,) = program["blocked"]
     assert program["bugs"] == []
     assert OPTIONAL_PATH in group["cause"] and "assertion failed" in group["cause"]
+
+
+@pytest.mark.parametrize(
+    "path",
+    [
+        "/proc/self/cwd/size",
+        "/proc/self/root/srv/size",
+        "/proc/thread-self/fd/0",
+        "/proc/1000/fd/201/bin/size",
+        "/dev/fd/201/bin/size",
+        "/proc/../srv/size",
+    ],
+)
+def test_path_through_proc_to_an_ordinary_file_is_blocked(client, tmp_path, path):
+    (group,) = explore_reader(client, tmp_path, path, 0).get_program()["blocked"]
+    assert "a file outside the sandbox" in group["cause"]
 
 
 def test_file_is_supplied_at_an_absolute_path(client, tmp_path):

@@ -29,6 +29,21 @@ bool is_time_zone_rule(std::string_view path) {
   return path == "GMT" || path.find_first_of("0123456789") < path.find('/');
 }
 
+// The links of a process under /proc lead to ordinary files, such as those beside the executable.
+bool is_optional_kernel_file(const Inode& directory, std::string_view path) {
+  const Inode* top = &directory;
+  for (; top->parent != file_system.root; top = top->parent) {
+    if (top == file_system.descriptor_directory) return false;
+  }
+  if (top == file_system.root || (top->text != "sys" && top->text != "proc")) return false;
+  for (size_t begin = 0, end = 0; top->text == "proc" && begin < path.size(); begin = end + 1) {
+    end = std::min(path.find('/', begin), path.size());
+    const std::string_view name = path.substr(begin, end - begin);
+    if (name == "cwd" || name == "root" || name == "exe" || name == "fd") return false;
+  }
+  return true;
+}
+
 // Returns the undeclared entries of `directory` whose hash is at least `hash`.
 std::span<const UndeclaredEntry> query_undeclared_entries(const Inode& directory, uint64_t hash,
                                                           uint64_t name_mask) {
@@ -51,7 +66,7 @@ const UndeclaredEntry* find_undeclared_entry(const Inode& directory, std::string
 
 }  // namespace
 
-void refuse_unless_absent(std::string_view path) {
+void refuse_unless_absent(const Inode& directory, std::string_view path) {
   // Leading ".." components have led to the root.
   std::string_view absolute_path = path;
   while (absolute_path.starts_with("../../")) absolute_path.remove_prefix(3);
@@ -61,8 +76,7 @@ void refuse_unless_absent(std::string_view path) {
       runtime_api::is_placeholder_path(absolute_path) || is_time_zone_rule(path)) {
     return;
   }
-  // The executable's directory is below /proc/self/fd, and a real one has other files.
-  if (is_prefix("/sys/") || (is_prefix("/proc/") && !is_prefix("/proc/self/fd/"))) {
+  if (is_optional_kernel_file(directory, absolute_path)) {
     call_service(Service::kReportAbsentPath, absolute_path.data(), absolute_path.size());
     return;
   }

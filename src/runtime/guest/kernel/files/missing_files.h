@@ -6,10 +6,10 @@
 
 namespace heddle::runtime {
 
-// A component of `path` is missing from a system directory. Ends the schedule as refused, unless
-// the file is also missing on many real machines, or is under /sys or /proc. Libraries probe
-// for those, so the record only lists them.
-void refuse_unless_absent(std::string_view path);
+// A component of `path` is missing from the system directory `directory`. Ends the schedule as
+// refused, unless the file is also missing on many real machines, or is under /sys or /proc.
+// Libraries probe for those, so the record only lists them.
+void refuse_unless_absent(const Inode& directory, std::string_view path);
 
 // Whether the entry existed at submission, is no input, and was neither created nor removed by the
 // program.
