@@ -60,6 +60,15 @@ neither dead registers nor reductions. Reductions do not change the executed sha
 
 A small `lease_table`, with 100 transactions of 2,300 updates, went from 26% to 15 to 17% executed under each of seven rules with pools. In `test_programs.py`, one pinned count changed, by 0.14%.
 
+## Cost
+
+Each size class that a thread uses has its own pages, shadow and page tables. A direct run with default arguments has 740 page faults instead of 617 in `seqlock_test`, 1,400 instead of 908 in
+`crdt_merge_test` and 1,500 instead of 816 in `raft_log_test`. Each schedule of `replay` pays a similar number; its time was not separable from the noise. Keeping each pool's first slots in one dense
+area per thread would avoid most of them.
+
+In one short, cold window of each program of `storage.toml` and `bench.toml` but `failover`, the executed share rose only in `erasure_coding`, from 0.35% to 0.45%, and in `log_append`, from 5.0% to 5.3%.
+Those runs were too short to compare times.
+
 ## Later changes
 
 - GCC assigned the header's bit fields by reading the old word, which made the old size an input again. Headers are now stored as words.
