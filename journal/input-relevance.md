@@ -31,7 +31,7 @@ The last iteration runs as translated code, so flags, temporaries and the effect
 recording, against 2.0 ms for a miss. Loops with vector registers, stores, or a table in writable memory are not covered.
 
 The first differential test detected none of its seven seeded defects: its tree had only the root, which is always replayed. The first test of the frame pointer
-missed its defect too, because records have no stacks; a suppression now makes the stack matter.
+missed its defect too, because records have no stacks; the race is now in a library header, so its location is the caller.
 
 ## Gain
 

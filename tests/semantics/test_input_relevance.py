@@ -91,22 +91,24 @@ def test_dead_register_causes_no_miss(client, tmp_path):
 
 
 def test_frame_pointer_is_no_dead_register(client, tmp_path):
+    """A race in a library header is located at its caller, which the unwinder finds through rbp."""
     source = """
         #include "test_threads.h"
         static atomic_int flag;
         int shared_value;
+        #line 1 "/usr/include/c++/12/bits/library.h"
         __attribute__((noinline)) static void write_value(void) {
           atomic_load_explicit(&flag, memory_order_relaxed);
           shared_value = 1;
         }
+        #line 100 "program.c"
         static void call_writer(void) {
           write_value();
           atomic_load_explicit(&flag, memory_order_relaxed);
         }
         int main(void) { RUN_THREADS(call_writer, call_writer); }"""
     binary = compile_text(source, flags=["-O1", "-fno-omit-frame-pointer"])
-    # The rule matches only if the unwinder gets past write_value.
-    (tmp_path / "rules.txt").write_text("race:call_writer\n")
-    entry = {"command": [binary], "bound": 1, "suppressions": "rules.txt"}
+    entry = {"command": [binary], "bound": 1}
     program = explore_with_both_executors(client, tmp_path, entry).get_program()
-    assert (program["bugs"], program["statistics"]["fallback_reasons"]) == ([], [])
+    assert [bug["kind"] for bug in program["bugs"]] == ["data_race"]
+    assert program["statistics"]["fallback_reasons"] == []
