@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.background_run import start_run, wait_until
 from support.client import run_heddle
 from support.compiler import compile_text
 
@@ -24,8 +25,12 @@ SOURCE = """#include <assert.h>
 @pytest.mark.parametrize("executor", ["auto", "replay"])
 def test_bug_beyond_the_bound_is_listed_apart_and_is_no_coverage(client, executor):
     program = compile_text(SOURCE)
-    options = ("--bound=0", "--jobs=1", "--fail-fast", f"--executor={executor}")
-    run = client.explore_program(program, options=options)
+    run_id = start_run(client, "--bound=0", "--jobs=1", f"--executor={executor}", "--", program)
+    try:
+        wait_until(lambda: client.read_report("status", run_id).get_program()["sampled_bugs"])
+    finally:
+        client.run_command("cancel", run_id)
+    run = client.read_report("report", run_id)
     result = run.get_program()
     (bug,) = result["sampled_bugs"]
     assert (result["bugs"], result["sample_count"], bug["kind"]) == ([], 0, "assertion")

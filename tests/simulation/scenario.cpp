@@ -16,26 +16,30 @@ namespace {
 // After this long without a fault, every request must succeed and every replica must be whole.
 constexpr int64_t kRecoveryTimeoutMs = 30'000;
 
+// From this seed on, runs have up to 16 programs, most of them small, and always use batches.
+bool has_many_programs(uint64_t seed) { return seed >= 1'000'000; }
+
 SimulatedClusterOptions draw_cluster_options(uint64_t seed) {
   Simulation random(~seed);
   const auto draw = [&](std::initializer_list<uint32_t> values) {
     return std::data(values)[random.draw_integer(0, std::ssize(values) - 1)];
   };
-  return {
-      .seed = seed,
-      .storage_count = draw({1, 3, 3, 3, 3, 3, 5, 5}),
-      .coordinator_count = draw({1, 2, 2, 3}),
-      .worker_count = draw({1, 2, 3, 4, 5}),
-      .worker = {.slot_count = draw({1, 1, 2}),
-                 .max_chunk_interval_ms = draw({1'000, 8'000}),
-                 .max_spool_bytes = draw({2'000, 1 << 30, 1 << 30})},
-      .coordinator = {.uses_batches = draw({0, 0, 1}) == 1 ? std::optional(true) : std::nullopt}};
+  return {.seed = seed,
+          .storage_count = draw({1, 3, 3, 3, 3, 3, 5, 5}),
+          .coordinator_count = draw({1, 2, 2, 3}),
+          .worker_count = draw({1, 2, 3, 4, 5}),
+          .worker = {.slot_count = draw({1, 1, 2}),
+                     .max_chunk_interval_ms = draw({1'000, 8'000}),
+                     .max_spool_bytes = draw({2'000, 1 << 30, 1 << 30})},
+          .coordinator = {.uses_batches =
+                              has_many_programs(seed) ? std::optional(true) : std::nullopt}};
 }
 
 class Scenario {
  public:
   Scenario(const SimulatedClusterOptions& options, bool prints_log)
       : prints_log_(prints_log),
+        has_many_programs_(has_many_programs(options.seed)),
         ledger_(options.storage_count),
         cluster_(add_test_doubles(options)) {
     set_log_handler(std::bind_front(&Scenario::handle_log_event, this));
@@ -47,7 +51,7 @@ class Scenario {
     log_info("cluster started", {{"storage_count", cluster_.storage_names.size()},
                                  {"coordinator_count", cluster_.coordinator_names.size()},
                                  {"worker_count", cluster_.worker_names.size()}});
-    Workload workload(cluster_, ledger_);
+    Workload workload(cluster_, ledger_, has_many_programs_);
     FaultInjector faults(cluster_);
     workload.send_requests(simulation.draw_integer(20'000, 60'000));
     faults.stop_faults();
@@ -117,6 +121,7 @@ class Scenario {
   }
 
   const bool prints_log_;
+  const bool has_many_programs_;
   uint64_t log_digest_ = 0;
   LedgerHistory ledger_;
   SimulatedCluster cluster_;

@@ -18,10 +18,11 @@ constexpr int64_t kOldUploadAgeMs = int64_t{3} * 24 * 3'600'000;
 
 }  // namespace
 
-Workload::Workload(SimulatedCluster& cluster, LedgerHistory& ledger)
+Workload::Workload(SimulatedCluster& cluster, LedgerHistory& ledger, bool has_many_programs)
     : cluster_(cluster),
       simulation_(cluster.simulation),
       ledger_(ledger),
+      has_many_programs_(has_many_programs),
       has_bugs_(simulation_.draw_boolean(0.6)),
       has_divergences_(simulation_.draw_boolean(0.2)),
       has_conflicts_(simulation_.draw_boolean(0.25)),
@@ -60,6 +61,17 @@ SimulatedProgram Workload::draw_program() {
                            .startup_time_us = draw(1'000, 500'000)};
   if (simulation_.draw_boolean(0.3)) program.limits.max_switches = draw(1, kMaxSimulatedSwitches);
   program.schedule_time_us = draw(1'000, 50'000) * std::ssize(cluster_.worker_names);
+  return program;
+}
+
+SimulatedProgram Workload::draw_small_program() {
+  SimulatedProgram program = draw_program();
+  program.model.thread_count = 2;
+  program.model.slow_path_operation_count = 0;
+  program.schedule_time_us /= 8;
+  program.startup_time_us /= 4;
+  // Two such programs make the run's list of programs an artifact.
+  if (simulation_.draw_boolean(0.15)) program.description_bytes = 70'000;
   return program;
 }
 
@@ -124,6 +136,11 @@ void Workload::send_requests(int64_t duration_ms) {
 void Workload::submit_run() {
   std::vector<SimulatedProgram> programs(simulation_.draw_integer(1, 3));
   for (SimulatedProgram& program : programs) program = draw_program();
+  for (int64_t count = has_many_programs_ ? simulation_.draw_integer(3, 13) : 0; count > 0;
+       --count) {
+    programs.insert(programs.begin() + simulation_.draw_integer(0, std::ssize(programs)),
+                    draw_small_program());
+  }
   const RunOptions options = draw_run_options();
   // A new leader deletes an unsubmitted upload at once if its run ID has an old date.
   if (simulation_.draw_boolean(0.3)) cluster_.get_node("client").jump_clock(-kOldUploadAgeMs);

@@ -11,7 +11,7 @@ namespace heddle {
 class Workload {
  public:
   // Draws the features of the programs and the kinds of requests, independently of each other.
-  Workload(SimulatedCluster& cluster, LedgerHistory& ledger);
+  Workload(SimulatedCluster& cluster, LedgerHistory& ledger, bool has_many_programs);
   ~Workload() { simulation_.observe_call = nullptr; }
 
   // Requests may fail as unavailable meanwhile.
@@ -32,6 +32,7 @@ class Workload {
   std::optional<Value> call_client(auto method, const RunHistory& run, auto... arguments);
 
   SimulatedProgram draw_program();
+  SimulatedProgram draw_small_program();
   RunOptions draw_run_options();
   bool is_unrunnable(const Prefix& prefix) const;
 
@@ -57,6 +58,7 @@ class Workload {
   SimulatedCluster& cluster_;
   Simulation& simulation_;
   LedgerHistory& ledger_;
+  const bool has_many_programs_;
   const bool has_bugs_;
   const bool has_divergences_;
   const bool has_conflicts_;

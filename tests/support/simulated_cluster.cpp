@@ -69,6 +69,9 @@ Submission SimulatedCluster::make_submission(const std::vector<SimulatedProgram>
     program.manifest.arguments = {std::to_string(programs_.size())};
     program.paths_by_hash[program.manifest.executable.hash] =
         program_directory_.get_path() / "test";
+    if (simulated.description_bytes > 0) {
+      program.manifest.uninstrumented_functions = {std::string(simulated.description_bytes, 'x')};
+    }
     programs_.push_back(simulated);
     submission.programs.push_back(
         {"program-" + std::to_string(submission.programs.size()), program, simulated.limits});

@@ -15,6 +15,7 @@ struct SimulatedProgram {
   int64_t startup_time_us = 20'000;  // Added to an executor's first schedule.
   // Added unless the executor's previous subtree of the root had the same choice at the next step.
   int64_t cache_miss_time_us = 0;
+  size_t description_bytes = 0;  // Added to its ProgramSpec.
 };
 
 struct ProgramUsage {

@@ -88,6 +88,10 @@ std::vector<ProgramSpec> describe_programs(const std::vector<SubmittedProgram>& 
   return specs;
 }
 
+Error explain_upload_error(const Error& error) {
+  return error.get_code() == ErrorCode::kNotFound ? make_expired_upload_error() : error;
+}
+
 void download_files(ClusterConnection& connection, const std::shared_ptr<const Program>& program,
                     const std::string& previous_hash, const Callback<Program>& on_program) {
   const auto entry = program->paths_by_hash.upper_bound(previous_hash);
@@ -128,16 +132,19 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
   const std::shared_ptr<const RunReport> baseline = std::move(submission.baseline);
   const Callback<> on_submitted =
       chain_callback(on_run_id, [=](std::monostate) { on_run_id(upload->run_id); });
-  const auto send_record = chain_callback<RunInfo>(on_run_id, [=, this](const RunInfo& record) {
+  const auto send_record = [=, this](const RunInfo& record) {
     v1::SubmitRunRequest request;
     request.set_run(encode_run(record));
     *request.mutable_change_id() = connection_->make_change_id(/*earlier_change_count=*/0);
     connection_->call_coordinator(
         kSubmitRunMethod, request,
         make_outcome_handler("submission", "status " + upload->run_id, on_submitted));
-  });
+  };
   const Callback<> send_run = chain_callback(on_run_id, [=, this](std::monostate) {
-    store_programs(connection_->ledger, std::move(*shared_run), send_record);
+    store_programs(connection_->ledger, std::move(*shared_run), [=](Result<RunInfo> record) {
+      record.is_ok() ? send_record(record.get_value())
+                     : on_run_id(explain_upload_error(record.get_error()));
+    });
   });
   // The first failure ends the submission, since each queued block would wait for its own timeout.
   const Callback<> on_uploaded = [=, this](const Result<>& uploaded) {
@@ -149,8 +156,7 @@ void Client::submit_run(Submission submission, Callback<std::string> on_run_id) 
     }
     upload->running_count = 0;
     upload->sources_by_hash.clear();
-    const bool is_deleted = uploaded.get_error().get_code() == ErrorCode::kNotFound;
-    on_submitted(is_deleted ? make_expired_upload_error() : uploaded.get_error());
+    on_submitted(explain_upload_error(uploaded.get_error()));
   };
   for (size_t count = 0; count < kMaxConcurrentUploads; ++count)
     upload_artifacts(upload, on_uploaded);

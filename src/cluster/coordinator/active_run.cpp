@@ -243,7 +243,13 @@ void ActiveRun::advance_lifecycle(bool has_live_lease) {
   if (info_.semantics_version != kSemanticsVersion) return stop_run(StopReason::kCancelled);
   if (queue_.is_finished()) return seal_run();
   if (get_time_left_ms() == 0) return stop_run(StopReason::kDeadline);
-  if (info_.options.fail_fast && verifier_->has_bug()) stop_run(StopReason::kFailFast);
+  if (!info_.options.fail_fast) return;
+  const int64_t now_ms = scope_.get_time_ms();
+  if (!sampled_bug_time_ms_ && verifier_->has_sampled_bug()) sampled_bug_time_ms_ = now_ms;
+  if (verifier_->has_bug() ||
+      now_ms - sampled_bug_time_ms_.value_or(now_ms) >= kTuning.lifecycle.sampled_bug_delay_ms) {
+    stop_run(StopReason::kFailFast);
+  }
 }
 
 void ActiveRun::stop_run(StopReason reason) {

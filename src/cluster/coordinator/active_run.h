@@ -119,6 +119,7 @@ class ActiveRun {
   std::optional<int64_t> recovery_end_time_ms_;
   std::optional<int64_t> deadline_time_ms_;
   std::optional<int64_t> stop_time_ms_;
+  std::optional<int64_t> sampled_bug_time_ms_;  // When the leader first saw one.
   std::optional<int64_t> refresh_failure_time_ms_;
   FailureHistory refresh_failures_;
   FailureHistory transition_failures_;

@@ -52,6 +52,10 @@ class ProgramState {
   const TreeLimits& get_limits() const { return work_.limits; }
   bool is_sampling() const { return sample_.has_value(); }
   const PassCoverage& get_coverage(PassId pass) const;
+  // Whether no worker has reported the outcome of the root yet.
+  bool awaits_root() const {
+    return !sample_ && is_batchable && schedule_time_ms == 0 && get_stored_count() == 0;
+  }
   uint64_t get_stored_count() const;
 
   const ProgramPlan& get_plan() const { return plan_; }

@@ -171,6 +171,10 @@ class GrantPlanner {
       if (!free.is_retry && free.duration_ms && *free.duration_ms < get_min_duration_ms(*slot)) {
         continue;
       }
+      // A cold slot runs the root by itself, and stays cold if no worker can run it.
+      if (!slot->get_report().is_warm() && !free.range.begin.empty() &&
+          survey_.program->awaits_root())
+        continue;
       if (!free.duration_ms && !slot->get_report().is_warm() && finishing_slot_count_ > 0) {
         --finishing_slot_count_;
         continue;

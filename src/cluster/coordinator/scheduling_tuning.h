@@ -138,6 +138,9 @@ struct SchedulingTuning {
     // The time in which the workers report the leases of an inherited run.
     int64_t recovery_time_ms = 2'500;
     int64_t flush_timeout_ms = 3'000;
+    // With fail_fast, the passes get this long to reach a bug that a sample has found, since their
+    // example is the simplest one and the same in each run.
+    int64_t sampled_bug_delay_ms = 60'000;
     int64_t transition_retry_delay_ms = 500;
     // A failed attempt to stop or seal a run is reported for this long.
     int64_t failure_memory_ms = 10'000;

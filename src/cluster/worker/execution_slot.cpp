@@ -247,15 +247,18 @@ void ExecutionSlot::prepare_session(bool is_retry) {
                                    on_manifest);
 }
 
-// An error is ignored: if it persists, the first range reports it as a blocked schedule.
+// An error is ignored: if it persists, the first range reports it as a blocked schedule. A slot
+// whose root is blocked on any machine stays cold, so that it gets no range for the same result.
 void ExecutionSlot::warm_up_executor() {
-  scope_.run_blocking_task([session = session_] { session->warm_up_executor(); },
-                           [this](const Result<>&) {
-                             if (!is_session_stale_ && !std::exchange(is_warm_, true)) {
-                               context_.observer.handle_preparation(std::monostate{});
-                             }
-                             finish_step();
-                           });
+  scope_.run_blocking_task<bool>(
+      [session = session_] { return session->warm_up_executor().is_blocked_on_any_machine; },
+      [this](Result<bool> is_blocked) {
+        const bool stays_cold = is_blocked.is_ok() && is_blocked.get_value();
+        if (!is_session_stale_ && !stays_cold && !std::exchange(is_warm_, true)) {
+          context_.observer.handle_preparation(std::monostate{});
+        }
+        finish_step();
+      });
 }
 
 void ExecutionSlot::run_estimate() {

@@ -80,10 +80,11 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
   const bool is_within_limits = scope.pass <= std::min(limits_.bound, pass_id.max_length) &&
                                 pass_id.max_length <= sweep_length_;
   if (range.empty() || (is_coverage && !is_within_limits)) return std::nullopt;
+  const bool is_interleaved = !is_coverage && scope.pass == kInterleavedSamplePass;
   for (const auto& [key, group] : records.tally.bugs) {
-    has_bug_ |= is_bug_outcome(group.kind);
+    (is_interleaved ? has_sampled_bug_ : has_bug_) |= is_bug_outcome(group.kind);
   }
-  if (!is_coverage && scope.pass == kInterleavedSamplePass) {
+  if (is_interleaved) {
     if (!interleaved_samples_) interleaved_samples_ = std::make_unique<Tally>();
     interleaved_samples_->merge_tally(records.tally);
     statistics_.interleaved_sample_count += records.tally.schedule_count;

@@ -36,6 +36,7 @@ class ProgramCoverage {
   const PassCoverage& get_coverage(PassId pass) const;
   const LengthProgress& get_length_progress() const { return length_progress_; }
   bool has_bug() const { return has_bug_; }
+  bool has_sampled_bug() const { return has_sampled_bug_; }  // In an interleaved sample.
   bool has_blocked_record() const { return has_blocked_record_; }
   bool has_divergence() const { return has_divergence_; }
 
@@ -102,6 +103,7 @@ class ProgramCoverage {
   uint64_t min_unexplored_count_ = 1;
   ResultStatistics statistics_;
   bool has_bug_ = false;
+  bool has_sampled_bug_ = false;
   bool has_divergence_ = false;
   bool has_blocked_record_ = false;
   bool has_uncompared_pass_ = false;

@@ -187,6 +187,7 @@ class RunVerifier::State {
 
   uint64_t get_chunk_count() const { return chunk_count_; }
   bool has_bug() const { return has_bug_; }
+  bool has_sampled_bug() const { return has_sampled_bug_; }
   std::set<uint32_t> take_changed_programs() { return std::exchange(changed_indexes_, {}); }
 
   void stream_listing(const ListingRequest& request, const Callback<>& on_done) {
@@ -250,6 +251,7 @@ class RunVerifier::State {
     }
     unchecked_indexes_.insert(program_index);
     has_bug_ |= programs_[program_index].has_bug();
+    has_sampled_bug_ |= programs_[program_index].has_sampled_bug();
   }
 
   // An overlap whose chunks cannot be read stays in overlaps_ for the next call.
@@ -297,6 +299,7 @@ class RunVerifier::State {
   uint64_t chunk_count_ = 0;
   RunTimingBuilder timing_;
   bool has_bug_ = false;
+  bool has_sampled_bug_ = false;
   std::set<uint32_t>
       unchecked_indexes_;  // The programs with chunks that check_passes has not seen.
   std::set<uint32_t> changed_indexes_;
@@ -335,6 +338,8 @@ bool RunVerifier::has_blocked_record(uint32_t program_index) const {
 }
 
 bool RunVerifier::has_bug() const { return state_->has_bug(); }
+
+bool RunVerifier::has_sampled_bug() const { return state_->has_sampled_bug(); }
 
 std::set<uint32_t> RunVerifier::take_changed_programs() { return state_->take_changed_programs(); }
 

@@ -80,6 +80,7 @@ class RunVerifier {
   const LengthProgress& get_length_progress(uint32_t program_index) const;
   bool has_blocked_record(uint32_t program_index) const;
   bool has_bug() const;
+  bool has_sampled_bug() const;  // has_bug omits the bugs of interleaved samples.
   // Returns the indexes of the programs whose summary has changed since the last call.
   std::set<uint32_t> take_changed_programs();
   uint64_t get_chunk_count() const;

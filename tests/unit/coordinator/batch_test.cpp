@@ -149,6 +149,18 @@ TEST(BatchTest, ARootThatNoWorkerCanRunIsTriedOnce) {
   }
 }
 
+TEST(BatchTest, ARootThatNoWorkerCanRunIsLeasedToOneSlotOfAnIdleCluster) {
+  SimulatedProgram program = kTinyProgram;
+  program.model.blocked_period = 1;
+  program.schedule_time_us = 3'000'000;
+  SimulatedCluster cluster({.worker_count = 9});
+  const ProgramResult result =
+      cluster.wait_for_run(cluster.submit_run({program})).result.programs[0];
+  EXPECT_EQ(result.blocked_groups.at(0).prefix_count, 1);
+  // Its slot, whose executor has the root's record, gets one more range before the acknowledgement.
+  EXPECT_LE(result.statistics.chunk_count, 2);
+}
+
 TEST(BatchTest, ADeadlineCompletesMostOfTheEqualProgramsThatFit) {
   const SimulatedProgram program{{.thread_count = 2, .operation_count = 4}, {2}, 3'000, 60'000};
   const std::vector programs(100, program);

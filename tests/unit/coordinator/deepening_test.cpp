@@ -102,6 +102,25 @@ TEST(DeepeningTest, OnlyAnOversizedProgramSpendsAFifthOfItsTimeOnSamples) {
   EXPECT_EQ(report.result.programs[1].statistics.interleaved_sample_count, 0);
 }
 
+TEST(DeepeningTest, FailFastGivesThePassesAMinuteToReachASampledBug) {
+  for (const size_t bug_length : {2, 5}) {
+    SimulatedCluster cluster({.worker_count = 1});
+    cluster.get_environment("worker-0").change_execution = [&](Execution& execution) {
+      const Record& record = execution.record;
+      const size_t length = record.prefix.size();
+      if ((length == 5 || length == bug_length) && record.preemption_count >= 2) {
+        execution.record.findings = {{Outcome::kAssertion, "a.c:1"}};
+      }
+    };
+    const SimulatedProgram program{{.thread_count = 12, .operation_count = 0}, {2}, 2'000};
+    const RunReport report =
+        cluster.wait_for_run(cluster.submit_run({program}, {.fail_fast = true}));
+    EXPECT_EQ(report.run.stop_reason, StopReason::kFailFast);
+    EXPECT_EQ(report.result.programs[0].bugs.size(), bug_length == 2 ? 1 : 0);
+    EXPECT_EQ(report.result.programs[0].count_bugs(), 1);
+  }
+}
+
 // The free switches of the root's last child look like a huge subtree, but all are leaves.
 void make_overestimated_record(Execution& execution) {
   Record& record = execution.record;
