@@ -68,6 +68,8 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 
 - [Distributing a skewed tree](distribution.md)
 - [Exploring by prefix length](exploration-order.md)
+- [Spending a deadline](spending-a-deadline.md)
+- [Runs of many small programs, many bugs and slow schedules](many-small-programs.md)
 - [Predicting subtree sizes](estimation.md)
 - [Shrinking sampled prefixes](sample-shrinking.md)
 - [Short runs beside a night](short-runs.md)

@@ -132,7 +132,8 @@ TEST(BatchTest, AFaultyWorkerFailsFewItems) {
   cluster.get_environment("worker-0").is_out_of_memory = true;
   const RunReport report = cluster.wait_for_run(cluster.submit_run(std::vector(600, kTinyProgram)));
   expect_complete(report, 600 * count_schedules(kTinyProgram));
-  EXPECT_LT(cluster.get_environment("worker-0").started_executor_count, 30);
+  // It is excluded once another worker has reported a batch, which takes up to a second.
+  EXPECT_LT(cluster.get_environment("worker-0").started_executor_count, 60);
 }
 
 TEST(BatchTest, ARootThatNoWorkerCanRunIsTriedOnce) {

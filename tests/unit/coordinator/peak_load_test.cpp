@@ -106,8 +106,11 @@ TEST(WorkerMemoryTest, TheJobCountFollowsTheAvailableMemory) {
   const std::string run_id = cluster.submit_run({{kSmallProgram.model, {2}, 100'000}});
   const auto count_busy_slots = [&](uint64_t available_mib, int64_t delay_ms) {
     cluster.get_environment("worker-0").available_memory_bytes = available_mib << 20;
-    cluster.simulation.run_for(delay_ms);
-    return cluster.get_cluster_status().workers.at(0).busy_slot_count;
+    // One sample could fall between two ranges of a slot.
+    cluster.simulation.run_for(delay_ms - 100);
+    const uint32_t earlier_count = cluster.get_cluster_status().workers.at(0).busy_slot_count;
+    cluster.simulation.run_for(100);
+    return std::max(earlier_count, cluster.get_cluster_status().workers.at(0).busy_slot_count);
   };
   EXPECT_EQ(count_busy_slots(600, 5'000), 4);
   EXPECT_EQ(count_busy_slots(300, 1'000), 2);

@@ -1,0 +1,46 @@
+# Spending a deadline
+
+## The problem
+
+With a deadline that had room for 160 of 2,000 equal cases, none completed: the time slice was 60 ms, and each rotation started a new executor. In a short night on
+306 upstream cases, 295 did not cover one switch, while six took 38% of the time. The planner knew only the programs that had had a slot, and all others had the first rank.
+
+## The design
+
+`plan_programs` has three phases, which [the manual](../docs/users/large-trees.md#deadlines) lists. The first batch item of each program is its measurement: it runs the root,
+then length 1 or the whole tree, and stops once a lease's estimate exceeds the budget. It does not run until the budget is used up, since partial work on equal programs
+completes none of them.
+
+Three parts differ from "always take the cheapest unit":
+
+- **Whole trees come before the deeper lengths of oversized programs, except for an allowance of 10%.** Take equal programs whose lengths 2 and 3 cost 10% and 40% of the tree,
+  and a deadline of a third of the total. By unit cost, every program gets length 2 and most get length 3, and none completes, where a third could. Each length also repeats the shorter ones.
+- **One switch can exceed the equal share only if all of them fit half of the time left.** Otherwise six slow cases could take the time of 300 cheap ones. Half, not a quarter, leaves room for wrong estimates.
+- **If everything fits 80% of the time, nothing is ordered.** All programs keep one rank and run side by side with few executor starts, as before, and take no samples. That is the case of the reference night.
+
+A wrong estimate is bounded without further state: a unit counts as at least a quarter of the time that its program has had. A factor of 1 would rotate programs that are all underestimated
+by half just before they finish.
+
+## Samples
+
+A slot of an oversized program runs samples for a quarter of the time of its slices. It draws a random first sample number, so there is no lease, no new pass and nothing to recover.
+The chunks have the sample kind with pass 1, which needs no new format. The executor keeps their best examples apart, since a sample beyond `max_switches` could otherwise take the
+output of a covered example, and make two complete reports differ. A program that is oversized only by a prediction from its root, and by less than a factor of 20, waits for probes first.
+
+## Measurements
+
+| Case | Method | Result |
+|---|---|---|
+| 300 programs from 10 ms to 1,000 s, a third of the total, 8 slots | simulated, `BatchTest.ADeadlineGoesToTheCheapestOfUnequalPrograms` | 254 complete, 271 in the best order (94%); all cover one switch |
+| 100 equal programs, 10% and 70% of their time | simulated, `BatchTest.ADeadlineCompletesMostOfTheEqualProgramsThatFit` | at least 60% of those that fit |
+| A night of unequal programs on 60 and 600 workers | simulated, `PeakLoadTest` | 74.5 and 87.3 s, against 74.9 and 88.8 s at e407710 |
+
+`nightly.toml` itself was not timed for this.
+
+With `--fail-fast`, a sample first ended a run just before the passes reached the same bug, which left `bugs` empty in one run of the whole test suite. The passes now get 60 s.
+
+## Open
+
+- A run with no more programs than slots plans in steps of 250 ms, and still completes 2 of 6 equal programs where 3 fit (`DISABLED_AShortDeadlineCompletesAsManyProgramsAsFit`).
+- A slot of its own is not moved during its root, so a root of minutes keeps it. A batch item is cancelled after 5 to 10 s.
+- `diff` ignores sampled bugs, and a baseline's samples are not copied with its chunks.
