@@ -111,11 +111,11 @@ void keep_freed_buffers() {
 class SystemEnvironment final : public WorkerEnvironment {
  public:
   SystemEnvironment(const std::filesystem::path& data_directory,
-                    std::filesystem::path shared_cache_directory)
+                    const std::filesystem::path& shared_cache_directory)
       : spool_(data_directory / "spool", 0600, /*is_durable=*/true),
         artifacts_(data_directory / "artifacts", 0500),
-        image_cache_(std::make_shared<ImageCache>(data_directory / "work",
-                                                  std::move(shared_cache_directory))) {
+        image_cache_(
+            std::make_shared<ImageCache>(data_directory / "work", shared_cache_directory)) {
     remove_directory_tree(data_directory / "work");  // Leftovers of a crash only waste space.
     std::filesystem::create_directories(data_directory / "work");
   }

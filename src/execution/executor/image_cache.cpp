@@ -15,9 +15,10 @@ constexpr auto kExpiryInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-ImageCache::ImageCache(std::filesystem::path work_directory, std::filesystem::path shared_directory)
+ImageCache::ImageCache(std::filesystem::path work_directory,
+                       const std::filesystem::path& shared_directory)
     : work_directory_(std::move(work_directory)),
-      shared_directory_(shared_directory.empty() ? work_directory_ : std::move(shared_directory)),
+      shared_directory_(shared_directory.empty() ? work_directory_ : shared_directory),
       expiry_thread_([this](const std::stop_token& stop_token) {
         sigset_t all_signals;
         sigfillset(&all_signals);

@@ -16,7 +16,7 @@ class ImageCache {
  public:
   // Caches with one `shared_directory`, which defaults to `work_directory`, link their equal files,
   // so that their executors can share memoized segments.
-  ImageCache(std::filesystem::path work_directory, std::filesystem::path shared_directory);
+  ImageCache(std::filesystem::path work_directory, const std::filesystem::path& shared_directory);
   ~ImageCache();
 
   struct Entry {

@@ -8,6 +8,22 @@
 
 namespace heddle {
 
+ProcessPool& ProcessPool::get_instance() {
+  // Never destroyed, because another thread may use it while the main thread exits.
+  static ProcessPool* const kPool = new ProcessPool;
+  return *kPool;
+}
+
+void ProcessPool::end_processes(const std::string& code_directory) {
+  std::list<IdleProcess> ended_processes;  // They end after the mutex is unlocked.
+  const std::lock_guard lock(mutex_);
+  for (auto next = processes_.begin(); next != processes_.end();) {
+    const auto process = next++;
+    if (process->code_directory == code_directory)
+      ended_processes.splice(ended_processes.end(), processes_, process);
+  }
+}
+
 void ProcessPool::add_process(IdleProcess process) {
   constexpr size_t kModeCountPerExecutor = 4;
   std::optional<IdleProcess> oldest;  // It ends after the mutex is unlocked.

@@ -1,7 +1,7 @@
 // Idle test processes, whose runtime has loaded a program's code and awaits the next Session.
 #pragma once
 
-#include <deque>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -12,25 +12,29 @@
 namespace heddle {
 
 struct IdleProcess {
-  std::string start_key;  // Everything that its start depended on, apart from the code.
+  std::string code_directory;
+  std::string start_key;  // Everything that its start depended on.
   std::unique_ptr<SandboxedProcess> process;
   FileDescriptor socket;
   double cpu_seconds = 0;  // Of its earlier sessions.
 };
 
-// Thread-safe.
+// Thread-safe. There is one, since each process holds a thread and two descriptors of this process.
 class ProcessPool {
  public:
+  static ProcessPool& get_instance();
+
   // Ends the process that has been idle longest if the pool is full.
   void add_process(IdleProcess process);
   // Returns a process with `start_key` that is still alive.
   std::optional<IdleProcess> take_process(const std::string& start_key);
+  void end_processes(const std::string& code_directory);
 
  private:
   std::optional<IdleProcess> remove_process(const std::string& start_key);
 
   std::mutex mutex_;
-  std::deque<IdleProcess> processes_;  // The last one was added last.
+  std::list<IdleProcess> processes_;  // The last one was added last.
 };
 
 }  // namespace heddle

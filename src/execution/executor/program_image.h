@@ -23,12 +23,12 @@ inline constexpr std::string_view kImagePath = "/proc/self/fd/201/";
 struct ImageDirectory {
   explicit ImageDirectory(const std::filesystem::path& work_directory)
       : directory(std::filesystem::absolute(work_directory)) {}
+  ~ImageDirectory() { ProcessPool::get_instance().end_processes(directory.get_path()); }
 
   const TemporaryDirectory directory;
   std::vector<std::filesystem::path> link_targets;
   FileVerifier file_verifier;  // It has every file that a test process can read here.
   std::string sharing_name;    // From FileVerifier::share_files, or empty.
-  ProcessPool idle_processes;  // Those that run this code.
 };
 
 // Both create a subdirectory of `work_directory`. They throw Error, also if a file does not have
@@ -57,7 +57,6 @@ class ProgramImage {
 
   // Returns both directories and the targets of the symbolic links.
   const std::vector<std::filesystem::path>& get_readable_paths() const { return readable_paths_; }
-  ProcessPool& get_idle_processes() const { return code_->idle_processes; }
 
   // Two images have the same name only if they verify the same inodes.
   std::string get_sharing_name() const { return code_->sharing_name + inputs_->sharing_name; }

@@ -170,8 +170,8 @@ std::string TestProcess::make_start_key() const {
   Manifest manifest = image_.get_manifest();
   manifest.arguments = std::move(options.command);
   manifest.root_fingerprint = 0;
-  return fmt::format("{} {} {} {}", static_cast<int>(mode_), is_long_test_,
-                     options.working_directory.string(), encode_manifest(manifest));
+  return fmt::format("{} {} {} {} {}", image_.get_directory().string(), static_cast<int>(mode_),
+                     is_long_test_, options.working_directory.string(), encode_manifest(manifest));
 }
 
 bool TestProcess::send_configuration() const {
@@ -199,7 +199,7 @@ bool TestProcess::begin_session() {
   is_long_test_ = image_.get_length() == ProgramImage::Length::kLong;
   if (!process_) {
     if (std::optional<IdleProcess> idle =
-            image_.get_idle_processes().take_process(make_start_key())) {
+            ProcessPool::get_instance().take_process(make_start_key())) {
       socket_ = std::move(idle->socket);
       session_start_cpu_seconds_ = idle->cpu_seconds;
       is_configured_ = true;
@@ -233,12 +233,13 @@ bool TestProcess::end_session() {
   previous_cpu_seconds_ +=
       std::max(std::exchange(current_cpu_seconds_, 0), cpu_seconds - session_start_cpu_seconds_);
   has_session_ = false;
-  IdleProcess idle{make_start_key(), nullptr, std::move(socket_), cpu_seconds};
+  IdleProcess idle{image_.get_directory(), make_start_key(), nullptr, std::move(socket_),
+                   cpu_seconds};
   {
     const std::lock_guard lock(mutex_);
     idle.process = std::move(process_);
   }
-  image_.get_idle_processes().add_process(std::move(idle));
+  ProcessPool::get_instance().add_process(std::move(idle));
   return true;
 }
 

@@ -26,7 +26,7 @@ class TestProcess {
 
   // Starts the process, which then waits for its configuration until run_batch. Returns its ID.
   pid_t start_process();
-  // Ends the session, and leaves the process to the image.
+  // Ends the session, and leaves the process to the ProcessPool.
   void stop_process();
   // Lets the process exit by itself. No request may follow.
   void close_connection() { socket_.reset(); }
