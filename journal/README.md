@@ -72,6 +72,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Runs of many small programs, many bugs and slow schedules](many-small-programs.md)
 - [Predicting subtree sizes](estimation.md)
 - [Shrinking sampled prefixes](sample-shrinking.md)
+- [The cost of a small test case](small-cases.md)
 - [Short runs beside a night](short-runs.md)
 - [Retrying after a failure of all workers](transient-failures.md)
 - [Delayed attempts of a command](delayed-attempts.md)
@@ -90,6 +91,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 
 - [Checking the promises under faults](fault-testing.md)
 - [The fault harness rejected a node whose disk failed while it started](fault-harness-failed-start.md)
+- [The test cycle](test-cycle.md)
 - [Tests that depended on timing](test-timing.md)
 - [Three reproducers whose triggers other fixes removed](reproducers-without-a-trigger.md)
 - [Following the manual on an installed system](installation-check.md)

@@ -1,0 +1,54 @@
+# The cost of a small test case
+
+A trivial GoogleTest case cost 1.2 core-seconds, and 20,000 of them in 60 s on 32 cores leave 96 ms.
+`bench/profile_cases` gives the CPU time of each phase. The figures below are single runs of it on a machine with other
+load (load average 30 to 140), for a binary with 1,000 `TEST_P` cases, whose native run took 12 ms there. They show ratios only.
+
+| Change | Core-ms per case | What it removed |
+|---|---|---|
+| e407710 | 4,627 | |
+| A framework's start and end offer no deviation | at least 409, which is the root alone | 136 of 139 schedules |
+| Shared images and sessions on the worker | 157 | Copying and hashing 10 MB, and two process starts |
+| The same at submission, and no memoizer for tiny trees | 178, at a higher load | Translating the framework's end, and a third start; but four whole replays remain |
+| Checkpoint, the submission's run as the root's second one, rarer reads of files | 96 | Three of five runs of the framework's start |
+
+On 32 quiet cores, `bench/many_cases.py trivial-cases` then took 62.9 to 63.0 s locally and 63.4 to 66.0 s on a cluster (three runs at 72a1988).
+The submission took 25 s. For about half of that the machine was mostly idle, while 20,000 manifests were uploaded eight at a time.
+So the cases of a binary now share one manifest.
+
+## The framework rule
+
+| Option | Verdict |
+|---|---|
+| Follow the output, from `[ RUN ]` to `[ OK ]` | The timers lie inside that window, and global set-up outside. Printers can be replaced |
+| Patch the framework's functions | They are inlined when the framework is compiled with the test |
+| Classify the stack of each offer by symbols | Chosen. Exact for clocks and all other calls of the host |
+
+An allocation is no call of the host, so it has no stack. A segment counts as the framework's if both of its ends are, and no other thread exists.
+That departs from the rule in one case: set-up or a case without any step or clock reading gets no offer of a fresh block.
+A first version missed the destructor of a fixture that is declared in `namespace testing`, since `DeleteSelf_` ends in a tail call.
+
+## Sessions
+
+A start makes hundreds of ptrace stops, and 14% of all samples waited for a kernel read lock. A process therefore serves many programs.
+To keep records independent of that, every process starts with placeholders for its arguments, even one that serves a single program.
+
+Sharing static initialization among cases was not built. `TEST_P` registers its cases after the arguments are parsed, so it would help only `TEST`.
+
+A wrong guess: an experiment with `_exit` in the case suggested that the framework's end costs 5% of a run. From a checkpoint it costs 13 of 34 ms, for
+the fork of 166 page-table pages and for the copies of the pages that 1,000 destructors write. Page faults and forks are 40% of what remains.
+Huge pages are the next thing to try, but the heap's pools and their marks are sparse.
+
+## Verifying files
+
+Reading every file before each chunk cost 5 to 7 ms per case, and over 1 s per program with an input of 500 MB. Now a file is read if its inode has changed,
+before a new bug or a divergence is stored, and otherwise as often as 2% of the time allows. The price: damage that leaves the inode unchanged can
+affect passing records for up to 0.1 s per 10 MB of files before it is noticed.
+
+With that and streamed transfers, 20 programs with such an input took 8.3 s against 5.5 s without it, and a worker peaked at 64 MiB (one run, loaded).
+At e407710 it was 34 s and 1,047 MiB.
+
+## Upstream suites
+
+`heddle run --ctest` found 595 programs in the 51 tests of nng that stay on loopback, and 221 in LevelDB's tests, with no other option needed for the split.
+LevelDB's submission took 55 s on four loaded cores, since it runs each case's root, and some are long.
