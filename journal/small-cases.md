@@ -51,4 +51,4 @@ At e407710 it was 34 s and 1,047 MiB.
 ## Upstream suites
 
 `heddle run --ctest` found 595 programs in the 51 tests of nng that stay on loopback, and 221 in LevelDB's tests, with no other option needed for the split.
-LevelDB's submission took 55 s on four loaded cores, since it runs each case's root, and some are long.
+The submission runs each case's root. Cutting that run at 20,000 steps or 50 million accesses took LevelDB's from 31.7 to 3.3 s on four cores (one run each).

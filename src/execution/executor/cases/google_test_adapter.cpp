@@ -123,7 +123,14 @@ class GoogleTestAdapter final : public CaseAdapter {
   bool run_case(TestCase& test_case) const {
     bool has_started = false;
     bool has_skip_message = false;
-    const runtime_api::ScheduleResult result = runner_.run_root_schedule(test_case.program);
+    // A case starts or skips itself early, so a long one is cut short.
+    constexpr uint32_t kMaxStepCount = 20'000;
+    constexpr uint64_t kMaxStepAccessCount = 50'000'000;
+    Program program = test_case.program;
+    ScheduleSettings& settings = program.manifest.settings;
+    settings.max_steps = std::min(settings.max_steps, kMaxStepCount);
+    settings.max_step_accesses = std::min(settings.max_step_accesses, kMaxStepAccessCount);
+    const runtime_api::ScheduleResult result = runner_.run_root_schedule(std::move(program));
     for (const std::string& line : split_lines(result.output)) {
       const bool is_start = contains_text(line, kGoogleTestStartMark);
       if ((is_start && !line.ends_with("] " + test_case.name)) ||
