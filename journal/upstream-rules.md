@@ -70,3 +70,6 @@ Three Abseil cases at `max_switches = 1`, in single cold runs on one core. All s
 The aim was 3 native runs. In the last case 91,593 of the root's 92,702 steps are one poll, and each still costs a request and a cache entry, mostly in the machine.
 The next step is to let the guest repeat an unchanged poll up to a budget without a request, and to count those steps at once. The budget must end at a prefix entry
 and at the limits of the loop rules, and the fingerprint must not depend on where it ends.
+
+Two threads that take a spin lock a million times each have 400 schedules of 4 million steps at `max_switch_step = 12`. One takes about 5 s and 1.1 GB under load.
+If the root alone exceeds the undo log, the memoizer is not tried at all.

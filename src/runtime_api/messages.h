@@ -314,6 +314,11 @@ enum Limit : uint8_t {
 // A schedule approaches a limit if it uses this fraction of it.
 inline constexpr uint32_t kApproachDivisor = 4;
 
+// Mode::kMemoize runs at most this many sequential steps, or concurrent ones of a long test. Each
+// takes some hundred bytes of the undo log.
+inline constexpr uint32_t kMaxLoggedStepCount = 1 << 18;
+inline constexpr const char* kLongTestCause = "a schedule of a long test";
+
 struct ScheduleSummary {
   uint64_t fingerprint = 0;
   uint32_t step_count = 0;

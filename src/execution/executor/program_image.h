@@ -65,7 +65,7 @@ class ProgramImage {
 
   // As runtime_api::Configuration::is_long_test. TestProcess determines it when a schedule first
   // reaches a limit on steps.
-  enum class Length : uint8_t { kUnknown, kShort, kLong };
+  enum class Length : uint8_t { kUnknown, kShort, kLong, kTooLongToMemoize };
   Length get_length() const { return *length_; }
   void set_length(Length length) const { *length_ = length; }
 

@@ -196,7 +196,7 @@ bool TestProcess::send_configuration() const {
 }
 
 bool TestProcess::begin_session() {
-  is_long_test_ = image_.get_length() == ProgramImage::Length::kLong;
+  is_long_test_ = image_.get_length() >= ProgramImage::Length::kLong;
   if (!process_) {
     if (std::optional<IdleProcess> idle =
             ProcessPool::get_instance().take_process(make_start_key())) {
@@ -263,6 +263,10 @@ void TestProcess::set_busy(bool is_busy) {
 
 std::vector<runtime_api::ScheduleResult> TestProcess::run_batch(
     const runtime_api::BatchRequest& request) {
+  if (mode_ == runtime_api::Mode::kMemoize &&
+      image_.get_length() == ProgramImage::Length::kTooLongToMemoize) {
+    return {{{.status = runtime_api::ScheduleStatus::kNeedsReplay}, runtime_api::kLongTestCause}};
+  }
   std::vector<runtime_api::ScheduleResult> results = run_on_fitting_snapshot(request);
   if (is_long_test_ || mode_ == runtime_api::Mode::kDebug ||
       std::ranges::none_of(results, has_exceeded_step_limit)) {
@@ -284,7 +288,10 @@ void TestProcess::measure_root_length() {
                 "the root schedule could not run: " + escape_terminal_text(root.detail));
   }
   using enum ProgramImage::Length;
-  image_.set_length((root.summary.approached_limits & kStepLimits) != 0 ? kLong : kShort);
+  const uint8_t limits = root.summary.approached_limits & kStepLimits;
+  const bool exceeds_undo_log = (limits & runtime_api::kStepLimit) != 0 &&
+                                root.summary.step_count > runtime_api::kMaxLoggedStepCount;
+  image_.set_length(exceeds_undo_log ? kTooLongToMemoize : limits != 0 ? kLong : kShort);
 }
 
 std::vector<runtime_api::ScheduleResult> TestProcess::run_on_fitting_snapshot(

@@ -320,7 +320,7 @@ void describe_ending(const Scheduler& scheduler, runtime_api::ScheduleResult& re
   } else if (scheduler.get_ending() == Ending::kTooLongForUndoLog) {
     result.summary.status = ScheduleStatus::kNeedsReplay;
     result.detail = scheduler.get_step_limits().is_long_test()
-                        ? "a schedule of a long test"
+                        ? runtime_api::kLongTestCause
                         : "a very long series of steps with one enabled thread";
   } else if (const ThreadId poller = find_signal_poller(scheduler); poller != ThreadSet::kEnd) {
     describe_hung_step(scheduler, poller, result);

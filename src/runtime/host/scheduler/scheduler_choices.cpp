@@ -4,12 +4,8 @@
 #include "runtime/host/support/thread_sets.h"
 
 namespace heddle::runtime {
-namespace {
 
-// Some steps may far exceed max_steps, and each takes some hundred bytes of the undo log.
-constexpr uint32_t kMaxLoggedStepCount = 1 << 18;
-
-}  // namespace
+using runtime_api::kMaxLoggedStepCount;
 
 const StepOptions* Scheduler::prepare_step() {
   if (state_.ending) return nullptr;
