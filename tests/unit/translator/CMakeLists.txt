@@ -1,5 +1,5 @@
 set(host_sources shadow/collector.cpp shadow/range_marks.cpp shadow/strided_marks.cpp
-  shadow/touch_page.cpp support/system.cpp)
+  shadow/touch_page.cpp support/block_heap.cpp support/system.cpp)
 list(TRANSFORM host_sources PREPEND ${PROJECT_SOURCE_DIR}/src/runtime/host/)
 heddle_add_unit_test(translator SOURCES ${host_sources}
   ../memoization/runtime_environment.cpp strided_marks_test.cpp
