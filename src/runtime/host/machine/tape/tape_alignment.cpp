@@ -104,11 +104,8 @@ bool TapeFollower::try_reference(TapeStore::Position position, uint64_t max_cost
   cost += line_count;
   costs_.alignment_cost += cost;
   if (!is_continued) differences_.clear();
-  for (const auto& [own_gap, other_gap] : comparison_.get_gaps()) {
-    differences_.add_gap(own_gap, other_gap);
-  }
   // FreedMemory does not have the last segment yet, but that has the same effect on both sides.
-  differences_.finish_gaps(freed_memory_);
+  differences_.add_gaps(comparison_.get_gaps(), freed_memory_);
   alignment_ = {position, end_};
   next_mutation_ = next_ = position.event;
   prefetched_.fill(position.event - 1);

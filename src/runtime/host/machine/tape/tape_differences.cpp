@@ -24,9 +24,95 @@ uint64_t get_all_pages(uint64_t /*region*/) { return kAllBits; }
 
 }  // namespace
 
-void TapeDifferences::add_gap(TapeSpan own_events, TapeSpan other_events) {
-  for (const TapeEvent& event : own_events) add_own_event(event);
-  for (const TapeEvent& event : other_events) add_other_event(event);
+void TapeDifferences::add_gaps(std::span<const TapeComparison::Gap> gaps,
+                               FreedMemory& freed_memory) {
+  compare_writers(gaps);
+  for (const auto& [own_events, other_events] : gaps) {
+    for (const TapeEvent& event : own_events) add_own_event(event);
+    for (const TapeEvent& event : other_events) add_other_event(event);
+  }
+  keep_freed_bytes(freed_memory);
+}
+
+void TapeDifferences::compare_writers(std::span<const TapeComparison::Gap> gaps) {
+  // The comparison reads the entries between the gaps, so it pays only for large segments.
+  constexpr uint64_t kMinWeightPerEvent = 2;
+  value_writers_.clear();
+  heap_writers_.clear();
+  const auto for_each_entry = [&](auto visit) {
+    for (const TapeComparison::Gap& gap : gaps) {
+      for (const TapeSpan events : {gap.own_events, gap.other_events}) {
+        for (const TapeEvent& event : events) {
+          if (event.get_kind() == TapeEvent::kSegment) visit(*event.get_entry());
+        }
+      }
+    }
+  };
+  uint64_t weight = 0;
+  for_each_entry([&](const SegmentEntry& entry) { weight += entry.accesses.bulk.weight; });
+  if (weight == 0) return;
+  const uint64_t event_count = gaps.back().own_events.data() - gaps.front().own_events.data();
+  if (weight < kMinWeightPerEvent * event_count) return;
+  for_each_entry([&](const SegmentEntry& entry) {
+    for (const RegionImagePointer& image : entry.outputs.regions) {
+      value_writers_.select_pages(image->get_region(), image->get_pages());
+    }
+    for (const auto& region : entry.accesses.bulk.regions) {
+      heap_writers_.select_pages(region->get_region(), region->get_heap_event_pages());
+    }
+  });
+  const TapeEvent* next_event = gaps.front().own_events.data();
+  for (const auto& [own_events, other_events] : gaps) {
+    for (; next_event != own_events.data(); ++next_event) add_common_writer(*next_event);
+    next_event += own_events.size();
+    for (const TapeEvent& event : own_events) add_gap_writer(PageWriters::kOwn, event);
+    for (const TapeEvent& event : other_events) add_gap_writer(PageWriters::kOther, event);
+  }
+}
+
+// The variants of a segment often share their images and their allocations.
+void TapeDifferences::add_gap_writer(PageWriters::Sides side, const TapeEvent& event) {
+  if (event.get_kind() == TapeEvent::kWrite) {
+    value_writers_.add_page_write(side, event.get_word_part().address / kPageSize,
+                                  event.get_hash());
+  }
+  if (event.get_kind() != TapeEvent::kSegment) return;
+  const SegmentEntry& entry = *event.get_entry();
+  const ContentHash hash = event.get_hash();
+  for (const LineImage& line : entry.outputs.lines) {
+    value_writers_.add_page_write(side, line.address / kPageSize, hash);
+  }
+  for (const RegionImagePointer& image : entry.outputs.regions) {
+    value_writers_.add_write(side, image->get_region(), image->get_pages(), image->get_hash());
+  }
+  if (!entry.accesses.has_heap_events) return;
+  for (const auto& region : entry.accesses.bulk.regions) {
+    heap_writers_.add_write(side, region->get_region(), region->get_heap_event_pages(),
+                            region->get_heap_event_hash());
+  }
+  for (const PageAccess& access : entry.accesses.individual) {
+    if (is_read_or_write(access.kind)) continue;
+    for_each_region(access.get_pages(), [&](uint64_t region, uint64_t pages) {
+      heap_writers_.add_write(side, region, pages, hash);
+    });
+  }
+}
+
+void TapeDifferences::add_common_writer(const TapeEvent& event) {
+  if (event.get_kind() != TapeEvent::kSegment) return add_gap_writer(PageWriters::kBoth, event);
+  const SegmentEntry& entry = *event.get_entry();
+  const ContentHash hash = event.get_hash();
+  for (const FootprintPart& part : entry.footprint) {
+    if (part.is_region != 0) {
+      value_writers_.add_write(PageWriters::kBoth, part.number, part.members, hash);
+    } else {
+      value_writers_.add_page_write(PageWriters::kBoth, part.number, hash);
+    }
+  }
+  if (!entry.accesses.has_heap_events) return;
+  for (const RegionPages& part : entry.accesses.pages) {
+    heap_writers_.add_write(PageWriters::kBoth, part.region, part.pages, hash);
+  }
 }
 
 void TapeDifferences::add_own_event(const TapeEvent& event) {
@@ -40,7 +126,9 @@ void TapeDifferences::add_own_event(const TapeEvent& event) {
   if (!entry.accesses.has_heap_events) return;
   for_each_access(entry.accesses, get_all_pages,
                   [&](uint64_t page, AccessKind kind, const ByteSet& bytes) {
-                    if (kind == AccessKind::kFree) freed_.insert(page, bytes);
+                    if (kind == AccessKind::kFree && !heap_writers_.has_equal_writes(page)) {
+                      freed_.insert(page, bytes);
+                    }
                   });
 }
 
@@ -61,6 +149,7 @@ void TapeDifferences::add_other_event(const TapeEvent& event) {
   if (!entry.accesses.has_heap_events) return;
   for_each_access(entry.accesses, get_all_pages,
                   [&](uint64_t page, AccessKind kind, const ByteSet& bytes) {
+                    if (is_read_or_write(kind) || heap_writers_.has_equal_writes(page)) return;
                     if (kind == AccessKind::kAllocate) freed_.insert(page, bytes);
                     if (kind == AccessKind::kFree) freed_.erase(page, bytes);
                   });
@@ -74,12 +163,13 @@ void TapeDifferences::add_other_line(uint64_t address, const Line& bytes, uint64
 
 void TapeDifferences::insert_images(const MemoryImage& image) {
   for (const RegionImagePointer& region : image.regions) {
-    for_each_page(region->get_region(), region->get_pages(),
-                  [&](uint64_t page) { values_.insert(page, region->get_bytes(page)); });
+    for_each_page(region->get_region(), region->get_pages(), [&](uint64_t page) {
+      if (!value_writers_.has_equal_writes(page)) values_.insert(page, region->get_bytes(page));
+    });
   }
 }
 
-void TapeDifferences::finish_gaps(FreedMemory& freed_memory) {
+void TapeDifferences::keep_freed_bytes(FreedMemory& freed_memory) {
   freed_.for_each_page([&](uint64_t page) {
     const FreedBytes* freed = freed_memory.find_freed_bytes(page);
     std::array<uint64_t, kLinesPerPage> live_masks;

@@ -7,7 +7,8 @@
 #pragma once
 
 #include "runtime/host/detect/freed_memory.h"
-#include "runtime/host/machine/tape/tape_event.h"
+#include "runtime/host/machine/tape/page_writers.h"
+#include "runtime/host/machine/tape/tape_comparison.h"
 #include "runtime/host/shadow/sparse_byte_set.h"
 
 namespace heddle::runtime {
@@ -20,11 +21,9 @@ class TapeDifferences {
     values_.clear();
     freed_.clear();
   }
-  // Adds a pair of sequences that only the current schedule and only the tape has. Call this for
-  // all pairs in their order, and then finish_gaps. No write may be deferred, and no entry evicted.
-  void add_gap(TapeSpan own_events, TapeSpan other_events);
-  void finish_gaps(FreedMemory& freed_memory);
-  // The work of add_gap, in lines.
+  // No write may be deferred, and no entry of a gap evicted.
+  void add_gaps(std::span<const TapeComparison::Gap> gaps, FreedMemory& freed_memory);
+  // The work of add_gaps for one segment, in lines.
   static uint64_t count_lines(const SegmentEntry& entry);
 
   bool has_values() const { return !values_.empty(); }
@@ -54,6 +53,10 @@ class TapeDifferences {
   }
 
  private:
+  void compare_writers(std::span<const TapeComparison::Gap> gaps);
+  void add_gap_writer(PageWriters::Sides side, const TapeEvent& event);
+  void add_common_writer(const TapeEvent& event);
+  void keep_freed_bytes(FreedMemory& freed_memory);
   void add_own_event(const TapeEvent& event);
   void add_other_event(const TapeEvent& event);
   void add_other_line(uint64_t address, const Line& bytes, uint64_t mask);
@@ -63,6 +66,9 @@ class TapeDifferences {
   VersionedMemory& memory_;
   SparseByteSet values_;
   SparseByteSet freed_;
+  // During add_gaps, for the values and for the freed bytes.
+  PageWriters value_writers_;
+  PageWriters heap_writers_;
 };
 
 }  // namespace heddle::runtime
