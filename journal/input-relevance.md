@@ -45,6 +45,17 @@ The last three have equal records; the first has the allocator of e407710 and th
 | Without dead registers | 3.1 | 5.0 | 17.8 |
 | All | 2.1 | 5.3 | 15.0, 10.8 |
 
+Five alternating runs of `predict_suite --samples 3 --seed 4 --windows 2 --jobs 4` compare the first build with the last, over equal numbers of schedules.
+They ran on a shared machine. The figures are medians and ranges, in core-ms per schedule:
+
+| Program | None | All | Ratio of the medians |
+|---|---|---|---|
+| `lease_table_1` | 12.8 (12.4 to 37.7) | 16.2 (9.9 to 25.3) | 0.79 |
+| `lease_table_3` | 6.5 (5.5 to 12.5) | 7.3 (4.1 to 11.2) | 0.89 |
+| `log_append_1` | 3.6 (2.6 to 7.8) | 3.1 (2.2 to 6.8) | 1.16 |
+| `log_append_3` | 3.0 (2.7 to 4.4) | 3.1 (1.9 to 3.6) | 0.97 |
+| `log_append_5` | 12.6 (10.2 to 18.0) | 8.2 (4.7 to 9.1) | 1.54 |
+
 ## The end pointer of a loop: measured, not kept
 
 After the [pools](heap-pools.md), the journal's end pointer and address were 36% and 14% of the miss time of `lease_table_1`'s replay, and 21% and 10% of `lease_table_3`'s.
