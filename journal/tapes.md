@@ -82,6 +82,58 @@ the length of a known run.
 
 The union of the unordered accesses and the separate heap for entries were not measured apart from each other.
 
+The gaps of four replication tests had 11,000 to 21,000 lines of images per schedule, and about half belonged to an image that both gaps have.
+Skipping the pages with equal sequences of writers took `read_repair` from 1.12 to 1.08 core-ms and `write_ahead_log` from 3.27 to 3.09, in one
+concurrent pair of 20 s runs each.
+
+## Against e407710
+
+These compare whole commits, so they include the faster translator, the new allocator and the shorter step. No run of tapes alone on a quiet machine
+exists. Core-ms per schedule from `predict_suite --jobs 1 --samples 2`, one run each on a shared machine, at commit ff88659. The windows had 6
+schedules per thread for the library test, 8 for the replication tests and 16 for the storage tests.
+
+| Program | e407710 | Now | Ratio |
+|---|---|---|---|
+| `async_logger` | 41.4 | 24.7 | 0.60 |
+| `hinted_handoff` | 4.36 | 0.96 | 0.22 |
+| `raft_log` | 1.46 | 1.28 | 0.88 |
+| `read_repair` | 11.9 | 2.26 | 0.19 |
+| `shard_rebalancing` | 56.7 | 14.1 | 0.25 |
+| `snapshot_transfer` | 4.96 | 2.12 | 0.43 |
+| `block_cache` | 59.7 | 15.9 | 0.27 |
+| `state_machine` | 1.77 | 1.30 | 0.73 |
+| `request_timers` | 4.48 | 9.21 | **2.05** |
+| `write_ahead_log` | 1.26 | 2.85 | **2.26** |
+
+The runs of e407710 for `chain_replication`, `group_commit`, `crdt_merge` and `compaction` gave no result within their 70 s.
+
+## Tapes do not subsume prediction everywhere
+
+**Deleting prediction was premature.** The probe above had no storage test, and counted runs but not the size of their gaps. Some programs
+have nearly only equivalent schedules, whose large segments are reordered over long distances. Prediction took each thread's answers in any order and
+needed no memory. A tape has one order, so each such move ends the alignment, applies the writes and inserts the images of the gap.
+
+`profile_executor` for 20 s, one concurrent pair each. The faster build gets further into a warm cache, which overstates the ratios.
+
+| Program | e407710: core-ms, predicted | Now: core-ms, followed |
+|---|---|---|
+| `write_ahead_log` | 0.96, 92% | 2.58, 86% |
+| `anti_entropy` | 0.74, 99% | 1.94, 86% |
+| `socket_replication` | 0.68, 60% | 1.16, 77%, with four times the misses |
+| `seqlock` of `bench.toml`, whole tree | 0.027, 93% | 0.036, 82% |
+| `mpmc_ring` of `bench.toml`, whole tree | 0.083, 78% | 0.072, 81% |
+| `compaction` | 1.41 | 1.39, 68% |
+| `ordered_index` | 16.9, 46% | 17.4, 48% |
+
+In short windows of `predict_suite`, nine programs of `bench.toml` cost 0.24 to 0.88 times as much as at e407710 and `mpmc_ring` 1.03, but `commit_index`
+2.3 and `seqlock` 7 times. A 15 s profile of `commit_index` gave 0.68. The cause for `request_timers` was not examined.
+
+A larger budget for alignments does not help (`experiments/tapes/gain_by_hit_cost.patch`, against ff88659): the followed share rose to 93 to 97%, but
+`write_ahead_log` went from 3.0 to 3.7 core-ms, `anti_entropy` from 1.42 to 1.47 and `socket_replication` from 0.86 to 0.79. Two remedies remain:
+
+- Restore `machine/prediction` of commit 8e99432 above the tapes, with its policy. Its argument must be checked again for the later changes.
+- Follow a tape per thread, in any order, and check the swapped segments for conflicts as its `ConflictFinder` did.
+
 ## Running ahead
 
 Tapes do not subsume it, since it saves misses. But it starts at the first eviction, which every worker of a night reaches, and then may
@@ -105,6 +157,5 @@ it already had was wrong, as a unit test showed: a good partner's results come l
 
 - A followed segment still reads nine cache lines of its entry, and writes two of the filter's log. Steps are bound by memory, not by instructions.
 - `lease_table` follows a tape in only 55 to 68% of its hits, since most of its schedules are new orders. Misses are two thirds of its time.
-- A gap's images are inserted, compared and erased byte by byte: 11,000 to 21,000 lines per schedule in four replication tests. About half of
-  those belong to an image that both gaps have. Comparing each page's sequence of writers would skip them, for at most 8% of the time. Not built.
+- A gap's images are inserted, compared and erased byte by byte, unless their page has the same writers on both tapes.
 - The kernel had 2% of the time once the cache was full, and 5 to 18% while it grew. That is the clearing of its pages, once per process, so it was left alone.
