@@ -49,7 +49,10 @@ Single runs of `bench/many_cases.py` at commit fdcf3c0, on an otherwise idle 32-
 | `trivial-cases`, a cluster of local processes | 61.5 s, 36.3 s of them after the submission |
 
 The changes were not timed one by one. In a profile of the leader with 6,000 programs after the first five, gRPC took a third, copying and freeing batch commands a sixth, and queueing
-every program for a live result another sixth. The last two were then removed. Nothing was run with 100,000 programs, except `validate_run`.
+every program for a live result another sixth. The last two were then removed.
+
+One run of 100,000 synthetic programs on four shared cores was submitted in 7.5 s and complete after 84 s. The leader used 43 s and 1,453 MiB. `status` took 5 and 8 s, which misses
+the target of 2 s, and `wait` ended about 40 s after the seal. A profile of `report` then showed 44% in copies of the report, one for each block of the result. Those are removed; the gain was not measured.
 
 The simulation has seeds with batches from 1,000,000 on. Two of their first 154 found that a list whose upload had expired gave "the run has been deleted" in place of "submit again".
 

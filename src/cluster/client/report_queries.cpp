@@ -15,13 +15,14 @@ constexpr int64_t kSealTimeoutMs = 60'000;
 void load_stored_result(ClusterConnection& connection, RunReport report,
                         const Callback<RunReport>& on_report) {
   const std::string result_id = report.run.seal.result_id;
-  connection.ledger.get_artifact(
-      result_id, [report = std::move(report), on_report](Result<std::string> bytes) mutable {
-        on_report(capture_result<RunReport>([&] {
-          report.result = decode_run_result(bytes.get_value());
-          return std::move(report);
-        }));
-      });
+  // The callback is copied for each block of the result, and a report can have 100,000 programs.
+  const auto shared_report = std::make_shared<RunReport>(std::move(report));
+  connection.ledger.get_artifact(result_id, [shared_report, on_report](Result<std::string> bytes) {
+    on_report(capture_result<RunReport>([&] {
+      shared_report->result = decode_run_result(bytes.get_value());
+      return std::move(*shared_report);
+    }));
+  });
 }
 
 struct RunWait {
