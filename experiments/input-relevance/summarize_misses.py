@@ -27,10 +27,11 @@ def main() -> None:
             ticks_by_site[site][CAUSES[level]] += ticks
             if words[11:] and level < 3:
                 examples_by_site[site].append(" ".join(words[11:]))
-    total = sum(ticks.total() for ticks in ticks_by_site.values())
-    for site, ticks in sorted(ticks_by_site.items(), key=lambda item: -item[1].total())[:10]:
-        print(site, {cause: f"{ticks[cause] / total:.0%}" for cause in CAUSES})
-        for example in examples_by_site[site][-int([*sys.argv, 3][2]) :]:
+    total = sum(counts.total() for counts in ticks_by_site.values())
+    example_count = int(sys.argv[2]) if len(sys.argv) > 2 else 3
+    for site, counts in sorted(ticks_by_site.items(), key=lambda item: -item[1].total())[:10]:
+        print(site, {cause: f"{counts[cause] / total:.0%}" for cause in CAUSES})
+        for example in examples_by_site[site][-example_count:]:
             print("   ", example)
 
 
