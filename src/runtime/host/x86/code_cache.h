@@ -82,21 +82,22 @@ struct CodeArea {
 
 class CodeCache {
  public:
-  // Returns part `index` of 8 equal ones.
+  // Returns `count` of 16 equal parts, from part `index` on.
   static constexpr AddressRange get_part(uint64_t index, uint64_t count = 1) {
-    const uint64_t size = kCodeCache.size() / 8 & -kPageSize;
+    const uint64_t size = kCodeCache.size() / 16 & -kPageSize;
     return {kCodeCache.begin + index * size, kCodeCache.begin + (index + count) * size};
   }
 
   bool is_full() const {
     return std::min({optimized.side.get_free_bytes(), basic.main.get_free_bytes(),
                      basic.side.get_free_bytes(), cold.get_free_bytes(),
-                     constants_.get_free_bytes()}) < kMebibyte;
+                     constants_.get_free_bytes(), counters_.get_free_bytes()}) < kMebibyte;
   }
-  // Optimized code leaves half of each part to the code that the program cannot run without.
+  // Optimized code leaves a reserve to the code that the program cannot run without.
   bool has_room_to_optimize() const {
-    return std::min({optimized.main.get_free_bytes(), optimized.side.get_free_bytes(),
-                     cold.get_free_bytes() / 3}) > get_part(0).size() / 2;
+    return optimized.main.get_free_bytes() > kMebibyte &&
+           std::min(optimized.side.get_free_bytes(), cold.get_free_bytes() / 4) >
+               get_part(0).size() / 2;
   }
 
   // Returns a location that holds `value`.
@@ -138,18 +139,18 @@ class CodeCache {
     cold.emit_indirect_jump(to_memory(block.jump_target));
   }
 
-  CodeArea optimized{Assembler(get_part(0)), Assembler(get_part(1))};
-  CodeArea basic{Assembler(get_part(2)), Assembler(get_part(3))};
-  Assembler cold{get_part(4, 3)};  // Calls of the host.
+  CodeArea optimized{Assembler(get_part(0)), Assembler(get_part(1, 2))};
+  CodeArea basic{Assembler(get_part(3, 3)), Assembler(get_part(6, 4))};
+  Assembler cold{get_part(10, 5)};  // Calls of the host.
   std::vector<TranslatorExit> exits;
   std::deque<StridedLoop> loops;
 
  private:
-  static constexpr uint64_t kCounterBytes = 16 * kMebibyte;
+  static constexpr uint64_t kCounterBytes = 4 * kMebibyte;
 
   // No page has both code and data, whose writes would flush the processor's pipeline.
-  Assembler counters_{{get_part(7).begin, get_part(7).begin + kCounterBytes}};
-  Assembler constants_{{get_part(7).begin + kCounterBytes, get_part(7).end}};
+  Assembler counters_{{get_part(15).begin, get_part(15).begin + kCounterBytes}};
+  Assembler constants_{{get_part(15).begin + kCounterBytes, get_part(15).end}};
   tsl::robin_map<uint64_t, uint64_t, AddressHash> constant_addresses_;
 };
 
