@@ -184,3 +184,23 @@ def test_block_that_a_donated_one_has_replaced_has_no_stale_red_zone(client, tmp
         return is_donated;
       }"""
     assert list_exit_codes(client, tmp_path, source) == {0, 1}
+
+
+@pytest.mark.parametrize("freed_block", ["other_block", "blocks[50]"])
+def test_bulk_site_reuses_the_single_block_that_was_freed_last(client, tmp_path, freed_block):
+    source = f"""static void* volatile blocks[kCount];
+      static void* volatile other_block;
+      static void replace_block(void) {{
+        fill_container(blocks, kCount, 48);
+        end_step();
+        free(blocks[3]);
+        free({freed_block});
+        end_step();
+        fill_container(blocks, 1, 48);
+        exit(blocks[0] == {freed_block});
+      }}
+      int main(void) {{
+        other_block = malloc(48);
+        RUN_THREADS(replace_block);
+      }}"""
+    assert list_exit_codes(client, tmp_path, source, bound=0) == {1}

@@ -105,9 +105,37 @@ bool is_bulk_site(const ThreadHeap& heap, uint32_t site) {
   return (heap.bulk_sites[site / 8] >> site % 8 & 1) != 0;
 }
 
+// Returns whether the thread's last frees of the class were single ones, and counts an allocation.
+bool take_pending_free(SizeClassState& state) {
+  if (state.pending_free_count == 0) return false;
+  const bool is_single = state.pending_free_count <= HeapActivity::kMaxSingleBlockCount;
+  state.pending_free_count = is_single ? state.pending_free_count - 1 : 0;
+  return is_single;
+}
+
+// Returns the shared block that `thread` has freed last if that is free in its pool, or else 0.
+uint64_t take_released_block(ThreadId thread, uint32_t size_class) {
+  SizeClassState& state = get_guest_thread(thread).heap.classes[size_class];
+  const uint64_t number = state.released_slot_number;
+  if (number == 0) return 0;
+  const BlockPool pool(thread, size_class);
+  if (pool.is_used(number - 1) || !is_shared_block(pool.get_block(number - 1))) return 0;
+  // The order of the earlier frees is not known. That of the addresses is the usual one.
+  state.released_slot_number = number - 1;
+  pool.take_slot(number - 1);
+  return pool.get_block(number - 1);
+}
+
 Placement place_own_block(ThreadHeap& heap, BlockDescriptor descriptor, uint32_t site) {
   const bool is_suspended = is_reuse_suspended(heap);
-  uint64_t block = is_bulk_site(heap, site) ? take_pooled_block(heap, descriptor, is_suspended) : 0;
+  const bool follows_single_free = take_pending_free(heap.classes[descriptor.size_class]);
+  uint64_t block = 0;
+  if (follows_single_free && !is_suspended) {
+    block = take_released_block(current_thread_id, descriptor.size_class);
+    if (block != 0) return {block, {.site = site, .is_from_list = true}};
+  } else if (is_bulk_site(heap, site)) {
+    block = take_pooled_block(heap, descriptor, is_suspended);
+  }
   if (block != 0) return {block, {.site = site}};
   const bool skips_list =
       is_suspended && is_quarantined(heap, heap.classes[descriptor.size_class].free_list);
@@ -127,18 +155,11 @@ Placement place_own_block(ThreadHeap& heap, BlockDescriptor descriptor, uint32_t
 
 // Returns the shared block that `donor` has freed last, or 0.
 uint64_t take_donated_block(ThreadId donor, BlockDescriptor descriptor) {
+  if (const uint64_t block = take_released_block(donor, descriptor.size_class)) return block;
   ThreadHeap& heap = get_guest_thread(donor).heap;
-  SizeClassState& state = heap.classes[descriptor.size_class];
-  if (const uint64_t number = state.released_slot_number) {
-    const BlockPool pool(donor, descriptor.size_class);
-    if (!pool.is_used(number - 1) && is_shared_block(pool.get_block(number - 1))) {
-      // The order of the earlier frees is not known. That of the addresses is the usual one.
-      state.released_slot_number = number - 1;
-      pool.take_slot(number - 1);
-      return pool.get_block(number - 1);
-    }
-  }
-  return is_shared_block(state.free_list) ? take_listed_block(heap, descriptor) : 0;
+  return is_shared_block(heap.classes[descriptor.size_class].free_list)
+             ? take_listed_block(heap, descriptor)
+             : 0;
 }
 
 [[gnu::noinline]] Placement replace_by_donated_block(ThreadHeap& heap, BlockDescriptor descriptor,
@@ -166,8 +187,11 @@ void release_program_block(ThreadHeap& heap, uint64_t block, BlockDescriptor des
                            BlockOrigin origin) {
   SizeClassState& state = heap.classes[descriptor.size_class];
   const bool needs_list = descriptor.was_shared || origin.is_from_list;
+  if (needs_list && state.pending_free_count <= HeapActivity::kMaxSingleBlockCount) {
+    ++state.pending_free_count;
+  }
   if (BlockPool::is_block_of_thread(block, current_thread_id) &&
-      (!needs_list || is_bulk_site(heap, origin.site))) {
+      (!needs_list || (descriptor.was_shared && is_bulk_site(heap, origin.site)))) {
     const BlockPool pool(current_thread_id, descriptor.size_class);
     const uint64_t slot = pool.get_slot(block);
     if (descriptor.was_shared) state.released_slot_number = slot + 1;
@@ -179,7 +203,7 @@ void release_program_block(ThreadHeap& heap, uint64_t block, BlockDescriptor des
     }
     heap.cached_large_bytes += descriptor.get_block_size();
   }
-  if (descriptor.was_shared) state.released_slot_number = 0;
+  state.released_slot_number = 0;
   push_block(state.free_list, block);
 }
 

@@ -7,7 +7,8 @@
 //
 // A bulk site is a caller of malloc that has allocated more than HeapActivity::kMaxSingleBlockCount
 // blocks in one segment of the thread. It fills containers, where one block from a list would make
-// all later segments that visit the container new. So it uses only the pools while they have room.
+// all later segments that visit the container new. So it uses the pools while they have room,
+// unless the thread has just freed single blocks of the class, which it then gets back.
 //
 // host/model/heap_reuse.h describes the deviations from these rules.
 #pragma once

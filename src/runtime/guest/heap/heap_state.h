@@ -13,7 +13,9 @@ using FreeLists = std::array<uint64_t, kSizeClassCount>;  // The first block of 
 struct SizeClassState {
   uint64_t free_list;
   uint64_t donated_list;  // Of other threads' blocks that were freed in the step that got them.
-  // These two are of the pool. Allocations and frees only write them, so they are no inputs.
+  // The frees that allocations have not yet undone. It stops above kMaxSingleBlockCount.
+  uint8_t pending_free_count;
+  // These two are of the pool. Most allocations and frees only write them, so they are no inputs.
   uint32_t created_slot_count;
   uint32_t released_slot_number;  // 1 + the slot of the last freed shared block, or 0 if listed.
 };
