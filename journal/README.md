@@ -31,6 +31,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [The cache's memory budget](cache-budget.md)
 - [When `auto` memoizes and when it replays](executor-selection.md)
 - [Review of the default executor](executor-review.md)
+- [Review of the translator, reductions, tapes, pools and checkpoints](executor-speedups-review.md)
 - [Snapshots under deviations before the first thread](early-deviation-snapshots.md)
 - [Merging: by state or by trace](merging.md)
 - [What more reuse could gain](reuse-bounds.md)

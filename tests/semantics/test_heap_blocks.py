@@ -54,3 +54,30 @@ def test_uninitialized_mutex_between_large_members(client):
         pthread_mutex_lock(&log->mutex);
       }"""
     assert list_bug_kinds(client, source) == ["crash"]
+
+
+@pytest.mark.parametrize("job_count", [16, 17])
+def test_aba_after_many_allocations_of_the_same_size(client, job_count):
+    source = """#include <atomic>
+        #include <cassert>
+        #include <cstdlib>
+        #include <thread>
+        struct Configuration { int value; };
+        struct Job { int id; };
+        std::atomic<Configuration*> current;
+        std::atomic<int> version;
+        Job* volatile jobs[32];
+        int main(int, char** arguments) {
+          const int job_count = std::atoi(arguments[1]);
+          Configuration* const first = current = new Configuration{1};
+          std::thread writer([=] {
+            for (int index = 0; index < job_count; ++index) jobs[index] = new Job{index};
+            delete current.exchange(nullptr);
+            ++version;
+            current = new Configuration{2};
+          });
+          assert(version == 0 || current != first);
+          writer.join();
+        }"""
+    run = client.explore_program(compile_text(source, "program.cpp"), job_count)
+    assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["assertion"]

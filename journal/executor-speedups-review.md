@@ -1,0 +1,60 @@
+# Review of the translator, reductions, tapes, pools and checkpoints
+
+## Problem
+
+Each of these techniques must leave every record as `--executor replay` writes it. Their tests come from their authors, and share the authors'
+assumptions. A comparison of the executors also cannot check the allocator, which both use. This review read the arguments and most of the code,
+and ran independent programs.
+
+## Executors
+
+Each program ran under both executors with one job and `HEDDLE_IGNORE_MEMOIZATION_COST=1`. The output of `heddle schedules --format json` was compared
+by prefix, and a divergence or a fallback for a differing root counted as a difference. Programs without a planted bug return a hash of their state,
+modulo 250 or 13. The builds are between 6b1da33 and 4759dfc, with GCC and Clang. A configuration is one binary with one set of arguments and options.
+
+| Programs | Optimization | Configurations | Schedules |
+|---|---|---|---|
+| 24 loop kernels: checksums with tables and parameters, overlapping copies, early exits, `longjmp`, TLS, `alloca`, computed `goto`, rounding modes, `rdtscp` | `-O0` to `-O3 -march=native`, `-Os` | 192 | 4,359 |
+| 30 cases in hot loops: races on and beside a range's first and last byte, use after free, return and scope, overflows by one byte, faults, hangs | `-O0`, `-O2`, `-O3 -march=native` | 120 | 2,580 |
+| 15 C++ workloads: containers, regular expressions, exceptions across steps, `swapcontext`, coroutines, streams | `-O0`, `-O2` | 45 | 2,805 |
+| 13 cases: races, frees, invalid pointers and cycles in a search tree, accepted races, `rdtsc` with live flags, carry chains | `-O0` to `-O2` | 52 | 856 |
+| 16 generated programs of 100 nearly equal reduction loops over the same bytes | `-O1` to `-O3`, `-Os` | 16 | 320 |
+| Heap addresses after computations near the length at which a segment becomes divisible | `-O2` | 47 | 1,036 |
+| `max_step_accesses` inside and just after reductions and strided loops | `-O2` | 80 | 240 |
+| Seeded sequences of locks, atomics, files, `memcpy`, `realloc` and frees in two or three threads, with races, overflows and stale pointers | `-O2` | 32 | 21,865 |
+| 17 cases of one binary with three argument lengths: shared mappings, `madvise`, pipes, timers and output before the first thread | `-O1` | 51 | 972 |
+
+**No record differed**, in 635 configurations. Seven of the seeded ones reached the deadline under `replay`; their common prefixes agreed, and the
+last column omits them. Fourteen ran again with `HEDDLE_JOB_MEMORY_MIB=200`. The last row also ran with the cost model on, and 25 of its cases
+ran alone, with the records that they had in the suite.
+
+Four faults were injected into the runtime, one at a time, to check that the programs reach the techniques. Each gave a difference.
+
+| Injected fault | Seen by |
+|---|---|
+| A reduction's key omits its parameters | The one generated program that ran |
+| A read stream before a write stream has no inputs after its first iteration | 1 of 8 kernels |
+| A followed segment's inputs among the differences always match | The one seeded program that ran |
+| A composite omits its images | The same |
+
+## Allocator
+
+The kinds of findings were compared with those of e407710 in 312 configurations, before and after the fix below. They cover overflows, underflows, stale pointers, double and
+invalid frees, aligned blocks and full pools, with blocks of 24 to 300,000 bytes. Two more programs have an ABA bug.
+
+1. **A bulk site lost an ABA bug.** A thread allocated 17 blocks in one segment, later freed one block of another thread, and allocated one. The site
+   took from its pool, and no deviation offered the thread's own list. e407710 failed in 13 of 90 schedules, and the new allocator in none of 71.
+   In C++, all `new` expressions of one size class at one stack depth are one site, so unrelated objects had this effect too. 86a56f3 fixed it: both programs
+   have the counts of e407710 again. `test_aba_after_many_allocations_of_the_same_size` has the C++ case.
+2. **Temporaries are reused by lowest address.** If one segment allocates `a` and then `b`, frees them in that order and allocates again, it now gets `a`, and got `b` before.
+   So a later use of `a` is missed, which e407710 reported. That is the known issue of a block reused within one step, for the other block. It
+   accounts for the only 4 differences among the 312. 3e1fcdc put the order into the manual.
+
+## Not covered
+
+- Several jobs, shared segments, running ahead, monitored code, and cases that a test framework lists.
+- Runs at benchmark size. No count shows that the small budget caused an eviction.
+- No injected fault confirms that the programs reach if-conversion, dead registers or checkpoints.
+- The skipping of pages with equal writers (ff88659) and the allocator's fix met only six seeded programs under both executors, besides the allocator's cases.
+- The emitters of the translator, the fragment builder and the budget planner were run but not read.
+- A handler for `SIGSEGV` and `/proc/self/cmdline` block a program, so those cases compared nothing.
