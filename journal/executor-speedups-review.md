@@ -46,6 +46,7 @@ invalid frees, aligned blocks and full pools, with blocks of 24 to 300,000 bytes
    took from its pool, and no deviation offered the thread's own list. e407710 failed in 13 of 90 schedules, and the new allocator in none of 71.
    In C++, all `new` expressions of one size class at one stack depth are one site, so unrelated objects had this effect too. 86a56f3 fixed it: both programs
    have the counts of e407710 again. `test_aba_after_many_allocations_of_the_same_size` has the C++ case.
+   The bug is still missed if the thread frees more than 16 blocks of the size in a row. That is a known issue, and the test's expected failure.
 2. **Temporaries are reused by lowest address.** If one segment allocates `a` and then `b`, frees them in that order and allocates again, it now gets `a`, and got `b` before.
    So a later use of `a` is missed, which e407710 reported. That is the known issue of a block reused within one step, for the other block. It
    accounts for the only 4 differences among the 312. 3e1fcdc put the order into the manual.

@@ -56,8 +56,16 @@ def test_uninitialized_mutex_between_large_members(client):
     assert list_bug_kinds(client, source) == ["crash"]
 
 
-@pytest.mark.parametrize("job_count", [16, 17])
-def test_aba_after_many_allocations_of_the_same_size(client, job_count):
+@pytest.mark.parametrize(
+    ("job_count", "free_count"),
+    [
+        (16, 0),
+        (17, 0),
+        (17, 15),
+        pytest.param(17, 16, marks=pytest.mark.xfail(reason="a bulk site skips the free list")),
+    ],
+)
+def test_aba_after_many_allocations_of_the_same_size(client, job_count, free_count):
     source = """#include <atomic>
         #include <cassert>
         #include <cstdlib>
@@ -69,15 +77,18 @@ def test_aba_after_many_allocations_of_the_same_size(client, job_count):
         Job* volatile jobs[32];
         int main(int, char** arguments) {
           const int job_count = std::atoi(arguments[1]);
+          const int free_count = std::atoi(arguments[2]);
           Configuration* const first = current = new Configuration{1};
           std::thread writer([=] {
             for (int index = 0; index < job_count; ++index) jobs[index] = new Job{index};
-            delete current.exchange(nullptr);
+            Configuration* const previous = current.exchange(nullptr);
+            for (int index = 0; index < free_count; ++index) delete jobs[index];
+            delete previous;
             ++version;
             current = new Configuration{2};
           });
           assert(version == 0 || current != first);
           writer.join();
         }"""
-    run = client.explore_program(compile_text(source, "program.cpp"), job_count)
+    run = client.explore_program(compile_text(source, "program.cpp"), job_count, free_count)
     assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["assertion"]
