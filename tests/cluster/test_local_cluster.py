@@ -17,6 +17,7 @@ from support.background_run import (
 )
 from support.client import remove_run_details, run_heddle
 from support.local_cluster import start_cluster
+from support.paths import BUILD_DIRECTORY
 
 WORKER_NAMES = [f"worker-{index}" for index in range(4)]
 
@@ -28,11 +29,14 @@ def cluster(tmp_path_factory):
         yield started_cluster
 
 
-def test_new_worker_has_its_own_libc_in_the_artifact_cache(cluster):
+def test_new_worker_has_its_own_libc_and_runtime_in_the_artifact_cache(cluster):
     mappings = Path(f"/proc/{cluster.get_process_id('worker-3')}/maps").read_text().split()
     libc_path = Path(next(field for field in mappings if field.endswith("/libc.so.6")))
     libc_hash = hashlib.sha256(libc_path.read_bytes()).hexdigest()
     assert (cluster.directory / "worker-3/data/artifacts" / libc_hash).is_file()
+    runtime_path = BUILD_DIRECTORY / "lib/libheddle_runtime.so"
+    runtime_hash = hashlib.sha256(runtime_path.read_bytes()).hexdigest()
+    assert (cluster.directory / "worker-3/data/artifacts" / runtime_hash).is_file()
 
 
 def start_run_and_pause_workers(cluster, arguments, worker_names):

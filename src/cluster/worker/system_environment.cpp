@@ -162,6 +162,7 @@ void cache_loaded_libraries(FileStore& artifacts) try {
         return 0;
       },
       &paths);
+  paths.push_back(get_executable_path().parent_path().parent_path() / "lib" / kRuntimeLibraryName);
   const std::map<std::string, uint64_t> cached_sizes = artifacts.list_file_sizes();
   for (const std::filesystem::path& path : paths) {
     if (!is_system_library(path.filename().string())) continue;

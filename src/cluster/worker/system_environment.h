@@ -14,8 +14,9 @@ std::shared_ptr<WorkerEnvironment> make_system_environment(
     const std::filesystem::path& data_directory,
     const std::filesystem::path& shared_cache_directory = {});
 
-// Copies the system libraries of this process into `artifacts`. Programs that were built on the
-// same distribution have the same ones, which are most of a new worker's first download.
+// Copies the system libraries of this process, and the runtime of its installation, into
+// `artifacts`. Programs that were built on the same distribution have the same ones, which are most
+// of a new worker's first download.
 void cache_loaded_libraries(FileStore& artifacts);
 
 }  // namespace heddle

@@ -260,7 +260,10 @@ std::vector<std::string> list_program_notes(const RunReport& report, size_t prog
   }
   append_coverage_notes(report, program_index, notes);
   if (result.schedule_count > 0 && !result.has_switch_points) {
-    notes.emplace_back("Nothing ran concurrently: no step had more than one enabled thread.");
+    notes.emplace_back(report.run.programs[program_index].settings.max_switch_step == 0
+                           ? "Nothing ran concurrently: no step had more than one enabled thread."
+                           : "No thread switch was explored: no step below max_switch_step had "
+                             "more than one enabled thread.");
   }
   if (!result.restricted_loops.empty()) {
     notes.push_back(fmt::format("Heuristics removed choices in the loops at {}.",
