@@ -176,3 +176,10 @@ def test_loop_that_draws_random_numbers_is_no_cycle(client):
         }""")
     run = client.explore_program(binary, options=["--step-cpu-limit-ms", 4])
     assert (run.get_program()["bugs"], run.list_unexplored()) == ([], [("root", "blocked")])
+
+
+def test_step_limit_before_the_first_thread_is_not_called_sequential(client, counter_program):
+    run = client.explore_program(counter_program, 2, 2, options=["--max-switch-step=1"])
+    notes = " ".join(run.get_program()["notes"])
+    assert "no step below max_switch_step" in notes
+    assert "Nothing ran concurrently" not in notes
