@@ -224,3 +224,67 @@ def test_rule_hides_no_heap_corruption(client, tmp_path, statement, expected_kin
         compile_text(source), options=["--suppressions", tmp_path / "rules"]
     )
     assert [bug["kind"] for bug in run.get_program()["bugs"]] == expected_kinds
+
+
+@pytest.mark.parametrize(("compiler", "level"), [*BUILDS, ("gcc-16", "-O2")])
+def test_lost_update_between_bit_fields_is_found(client, tmp_path, compiler, level):
+    source = """#include "test_threads.h"
+        struct { unsigned first : 4, second : 4; } flags;
+        ATTRIBUTE static void set_first(void) { flags.first = 1; }
+        ATTRIBUTE static void set_second(void) { flags.second = 1; }
+        int main(void) {
+          RUN_THREADS(set_first, set_second);
+          assert(flags.first == 1 && flags.second == 1);
+        }"""
+    for attribute, rules in [("", "race:set_"), (NO_SANITIZE, "")]:
+        (tmp_path / "rules").write_text(rules)
+        binary = compile_text(source, compiler=compiler, flags=[level, f"-DATTRIBUTE={attribute}"])
+        run = client.explore_program(binary, options=["--suppressions", tmp_path / "rules"])
+        assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["assertion"], attribute
+
+
+@pytest.mark.parametrize(("compiler", "level"), [*BUILDS[:2], ("gcc-16", "-O2")])
+def test_bit_field_store_preserves_other_members(client, compiler, level):
+    source = """#include "test_threads.h"
+        #define FIELDS { char before; unsigned low:3; long wide:42; _Bool flag:1; char after; }
+        #define CHECK(type) { \\
+          type* volatile pointer = malloc(sizeof(type)); \\
+          type* object = pointer; \\
+          object->low = 5, object->before = 1, object->after = 2; \\
+          object->flag = 1, object->wide = -77, object = pointer; \\
+          assert(object->before == 1 && object->low == 5 && object->wide == -77); \\
+          assert(object->flag && object->after == 2); \\
+        }
+        struct Plain FIELDS;
+        struct __attribute__((packed)) Packed FIELDS;
+        struct __attribute__((scalar_storage_order("big-endian"))) Reversed FIELDS;
+        struct Packed shared;
+        static void set_fields(void) { shared.low = 1, shared.flag = 1; }
+        static void set_neighbors(void) { shared.before = 1, shared.after = 1; }
+        int main(void) {
+          CHECK(struct Plain) CHECK(volatile struct Plain)
+          CHECK(struct Packed) CHECK(struct Reversed)
+          RUN_THREADS(set_fields, set_neighbors);
+        }"""
+    flags = [level, "-Wall", "-Werror", "-Wno-scalar-storage-order", "-fchecking"]
+    program = client.explore_program(
+        compile_text(source, compiler=compiler, flags=flags)
+    ).get_program()
+    assert (program["status"], program["bugs"]) == ("complete", [])
+
+
+@pytest.mark.xfail(strict=True, reason="a structure assignment is one step per side")
+def test_torn_structure_copy_is_found(client, tmp_path):
+    source = """#include "test_threads.h"
+        struct { long words[4]; } shared, ones = {{1, 1, 1, 1}}, copy;
+        static void write_structure(void) { shared = ones; }
+        static void read_structure(void) { copy = shared; }
+        int main(void) {
+          RUN_THREADS(write_structure, read_structure);
+          assert(copy.words[0] == copy.words[3]);
+        }"""
+    (tmp_path / "rules").write_text("race:_structure$")
+    run = client.explore_program(
+        compile_text(source), options=["--suppressions", tmp_path / "rules"]
+    )
+    assert [bug["kind"] for bug in run.get_program()["bugs"]] == ["assertion"]

@@ -53,6 +53,65 @@ void instrument_structure_copies(gimple_stmt_iterator& iterator, gcall* call) {
   insert_after(iterator, build_object_check(true, gimple_call_lhs(call)));
 }
 
+bool is_write_callback(const gimple* statement) {
+  if (statement == nullptr || !is_gimple_call(statement)) return false;
+  tree callee = gimple_call_fndecl(statement);
+  if (callee == NULL_TREE || !fndecl_built_in_p(callee, BUILT_IN_NORMAL)) return false;
+  const std::string_view name = IDENTIFIER_POINTER(DECL_NAME(callee));
+  return name.starts_with("__builtin___tsan_") && name.find("write") != std::string_view::npos;
+}
+
+// A store to a bit-field loads and stores the bytes that the field fills only in part, but has one
+// callback. To expose a lost update, this loads those bytes before the write callback and stores
+// them after it. The original statement then inserts the field's bits.
+void split_bit_field_store(gimple_stmt_iterator& iterator) {
+  tree target = gimple_assign_lhs(gsi_stmt(iterator));
+  if (TREE_CODE(target) != COMPONENT_REF) return;
+  tree object = TREE_OPERAND(target, 0);
+  tree field = TREE_OPERAND(target, 1);
+  if (DECL_BIT_FIELD_TYPE(field) == NULL_TREE || !tree_fits_shwi_p(bit_position(field)) ||
+      !is_shared_object(object)) {
+    return;
+  }
+  const HOST_WIDE_INT start_bit = int_bit_position(field);
+  std::set<HOST_WIDE_INT> byte_offsets;
+  for (const HOST_WIDE_INT bit : {start_bit, start_bit + tree_to_shwi(DECL_SIZE(field))}) {
+    if (bit % BITS_PER_UNIT != 0) byte_offsets.insert(bit / BITS_PER_UNIT);
+  }
+  gimple_stmt_iterator callback = iterator;
+  gsi_prev(&callback);
+  if (byte_offsets.empty() || !is_write_callback(gsi_stmt(callback))) return;
+
+  mark_addressable(object);
+  gimple_seq statements = nullptr;
+  tree address = force_gimple_operand(build_fold_addr_expr(unshare_expr(object)), &statements, true,
+                                      NULL_TREE);
+  tree address_copy = make_ssa_name(TREE_TYPE(address));
+  gimple_seq_add_stmt_without_update(&statements, gimple_build_assign(address_copy, address));
+  insert_before(callback, statements);
+  const HOST_WIDE_INT first_offset = *byte_offsets.begin();
+  tree range_type =
+      build_array_type_nelts(char_type_node, *byte_offsets.rbegin() - first_offset + 1);
+  insert_before(callback,
+                build_range_check(false, fold_build_pointer_plus_hwi(address_copy, first_offset),
+                                  range_type));
+  for (const HOST_WIDE_INT offset : byte_offsets) {
+    tree byte = build2(MEM_REF, build_qualified_type(char_type_node, TYPE_QUAL_VOLATILE),
+                       address_copy, build_int_cst(build_pointer_type(char_type_node), offset));
+    TREE_THIS_VOLATILE(byte) = 1;
+    TREE_SIDE_EFFECTS(byte) = 1;
+    TREE_THIS_NOTRAP(byte) = 1;  // With -fnon-call-exceptions, it must not end the basic block.
+    tree value = make_ssa_name(char_type_node);
+    gimple* load = gimple_build_assign(value, byte);
+    gimple* store = gimple_build_assign(unshare_expr(byte), value);
+    insert_before(callback, load);
+    insert_before(iterator, store);
+    // suppress_warning would also affect the other statements at this source location.
+    load->no_warning = 1;
+    store->no_warning = 1;
+  }
+}
+
 // GCC would expand these functions after the instrumentation. The runtime checks a real call.
 void keep_library_call(gcall* call) {
   static constexpr std::array kExpandedFunctions{
@@ -183,6 +242,7 @@ void announce_sync_builtins(function* body) {
 
 void instrument_statement(gimple_stmt_iterator& iterator) {
   if (auto* assembly = dyn_cast<gasm*>(gsi_stmt(iterator))) instrument_assembly(iterator, assembly);
+  if (is_gimple_assign(gsi_stmt(iterator))) split_bit_field_store(iterator);
   auto* call = dyn_cast<gcall*>(gsi_stmt(iterator));
   if (call == nullptr || gimple_call_internal_p(call)) return;
   instrument_structure_copies(iterator, call);

@@ -10,8 +10,8 @@ namespace heddle::compiler {
 void announce_sync_builtins(function* body);
 
 // Instruments what GCC's ThreadSanitizer pass omits in the statement at `iterator`: inline
-// assembly, built-in functions, and structures that a call copies as arguments or as its result.
-// The caller must commit the insertions on edges.
+// assembly, built-in functions, the load in a store to a bit-field, and structures that a call
+// copies as arguments or as its result. The caller must commit the insertions on edges.
 void instrument_statement(gimple_stmt_iterator& iterator);
 
 }  // namespace heddle::compiler
