@@ -13,6 +13,7 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Costs that the benchmark programs do not show](workload-shapes.md)
 - [Where idle core time goes](idle-time.md)
 - [What the fixes of rules version 5 cost](cost-of-correctness-fixes.md)
+- [Timing figures from the product](run-timing.md)
 
 ## The executor
 
@@ -22,7 +23,6 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Cache hits whose cost does not depend on the segment's size](constant-cost-hits.md)
 - [The cost of a miss](cheaper-misses.md)
 - [Cheaper steps](cheap-steps.md)
-- [A short path for the usual step](short-path.md)
 - [Divided segments](divided-segments.md)
 - [Predicted schedules](predicted-schedules.md)
 - [Review of predicted schedules, divided segments and the undo logs](prediction-review.md)
@@ -31,15 +31,19 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [The cache's memory budget](cache-budget.md)
 - [When `auto` memoizes and when it replays](executor-selection.md)
 - [Review of the default executor](executor-review.md)
-- [Review of the translator, reductions, tapes, pools and checkpoints](executor-speedups-review.md)
 - [Snapshots under deviations before the first thread](early-deviation-snapshots.md)
 - [Merging: by state or by trace](merging.md)
 - [What more reuse could gain](reuse-bounds.md)
 - [Heddle's cost per schedule: decomposition and floor (e407710)](new-work.md)
 - [Partial-order reduction for Heddle](reduction.md)
-- [Heap pools: addresses that depend less on the interleaving](heap-pools.md)
-- [Dead registers, reductions, and values that are only compared](input-relevance.md)
 - [Chains of subtrees](subtree-chains.md)
+- [The optimizing translator](optimizing-translator.md)
+- [Tapes: following a similar schedule](tapes.md)
+- [Dead registers, reductions, and values that are only compared](input-relevance.md)
+- [Heap pools: addresses that depend less on the interleaving](heap-pools.md)
+- [A short path for the usual step](short-path.md)
+- [The cost of a small test case](small-cases.md)
+- [Review of the translator, reductions, tapes, pools and checkpoints](executor-speedups-review.md)
 
 ## Semantics and detectors
 
@@ -48,11 +52,8 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Time in clock order](clock-order.md)
 - [Control schedules, clock deviations and the loop limit](control-schedules.md)
 - [Spin loops](spin-loops.md)
-- [Long tests, bounded spins, clock loops and kernel threads](upstream-rules.md)
 - [Ending an infinite loop early without changing its finding](infinite-loops.md)
 - [Race detection on access sets](race-detection.md)
-- [Accepted races interleave](accepted-races.md)
-- [The wrappers add no warning](wrapper-warnings.md)
 - [Red zones and the reuse deviation](heap-red-zones-and-reuse.md)
 - [Use after the end of a scope](scope-marks.md)
 - [Checking array indexes](array-indexes.md)
@@ -64,16 +65,16 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Equal addresses on every worker](address-determinism.md)
 - [One package for many compilers](compiler-plugins.md)
 - [Looking for wrong verdicts](false-verdicts.md)
+- [Accepted races interleave](accepted-races.md)
+- [Long tests, bounded spins, clock loops and kernel threads](upstream-rules.md)
+- [The wrappers add no warning](wrapper-warnings.md)
 
 ## Search, cluster and storage
 
 - [Distributing a skewed tree](distribution.md)
 - [Exploring by prefix length](exploration-order.md)
-- [Spending a deadline](spending-a-deadline.md)
-- [Runs of many small programs, many bugs and slow schedules](many-small-programs.md)
 - [Predicting subtree sizes](estimation.md)
 - [Shrinking sampled prefixes](sample-shrinking.md)
-- [The cost of a small test case](small-cases.md)
 - [Short runs beside a night](short-runs.md)
 - [Retrying after a failure of all workers](transient-failures.md)
 - [Delayed attempts of a command](delayed-attempts.md)
@@ -87,14 +88,17 @@ code at the time of its decision. [bugs/](bugs) has a file per investigated bug.
 - [Choosing the sandbox](sandbox.md)
 - [Baselines](baselines.md)
 - [One view for the dashboard and the HTML report](dashboard.md)
+- [Runs of many small programs](many-small-programs.md)
+- [Spending a deadline](spending-a-deadline.md)
+- [Auditing a large incomplete program](parallel-audit.md)
 
 ## Tests and reviews
 
 - [Checking the promises under faults](fault-testing.md)
 - [The fault harness rejected a node whose disk failed while it started](fault-harness-failed-start.md)
-- [The test cycle](test-cycle.md)
 - [Tests that depended on timing](test-timing.md)
 - [Three reproducers whose triggers other fixes removed](reproducers-without-a-trigger.md)
 - [Following the manual on an installed system](installation-check.md)
 - [The code against its libraries' contracts](library-contracts.md)
 - [Design review](design-review.md)
+- [The test cycle](test-cycle.md)
