@@ -41,3 +41,12 @@ Six tests assert that schedules were memoized, which measured CPU times could pr
 
 The storage defects had not run by default, and three expectations were outdated. Release c361bf4 gives the present ones too: a race on the closed
 descriptor in two, and a crash at the destroyed condition variable in the third.
+
+## `isolate_worker` assumed a long range
+
+The scenario cut off its only worker once 1,000 schedules were stored, and expected its range to outlast the lease. Its comment counted
+the partitions of the sweep. But the tree is oversized, so the deepening passes run first, and the pass without preemptions at length 2
+ends at about that count. On an overloaded machine the partition fell into its last ranges, which ended within 4 s, so no chunk was
+spooled after the lease had expired. It failed that way in one of three full runs, and at the same line once on e407710.
+
+The scenario now also waits for a stored schedule with two preemptions, whose pass is far larger. Its workload, limits and assertions are unchanged.
