@@ -50,3 +50,9 @@ ends at about that count. On an overloaded machine the partition fell into its l
 spooled after the lease had expired. It failed that way in one of three full runs, and at the same line once on e407710.
 
 The scenario now also waits for a stored schedule with two preemptions, whose pass is far larger. Its workload, limits and assertions are unchanged.
+
+## A damaged length that stayed inside the log
+
+`damage_log_record` added 16 KiB to a record's length, to look like a torn write, which only `SYNCED` detects. With timing figures in the
+results, the log sometimes exceeded that. RocksDB then found a wrong checksum, and the store was salvaged with a warning, which is right
+for that damage but is not what the test expects. The flipped bit now adds 32 KiB.

@@ -13,8 +13,9 @@ PAYLOAD_OFFSET = 20
 
 
 def flip_bit(path, offset):
+    """In a record's length, the bit adds 32 KiB, so the record ends after any small file."""
     content = bytearray(path.read_bytes())
-    content[offset] ^= 0x40
+    content[offset] ^= 0x80
     path.write_bytes(content)
 
 
