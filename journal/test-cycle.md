@@ -15,3 +15,7 @@ Parsing is three quarters of clang-tidy's time on the coordinator, so fewer chec
 
 A first run beside other load took 13 minutes for 61 CPU-minutes. Its longest groups, the 200 simulation seeds and the large directories of
 `tests/programs`, took 330 s, and are now divided.
+
+On 32 cores after a build, with cold caches and some other load for three minutes, all tests but a stuck one ended after 9.4 minutes.
+The run took 83 CPU-minutes with the linters, a third of them in the kernel, and its longest test 259 s. With a limit of 6 s per test,
+`--quick` took over 170 s, so its limit is now 3 s.

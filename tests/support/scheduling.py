@@ -20,7 +20,7 @@ from support.paths import SOURCE_DIRECTORY
 DURATIONS_PATH = SOURCE_DIRECTORY / "tests" / "durations.txt"
 MIN_RECORDED_SECONDS = 3
 UNRECORDED_TEST_SECONDS = 0.5
-MAX_QUICK_GROUP_SECONDS = 6
+MAX_QUICK_GROUP_SECONDS = 3
 # `heddle` uses every CPU of its affinity mask, so without a limit N processes would start N * N
 # executors, and the load would grow with the size of the machine.
 CPUS_PER_PROCESS = 4
