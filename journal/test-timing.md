@@ -49,7 +49,9 @@ the partitions of the sweep. But the tree is oversized, so the deepening passes 
 ends at about that count. On an overloaded machine the partition fell into its last ranges, which ended within 4 s, so no chunk was
 spooled after the lease had expired. It failed that way in one of three full runs, and at the same line once on e407710.
 
-The scenario now also waits for a stored schedule with two preemptions, whose pass is far larger. Its workload, limits and assertions are unchanged.
+Waiting for a schedule with two preemptions did not help: under load that pass runs in chains, whose ranges are short too. In the same
+run, `cut_isolated_worker_power` was cut off in the pass of length 1. So both scenarios are unchanged, and `scripts/test.sh` runs them after the
+other tests. A cut-off worker that could take further work by itself would remove the cause.
 
 ## A damaged length that stayed inside the log
 

@@ -52,10 +52,6 @@ def isolate_worker(harness):
     # A cut-off worker gets no further range, so it must hold one that outlasts the lease. The first
     # two partitions of pass 0 have 209 schedules together, and each of the others has millions.
     client.poll_status(run_id, lambda status: status["counts"][1] > 1000)
-    # The deepening passes come first, and their ranges are short below two preemptions.
-    client.poll_status(
-        run_id, lambda status: status["programs"][1]["schedule_counts_by_preemptions"][2] > 0
-    )
 
     def list_spooled_chunk_ids():
         paths = (cluster.disks["worker-0"].directory / "spool").glob("*.chunk")
