@@ -50,8 +50,17 @@ ends at about that count. On an overloaded machine the partition fell into its l
 spooled after the lease had expired. It failed that way in one of three full runs, and at the same line once on e407710.
 
 Waiting for a schedule with two preemptions did not help: under load that pass runs in chains, whose ranges are short too. In the same
-run, `cut_isolated_worker_power` was cut off in the pass of length 1. So both scenarios are unchanged, and `scripts/test.sh` runs them after the
-other tests. A cut-off worker that could take further work by itself would remove the cause.
+run, `cut_isolated_worker_power` was cut off in the pass of length 1.
+
+**Running the two scenarios after all other tests was a wrong remedy.** It took load for the cause, and `cut_isolated_worker_power` then stalled on an idle
+CI machine. A worker's log shows why: the deepening passes now begin 0.7 s into the run, their ranges last 0.3 to 1.7 s, and a worker has a slot per core.
+So more idle cores shorten the ranges. No promise says that a cut-off worker has work left; P5 says that it may keep running.
+
+| Option | Assessment |
+|---|---|
+| A cut-off worker takes further ranges by itself | Not built. It cannot know which ranges the others get, so the workers behind one partition would repeat the same ones, and flood storage when it ends. |
+| Heal the partition and try again if the worker went idle | That reruns a test until it passes. |
+| A run in which every range is long | Chosen. `start_run_with_long_ranges` has the argument. The faults and all assertions are unchanged. |
 
 ## A damaged length that stayed inside the log
 

@@ -20,14 +20,6 @@ exit_code=0
 # At idle priority, the linters use only the CPU time that waiting tests leave.
 chrt --idle 0 scripts/lint.sh "$@" &
 scripts/install_toolchains.sh gcc-16 debian-13 || exit_code=1
-# On an overloaded machine, the worker that these scenarios cut off holds only short ranges, and so
-# has nothing to spool. They run after the others.
-scenario_test=tests/faults/test_scenarios.py::test_scenario_keeps_the_promises
-serial_tests=("${scenario_test}[isolate_worker]" "${scenario_test}[cut_isolated_worker_power]")
-/usr/bin/python3 -m pytest --quiet --numprocesses "$(nproc)" --durations 10 \
-  "${serial_tests[@]/#/--deselect=}" "$@" || exit_code=1
+/usr/bin/python3 -m pytest --quiet --numprocesses "$(nproc)" --durations 10 "$@" || exit_code=1
 wait $! || exit_code=1
-if [[ $* != --quick ]]; then
-  /usr/bin/python3 -m pytest --quiet --numprocesses 1 "${serial_tests[@]}" || exit_code=1
-fi
 exit "$exit_code"

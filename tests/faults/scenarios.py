@@ -19,6 +19,7 @@ from faults.fault_kinds import (
     wipe_disk,
 )
 from faults.harness import SLOW_EXECUTION
+from faults.listings import parse_record
 from faults.network import CLIENT_NAME
 from faults.scenario_steps import finish_run, write_small_suite
 from faults.storage_scenarios import (
@@ -38,6 +39,30 @@ def start_finite_run(harness):
     return suite_path, run_id
 
 
+def start_run_with_long_ranges(harness):
+    """Returns the ID of a run whose worker holds ranges that outlast a lease by far.
+
+    A cut-off worker gets no further range, and the ranges of deepening passes and chains are short.
+    With max_switches 1 there are none of those. Pass 1 has 132,000 schedules of 24,000 steps, and
+    98% of them are in its partition of the late steps. Once pass 0 is complete and that
+    partition has been granted, only a split among the worker's own slots shortens those ranges.
+    """
+    client = harness.client
+    suite_path = harness.write_suite("endless", [(12, 2000)], bound=5)
+    run_id = wait_until(lambda: client.submit_run(suite_path, "--max-switches=1", *SLOW_EXECUTION))
+    client.poll_status(run_id, lambda status: status["programs"][1]["completed_bound"] == 0)
+
+    def has_late_preemption():
+        records = map(parse_record, (client.read_schedules(run_id) or "").splitlines())
+        return any(
+            record.preemption_count == 1 and int(record.prefix.partition(":")[0]) > 1000
+            for record in records
+        )
+
+    client.poll_status(run_id, lambda _: has_late_preemption())
+    return run_id
+
+
 def check_submission_is_refused(harness, suite_path):
     start_time = time.monotonic()
     harness.cluster.client.run_command("run", "--detach", suite_path, exit_codes=(4,))
@@ -47,11 +72,7 @@ def check_submission_is_refused(harness, suite_path):
 def isolate_worker(harness):
     """The only worker outlives its lease in a partition. Its results count afterwards."""
     cluster, client = harness.cluster, harness.client
-    suite_path = harness.write_suite("endless", [(12, 5)], bound=5)
-    run_id = wait_until(lambda: client.submit_run(suite_path, *SLOW_EXECUTION))
-    # A cut-off worker gets no further range, so it must hold one that outlasts the lease. The first
-    # two partitions of pass 0 have 209 schedules together, and each of the others has millions.
-    client.poll_status(run_id, lambda status: status["counts"][1] > 1000)
+    run_id = start_run_with_long_ranges(harness)
 
     def list_spooled_chunk_ids():
         paths = (cluster.disks["worker-0"].directory / "spool").glob("*.chunk")
@@ -117,9 +138,7 @@ def fill_worker_disks_with_cached_files(harness):
 
 def cut_isolated_worker_power(harness):
     cluster, client = harness.cluster, harness.client
-    suite_path = harness.write_suite("endless", [(12, 5)], bound=5)
-    run_id = wait_until(lambda: client.submit_run(suite_path, *SLOW_EXECUTION))
-    client.poll_status(run_id, lambda status: status["counts"][1] > 100)
+    run_id = start_run_with_long_ranges(harness)
     spool = cluster.disks["worker-0"].directory / "spool"
     with partition_nodes(cluster, ["worker-0"]):
         chunks = wait_until(lambda: {path: path.read_bytes() for path in spool.glob("*.chunk")})
