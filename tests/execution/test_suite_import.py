@@ -128,29 +128,35 @@ def test_keep_going_blocks_faulty_programs(client, tmp_path, faulty_suite):
         assert FAULTY_CAUSES["missing"] in result.stderr
 
 
+def configure_tests(directory, commands):
+    """Returns the build directory of a CMake project that has `commands`."""
+    (directory / "CMakeLists.txt").write_text(
+        "cmake_minimum_required(VERSION 3.22)\nproject(example NONE)\nenable_testing()\n" + commands
+    )
+    subprocess.run(["cmake", "-S", directory, "-B", directory / "build"], check=True)
+    return directory / "build"
+
+
 def test_ctest_tests_become_programs(client, tmp_path, listing_program, google_test_program):
     (tmp_path / "data directory").mkdir()
     (tmp_path / "data directory/input").touch()
-    (tmp_path / "CMakeLists.txt").write_text(f"""
-        cmake_minimum_required(VERSION 3.22)
-        project(example NONE)
-        enable_testing()
+    build = configure_tests(
+        tmp_path,
+        f"""
         add_test(NAME split COMMAND {google_test_program} --gtest_color=no)
         add_test(NAME selected COMMAND {google_test_program} --gtest_filter=Counter.FetchAdd)
         add_test(NAME properties COMMAND {listing_program} --check)
         set_tests_properties(properties PROPERTIES
-          ENVIRONMENT MODE=b ENVIRONMENT_MODIFICATION MODE=path_list_prepend:a
+          ENVIRONMENT MODE=b
+          ENVIRONMENT_MODIFICATION "MODE=set:c;MODE=reset:;MODE=path_list_prepend:a"
           WORKING_DIRECTORY "{tmp_path}/data directory" REQUIRED_FILES input)
         add_test(NAME disabled COMMAND {listing_program})
         set_tests_properties(disabled PROPERTIES DISABLED ON)
-        add_test(NAME inverted COMMAND {listing_program})
-        set_tests_properties(inverted PROPERTIES WILL_FAIL ON)
         add_test(NAME unbuilt COMMAND no_such_test)
-    """)
-    build = tmp_path / "build"
-    subprocess.run(["cmake", "-S", tmp_path, "-B", build], check=True)
+    """,
+    )
     errors = client.run_command("run", "--ctest", build, exit_codes=(2,)).stderr
-    assert "WILL_FAIL" in errors and 'program "unbuilt"' in errors
+    assert 'program "unbuilt"' in errors
 
     summary = summarize_programs(client.read_report("run", "--ctest", build, "--keep-going"))
     assert summary.pop("split/Counter.LoadAndStore")[1] != []
@@ -158,10 +164,62 @@ def test_ctest_tests_become_programs(client, tmp_path, listing_program, google_t
         "split/Counter.FetchAdd": ("complete", []),
         "selected": ("complete", []),
         "properties": ("complete", []),
-        "inverted": ("incomplete", []),
         "unbuilt": ("incomplete", []),
     }
     assert "CTestTestfile" in client.run_command("run", "--ctest", tmp_path, exit_codes=(2,)).stderr
+
+
+# It prints its second argument. Its exit code is the first, or 0 after a lost update.
+EXITING_SOURCE = """#include <stdio.h>
+#include "test_threads.h"
+atomic_int counter, has_race;
+static void increment(void) { has_race ? counter = counter + 1 : ++counter; }
+int main(int count, char** arguments) {
+  has_race = count > 3;
+  RUN_THREADS(increment, increment);
+  puts(arguments[2]);
+  return counter == 2 ? atoi(arguments[1]) : 0;
+}"""
+
+# The arguments, the properties, and the verdict or a part of the refusal.
+PROPERTY_CASES = [
+    ("3 x", "WILL_FAIL ON", "passed"),
+    ("0 x", "WILL_FAIL ON", "failed"),
+    ("3 x race", "WILL_FAIL ON", "failed"),
+    ("3 x", "WILL_FAIL OFF", "failed"),
+    ("77 x", "SKIP_RETURN_CODE 77", "skipped"),
+    ("0 x", "SKIP_RETURN_CODE 77", "passed"),
+    ("3 x", "SKIP_RETURN_CODE 77", "failed"),
+    ("0 [SKIP]", r"SKIP_REGULAR_EXPRESSION [=[no;\[SKIP\]]=]", "skipped"),
+    ("0 S", r"SKIP_REGULAR_EXPRESSION [=[\[SKIP\]]=]", "passed"),
+    ("0 w{2}", r"SKIP_REGULAR_EXPRESSION [=[^\w{2}[^]a].?$]=]", "skipped"),
+    ("3 x", "SKIP_REGULAR_EXPRESSION x", "add the property SKIP_RETURN_CODE"),
+    ("0 x", "PASS_REGULAR_EXPRESSION y", "has the property PASS_REGULAR_EXPRESSION"),
+    ("0 x", "FAIL_REGULAR_EXPRESSION x", "has the property FAIL_REGULAR_EXPRESSION"),
+    ("0 x", "FIXTURES_SETUP database", "passed"),
+    ("0 x", "FIXTURES_REQUIRED database", 'FIXTURES_REQUIRED "database"'),
+    ("0 x", "FIXTURES_REQUIRED unused TIMEOUT 5 RUN_SERIAL ON LABELS a", "passed"),
+    ("0 x", "REQUIRED_FILES ../CMakeLists.txt", "passed"),
+    ("0 x", "REQUIRED_FILES ../absent", "of REQUIRED_FILES does not exist"),
+    ("0 x", "ENVIRONMENT_MODIFICATION A=file_append:b", "ENVIRONMENT_MODIFICATION"),
+]
+
+
+def test_ctest_property_is_honoured_or_refused_by_name(client, tmp_path):
+    binary = compile_text(EXITING_SOURCE)
+    commands = [
+        f"add_test(NAME {index} COMMAND {binary} {arguments})\n"
+        f"set_tests_properties({index} PROPERTIES {properties})\n"
+        for index, (arguments, properties, _) in enumerate(PROPERTY_CASES)
+    ]
+    build = configure_tests(tmp_path, "".join(commands))
+    run = client.read_report("run", "--ctest", build, "--keep-going", "--bound=1")
+    for program, case in zip(run.report["programs"], PROPERTY_CASES, strict=True):
+        verdict = "failed" if program["bugs"] else "skipped" if program["skipped"] else "passed"
+        assert case[2] in (program["blocked"][0]["cause"] if program["blocked"] else verdict), case
+    for index, option in ((0, "--expects-failure"), (4, "--skip-exit-code=77")):
+        arguments = (run.run_id, "--program", index, tmp_path / str(index))
+        assert option in client.run_command("export", *arguments).stdout
 
 
 @pytest.mark.parametrize("is_relinked", [False, True])

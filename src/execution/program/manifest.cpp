@@ -111,7 +111,8 @@ std::string encode_manifest(const Manifest& manifest) {
   // The binding stops compiling when ScheduleSettings gains a field that the identity would omit.
   const auto& [max_step_accesses, max_stall_ms, max_steps, step_cpu_limit_ms, memory_limit_mib,
                max_output_bytes, max_spurious_events, max_loop_iterations, max_switch_step,
-               cpu_count, race_check, memory_model] = manifest.settings;
+               cpu_count, race_check, memory_model, expects_failure, skip_exit_code] =
+      manifest.settings;
   message.set_max_step_accesses(max_step_accesses);
   message.set_max_stall_ms(max_stall_ms);
   message.set_max_steps(max_steps);
@@ -123,6 +124,8 @@ std::string encode_manifest(const Manifest& manifest) {
   message.set_max_switch_step(max_switch_step);
   if (cpu_count != kDefaultCpuCount) message.set_cpu_count(cpu_count);
   message.set_race_check(race_check);
+  message.set_expects_failure(expects_failure);
+  message.set_skip_exit_code(skip_exit_code);
   message.set_memory_model(static_cast<uint32_t>(memory_model));
   return message.SerializeAsString();
 }
@@ -182,7 +185,9 @@ Manifest decode_manifest(std::string_view bytes) {
       .max_switch_step = message.max_switch_step(),
       .cpu_count = message.cpu_count() != 0 ? message.cpu_count() : kDefaultCpuCount,
       .race_check = message.race_check(),
-      .memory_model = static_cast<MemoryModel>(message.memory_model())};
+      .memory_model = static_cast<MemoryModel>(message.memory_model()),
+      .expects_failure = message.expects_failure(),
+      .skip_exit_code = message.skip_exit_code()};
   return manifest;
 }
 

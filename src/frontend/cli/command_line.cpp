@@ -203,6 +203,9 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     app.add_flag_callback(
         "--no-race-check", [&options] { options.race_check = false; },
         "Do not detect data races, use after free and buffer overflows");
+    app.add_flag_callback(
+        "--expects-failure", [&options] { options.expects_failure = true; },
+        "Exit code 0 is a bug, and all others pass");
     add_value_option(app, "--suppressions", "FILE", "Known races, in ThreadSanitizer's format",
                      [&options](const std::string& path) {
                        options.suppressions = std::filesystem::absolute(path);

@@ -99,6 +99,8 @@ std::string format_run_command(const Manifest& manifest, const TreeLimits& limit
                max_stall_ms == kUnlimitedStall ? "unlimited" : fmt::format("{}ms", max_stall_ms));
     add_option("--memory-model", get_memory_model_name(manifest.settings.memory_model));
   }
+  add_setting("--skip-exit-code", &ScheduleSettings::skip_exit_code);
+  if (manifest.settings.expects_failure) command += " --expects-failure";
   if (!manifest.settings.race_check) command += " --no-race-check";
   if (!manifest.suppressions.empty()) {
     add_option("--suppressions", (output_directory / "suppressions").string());

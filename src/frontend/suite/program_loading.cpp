@@ -25,6 +25,8 @@ ScheduleSettings make_schedule_settings(const ProgramOptions& options) {
   settings.max_stall_ms = options.max_stall_ms.value();
   settings.memory_model = options.memory_model.value();
   settings.race_check = options.race_check.value();
+  settings.expects_failure = options.expects_failure.value_or(false);
+  settings.skip_exit_code = options.skip_exit_code.value_or(0);
   return settings;
 }
 

@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "execution/executor/cases/case_listing.h"
 #include "frontend/suite/program_loading.h"
+#include "frontend/suite/skip_detection.h"
 
 namespace heddle {
 namespace {
@@ -136,6 +137,26 @@ void split_entries(std::vector<EntryPrograms>& entries, const NameFilter& is_sel
                   [&](size_t index) { cases[index].first->verify_case(cases[index].second); });
 }
 
+struct LoadedProgram {
+  const SuiteProgram* entry;
+  std::string name;
+  Result<TestCase> result;
+};
+
+void mark_skipped_programs(std::vector<LoadedProgram>& programs) {
+  CaseRunner runner;
+  run_in_parallel(programs.size(), get_available_core_count(), [&](size_t index) {
+    const SuiteProgram& entry = *programs[index].entry;
+    Result<TestCase>& result = programs[index].result;
+    if (!result.is_ok() || !has_skip_condition(entry)) return;
+    result = capture_result<TestCase>([&] {
+      TestCase test_case = std::move(result.get_value());
+      test_case.is_skipped |= detect_skip(entry, test_case.program, runner);
+      return test_case;
+    });
+  });
+}
+
 RunOptions make_run_options(const Suite& suite) {
   RunOptions options;
   options.label = suite.label;
@@ -168,27 +189,32 @@ Submission load_submission(const Suite& suite, const NameFilter& is_selected) {
   if (std::ranges::any_of(suite.programs, &SuiteProgram::may_have_cases))
     split_entries(entries, is_selected);
 
+  std::vector<LoadedProgram> programs;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    entries[index].take_programs([&](const std::string& name, Result<TestCase> result) {
+      if (result.is_ok() && is_selected && !is_selected(name)) return;
+      programs.push_back({&suite.programs[index], name, std::move(result)});
+    });
+  }
+  if (std::ranges::any_of(suite.programs, has_skip_condition)) mark_skipped_programs(programs);
+
   Submission submission{make_run_options(suite)};
   std::vector<Error> errors;
-  for (size_t index = 0; index < entries.size(); ++index) {
-    const SuiteProgram& entry = suite.programs[index];
-    const TreeLimits limits{static_cast<uint32_t>(entry.options.bound.value()),
-                            entry.options.max_switches};
-    entries[index].take_programs([&](const std::string& name, Result<TestCase> result) {
-      if (result.is_ok()) {
-        if (is_selected && !is_selected(name)) return;
-        submission.programs.push_back(
-            {name, std::move(result.get_value().program), limits, result.get_value().is_skipped});
-        return;
-      }
-      const Error& error = result.get_error();
-      submission.programs.push_back({name, make_unloadable_program(entry, error.what()), limits});
-      errors.push_back(
-          entry.location.empty()
-              ? error
-              : Error(error.get_code(), fmt::format("{}: program {}: {}", entry.location,
-                                                    quote_text(entry.name), error.what())));
-    });
+  for (auto& [entry, name, result] : programs) {
+    const TreeLimits limits{static_cast<uint32_t>(entry->options.bound.value()),
+                            entry->options.max_switches};
+    if (result.is_ok()) {
+      submission.programs.push_back(
+          {name, std::move(result.get_value().program), limits, result.get_value().is_skipped});
+      continue;
+    }
+    const Error& error = result.get_error();
+    submission.programs.push_back({name, make_unloadable_program(*entry, error.what()), limits});
+    errors.push_back(
+        entry->location.empty()
+            ? error
+            : Error(error.get_code(), fmt::format("{}: program {}: {}", entry->location,
+                                                  quote_text(entry->name), error.what())));
   }
   if (!errors.empty() && !suite.options.keep_going)
     reject_faulty_programs(errors, submission.programs.size());

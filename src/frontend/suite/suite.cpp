@@ -27,6 +27,7 @@ ProgramOptions merge_program_options(std::initializer_list<ProgramOptions> layer
     override_value(merged.max_stall_ms, layer.max_stall_ms);
     override_value(merged.memory_model, layer.memory_model);
     override_value(merged.race_check, layer.race_check);
+    override_value(merged.expects_failure, layer.expects_failure);
     override_value(merged.gtest, layer.gtest);
     override_value(merged.catch2, layer.catch2);
     override_value(merged.doctest, layer.doctest);
@@ -60,6 +61,7 @@ ProgramOptions read_program_options(const TomlTable& table,
     }
   }
   options.race_check = table.get_boolean(declare_key("race_check"));
+  options.expects_failure = table.get_boolean(declare_key("expects_failure"));
   options.gtest = table.get_boolean(declare_key("gtest"));
   options.catch2 = table.get_boolean(declare_key("catch2"));
   options.doctest = table.get_boolean(declare_key("doctest"));

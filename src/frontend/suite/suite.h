@@ -14,7 +14,9 @@ struct SuiteProgram {
   std::vector<std::string> command;
   ProgramOptions options;
   bool detects_framework = false;  // Whether the binary is split into cases without a setting.
-  std::string import_error;        // If set, the program cannot be loaded for this cause.
+  // CTest's regular expressions. The program is skipped if one matches the output of its root.
+  std::vector<std::string> skip_expressions;
+  std::string import_error;  // If set, the program cannot be loaded for this cause.
 
   bool may_have_cases() const;
 };
@@ -28,8 +30,7 @@ struct Suite {
 // Appends " (2)" to the second occurrence of a name, and so on.
 void make_name_unique(std::string& name, std::map<std::string, int>& counts_by_name);
 
-// The built-in defaults. Of the optional members, max_switches, max_switch_step, list_arguments and
-// case_arguments are unset.
+// The built-in defaults. A member is unset if its setting is off by default.
 ProgramOptions get_default_program_options();
 
 // In the result of both functions, each program's options are final: the built-in defaults, then

@@ -29,6 +29,8 @@ struct ProgramOptions {
   std::optional<uint64_t> max_stall_ms;  // The key is `max_stall`.
   std::optional<MemoryModel> memory_model;
   std::optional<bool> race_check;
+  std::optional<bool> expects_failure;
+  std::optional<uint64_t> skip_exit_code;
   std::optional<bool> gtest;
   std::optional<bool> catch2;
   std::optional<bool> doctest;
@@ -51,7 +53,7 @@ struct IntegerOption {
   const char* description;
 };
 
-inline constexpr std::array<IntegerOption, 11> kIntegerOptions = {{
+inline constexpr auto kIntegerOptions = std::to_array<IntegerOption>({
     {"bound", &ProgramOptions::bound, 0, kMaxRunBound, "Preemptions per schedule"},
     {"max_switches", &ProgramOptions::max_switches, 0, kMaxSwitchLimit,
      "Forced switches per schedule, free ones included"},
@@ -72,7 +74,9 @@ inline constexpr std::array<IntegerOption, 11> kIntegerOptions = {{
      "Only the steps below this one are switch points"},
     {"cpu_count", &ProgramOptions::cpu_count, 1, kMaxCpuCount,
      "The number of CPUs that the program sees"},
-}};
+    {"skip_exit_code", &ProgramOptions::skip_exit_code, 1, 255,
+     "The exit code with which a test skips itself"},
+});
 
 // A setting whose value is text.
 struct TextOption {

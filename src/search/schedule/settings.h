@@ -46,6 +46,13 @@ struct ScheduleSettings {
   uint32_t cpu_count = kDefaultCpuCount;
   bool race_check = true;  // Detect data races and use after free.
   MemoryModel memory_model = MemoryModel::kCpp20;
+  bool expects_failure = false;  // Exit code 0 fails, and all others pass.
+  uint32_t skip_exit_code = 0;   // If not 0, this exit code passes.
+
+  bool is_failing_exit_code(uint64_t exit_code) const {
+    if (exit_code == 0) return expects_failure;
+    return !expects_failure && exit_code != skip_exit_code;
+  }
 
   // Returns UINT64_MAX if there is no limit.
   uint64_t get_max_stall_ns() const {

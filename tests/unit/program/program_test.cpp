@@ -47,6 +47,8 @@ TEST(ManifestTest, EveryFieldRoundTripsAndChangesTheIdentity) {
       [](Manifest& manifest) { ++manifest.settings.max_spurious_events; },
       [](Manifest& manifest) { ++manifest.settings.max_loop_iterations; },
       [](Manifest& manifest) { ++manifest.settings.max_switch_step; },
+      [](Manifest& manifest) { ++manifest.settings.skip_exit_code; },
+      [](Manifest& manifest) { manifest.settings.expects_failure = true; },
       [](Manifest& manifest) { ++manifest.settings.cpu_count; },
       [](Manifest& manifest) { manifest.settings.race_check = false; }};
   std::set<std::string> identities;

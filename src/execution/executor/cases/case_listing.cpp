@@ -73,7 +73,9 @@ runtime_api::ScheduleResult CaseRunner::run_root_schedule(Program program) {
 std::string CaseRunner::read_listing(const Program& program,
                                      const std::vector<std::string>& arguments,
                                      bool checks_exit_code) {
-  runtime_api::ScheduleResult result = run_root_schedule(add_arguments(program, arguments));
+  Program listing_program = add_arguments(program, arguments);
+  listing_program.manifest.settings.expects_failure = false;
+  runtime_api::ScheduleResult result = run_root_schedule(std::move(listing_program));
   std::string failure = result.detail;
   if (!result.findings.empty() &&
       (checks_exit_code || result.findings.front().kind != Outcome::kExitCode)) {

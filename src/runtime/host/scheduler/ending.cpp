@@ -190,7 +190,10 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
   const Request& request = scheduler.get_thread(thread).request;
   const auto value = static_cast<uint64_t>(request.value);
   const auto operand = static_cast<uint64_t>(request.operand);
-  if (request.header.service == Service::kNone && value == 0) return;
+  if (request.header.service == Service::kNone &&
+      !scheduler.get_settings().is_failing_exit_code(value)) {
+    return;
+  }
 
   const std::string text = request.object != 0 ? machine.read_string(request.object) : "";
   const auto add_finding = [&](Outcome kind, std::string message,
@@ -212,7 +215,8 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
   };
   switch (request.header.service) {
     case Service::kNone:
-      add_finding(Outcome::kExitCode, "exit code " + std::to_string(value));
+      add_finding(Outcome::kExitCode, "exit code " + std::to_string(value) +
+                                          (value == 0 ? " despite expects_failure" : ""));
       return add_cause_of_exit(scheduler, result.findings.back());
     case Service::kAssertion:
       add_finding(Outcome::kAssertion, "assertion failed: " + text,
@@ -267,8 +271,8 @@ std::string describe_step_limit(const Scheduler& scheduler, runtime_api::Schedul
   return message + "max_steps = " + std::to_string(scheduler.get_settings().max_steps);
 }
 
-// Whether the schedule has ended with an assertion, an abort, SIGALRM, SIGPIPE or an exit code
-// other than 0.
+// Whether the schedule has ended with an assertion, an abort, SIGALRM, SIGPIPE or a failing exit
+// code.
 bool has_ended_at_check(const Scheduler& scheduler) {
   if (scheduler.get_ending() != Ending::kRequest) return false;
   const Request& request = scheduler.get_thread(scheduler.get_progress().previous_thread).request;
@@ -277,7 +281,8 @@ bool has_ended_at_check(const Scheduler& scheduler) {
                         request.value == SIGTRAP || request.value == SIGALRM ||
                         request.value == SIGPIPE;
   return request.header.service == Service::kAssertion ||
-         (request.header.service == Service::kNone && request.value != 0) ||
+         (request.header.service == Service::kNone &&
+          scheduler.get_settings().is_failing_exit_code(request.value)) ||
          (request.header.service == Service::kCrash && is_abort);
 }
 
