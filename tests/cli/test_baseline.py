@@ -109,6 +109,20 @@ def test_diff_classifies_a_fixed_a_shifted_and_an_added_bug(client, explore_stat
     )
 
 
+def test_fail_on_new_accepts_only_the_bugs_of_the_baseline(client, explore_statements):
+    old_run = explore_statements("++first;", "--fail-on=new")
+    assert old_run.exit_code == 1
+    options = ("--baseline", old_run.run_id, "--fail-on=new")
+    known_run = explore_statements("\n++first;", *options)
+    assert known_run.exit_code == 0
+    client.run_command("wait", known_run.run_id, exit_codes=(1,))
+    client.run_command("wait", "--fail-on=new", known_run.run_id, exit_codes=(0,))
+    assert explore_statements("++first;\n++second;", *options).exit_code == 1
+    blocking_statement = "++first;\nif (first == 2) { int fork(void); fork(); }"
+    assert explore_statements(blocking_statement, *options).exit_code == 3
+    client.run_command("wait", "--fail-on=old", known_run.run_id, exit_codes=(2,))
+
+
 def test_fixed_needs_a_run_that_could_have_found_the_bug(
     client, explore_statements, lost_update_program
 ):

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/run/bug_comparison.h"
+#include "cluster/run/baseline_codec.h"
 #include "execution/program/manifest.h"
 #include "runtime_api/undeclared_paths.h"
 #include "storage/ledger/replica_set.h"
@@ -21,26 +21,6 @@ struct BaselineCopy {
   // The indexes of the baseline's programs, by program ID.
   std::shared_ptr<std::multimap<std::string_view, size_t>> old_indexes;
 };
-
-RunResult collect_baseline_bugs(const RunReport& baseline, const RunInfo& run) {
-  RunResult result;
-  std::map<std::string_view, size_t> old_indexes;
-  for (size_t index = 0; const ProgramSpec& program : baseline.run.programs) {
-    old_indexes.emplace(program.name, index++);
-  }
-  for (const ProgramSpec& program : run.programs) {
-    std::vector<BugGroup>& bugs = result.programs.emplace_back().bugs;
-    const auto old_index = old_indexes.find(program.name);
-    if (old_index == old_indexes.end()) continue;
-    const ProgramResult& old_result = baseline.result.programs[old_index->second];
-    bugs = old_result.bugs;
-    bugs.insert(bugs.end(), old_result.sampled_bugs.begin(), old_result.sampled_bugs.end());
-    for (BugGroup& bug : bugs) {
-      if (!is_output_compared(bug)) bug.output.clear();
-    }
-  }
-  return result;
-}
 
 std::optional<size_t> find_reusable_program(const BaselineCopy& copy, const ProgramSpec& program) {
   const RunInfo& old_run = copy.baseline->run;
@@ -68,12 +48,12 @@ std::optional<size_t> find_reusable_program(const BaselineCopy& copy, const Prog
   return best_index;
 }
 
-std::vector<v1::CopyChunksRequest> make_copy_requests(const BaselineCopy& copy,
+std::vector<v1::CopyChunksRequest> make_copy_requests(const BaselineCopy& copy, size_t old_index,
                                                       uint32_t program_index,
                                                       const ChunkSet& chunks) {
   std::vector<v1::CopyChunksRequest> requests;
   uint64_t byte_count = 0;
-  for (const ChunkExtent& extent : chunks.get_extents()) {
+  const auto add_chunk = [&](const ObjectId& id, uint64_t size_bytes) {
     if (requests.empty() || byte_count >= kCopyBatchBytes ||
         requests.back().chunk_ids_size() == storage_methods::kMaxRequestedObjectCount) {
       v1::CopyChunksRequest& request = requests.emplace_back();
@@ -82,8 +62,13 @@ std::vector<v1::CopyChunksRequest> make_copy_requests(const BaselineCopy& copy,
       request.set_target_program_index(program_index);
       byte_count = 0;
     }
-    requests.back().add_chunk_ids(extent.id);
-    byte_count += extent.size_bytes;
+    requests.back().add_chunk_ids(id);
+    byte_count += size_bytes;
+  };
+  for (const ChunkExtent& extent : chunks.get_extents()) add_chunk(extent.id, extent.size_bytes);
+  // The size of these is unknown.
+  for (const ObjectId& id : copy.baseline->result.programs[old_index].sampled_bug_chunk_ids) {
+    add_chunk(id, kCopyBatchBytes);
   }
   return requests;
 }
@@ -93,7 +78,8 @@ void copy_reusable_chunks(const BaselineCopy& copy, size_t old_index, uint32_t p
   const auto on_chunk_set = [=](Result<std::string> bytes) {
     const auto requests = std::make_shared<std::vector<v1::CopyChunksRequest>>();
     const Result<> decoded = capture_result([&] {
-      *requests = make_copy_requests(copy, program_index, ChunkSet(std::move(bytes.get_value())));
+      *requests = make_copy_requests(copy, old_index, program_index,
+                                     ChunkSet(std::move(bytes.get_value())));
     });
     if (!decoded.is_ok()) return on_done(decoded);
     ReplicaSet& replicas = copy.ledger.get_replicas();
@@ -166,8 +152,7 @@ void copy_baseline(ClusterConnection& connection, std::shared_ptr<const RunRepor
     run_operations(connection.program_copies, copy.run->programs.size(),
                    std::bind_front(copy_program_chunks, copy), on_copied);
   };
-  copy.ledger.put_artifact(copy.run->run_id,
-                           encode_run_result(collect_baseline_bugs(*copy.baseline, *copy.run)),
+  copy.ledger.put_artifact(copy.run->run_id, encode_baseline(*copy.baseline),
                            chain_callback<std::string>(on_done, on_stored));
 }
 
@@ -176,11 +161,14 @@ Callback<RunReport> add_baseline_bugs(ClusterConnection& connection,
   return chain_callback<RunReport>(on_report, [&connection, on_report](RunReport report) {
     const std::string result_id = report.run.options.baseline_result_id;
     if (result_id.empty()) return on_report(std::move(report));
+    // The callback is copied, and a report can have 100,000 programs.
+    const auto shared_report = std::make_shared<RunReport>(std::move(report));
     connection.ledger.get_artifact(
-        result_id, [report = std::move(report), on_report](Result<std::string> bytes) mutable {
+        result_id, [shared_report, on_report](Result<std::string> bytes) {
           on_report(capture_result<RunReport>([&] {
-            report.baseline = decode_run_result(bytes.get_value());
-            return std::move(report);
+            shared_report->baseline =
+                std::make_shared<RunReport>(decode_baseline(bytes.get_value(), shared_report->run));
+            return std::move(*shared_report);
           }));
         });
   });

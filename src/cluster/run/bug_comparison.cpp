@@ -6,9 +6,9 @@
 #include <array>
 #include <cstring>
 #include <map>
-#include <numeric>
 #include <regex>
 #include <set>
+#include <unordered_map>
 #include <utility>
 
 #include "base/hash.h"
@@ -18,7 +18,7 @@
 namespace heddle {
 namespace {
 
-bool has_no_signature(const BugGroup& bug) { return bug.signature.empty(); }
+bool has_no_signature(const IdentifiedBug& bug) { return bug.group->signature.empty(); }
 
 BugSignature decode_first_signature(const BugGroup& bug) {
   return std::move(decode_signatures(bug.signature).front());
@@ -60,28 +60,41 @@ std::string list_location_files(const std::string& location) {
   return remove_line_numbers(std::regex_replace(location, kCaller, ""));
 }
 
-// Bugs with one signature are numbered in the order of their lines. If an older result has no
-// signatures, the kind and the files stand in.
-std::vector<std::string> list_bug_ids(const std::vector<BugGroup>& bugs) {
-  const bool uses_signatures = std::ranges::none_of(bugs, has_no_signature);
-  std::vector<size_t> indexes(bugs.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  std::stable_sort(indexes.begin(), indexes.end(), [&](size_t left, size_t right) {
-    return strverscmp(bugs[left].location.c_str(), bugs[right].location.c_str()) < 0;
+using IdentifiedBugs = std::vector<IdentifiedBug>;
+
+// Bugs with one signature are numbered in the order of their lines, and sampled bugs after the
+// others, whose IDs must not depend on them. If an older result has no signatures, the kind and the
+// files stand in.
+IdentifiedBugs assign_bug_ids(const std::vector<BugGroup>& bugs,
+                              const std::vector<BugGroup>& sampled_bugs = {}) {
+  IdentifiedBugs identified_bugs;
+  for (const BugGroup& bug : bugs) identified_bugs.push_back({.group = &bug});
+  for (const BugGroup& bug : sampled_bugs)
+    identified_bugs.push_back({.group = &bug, .is_sampled = true});
+  std::vector<IdentifiedBug*> ordered_bugs;
+  for (IdentifiedBug& bug : identified_bugs) ordered_bugs.push_back(&bug);
+  std::ranges::stable_sort(ordered_bugs, [](const IdentifiedBug* left, const IdentifiedBug* right) {
+    if (left->is_sampled != right->is_sampled) return right->is_sampled;
+    return strverscmp(left->group->location.c_str(), right->group->location.c_str()) < 0;
   });
-  std::vector<std::string> ids(bugs.size());
+  const bool uses_signatures = std::ranges::none_of(identified_bugs, has_no_signature);
   std::map<std::string, size_t> counts_by_signature;
-  for (const size_t index : indexes) {
-    const BugGroup& bug = bugs[index];
-    ids[index] = uses_signatures
-                     ? decode_first_signature(bug).hash
-                     : compute_content_hash(
-                           list_location_files(bug.location).append(get_outcome_name(bug.kind)))
-                           .substr(0, BugSignature::kHashLength);
-    const size_t count = ++counts_by_signature[ids[index]];
-    if (count > 1) ids[index] += "-" + std::to_string(count);
+  for (IdentifiedBug* bug : ordered_bugs) {
+    const BugGroup& group = *bug->group;
+    bug->id = uses_signatures
+                  ? decode_first_signature(group).hash
+                  : compute_content_hash(
+                        list_location_files(group.location).append(get_outcome_name(group.kind)))
+                        .substr(0, BugSignature::kHashLength);
+    const size_t count = ++counts_by_signature[bug->id];
+    if (count > 1) bug->id += "-" + std::to_string(count);
   }
-  return ids;
+  return identified_bugs;
+}
+
+// `result` may be null.
+IdentifiedBugs list_program_bugs(const ProgramResult* result) {
+  return result != nullptr ? assign_bug_ids(result->bugs, result->sampled_bugs) : IdentifiedBugs();
 }
 
 // Returns the keys for each signature of `bug`.
@@ -106,34 +119,31 @@ std::vector<ComparisonKeys> list_comparison_keys(const BugGroup& bug, const std:
 // How many texts of an exception the other run must have.
 enum class RequiredTexts : uint8_t { kAll, kAny };
 
-std::vector<IdentifiedBug> match_bugs(const std::vector<BugGroup>& bugs,
-                                      const std::vector<BugGroup>& other_run_bugs,
-                                      RequiredTexts required_texts) {
-  const bool compares_ids = std::ranges::all_of(bugs, has_current_signature) &&
-                            std::ranges::all_of(other_run_bugs, has_current_signature);
-  const std::vector<std::string> other_ids = list_bug_ids(other_run_bugs);
+// Returns `bugs` with is_in_other_run set.
+IdentifiedBugs match_bugs(IdentifiedBugs bugs, const IdentifiedBugs& other_run_bugs,
+                          RequiredTexts required_texts) {
+  if (other_run_bugs.empty()) return bugs;
+  const auto is_current = [](const IdentifiedBug& bug) {
+    return has_current_signature(*bug.group);
+  };
+  const bool compares_ids =
+      std::ranges::all_of(bugs, is_current) && std::ranges::all_of(other_run_bugs, is_current);
   std::set<std::string> other_keys;
-  for (size_t index = 0; index < other_run_bugs.size(); ++index) {
-    for (const ComparisonKeys& keys :
-         list_comparison_keys(other_run_bugs[index], other_ids[index], compares_ids)) {
+  for (const IdentifiedBug& bug : other_run_bugs) {
+    for (const ComparisonKeys& keys : list_comparison_keys(*bug.group, bug.id, compares_ids)) {
       other_keys.insert(keys.begin(), keys.end());
     }
   }
   const auto is_in_other_run = [&](const ComparisonKeys& keys) {
     return other_keys.contains(keys[0]) || other_keys.contains(keys[1]);
   };
-  const std::vector<std::string> ids = list_bug_ids(bugs);
-  std::vector<IdentifiedBug> identified_bugs;
-  identified_bugs.reserve(bugs.size());
-  for (size_t index = 0; index < bugs.size(); ++index) {
-    const std::vector<ComparisonKeys> keys =
-        list_comparison_keys(bugs[index], ids[index], compares_ids);
-    identified_bugs.push_back({ids[index], &bugs[index],
-                               required_texts == RequiredTexts::kAll
-                                   ? std::ranges::all_of(keys, is_in_other_run)
-                                   : std::ranges::any_of(keys, is_in_other_run)});
+  for (IdentifiedBug& bug : bugs) {
+    const std::vector<ComparisonKeys> keys = list_comparison_keys(*bug.group, bug.id, compares_ids);
+    bug.is_in_other_run = required_texts == RequiredTexts::kAll
+                              ? std::ranges::all_of(keys, is_in_other_run)
+                              : std::ranges::any_of(keys, is_in_other_run);
   }
-  return identified_bugs;
+  return bugs;
 }
 
 // Only the differences that are listed here are known to check at least as much.
@@ -293,15 +303,10 @@ bool proves_fix(const ProgramDifference& difference, const BugGroup& bug) {
                             result->completed_switches >= bug.prefix.size());
 }
 
-const std::vector<BugGroup>& get_compared_bugs(const ComparedProgram& program) {
-  static const std::vector<BugGroup> kNoBugs;
-  return program.result != nullptr ? program.result->bugs : kNoBugs;
-}
-
 void classify_bugs(ProgramDifference& difference) {
-  const std::vector<BugGroup>& old_bugs = get_compared_bugs(difference.old_program);
-  const std::vector<BugGroup>& current_bugs = get_compared_bugs(difference.new_program);
-  for (const IdentifiedBug& bug : identify_bugs(current_bugs, old_bugs)) {
+  const IdentifiedBugs old_bugs = list_program_bugs(difference.old_program.result);
+  const IdentifiedBugs current_bugs = list_program_bugs(difference.new_program.result);
+  for (const IdentifiedBug& bug : match_bugs(current_bugs, old_bugs, RequiredTexts::kAll)) {
     (bug.is_in_other_run ? difference.known_bugs : difference.new_bugs).push_back(bug);
   }
   for (const IdentifiedBug& bug : match_bugs(old_bugs, current_bugs, RequiredTexts::kAny)) {
@@ -323,6 +328,7 @@ void unverify_moved_bugs(std::vector<ProgramDifference>& differences) {
     }
   }
   for (ProgramDifference& difference : differences) {
+    if (difference.fixed_bugs.empty()) continue;
     const std::set<std::string>& new_hashes = new_hashes_by_binary[get_binary_name(difference)];
     for (const IdentifiedBug& bug : std::exchange(difference.fixed_bugs, {})) {
       (has_any_id_hash(*bug.group, new_hashes) ? difference.unverified_bugs : difference.fixed_bugs)
@@ -335,7 +341,7 @@ void unverify_moved_bugs(std::vector<ProgramDifference>& differences) {
 
 std::vector<IdentifiedBug> identify_bugs(const std::vector<BugGroup>& bugs,
                                          const std::vector<BugGroup>& other_run_bugs) {
-  return match_bugs(bugs, other_run_bugs, RequiredTexts::kAll);
+  return match_bugs(assign_bug_ids(bugs), assign_bug_ids(other_run_bugs), RequiredTexts::kAll);
 }
 
 bool is_output_compared(const BugGroup& bug) {
@@ -344,21 +350,22 @@ bool is_output_compared(const BugGroup& bug) {
 }
 
 std::vector<IdentifiedBug> identify_bugs(const RunReport& report, size_t program_index) {
-  const std::vector<BugGroup>& bugs = report.result.programs[program_index].bugs;
-  if (!report.baseline) return identify_bugs(bugs);
-  return identify_bugs(bugs, report.baseline->programs.at(program_index).bugs);
-}
-
-std::vector<IdentifiedBug> identify_sampled_bugs(const RunReport& report, size_t program_index) {
-  const std::vector<BugGroup>& bugs = report.result.programs[program_index].sampled_bugs;
-  if (!report.baseline) return identify_bugs(bugs);
-  return identify_bugs(bugs, report.baseline->programs.at(program_index).bugs);
+  IdentifiedBugs bugs = list_program_bugs(&report.result.programs[program_index]);
+  if (bugs.empty() || !report.baseline) return bugs;
+  const std::string& name = report.run.programs[program_index].name;
+  const std::vector<ProgramSpec>& old_programs = report.baseline->run.programs;
+  const auto old_program = std::ranges::lower_bound(old_programs, name, {}, &ProgramSpec::name);
+  if (old_program == old_programs.end() || old_program->name != name) return bugs;
+  const ProgramResult& old_result =
+      report.baseline->result.programs[old_program - old_programs.begin()];
+  return match_bugs(std::move(bugs), list_program_bugs(&old_result), RequiredTexts::kAll);
 }
 
 std::vector<ProgramDifference> compare_runs(const RunReport& old_report,
                                             const RunReport& new_report) {
   std::vector<ProgramDifference> differences;
-  std::map<std::string, size_t> indexes_by_name;
+  differences.reserve(new_report.run.programs.size());
+  std::unordered_map<std::string_view, size_t> indexes_by_name(new_report.run.programs.size());
   const auto add_programs = [&](const RunReport& report, ComparedProgram ProgramDifference::*side) {
     for (size_t index = 0; index < report.run.programs.size(); ++index) {
       const ProgramSpec& spec = report.run.programs[index];

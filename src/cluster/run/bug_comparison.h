@@ -12,6 +12,7 @@ struct IdentifiedBug {
   std::string id;
   const BugGroup* group = nullptr;
   bool is_in_other_run = false;
+  bool is_sampled = false;  // It is among the sampled_bugs of its program.
 };
 
 // Returns one element for each of `bugs`, in their order.
@@ -21,9 +22,8 @@ std::vector<IdentifiedBug> identify_bugs(const std::vector<BugGroup>& bugs,
 // Whether identify_bugs needs the output of `bug`, if it is among `other_run_bugs`.
 bool is_output_compared(const BugGroup& bug);
 
-// The bugs of a program, where the other run is the baseline of `report`.
+// The bugs and then the sampled bugs of a program, where the other run is the baseline of `report`.
 std::vector<IdentifiedBug> identify_bugs(const RunReport& report, size_t program_index);
-std::vector<IdentifiedBug> identify_sampled_bugs(const RunReport& report, size_t program_index);
 
 struct ComparedProgram {
   const ProgramSpec* spec = nullptr;  // Both are null if the run lacks the program.

@@ -59,7 +59,7 @@ struct RunOptions {
   bool use_replay_executor = false;
   std::optional<SampleSpec> sample;  // If set, the run samples schedules and covers nothing.
   std::string baseline_run_id;       // Empty without a baseline.
-  std::string baseline_result_id;    // An artifact: a RunResult with the baseline's bugs.
+  std::string baseline_result_id;    // An artifact, as encode_baseline returns it.
 
   bool operator==(const RunOptions&) const = default;
 };

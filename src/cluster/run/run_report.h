@@ -1,6 +1,7 @@
 // Everything that `status`, `report` and the dashboard show about a run.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -67,8 +68,9 @@ struct RunReport {
   RunInfo run;
   RunResult result;
   RunProgress progress;  // Has default values once the run is sealed.
-  // If the run has a baseline, the bugs that each program had in it. Progress reports lack this.
-  std::optional<RunResult> baseline;
+  // The programs of the run's baseline that have bugs, sorted by name. Null without a baseline, and
+  // in a progress report.
+  std::shared_ptr<const RunReport> baseline;
   bool omits_bugs = false;  // As in GetRunResponse. Of a Client's reports, only progress has this.
 
   // Returns the bugs and the timing assumptions. Throws as find_program_index does.

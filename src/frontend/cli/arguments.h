@@ -28,7 +28,8 @@ struct Arguments {
   std::vector<std::string> program_command;  // The words after "--".
   SuiteOptions suite_options;
   std::vector<std::string> program_patterns;
-  std::string baseline;  // A run ID or "latest"; for `diff`, the older run.
+  std::string baseline;              // A run ID or "latest"; for `diff`, the older run.
+  std::string failing_bugs = "any";  // Or "new": those that give ExitCode::kBugFound.
   std::optional<uint32_t> job_count;
   SampleSpec sample;
   uint64_t user_seed = 0;  // It determines sample.first_seed.

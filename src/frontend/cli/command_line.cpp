@@ -175,13 +175,17 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
                      });
   }
 
-  void add_quiet_option(CLI::App& app) {
+  void add_waiting_options(CLI::App& app) {
     app.add_flag("-q,--quiet", arguments_.is_quiet, "Print no progress");
+    add_string_option(app, "--fail-on", "BUGS",
+                      "With new, bugs that the baseline knows do not give exit code 1",
+                      arguments_.failing_bugs)
+        ->check(CLI::IsMember(std::vector<std::string>{"any", "new"}));
   }
 
   void add_detach_options(CLI::App& app) {
     app.add_flag("--detach", arguments_.is_detached, "Print the run ID and return");
-    add_quiet_option(app);
+    add_waiting_options(app);
   }
 
   void add_program_options(CLI::App& app, bool includes_tree_limits) {
@@ -312,9 +316,9 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
         .add_flag(
             "--timing", arguments_.prints_timing,
             "As text, print where the run's time went; the JSON and HTML reports always have that");
-    add_quiet_option(add_run_command("wait", execute_wait, true,
-                                     "Wait for a run, print its report and exit as run does",
-                                     "RUN_ID --format junit > report.xml"));
+    add_waiting_options(add_run_command("wait", execute_wait, true,
+                                        "Wait for a run, print its report and exit as run does",
+                                        "RUN_ID --format junit > report.xml"));
     add_run_command("cancel", execute_cancel, false, "Stop a run and keep its results", "RUN_ID");
     CLI::App& resume = add_run_command("resume", execute_resume, true,
                                        "Continue a stopped run, or raise its limits",

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "cluster/run/bug_comparison.h"
 #include "cluster/run/sample_seed.h"
 #include "execution/executor/factory.h"
 #include "frontend/cli/command_support.h"
@@ -14,9 +15,13 @@
 namespace heddle {
 namespace {
 
-ExitCode get_run_exit_code(const RunReport& report) {
-  const auto has_bugs = [](const ProgramResult& result) { return result.count_bugs() > 0; };
-  if (std::ranges::any_of(report.result.programs, has_bugs)) return ExitCode::kBugFound;
+ExitCode get_run_exit_code(const Arguments& arguments, const RunReport& report) {
+  const auto is_failing = [&](const IdentifiedBug& bug) {
+    return !bug.is_in_other_run || arguments.failing_bugs == "any";
+  };
+  for (size_t index = 0; index < report.run.programs.size(); ++index) {
+    if (std::ranges::any_of(identify_bugs(report, index), is_failing)) return ExitCode::kBugFound;
+  }
   return report.run.get_status() == RunStatus::kComplete ? ExitCode::kSuccess
                                                          : ExitCode::kIncomplete;
 }
@@ -69,7 +74,7 @@ ExitCode launch_run(const Arguments& arguments, const RunStarter& start_run) {
   }
   const RunReport report = supervise_run(connection, arguments, start_run);
   print_report(connection, arguments, report);
-  return get_run_exit_code(report);
+  return get_run_exit_code(arguments, report);
 }
 
 ExitCode submit_programs(const Arguments& arguments, const std::optional<SampleSpec>& sample) {
@@ -118,7 +123,7 @@ ExitCode execute_wait(const Arguments& arguments) {
     return follow_run(connection, arguments, arguments.run_id, display);
   }();
   print_report(connection, arguments, report);
-  return get_run_exit_code(report);
+  return get_run_exit_code(arguments, report);
 }
 
 ExitCode execute_cancel(const Arguments& arguments) {

@@ -83,9 +83,7 @@ std::string describe_baseline(const RunReport& report) {
   uint64_t reused_program_count = 0;
   for (size_t index = 0; index < run.programs.size(); ++index) {
     new_bug_count +=
-        std::ranges::count(identify_bugs(report, index), false, &IdentifiedBug::is_in_other_run) +
-        std::ranges::count(identify_sampled_bugs(report, index), false,
-                           &IdentifiedBug::is_in_other_run);
+        std::ranges::count(identify_bugs(report, index), false, &IdentifiedBug::is_in_other_run);
     reused_program_count += run.programs[index].reused_from.empty() ? 0 : 1;
   }
   return fmt::format("Since the baseline {}: {}. The results of {} were reused.",

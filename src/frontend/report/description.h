@@ -32,6 +32,8 @@ std::string summarize_program(const RunReport& report, size_t program_index);
 // The memory model and the detectors.
 std::string describe_model(const ScheduleSettings& settings);
 
+inline constexpr const char* kSampledBugNote = ", found only by random schedules";
+
 // Returns "assertion at log.h:88".
 std::string describe_bug(const BugGroup& bug);
 

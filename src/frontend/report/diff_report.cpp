@@ -39,8 +39,9 @@ std::string format_program_difference(const ProgramDifference& difference) {
   std::string bug_lines;
   for (const BugClass& bug_class : kBugClasses) {
     for (const IdentifiedBug& bug : difference.*bug_class.bugs) {
-      bug_lines += fmt::format("  {:<10}  {}  {}\n", bug_class.name, bug.id,
-                               escape_terminal_text(describe_bug(*bug.group)));
+      bug_lines += fmt::format("  {:<10}  {}  {}{}\n", bug_class.name, bug.id,
+                               escape_terminal_text(describe_bug(*bug.group)),
+                               bug.is_sampled ? kSampledBugNote : "");
     }
   }
   const std::string old_coverage = describe_compared_program(difference.old_program);
@@ -59,6 +60,7 @@ Json build_compared_program_json(const ComparedProgram& program) {
 
 Json build_compared_bug_json(const IdentifiedBug& bug) {
   return {{"id", bug.id},
+          {"is_sampled", bug.is_sampled},
           {"kind", get_outcome_name(bug.group->kind)},
           {"location", bug.group->location},
           {"message", bug.group->message},

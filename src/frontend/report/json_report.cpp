@@ -104,6 +104,12 @@ Json build_program_statistics(const RunReport& report, size_t index) {
 Json build_program_json(const RunReport& report, size_t index) {
   const ProgramSpec& program = report.run.programs[index];
   const ProgramResult& result = report.result.programs[index];
+  Json bugs = Json::array();
+  Json sampled_bugs = Json::array();
+  for (const IdentifiedBug& bug : identify_bugs(report, index)) {
+    (bug.is_sampled ? sampled_bugs : bugs)
+        .push_back(build_bug_json(report.baseline != nullptr, bug));
+  }
   return {{"name", program.name},
           {"status", get_status_name(report.get_program_status(index))},
           {"caveats", list_program_caveats(report, index)},
@@ -141,11 +147,8 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"blocked", build_json_array(result.blocked_groups, build_blocked_json)},
           {"divergence_count", result.divergence_count},
           {"divergences", build_json_array(result.divergences, build_divergence_json)},
-          {"bugs", build_json_array(identify_bugs(report, index),
-                                    std::bind_front(build_bug_json, report.baseline.has_value()))},
-          {"sampled_bugs",
-           build_json_array(identify_sampled_bugs(report, index),
-                            std::bind_front(build_bug_json, report.baseline.has_value()))},
+          {"bugs", std::move(bugs)},
+          {"sampled_bugs", std::move(sampled_bugs)},
           {"timing_assumptions", build_json_array(identify_bugs(result.timing_assumptions),
                                                   std::bind_front(build_bug_json, false))},
           {"notes", list_program_notes(report, index)},

@@ -17,8 +17,6 @@ namespace {
 
 constexpr size_t kMaxOutputLineCount = 10;
 
-constexpr const char* kSampledBugNote = ", found only by random schedules";
-
 std::vector<std::string> split_lines(const std::string& text) {
   std::vector<std::string> lines;
   std::istringstream stream(text);
@@ -44,8 +42,10 @@ std::string format_output_text(const std::string& output) {
 
 std::string describe_identified_bug(const RunReport& report, const IdentifiedBug& bug) {
   std::string description = describe_bug(*bug.group);
-  if (!report.baseline || !is_bug_outcome(bug.group->kind)) return description;
-  return fmt::format("{} ({}, ID {})", description, bug.is_in_other_run ? "known" : "NEW", bug.id);
+  if (report.baseline && is_bug_outcome(bug.group->kind)) {
+    description += fmt::format(" ({}, ID {})", bug.is_in_other_run ? "known" : "NEW", bug.id);
+  }
+  return description + (bug.is_sampled ? kSampledBugNote : "");
 }
 
 std::string format_bug_text(const BugGroup& bug, const std::string& description,
@@ -91,13 +91,11 @@ std::string format_program_text(const RunReport& report, size_t program_index,
     text += format_line("  ", note);
   }
   for (const std::string& note : list_fallback_notes(result)) text += format_line("  ", note);
-  for (const auto& [groups, note] :
-       {std::pair(identify_bugs(report, program_index), ""),
-        std::pair(identify_sampled_bugs(report, program_index), kSampledBugNote),
-        std::pair(identify_bugs(result.timing_assumptions), "")}) {
+  for (const auto& groups :
+       {identify_bugs(report, program_index), identify_bugs(result.timing_assumptions)}) {
     for (const IdentifiedBug& bug : groups) {
       text +=
-          format_bug_text(*bug.group, describe_identified_bug(report, bug) + note,
+          format_bug_text(*bug.group, describe_identified_bug(report, bug),
                           format_replay_command(report, program_index, bug.group->prefix, options));
     }
   }
@@ -124,15 +122,10 @@ std::string format_status_text(const RunReport& report, const ReportOptions& opt
     for (const std::string& note : list_fallback_notes(report.result.programs[index])) {
       details += format_line("", name + ": " + note);
     }
-    for (const auto& [bugs, suffix] :
-         {std::pair(identify_bugs(report, index), ""),
-          std::pair(identify_sampled_bugs(report, index), kSampledBugNote)}) {
-      for (const IdentifiedBug& bug : bugs) {
-        details +=
-            format_line("", name + ": BUG: " + describe_identified_bug(report, bug) + suffix);
-        details += format_line("  replay: ",
-                               format_replay_command(report, index, bug.group->prefix, options));
-      }
+    for (const IdentifiedBug& bug : identify_bugs(report, index)) {
+      details += format_line("", name + ": BUG: " + describe_identified_bug(report, bug));
+      details += format_line("  replay: ",
+                             format_replay_command(report, index, bug.group->prefix, options));
     }
   }
   return format_text_table(rows) + (details.empty() ? "" : "\n") + details + "\n" +

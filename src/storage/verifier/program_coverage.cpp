@@ -1,6 +1,7 @@
 #include "storage/verifier/program_coverage.h"
 
 #include <algorithm>
+#include <set>
 
 #include "search/schedule/best_examples.h"
 #include "search/schedule/outcome.h"
@@ -87,6 +88,9 @@ std::optional<Overlap> ProgramCoverage::add_chunk(const ObjectId& id, const Chun
   if (is_interleaved) {
     if (!interleaved_samples_) interleaved_samples_ = std::make_unique<Tally>();
     interleaved_samples_->merge_tally(records.tally);
+    for (const auto& [key, group] : records.tally.bugs) {
+      if (interleaved_samples_->bugs.at(key).prefix == group.prefix) example_chunk_ids_[key] = id;
+    }
     statistics_.interleaved_sample_count += records.tally.schedule_count;
     return std::nullopt;
   }
@@ -388,7 +392,12 @@ void ProgramCoverage::add_sampled_bugs(ProgramResult& result) const {
     return group.kind == Outcome::kTimingAssumption || std::ranges::any_of(result.bugs, is_same);
   });
   attach_outputs(tally);
-  for (auto& [key, group] : tally.bugs) result.sampled_bugs.push_back(std::move(group));
+  std::set<ObjectId> chunk_ids;
+  for (auto& [key, group] : tally.bugs) {
+    result.sampled_bugs.push_back(std::move(group));
+    chunk_ids.insert(example_chunk_ids_.at(key));
+  }
+  result.sampled_bug_chunk_ids.assign(chunk_ids.begin(), chunk_ids.end());
   merge_exception_groups(result.sampled_bugs);
 }
 

@@ -92,6 +92,8 @@ class ProgramCoverage {
   std::optional<PassState> samples_;
   // Their ranges are not compared: they start at random, and an overlap only raises a count.
   std::unique_ptr<Tally> interleaved_samples_;
+  // For each of their bugs, the chunk that has its example.
+  std::map<std::pair<Outcome, std::string>, ObjectId> example_chunk_ids_;
   // The preemption count of each blocked prefix, and its latest cause.
   std::map<Prefix, std::pair<uint32_t, std::string>> blocked_prefixes_;
   std::string blocked_sample_cause_;  // The latest one.

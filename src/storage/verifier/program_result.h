@@ -81,6 +81,8 @@ struct ProgramResult {
   bool has_read_cpu_count = false;            // As in Record.
   std::vector<BugGroup> sampled_bugs;         // Those that only its interleaved samples have found.
   std::vector<std::string> uninterleaved_races;  // As in Record.
+  // The chunks with the examples of sampled_bugs. The chunk set has only those that are coverage.
+  std::vector<std::string> sampled_bug_chunk_ids;
 
   size_t count_bugs() const { return bugs.size() + sampled_bugs.size(); }
   bool operator==(const ProgramResult&) const = default;
