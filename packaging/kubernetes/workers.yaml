@@ -1,13 +1,10 @@
-# Workers that join a cluster outside Kubernetes; see docs/operators/containers.md. A pod runs the node of its
-# own name: heddle-worker-0, heddle-worker-1 and so on.
+# Workers of the pool "pods", which join a cluster outside Kubernetes; see docs/operators/pools.md.
 apiVersion: apps/v1
-kind: StatefulSet
+kind: Deployment
 metadata:
   name: heddle-worker
 spec:
   replicas: 4
-  serviceName: heddle-worker
-  podManagementPolicy: Parallel
   selector:
     matchLabels: {app: heddle-worker}
   template:
@@ -15,7 +12,9 @@ spec:
       labels: {app: heddle-worker}
     spec:
       automountServiceAccountToken: false
-      # The pause container then reaps orphans, and SIGTERM ends the worker at once.
+      # After SIGTERM, a worker stores its results and ends within 10 s.
+      terminationGracePeriodSeconds: 15
+      # The pause container then reaps orphans.
       shareProcessNamespace: true
       securityContext:
         runAsNonRoot: true
@@ -24,11 +23,7 @@ spec:
       containers:
         - name: worker
           image: heddle
-          args: [node, --cluster, /etc/heddle/cluster.toml, --name, "$(POD_NAME)", --directory, /data/node]
-          env:
-            - name: POD_NAME
-              valueFrom:
-                fieldRef: {fieldPath: metadata.name}
+          args: [node, --cluster, /etc/heddle/cluster.toml, --pool, pods, --directory, /data]
           # The limits set the number of jobs.
           resources:
             limits: {cpu: "8", memory: 12Gi}

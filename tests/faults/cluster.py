@@ -49,6 +49,7 @@ class FaultCluster(LocalCluster):
         )
         history.record_event("configuration", retention_seconds=retention_seconds)
         self.disks = {name: self._create_disk(name) for name in self.node_names}
+        self.pools = []
         self._processes = {}
         self._log_offsets = {}  # Where the log of each node's current process begins.
         self.start_processes(*self.node_names)
@@ -164,6 +165,9 @@ class FaultCluster(LocalCluster):
 
     def list_acknowledgements(self):
         """Returns what the nodes have logged as acknowledged by a majority."""
+        logs = {name: self.read_log(name) for name in self.node_names}
+        for pool in self.pools:
+            logs |= {name: path.read_text() for name, path in pool.log_paths.items()}
         return [
             {
                 "time": datetime.fromisoformat(timestamp).timestamp(),
@@ -171,8 +175,8 @@ class FaultCluster(LocalCluster):
                 "run_id": run_id,
                 "chunk_id": chunk_id,
             }
-            for name in self.node_names
-            for timestamp, run_id, chunk_id in ACKNOWLEDGEMENT_PATTERN.findall(self.read_log(name))
+            for name, log in logs.items()
+            for timestamp, run_id, chunk_id in ACKNOWLEDGEMENT_PATTERN.findall(log)
         ]
 
     def read_run_record(self, node_name, run_id):

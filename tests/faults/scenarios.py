@@ -21,6 +21,7 @@ from faults.fault_kinds import (
 from faults.harness import SLOW_EXECUTION
 from faults.listings import parse_record
 from faults.network import CLIENT_NAME
+from faults.pool_scenarios import replace_pool_workers
 from faults.scenario_steps import finish_run, write_small_suite
 from faults.storage_scenarios import (
     damage_storage_files,
@@ -360,6 +361,7 @@ SCENARIOS = {
         fill_worker_disks,
         fill_worker_disks_with_cached_files,
         cut_isolated_worker_power,
+        replace_pool_workers,
         cut_storage_power,
         replace_storage_disks,
         restart_with_full_disks,

@@ -41,6 +41,11 @@ void FaultInjector::stop_faults() {
   while (!undo_actions_.empty()) end_fault(undo_actions_.begin()->first);
 }
 
+void FaultInjector::enable_worker_turnover() {
+  enabled_faults_.insert(enabled_faults_.end(), 2, &FaultInjector::stop_worker);
+  enabled_faults_.push_back(&FaultInjector::replace_worker);
+}
+
 void FaultInjector::schedule_fault() {
   simulation_.schedule_event(simulation_.draw_integer(0, max_interval_ms_ * 1000), [this] {
     if (is_stopped_) return;
@@ -295,6 +300,22 @@ void FaultInjector::fill_worker_disk() {
   };
   set_full(true);
   start_fault("full disk", name, std::bind_front(set_full, false));
+}
+
+// If the fault ends before the worker does, the worker is killed.
+void FaultInjector::stop_worker() {
+  const std::string name = draw_name(cluster_.worker_names);
+  if (!cluster_.is_running(name)) return;
+  cluster_.stop_worker(name, [](const Result<>&) {});
+  start_fault("stop", name, [=, this] { cluster_.start_node(name); });
+}
+
+void FaultInjector::replace_worker() {
+  const std::string name = draw_name(cluster_.worker_names);
+  cluster_.crash_node(name);
+  cluster_.get_environment(name).spool.files.clear();
+  cluster_.get_environment(name).artifacts.files.clear();
+  start_fault("new machine", name, [=, this] { restart_node(name); });
 }
 
 // Affects the first worker, or all.

@@ -18,6 +18,8 @@ class FaultInjector {
 
   // Ends all faults, restarts all nodes and starts no further fault.
   void stop_faults();
+  // Adds the faults of workers that come and go.
+  void enable_worker_turnover();
   uint64_t get_fault_count() const { return fault_count_; }
 
  private:
@@ -61,6 +63,8 @@ class FaultInjector {
   void lose_disk_while_peer_lags();
   void fill_worker_disk();
   void exhaust_worker_memory();
+  void stop_worker();
+  void replace_worker();
 
   SimulatedCluster& cluster_;
   Simulation& simulation_;

@@ -19,6 +19,9 @@ constexpr int64_t kRecoveryTimeoutMs = 30'000;
 // From this seed on, runs have up to 16 programs, most of them small, and always use batches.
 bool has_many_programs(uint64_t seed) { return seed >= 1'000'000; }
 
+// In the second half of each million seeds, all workers but the first belong to a pool.
+bool has_pool(uint64_t seed) { return seed % 1'000'000 >= 500'000; }
+
 SimulatedClusterOptions draw_cluster_options(uint64_t seed) {
   Simulation random(~seed);
   const auto draw = [&](std::initializer_list<uint32_t> values) {
@@ -28,6 +31,7 @@ SimulatedClusterOptions draw_cluster_options(uint64_t seed) {
           .storage_count = draw({1, 3, 3, 3, 3, 3, 5, 5}),
           .coordinator_count = draw({1, 2, 2, 3}),
           .worker_count = draw({1, 2, 3, 4, 5}),
+          .first_pool_worker_index = has_pool(seed) ? 1 : SIZE_MAX,
           .worker = {.slot_count = draw({1, 1, 2}),
                      .max_chunk_interval_ms = draw({1'000, 8'000}),
                      .max_spool_bytes = draw({2'000, 1 << 30, 1 << 30})},
@@ -40,6 +44,7 @@ class Scenario {
   Scenario(const SimulatedClusterOptions& options, bool prints_log)
       : prints_log_(prints_log),
         has_many_programs_(has_many_programs(options.seed)),
+        has_pool_(has_pool(options.seed)),
         ledger_(options.storage_count),
         cluster_(add_test_doubles(options)) {
     set_log_handler(std::bind_front(&Scenario::handle_log_event, this));
@@ -53,6 +58,7 @@ class Scenario {
                                  {"worker_count", cluster_.worker_names.size()}});
     Workload workload(cluster_, ledger_, has_many_programs_);
     FaultInjector faults(cluster_);
+    if (has_pool_) faults.enable_worker_turnover();
     workload.send_requests(simulation.draw_integer(20'000, 60'000));
     faults.stop_faults();
     const std::map<std::string, std::string> spooled_chunks = list_spooled_chunks();
@@ -122,6 +128,7 @@ class Scenario {
 
   const bool prints_log_;
   const bool has_many_programs_;
+  const bool has_pool_;
   uint64_t log_digest_ = 0;
   LedgerHistory ledger_;
   SimulatedCluster cluster_;

@@ -25,7 +25,8 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
   write_file_atomically(program_directory_.get_path() / "test", kExecutableContent);
   options_.worker.coordinator_names = options_.coordinator.coordinator_names = coordinator_names;
   options_.worker.storage_node_names = options_.coordinator.storage_node_names = storage_names;
-  options_.coordinator.worker_names = worker_names;
+  options_.coordinator.worker_names =
+      make_node_names("worker", std::min(options_.worker_count, options_.first_pool_worker_index));
   for (const auto* names : {&storage_names, &coordinator_names, &worker_names}) {
     for (const std::string& name : *names) start_node(name);
   }
@@ -51,13 +52,28 @@ void SimulatedCluster::start_node(const std::string& node_name) {
         std::make_unique<Coordinator>(node, node, *process.metadata, options_.coordinator);
   } else if (node_name.starts_with("worker-")) {
     environments_.emplace(node_name, std::make_shared<SimulatedEnvironment>(simulation, programs_));
-    options_.worker.node_name = node_name;
+    const bool is_in_pool =
+        std::stoul(node_name.substr(node_name.find('-') + 1)) >= options_.first_pool_worker_index;
+    options_.worker.pool_name = is_in_pool ? "pool" : "";
+    options_.worker.node_name =
+        is_in_pool ? node_name + "-" + std::to_string(++pool_worker_start_count_) : node_name;
     process.worker =
         std::make_unique<Worker>(node, node, environments_.at(node_name), options_.worker);
   } else {
     process.client =
         std::make_unique<Client>(node, node, ClientOptions{coordinator_names, storage_names});
   }
+}
+
+void SimulatedCluster::stop_worker(const std::string& node_name, Callback<> on_stopped) {
+  Process& process = processes_.at(node_name);
+  if (std::exchange(process.is_stopping, true)) return;
+  process.worker->stop_work([=, this](const Result<>& result) {
+    simulation.schedule_event(0, [=, this] {
+      if (is_running(node_name) && processes_.at(node_name).is_stopping) crash_node(node_name);
+      on_stopped(result);
+    });
+  });
 }
 
 Submission SimulatedCluster::make_submission(const std::vector<SimulatedProgram>& programs,

@@ -17,6 +17,8 @@ struct SimulatedClusterOptions {
   size_t storage_count = 3;
   size_t coordinator_count = 2;
   size_t worker_count = 4;
+  // The workers from this index on belong to a pool, and get a new ID at each start.
+  size_t first_pool_worker_index = SIZE_MAX;
   // The cluster sets the node names in these.
   WorkerOptions worker;
   CoordinatorOptions coordinator;
@@ -37,6 +39,8 @@ class SimulatedCluster {
   // A restarted node keeps its disk, unsynced writes included. A new worker name adds a worker.
   void start_node(const std::string& node_name);
   void crash_node(const std::string& node_name) { processes_.erase(node_name); }
+  // As SIGTERM. The process ends before `on_stopped` runs. A second call has no effect.
+  void stop_worker(const std::string& node_name, Callback<> on_stopped);
   bool is_running(const std::string& node_name) const { return processes_.contains(node_name); }
 
   SimulatedNode& get_node(const std::string& node_name) { return *processes_.at(node_name).node; }
@@ -77,9 +81,11 @@ class SimulatedCluster {
     std::unique_ptr<Coordinator> coordinator;
     std::unique_ptr<Worker> worker;
     std::unique_ptr<Client> client;
+    bool is_stopping = false;
   };
 
   SimulatedClusterOptions options_;
+  uint64_t pool_worker_start_count_ = 0;
   TemporaryDirectory program_directory_;
   std::vector<SimulatedProgram> programs_;
   SimulatedNode metadata_node_{simulation, "metadata"};

@@ -4,6 +4,7 @@
 
 #include "base/address.h"
 #include "base/text.h"
+#include "cluster/coordinator/demand_monitor.h"
 #include "cluster/coordinator/run_service.h"
 #include "search/schedule/binary_codec.h"
 
@@ -118,8 +119,9 @@ class Coordinator::Service {
   void get_nodes(const v1::ClusterQuery& /*request*/,
                  const Callback<v1::GetNodesResponse>& respond) {
     std::vector<WorkerStatus> workers;
+    const int64_t now_ms = loop_.get_monotonic_time_ms();
     for (const auto& [name, worker] : workers_.get_workers()) {
-      workers.push_back(worker.build_status(loop_.get_monotonic_time_ms()));
+      if (!worker.is_forgotten(now_ms)) workers.push_back(worker.build_status(now_ms));
     }
     v1::GetNodesResponse response;
     response.set_coordinator(encode_fields(get_status()));
@@ -154,6 +156,7 @@ class Coordinator::Service {
   Scheduler scheduler_;
   StallMonitor stall_monitor_;
   RunService run_service_;
+  DemandMonitor demand_monitor_{loop_, runs_};
   Counter heartbeat_counter_{"heddle_coordinator_heartbeats_total", "Heartbeats received."};
 };
 

@@ -71,6 +71,7 @@ std::string StallMonitor::find_worker_cause() const {
   std::string first_fault;
   for (const auto& [name, worker] : workers_.get_workers()) {
     if (worker.accepts_work()) return "";
+    if (worker.is_forgotten(scope_.get_time_ms())) continue;
     const WorkerStatus status = worker.build_status(scope_.get_time_ms());
     ++counts_by_health[get_health_name(status.health)];
     if (status.health == WorkerHealth::kFaulty && first_fault.empty()) {

@@ -33,8 +33,10 @@ void WorkerAvailability::update_workers(int64_t now_ms) {
   retry_candidates_ = {};
   auto absence = absent_times_ms_.begin();
   for (auto& [name, worker] : workers_.get_workers()) {
-    worker.is_live = worker.get_silence_ms(now_ms) <= options_.lease_timeout_ms;
-    worker.is_drained = catalog_.get_drained_workers().contains(name);
+    worker.is_live = worker.get_silence_ms(now_ms) <= options_.lease_timeout_ms &&
+                     !worker.get_heartbeat().has_departed();
+    worker.is_drained =
+        catalog_.get_drained_workers().contains(name) || worker.get_heartbeat().is_stopping();
     // Without its metadata lease this coordinator may be stale, and yields to any that has one.
     worker.is_commandable = (is_member || !worker.get_heartbeat().has_member_coordinator()) &&
                             !worker.get_heartbeat().is_link_failing();
@@ -43,7 +45,12 @@ void WorkerAvailability::update_workers(int64_t now_ms) {
       slot_count_ += worker.get_heartbeat().slots_size();
       spare_slot_count_ += std::ranges::count_if(worker.get_heartbeat().slots(), is_spare_slot);
     }
-    if (worker.is_live) absence = std::next(absent_times_ms_.insert_or_assign(absence, name, 0));
+    if (worker.is_in_pool()) {
+      if (!worker.is_drained && !worker.is_forgotten(now_ms))
+        retry_candidates_.names.push_back(name);
+    } else if (worker.is_live) {
+      absence = std::next(absent_times_ms_.insert_or_assign(absence, name, 0));
+    }
     retry_candidates_.live_count += worker.is_live && !worker.is_drained;
   }
   for (const auto& [name, time_ms] : absent_times_ms_) {

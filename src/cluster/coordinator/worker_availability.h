@@ -29,7 +29,7 @@ class WorkerAvailability {
   // Both count only the workers that accept work.
   uint32_t get_slot_count() const { return slot_count_; }
   uint32_t get_spare_slot_count() const { return spare_slot_count_; }
-  // Valid until the next call of advance_absences.
+  // Valid until the end of the round.
   const RetryCandidates& get_retry_candidates() const { return retry_candidates_; }
 
  private:
@@ -41,7 +41,7 @@ class WorkerAvailability {
   Membership& membership_;
   WorkerRegistry& workers_;
 
-  std::map<std::string, int64_t> absent_times_ms_;  // By worker name; 0 for a live worker.
+  std::map<std::string, int64_t> absent_times_ms_;  // Outside pools; 0 for a live worker.
   int64_t partial_connection_start_ms_ = 0;         // Of Eligibility::kOnlyPartlyConnectedWorkers.
   uint32_t slot_count_ = 0;
   uint32_t spare_slot_count_ = 0;

@@ -11,6 +11,10 @@ namespace {
 constexpr size_t kMaxWorkerCount = 20'000;
 constexpr int kMaxSlotsPerWorker = 1'024;
 constexpr int64_t kWorkerRetentionMs = 3'600'000;
+// A pool's worker is forgotten after this silence. Its state outlasts any delayed heartbeat.
+constexpr int64_t kPoolWorkerTimeoutMs = 15'000;
+// It may be cut off and still running, so its expired leases stay the last ones to be reassigned.
+constexpr int64_t kPoolLeaseRetentionMs = 600'000;
 constexpr int64_t kRateWindowMs = 2'000;
 
 Lease decode_lease(v1::LeaseReport report, int64_t start_time_ms) {
@@ -37,6 +41,16 @@ void SlotHistory::record_program(const v1::ProgramReference& program, int64_t el
   } else {
     has_served_other_run = true;
   }
+}
+
+bool WorkerState::is_forgotten(int64_t now_ms) const {
+  return is_in_pool() &&
+         (heartbeat_.has_departed() || get_silence_ms(now_ms) > kPoolWorkerTimeoutMs);
+}
+
+int64_t WorkerState::get_retention_ms() const {
+  if (!is_in_pool()) return kWorkerRetentionMs;
+  return leases_.empty() ? kPoolWorkerTimeoutMs : kPoolLeaseRetentionMs;
 }
 
 WorkerStatus WorkerState::build_status(int64_t now_ms) const {
@@ -79,7 +93,8 @@ void WorkerState::store_heartbeat(v1::HeartbeatRequest request, int64_t now_ms) 
   heartbeat_time_ms_ = now_ms;
 
   std::erase_if(unconfirmed_commands_, [&](const auto& entry) {
-    return std::ranges::count(heartbeat_.unanswered_sequences(), entry.first) == 0;
+    return heartbeat_.is_stopping() ||
+           std::ranges::count(heartbeat_.unanswered_sequences(), entry.first) == 0;
   });
   for (const auto& [sequence, commands] : unconfirmed_commands_) predict_effects(commands, now_ms);
 
@@ -172,6 +187,10 @@ void WorkerRegistry::handle_heartbeat(v1::HeartbeatRequest request,
   }
   worker.respond_ = std::move(respond);
   if (is_new) worker.unsent_commands_.emplace();  // An immediate response confirms the connection.
+  if (worker.heartbeat_.has_departed()) {
+    log_info("worker departed", {{"worker", name}});
+    worker.send_response(is_member);
+  }
 }
 
 void WorkerRegistry::send_responses(bool is_member) {
@@ -182,7 +201,7 @@ void WorkerRegistry::send_responses(bool is_member) {
     }
   }
   std::erase_if(workers_, [&](const auto& entry) {
-    return entry.second.get_silence_ms(now_ms) > kWorkerRetentionMs;
+    return entry.second.get_silence_ms(now_ms) > entry.second.get_retention_ms();
   });
 }
 

@@ -48,6 +48,10 @@ class WorkerState {
     return slot_histories_[slot_index];
   }
   int64_t get_silence_ms(int64_t now_ms) const { return now_ms - heartbeat_time_ms_; }
+  bool is_in_pool() const { return !heartbeat_.pool_name().empty(); }
+  // Whether this is a pool's worker that has departed or is silent. No status lists it, and nothing
+  // waits for it.
+  bool is_forgotten(int64_t now_ms) const;
   WorkerStatus build_status(int64_t now_ms) const;
 
   bool accepts_work() const { return is_live && !is_drained && heartbeat_.fault().empty(); }
@@ -58,7 +62,7 @@ class WorkerState {
 
   // The scheduler sets these before each round.
   bool is_live = true;
-  bool is_drained = false;
+  bool is_drained = false;  // Or stopping.
   bool is_commandable = true;
   bool reaches_all_owners = true;  // Of partitions.
 
@@ -68,6 +72,7 @@ class WorkerState {
   void store_heartbeat(v1::HeartbeatRequest request, int64_t now_ms);
   void predict_effects(const v1::HeartbeatResponse& commands, int64_t now_ms);
   void send_response(bool is_member);
+  int64_t get_retention_ms() const;
 
   v1::HeartbeatRequest heartbeat_;
   std::map<uint64_t, Lease> leases_;

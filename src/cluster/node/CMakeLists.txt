@@ -3,7 +3,8 @@ pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 
 heddle_add_component(cluster_config
   SOURCES certificate_authority.cpp cluster_config.cpp cluster_id.cpp cluster_plan.cpp
-          credentials.cpp etcd_member.cpp exported_certificates.cpp
+          credentials.cpp etcd_member.cpp exported_certificates.cpp bundle_holder.cpp
+          pool_worker.cpp
   LIBRARIES heddle_rpc heddle_toml OpenSSL::Crypto)
 
 heddle_add_component(cluster

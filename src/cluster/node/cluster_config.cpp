@@ -24,8 +24,7 @@ constexpr std::array<std::string_view, 4> kNodeRoleNames = {"etcd", "storage", "
 
 // A node name is a DNS name in a certificate and a file name next to ca.crt and client.crt.
 bool is_node_name(std::string_view name) {
-  return is_host_name(name) && name.size() < 64 && name != "ca" && name != "client" &&
-         name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string::npos;
+  return is_dns_label(name) && name != "ca" && name != "client";
 }
 
 // The key is required unless it has a default.
@@ -105,6 +104,11 @@ std::string format_node(const NodeConfig& node) {
 }
 
 }  // namespace
+
+bool is_dns_label(std::string_view name) {
+  return is_host_name(name) && name.size() < 64 &&
+         name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string::npos;
+}
 
 uint32_t get_default_job_count() {
   return limit_job_count(std::min(get_available_core_count(), kMaxJobCount),

@@ -15,6 +15,9 @@ inline constexpr uint32_t kMaxJobCount = 512;
 // Returns the available cores, up to kMaxJobCount.
 uint32_t get_default_job_count();
 
+// Whether `name` has 1 to 63 lowercase letters, digits and hyphens, and starts with no hyphen.
+bool is_dns_label(std::string_view name);
+
 enum class NodeRole { kEtcd, kStorage, kCoordinator, kWorker };
 
 // Returns "etcd", "storage", "coordinator" or "worker".
@@ -32,6 +35,7 @@ struct NodeConfig {
   std::string metrics_listen_address;  // Empty if the node serves no metrics.
   uint32_t job_count = 0;              // A worker's cores; 0 for all.
   std::filesystem::path directory;     // Holds the file pid and the directory data.
+  std::string pool_name;               // Of a worker that the cluster file does not list.
   // Common to the workers of one machine that share memoized segments; may be empty.
   std::filesystem::path shared_cache_directory;
 };

@@ -105,7 +105,8 @@ void check_replica_hosts(const std::vector<NodeConfig>& nodes) {
 }
 
 std::vector<NodeConfig> plan_host_nodes(const std::vector<std::string>& hosts,
-                                        HostsByRole assigned_hosts, uint16_t base_port) {
+                                        HostsByRole assigned_hosts, uint16_t base_port,
+                                        bool has_pool) {
   constexpr int kPortsPerNode = 2;
   std::vector<NodeConfig> nodes;
   std::map<std::string, int> node_counts_by_host;
@@ -113,6 +114,7 @@ std::vector<NodeConfig> plan_host_nodes(const std::vector<std::string>& hosts,
   for (const NodeRole role :
        {NodeRole::kEtcd, NodeRole::kStorage, NodeRole::kCoordinator, NodeRole::kWorker}) {
     std::vector<std::string>& role_hosts = assigned_hosts[role];
+    if (role_hosts.empty() && role == NodeRole::kWorker && has_pool) continue;
     if (role_hosts.empty()) {
       role_hosts.assign(hosts.begin(), hosts.begin() + get_default_node_count(role, hosts.size()));
     }

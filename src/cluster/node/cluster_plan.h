@@ -10,10 +10,12 @@ namespace heddle {
 using HostsByRole = std::map<NodeRole, std::vector<std::string>>;
 
 // Returns one node per entry of `assigned_hosts`. Each role that has no entry gets a default from
-// `hosts`: etcd and storage the first three (or one), coordinators the first two, workers all.
+// `hosts`: etcd and storage the first three (or one), coordinators the first two, workers all
+// unless the cluster `has_pool`.
 // The nodes of a host listen on all its interfaces, on consecutive ports from `base_port`.
 std::vector<NodeConfig> plan_host_nodes(const std::vector<std::string>& hosts,
-                                        HostsByRole assigned_hosts, uint16_t base_port);
+                                        HostsByRole assigned_hosts, uint16_t base_port,
+                                        bool has_pool);
 
 // Throws kInvalidInput if two storage nodes or two etcd members have the same `host`.
 void check_replica_hosts(const std::vector<NodeConfig>& nodes);

@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/file.h"
 #include "base/text.h"
+#include "cluster/node/bundle_holder.h"
 #include "cluster/node/cluster_id.h"
 #include "cluster/node/exported_certificates.h"
 #include "rpc/handler_table.h"
@@ -156,11 +157,20 @@ CertificateAuthority get_etcd_authority(const ClusterConfig& config) {
   return CertificateAuthority(config.certificate_directory / "etcd");
 }
 
+std::string get_certificate_name(const NodeConfig& node) {
+  if (node.pool_name.empty()) return node.name;
+  return BundleHolder{HolderKind::kPool, node.pool_name}.get_certificate_name();
+}
+
 void issue_missing_certificates(const ClusterConfig& config) {
   const CertificateAuthority cluster_authority = get_cluster_authority(config);
   const CertificateAuthority etcd_authority = get_etcd_authority(config);
   cluster_authority.issue_certificate(kClientCertificateName, get_role_name(kClientRole), {});
   create_cluster_id(config);
+  for (const BundleHolder& holder : list_holders(config)) {
+    cluster_authority.issue_certificate(holder.get_certificate_name(), get_role_name(kWorkerRole),
+                                        {kMetricsServerName});
+  }
   for (const NodeConfig& node : config.nodes) {
     const std::string_view role_name = get_node_role_name(node.role);
     if (node.role == NodeRole::kEtcd) {
@@ -187,6 +197,11 @@ std::set<std::string> export_bundles(const ClusterConfig& config,
   const BundleLayout layout = plan_bundle(config);
   get_cluster_authority(config).export_identities(
       {kClientCertificateName}, get_cluster_authority(create_bundle(layout, directory / "client")));
+  for (const BundleHolder& holder : list_holders(config)) {
+    get_cluster_authority(config).export_identities(
+        {holder.get_certificate_name()},
+        get_cluster_authority(create_bundle(layout, directory / holder.get_bundle_path())));
+  }
   std::map<std::string, std::vector<const NodeConfig*>> nodes_by_host;
   for (const NodeConfig& node : config.nodes) {
     if (!node.host.empty()) nodes_by_host[node.host].push_back(&node);

@@ -14,12 +14,14 @@ inline constexpr char kClientCertificateName[] = "client";
 CertificateAuthority get_cluster_authority(const ClusterConfig& config);
 CertificateAuthority get_etcd_authority(const ClusterConfig& config);
 
-// Issues the certificates of the client and of every node, except those that exist.
+std::string get_certificate_name(const NodeConfig& node);
+
+// Issues the certificates of the client and of every holder and node, except those that exist.
 void issue_missing_certificates(const ClusterConfig& config);
 
-// Writes `directory`/client and `directory`/hosts/HOST. Each gets the cluster file and only the
-// keys that its holder needs. Revokes the keys of nodes that left a host, and returns "NAME on
-// HOST" for each.
+// Writes the bundles of the client, the holders and the hosts to `directory`. Each gets the cluster
+// file and only the keys that its holder needs. Revokes the keys of nodes that left a host, and
+// returns "NAME on HOST" for each.
 std::set<std::string> export_bundles(const ClusterConfig& config,
                                      const std::filesystem::path& directory);
 

@@ -8,8 +8,9 @@ namespace heddle {
 
 void start_metrics_server(const ClusterConfig& config, const NodeConfig& node) {
   const CertificateAuthority authority = get_cluster_authority(config);
+  const std::string name = get_certificate_name(node);
   const auto server = std::make_shared<httplib::SSLServer>(
-      authority.get_certificate_path(node.name).c_str(), authority.get_key_path(node.name).c_str(),
+      authority.get_certificate_path(name).c_str(), authority.get_key_path(name).c_str(),
       authority.get_authority_path().c_str());
   server->new_task_queue = [] { return new httplib::ThreadPool(2); };
   server->Get("/metrics", [revoked = authority.load_revocation_list()](

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "base/interrupt_handler.h"
 #include "base/log.h"
 #include "base/system_event_loop.h"
 #include "cluster/coordinator/coordinator.h"
@@ -35,7 +36,7 @@ class NodeProcess {
   NodeProcess(const ClusterConfig& config, const NodeConfig& node)
       : config_(config),
         node_(node),
-        identity_(get_cluster_authority(config).load_identity(node.name)),
+        identity_(get_cluster_authority(config).load_identity(get_certificate_name(node))),
         transport_(loop_, config.get_addresses({NodeRole::kStorage, NodeRole::kCoordinator}),
                    identity_) {
     if (!node.metrics_listen_address.empty()) start_metrics_server(config, node);
@@ -76,16 +77,23 @@ class NodeProcess {
     run_loop();
   }
 
+  // Returns once a signal has stopped the worker.
   void run_worker() {
+    std::optional<Result<>> stopped;
+    const InterruptHandler interrupt_handler(
+        loop_, [&] { worker_->stop_work([&](Result<> result) { stopped = std::move(result); }); });
     check_machine_support();
     transport_.connect_to_nodes();  // Otherwise the first run waits for all workers' handshakes.
     auto options = make_options<WorkerOptions>();
+    options.pool_name = node_.pool_name;
     options.slot_count = node_.job_count != 0 ? node_.job_count : get_default_job_count();
     const auto environment =
         make_system_environment(node_.directory / "data", node_.shared_cache_directory);
     cache_loaded_libraries(environment->get_artifact_store());
-    const Worker worker(loop_, transport_, environment, options);
-    run_loop();
+    worker_.emplace(loop_, transport_, environment, options);
+    run_loop([&] { return stopped.has_value(); });
+    stopped->get_value();
+    log_info("node stopped", {{"node", node_.name}});
   }
 
  private:
@@ -107,17 +115,35 @@ class NodeProcess {
   SystemEventLoop loop_;
   GrpcTransport transport_;
   std::optional<GrpcServer> server_;
+  std::optional<Worker> worker_;
 };
+
+// Its destructor would wait for all blocking tasks, and one may be stuck on the disk. The test
+// processes end with this process.
+void run_worker_process(const ClusterConfig& config, const NodeConfig& node) {
+  static auto* const process = new NodeProcess(config, node);
+  process->run_worker();
+}
+
+// A pool's worker takes the first free one of the numbered subdirectories, with the cache and the
+// spool of its predecessor.
+FileDescriptor lock_node_directory(NodeConfig& node) {
+  const std::filesystem::path base_directory = node.directory;
+  for (size_t index = 0;; ++index) {
+    if (!node.pool_name.empty()) node.directory = base_directory / std::to_string(index);
+    create_private_directory(node.directory / "data");
+    if (auto lock = lock_pid_file(node.directory / "pid")) return std::move(*lock);
+    if (node.pool_name.empty()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "a node is already running in " + node.directory.string() + "; stop it first");
+    }
+  }
+}
 
 }  // namespace
 
-void run_node(const ClusterConfig& config, const NodeConfig& node) {
-  create_private_directory(node.directory / "data");
-  const std::optional<FileDescriptor> lock = lock_pid_file(node.directory / "pid");
-  if (!lock) {
-    throw Error(ErrorCode::kInvalidInput,
-                "a node is already running in " + node.directory.string() + "; stop it first");
-  }
+void run_node(const ClusterConfig& config, NodeConfig node) {
+  const FileDescriptor lock = lock_node_directory(node);
   raise_descriptor_limit();
   switch (node.role) {
     case NodeRole::kStorage:
@@ -125,9 +151,9 @@ void run_node(const ClusterConfig& config, const NodeConfig& node) {
     case NodeRole::kCoordinator:
       return NodeProcess(config, node).run_coordinator();
     case NodeRole::kWorker:
-      return NodeProcess(config, node).run_worker();
+      return run_worker_process(config, node);
     case NodeRole::kEtcd:
-      supervise_etcd_member(config, node, *lock);
+      supervise_etcd_member(config, node, lock);
   }
 }
 

@@ -71,7 +71,7 @@ struct EtcdMemberStatus {
 struct ClusterStatus {
   std::vector<CoordinatorStatus> coordinators;
   std::vector<StorageStatus> storage_nodes;
-  std::vector<WorkerStatus> workers;  // Those that any coordinator heard in the last hour.
+  std::vector<WorkerStatus> workers;  // Those that any coordinator still lists.
   std::vector<EtcdMemberStatus> etcd_members;
 };
 

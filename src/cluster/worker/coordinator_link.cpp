@@ -35,7 +35,7 @@ void CoordinatorLink::schedule_heartbeat() {
   scope_.post_jittered_task(backoff_ms_, [this] {
     is_send_scheduled_ = false;
     is_send_deferred_ = unanswered_sequences_.size() >= kMaxUnansweredHeartbeats;
-    if (!is_send_deferred_) send_heartbeat();
+    if (!is_send_deferred_ && !is_closed_) send_heartbeat();
   });
 }
 
@@ -44,15 +44,27 @@ void CoordinatorLink::add_event(const v1::WorkerEvent& event) {
   unconfirmed_events_.emplace_back(event).set_event_number(++last_event_number_);
 }
 
-void CoordinatorLink::send_heartbeat() {
-  v1::HeartbeatRequest request = handlers_.build_heartbeat();
+void CoordinatorLink::add_link_state(v1::HeartbeatRequest& request) {
   request.set_sequence(++last_sequence_);
   request.set_is_renewal(!std::exchange(has_urgent_change_, false));
   request.set_is_link_failing(is_failing());
   for (const uint64_t sequence : unanswered_sequences_) request.add_unanswered_sequences(sequence);
   for (const v1::WorkerEvent& event : unconfirmed_events_) *request.add_events() = event;
   unanswered_sequences_.insert(last_sequence_);
+}
 
+void CoordinatorLink::send_last_heartbeat(v1::HeartbeatRequest request, int64_t timeout_ms,
+                                          EventLoop::Task on_done) {
+  is_closed_ = has_urgent_change_ = true;
+  add_link_state(request);
+  call_method(transport_, coordinator_name_, kHeartbeatMethod, request, timeout_ms,
+              scope_.bind_callback([on_done = std::move(on_done)](
+                                       const Result<v1::HeartbeatResponse>&) { on_done(); }));
+}
+
+void CoordinatorLink::send_heartbeat() {
+  v1::HeartbeatRequest request = handlers_.build_heartbeat();
+  add_link_state(request);
   const auto on_response = [this, sequence = last_sequence_, event_number = last_event_number_](
                                Result<v1::HeartbeatResponse> response) {
     unanswered_sequences_.erase(sequence);

@@ -22,6 +22,9 @@ class CoordinatorLink {
   // Sends a heartbeat soon, unless the link is backing off. Requests are coalesced.
   void request_heartbeat();
   void add_event(const v1::WorkerEvent& event);
+  // Ends the link. Calls `on_done` after the response, a failure or `timeout_ms`.
+  void send_last_heartbeat(v1::HeartbeatRequest request, int64_t timeout_ms,
+                           EventLoop::Task on_done);
 
   bool is_connected() const { return is_connected_; }
   bool is_member() const { return is_connected_ && is_member_; }
@@ -31,6 +34,7 @@ class CoordinatorLink {
 
  private:
   void schedule_heartbeat();
+  void add_link_state(v1::HeartbeatRequest& request);
   void send_heartbeat();
   void handle_failure(const Error& error);
 
@@ -47,6 +51,7 @@ class CoordinatorLink {
   bool is_send_deferred_ = false;  // Until a response frees the window.
   bool is_connected_ = false;
   bool is_member_ = false;
+  bool is_closed_ = false;
   int64_t backoff_ms_ = 0;
   TaskScope scope_;
 };

@@ -18,6 +18,8 @@ constexpr uint64_t kReservedMemoryBytes = uint64_t{128} << 20;
 // A disabled slot is enabled after this delay, if this much memory is available beyond the reserve.
 constexpr int64_t kSlotEnablingDelayMs = 10'000;
 constexpr uint64_t kSlotEnablingMemoryBytes = uint64_t{1} << 30;
+constexpr int64_t kStopPollIntervalMs = 20;
+constexpr int64_t kLastHeartbeatTimeoutMs = 1'000;
 
 // Whether coordinators that know only `previous` would miss an opportunity to split.
 bool has_estimate_grown(const v1::LeaseReport& previous, const v1::LeaseReport& current) {
@@ -59,6 +61,14 @@ class Worker::Service final : public SlotObserver {
 
   bool is_connected() const { return std::ranges::any_of(links_, &CoordinatorLink::is_connected); }
 
+  void stop_work(const Callback<>& on_stopped) {
+    log_info("stopping", {{"lease_count", leases_.size()}, {"batch_count", batches_.size()}});
+    is_stopping_ = true;
+    for (ExecutionSlot& slot : slots_) slot.assign_program({});
+    request_heartbeats();
+    depart_when_stored(get_time_ms() + kWorkerStopTimeoutMs - kLastHeartbeatTimeoutMs, on_stopped);
+  }
+
  private:
   // A lease lasts until its range is finished and all its chunks are acknowledged.
   struct HeldLease {
@@ -93,6 +103,29 @@ class Worker::Service final : public SlotObserver {
     request_heartbeats();
   }
 
+  void depart_when_stored(int64_t deadline_ms, const Callback<>& on_stopped) {
+    const bool is_stored = leases_.empty() && batches_.empty() && spool_.get_size_bytes() == 0;
+    if (!is_stored && get_time_ms() + kStopPollIntervalMs < deadline_ms) {
+      return scope_.post_task(kStopPollIntervalMs,
+                              [=, this] { depart_when_stored(deadline_ms, on_stopped); });
+    }
+    // A coordinator that misses the last heartbeat lets the leases expire instead.
+    const Callback<> on_sent = join_callbacks(links_.size(), [=](const Result<>&) {
+      if (is_stored) return on_stopped(std::monostate());
+      on_stopped(Error(ErrorCode::kUnavailable,
+                       "the worker has stopped before storage acknowledged all its results; other "
+                       "workers repeat that work"));
+    });
+    v1::HeartbeatRequest request = build_heartbeat();
+    request.set_has_departed(true);
+    request.clear_leases();
+    request.clear_batches();
+    for (CoordinatorLink& link : links_) {
+      link.send_last_heartbeat(request, kLastHeartbeatTimeoutMs,
+                               [on_sent] { on_sent(std::monostate()); });
+    }
+  }
+
   // Tests may need more memory than their caches' budgets leave. The worker then runs fewer of
   // them, because Kubernetes ends a whole container that exceeds its limit.
   void check_memory_periodically() {
@@ -118,7 +151,9 @@ class Worker::Service final : public SlotObserver {
     v1::HeartbeatRequest request;
     request.set_protocol_version(kControlProtocolVersion);
     request.set_worker_name(options_.node_name);
+    request.set_pool_name(options_.pool_name);
     request.set_incarnation(incarnation_);
+    request.set_is_stopping(is_stopping_);
     for (size_t index = 0; index < enabled_slot_count_; ++index) {
       *request.add_slots() = slots_[index].build_report();
     }
@@ -151,6 +186,7 @@ class Worker::Service final : public SlotObserver {
   }
 
   void apply_commands(const v1::HeartbeatResponse& commands) {
+    if (is_stopping_) return;
     for (const v1::AssignCommand& assignment : commands.assignments()) {
       if (assignment.slot_index() < enabled_slot_count_) {
         slots_[assignment.slot_index()].assign_program(assignment);
@@ -322,6 +358,7 @@ class Worker::Service final : public SlotObserver {
   std::map<uint64_t, HeldLease> leases_;
   std::map<uint64_t, HeldBatch> batches_;
 
+  bool is_stopping_ = false;
   std::string fault_;
   int64_t fault_end_time_ms_ = 0;
   uint64_t executed_count_ = 0;
@@ -338,5 +375,7 @@ Worker::Worker(EventLoop& loop, Transport& transport,
 Worker::~Worker() = default;
 
 bool Worker::is_connected() const { return service_->is_connected(); }
+
+void Worker::stop_work(const Callback<>& on_stopped) { service_->stop_work(on_stopped); }
 
 }  // namespace heddle

@@ -11,10 +11,14 @@
 
 namespace heddle {
 
+// Worker::stop_work takes at most this long.
+inline constexpr int64_t kWorkerStopTimeoutMs = 8'000;
+
 struct WorkerOptions {
   std::string node_name;
   std::vector<std::string> coordinator_names;
   std::vector<std::string> storage_node_names;
+  std::string pool_name;    // Empty for a worker of the cluster file.
   uint32_t slot_count = 1;  // Executors that run in parallel: one per core.
   // A range's first chunk is sent after the minimum; the interval doubles up to the maximum.
   int64_t min_chunk_interval_ms = 500;
@@ -32,6 +36,10 @@ class Worker {
 
   // Whether the last heartbeat to some coordinator was answered.
   bool is_connected() const;
+
+  // Ends all ranges at their cursors, stores their results and tells the coordinators. Fails with
+  // kUnavailable if storage has not acknowledged all results in time. Call it at most once.
+  void stop_work(const Callback<>& on_stopped);
 
  private:
   class Service;

@@ -3,7 +3,7 @@ find_package(CLI11 REQUIRED)
 add_executable(heddle
   allowed_patterns.cpp cluster_commands.cpp command_line.cpp command_support.cpp
   estimate_command.cpp export_command.cpp
-  interrupt_handler.cpp main.cpp progress_display.cpp query_commands.cpp replay_command.cpp
+  main.cpp progress_display.cpp query_commands.cpp replay_command.cpp
   program_selection.cpp run_commands.cpp)
 set_target_properties(heddle PROPERTIES UNITY_BUILD ON)
 target_compile_definitions(heddle PRIVATE HEDDLE_VERSION="${PROJECT_VERSION}")

@@ -49,6 +49,10 @@ struct Arguments {
   uint16_t base_port = 7400;
   std::string node_name;
   std::string node_directory;
+  std::string pool_name;
+  std::string metrics_listen_address;
+  std::vector<std::string> added_pool_names;
+  std::vector<std::string> removed_pool_names;
   bool ends_draining = false;
 
   std::string dashboard_address;

@@ -5,9 +5,11 @@
 
 #include "base/log.h"
 #include "base/text.h"
+#include "cluster/node/bundle_holder.h"
 #include "cluster/node/credentials.h"
 #include "cluster/node/local_cluster.h"
 #include "cluster/node/node.h"
+#include "cluster/node/pool_worker.h"
 #include "frontend/cli/command_support.h"
 #include "frontend/cli/commands.h"
 #include "frontend/report/cluster_json.h"
@@ -29,6 +31,55 @@ bool is_cluster_available(const ClusterStatus& status) {
          std::ranges::any_of(status.coordinators, &CoordinatorStatus::is_ready);
 }
 
+void print_revocation(const std::string& holder) {
+  print_message(fmt::format(
+      "revoked the key of {}; each node refuses it once it has restarted with its new bundle",
+      holder));
+}
+
+ClusterStatus query_cluster_status(Connection& connection) {
+  return await_result<ClusterStatus>(
+      connection.get_loop(), std::bind_front(&Connection::query_cluster_status, &connection));
+}
+
+// Only the coordinators know the workers of pools.
+void check_worker_name(const ClusterConfig& config, Connection& connection,
+                       const std::string& name) {
+  const auto node = std::ranges::find(config.nodes, name, &NodeConfig::name);
+  if (node != config.nodes.end()) {
+    if (node->role == NodeRole::kWorker) return;
+    throw Error(ErrorCode::kInvalidInput,
+                name + " is not a worker; other nodes can be stopped directly");
+  }
+  const ClusterStatus status = query_cluster_status(connection);
+  if (std::ranges::count(status.workers, name, &WorkerStatus::node_name) > 0) return;
+  const bool has_answer =
+      std::ranges::any_of(status.coordinators, &CoordinatorStatus::is_reachable);
+  throw Error(
+      has_answer ? ErrorCode::kInvalidInput : ErrorCode::kUnavailable,
+      fmt::format("{} has no [[node]] named {}, and no coordinator lists such a worker; see "
+                  "`heddle cluster status`",
+                  config.path.string(), quote_text(name)));
+}
+
+NodeConfig select_node(const ClusterConfig& config, const Arguments& arguments) {
+  if (!arguments.pool_name.empty()) {
+    return make_pool_worker(
+        config, arguments.pool_name,
+        std::filesystem::absolute(arguments.node_directory.empty()
+                                      ? config.path.parent_path() / "workers"
+                                      : std::filesystem::path(arguments.node_directory)));
+  }
+  if (arguments.node_name.empty()) {
+    throw Error(ErrorCode::kInvalidInput, "--name or --pool is required; see `heddle node --help`");
+  }
+  NodeConfig node = config.get_node(arguments.node_name);
+  if (!arguments.node_directory.empty()) {
+    node.directory = std::filesystem::absolute(arguments.node_directory);
+  }
+  return node;
+}
+
 }  // namespace
 
 ExitCode execute_cluster_init(const Arguments& arguments) {
@@ -37,9 +88,12 @@ ExitCode execute_cluster_init(const Arguments& arguments) {
                            std::ranges::any_of(arguments.hosts_by_role, [](const auto& role) {
                              return !role.second.empty();
                            });
+  for (const std::string& name : arguments.added_pool_names) {
+    check_holder_name({HolderKind::kPool, name});
+  }
   if (!std::filesystem::exists(path)) {
-    const auto nodes =
-        plan_host_nodes(arguments.hosts, arguments.hosts_by_role, arguments.base_port);
+    const auto nodes = plan_host_nodes(arguments.hosts, arguments.hosts_by_role,
+                                       arguments.base_port, !arguments.added_pool_names.empty());
     std::filesystem::create_directories(path.parent_path());
     add_cluster_nodes(path, nodes);
   } else if (names_hosts) {
@@ -48,17 +102,28 @@ ExitCode execute_cluster_init(const Arguments& arguments) {
   }
   const ClusterConfig config = load_cluster_config(path);
   check_replica_hosts(config.nodes);
+  for (const std::string& name : arguments.removed_pool_names) {
+    remove_holder(config, {HolderKind::kPool, name});
+    print_revocation("pool " + name);
+  }
+  for (const std::string& name : arguments.added_pool_names) {
+    add_holder(config, {HolderKind::kPool, name});
+  }
   issue_missing_certificates(config);
   for (const std::string& holder : export_bundles(config, path.parent_path())) {
-    print_message(fmt::format(
-        "revoked the key of {}; each node refuses it once it has restarted with its new bundle",
-        holder));
+    print_revocation(holder);
   }
   TextTable rows = {{"NODE", "HOST", "ADDRESS"}};
   for (const NodeConfig& node : config.nodes) rows.push_back({node.name, node.host, node.address});
   print_output(format_text_table(rows));
   print_message(fmt::format("copy {0}/hosts/HOST to each host and {0}/client to each user",
                             path.parent_path().string()));
+  for (const std::string& name : arguments.added_pool_names) {
+    const auto bundle =
+        path.parent_path() / BundleHolder{HolderKind::kPool, name}.get_bundle_path();
+    print_message(fmt::format("start workers with `heddle node --cluster {} --pool {}`",
+                              quote_shell_argument((bundle / kClusterFileName).string()), name));
+  }
   return ExitCode::kSuccess;
 }
 
@@ -89,8 +154,7 @@ ExitCode execute_cluster_down(const Arguments& arguments) {
 
 ExitCode execute_cluster_status(const Arguments& arguments) {
   Connection connection(load_cluster_config(get_cluster_file(arguments)));
-  const auto status = await_result<ClusterStatus>(
-      connection.get_loop(), std::bind_front(&Connection::query_cluster_status, &connection));
+  const ClusterStatus status = query_cluster_status(connection);
   print_output(arguments.format == "json" ? format_cluster_status_json(status)
                                           : format_cluster_status_text(status));
   return is_cluster_available(status) ? ExitCode::kSuccess : ExitCode::kUnavailable;
@@ -98,21 +162,18 @@ ExitCode execute_cluster_status(const Arguments& arguments) {
 
 ExitCode execute_drain(const Arguments& arguments) {
   const ClusterConfig config = load_cluster_config(arguments.cluster_file);
-  if (config.get_node(arguments.node_name).role != NodeRole::kWorker) {
-    throw Error(ErrorCode::kInvalidInput,
-                arguments.node_name + " is not a worker; other nodes can be stopped directly");
-  }
-  Connection(config).call_client(&Client::drain_worker, arguments.node_name,
-                                 !arguments.ends_draining);
+  Connection connection(config);
+  check_worker_name(config, connection, arguments.node_name);
+  connection.call_client(&Client::drain_worker, arguments.node_name, !arguments.ends_draining);
   print_message(arguments.node_name + (arguments.ends_draining ? " is in service" : " is drained"));
   return ExitCode::kSuccess;
 }
 
 ExitCode execute_node(const Arguments& arguments) {
   const ClusterConfig config = load_cluster_config(arguments.cluster_file);
-  NodeConfig node = config.get_node(arguments.node_name);
-  if (!arguments.node_directory.empty()) {
-    node.directory = std::filesystem::absolute(arguments.node_directory);
+  NodeConfig node = select_node(config, arguments);
+  if (!arguments.metrics_listen_address.empty()) {
+    node.metrics_listen_address = arguments.metrics_listen_address;
   }
   node.job_count = std::min(arguments.job_count.value_or(node.job_count), kMaxJobCount);
   set_log_level(LogLevel::kInfo);

@@ -408,11 +408,17 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     certificate->needs("--cluster")->needs(key->needs(certificate));
     add_drain_command();
 
-    CLI::App& node = add_command(root_, "node", execute_node, "Run one node in the foreground",
-                                 {"--cluster /etc/heddle/cluster.toml --name worker-3"});
+    CLI::App& node =
+        add_command(root_, "node", execute_node, "Run one node in the foreground",
+                    {"--cluster /etc/heddle/cluster.toml --name worker-3",
+                     "--cluster pools/spot/cluster.toml --pool spot --directory /scratch/heddle"});
     add_cluster_option(node)->required();
-    add_string_option(node, "--name", "NAME", "A node of the cluster file", arguments_.node_name)
-        ->required();
+    add_string_option(node, "--name", "NAME", "A node of the cluster file", arguments_.node_name);
+    add_string_option(node, "--pool", "NAME", "In place of --name: a new worker of this pool",
+                      arguments_.pool_name)
+        ->excludes("--name");
+    add_string_option(node, "--metrics-listen", "HOST:PORT", "Replaces the address of its metrics",
+                      arguments_.metrics_listen_address);
     add_string_option(node, "--directory", "DIR", "Replaces the node's directory",
                       arguments_.node_directory);
     add_jobs_option(node);
@@ -449,6 +455,11 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     add_role_options(init, up, "--coordinators", NodeRole::kCoordinator, 64, "2");
     add_role_options(init, up, "--workers", NodeRole::kWorker, 2'000, "cores");
     add_role_options(init, up, "--etcd", NodeRole::kEtcd, 7, "1");
+    add_list_option(init, "--pool", "NAME",
+                    "Write the bundle pools/NAME, for any number of workers; repeatable",
+                    arguments_.added_pool_names);
+    add_list_option(init, "--remove-pool", "NAME", "Revoke a pool's bundle; repeatable",
+                    arguments_.removed_pool_names);
     add_integer_option(init, "--base-port", 1, 60'000, "The first port of each host",
                        arguments_.base_port);
     add_value_option(

@@ -3,12 +3,12 @@
 
 #include <algorithm>
 
+#include "base/interrupt_handler.h"
 #include "cluster/run/bug_comparison.h"
 #include "cluster/run/sample_seed.h"
 #include "execution/executor/factory.h"
 #include "frontend/cli/command_support.h"
 #include "frontend/cli/commands.h"
-#include "frontend/cli/interrupt_handler.h"
 #include "frontend/cli/program_selection.h"
 #include "frontend/cli/progress_display.h"
 

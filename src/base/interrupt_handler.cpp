@@ -1,4 +1,4 @@
-#include "frontend/cli/interrupt_handler.h"
+#include "base/interrupt_handler.h"
 
 #include <semaphore.h>
 

@@ -1,0 +1,52 @@
+#include "cluster/node/pool_worker.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <random>
+
+#include "base/error.h"
+#include "cluster/node/bundle_holder.h"
+#include "cluster/node/credentials.h"
+
+namespace heddle {
+namespace {
+
+// Returns the host name without its domain, as lowercase letters, digits and hyphens.
+std::string get_host_label() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  if (gethostname(name.data(), name.size()) != 0) throw_system_error("read the host name");
+  std::string label;
+  for (const unsigned char character : std::string_view(name.data())) {
+    if (character == '.') break;
+    label += std::isalnum(character) ? static_cast<char>(std::tolower(character)) : '-';
+  }
+  return label.empty() ? "host" : label;
+}
+
+}  // namespace
+
+// The ID is not stored, since machines that start from one image would then share it.
+NodeConfig make_pool_worker(const ClusterConfig& config, const std::string& pool_name,
+                            const std::filesystem::path& base_directory) {
+  check_holder_name({HolderKind::kPool, pool_name});
+  const std::string host = get_host_label();
+  std::random_device random;
+  NodeConfig node{.name = fmt::format("{}-{}-{:08x}", pool_name, host, random()),
+                  .role = NodeRole::kWorker,
+                  .directory = base_directory / host,
+                  .pool_name = pool_name};
+  const std::string path =
+      get_cluster_authority(config).get_certificate_path(get_certificate_name(node));
+  if (!std::filesystem::exists(path)) {
+    throw Error(ErrorCode::kInvalidInput,
+                fmt::format("{0} does not exist; use the bundle pools/{1}, which `heddle cluster "
+                            "init --pool {1}` writes",
+                            path, pool_name));
+  }
+  return node;
+}
+
+}  // namespace heddle
