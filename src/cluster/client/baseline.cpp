@@ -5,14 +5,11 @@
 #include "cluster/run/baseline_codec.h"
 #include "execution/program/manifest.h"
 #include "runtime_api/undeclared_paths.h"
-#include "storage/ledger/replica_set.h"
-#include "storage/ledger/storage_methods.h"
+#include "search/chunk/chunk.h"
 #include "storage/verifier/chunk_set.h"
 
 namespace heddle {
 namespace {
-
-constexpr uint64_t kCopyBatchBytes = uint64_t{1} << 20;
 
 struct BaselineCopy {
   LedgerClient& ledger;
@@ -48,51 +45,25 @@ std::optional<size_t> find_reusable_program(const BaselineCopy& copy, const Prog
   return best_index;
 }
 
-std::vector<v1::CopyChunksRequest> make_copy_requests(const BaselineCopy& copy, size_t old_index,
-                                                      uint32_t program_index,
-                                                      const ChunkSet& chunks) {
-  std::vector<v1::CopyChunksRequest> requests;
-  uint64_t byte_count = 0;
-  const auto add_chunk = [&](const ObjectId& id, uint64_t size_bytes) {
-    if (requests.empty() || byte_count >= kCopyBatchBytes ||
-        requests.back().chunk_ids_size() == storage_methods::kMaxRequestedObjectCount) {
-      v1::CopyChunksRequest& request = requests.emplace_back();
-      request.set_source_run_id(copy.baseline->run.run_id);
-      request.set_target_run_id(copy.run->run_id);
-      request.set_target_program_index(program_index);
-      byte_count = 0;
-    }
-    requests.back().add_chunk_ids(id);
-    byte_count += size_bytes;
-  };
-  for (const ChunkExtent& extent : chunks.get_extents()) add_chunk(extent.id, extent.size_bytes);
-  // The size of these is unknown.
-  for (const ObjectId& id : copy.baseline->result.programs[old_index].sampled_bug_chunk_ids) {
-    add_chunk(id, kCopyBatchBytes);
-  }
-  return requests;
-}
-
 void copy_reusable_chunks(const BaselineCopy& copy, size_t old_index, uint32_t program_index,
                           const Callback<>& on_done) {
   const auto on_chunk_set = [=](Result<std::string> bytes) {
-    const auto requests = std::make_shared<std::vector<v1::CopyChunksRequest>>();
+    ChunkCopy chunks{copy.baseline->run.run_id, {}, copy.run->run_id, program_index};
     const Result<> decoded = capture_result([&] {
-      *requests = make_copy_requests(copy, old_index, program_index,
-                                     ChunkSet(std::move(bytes.get_value())));
+      for (const ChunkExtent& extent : ChunkSet(std::move(bytes.get_value())).get_extents()) {
+        chunks.chunk_sizes.emplace_back(extent.id, extent.size_bytes);
+      }
+      // The size of these is unknown.
+      for (const ObjectId& id : copy.baseline->result.programs[old_index].sampled_bug_chunk_ids) {
+        chunks.chunk_sizes.emplace_back(id, kMaxChunkBytes);
+      }
     });
     if (!decoded.is_ok()) return on_done(decoded);
-    ReplicaSet& replicas = copy.ledger.get_replicas();
-    const auto send_request = [&replicas, requests](size_t index, Callback<> on_copied) {
-      write_to_quorum(replicas,
-                      {storage_methods::kCopyChunks.path, (*requests)[index].SerializeAsString()},
-                      std::move(on_copied));
-    };
-    run_operations(replicas.block_uploads, requests->size(), send_request,
-                   chain_callback(on_done, [=](std::monostate) {
-                     copy.run->programs[program_index].reused_from = copy.baseline->run.run_id;
-                     on_done(std::monostate());
-                   }));
+    copy.ledger.copy_chunks(chunks, chain_callback(on_done, [=](std::monostate) {
+                              copy.run->programs[program_index].reused_from =
+                                  copy.baseline->run.run_id;
+                              on_done(std::monostate());
+                            }));
   };
   fetch_chunk_set(copy.ledger, copy.baseline->result.chunk_set_ids.at(old_index), on_chunk_set);
 }

@@ -30,7 +30,7 @@ CatalogValues get_first_page(const CatalogValues& values) {
 
 CatalogClient::CatalogClient(LedgerClient& ledger, CatalogFeed::CommitHandler on_commit,
                              EventLoop::Task on_write)
-    : replicas_(ledger.get_replicas()),
+    : replicas_(*ledger.replicas_),
       feed_(replicas_, std::move(on_commit)),
       on_write_(std::move(on_write)),
       updates_(ledger.get_loop(), 1),

@@ -29,7 +29,7 @@ struct ChunkFeed::Page {
 
 ChunkFeed::ChunkFeed(LedgerClient& ledger, std::string run_id, EventLoop::Task on_page)
     : ledger_(ledger),
-      replicas_(ledger.get_replicas()),
+      replicas_(*ledger.replicas_),
       run_id_(std::move(run_id)),
       on_page_(std::move(on_page)),
       listings_(replicas_.get_node_count()),

@@ -18,6 +18,7 @@ constexpr size_t kMaxConcurrentUploads = 16;
 // With 1,000 workers on 3 nodes, each node then buffers at most 667 blocks.
 constexpr size_t kMaxConcurrentDownloads = 2;
 constexpr int64_t kStatusTimeoutMs = 2'000;
+constexpr uint64_t kChunkCopyRequestBytes = uint64_t{1} << 20;
 
 struct ChunkRequest {
   std::string run_id;
@@ -44,6 +45,24 @@ ChunkRequest make_chunk_request(const std::vector<std::string>& chunks, bool is_
           {storage_methods::kPutChunk.path, request.SerializeAsString()}};
 } catch (const Error& error) {
   throw Error(ErrorCode::kInvalidInput, error.what());
+}
+
+std::vector<v1::CopyChunksRequest> make_copy_requests(const ChunkCopy& copy) {
+  std::vector<v1::CopyChunksRequest> requests;
+  uint64_t byte_count = 0;
+  for (const auto& [id, size_bytes] : copy.chunk_sizes) {
+    if (requests.empty() || byte_count >= kChunkCopyRequestBytes ||
+        requests.back().chunk_ids_size() == storage_methods::kMaxRequestedObjectCount) {
+      v1::CopyChunksRequest& request = requests.emplace_back();
+      request.set_source_run_id(copy.source_run_id);
+      request.set_target_run_id(copy.target_run_id);
+      request.set_target_program_index(copy.target_program_index);
+      byte_count = 0;
+    }
+    requests.back().add_chunk_ids(id);
+    byte_count += size_bytes;
+  }
+  return requests;
 }
 
 }  // namespace
@@ -139,6 +158,30 @@ void LedgerClient::get_chunk(const std::string& run_id, const ObjectId& chunk_id
                   if (!objects.is_ok()) return on_bytes(objects.get_error());
                   on_bytes(std::move(objects.get_value().front().content));
                 });
+}
+
+void LedgerClient::get_chunks(const std::string& run_id, std::vector<ObjectId> chunk_ids,
+                              Callback<std::vector<std::string>> on_chunks, bool spreads_load) {
+  const auto on_objects = [on_chunks](std::vector<FetchedObject> objects) {
+    std::vector<std::string> chunks;
+    chunks.reserve(objects.size());
+    for (FetchedObject& object : objects) chunks.push_back(std::move(object.content));
+    on_chunks(std::move(chunks));
+  };
+  fetch_objects(*replicas_, run_id, std::move(chunk_ids),
+                chain_callback<std::vector<FetchedObject>>(std::move(on_chunks), on_objects),
+                spreads_load);
+}
+
+void LedgerClient::copy_chunks(const ChunkCopy& copy, Callback<> on_done) {
+  const auto requests =
+      std::make_shared<std::vector<v1::CopyChunksRequest>>(make_copy_requests(copy));
+  const auto send_request = [this, requests](size_t index, Callback<> on_copied) {
+    write_to_quorum(*replicas_,
+                    {storage_methods::kCopyChunks.path, (*requests)[index].SerializeAsString()},
+                    std::move(on_copied));
+  };
+  run_operations(replicas_->block_uploads, requests->size(), send_request, std::move(on_done));
 }
 
 void LedgerClient::set_reserve_access(const std::string& run_id, bool may_use_reserve) {

@@ -28,6 +28,14 @@ struct LedgerClientOptions {
   int64_t timeout_ms = 10'000;
 };
 
+// Chunks of one run, to be stored with the same records under a program of another run.
+struct ChunkCopy {
+  std::string source_run_id;
+  std::vector<std::pair<ObjectId, uint64_t>> chunk_sizes;  // The ID and size in bytes of each.
+  std::string target_run_id;
+  uint32_t target_program_index = 0;
+};
+
 class ReplicaSet;
 
 // Quorum access to the storage nodes. Every operation is idempotent. Callbacks run on the loop,
@@ -46,6 +54,12 @@ class LedgerClient {
   void write_back_chunk(std::string chunk_bytes, Callback<> on_done);
   void get_chunk(const std::string& run_id, const ObjectId& chunk_id,
                  Callback<std::string> on_bytes);
+  // Fails with kNotFound if one of the chunks is not stored. Concurrent reads of bulk data should
+  // set `spreads_load`, which first asks the node with the fewest unanswered reads.
+  void get_chunks(const std::string& run_id, std::vector<ObjectId> chunk_ids,
+                  Callback<std::vector<std::string>> on_chunks, bool spreads_load = false);
+  // The storage nodes copy the chunks themselves. `on_done` may run before this returns.
+  void copy_chunks(const ChunkCopy& copy, Callback<> on_done);
 
   // Stores `bytes` until every run that put them is deleted. Uploads only the missing blocks.
   void put_artifact(const std::string& run_id, std::string bytes,
@@ -74,9 +88,11 @@ class LedgerClient {
   std::optional<int64_t> get_overload_time_ms() const;
 
   EventLoop& get_loop() const;
-  ReplicaSet& get_replicas() const { return *replicas_; }
 
  private:
+  friend class CatalogClient;
+  friend class ChunkFeed;
+
   void write_chunks(std::vector<std::string> chunks, bool is_write_back, Callback<> on_done);
 
   std::unique_ptr<ReplicaSet> replicas_;

@@ -10,16 +10,11 @@ constexpr int64_t kRecoveryRetryMs = 100;
 // A small run costs several round trips and syncs, which concurrent runs share.
 constexpr size_t kMaxConcurrentRuns = 32;
 
-void record_merge(MergeState& state, bool is_peer_caught_up) {
-  state.has_merged = true;
-  state.has_merged_caught_up_peer |= is_peer_caught_up;
-}
-
 }  // namespace
 
 PeerMerger::PeerMerger(EventLoop& loop, Transport& transport, const StorageNodeOptions& options,
                        LocalReplica& replica, CatalogReplica& catalog, TransferQueues& transfers,
-                       size_t peer_index)
+                       size_t peer_index, PeerProgress& progress)
     : transport_(transport),
       options_(options),
       replica_(replica),
@@ -27,6 +22,7 @@ PeerMerger::PeerMerger(EventLoop& loop, Transport& transport, const StorageNodeO
       transfers_(transfers),
       peer_index_(peer_index),
       peer_name_(options.storage_node_names[peer_index]),
+      progress_(progress),
       peer_epoch_(options.storage_node_names.size()),
       run_queue_(loop, kMaxConcurrentRuns),
       scope_(loop) {
@@ -116,7 +112,7 @@ void PeerMerger::merge_catalog() {
 void PeerMerger::merge_runs() {
   may_use_reserve_ = false;
   // Only a round that ended at a full disk merges the catalog without the objects.
-  if (object_state_.has_merged || !catalog_state_.has_merged) return merge_deletions();
+  if (progress_.objects.has_merged || !progress_.catalog.has_merged) return merge_deletions();
   replica_.read_store<DiskUsage>(&ObjectStore::get_usage, [this](Result<DiskUsage> usage) {
     if (!usage.is_ok()) return finish_round(usage.get_error());
     uint64_t missing_bytes = 0;
@@ -179,16 +175,16 @@ void PeerMerger::finish_round(const Result<>& result) {
   if (!result.is_ok() && !is_failing_) {
     log_warning("merge from peer failed",
                 {{"peer", peer_name_}, {"error", result.get_error().what()}});
-  } else if (result.is_ok() && (is_failing_ || !object_state_.has_merged)) {
+  } else if (result.is_ok() && (is_failing_ || !progress_.objects.has_merged)) {
     log_info("merged from peer", {{"peer", peer_name_}});
   }
   is_failing_ = !result.is_ok();
-  has_finished_round_ = true;
+  progress_.has_finished_round = true;
   const bool is_disk_full = std::exchange(is_disk_full_, false);
-  if (result.is_ok()) record_merge(object_state_, is_peer_caught_up_);
-  if (result.is_ok() || is_disk_full) record_merge(catalog_state_, is_peer_catalog_caught_up_);
+  if (result.is_ok()) progress_.objects.record_merge(is_peer_caught_up_);
+  if (result.is_ok() || is_disk_full) progress_.catalog.record_merge(is_peer_catalog_caught_up_);
   scope_.post_task(
-      object_state_.has_merged || is_disk_full ? options_.repair_interval_ms : kRecoveryRetryMs,
+      progress_.objects.has_merged || is_disk_full ? options_.repair_interval_ms : kRecoveryRetryMs,
       [this] { start_round(); });
 }
 

@@ -6,15 +6,10 @@
 
 #include "rpc/transport.h"
 #include "storage/ledger/catalog_replica.h"
+#include "storage/ledger/recovery_state.h"
 #include "storage/ledger/run_copy.h"
 
 namespace heddle {
-
-// Whether a round has copied all that a peer had, either of the catalog or of everything.
-struct MergeState {
-  bool has_merged = false;
-  bool has_merged_caught_up_peer = false;  // The peer was caught up at the start of such a round.
-};
 
 // Copies from one peer, in rounds, the catalog records, objects and deletions that this node lacks.
 // A round starts once the peer has adopted the replica's incarnation, and includes everything that
@@ -24,12 +19,7 @@ class PeerMerger {
  public:
   PeerMerger(EventLoop& loop, Transport& transport, const StorageNodeOptions& options,
              LocalReplica& replica, CatalogReplica& catalog, TransferQueues& transfers,
-             size_t peer_index);
-
-  bool has_finished_round() const { return has_finished_round_; }
-  MergeState get_object_state() const { return object_state_; }
-  // A round that ends at a full disk has still merged the catalog and the deletions.
-  MergeState get_catalog_state() const { return catalog_state_; }
+             size_t peer_index, PeerProgress& progress);
 
  private:
   void start_round();
@@ -49,9 +39,7 @@ class PeerMerger {
   TransferQueues& transfers_;
   const size_t peer_index_;
   const std::string& peer_name_;
-  bool has_finished_round_ = false;
-  MergeState object_state_;
-  MergeState catalog_state_;
+  PeerProgress& progress_;
   bool is_failing_ = false;
 
   // Progress, in the sequence numbers of the peer's current incarnation.

@@ -47,11 +47,6 @@ class ReplicaSet {
   TaskScope scope;
 };
 
-inline bool has_caught_up_majority(const std::vector<StorageStatus>& storage_nodes) {
-  const size_t caught_up_count = std::ranges::count_if(storage_nodes, &StorageStatus::is_caught_up);
-  return caught_up_count >= get_majority_count(storage_nodes.size());
-}
-
 struct QuorumRequest {
   const char* path = nullptr;
   std::string message;

@@ -21,6 +21,7 @@
 #include "base/log.h"
 #include "storage/ledger/disk.h"
 #include "storage/ledger/incremental_compaction.h"
+#include "storage/ledger/open_action.h"
 #include "storage/ledger/table_salvage.h"
 #include "storage/ledger/unverified_store.h"
 #include "storage/ledger/write_sequence.h"
@@ -33,8 +34,6 @@ constexpr uint64_t kMaxReserveBytes = uint64_t{256} << 20;
 constexpr uint64_t kFilesPerReserve = 16;
 // Every fourth flush rewrites level 1, so tiny flushes are expensive.
 constexpr uint64_t kMinFlushedBytes = uint64_t{4} << 20;
-// A salvage needs twice the uncompressed size of a batch, which may end with a chunk of 16 MiB.
-constexpr uint64_t kSalvageMarginBytes = uint64_t{64} << 20;
 
 // Replaces RocksDB's log file, whose writer aborts the process after an I/O error in Debian's
 // build.
@@ -105,41 +104,16 @@ class RocksDbDisk final : public Disk {
     database_.reset();
     insufficient_counts_.reset();
     is_read_error_damage_ = has_read_error_.exchange(false);
-    // Opening for writing removes the files that the MANIFEST does not name, so the check is first.
     std::unique_ptr<rocksdb::DB> reader;
-    if (has_database_files()) {
-      const rocksdb::Status status = open_read_only_database(make_store_options(), reader);
-      // The default options tolerate a damaged write-ahead log, and no other damage.
-      if (status.IsCorruption() && is_only_copy_ &&
-          open_read_only_database(make_database_options(), reader).ok()) {
-        reader.reset();
-        return replace_database();
-      }
-      check_status(status, "open");
-      if (sequence_.may_lack_unnumbered_writes()) {
-        log_warning("the store may have lost writes", {{"old_files", get_salvaged_path()}});
-        if (std::filesystem::space(path_).available >=
-            2 * (get_used_bytes() + get_reserve_bytes()) + kSalvageMarginBytes) {
-          reader.reset();
-          return replace_database();
-        }
-        // The store may be intact, so a salvage that cannot fit must not make it unreadable.
-        write_status_ = keep_discardable_files(*reader, get_salvaged_path());
-        if (!write_status_.ok()) {
-          // Only a salvage makes this store writable, and a small store has small batches.
-          const uint64_t margin_bytes =
-              std::min(kSalvageMarginBytes, 3 * measure_uncompressed_bytes(*reader));
-          if (std::filesystem::space(path_).available >=
-              2 * get_used_bytes() + get_reserve_bytes() + margin_bytes) {
-            reader.reset();
-            return replace_database();
-          }
-          database_ = std::move(reader);
-          return;
-        }
-      }
+    const OpenAction action = has_database_files() ? inspect_store(reader) : OpenAction::kOpen;
+    if (action == OpenAction::kSalvage) {
+      reader.reset();
+      replace_database();
+    } else if (action == OpenAction::kOpenReadOnly) {
+      database_ = std::move(reader);
+    } else {
+      open_database(std::move(reader));
     }
-    open_database(std::move(reader));
   }
 
   void reset_store() override {
@@ -361,6 +335,32 @@ class RocksDbDisk final : public Disk {
     rocksdb::Status status = rocksdb::DB::OpenForReadOnly(options, path_, &database);
     reader.reset(database);
     return status;
+  }
+
+  // Opens `reader`, and returns any action but kKeepFiles. Throws if the store is damaged.
+  OpenAction inspect_store(std::unique_ptr<rocksdb::DB>& reader) {
+    const rocksdb::Status status = open_read_only_database(make_store_options(), reader);
+    // The default options tolerate a damaged write-ahead log, and no other damage.
+    StoreCondition store{.has_damaged_log =
+                             status.IsCorruption() && is_only_copy_ &&
+                             open_read_only_database(make_database_options(), reader).ok()};
+    if (!store.has_damaged_log) {
+      check_status(status, "open");
+      store.may_lack_writes = sequence_.may_lack_unnumbered_writes();
+    }
+    if (!store.may_lack_writes) return choose_open_action(store);
+    log_warning("the store may have lost writes", {{"old_files", get_salvaged_path()}});
+    store.available_bytes = std::filesystem::space(path_).available;
+    store.used_bytes = get_used_bytes();
+    store.reserve_bytes = get_reserve_bytes();
+    if (const OpenAction action = choose_open_action(store); action != OpenAction::kKeepFiles) {
+      return action;
+    }
+    write_status_ = keep_discardable_files(*reader, get_salvaged_path());
+    store.has_kept_files = write_status_.ok();
+    store.available_bytes = std::filesystem::space(path_).available;
+    if (!write_status_.ok()) store.uncompressed_bytes = measure_uncompressed_bytes(*reader);
+    return choose_open_action(store);
   }
 
   void replace_database() {

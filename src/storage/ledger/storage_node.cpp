@@ -1,3 +1,4 @@
+// The RPCs of a storage node, and the life of its store. recovery_state.h has the overview.
 #include "storage/ledger/storage_node.h"
 
 #include <fmt/core.h>
@@ -73,26 +74,23 @@ class StorageNode::Service {
     if (incarnation_ && store_->is_full()) throw make_disk_full_error();
   }
 
-  bool has_caught_up() const { return is_caught_up(); }
+  bool is_caught_up() const { return incarnation_ && incarnation_->recovery.is_caught_up(); }
 
  private:
   // Everything that is discarded when the store is reopened.
   struct Incarnation {
     LocalReplica replica;
     TransferQueues transfers;
+    RecoveryState recovery;
     std::optional<CatalogReplica> catalog;
     std::list<PeerMerger> mergers;
     std::optional<OriginCheck> origin_check;
-    // Inherited from the previous incarnation. See inherit_recovery_state.
-    bool was_caught_up = false;
-    bool was_catalog_caught_up = false;
   };
 
   // What an incarnation had synced when its disk failed.
   struct FailedIncarnation {
     StoreContents contents;
-    bool is_caught_up = false;
-    bool is_catalog_caught_up = false;
+    RecoveryState recovery;
   };
 
   // Requests that arrive before the first attempt to open the store has ended wait for it.
@@ -139,7 +137,7 @@ class StorageNode::Service {
     incarnation_.reset(
         new Incarnation{LocalReplica(loop, options_, node_index_, store_, std::move(contents.runs),
                                      [this](const Error& error) { handle_disk_failure(error); }),
-                        TransferQueues(loop)});
+                        TransferQueues(loop), RecoveryState(names_.size() - 1)});
     incarnation_->catalog.emplace(loop, incarnation_->replica, std::move(contents.catalog_records));
     if (const auto previous = std::exchange(failed_incarnation_, {});
         previous && contents.is_exhausted) {
@@ -163,16 +161,16 @@ class StorageNode::Service {
     for (const v1::CatalogRecord& record : previous.contents.catalog_records) {
       if (incarnation_->catalog->supersedes_stored_record(record)) return;
     }
-    incarnation_->was_caught_up = previous.is_caught_up;
-    incarnation_->was_catalog_caught_up = previous.is_catalog_caught_up;
+    incarnation_->recovery.inherit_state(previous.recovery);
   }
 
   void start_mergers() {
+    auto progress = incarnation_->recovery.get_peers().begin();
     for (size_t peer_index = 0; peer_index < names_.size(); ++peer_index) {
       if (peer_index == node_index_) continue;
       incarnation_->mergers.emplace_back(scope_.get_loop(), transport_, options_,
                                          incarnation_->replica, *incarnation_->catalog,
-                                         incarnation_->transfers, peer_index);
+                                         incarnation_->transfers, peer_index, *progress++);
     }
   }
 
@@ -193,41 +191,16 @@ class StorageNode::Service {
     } else if (incarnation_) {
       failed_incarnation_ = FailedIncarnation{
           {incarnation_->replica.get_runs(), incarnation_->catalog->copy_records()},
-          is_caught_up(),
-          is_catalog_caught_up()};
+          incarnation_->recovery};
     }
     incarnation_.reset();
     scope_.post_task(kReopenDelayMs, [this, is_damaged] { open_store(is_damaged); });
   }
 
-  using MergeStateGetter = MergeState (PeerMerger::*)() const;
-
-  size_t count_peers(MergeStateGetter get_state, bool MergeState::*condition) const {
-    return std::ranges::count_if(incarnation_->mergers, condition, get_state);
-  }
-
-  // The node has merged from every peer that is up, and forms a majority with those.
-  bool is_serving(MergeStateGetter get_state = &PeerMerger::get_object_state) const {
-    if (incarnation_ && incarnation_->was_caught_up) return true;
-    return incarnation_ &&
-           std::ranges::all_of(incarnation_->mergers, &PeerMerger::has_finished_round) &&
-           count_peers(get_state, &MergeState::has_merged) + 1 >= get_majority_count(names_.size());
-  }
-
-  // The merged peers intersect every majority that this node was part of. A peer that is not caught
-  // up may have lost its disk too, so it counts only together with all others.
-  bool is_caught_up(MergeStateGetter get_state = &PeerMerger::get_object_state) const {
-    if (!is_serving(get_state)) return false;
-    if (incarnation_->was_caught_up) return true;
-    const size_t merged_count = count_peers(get_state, &MergeState::has_merged);
-    const size_t caught_up_count = count_peers(get_state, &MergeState::has_merged_caught_up_peer);
-    return caught_up_count >= get_majority_count(names_.size()) ||
-           merged_count == names_.size() - 1;
-  }
+  bool is_serving() const { return incarnation_ && incarnation_->recovery.is_serving(); }
 
   bool is_catalog_caught_up() const {
-    return (incarnation_ && incarnation_->was_catalog_caught_up) ||
-           is_caught_up(&PeerMerger::get_catalog_state);
+    return incarnation_ && incarnation_->recovery.is_catalog_caught_up();
   }
 
   LocalReplica& get_unchecked_replica() {
@@ -484,7 +457,7 @@ StorageNode::StorageNode(EventLoop& loop, Transport& transport, std::shared_ptr<
 
 StorageNode::~StorageNode() = default;
 
-bool StorageNode::is_caught_up() const { return service_->has_caught_up(); }
+bool StorageNode::is_caught_up() const { return service_->is_caught_up(); }
 
 StorageStatus StorageNode::get_status() const { return service_->get_status(); }
 

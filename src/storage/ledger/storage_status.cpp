@@ -1,9 +1,17 @@
+#include <algorithm>
+
+#include "storage/ledger/epoch.h"
 #include "storage/ledger/storage_methods.h"
 
-namespace heddle::storage_methods {
+namespace heddle {
 
-StorageStatus convert_status(const std::string& node_name,
-                             const v1::StorageStatusResponse& response) {
+bool has_caught_up_majority(const std::vector<StorageStatus>& storage_nodes) {
+  const size_t caught_up_count = std::ranges::count_if(storage_nodes, &StorageStatus::is_caught_up);
+  return caught_up_count >= get_majority_count(storage_nodes.size());
+}
+
+StorageStatus storage_methods::convert_status(const std::string& node_name,
+                                              const v1::StorageStatusResponse& response) {
   StorageStatus status{.node_name = node_name,
                        .is_reachable = true,
                        .is_serving = response.is_serving(),
@@ -22,4 +30,4 @@ StorageStatus convert_status(const std::string& node_name,
   return status;
 }
 
-}  // namespace heddle::storage_methods
+}  // namespace heddle

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <vector>
 
 namespace heddle {
 
@@ -25,5 +26,7 @@ struct StorageStatus {
   std::map<std::string, uint64_t> bytes_by_run;  // A shared artifact counts for each of its runs.
   std::map<std::string, uint64_t> chunk_counts_by_run;
 };
+
+bool has_caught_up_majority(const std::vector<StorageStatus>& storage_nodes);
 
 }  // namespace heddle

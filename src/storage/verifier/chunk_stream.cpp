@@ -10,9 +10,9 @@ constexpr uint64_t kBatchBytes = uint64_t{2} << 20;
 
 class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
  public:
-  ChunkStream(ReplicaSet& replicas, const TaskScope& scope, AuditRequest request,
+  ChunkStream(LedgerClient& ledger, const TaskScope& scope, AuditRequest request,
               Callback<AuditResult> on_result)
-      : replicas_(replicas),
+      : ledger_(ledger),
         scope_(scope),
         request_(std::move(request)),
         on_result_(std::move(on_result)),
@@ -35,8 +35,7 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
     scope_.run_blocking_task<std::monostate>(
         [self, merge_index, chunks = std::exchange(fetched_chunks_, {})] {
           for (size_t index = 0; index < chunks.size(); ++index) {
-            self->merger_.add_source(self->sources_[merge_index + index].range,
-                                     chunks[index].content);
+            self->merger_.add_source(self->sources_[merge_index + index].range, chunks[index]);
           }
           return std::monostate();
         },
@@ -53,17 +52,17 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
       ids.push_back(sources_[fetch_index_].chunk_id);
       byte_count += sources_[fetch_index_].size_bytes;
     }
-    fetch_objects(replicas_, request_.run_id, std::move(ids),
-                  scope_.bind_callback([self = shared_from_this(),
-                                        on_done](Result<std::vector<FetchedObject>> chunks) {
-                    if (chunks.is_ok()) {
-                      self->fetched_chunks_ = std::move(chunks.get_value());
-                    } else {
-                      self->fetch_error_ = chunks.get_error();
-                    }
-                    on_done(std::monostate());
-                  }),
-                  /*spreads_load=*/true);
+    ledger_.get_chunks(request_.run_id, std::move(ids),
+                       scope_.bind_callback([self = shared_from_this(),
+                                             on_done](Result<std::vector<std::string>> chunks) {
+                         if (chunks.is_ok()) {
+                           self->fetched_chunks_ = std::move(chunks.get_value());
+                         } else {
+                           self->fetch_error_ = chunks.get_error();
+                         }
+                         on_done(std::monostate());
+                       }),
+                       /*spreads_load=*/true);
   }
 
   void finish_stream() {
@@ -78,7 +77,7 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
         std::exchange(on_result_, nullptr));
   }
 
-  ReplicaSet& replicas_;
+  LedgerClient& ledger_;
   const TaskScope& scope_;
   AuditRequest request_;
   Callback<AuditResult> on_result_;
@@ -87,19 +86,19 @@ class ChunkStream : public std::enable_shared_from_this<ChunkStream> {
   RecordMerger merger_{auditor_};
   const std::vector<RecordSource>& sources_;
   size_t fetch_index_ = 0;
-  std::vector<FetchedObject> fetched_chunks_;  // Of the sources just before fetch_index_.
+  std::vector<std::string> fetched_chunks_;  // Of the sources just before fetch_index_.
   std::optional<Error> fetch_error_;
 };
 
 }  // namespace
 
-void audit_segment(ReplicaSet& replicas, const TaskScope& scope, AuditRequest request,
+void audit_segment(LedgerClient& ledger, const TaskScope& scope, AuditRequest request,
                    Callback<AuditResult> on_result) {
-  std::make_shared<ChunkStream>(replicas, scope, std::move(request), std::move(on_result))
+  std::make_shared<ChunkStream>(ledger, scope, std::move(request), std::move(on_result))
       ->advance_stream(std::monostate());
 }
 
-void list_chunk_set(ReplicaSet& replicas, const TaskScope& scope, AuditRequest request,
+void list_chunk_set(LedgerClient& ledger, const TaskScope& scope, AuditRequest request,
                     std::string chunk_set_bytes, const Callback<>& on_done) {
   scope.run_blocking_task<AuditRequest>(
       [request = std::move(request), bytes = std::move(chunk_set_bytes)]() mutable {
@@ -108,8 +107,8 @@ void list_chunk_set(ReplicaSet& replicas, const TaskScope& scope, AuditRequest r
         request.segment = {{}, plan_sources(chunk_set)};
         return std::move(request);
       },
-      chain_callback<AuditRequest>(on_done, [&replicas, &scope, on_done](AuditRequest planned) {
-        audit_segment(replicas, scope, std::move(planned),
+      chain_callback<AuditRequest>(on_done, [&ledger, &scope, on_done](AuditRequest planned) {
+        audit_segment(ledger, scope, std::move(planned),
                       chain_callback<AuditResult>(
                           on_done, [on_done](const AuditResult&) { on_done(std::monostate()); }));
       }));

@@ -4,8 +4,8 @@
 
 namespace heddle {
 
-OverlapResolution resolve_overlap(const Overlap& overlap, std::span<const FetchedObject> chunks) {
-  const std::string& new_chunk = chunks.front().content;
+OverlapResolution resolve_overlap(const Overlap& overlap, std::span<const std::string> chunks) {
+  const std::string& new_chunk = chunks.front();
   OverlapResolution resolution;
   for (const KeyRange& range : overlap.new_ranges) {
     resolution.new_summaries.push_back(summarize_range(new_chunk, range));
@@ -15,7 +15,7 @@ OverlapResolution resolve_overlap(const Overlap& overlap, std::span<const Fetche
   }
   for (size_t index = 0; index < overlap.compared_ranges.size(); ++index) {
     const KeyRange& range = overlap.compared_ranges[index];
-    const RangeSummary expected = summarize_range(chunks[index + 1].content, range);
+    const RangeSummary expected = summarize_range(chunks[index + 1], range);
     const RangeSummary actual = summarize_range(new_chunk, range);
     resolution.has_conflict |= actual.primary_digest != expected.primary_digest ||
                                actual.ancestor_digest != expected.ancestor_digest ||

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "search/chunk/chunk_summary.h"
-#include "storage/ledger/replica_set.h"
+#include "storage/ledger/ledger_client.h"
 
 namespace heddle {
 
@@ -28,6 +28,6 @@ struct OverlapResolution {
 };
 
 // `chunks` corresponds to overlap.chunk_ids.
-OverlapResolution resolve_overlap(const Overlap& overlap, std::span<const FetchedObject> chunks);
+OverlapResolution resolve_overlap(const Overlap& overlap, std::span<const std::string> chunks);
 
 }  // namespace heddle

@@ -141,13 +141,12 @@ void ResultBuilder::update_correction(const Callback<>& on_done) {
     }
     update_correction(on_done);
   };
-  const auto decode_chunks = [=, this](Result<std::vector<FetchedObject>> chunks) {
+  const auto decode_chunks = [=, this](Result<std::vector<std::string>> chunks) {
     context_.scope.run_blocking_task<RecordLists>(
         [reads, chunks = std::move(chunks)]() mutable {
           RecordLists records;
-          for (const FetchedObject& chunk : chunks.get_value()) {
-            records.push_back(
-                read_correction_records(chunk.content, reads[records.size()].candidate));
+          for (const std::string& chunk : chunks.get_value()) {
+            records.push_back(read_correction_records(chunk, reads[records.size()].candidate));
           }
           return records;
         },
@@ -155,8 +154,8 @@ void ResultBuilder::update_correction(const Callback<>& on_done) {
   };
   std::vector<ObjectId> ids(reads.size());
   std::ranges::transform(reads, ids.begin(), &CorrectionRead::chunk_id);
-  fetch_objects(context_.replicas, context_.run_id, std::move(ids),
-                context_.scope.bind_callback(decode_chunks));
+  context_.ledger.get_chunks(context_.run_id, std::move(ids),
+                             context_.scope.bind_callback(decode_chunks));
 }
 
 }  // namespace heddle

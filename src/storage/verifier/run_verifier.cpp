@@ -50,7 +50,7 @@ class RunVerifier::State {
         audit_queue_(ledger.get_loop(), get_segment_concurrency(ledger.get_loop())),
         segment_queue_(ledger.get_loop(), get_segment_concurrency(ledger.get_loop())),
         upload_queue_(ledger.get_loop(), kMaxConcurrentChunkSetUploads),
-        audit_context_{ledger.get_replicas(), scope_, run_id_, segment_queue_, audit_segment_bytes},
+        audit_context_{ledger, scope_, run_id_, segment_queue_, audit_segment_bytes},
         scope_(ledger.get_loop()) {
     builders_.reserve(programs_.size());
     for (ProgramCoverage& program : programs_) {
@@ -198,7 +198,7 @@ class RunVerifier::State {
     const ProgramCoverage& program = programs_[request.program_index];
     const auto list_chunks = [=, this, &program](Result<std::string> bytes) {
       if (!bytes.is_ok()) return on_done(bytes.get_error());
-      list_chunk_set(ledger_.get_replicas(), scope_,
+      list_chunk_set(ledger_, scope_,
                      {.run_id = run_id_, .limits = program.get_limits(), .listing = request},
                      std::move(bytes.get_value()), on_done);
     };
@@ -281,15 +281,15 @@ class RunVerifier::State {
       overlaps_.erase(overlap);
       on_done(std::monostate());
     };
-    fetch_objects(ledger_.get_replicas(), run_id_, overlap->chunk_ids,
-                  scope_.bind_callback([=, this](Result<std::vector<FetchedObject>> chunks) {
-                    if (!chunks.is_ok()) return on_done(chunks.get_error());
-                    scope_.run_blocking_task<OverlapResolution>(
-                        [overlap = *overlap, chunks = std::move(chunks.get_value())] {
-                          return resolve_overlap(overlap, chunks);
-                        },
-                        apply_resolution);
-                  }));
+    ledger_.get_chunks(run_id_, overlap->chunk_ids,
+                       scope_.bind_callback([=, this](Result<std::vector<std::string>> chunks) {
+                         if (!chunks.is_ok()) return on_done(chunks.get_error());
+                         scope_.run_blocking_task<OverlapResolution>(
+                             [overlap = *overlap, chunks = std::move(chunks.get_value())] {
+                               return resolve_overlap(overlap, chunks);
+                             },
+                             apply_resolution);
+                       }));
   }
 
   LedgerClient& ledger_;

@@ -60,7 +60,7 @@ void SegmentedAudit::audit_segments(const std::shared_ptr<Plan>& plan,
       plan->total.merge_result(kept->second);
       return on_done(std::monostate());
     }
-    audit_segment(context_.replicas, context_.scope,
+    audit_segment(context_.ledger, context_.scope,
                   {context_.run_id, limits_, plan->is_finished, std::move(plan->segments[index])},
                   chain_callback<AuditResult>(on_done, [=, this](AuditResult result) {
                     add_segment_result(*plan, index, std::move(result));

@@ -9,7 +9,7 @@ namespace heddle {
 
 // What the programs of one run share.
 struct AuditContext {
-  ReplicaSet& replicas;
+  LedgerClient& ledger;
   const TaskScope& scope;  // Callbacks end when it is destroyed.
   const std::string& run_id;
   OperationQueue& segment_queue;

@@ -195,12 +195,19 @@ TEST(StorageTest, NodesOfAnotherReleaseCountAsDown) {
       });
     }
   };
-  const size_t first_index = cluster.ledger.get_replicas().preferred_node_index;
-  start_old_node(first_index);
-  put_chunks(cluster, 0, 3);
-  EXPECT_EQ(list_chunks(cluster).ids.size(), 3U);
+  put_chunks(cluster, 0, 1);
   const auto read_chunk = std::bind_front(&LedgerClient::get_chunk, &cluster.ledger, "run",
                                           compute_content_hash(make_numbered_chunk(0)));
+  size_t first_index = 0;  // The next read starts at the node that has answered the last one.
+  cluster.simulation.observe_call = [&](const ObservedCall& call) {
+    if (call.source != "client" || call.path != storage_methods::kGetChunks.path) return;
+    first_index = std::ranges::find(cluster.names, call.destination) - cluster.names.begin();
+  };
+  cluster.simulation.await_result<std::string>(read_chunk).get_value();
+  cluster.simulation.observe_call = nullptr;
+  start_old_node(first_index);
+  put_chunks(cluster, 1, 2);
+  EXPECT_EQ(list_chunks(cluster).ids.size(), 3U);
   EXPECT_TRUE(cluster.simulation.await_result<std::string>(read_chunk).is_ok());
   start_old_node((first_index + 1) % 3);
   EXPECT_EQ(get_error_code(cluster.put_chunk(make_numbered_chunk(3))),
