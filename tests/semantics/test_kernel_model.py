@@ -16,6 +16,7 @@ SOURCE = "fixtures/random_system_calls.c"
 BATCH_SIZE = 300
 FIRST_SPACE_SEED = 1_000_000
 SPACE_BATCH_SIZE = 40
+NO_IO_URING_EXIT_CODE = 77
 
 requires_reference_kernel = pytest.mark.skipif(
     [int(number) for number in re.findall(r"\d+", platform.release())[:2]] < [7, 3],
@@ -154,8 +155,8 @@ def test_tcp_buffers_take_no_more_than_on_linux(client, send_size, receive_size,
     assert client.explore_program(binary, options=["--bound", 0]).exit_code == 0
 
 
-@pytest.mark.parametrize(("function_name", "exit_code"), [("uv_loop_init", 0), ("create_ring", 3)])
-def test_io_uring_is_refused_except_in_the_probe_of_libuv(client, function_name, exit_code):
+@pytest.mark.parametrize(("function_name", "exit_code"), [("uv_loop_init", 0), ("create_ring", 1)])
+def test_io_uring_is_absent_only_in_the_probe_of_libuv(client, function_name, exit_code):
     binary = compile_text(f"""
         #include <errno.h>
         #include <linux/io_uring.h>
@@ -168,8 +169,33 @@ def test_io_uring_is_refused_except_in_the_probe_of_libuv(client, function_name,
         }}
         int main(void) {{ return {function_name}() != -1 || errno != ENOSYS; }}
     """)
-    report = client.run_command("run", "--", binary, exit_codes=(exit_code,)).stdout
-    assert ("not supported: io_uring_setup" in report) == (exit_code == 3)
+    client.run_command("run", "--", binary, exit_codes=(exit_code,))
+
+
+def compile_ring_calls(instrument=True):
+    return compile_program("fixtures/ring_calls.c", flags=("-O1", "-luring"), instrument=instrument)
+
+
+def test_io_uring_details(client):
+    client.run_command(
+        "run", "--max-switches", 0, "--", compile_ring_calls(), "details", exit_codes=(0,)
+    )
+
+
+@requires_reference_kernel
+def test_io_uring_agrees_with_kernel(client, tmp_path):
+    binary = compile_ring_calls(instrument=False)
+    probe = subprocess.run([binary, "details"], cwd=tmp_path, timeout=60)
+    if probe.returncode == NO_IO_URING_EXIT_CODE:
+        pytest.skip("this machine forbids io_uring")
+    assert probe.returncode == 0
+    transcript = subprocess.check_output([binary, "60"], cwd=tmp_path, timeout=60)
+    assert transcript.count(b"\n") == 60 * 30
+    (tmp_path / "file").unlink()
+    (tmp_path / "transcript").write_bytes(transcript)
+    command = [compile_ring_calls(), 60, "transcript"]
+    options = ["--executor", "replay", "--max-switches", 0, "--file", "transcript"]
+    client.run_command("run", *options, "--", *command, cwd=tmp_path, exit_codes=(0,))
 
 
 @pytest.mark.parametrize(

@@ -117,7 +117,7 @@ class CodeAudit {
     std::vector<std::string> functions = list_used_exports(library.file, imported_names_);
     const size_t allowed_count = std::erase_if(
         functions, [&](const std::string& name) { return find_pattern(name) != nullptr; });
-    if (is_binary_allowed(library) ||
+    if (is_binary_allowed(library) || is_modelled_library(library.name) ||
         (functions.empty() && (allowed_count != 0 || is_test_framework_library(library.name)))) {
       return accept_code("all functions", library);
     }

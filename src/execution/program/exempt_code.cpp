@@ -46,6 +46,8 @@ bool is_test_framework_library(std::string_view file_name) {
   });
 }
 
+bool is_modelled_library(std::string_view file_name) { return file_name == "liburing.so.2"; }
+
 ExemptCode::ExemptCode(const ElfFile& binary) {
   for (const TestFrameworkNames& framework : kTestFrameworks) {
     const auto is_member = [&](std::string_view name) {

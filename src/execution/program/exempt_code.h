@@ -12,6 +12,8 @@
 namespace heddle {
 
 bool is_test_framework_library(std::string_view file_name);
+// Whether the runtime supplies the synchronization of that library.
+bool is_modelled_library(std::string_view file_name);
 
 // All names below are mangled.
 using runtime_api::is_standard_library_name;

@@ -63,7 +63,7 @@ void initialize_kernel_model(const runtime_api::InputTree& inputs) {
   for (const CallList& calls :
        {kDescriptorCalls, kTransferCalls, kPipeCalls, kCounterCalls, kPollCalls, kEpollCalls,
         kOpenCalls, kDirectoryCalls, kMetadataCalls, kMappingCalls, kConnectionCalls, kMessageCalls,
-        kOptionCalls, kSignalCalls, kAttributeCalls, kTimerCalls, kAsynchronousCalls}) {
+        kOptionCalls, kSignalCalls, kAttributeCalls, kTimerCalls, kAsynchronousCalls, kRingCalls}) {
     for (const ModelledCall& call : calls) call_index.calls_by_number[call.number] = &call;
   }
   create_initial_files(inputs);

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "runtime/guest/kernel/io_ring/io_ring.h"
 #include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/host/support/program_objects.h"
 
@@ -133,6 +134,11 @@ constexpr auto kHooks = std::to_array<Hook>({
     {"_ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei", check_handle_write},
     {"_ZNSt12__basic_fileIcE5closeEv", check_handle_write},
     {"_ZNKSt12__basic_fileIcE7is_openEv", check_handle_read},
+    {"__io_uring_get_cqe", observe_ring_completions},
+    {"io_uring_peek_batch_cqe", observe_ring_completions},
+    {"io_uring_wait_cqes", observe_ring_completions},
+    {"io_uring_wait_cqe_timeout", observe_ring_completions},
+    {"io_uring_submit_and_wait_timeout", observe_ring_completions},
     HEDDLE_NUMBER_HOOKS("Si", "Si"),
     HEDDLE_NUMBER_HOOKS("St13basic_istreamIwSt11char_traitsIwEE", "S2_"),
     HEDDLE_STRING_HOOKS("c"),
@@ -140,15 +146,16 @@ constexpr auto kHooks = std::to_array<Hook>({
 });
 
 // Each of the functions has at most these parameters, and returns at most one word.
-using MemberFunction = void* (*)(void* object, uint64_t, uint64_t, uint64_t);
+using MemberFunction = void* (*)(void* object, uint64_t, uint64_t, uint64_t, uint64_t);
 
 constinit LibcVariable<std::array<MemberFunction, kHooks.size()>> hooked_functions{};
 
 template <size_t kIndex>
-void* call_hooked_function(void* object, uint64_t first, uint64_t second, uint64_t third) {
+void* call_hooked_function(void* object, uint64_t first, uint64_t second, uint64_t third,
+                           uint64_t fourth) {
   kHooks[kIndex].prepare_call(object);
   kHooks[kIndex].check_operand(to_pointer(first));
-  void* result = hooked_functions.value[kIndex](object, first, second, third);
+  void* result = hooked_functions.value[kIndex](object, first, second, third, fourth);
   kHooks[kIndex].finish_call(object);
   return result;
 }

@@ -1,6 +1,6 @@
-// Accesses and happens-before edges of member functions of libstdc++.so and libc++.so that the
-// runtime cannot replace by name: some are virtual and not exported, or exist only in some
-// versions.
+// Accesses and happens-before edges of functions of libstdc++.so, libc++.so and liburing.so that
+// the runtime cannot replace by name: some are virtual and not exported, or exist only in some
+// versions or programs.
 #pragma once
 
 namespace heddle::runtime {

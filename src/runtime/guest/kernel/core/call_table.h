@@ -41,7 +41,8 @@ using CallList = std::span<const ModelledCall>;
 
 extern const CallList kDescriptorCalls, kTransferCalls, kPipeCalls, kCounterCalls, kPollCalls,
     kEpollCalls, kOpenCalls, kDirectoryCalls, kMetadataCalls, kMappingCalls, kConnectionCalls,
-    kMessageCalls, kOptionCalls, kSignalCalls, kAttributeCalls, kTimerCalls, kAsynchronousCalls;
+    kMessageCalls, kOptionCalls, kSignalCalls, kAttributeCalls, kTimerCalls, kAsynchronousCalls,
+    kRingCalls;
 
 template <typename Type>
 Type convert_argument(uint64_t argument) {

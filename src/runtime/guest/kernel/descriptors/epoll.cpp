@@ -1,8 +1,6 @@
 // As in Linux, a notification puts an item on the ready list, and epoll_wait reports the listed
 // items that still have events. It lists a level-triggered item again, but no edge-triggered one.
 
-#include <linux/io_uring.h>
-
 #include <algorithm>
 #include <climits>
 
@@ -11,9 +9,6 @@
 #include "runtime/guest/kernel/descriptors/polling.h"
 #include "runtime/guest/kernel/files/inode.h"
 #include "runtime/guest/kernel/signals.h"
-
-// Null unless the program contains libuv.
-extern "C" [[gnu::weak, gnu::visibility("default")]] int uv_loop_init(void* loop);
 
 namespace heddle::runtime {
 
@@ -112,18 +107,6 @@ struct Epoll final : OpenFile {
 };
 
 namespace {
-
-// libuv creates an epoll instance, then probes for io_uring and works without it. Any other ring is
-// refused, since a failure would look like a bug of the program.
-int64_t reject_ring_probe(uint32_t entry_count, const io_uring_params* parameters) {
-  KernelThread& thread = get_kernel_thread();
-  if (uv_loop_init == nullptr || !thread.may_probe_ring || !is_user_address(parameters)) {
-    return kNotModelled;
-  }
-  // Its optional ring for files precedes the one for epoll_ctl.
-  thread.may_probe_ring = (parameters->flags & IORING_SETUP_SQPOLL) != 0;
-  return entry_count == (thread.may_probe_ring ? 64 : 256) ? -ENOSYS : kNotModelled;
-}
 
 int create_epoll(int flags) {
   get_kernel_thread().may_probe_ring = true;
@@ -227,7 +210,6 @@ constexpr ModelledCall kEpollTable[] = {
     HEDDLE_CALL(epoll_create, kProcess,
                 [](int size) { return size > 0 ? create_epoll(0) : -EINVAL; }),
     HEDDLE_CALL(epoll_create1, kProcess, create_epoll),
-    HEDDLE_CALL(io_uring_setup, kThread, reject_ring_probe),
     HEDDLE_CALL(epoll_ctl, kDescriptor, control_epoll),
     HEDDLE_CALL(epoll_wait, kDescriptor, wait_without_mask),
     HEDDLE_CALL(epoll_pwait, kDescriptor, wait_with_milliseconds),

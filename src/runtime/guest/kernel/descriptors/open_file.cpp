@@ -299,9 +299,9 @@ void begin_descriptor_step(int descriptor, bool is_stream_write) {
 void begin_wait_description() { begin_message(get_kernel_thread().call_name); }
 
 void describe_descriptor(int descriptor, const OpenFile& file) {
-  static constexpr std::string_view kKindNames[] = {"path",   "file",  "directory", "device",
-                                                    "output", "pipe",  "eventfd",   "timerfd",
-                                                    "epoll",  "socket"};
+  static constexpr std::string_view kKindNames[] = {"path",   "file",   "directory", "device",
+                                                    "output", "pipe",   "eventfd",   "timerfd",
+                                                    "epoll",  "socket", "io_uring"};
   Message& message = get_kernel_thread().message;
   message.append_text(message.characters[message.size - 1] == ')' ? ", descriptor "
                                                                   : " on descriptor ");

@@ -27,7 +27,8 @@ enum class FileKind : uint8_t {
   kEventCounter,
   kTimer,
   kEpoll,
-  kSocket
+  kSocket,
+  kRing,  // Of io_uring.
 };
 
 struct OpenFile {

@@ -138,7 +138,8 @@ constinit const CallList kTransferCalls = kTransferTable;
 int check_direction(const OpenFile* file, int64_t offset, bool is_write) {
   if (file == nullptr) return -EBADF;
   if (offset >= 0 && !file->is_seekable()) return -ESPIPE;
-  if (file->kind == FileKind::kEpoll || (is_write && file->kind == FileKind::kTimer))
+  if (file->kind == FileKind::kEpoll || file->kind == FileKind::kRing ||
+      (is_write && file->kind == FileKind::kTimer))
     return -EINVAL;
   return (is_write ? file->is_writable() : file->is_readable()) ? 0 : -EBADF;
 }

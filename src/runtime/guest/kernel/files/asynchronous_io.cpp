@@ -1,27 +1,26 @@
 // Linux AIO. As in Linux, io_submit itself executes buffered reads and writes. Each other request
-// in flight has a thread of ThreadRole::kKernelWorker, so the requests take effect in any order,
-// and the race detector checks their buffers against the program's accesses.
+// is an IoJob.
 
 #include <linux/aio_abi.h>
 
 #include <climits>
 
 #include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/core/io_workers.h"
+#include "runtime/guest/kernel/core/linked_queue.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
 #include "runtime/guest/kernel/descriptors/polling.h"
 #include "runtime/guest/kernel/signals.h"
-#include "runtime/guest/sync/threads.h"
+#include "runtime/guest/state.h"
 
 namespace heddle::runtime {
 namespace {
 
-// Further requests wait for a worker, in the order of their submission.
-constexpr size_t kMaxIoWorkerCount = 32;
 constexpr uint32_t kMaxIoEventCount = 65'536;  // The default of fs.aio-max-nr.
 
 struct IoContext;
 
-struct IoRequest {
+struct IoRequest : IoJob {
   IoContext* context;
   io_event event;
   int descriptor;
@@ -30,29 +29,8 @@ struct IoRequest {
   bool is_write;
   bool is_sync;
   Transfer transfer;
-  OrderingClock submission_clock;
   OrderingClock completion_clock;
   IoRequest* next;
-};
-
-class IoQueue {
- public:
-  uint64_t size() const { return size_; }
-  void push_request(IoRequest& request) {
-    (size_++ == 0 ? first_ : last_->next) = &request;
-    last_ = &request;
-  }
-  // Returns null if the queue is empty.
-  IoRequest* pop_request() {
-    if (size_ == 0) return nullptr;
-    --size_;
-    return std::exchange(first_, first_->next);
-  }
-
- private:
-  IoRequest* first_ = nullptr;
-  IoRequest* last_ = nullptr;
-  uint64_t size_ = 0;
 };
 
 // Its address is the aio_context_t.
@@ -61,21 +39,14 @@ struct IoContext {
   std::array<uint64_t, 8> ring_header;
   uint64_t capacity;
   uint64_t running_count;
-  IoQueue completed;
+  LinkedQueue<IoRequest> completed;
   ThreadSet waiters;
   bool is_destroyed;
   IoContext* next;
 };
 
-struct IoWorker {
-  ThreadId thread;
-  IoRequest* request;  // Null while it is idle.
-};
-
 struct alignas(kPageSize) AsynchronousIo {
   IoContext* contexts;
-  IoQueue backlog;
-  std::array<IoWorker, kMaxIoWorkerCount> workers;
 };
 
 constinit AsynchronousIo asynchronous_io{};
@@ -86,7 +57,8 @@ IoContext* find_io_context(uint64_t id) {
   return context;
 }
 
-void execute_io_request(IoRequest& request) {
+void execute_io_request(IoJob& job) {
+  auto& request = static_cast<IoRequest&>(job);
   if (!request.is_sync && request.transfer.get_remaining_size() != 0) {
     request.event.res =
         run_transfer(request.descriptor, *request.file, request.transfer, request.is_write);
@@ -95,50 +67,11 @@ void execute_io_request(IoRequest& request) {
   request.completion_clock.release();
   IoContext& context = *request.context;
   --context.running_count;
-  context.completed.push_request(request);
+  context.completed.push_node(request);
   wake_threads(context.waiters);
   if (request.event_counter == nullptr) return;
   increment_event_counter(*request.event_counter);
   request.event_counter->drop_reference();
-}
-
-void* run_io_worker(void* argument) {
-  IoWorker& worker = *static_cast<IoWorker*>(argument);
-  while (true) {
-    worker.request->submission_clock.acquire();
-    execute_io_request(*worker.request);
-    worker.request = asynchronous_io.backlog.pop_request();
-    if (worker.request != nullptr) begin_step(nullptr);
-    while (worker.request == nullptr) wait_for_wakeup();
-  }
-}
-
-// It may make a step.
-void start_io_request(IoRequest& request) {
-  request.submission_clock.release();
-  const auto worker = std::ranges::find(asynchronous_io.workers, nullptr, &IoWorker::request);
-  if (worker == asynchronous_io.workers.end()) return asynchronous_io.backlog.push_request(request);
-  worker->request = &request;
-  if (worker->thread != 0) return wake_thread(worker->thread);
-  worker->thread = create_kernel_thread(ThreadRole::kKernelWorker, run_io_worker, &*worker);
-}
-
-// The kernel copies the list of buffers at submission.
-int load_io_buffers(const iocb& block, Transfer& transfer) {
-  const bool is_vector =
-      block.aio_lio_opcode == IOCB_CMD_PREADV || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
-  const uint64_t part_count = is_vector ? block.aio_nbytes : 1;
-  if (part_count > IOV_MAX) return -EINVAL;
-  auto* parts = static_cast<iovec*>(allocate_memory(part_count * sizeof(iovec)));
-  if (!is_vector) {
-    *parts = {to_pointer(block.aio_buf), block.aio_nbytes};
-  } else if (copy_from_user(parts, to_pointer(block.aio_buf), part_count * sizeof(iovec)) != 0) {
-    return -EFAULT;
-  }
-  transfer.is_checked = false;
-  const int error = transfer.set_buffers(parts, part_count);
-  transfer.is_checked = true;
-  return error;
 }
 
 int prepare_io_request(const iocb& block, IoRequest& request) {
@@ -166,7 +99,11 @@ int prepare_io_request(const iocb& block, IoRequest& request) {
   if (!request.transfer.apply_flags(block.aio_rw_flags)) return -EOPNOTSUPP;
   if (const int error = check_direction(&file, -1, request.is_write)) return error;
   if (file.kind == FileKind::kDirectory) return -EINVAL;
-  if (const int error = load_io_buffers(block, request.transfer)) return error;
+  const bool is_vector =
+      block.aio_lio_opcode == IOCB_CMD_PREADV || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
+  if (const int error =
+          load_io_buffers(request.transfer, block.aio_buf, block.aio_nbytes, is_vector))
+    return error;
   if (block.aio_offset < 0) return -EINVAL;
   if (file.is_seekable()) request.transfer.offset = block.aio_offset;
   return 0;
@@ -177,7 +114,7 @@ int submit_io_request(IoContext& context, const iocb* pointer) {
   if (const int error = load_from_user(block, pointer)) return error;
   if (block.aio_reserved2 != 0 || block.aio_nbytes > SSIZE_MAX) return -EINVAL;
   if (context.running_count + context.completed.size() >= context.capacity) return -EAGAIN;
-  IoRequest& request = *create_object<IoRequest>(&context);
+  IoRequest& request = *create_object<IoRequest>(IoJob{execute_io_request}, &context);
   request.event = {.data = block.aio_data, .obj = to_address(pointer)};
   request.descriptor = static_cast<int>(block.aio_fildes);
   check_descriptor_use(request.descriptor);
@@ -198,7 +135,7 @@ int submit_io_request(IoContext& context, const iocb* pointer) {
   if (request.event_counter != nullptr) ++request.event_counter->reference_count;
   const bool is_direct =
       request.file->kind == FileKind::kFile && (request.file->flags & O_DIRECT) != 0;
-  request.is_sync || is_direct ? start_io_request(request) : execute_io_request(request);
+  request.is_sync || is_direct ? start_io_job(request) : execute_io_request(request);
   return 0;
 }
 
@@ -223,7 +160,7 @@ int64_t get_io_events(uint64_t id, int64_t min_count, int64_t max_count, io_even
   for (int64_t count = 0;;) {
     while (count < max_count && context->completed.size() != 0) {
       if (!is_user_address(events)) return -EFAULT;
-      const IoRequest& request = *context->completed.pop_request();
+      const IoRequest& request = *context->completed.pop_node();
       request.completion_clock.acquire();
       store_to_user(events + count++, request.event);
     }
@@ -274,7 +211,7 @@ int destroy_io_context(uint64_t id) {
   while (context->running_count != 0) wait_in_queue(context->waiters);
   blocked_mask = previous_mask;
   is_cancellation_disabled = was_disabled;
-  while (const IoRequest* request = context->completed.pop_request())
+  while (const IoRequest* request = context->completed.pop_node())
     request->completion_clock.acquire();
   return 0;
 }

@@ -13,6 +13,7 @@ const Message& describe_link_target(const OpenFile& file) {
   const Inode& inode = *file.inode;
   if (file.kind == FileKind::kEventCounter) return begin_message("anon_inode:[eventfd]");
   if (file.kind == FileKind::kTimer) return begin_message("anon_inode:[timerfd]");
+  if (file.kind == FileKind::kRing) return begin_message("anon_inode:[io_uring]");
   if (file.kind == FileKind::kEpoll) return begin_message("anon_inode:[eventpoll]");
   if (!file.is_seekable()) {
     return begin_message(file.kind == FileKind::kSocket ? "socket:[" : "pipe:[")

@@ -9,6 +9,7 @@
 #include "runtime/guest/kernel/files/file_mappings.h"
 #include "runtime/guest/kernel/files/file_order.h"
 #include "runtime/guest/kernel/files/stored_file.h"
+#include "runtime/guest/kernel/io_ring/io_ring.h"
 
 namespace heddle::runtime {
 namespace {
@@ -271,6 +272,7 @@ int64_t map_memory(uint64_t address, uint64_t size, int protection, int flags, i
   if ((flags & MAP_ANONYMOUS) != 0) return map_anonymous_pages(addresses, protection, flags);
   OpenFile* file = find_file(descriptor);
   if (file == nullptr) return -EBADF;
+  if (file->kind == FileKind::kRing) return map_ring(*file, size, flags, offset);
   if (size == 0 || (flags & MAP_SHARED_VALIDATE) == 0) return -EINVAL;
   if (size > FileContent::kMaxSize) return -ENOMEM;
   if (offset > FileContent::kMaxSize - size) return -EOVERFLOW;
@@ -297,6 +299,7 @@ int64_t map_memory(uint64_t address, uint64_t size, int protection, int flags, i
 }
 
 int64_t unmap_memory(uint64_t address, uint64_t size) {
+  if (unmap_ring(address)) return 0;
   const int64_t result = run_range_call(SYS_munmap, address, size, 0, unmap_file);
   // The call happens before the next mapping of its addresses, so the other order needs a schedule.
   if (result == kNotModelled && __libc_single_threaded == 0) begin_step(nullptr);

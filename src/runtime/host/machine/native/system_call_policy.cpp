@@ -57,8 +57,7 @@ constexpr RefusedCall kRefusedCalls[] = {
     {SYS_inotify_init, "inotify_init"},
     {SYS_inotify_init1, "inotify_init1"},
     {SYS_shmget, "shmget"},
-    {SYS_semget, "semget"},
-    {SYS_io_uring_setup, "io_uring_setup"}};
+    {SYS_semget, "semget"}};
 
 bool is_call_in(const auto& numbers, uint64_t number) {
   return std::ranges::find(numbers, number) != std::end(numbers);
