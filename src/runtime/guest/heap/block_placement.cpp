@@ -70,7 +70,7 @@ bool is_shared_block(uint64_t block) {
 
 bool is_reuse_suspended(const ThreadHeap& heap) {
   return guest_process.heap.is_reuse_suspended ||
-         heap.donor_number == current_thread_id + uint64_t{1};
+         heap.donor.number == current_thread_id + uint64_t{1};
 }
 
 // Whether an allocation must skip the free `block` while reuse is suspended.
@@ -166,9 +166,11 @@ uint64_t take_donated_block(ThreadId donor, BlockDescriptor descriptor) {
                                                      Placement placement) {
   uint64_t donated_block = pop_block(heap.classes[descriptor.size_class].donated_list);
   if (donated_block == 0) {
-    donated_block = take_donated_block(heap.donor_number - 1, descriptor);
+    donated_block = take_donated_block(heap.donor.number - 1, descriptor);
     if (donated_block == 0) return placement;
-    call_service(Service::kAcquireThread, nullptr, heap.donor_number - 1);
+    if (!std::exchange(heap.donor.is_acquired, true)) {
+      call_service(Service::kAcquireThread, nullptr, heap.donor.number - 1);
+    }
   }
   if (BlockHeader& header = get_header(placement.block);
       read_previous_descriptor(header).state == 0) {
@@ -227,7 +229,7 @@ void add_unpooled_free_blocks(uint64_t list, struct mallinfo2& statistics) {
 [[gnu::flatten]] Placement place_block(BlockDescriptor descriptor, uint32_t site) {
   ThreadHeap& heap = get_guest_thread().heap;
   const Placement placement = place_own_block(heap, descriptor, site);
-  if (heap.donor_number != 0 && heap.donor_number != current_thread_id + uint64_t{1}) [[unlikely]] {
+  if (heap.donor.number != 0 && heap.donor.number != current_thread_id + uint64_t{1}) [[unlikely]] {
     return replace_by_donated_block(heap, descriptor, placement);
   }
   uint64_t& donated_list = heap.classes[descriptor.size_class].donated_list;
@@ -252,7 +254,7 @@ Placement place_libc_block(BlockDescriptor descriptor) {
   }
   if (origin.replaced_block != 0) {
     // Within the deviation's step, the next allocation gets the donated block again.
-    if (heap.donor_number != 0 && !descriptor.was_shared) {
+    if (heap.donor.number != 0 && !descriptor.was_shared) {
       push_block(heap.classes[descriptor.size_class].donated_list, block);
     }
     block = origin.replaced_block;

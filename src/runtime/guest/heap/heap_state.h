@@ -21,8 +21,11 @@ struct SizeClassState {
 };
 
 struct ThreadHeap {
-  // 0, or 1 + the donor of host/model/heap_reuse.h. The host sets it for the length of one step.
-  uint64_t donor_number;
+  // The host sets it for the length of one step.
+  struct Donor {
+    uint32_t number;   // 0, or 1 + the donor of host/model/heap_reuse.h.
+    bool is_acquired;  // The donor takes no step meanwhile, so its clock is acquired only once.
+  } donor;
   // The used parts of the thread's slots of kHeaps, kLibcHeaps and kHugePageHeaps.
   uint64_t unpooled_bytes;
   uint64_t pooled_mebibyte_count;

@@ -136,8 +136,8 @@ void HeapReuse::count_offers(DonorTable& table, ThreadId thread, uint64_t classe
 
 void HeapReuse::write_donor_number(ThreadId thread, uint64_t value) const {
   sync_.machine.write_word({.value = value,
-                            .address = to_address(&get_guest_thread(thread).heap.donor_number),
-                            .size = sizeof value});
+                            .address = to_address(&get_guest_thread(thread).heap.donor),
+                            .size = sizeof(ThreadHeap::Donor)});
 }
 
 }  // namespace heddle::runtime

@@ -87,7 +87,7 @@ class HeapReuse {
   void update_donor(DonorTable& table, ThreadId thread, uint64_t reused_classes,
                     uint64_t added_classes);
   void count_offers(DonorTable& table, ThreadId thread, uint64_t classes);
-  // `value` is as in ThreadHeap::donor_number.
+  // `value` is as in ThreadHeap::Donor::number.
   void write_donor_number(ThreadId thread, uint64_t value) const;
 
   SyncState& sync_;
