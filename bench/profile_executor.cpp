@@ -130,16 +130,17 @@ void print_profile(const std::string& name, const Profile& profile, int job_coun
   fmt::print(
       "{}: schedules={} core_ms={:.3f} executed={:.2f}% steps={:.0f} hits={:.0f} "
       "imports={:.2f} misses={:.2f} evictions={} run={:.0f}% record={:.0f}% share={:.0f}% "
-      "evict={:.0f}% followed={:.1f}% late={:.1f}% align={:.0f}% ahead={:.0f}% ahead_used={:.0f}% "
+      "evict={:.0f}% predicted={:.1f}% predict={:.0f}% followed={:.1f}% late={:.1f}% align={:.0f}% "
+      "ahead={:.0f}% ahead_used={:.0f}% "
       "parts={:.2f}\n",
       name, schedule_count, 1000 * profile.cpu_seconds / schedule_count,
       100 * get_mean(kMissAccessCount) * job_count / profile.counters[kRootAccessCount],
       get_mean(kStepCount), get_mean(kHitCount), get_mean(kImportCount), get_mean(kMissCount),
       profile.counters[kEvictionCount], get_percent(kRunTicks), get_percent(kRecordTicks),
-      get_percent(kShareTicks), get_percent(kEvictionTicks),
-      100 * divide(kFollowedCount, kHitCount), 100 * divide(kLateWriteCount, kHitCount),
-      get_percent(kAlignmentTicks), 100 * get_mean(kRunAheadCount),
-      100 * get_mean(kRunAheadUseCount), get_mean(kPartCount));
+      get_percent(kShareTicks), get_percent(kEvictionTicks), 100 * get_mean(kPredictedCount),
+      get_percent(kPredictionTicks), 100 * divide(kFollowedCount, kHitCount),
+      100 * divide(kLateWriteCount, kHitCount), get_percent(kAlignmentTicks),
+      100 * get_mean(kRunAheadCount), 100 * get_mean(kRunAheadUseCount), get_mean(kPartCount));
   for (const auto& [problem, count] : profile.counts_by_problem)
     fmt::print("  {} x {}\n", count, problem);
   std::fflush(stdout);

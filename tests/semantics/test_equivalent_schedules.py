@@ -1,4 +1,4 @@
-"""Followed tapes and divided segments occur, and change no record."""
+"""Predictions, followed tapes and divided segments occur, and change no record."""
 
 import re
 import tomllib
@@ -49,7 +49,7 @@ def compare_records(client, directory, entries):
 
 
 @pytest.mark.parametrize("batch_index", list_batch_indexes(2))
-def test_tapes_change_no_record_of_random_conflicts(client, tmp_path, job_memory_mib, batch_index):
+def test_reuse_changes_no_record_of_random_conflicts(client, tmp_path, job_memory_mib, batch_index):
     binary = compile_program("fixtures/random_conflicts.c", **make_compile_options(batch_index))
     thread_count = 2 + batch_index.bit_count() % 2
     filled_page_count = 300 if job_memory_mib == TINY_JOB_MEMORY_MIB else 0
@@ -68,6 +68,9 @@ def test_tapes_change_no_record_of_random_conflicts(client, tmp_path, job_memory
     prefixes = " ".join(record["prefix"] for record in records)
     assert set(re.findall(":([a-z]+)", prefixes)) == DEVIATIONS
     assert {record["outcome"] for record in records} >= OUTCOMES
+    # Measured costs cannot turn prediction off during a process's first 32 executed schedules.
+    predicted_percentages = read_profile_column(tmp_path, "predicted")
+    assert sum(percentage > 0 for percentage in predicted_percentages) > SCENARIO_COUNT / 2
     if filled_page_count == 0:
         followed_percentages = read_profile_column(tmp_path, "followed")
         assert sum(percentage > 0 for percentage in followed_percentages) > SCENARIO_COUNT / 2

@@ -4,12 +4,13 @@ set(host_sources
   machine/memo/image_matching.cpp machine/memo/page_store.cpp machine/memo/page_update.cpp
   machine/memo/region_image.cpp machine/memo/shared_store.cpp machine/memo/versioned_memory.cpp
   shadow/sparse_byte_set.cpp machine/tape/tape_comparison.cpp machine/tape/tape_store.cpp
-  shadow/segment_accesses.cpp server/run_ahead.cpp shadow/bulk_accesses.cpp
+  machine/prediction/conflict_finder.cpp shadow/segment_accesses.cpp server/run_ahead.cpp shadow/bulk_accesses.cpp
   shadow/access_union.cpp shadow/touch_page.cpp support/block_heap.cpp support/hash.cpp
   support/system.cpp)
 list(TRANSFORM host_sources PREPEND ${PROJECT_SOURCE_DIR}/src/runtime/host/)
 heddle_add_unit_test(memoization SOURCES ${host_sources}
-  access_union_test.cpp block_heap_test.cpp race_filter_test.cpp
+  access_union_test.cpp block_heap_test.cpp conflict_finder_test.cpp prediction_policy_test.cpp
+  race_filter_test.cpp
   run_ahead_test.cpp runtime_environment.cpp shared_store_test.cpp undo_log_test.cpp
   tape_test.cpp versioned_memory_test.cpp
   LIBRARIES heddle_schedule)

@@ -57,7 +57,7 @@ void Detector::add_segment(const Accessor& accessor, std::span<const PageAccess>
   const bool ignores_reads =
       ignore_depths_[accessor.thread] > 0 && monitor_marking == MonitorMarking::kOff;
   if (memoized_accesses != nullptr) {
-    filter_.add_segment(accessor, *memoized_accesses, ignores_reads);
+    if (!memory_.is_predicted()) filter_.add_segment(accessor, *memoized_accesses, ignores_reads);
     if (memoized_accesses->other_owner_count != 0) {
       filter_memoized_stack_accesses(accessor.thread, *memoized_accesses, ignores_reads);
     }
@@ -117,7 +117,7 @@ void Detector::add_atomic_access(const Accessor& accessor, AccessKind kind, Addr
   for (uint64_t begin = range.begin, end = 0; begin < range.end; begin = end) {
     end = std::min(range.end, align_up(begin + 1, kLineSize));
     const PageAccess access = make_line_access(kind, {begin, end}, *undo_log_.allocate<uint64_t>());
-    filter_accesses(accessor, {&access, 1});
+    filter_host_access(accessor, access);
   }
   add_watched_access(accessor, kind, range, context);
   const ThreadId thread = accessor.thread;
@@ -135,7 +135,7 @@ void Detector::add_kernel_access(const Accessor& accessor, bool is_write, Addres
   const AccessKind kind = is_write ? AccessKind::kAtomicWrite : AccessKind::kAtomicRead;
   for (AddressRange rest = range; rest.size() != 0;) {
     const PageAccess access = take_page_access(kind, rest, undo_log_);
-    filter_accesses(accessor, {&access, 1});
+    filter_host_access(accessor, access);
   }
   add_watched_access(accessor, kind, range, context);
 }
@@ -149,7 +149,7 @@ void Detector::add_heap_event(const Accessor& accessor, AccessKind kind, Address
                           kind == AccessKind::kUseAfterFree ? kind : AccessKind::kWrite,
                           {kAllBits},
                           pages.size()};
-  filter_accesses(accessor, {&access, 1});
+  filter_host_access(accessor, access);
   if (kind == AccessKind::kFree) filter_.set_pages_freed(pages, true);
   add_watched_access(accessor, kind, range, context);
 }
@@ -161,9 +161,14 @@ void Detector::add_invalid_index(ThreadId thread, int64_t index, uint64_t length
   });
 }
 
+void Detector::filter_host_access(const Accessor& accessor, const PageAccess& access) {
+  memory_.note_checked_access(access);
+  filter_accesses(accessor, {&access, 1});
+}
+
 void Detector::filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses) {
   if (monitor_ != nullptr) monitor_->add_instrumented_accesses(accessor, accesses);
-  filter_.add_accesses(accessor, accesses);
+  if (!memory_.is_predicted()) filter_.add_accesses(accessor, accesses);
   filter_stack_accesses(accessor.thread, accesses);
   if (!filter_.get_suspects().empty()) collect_suspects();
 }
@@ -274,7 +279,9 @@ void Detector::check_lifetime_end(ThreadId owner, const ThreadArea& area, Addres
   if (range.begin >= range.end) return;
   // The filter checks these writes without recording them.
   for (AddressRange rest = range; rest.size() != 0;) {
-    filter_.check_access(owner, take_page_access(AccessKind::kWrite, rest, undo_log_));
+    const PageAccess access = take_page_access(AccessKind::kWrite, rest, undo_log_);
+    memory_.note_checked_access(access);
+    if (!memory_.is_predicted()) filter_.check_access(owner, access);
   }
   collect_suspects();
   if (watched_.empty()) return;

@@ -120,6 +120,7 @@ class Detector {
   void report_findings(const Context& context, auto add_findings);
   void report_access(const Accessor& accessor, const WatchedAccess& watched_access);
   void filter_accesses(const Accessor& accessor, std::span<const PageAccess> accesses);
+  void filter_host_access(const Accessor& accessor, const PageAccess& access);
   void filter_stack_accesses(ThreadId thread, std::span<const PageAccess> accesses);
   void filter_memoized_stack_accesses(ThreadId thread, const SegmentAccesses& accesses,
                                       bool ignores_reads);

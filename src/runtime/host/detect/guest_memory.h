@@ -12,8 +12,12 @@ class GuestMemory {
  public:
   virtual ~GuestMemory() = default;
 
-  // Lets the host read `range` directly, until the next call of another function. This makes the
-  // executor apply its deferred writes, so frequent callers use evaluate_query.
+  // Whether the executor answers from an equivalent earlier schedule. Guest memory is then not
+  // current, and the race filter has already checked the accesses.
+  bool is_predicted() const { return is_predicted_; }
+
+  // Lets the host read `range` directly, until the next call of another function. Outside
+  // evaluate_query, this prevents the prediction of the schedule.
   virtual void load_memory(AddressRange range) = 0;
 
   static AddressRange get_used_stack(ThreadId thread, const Context& context) {
@@ -25,7 +29,8 @@ class GuestMemory {
   }
 
   // Returns compute(), or the result of an earlier call. That must depend only on what `query_hash`
-  // identifies and on the bytes that it passes to note_query_input.
+  // identifies and on the bytes that it passes to note_query_input. The result is 0 if a prediction
+  // has failed; the schedule then ends at its next segment, and is discarded.
   uint64_t evaluate_query(uint64_t query_hash, auto compute) {
     uint64_t result = 0;
     if (!begin_query(query_hash, result)) end_query(result = compute());
@@ -34,6 +39,9 @@ class GuestMemory {
   virtual void note_query_input(AddressRange /*range*/) {}
   // The word below each of `stack_pointers`, which are never freed, is such an input.
   virtual void note_return_addresses(std::span<const uint64_t> /*stack_pointers*/) {}
+
+  // The race filter checks `access`, which is not one of a segment.
+  virtual void note_checked_access(const PageAccess& /*access*/) {}
 
   // These two return true if an earlier schedule shows that the last segment, or `access`, touches
   // no freed byte that needs a report. Otherwise the caller must check that.
@@ -45,6 +53,7 @@ class GuestMemory {
   virtual bool begin_query(uint64_t /*query_hash*/, uint64_t& /*result*/) { return false; }
   virtual void end_query(uint64_t /*result*/) {}
 
+  bool is_predicted_ = false;
   bool is_segment_verified_ = false;
 };
 

@@ -21,7 +21,9 @@ struct SegmentResult {
   std::span<const PageAccess> accesses;
   bool has_shared_write = false;  // An instrumented write outside the thread's own stack.
   bool is_divisible = false;      // See host/machine/native/segment_parts.h.
-  // If the segment is memoized, all its accesses, of which `accesses` is a part.
+  // If the segment is memoized, all its accesses, of which `accesses` is a part. A predicted
+  // segment lists only those to other threads' stacks, so other functions of them need
+  // evaluate_query.
   const SegmentAccesses* memoized_accesses = nullptr;
   std::span<const WatchedAccess> watched_accesses;  // If the segment is memoized.
   HeapActivity heap_activity;
@@ -43,6 +45,8 @@ class Machine : public GuestMemory {
  public:
   // The calls from here to the next step are made on behalf of `thread`.
   virtual void begin_step(ThreadId /*thread*/) {}
+  // The step's stale read or delayed store precedes the `store_count` newest stores of its object.
+  virtual void note_skipped_stores(uint32_t /*store_count*/) {}
 
   // The result is valid until the next call. Its request is never Service::kSystemCall.
   virtual const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) = 0;
@@ -50,8 +54,14 @@ class Machine : public GuestMemory {
   // These return false if the access faults. `size` is at most sizeof(Word).
   virtual bool read_word(uint64_t address, uint32_t size, Word& value) = 0;
   virtual bool write_word(const WordWrite& write) = 0;
+  // As read_word, to decide whether an operation would block. Unlike the other calls, these differ
+  // between equivalent schedules.
+  virtual bool probe_word(uint64_t address, uint32_t size, Word& value) {
+    return read_word(address, size, value);
+  }
 
-  // Returns the protection that the kernel model has given to `page`.
+  // Returns the protection that the kernel model has given to `page`. Call this only after a fault,
+  // since it is not predicted.
   virtual PageProtection get_protection(uint64_t /*page*/) const {
     return PageProtection::kReadWrite;
   }

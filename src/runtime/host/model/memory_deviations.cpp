@@ -68,7 +68,10 @@ Store* offer_successors(const Operation& operation, Store& newest, ChoiceKind ki
       visibility.order_after_step(other, step);
   }
   if (is_reordered) visibility.note_reordering(step);
-  return &successor;
+  uint32_t skipped_count = 1;
+  for (store = &newest; store != &successor; store = store->older) ++skipped_count;
+  operation.sync.machine.note_skipped_stores(skipped_count);
+  return store;
 }
 
 // Whether reading `store` has the same consequences as reading its predecessor.

@@ -71,7 +71,7 @@ bool is_woken(const Operation& operation) {
 bool is_woken_and_mutex_free(const Operation& operation) {
   Word mutex_state = 0;
   if (!is_woken(operation)) return false;
-  operation.sync.machine.read_word(operation.request.value, sizeof(LockState), mutex_state);
+  operation.sync.machine.probe_word(operation.request.value, sizeof(LockState), mutex_state);
   const LockState lock = LockState::decode(mutex_state);
   return lock.owner == 0 || lock.is_held_by(operation.thread) ||
          lock.has_owner_finished(operation.sync) || !lock.is_valid(operation.sync);

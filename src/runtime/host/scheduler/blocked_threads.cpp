@@ -10,7 +10,7 @@ bool BlockedThreads::is_ready(ThreadId thread) const {
   // An operation on an invalid address is enabled, and crashes.
   const bool is_valid =
       request.header.size == 0 ||
-      sync_.machine.read_word(request.object, request.header.size, operation.state);
+      sync_.machine.probe_word(request.object, request.header.size, operation.state);
   return !is_valid || primitive.is_ready(operation) || operation.is_cancelled();
 }
 

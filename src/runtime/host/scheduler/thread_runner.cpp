@@ -71,10 +71,11 @@ const SegmentResult& ThreadRunner::join_parts(ThreadId thread, const SegmentResu
   SegmentResult& joined = joined_segment_ = first_part;
   const bool needs_access_hash =
       loops_.get_polling_loops().is_repeating_without_progress() || time_.is_control_schedule();
+  const bool joins_accesses = needs_access_hash && !state_.sync.machine.is_predicted();
   while (true) {
-    if (needs_access_hash && joined.memoized_accesses != nullptr) {
+    if (joins_accesses && joined.memoized_accesses != nullptr) {
       joined_accesses_.add_segment(*joined.memoized_accesses);
-    } else if (needs_access_hash) {
+    } else if (joins_accesses) {
       for (const PageAccess& access : joined.accesses) joined_accesses_.add_access(access);
     }
     if (joined.request.header.service != Service::kEndPart) break;
@@ -91,7 +92,10 @@ const SegmentResult& ThreadRunner::join_parts(ThreadId thread, const SegmentResu
   // Within one part, a free erases the earlier writes to its block.
   joined.has_shared_write |=
       joined.heap_activity.allocation_count != 0 || joined.heap_activity.free_count != 0;
-  joined.access_hash = needs_access_hash ? joined_accesses_.take_hash() : 0;
+  // A predicted part lacks its accesses, so their hash is a query.
+  const auto take_hash = [&] { return joined_accesses_.take_hash(); };
+  joined.access_hash =
+      needs_access_hash ? state_.sync.machine.evaluate_query(joined.access_count, take_hash) : 0;
   return joined;
 }
 

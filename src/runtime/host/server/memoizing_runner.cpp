@@ -1,5 +1,6 @@
 // Runs all schedules in one process. Each starts from the state that the previous schedule had at
-// the step where the two differ. It is executed from memoized segments.
+// the step where the two differ. It is predicted from an equivalent schedule if possible, and
+// otherwise executed from memoized segments.
 
 #include <algorithm>
 
@@ -9,8 +10,10 @@
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/machine/native/timestamp_counter.h"
 #include "runtime/host/machine/native/watchdog.h"
+#include "runtime/host/machine/prediction/predicting_machine.h"
 #include "runtime/host/scheduler/schedule_driver.h"
 #include "runtime/host/server/guest_state.h"
+#include "runtime/host/server/prediction_policy.h"
 #include "runtime/host/server/run_ahead.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/shadow/monitored_code.h"
@@ -83,6 +86,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     if (step <= last_checkpoint_step_ && first_step_ + checkpoints_.size() == step &&
         !has_unwatched_suspects() && !scheduler_.has_ended()) {
       add_checkpoint();
+      predictor_.continue_from_checkpoint(predictor_.is_predicted());
     }
   }
 
@@ -124,9 +128,16 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   void compute_result(const Prefix& prefix, const BatchRequest& request, ScheduleResult& result) {
     limit_memory();
     const bool is_traced = request.trace_detail != runtime_api::TraceDetail::kNone;
+    const bool uses_prediction = policy_.is_enabled() && !is_traced && !request.is_sampled();
+    if (uses_prediction != predictor_.is_recording()) {
+      return_to_step(0);
+      predictor_.set_recording(uses_prediction);
+    }
     const uint32_t step = is_traced ? 0 : find_first_new_step(prefix);
     last_checkpoint_step_ = prefix.empty() ? 0 : prefix.back().step;
-    execute_and_check_schedule(step, prefix, request, result);
+    if (!uses_prediction || !predict_schedule(step, prefix, request, result)) {
+      execute_and_certify_schedule(step, prefix, request, result);
+    }
     previous_prefix_ = prefix;
   }
 
@@ -139,13 +150,34 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   }
 
   void limit_memory() {
-    if (!machine_.is_cache_full()) return;
-    return_to_step(0);
-    machine_.shrink_cache();
+    if (predictor_.get_size_bytes() > machine_.get_cache_limit_bytes() / 3) {
+      return_to_step(0);
+      predictor_.forget_schedules();
+    }
+    machine_.set_external_bytes(predictor_.get_arena_bytes());
+    if (machine_.is_cache_full()) {
+      return_to_step(0);
+      machine_.shrink_cache(std::bind_front(&PredictingMachine::note_eviction, &predictor_));
+    }
   }
 
-  void execute_and_check_schedule(uint32_t step, const Prefix& prefix, const BatchRequest& request,
-                                  ScheduleResult& result) {
+  // Returns false, and leaves `result` in its default state, if no known schedule is equivalent.
+  bool predict_schedule(uint32_t step, const Prefix& prefix, const BatchRequest& request,
+                        ScheduleResult& result) {
+    const PhaseTimer timer(counters_[runtime_api::kPredictionTicks]);
+    const auto [tick_count, step_count] = run_steps(step, true, prefix, request, result);
+    const uint64_t start_ticks = __builtin_ia32_rdtsc();
+    const bool is_confirmed = result.summary.status == ScheduleStatus::kExecuted &&
+                              !has_unwatched_suspects() && predictor_.is_prediction_confirmed();
+    policy_.note_prediction({tick_count + __builtin_ia32_rdtsc() - start_ticks, step_count},
+                            is_confirmed);
+    if (!is_confirmed) result = {};
+    counters_[runtime_api::kPredictedCount] += is_confirmed ? 1 : 0;
+    return result.summary.is_reused = is_confirmed;
+  }
+
+  void execute_and_certify_schedule(uint32_t step, const Prefix& prefix,
+                                    const BatchRequest& request, ScheduleResult& result) {
     execute_schedule(step, prefix, request, result);
     // The cache can shrink only between schedules.
     if (result.summary.status == ScheduleStatus::kNeedsReplay && machine_.is_cache_full()) {
@@ -157,7 +189,12 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
       execute_schedule(0, prefix, request, result = {});
       if (has_unwatched_suspects()) request_replay(kSuspectedFinding, result);
     }
-    if (result.summary.status == ScheduleStatus::kExecuted) machine_.offer_tape();
+    if (result.summary.status != ScheduleStatus::kExecuted) return;
+    machine_.offer_tape();
+    if (!predictor_.is_recording()) return;
+    const uint64_t start_ticks = __builtin_ia32_rdtsc();
+    predictor_.certify_schedule();
+    policy_.note_certification(__builtin_ia32_rdtsc() - start_ticks);
   }
 
   bool has_unwatched_suspects() {
@@ -175,6 +212,8 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     if (detector.get_watched_granules().size() + suspects.size() > kMaxWatchedGranuleCount)
       return false;
     return_to_step(0);
+    // The stored answers lack the accesses to these granules.
+    predictor_.forget_schedules();
     machine_.forget_parts();
     return detector.watch_granules(suspects);
   }
@@ -182,11 +221,24 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   void execute_schedule(uint32_t step, const Prefix& prefix, const BatchRequest& request,
                         ScheduleResult& result) {
     const uint64_t hit_count = counters_[runtime_api::kHitCount];
-    return_to_step(step);
-    const uint32_t first_step = scheduler_.get_progress().step_count;
-    finish_schedule(scheduler_, prefix, request, *this, result);
-    counters_[runtime_api::kStepCount] += scheduler_.get_progress().step_count - first_step;
+    const uint64_t earlier_miss_tick_count = machine_.get_miss_tick_count();
+    const auto [tick_count, step_count] =
+        run_steps(std::min(step, last_executed_step_), false, prefix, request, result);
+    const uint64_t miss_tick_count = machine_.get_miss_tick_count() - earlier_miss_tick_count;
+    policy_.note_execution({tick_count - miss_tick_count, step_count}, miss_tick_count);
     result.summary.is_reused = counters_[runtime_api::kHitCount] != hit_count;
+  }
+
+  PredictionPolicy::Cost run_steps(uint32_t step, bool is_predicted, const Prefix& prefix,
+                                   const BatchRequest& request, ScheduleResult& result) {
+    return_to_step(step);
+    predictor_.continue_from_checkpoint(is_predicted);
+    const uint32_t first_step = scheduler_.get_progress().step_count;
+    const uint64_t start_ticks = __builtin_ia32_rdtsc();
+    finish_schedule(scheduler_, prefix, request, *this, result);
+    const uint32_t step_count = scheduler_.get_progress().step_count - first_step;
+    counters_[runtime_api::kStepCount] += step_count;
+    return {__builtin_ia32_rdtsc() - start_ticks, step_count};
   }
 
   // The result is at most the step of the last forced switch, from which the record starts.
@@ -199,6 +251,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
 
   void add_checkpoint() {
     scheduler_.get_detector().finish_checks();
+    if (!predictor_.is_predicted()) last_executed_step_ = first_step_ + checkpoints_.size();
     checkpoints_.push_back({undo_log_.mark_position(), machine_.mark_position()});
   }
 
@@ -209,6 +262,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
     undo_log_.roll_back(checkpoints_[index].host_position);
     machine_.roll_back(checkpoints_[index].machine_position);
     checkpoints_.resize(index + 1);
+    last_executed_step_ = std::min<uint32_t>(last_executed_step_, first_step_ + index);
     scheduler_.resume_after_rollback();
   }
 
@@ -217,7 +271,9 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   runtime_api::Counters counters_{};
   NativeMachine native_machine_;
   MemoizingMachine machine_;
-  Scheduler scheduler_{machine_, undo_log_, happens_before_, guest_configuration.settings};
+  PredictingMachine predictor_{machine_, undo_log_, happens_before_};
+  Scheduler scheduler_{predictor_, undo_log_, happens_before_, guest_configuration.settings};
+  PredictionPolicy policy_;
   std::string discarded_output_;
   const char* obstacle_ = nullptr;  // Why no schedule can start from the snapshot.
   Prefix snapshot_prefix_;          // The entries that were forced before the snapshot.
@@ -225,6 +281,7 @@ class MemoizingRunner final : public ScheduleRunner, StepObserver {
   uint64_t initial_state_hash_ = 0;
   std::vector<Checkpoint> checkpoints_;  // One per step from first_step_ on.
   uint32_t last_checkpoint_step_ = 0;    // The current schedule takes no later checkpoint.
+  uint32_t last_executed_step_ = 0;      // The later checkpoints are from predictions.
   Prefix previous_prefix_;
   RunAhead run_ahead_{std::bind_front(&MemoizingRunner::try_cheap_schedule, this)};
 };

@@ -20,15 +20,6 @@ void SegmentAccesses::summarize_accesses(ThreadId thread) {
     hash = hash + hash_access(access);
     weight += get_filter_weight(access.bytes);
     has_heap_events |= access.kind == AccessKind::kAllocate || access.kind == AccessKind::kFree;
-    const uint64_t owner = kThreadAreas.get_slot_index(access.page * kPageSize);
-    if (owner < kMaxThreadCount && owner != thread) {
-      if (other_owner_count == 0 || owner != other_owner) {
-        other_owner_count = other_owner_count == 0 ? 1 : 2;
-      }
-      other_owner = owner;
-      lowest_other_address =
-          std::min(lowest_other_address, access.bytes.lines != 0 ? access.get_bounds().begin : 0);
-    }
     for_each_region(access.get_pages(), [&](uint64_t region, uint64_t region_pages) {
       auto element = std::ranges::lower_bound(pages, region, {}, &RegionPages::region);
       if (element == pages.end() || element->region != region) {
@@ -38,6 +29,21 @@ void SegmentAccesses::summarize_accesses(ThreadId thread) {
     });
   }
   for (const RegionPages& part : pages) region_filter |= get_region_filter_bit(part.region);
+  summarize_stack_accesses(thread);
+}
+
+void SegmentAccesses::summarize_stack_accesses(ThreadId thread) {
+  for (const PageAccess& access : individual) {
+    const uint64_t owner = kThreadAreas.get_slot_index(access.page * kPageSize);
+    if (owner < kMaxThreadCount && owner != thread) {
+      if (other_owner_count == 0 || owner != other_owner) {
+        other_owner_count = other_owner_count == 0 ? 1 : 2;
+      }
+      other_owner = owner;
+      lowest_other_address =
+          std::min(lowest_other_address, access.bytes.lines != 0 ? access.get_bounds().begin : 0);
+    }
+  }
 }
 
 }  // namespace heddle::runtime

@@ -81,6 +81,8 @@ struct SegmentAccesses {
 
   // Computes the other members from `individual` and `bulk`.
   void summarize_accesses(ThreadId thread);
+  // Computes only the members about other threads' stacks.
+  void summarize_stack_accesses(ThreadId thread);
 
   // Calls visit(PageAccess). The kinds of one page come in the order of a segment.
   void for_each_access(auto visit) const {

@@ -18,9 +18,13 @@ class Arena {
   }
 
   template <typename Type>
+  Type& create_object() {
+    return *new (allocate_array<Type>(1)) Type();
+  }
+
+  template <typename Type>
   std::span<Type> store_array(std::span<const Type> values) {
-    auto* copy = to_pointer<Type>(align_up(used_.end, alignof(Type)));
-    used_.end = to_address(copy + values.size());
+    Type* copy = allocate_array<Type>(values.size());
     for (size_t index = 0; index < values.size(); ++index) new (copy + index) Type(values[index]);
     return {copy, values.size()};
   }
@@ -35,6 +39,13 @@ class Arena {
   }
 
  private:
+  template <typename Type>
+  Type* allocate_array(size_t count) {
+    auto* array = to_pointer<Type>(align_up(used_.end, alignof(Type)));
+    used_.end = to_address(array + count);
+    return array;
+  }
+
   const uint64_t begin_ = to_address(reserve_growing_memory(64 * kGibibyte));
   AddressRange used_{begin_, begin_};
 };

@@ -7,9 +7,14 @@ namespace heddle::runtime {
 // A 128-bit hash of a sequence of words, which is extended one word at a time.
 class SequenceHash {
  public:
-  void add_word(uint64_t word) {
-    value_ = {mix_bits(value_.low ^ word, 0x9e3779b97f4a7c15),
-              mix_bits(value_.high + word, 0xd6e8feb86659fd93)};
+  void add_word(uint64_t word) { add_hash({word, word}); }
+  void add_hash(const ContentHash& hash) {
+    value_ = {mix_bits(value_.low ^ hash.low, 0x9e3779b97f4a7c15),
+              mix_bits(value_.high + hash.high, 0xd6e8feb86659fd93)};
+  }
+  void add_double_word(unsigned __int128 value) {
+    add_word(static_cast<uint64_t>(value));
+    add_word(static_cast<uint64_t>(value >> 64));
   }
 
   const ContentHash& get_value() const { return value_; }

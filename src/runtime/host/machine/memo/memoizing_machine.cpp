@@ -76,6 +76,7 @@ const SegmentResult& MemoizingMachine::run_segment(ThreadId thread, const Contex
   const uint64_t max_access_count =
       std::min<uint64_t>(guest_configuration.settings.max_step_accesses, kMaxDividedAccessCount);
   if (is_later_part && (service == Service::kHang || segment_.access_count >= max_access_count)) {
+    last_segment_ = {};
     return request_replay("a hang in a divided segment", context);
   }
   counters_[kPartCount] += is_later_part ? 1 : 0;
@@ -90,6 +91,7 @@ const SegmentResult& MemoizingMachine::run_part(const SegmentKey& key) {
   const Context& context = key.context;
   const PageRange exempt_pages = segment_.exempt_pages;
   is_segment_verified_ = false;
+  last_segment_ = {};
   SegmentEntry* entry = follower_->find_segment(key);
   const bool is_followed = entry != nullptr;
   std::optional<uint64_t> position;  // Before the writes of a segment that has just run.
@@ -107,6 +109,7 @@ const SegmentResult& MemoizingMachine::run_part(const SegmentKey& key) {
     position = memory_.mark_position();
     entry = &record_segment(key);
   }
+  last_segment_.entry = entry;
   has_parts_ |= entry->result.request.header.service == Service::kEndPart;
   if (counters_[kScheduleCount] == 0) counters_[kRootAccessCount] += entry->result.access_count;
   const SegmentResult* result =
@@ -124,8 +127,8 @@ const SegmentResult& MemoizingMachine::run_part(const SegmentKey& key) {
   }
   exempt_pages_ = get_exempt_pages(result->request);
   if (result->request.header.service == Service::kProtectPages) {
-    memory_.protect_pages(get_requested_pages(result->request),
-                          static_cast<PageProtection>(result->request.operand));
+    protect_pages(get_requested_pages(result->request),
+                  static_cast<PageProtection>(result->request.operand));
   }
   return result->request.header.service == Service::kSystemCall ? simulate_system_call(*result)
                                                                 : *result;
@@ -219,6 +222,11 @@ SegmentEntry& MemoizingMachine::record_segment(const SegmentKey& key) {
   return entry;
 }
 
+void MemoizingMachine::protect_pages(PageRange pages, PageProtection protection) {
+  memory_.protect_pages(pages, protection);
+  last_segment_.protection_change = {pages, protection};
+}
+
 // Only munmap can be simulated: the pages stay, and a later access to them needs a replay.
 const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult& result) {
   load_memory({result.request.object, result.request.object + sizeof(SystemCall)});
@@ -228,8 +236,8 @@ const SegmentResult& MemoizingMachine::simulate_system_call(const SegmentResult&
       !kGuestMemory.contains(range.begin) || !kGuestMemory.contains(range.end)) {
     return request_replay("a change of memory mappings", result.context);
   }
-  memory_.protect_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize},
-                        PageProtection::kNoAccess);
+  protect_pages({range.begin / kPageSize, align_up(range.end, kPageSize) / kPageSize},
+                PageProtection::kNoAccess);
   NativeMachine::set_system_call_result(call, 0, edited_result_ = result);
   return edited_result_;
 }
@@ -321,10 +329,10 @@ void MemoizingMachine::load_memory(AddressRange range) {
 
 void MemoizingMachine::forget_parts() {
   if (!std::exchange(has_parts_, false)) return;
-  while (!cache_.is_empty()) shrink_cache();
+  while (!cache_.is_empty()) shrink_cache([](const SegmentEntry& /*entry*/) {});
 }
 
-void MemoizingMachine::shrink_cache() {
+void MemoizingMachine::shrink_cache(const SegmentCache::EvictionHandler& handle_eviction) {
   const PhaseTimer timer(counters_[kEvictionTicks]);
   ++counters_[kEvictionCount];
   PageStore& store = memory_.get_store();
@@ -336,7 +344,7 @@ void MemoizingMachine::shrink_cache() {
     return get_cache_bytes() + get_free_bytes() > limit_bytes + limits_.get_overflow_bytes() / 2;
   };
   do {
-    cache_.evict_entries();
+    cache_.evict_entries(handle_eviction);
     parts_.access_sets.erase_unused_objects();
     parts_.images.erase_unused_objects();
     parts_.images.for_each_object([&](const RegionImage& image) {
@@ -356,7 +364,7 @@ void MemoizingMachine::shrink_cache() {
 }
 
 uint64_t MemoizingMachine::get_cache_bytes() {
-  return std::max(get_heap_bytes(), fixed_host_bytes_) - fixed_host_bytes_ +
+  return std::max(get_heap_bytes(), fixed_host_bytes_) - fixed_host_bytes_ + external_bytes_ +
          memory_.get_log_bytes() + memory_.get_store().get_size_bytes() -
          memory_.get_initial_content_bytes();
 }

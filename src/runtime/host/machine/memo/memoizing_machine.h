@@ -23,6 +23,11 @@ class MemoizingMachine final : public Machine {
     uint64_t tape_position;
   };
 
+  struct LastSegment {
+    SegmentEntry* entry;                 // Null if the segment did not run.
+    ProtectionChange protection_change;  // By its request.
+  };
+
   MemoizingMachine(NativeMachine& native_machine, runtime_api::Counters& counters,
                    uint64_t memory_budget_bytes)
       : native_machine_(native_machine), counters_(counters), limits_(memory_budget_bytes) {}
@@ -42,6 +47,14 @@ class MemoizingMachine final : public Machine {
   void note_query_input(AddressRange range) override;
   void note_return_addresses(std::span<const uint64_t> stack_pointers) override;
   bool verify_host_access(const PageAccess& access) override;
+  void note_hashed_input(AddressRange range) override;
+  bool begin_query(uint64_t query_hash, uint64_t& result) override;
+  void end_query(uint64_t result) override;
+  // Of the query that has just ended, which was not within a segment.
+  TapeSpan get_query_inputs() const { return follower_->get_query_inputs(); }
+
+  const LastSegment& get_last_segment() const { return last_segment_; }
+  void for_each_entry(auto visit) { cache_.for_each_entry(visit); }
 
   // Call these two between steps, together with those of the undo log.
   Position mark_position();
@@ -60,8 +73,10 @@ class MemoizingMachine final : public Machine {
   bool is_cache_full() {
     return get_cache_bytes() > get_cache_limit_bytes() || is_cache_overflowing();
   }
+  // The part of the cache's memory that other tables use, outside the host's heap.
+  void set_external_bytes(uint64_t size_bytes) { external_bytes_ = size_bytes; }
   // Requires position 0.
-  void shrink_cache();
+  void shrink_cache(const SegmentCache::EvictionHandler& handle_eviction);
   // Call at position 0 before granules are watched. Native code, which lists the watched accesses,
   // cannot stop at the end of a part.
   void forget_parts();
@@ -80,9 +95,6 @@ class MemoizingMachine final : public Machine {
     PageRange exempt_pages;  // It ignores their protection.
   };
 
-  void note_hashed_input(AddressRange range) override;
-  bool begin_query(uint64_t query_hash, uint64_t& result) override;
-  void end_query(uint64_t result) override;
   // The tape has only the calls between segments.
   bool is_taping() const { return has_snapshot_ && !is_in_segment_; }
 
@@ -100,6 +112,7 @@ class MemoizingMachine final : public Machine {
   const SegmentResult& add_watched_accesses(const SegmentEntry& entry);
   bool read_part(WordPart part, uint64_t& value);
   const SegmentResult& simulate_system_call(const SegmentResult& result);
+  void protect_pages(PageRange pages, PageProtection protection);
   uint64_t get_cache_bytes();
   // Resident memory that evicted entries have left.
   uint64_t get_free_bytes();
@@ -126,6 +139,8 @@ class MemoizingMachine final : public Machine {
   PageRange exempt_pages_;        // The next segment ignores their protection.
   std::array<Site, 4096> sites_;  // By a hash of the position.
   CurrentSegment segment_{};
+  LastSegment last_segment_{};
+  uint64_t external_bytes_ = 0;
   uint64_t max_miss_tick_count_ = UINT64_MAX;
   uint64_t fixed_host_bytes_ = 0;
 };

@@ -67,7 +67,7 @@ void SegmentCache::insert_entry(uint64_t path_hash, SegmentEntry* entry) {
   nodes_[path_hash] = {entry};
 }
 
-void SegmentCache::evict_entries() {
+void SegmentCache::evict_entries(const EvictionHandler& handle_eviction) {
   // An entry that was used again ages more slowly.
   const auto get_age = [&](const std::unique_ptr<SegmentEntry>& entry) {
     return (use_count_ - entry->usage.last_use) / (1 + std::bit_width(entry->usage.hit_count));
@@ -75,6 +75,7 @@ void SegmentCache::evict_entries() {
   const auto middle = entries_.begin() + std::ssize(entries_) / 2;
   std::ranges::nth_element(entries_, middle, {}, get_age);
   for (const std::unique_ptr<SegmentEntry>& entry : std::span(middle, entries_.end())) {
+    handle_eviction(*entry);
     is_cached_[entry->usage.serial_number] = false;
     const auto node = nodes_.find(entry->links.path_hash);
     if (node != nodes_.end() && node->second.entry == entry.get())

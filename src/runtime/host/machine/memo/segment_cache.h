@@ -5,12 +5,16 @@
 // All nodes are in one hash table, by the hash of their path.
 #pragma once
 
+#include <functional>
+
 #include "runtime/host/machine/memo/segment_entry.h"
 
 namespace heddle::runtime {
 
 class SegmentCache {
  public:
+  using EvictionHandler = std::function<void(const SegmentEntry&)>;
+
   // Returns null if no entry applies.
   SegmentEntry* find_entry(const SegmentKey& key, VersionedMemory& memory);
   // For a hit that needed no call of find_entry.
@@ -23,7 +27,10 @@ class SegmentCache {
   SegmentEntry& add_entry(std::unique_ptr<SegmentEntry> entry);
 
   // Drops the less useful half of the entries. No schedule may be using an entry.
-  void evict_entries();
+  void evict_entries(const EvictionHandler& handle_eviction);
+  void for_each_entry(auto visit) {
+    for (const std::unique_ptr<SegmentEntry>& entry : entries_) visit(*entry);
+  }
   bool has_entry(uint64_t serial_number) const { return is_cached_[serial_number]; }
   bool is_empty() const { return entries_.empty(); }
 

@@ -99,6 +99,25 @@ inline bool is_fault(const Request& request) {
          request.value != SIGABRT;
 }
 
+struct SavedAccess;
+struct SegmentEntry;
+struct SegmentSummary;
+struct TrackedWrite;
+
+// What the PredictingMachine knows of one SegmentEntry. It outlasts the entry's eviction.
+struct SegmentOutline {
+  const SegmentSummary* summary;
+  const TrackedWrite* writes;
+  uint32_t tracked_word_count;      // When `writes` was listed.
+  const SegmentEntry* entry;        // Null once it is evicted.
+  const SegmentOutline* successor;  // Of the segment that followed this one last, or null.
+  std::span<const SavedAccess> saved_accesses;  // Empty unless they were saved at the eviction.
+
+  struct Unlinker {
+    void operator()(SegmentOutline* outline) const { outline->entry = nullptr; }
+  };
+};
+
 // Two entries with one key have a difference in their inputs, since their segments do the same
 // until the first read of different values.
 struct SegmentEntry {
@@ -120,6 +139,7 @@ struct SegmentEntry {
     uint32_t watched_count = 0;   // The size of that set when the other member was computed.
     uint32_t accessed_count = 0;  // Of its granules.
   } watch;
+  std::unique_ptr<SegmentOutline, SegmentOutline::Unlinker> outline;
   DenseVector<FootprintPart> footprint;  // Covers `inputs` and `outputs`.
   SegmentKey key;
   SegmentResult result;

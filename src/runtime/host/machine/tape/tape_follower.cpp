@@ -168,6 +168,7 @@ bool TapeFollower::verify_line(uint64_t line_address, uint64_t mask) {
 bool TapeFollower::begin_query(uint64_t query_hash, uint64_t& result) {
   TapeEvent* const query = end_;
   *end_++ = {TapeEvent::kQuery, query_hash, 0};
+  query_inputs_ = end_;
   const TapeEvent* known = known_query_ = find_observation(*query);
   if (known != nullptr) {
     bool is_different = false;

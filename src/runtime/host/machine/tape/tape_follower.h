@@ -56,6 +56,8 @@ class TapeFollower {
     if (query_ != nullptr) *end_++ = input;
   }
   void end_query(uint64_t result);
+  // Of the query that has just ended.
+  TapeSpan get_query_inputs() const { return {std::min(query_inputs_, end_), end_}; }
 
   // Returns a target for roll_back, which must accompany those of VersionedMemory and the undo log.
   uint64_t mark_position() {
@@ -131,7 +133,8 @@ class TapeFollower {
   TapeEvent* end_ = begin_;
   const TapeEvent* first_deferred_ = nullptr;  // Null if no write is deferred.
   TapeEvent* query_ = nullptr;                 // Until end_query.
-  const TapeEvent* known_query_ = nullptr;     // The same query on the reference, or null.
+  TapeEvent* query_inputs_ = begin_;
+  const TapeEvent* known_query_ = nullptr;  // The same query on the reference, or null.
   std::array<uint64_t, kKeyKindCount> key_states_{};
   std::array<ThreadHashes, kMaxThreadCount> thread_hashes_{};
   std::vector<TapeStore::Key> keys_;  // Since the last rollback.

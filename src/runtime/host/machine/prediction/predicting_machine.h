@@ -1,0 +1,161 @@
+// The Machine that answers a whole schedule from an equivalent earlier one, without guest memory
+// and without the race filter. docs/contributors/executors.md has the argument that this is exact.
+//
+// Each thread has a hash of its calls so far, with their arguments, answers and vector clocks. An
+// executed schedule stores each answer under that hash, and ends with a Certificate. A predicted
+// schedule looks the answers up. Its result counts only if it ends with the hashes of a Certificate
+// and keeps that schedule's order of conflicting calls.
+#pragma once
+
+#include "runtime/host/detect/happens_before.h"
+#include "runtime/host/machine/memo/memoizing_machine.h"
+#include "runtime/host/machine/prediction/answer_table.h"
+#include "runtime/host/machine/prediction/conflict_finder.h"
+
+namespace heddle::runtime {
+
+class PredictingMachine final : public Machine {
+ public:
+  PredictingMachine(MemoizingMachine& real_machine, UndoLog& undo_log,
+                    const HappensBefore& happens_before)
+      : real_machine_(real_machine), undo_log_(undo_log), happens_before_(happens_before) {}
+
+  // These two require position 0 of the undo log. While the machine is not recording, it only
+  // passes the calls on.
+  void set_recording(bool is_recording) { is_recording_ = is_recording; }
+  void forget_schedules();
+  void note_eviction(const SegmentEntry& entry) {
+    if (entry.outline != nullptr) entry.outline->saved_accesses = save_accesses(entry, arena_);
+  }
+  bool is_recording() const { return is_recording_; }
+  uint64_t get_arena_bytes() const { return arena_.get_size_bytes(); }
+  uint64_t get_size_bytes() const { return arena_.get_size_bytes() + answers_.get_size_bytes(); }
+
+  // Call after each checkpoint of the undo log is taken or restored. A checkpoint from within a
+  // prediction can only start another prediction.
+  void continue_from_checkpoint(bool is_predicted);
+
+  // Call one of these two at the end of a schedule. The first requires that the schedule was
+  // executed, and that the race filter suspects only watched granules.
+  void certify_schedule();
+  bool is_prediction_confirmed();
+  bool has_prediction_failed() const { return is_predicted_ && schedule_.is_unpredictable != 0; }
+
+  void begin_step(ThreadId thread) override;
+  void note_skipped_stores(uint32_t store_count) override;
+  const SegmentResult& run_segment(ThreadId thread, const Context& context, Word reply) override;
+  bool read_word(uint64_t address, uint32_t size, Word& value) override;
+  bool probe_word(uint64_t address, uint32_t size, Word& value) override;
+  bool write_word(const WordWrite& write) override;
+  void prepare_thread(ThreadId thread) override { real_machine_.prepare_thread(thread); }
+  PageProtection get_protection(uint64_t page) const override {
+    return real_machine_.get_protection(page);
+  }
+  void load_memory(AddressRange range) override;
+  void note_query_input(AddressRange range) override { real_machine_.note_query_input(range); }
+  void note_return_addresses(std::span<const uint64_t> stack_pointers) override {
+    real_machine_.note_return_addresses(stack_pointers);
+  }
+  void note_checked_access(const PageAccess& access) override;
+  bool verify_host_access(const PageAccess& access) override {
+    return real_machine_.verify_host_access(access);
+  }
+
+ private:
+  struct ThreadState {
+    SequenceHash calls;
+    Answer* last_answer;
+    const SegmentSummary* last_segment;
+    uint32_t step_count;
+    // `calls` includes these two.
+    uint32_t time;
+    VectorClock clock;
+  };
+
+  struct ExecutedSegment {
+    ThreadStep step;
+    const SegmentEntry* entry;
+    Answer* answer;
+    SegmentOutline* outline;
+    ProtectionChange protection_change;
+    // Copies from `outline`, which a long prefix would otherwise load for each schedule.
+    const TrackedWrite* writes;
+    uint32_t tracked_word_count;
+  };
+
+  // The elements beyond those that ThreadState counts are left from undone steps.
+  struct ThreadLog {
+    std::vector<uint32_t> step_indexes{0};  // By ThreadStep::number, the index in the schedule.
+    std::vector<uint64_t> histories;        // By time, the hash of the calls when it ended.
+  };
+
+  struct ScheduleState {
+    ThreadId thread;  // Of the current step.
+    ThreadId thread_count;
+    uint64_t step_count;
+    uint64_t segment_count;  // The valid elements of segments_.
+    // An executed schedule gets no certificate, and a prediction has failed.
+    uint64_t is_unpredictable;
+  };
+
+  struct Certificate {
+    struct ProbedWrite {
+      ThreadStep step;
+      uint64_t hash;  // From TrackedWrite::hash_in_call.
+    };
+
+    ContentHash key;
+    const StepLog::Part* steps;
+    std::span<const ProbedWrite> probed_writes;
+    const Certificate* next;
+  };
+
+  void note_hashed_input(AddressRange range) override { real_machine_.note_hashed_input(range); }
+  bool begin_query(uint64_t query_hash, uint64_t& result) override;
+  void end_query(uint64_t result) override;
+  void store_query(uint64_t result);
+
+  bool is_active() const { return is_recording_ && !is_in_segment_; }
+  ThreadState& get_state() { return threads_[schedule_.thread]; }
+  uint32_t get_step_index(ThreadStep step) const {
+    return logs_[step.thread].step_indexes[step.number];
+  }
+  void add_clock(ThreadState& state);
+  void add_changed_clock(ThreadState& state);
+  // Returns null if the prediction has failed.
+  Answer* find_answer(ThreadState& state);
+  // As above, for a segment. read_value(guard) returns the selected bits before the segment.
+  Answer* find_guarded_answer(ThreadState& state, auto read_value);
+  const SegmentResult& run_real_segment(ThreadId thread, const Context& context, Word reply);
+  const SegmentResult& predict_segment(ThreadState& state);
+  const SegmentResult& execute_segment(ThreadState& state, const Context& context, Word reply);
+  void note_outline(SegmentOutline& outline);
+  SegmentOutline& get_outline(SegmentEntry& entry, const SegmentResult& result);
+  Answer& store_answer(ThreadState& state, SegmentOutline& outline);
+  void list_tracked_writes(ExecutedSegment& segment);
+  ContentHash compute_certificate_key() const;
+  bool matches_certificate(const Certificate& certificate);
+
+  MemoizingMachine& real_machine_;
+  UndoLog& undo_log_;
+  const HappensBefore& happens_before_;
+  bool is_recording_ = false;
+  bool is_in_segment_ = false;
+  bool is_in_query_ = false;
+  SegmentOutline* last_outline_ = nullptr;
+
+  ScheduleState schedule_{.thread_count = 1};
+  std::array<ThreadState, kMaxThreadCount> threads_{};
+  std::array<ThreadLog, kMaxThreadCount> logs_;
+  ExecutedSegment* const segments_ =
+      reinterpret_cast<ExecutedSegment*>(reserve_growing_memory(64 * kGibibyte));
+
+  Arena arena_;
+  AnswerTable answers_{arena_};
+  TrackedWords words_{real_machine_, undo_log_, arena_};
+  StepLog step_log_{undo_log_};  // Of the executed steps.
+  ConflictFinder conflicts_;
+  tsl::robin_map<uint64_t, const Certificate*> certificates_;
+};
+
+}  // namespace heddle::runtime
