@@ -3,7 +3,7 @@
 import pytest
 
 from support.compiler import compile_text
-from support.executors import collect_exit_codes, explore_with_both_executors
+from support.executors import collect_exit_codes, explore_with_both_executors, read_profile_column
 
 HEADER = """
     #include <malloc.h>
@@ -83,6 +83,30 @@ def test_temporary_does_not_use_up_a_donated_block(client, tmp_path):
         return block == freed_block;
       }"""
     assert list_exit_codes(client, tmp_path, source) == {0, 1}
+
+
+def test_donated_blocks_of_one_step_are_not_one_segment_each(client, tmp_path):
+    source = """static void* volatile blocks[2][kCount];
+      static void replace_container(void) {
+        fill_container(blocks[0], kCount, 48);
+        end_step();
+        for (int index = 0; index < kCount; ++index) free(blocks[0][index]);
+      }
+      int main(void) {
+        RUN_THREADS(replace_container);
+        // Only a segment with few allocations is offered a donor, for the rest of its step.
+        blocks[1][0] = malloc(48);
+        atomic_thread_fence(memory_order_acquire);
+        fill_container(blocks[1] + 1, kCount - 1, 48);
+        int donated_count = 0;
+        for (int index = 0; index < kCount * kCount; ++index)
+          donated_count += blocks[1][index / kCount] == blocks[0][index % kCount];
+        return donated_count;
+      }"""
+    assert list_exit_codes(client, tmp_path, source) == {0, 100}
+    [miss_count] = read_profile_column(tmp_path, "misses")
+    [schedule_count] = read_profile_column(tmp_path, "schedules")
+    assert miss_count * schedule_count < 50
 
 
 @pytest.mark.parametrize(
