@@ -35,6 +35,10 @@ foreach(program IN ITEMS async_logger concurrent_queue)
   target_compile_definitions(native_${program}_test PRIVATE FMT_HEADER_ONLY)
 endforeach()
 
+foreach(program IN ITEMS datagram_replication group_commit_log term_file)
+  heddle_add_instrumented_program(examples ${program} faults/${program}.cpp)
+endforeach()
+
 function(add_seeded_bug program bug)
   heddle_add_instrumented_program(examples ${program}_bug tests/${program}_test.cpp
     -DSEEDED_BUG=${bug})

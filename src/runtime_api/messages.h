@@ -9,11 +9,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "runtime_api/accepted_code.h"
 #include "runtime_api/control_plan.h"
+#include "runtime_api/faults.h"
 #include "runtime_api/guide.h"
 #include "runtime_api/operation_kind.h"
 #include "search/schedule/record.h"
@@ -94,9 +96,11 @@ struct Configuration {
   std::vector<AcceptedCode> accepted_code;
   // The root approaches a limit on steps, so a schedule may pass those up to kLongStepLimit.
   bool is_long_test = false;
+  std::vector<CodeRanges> fault_free_code;  // What fault: rules match.
 
   void visit_fields(auto& visit) {
-    visit(mode, settings, inputs, memory_budget_bytes, has_race_rules, accepted_code, is_long_test);
+    visit(mode, settings, inputs, memory_budget_bytes, has_race_rules, accepted_code, is_long_test,
+          fault_free_code);
   }
 };
 
@@ -162,12 +166,16 @@ struct BatchRequest {
   // process that has run the steps through the first thread creation. Later schedules may be forked
   // from it, until the session ends or a request lacks this flag.
   bool uses_checkpoint = false;
+  // For a recovery run: the state in which each schedule starts. No memoizing mode applies it.
+  CrashState initial_state;
+  // Only the executor reads it. If set, a recovery run may take an earlier one's result.
+  bool may_reuse_recovery = false;
 
   // Whether the result has a sampled_prefix.
   bool is_sampled() const { return sample.depth != 0 || !guide.steps.empty(); }
   void visit_fields(auto& visit) {
     visit(prefixes, time_budget_ms, trace_detail, sample, watched_addresses, guide, time_control,
-          tracks_control_plan, control_plan, uses_checkpoint);
+          tracks_control_plan, control_plan, uses_checkpoint, initial_state);
   }
 };
 
@@ -357,11 +365,16 @@ struct ScheduleResult {
   uint64_t initial_state_hash = 0;
   ControlPlan control_plan;
   ControlFidelity control_fidelity;
+  std::vector<FaultNote> fault_notes;  // With TraceDetail::kStepsAndStacks.
+  CrashState crash_state;              // If the schedule has ended with a crash or a power loss.
+  // Only the executor sets it: the ControlSchedules::Verdict on a failed check of a recovery run.
+  std::optional<uint8_t> recovery_timing_verdict;
 
   void visit_fields(auto& visit) {
     visit(summary, detail, sampled_prefix, switch_points, findings, output, steps, step_stacks,
           high_words, deviations, extended_step_count, restricted_loops, time_jumps,
-          queried_name_mask, absent_paths, initial_state_hash, control_plan, control_fidelity);
+          queried_name_mask, absent_paths, initial_state_hash, control_plan, control_fidelity,
+          fault_notes, crash_state);
   }
 };
 

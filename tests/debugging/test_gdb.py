@@ -9,9 +9,9 @@ from support.compiler import COMPILERS, compile_text
 SEPARATOR = "<next command>"
 
 
-def run_gdb_commands(prefix, program_command, *gdb_commands):
+def run_gdb_commands(prefix, program_command, *gdb_commands, replay_options=()):
     """Returns gdb's output at the first stop, then the output of each of `gdb_commands`."""
-    options = ["--gdb", "--gdb-arg=--batch", "--gdb-arg=--nx"]
+    options = ["--gdb", "--gdb-arg=--batch", "--gdb-arg=--nx", *replay_options]
     for command in gdb_commands:
         options += [f"--gdb-arg=--ex=echo {SEPARATOR}", f"--gdb-arg=--ex={command}"]
     arguments = ("--prefix", prefix, *options, "--", *program_command)

@@ -30,6 +30,7 @@ AutoExecutor::AutoExecutor(const ProgramImage& image,
       image_(image),
       memoizer_(image, runtime_api::Mode::kMemoize) {
   costs_.compares_cpu_times = std::getenv("HEDDLE_IGNORE_MEMOIZATION_COST") == nullptr;
+  replay_.enable_recovery_reuse();
   replay_.get_record_builder().get_control_schedules().set_memoizing_runner(
       [this](const Prefix& prefix) { return std::move(run_memoized_batch({{prefix}}).front()); });
 }
@@ -47,6 +48,7 @@ std::vector<Execution> AutoExecutor::execute_schedules(std::span<const Prefix> p
   prefixes =
       prefixes.first(isolated_count_ > 0 ? 1 : batch_limiter_.limit_batch_size(prefixes.size()));
   runtime_api::BatchRequest request{{prefixes.begin(), prefixes.end()}, time_budget_ms};
+  request.may_reuse_recovery = true;
   std::vector<runtime_api::ScheduleResult> results = run_memoized_batch(request);
 
   const size_t sampled_index = costs_.is_check_due() ? random_() % results.size() : SIZE_MAX;

@@ -24,6 +24,17 @@ std::string describe_step(const runtime_api::ScheduleResult& result, uint32_t in
                      location.empty() ? "" : " at " + escape_terminal_text(location), index);
 }
 
+// Returns a phrase such as "thread 1 at log.h:88, step 5".
+std::string locate_step(const runtime_api::ScheduleResult& result, uint32_t index,
+                        Symbolizer& symbolizer) {
+  if (index >= std::min(result.steps.size(), result.step_stacks.size())) {
+    return fmt::format("step {}", index);
+  }
+  const std::string location = format_location(symbolizer.resolve_stack(result.step_stacks[index]));
+  return fmt::format("thread {}{}, step {}", result.steps[index].thread,
+                     location.empty() ? "" : " at " + escape_terminal_text(location), index);
+}
+
 const char* describe_spurious_event(OperationKind operation) {
   switch (operation) {
     case OperationKind::kAtomicCompareExchange:
@@ -33,6 +44,24 @@ const char* describe_spurious_event(OperationKind operation) {
     default:
       return "returns although no thread has woken it";
   }
+}
+
+// The runtime has a note on the call, and one on each change that a power loss has undone.
+std::string describe_fault(const runtime_api::ScheduleResult& result,
+                           const runtime_api::Deviation& deviation, Symbolizer& symbolizer) {
+  std::string text;
+  for (const runtime_api::FaultNote& note : result.fault_notes) {
+    if (note.fault != PrefixEntry{deviation.step_index, deviation.choice}) continue;
+    if (!text.empty()) text += "; ";
+    if (note.change_step == runtime_api::FaultNote::kNoStep) {
+      text += escape_terminal_text(note.text);
+    } else {
+      text += fmt::format("it loses {} ({})", escape_terminal_text(note.text),
+                          locate_step(result, note.change_step, symbolizer));
+    }
+  }
+  // The earlier entries of a choice among very many states have no note.
+  return text.empty() ? "the next entry selects the state" : text;
 }
 
 std::string describe_effect(const runtime_api::ScheduleResult& result,
@@ -85,6 +114,11 @@ std::string get_memory_order_name(const runtime_api::Step& step) {
 
 std::string describe_deviation(const runtime_api::ScheduleResult& result,
                                const runtime_api::Deviation& deviation, Symbolizer& symbolizer) {
+  if (const ChoiceKind kind = deviation.choice.get_kind(); is_fault_kind(kind)) {
+    return fmt::format("{} ({}): {}", get_choice_kind_name(kind).description,
+                       locate_step(result, deviation.step_index, symbolizer),
+                       describe_fault(result, deviation, symbolizer));
+  }
   return fmt::format("{}: {} {}", get_choice_kind_name(deviation.choice.get_kind()).description,
                      describe_step(result, deviation.step_index, symbolizer),
                      describe_effect(result, deviation, symbolizer));

@@ -80,7 +80,7 @@ void MonitoringExecutor::check_executions(std::vector<Execution>& executions,
 
 std::vector<bool> MonitoringExecutor::filter_executions(std::span<const Execution> executions,
                                                         uint32_t time_budget_ms) {
-  runtime_api::BatchRequest request{.time_budget_ms = time_budget_ms};
+  runtime_api::BatchRequest request{.time_budget_ms = time_budget_ms, .may_reuse_recovery = true};
   for (const Execution& execution : executions) {
     if (is_filterable(execution.record)) request.prefixes.push_back(execution.record.prefix);
   }

@@ -219,7 +219,9 @@ std::string RecordBuilder::find_timing_suppression(const runtime_api::ScheduleRe
 std::optional<std::string> RecordBuilder::classify_timing(const Prefix& prefix,
                                                           runtime_api::ScheduleResult& result) {
   using enum ControlSchedules::Verdict;
-  const auto verdict = control_schedules_.classify_failure(prefix, result);
+  const auto verdict = result.recovery_timing_verdict
+                           ? static_cast<ControlSchedules::Verdict>(*result.recovery_timing_verdict)
+                           : control_schedules_.classify_failure(prefix, result);
   if (verdict == kUnfinishedWork && prefix.empty()) {
     result.summary.exceeded_limit = runtime_api::kTimeSliceLimit;
   }

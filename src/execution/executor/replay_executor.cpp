@@ -48,7 +48,8 @@ std::vector<Execution> ReplayExecutor::execute_schedules(std::span<const Prefix>
        process_.run_batch({.prefixes = {prefixes.begin(), prefixes.end()},
        .time_budget_ms = time_budget_ms,
        .trace_detail = runtime_api::TraceDetail::kSteps,
-       .uses_checkpoint = uses_checkpoint_})) {
+       .uses_checkpoint = uses_checkpoint_,
+       .may_reuse_recovery = may_reuse_recovery_})) {
     // A failure throws only for the first prefix, so the caller knows which schedule failed.
     if (result.summary.status == runtime_api::ScheduleStatus::kFailed && !executions.empty()) break;
     if (uses_checkpoint_) --schedule_count_;  // The mean cost is that of a whole schedule.
@@ -165,7 +166,9 @@ Execution ReplayExecutor::finish_schedule(const Prefix& prefix,
   if (record.divergence) return remember_divergence(std::move(record));
   if (!record.reached_step_limit) history_.add_steps(prefix, std::move(result.steps));
   if (record.findings.empty()) result.output.clear();
-  return {std::move(record), std::move(result.output)};
+  return {.record = std::move(record),
+          .output = std::move(result.output),
+          .is_reused = result.summary.is_reused};
 }
 
 void ReplayExecutor::explain_deviations(Execution& execution) {

@@ -47,6 +47,8 @@ class ReplayExecutor final : public Executor {
   // Sets BatchRequest::uses_checkpoint for the root's first run and for execute_schedules. The run
   // of Manifest::root_fingerprint then counts as the root's second one. Confirmations stay fresh.
   void set_checkpoint_use(bool uses_checkpoint) { uses_checkpoint_ = uses_checkpoint; }
+  // Sets BatchRequest::may_reuse_recovery for execute_schedules. Confirmations stay fresh.
+  void enable_recovery_reuse() { may_reuse_recovery_ = true; }
   double get_mean_schedule_cpu_seconds() const;
 
  private:
@@ -65,6 +67,7 @@ class ReplayExecutor final : public Executor {
   const uint64_t submitted_root_fingerprint_;
   StepHistory history_;
   bool uses_checkpoint_ = false;
+  bool may_reuse_recovery_ = false;
 
   std::optional<Execution> root_;
   bool is_root_confirmed_ = false;

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "execution/executor/memory_budget.h"
+#include "execution/executor/recovery_runner.h"
 #include "execution/executor/response_validation.h"
 #include "execution/program/suppressions.h"
 #include "execution/sandbox/process_activity.h"
@@ -90,11 +91,29 @@ std::vector<std::string> make_placeholders(const std::vector<std::string>& argum
 
 TestProcess::TestProcess(const ProgramImage& image, runtime_api::Mode mode,
                          int shared_cache_descriptor)
-    : image_(image), mode_(mode), shared_cache_descriptor_(shared_cache_descriptor) {}
+    : TestProcess(image, mode, Start::kFirst) {
+  shared_cache_descriptor_ = shared_cache_descriptor;
+  if (image.get_manifest().settings.has_crash_faults()) {
+    recovery_runner_ = std::make_unique<RecoveryRunner>(image, mode);
+  }
+}
+
+TestProcess::TestProcess(const ProgramImage& image, runtime_api::Mode mode, Start start)
+    : image_(image),
+      mode_(mode),
+      arguments_(start == Start::kFirst ? image.get_manifest().arguments
+                                        : image.get_manifest().recovery_arguments) {}
+
+TestProcess::~TestProcess() { stop_process(); }
+
+double TestProcess::get_cpu_seconds() const {
+  return previous_cpu_seconds_ + current_cpu_seconds_ +
+         (recovery_runner_ ? recovery_runner_->get_cpu_seconds() : 0);
+}
 
 SandboxOptions TestProcess::make_sandbox_options() const {
   const Manifest& manifest = image_.get_manifest();
-  SandboxOptions options{.command = make_placeholders(manifest.arguments),
+  SandboxOptions options{.command = make_placeholders(arguments_),
                          .readable_paths = image_.get_readable_paths(),
                          .working_directory = image_.get_input_directory(),
                          .permits_debugger = mode_ == runtime_api::Mode::kDebug};
@@ -184,7 +203,8 @@ bool TestProcess::send_configuration() const {
       get_job_memory_budget_bytes() / memoizer_count,
       !manifest.accepted_code.empty() || std::ranges::any_of(manifest.suppressions, is_race_rule),
       manifest.accepted_code,
-      is_long_test_};
+      is_long_test_,
+      manifest.fault_free_code};
   if (!runtime_api::send_message(socket_.get(), configuration)) return false;
   if (!runtime_api::is_monitor_mode(mode_)) return true;
   std::vector<runtime_api::MonitoredModule> modules;
@@ -211,8 +231,7 @@ bool TestProcess::begin_session() {
     }
   }
   is_configured_ = is_configured_ || send_configuration();
-  const runtime_api::Session session{image_.get_manifest().arguments,
-                                     shared_cache_descriptor_ >= 0};
+  const runtime_api::Session session{arguments_, shared_cache_descriptor_ >= 0};
   const runtime_api::DescriptorMessage descriptor(shared_cache_descriptor_);
   return is_configured_ && runtime_api::send_message(socket_.get(), session) &&
          (!session.has_shared_cache ||
@@ -262,6 +281,17 @@ void TestProcess::set_busy(bool is_busy) {
 }
 
 std::vector<runtime_api::ScheduleResult> TestProcess::run_batch(
+    const runtime_api::BatchRequest& request) {
+  if (recovery_runner_) {
+    return recovery_runner_->run_batch(request, std::bind_front(&TestProcess::run_starts, this));
+  }
+  if (initial_state_.crash_count == 0) return run_starts(request);
+  runtime_api::BatchRequest recovery_request = request;
+  recovery_request.initial_state = initial_state_;
+  return run_starts(recovery_request);
+}
+
+std::vector<runtime_api::ScheduleResult> TestProcess::run_starts(
     const runtime_api::BatchRequest& request) {
   if (mode_ == runtime_api::Mode::kMemoize &&
       image_.get_length() == ProgramImage::Length::kTooLongToMemoize) {
@@ -358,6 +388,7 @@ void TestProcess::fail_process(std::string_view cause) {
 }
 
 void TestProcess::cancel_execution() {
+  if (recovery_runner_) recovery_runner_->cancel_execution();
   const std::lock_guard lock(mutex_);
   is_cancelled_ = true;
   if (process_ && (is_busy_ || mode_ == runtime_api::Mode::kDebug)) process_->kill_process();

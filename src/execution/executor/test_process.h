@@ -13,13 +13,22 @@
 
 namespace heddle {
 
+class RecoveryRunner;
+
 // One session of an idle process of the image, or else of a new one. It begins on first use, and
 // again after a failure. Every failure throws Error.
 class TestProcess {
  public:
   // `image` and the descriptor must outlive this object.
   TestProcess(const ProgramImage& image, runtime_api::Mode mode, int shared_cache_descriptor = -1);
-  ~TestProcess() { stop_process(); }
+  // With this constructor, a schedule ends at its next crash, and no RecoveryRunner continues it.
+  // Start::kRecovery selects Manifest::recovery_arguments.
+  enum class Start : uint8_t { kFirst, kRecovery };
+  TestProcess(const ProgramImage& image, runtime_api::Mode mode, Start start);
+  ~TestProcess();
+
+  // With Start::kRecovery, for all later requests.
+  void set_initial_state(runtime_api::CrashState state) { initial_state_ = std::move(state); }
 
   // It applies from the next session on.
   void set_shared_cache(int descriptor) { shared_cache_descriptor_ = descriptor; }
@@ -44,12 +53,13 @@ class TestProcess {
   bool reuses_process();
   // As in BatchResponse, and not validated.
   const std::vector<uint64_t>& get_counters() const { return counters_; }
-  double get_cpu_seconds() const { return previous_cpu_seconds_ + current_cpu_seconds_; }
+  double get_cpu_seconds() const;
 
   // Makes the current and all later calls fail. Callable from any thread.
   void cancel_execution();
 
  private:
+  std::vector<runtime_api::ScheduleResult> run_starts(const runtime_api::BatchRequest& request);
   SandboxOptions make_sandbox_options() const;
   std::vector<runtime_api::ScheduleResult> run_on_fitting_snapshot(
       const runtime_api::BatchRequest& request);
@@ -67,7 +77,10 @@ class TestProcess {
 
   const ProgramImage& image_;
   const runtime_api::Mode mode_;
-  int shared_cache_descriptor_;
+  int shared_cache_descriptor_ = -1;
+  const std::vector<std::string>& arguments_;
+  runtime_api::CrashState initial_state_;
+  std::unique_ptr<RecoveryRunner> recovery_runner_;
 
   std::mutex mutex_;  // Guards both flags, and process_ against cancel_execution.
   bool is_cancelled_ = false;

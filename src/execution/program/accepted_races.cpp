@@ -78,4 +78,16 @@ std::vector<runtime_api::AcceptedCode> find_accepted_code(const std::vector<Name
   return result;
 }
 
+std::vector<runtime_api::CodeRanges> find_fault_free_code(const std::vector<NamedBinary>& binaries,
+                                                          const std::vector<std::string>& rules) {
+  const Patterns patterns = select_patterns(rules, kFaultRule);
+  std::vector<runtime_api::CodeRanges> result;
+  for (const NamedBinary& binary : binaries) {
+    std::vector<uint64_t> boundaries = find_matching_code(binary, patterns, false);
+    if (boundaries.empty()) continue;
+    result.push_back({&binary == &binaries.front() ? "" : binary.name, std::move(boundaries)});
+  }
+  return result;
+}
+
 }  // namespace heddle

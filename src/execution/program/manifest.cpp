@@ -107,12 +107,18 @@ std::string encode_manifest(const Manifest& manifest) {
     store_boundaries(code.unsanitized_boundaries, *entry.mutable_unsanitized_boundaries());
     store_boundaries(code.variable_boundaries, *entry.mutable_variable_boundaries());
   }
+  for (const runtime_api::CodeRanges& code : manifest.fault_free_code) {
+    auto& entry = *message.add_fault_free_code();
+    entry.set_library_name(code.library_name);
+    store_boundaries(code.boundaries, *entry.mutable_boundaries());
+  }
+  for (const auto& argument : manifest.recovery_arguments) message.add_recovery_arguments(argument);
 
   // The binding stops compiling when ScheduleSettings gains a field that the identity would omit.
   const auto& [max_step_accesses, max_stall_ms, max_steps, step_cpu_limit_ms, memory_limit_mib,
                max_output_bytes, max_spurious_events, max_loop_iterations, max_switch_step,
-               cpu_count, race_check, memory_model, expects_failure, skip_exit_code] =
-      manifest.settings;
+               cpu_count, faults, race_check, memory_model, file_system, expects_failure,
+               skip_exit_code] = manifest.settings;
   message.set_max_step_accesses(max_step_accesses);
   message.set_max_stall_ms(max_stall_ms);
   message.set_max_steps(max_steps);
@@ -123,10 +129,12 @@ std::string encode_manifest(const Manifest& manifest) {
   message.set_max_loop_iterations(max_loop_iterations);
   message.set_max_switch_step(max_switch_step);
   if (cpu_count != kDefaultCpuCount) message.set_cpu_count(cpu_count);
+  message.set_faults(faults);
   message.set_race_check(race_check);
   message.set_expects_failure(expects_failure);
   message.set_skip_exit_code(skip_exit_code);
   message.set_memory_model(static_cast<uint32_t>(memory_model));
+  message.set_file_system(static_cast<uint32_t>(file_system));
   return message.SerializeAsString();
 }
 
@@ -173,6 +181,11 @@ Manifest decode_manifest(std::string_view bytes) {
                                       load_boundaries(code.unsanitized_boundaries()),
                                       load_boundaries(code.variable_boundaries())});
   }
+  for (const auto& code : message.fault_free_code()) {
+    manifest.fault_free_code.push_back({code.library_name(), load_boundaries(code.boundaries())});
+  }
+  manifest.recovery_arguments.assign(message.recovery_arguments().begin(),
+                                     message.recovery_arguments().end());
   manifest.settings = {
       .max_step_accesses = message.max_step_accesses(),
       .max_stall_ms = message.max_stall_ms(),
@@ -184,8 +197,10 @@ Manifest decode_manifest(std::string_view bytes) {
       .max_loop_iterations = message.max_loop_iterations(),
       .max_switch_step = message.max_switch_step(),
       .cpu_count = message.cpu_count() != 0 ? message.cpu_count() : kDefaultCpuCount,
+      .faults = message.faults(),
       .race_check = message.race_check(),
       .memory_model = static_cast<MemoryModel>(message.memory_model()),
+      .file_system = static_cast<FileSystemModel>(message.file_system()),
       .expects_failure = message.expects_failure(),
       .skip_exit_code = message.skip_exit_code()};
   return manifest;
@@ -221,9 +236,12 @@ std::string compute_configuration_id(const Manifest& manifest, const std::string
   Manifest configuration{.input_files = manifest.input_files,
                          .arguments = manifest.arguments,
                          .environment = manifest.environment,
-                         .monitored_code = manifest.monitored_code};
+                         .monitored_code = manifest.monitored_code,
+                         .recovery_arguments = manifest.recovery_arguments,
+                         .fault_free_code = manifest.fault_free_code};
   if (!manifest.settings.race_check) configuration.suppressions = manifest.suppressions;
   for (MonitoredCode& code : configuration.monitored_code) code.boundaries.clear();
+  for (runtime_api::CodeRanges& code : configuration.fault_free_code) code.boundaries.clear();
   return compute_content_hash(encode_manifest(configuration) + assertion_modes)
       .substr(0, kIdLength);
 }

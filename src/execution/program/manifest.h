@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "runtime_api/accepted_code.h"
+#include "runtime_api/faults.h"
 #include "search/schedule/settings.h"
 
 namespace heddle {
@@ -60,6 +61,9 @@ struct Manifest {
   uint64_t root_fingerprint = 0;
   // If set, the program has no files, and its root is blocked with this cause.
   std::string load_error;
+  // They replace `arguments` after a crash or a power loss. Empty without those faults.
+  std::vector<std::string> recovery_arguments;
+  std::vector<runtime_api::CodeRanges> fault_free_code;  // What the fault: rules match.
 
   bool operator==(const Manifest&) const = default;
 };

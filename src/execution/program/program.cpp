@@ -99,6 +99,12 @@ class ProgramLoader {
           read_file(source_.base_directory / source_.suppressions_file), source_.suppressions_file);
     }
     manifest.accepted_code = find_accepted_code(binaries_, manifest.suppressions);
+    if (source_.settings.faults != 0) {
+      manifest.fault_free_code = find_fault_free_code(binaries_, manifest.suppressions);
+    }
+    if (source_.settings.has_crash_faults()) {
+      manifest.recovery_arguments = source_.recovery_arguments;
+    }
     return std::move(program_);
   }
 
@@ -167,8 +173,14 @@ void check_command(const ProgramSource& source) {
   if (source.command.empty() || source.command.front().empty()) {
     reject_program("the command is empty; name the test program");
   }
+  if (source.settings.has_crash_faults() && source.recovery_arguments.empty()) {
+    reject_program(
+        "the faults crash and power_loss start the program again to check its files; set "
+        "recovery_arguments or --recovery-argument to the arguments of that start");
+  }
   std::string all_text;
   for (const std::string& argument : source.command) all_text += argument + ' ';
+  for (const std::string& argument : source.recovery_arguments) all_text += argument + ' ';
   for (const auto& [name, value] : source.environment) {
     if (name.empty() || name.find('=') != std::string::npos) {
       reject_program("{} is not a valid environment variable name", quote_text(name));

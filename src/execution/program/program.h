@@ -25,6 +25,7 @@ struct ProgramSource {
   std::vector<std::string> allow_uninstrumented;
   bool inherits_standard_input = false;  // Whether a native run would read that of this process.
   FileHashes* file_hashes = nullptr;     // Optional.
+  std::vector<std::string> recovery_arguments;
 };
 
 // A manifest and the locations of its files on this machine.

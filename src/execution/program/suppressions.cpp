@@ -16,10 +16,10 @@
 namespace heddle {
 namespace {
 
-// The types after the first three concern reports that only ThreadSanitizer makes. They are
+// The types after the first four concern reports that only ThreadSanitizer makes. They are
 // accepted so that one file serves both tools.
 constexpr auto kRuleTypes = std::to_array<std::string_view>(
-    {kRaceRule, kTopFrameRaceRule, kTimingRule,
+    {kRaceRule, kTopFrameRaceRule, kTimingRule, kFaultRule,
      "called_from_lib:", "deadlock:", "mutex:", "signal:", "thread:"});
 
 // Functions that share their code, so that a stack has only one of the names.
@@ -94,7 +94,7 @@ std::vector<std::string> parse_suppressions(std::string_view text, std::string_v
     if (std::ranges::none_of(kRuleTypes, has_type)) {
       throw Error(ErrorCode::kInvalidInput,
                   fmt::format("{}:{}: {} is not a suppression rule; write race:PATTERN, "
-                              "race_top:PATTERN or timing:PATTERN",
+                              "race_top:PATTERN, timing:PATTERN or fault:PATTERN",
                               file_name, line_number, quote_text(line)));
     }
     rules.insert(line);

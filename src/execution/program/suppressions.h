@@ -22,6 +22,8 @@ bool matches_stack(std::string_view pattern, std::span<const Frame> stack);
 
 // Such a rule makes a check that fails after more than max_stall a timing assumption.
 inline constexpr std::string_view kTimingRule = "timing:";
+// A call whose stack matches such a rule gets no fault.
+inline constexpr std::string_view kFaultRule = "fault:";
 
 inline constexpr std::string_view kRaceRule = "race:";
 inline constexpr std::string_view kTopFrameRaceRule = "race_top:";

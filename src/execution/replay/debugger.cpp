@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <thread>
@@ -14,6 +15,7 @@
 #include "base/subprocess.h"
 #include "execution/executor/factory.h"
 #include "execution/executor/record_builder.h"
+#include "execution/executor/recovery_runner.h"
 #include "execution/executor/test_process.h"
 #include "gdb_stops.h"
 
@@ -33,6 +35,36 @@ std::vector<uint64_t> find_watched_addresses(const ProgramImage& image, const Pr
     for (const runtime_api::FindingSite& site : finding.sites) addresses.push_back(site.object);
   }
   return addresses;
+}
+
+TestProcess::Start select_start(const runtime_api::BatchRequest& request) {
+  return request.initial_state.crash_count == 0 ? TestProcess::Start::kFirst
+                                                : TestProcess::Start::kRecovery;
+}
+
+// A debugger gets one process. If the request's prefix has crashes, this runs the starts that they
+// end, and makes `request` that of the last recovery run.
+void skip_to_last_start(const ProgramImage& image, runtime_api::BatchRequest& request) {
+  Prefix& prefix = request.prefixes.front();
+  const auto is_crash = [](const PrefixEntry& entry) {
+    return is_crash_kind(entry.choice.get_kind());
+  };
+  while (std::ranges::any_of(prefix, is_crash)) {
+    const auto later_entries = std::span(prefix).subspan(count_first_start_entries(prefix));
+    TestProcess process(image, runtime_api::Mode::kReplay, select_start(request));
+    runtime_api::ScheduleResult result =
+        std::move(process
+                      .run_batch({.prefixes = {Prefix(prefix.data(), later_entries.data())},
+                                  .initial_state = request.initial_state})
+                      .front());
+    if (result.summary.status != runtime_api::ScheduleStatus::kExecuted) {
+      throw Error(ErrorCode::kInvalidInput,
+                  fmt::format("the schedule does not reach its crash or power loss: {}",
+                              make_record_text(result.detail)));
+    }
+    request.initial_state = std::move(result.crash_state);
+    prefix = rebase_entries(later_entries, result.summary.step_count);
+  }
 }
 
 // gdb writes to `ready_pipe` once its breakpoints are set.
@@ -66,9 +98,10 @@ void debug_schedule(const Program& program, const Prefix& prefix,
                     const std::vector<std::string>& gdb_arguments) {
   check_machine_support();
   const ProgramImage image(program, std::filesystem::temp_directory_path());
-  const runtime_api::BatchRequest request{
-      .prefixes = {prefix}, .watched_addresses = find_watched_addresses(image, prefix)};
-  TestProcess process(image, runtime_api::Mode::kDebug);
+  runtime_api::BatchRequest request{.prefixes = {prefix},
+                                    .watched_addresses = find_watched_addresses(image, prefix)};
+  skip_to_last_start(image, request);
+  TestProcess process(image, runtime_api::Mode::kDebug, select_start(request));
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) throw_system_error("create a pipe");
   const FileDescriptor ready_reader(pipe_ends[0]);

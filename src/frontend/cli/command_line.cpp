@@ -1,5 +1,5 @@
 // The only translation unit that includes CLI11, which is slow to compile.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <charconv>
@@ -10,6 +10,7 @@
 #include "frontend/cli/commands.h"
 #include "frontend/suite/suite.h"
 #include "frontend/web/dashboard_server.h"
+#include "search/schedule/fault_names.h"
 
 namespace heddle {
 namespace {
@@ -38,6 +39,13 @@ CLI::Option* add_value_option(CLI::App& app, const std::string& name, const std:
     return true;
   };
   return app.add_option(name, handle_values, description)->type_name(type_name)->take_all();
+}
+
+void add_argument_option(CLI::App& app, const char* name, const char* description,
+                         std::optional<std::vector<std::string>>& target) {
+  add_value_option(app, name, "TEXT", description, [&target](const std::string& text) {
+    (target ? *target : target.emplace()).push_back(text);
+  });
 }
 
 CLI::Option* add_string_option(CLI::App& app, const std::string& name, const std::string& type_name,
@@ -204,6 +212,15 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
       add_value_option(app, get_option_name(option.key), option.type_name, option.description,
                        [&](const std::string& text) { option.parse_value(text, options); });
     }
+    add_value_option(app, "--faults", "KINDS",
+                     fmt::format("The faults to explore, separated by commas: {}; or none",
+                                 fmt::join(list_fault_names(UINT32_MAX), ", ")),
+                     [&options](const std::string& text) {
+                       options.faults = options.faults.value_or(0) | parse_fault_list(text);
+                     });
+    add_argument_option(app, "--recovery-argument",
+                        "An argument of the start after a crash or a power loss; repeatable",
+                        options.recovery_arguments);
     app.add_flag_callback(
         "--no-race-check", [&options] { options.race_check = false; },
         "Do not detect data races, use after free and buffer overflows");
@@ -253,15 +270,10 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
     app.add_flag_callback(
         "--doctest", [&options] { options.program.doctest = true; },
         "Treat each doctest case as a program");
-    const auto add_argument_option = [&](const char* name, const char* description,
-                                         std::optional<std::vector<std::string>>& target) {
-      add_value_option(app, name, "TEXT", description, [&target](const std::string& text) {
-        (target ? *target : target.emplace()).push_back(text);
-      });
-    };
-    add_argument_option("--list-argument", "Makes the program print a case per line; repeatable",
+    add_argument_option(app, "--list-argument",
+                        "Makes the program print a case per line; repeatable",
                         options.program.list_arguments);
-    add_argument_option("--case-argument", "Makes it run the case {case}; repeatable",
+    add_argument_option(app, "--case-argument", "Makes it run the case {case}; repeatable",
                         options.program.case_arguments);
   }
 

@@ -10,6 +10,7 @@
 #include "frontend/cli/allowed_patterns.h"
 #include "frontend/cli/command_support.h"
 #include "frontend/cli/commands.h"
+#include "search/schedule/fault_names.h"
 
 namespace heddle {
 namespace {
@@ -101,6 +102,16 @@ std::string format_run_command(const Manifest& manifest, const TreeLimits& limit
   }
   add_setting("--skip-exit-code", &ScheduleSettings::skip_exit_code);
   if (manifest.settings.expects_failure) command += " --expects-failure";
+  if (manifest.settings.faults != 0) {
+    add_option("--faults",
+               fmt::to_string(fmt::join(list_fault_names(manifest.settings.faults), ",")));
+  }
+  if (manifest.settings.file_system != ScheduleSettings().file_system) {
+    add_option("--file-system", get_file_system_name(manifest.settings.file_system));
+  }
+  for (const std::string& argument : manifest.recovery_arguments) {
+    add_option("--recovery-argument", argument);
+  }
   if (!manifest.settings.race_check) command += " --no-race-check";
   if (!manifest.suppressions.empty()) {
     add_option("--suppressions", (output_directory / "suppressions").string());

@@ -1,10 +1,11 @@
 #include "frontend/report/caveats.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
 #include "base/text.h"
+#include "search/schedule/fault_names.h"
 
 namespace heddle {
 namespace {
@@ -22,11 +23,28 @@ bool has_uninterleaved_race(const ProgramResult& result) {
   return !result.uninterleaved_races.empty();
 }
 
+bool has_faults(const ProgramSpec& program) { return program.settings.faults != 0; }
+
+std::string describe_faults(uint32_t faults) {
+  return fmt::format("faults: {}", fmt::join(list_fault_names(faults), ", "));
+}
+
+constexpr std::string_view kPowerLossCaveat = "a power loss undoes everything or one change";
+
+bool has_power_loss(const ProgramSpec& program) {
+  return program.settings.has_fault(ChoiceKind::kPowerLoss);
+}
+
 }  // namespace
 
 std::vector<std::string> list_program_caveats(const RunReport& report, size_t program_index) {
   const ProgramSpec& program = report.run.programs[program_index];
   std::vector<std::string> caveats;
+  if (has_faults(program)) caveats.push_back(describe_faults(program.settings.faults));
+  if (has_power_loss(program)) {
+    caveats.push_back(fmt::format("{} (file_system {})", kPowerLossCaveat,
+                                  get_file_system_name(program.settings.file_system)));
+  }
   if (has_ndebug_file(program)) {
     caveats.emplace_back(kNdebugCaveat);
     if (program.ndebug_file_count < program.source_file_count) {
@@ -55,7 +73,13 @@ std::string format_run_caveats(const RunReport& report) {
                ? ""
                : fmt::format("; {}{}", caveat, describe_share(count, program_count, "programs"));
   };
-  return format_caveat(kNdebugCaveat, std::ranges::count_if(report.run.programs, has_ndebug_file)) +
+  uint32_t faults = 0;
+  for (const ProgramSpec& program : report.run.programs) faults |= program.settings.faults;
+  return format_caveat(describe_faults(faults),
+                       std::ranges::count_if(report.run.programs, has_faults)) +
+         format_caveat(kPowerLossCaveat,
+                       std::ranges::count_if(report.run.programs, has_power_loss)) +
+         format_caveat(kNdebugCaveat, std::ranges::count_if(report.run.programs, has_ndebug_file)) +
          format_caveat("suppressed races are not fully interleaved",
                        std::ranges::count_if(report.result.programs, has_uninterleaved_race));
 }

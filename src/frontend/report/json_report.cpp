@@ -10,6 +10,7 @@
 #include "frontend/report/description.h"
 #include "frontend/report/timing_json.h"
 #include "search/schedule/example_output.h"
+#include "search/schedule/fault_names.h"
 #include "search/schedule/outcome.h"
 
 namespace heddle {
@@ -122,6 +123,8 @@ Json build_program_json(const RunReport& report, size_t index) {
           {"completed_switches", convert_optional(result.completed_switches)},
           {"memory_model", get_memory_model_name(program.settings.memory_model)},
           {"race_check", program.settings.race_check},
+          {"faults", list_fault_names(program.settings.faults)},
+          {"file_system", get_file_system_name(program.settings.file_system)},
           {"max_spurious_events", program.settings.max_spurious_events},
           {"max_loop_iterations", program.settings.max_loop_iterations},
           {"max_switch_step",

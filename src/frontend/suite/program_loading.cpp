@@ -24,6 +24,8 @@ ScheduleSettings make_schedule_settings(const ProgramOptions& options) {
   settings.cpu_count = options.cpu_count.value();
   settings.max_stall_ms = options.max_stall_ms.value();
   settings.memory_model = options.memory_model.value();
+  settings.faults = options.faults.value();
+  settings.file_system = options.file_system.value();
   settings.race_check = options.race_check.value();
   settings.expects_failure = options.expects_failure.value_or(false);
   settings.skip_exit_code = options.skip_exit_code.value_or(0);
@@ -40,7 +42,8 @@ ProgramSource make_program_source(const SuiteProgram& entry, FileHashes& file_ha
           .suppressions_file = options.suppressions.value(),
           .allow_uninstrumented = options.allow_uninstrumented,
           .inherits_standard_input = entry.location.empty(),
-          .file_hashes = &file_hashes};
+          .file_hashes = &file_hashes,
+          .recovery_arguments = options.recovery_arguments.value()};
 }
 
 // The entries of a group differ only in what replace_command changes.

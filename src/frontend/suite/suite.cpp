@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "base/toml/toml_table.h"
+#include "search/schedule/fault_names.h"
 
 namespace heddle {
 namespace {
@@ -26,6 +27,9 @@ ProgramOptions merge_program_options(std::initializer_list<ProgramOptions> layer
     }
     override_value(merged.max_stall_ms, layer.max_stall_ms);
     override_value(merged.memory_model, layer.memory_model);
+    override_value(merged.faults, layer.faults);
+    override_value(merged.file_system, layer.file_system);
+    override_value(merged.recovery_arguments, layer.recovery_arguments);
     override_value(merged.race_check, layer.race_check);
     override_value(merged.expects_failure, layer.expects_failure);
     override_value(merged.gtest, layer.gtest);
@@ -41,6 +45,19 @@ ProgramOptions merge_program_options(std::initializer_list<ProgramOptions> layer
   if (merged.list_arguments && merged.list_arguments->empty())
     merged.list_arguments = merged.case_arguments = std::nullopt;
   return merged;
+}
+
+std::optional<uint32_t> read_faults(const TomlTable& table, std::string_view key) {
+  if (!table.has_key(key)) return std::nullopt;
+  uint32_t faults = 0;
+  for (const std::string& name : table.get_strings(key)) {
+    try {
+      faults |= parse_fault_name(name);
+    } catch (const Error& error) {
+      table.throw_error(key, quote_text(key) + ": " + error.what());
+    }
+  }
+  return faults;
 }
 
 // `other_keys` are the keys that the caller reads from the same table.
@@ -60,13 +77,16 @@ ProgramOptions read_program_options(const TomlTable& table,
       table.throw_error(option.key, quote_text(option.key) + ": " + error.what());
     }
   }
+  options.faults = read_faults(table, declare_key("faults"));
   options.race_check = table.get_boolean(declare_key("race_check"));
   options.expects_failure = table.get_boolean(declare_key("expects_failure"));
   options.gtest = table.get_boolean(declare_key("gtest"));
   options.catch2 = table.get_boolean(declare_key("catch2"));
   options.doctest = table.get_boolean(declare_key("doctest"));
-  for (const auto& [key, arguments] : {std::pair("list_arguments", &options.list_arguments),
-                                       std::pair("case_arguments", &options.case_arguments)}) {
+  for (const auto& [key, arguments] :
+       {std::pair("list_arguments", &options.list_arguments),
+        std::pair("case_arguments", &options.case_arguments),
+        std::pair("recovery_arguments", &options.recovery_arguments)}) {
     // An empty list removes an inherited one.
     if (table.has_key(declare_key(key))) *arguments = table.get_strings(key);
   }
@@ -142,6 +162,9 @@ ProgramOptions get_default_program_options() {
           .cpu_count = settings.cpu_count,
           .max_stall_ms = settings.max_stall_ms,
           .memory_model = settings.memory_model,
+          .faults = settings.faults,
+          .file_system = settings.file_system,
+          .recovery_arguments = std::vector<std::string>(),
           .race_check = settings.race_check,
           .gtest = false,
           .catch2 = false,

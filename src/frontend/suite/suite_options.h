@@ -28,6 +28,9 @@ struct ProgramOptions {
   std::optional<uint64_t> cpu_count;
   std::optional<uint64_t> max_stall_ms;  // The key is `max_stall`.
   std::optional<MemoryModel> memory_model;
+  std::optional<uint32_t> faults;  // As in ScheduleSettings.
+  std::optional<FileSystemModel> file_system;
+  std::optional<std::vector<std::string>> recovery_arguments;
   std::optional<bool> race_check;
   std::optional<bool> expects_failure;
   std::optional<uint64_t> skip_exit_code;
@@ -86,7 +89,10 @@ struct TextOption {
   void (*parse_value)(std::string_view text, ProgramOptions& options);  // Throws kInvalidInput.
 };
 
-extern const std::array<TextOption, 2> kTextOptions;
+extern const std::array<TextOption, 3> kTextOptions;
+
+// Parses the names of faults, separated by commas, or "none". Throws kInvalidInput.
+uint32_t parse_fault_list(std::string_view text);
 
 struct SuiteOptions {
   std::optional<int64_t> deadline_ms;

@@ -55,12 +55,18 @@ enum class Service : uint8_t {
   kInterruptThread,
   // Offers `operand` deviations of the ChoiceKind `value`. Returns 0, or 1 + the index taken.
   kOfferDeviation,
-  kReportFailedCheck,    // A test framework has printed its first failed check.
-  kNoteException,        // The thread has allocated the exception `object`.
-  kReportException,      // A test framework's first failure is the exception `object`.
-  kReportPathQuery,      // Adds `value` to Record::queried_name_mask.
-  kReportAbsentPath,     // The `value` bytes at `object` are a path for Record::absent_paths.
-  kReadCpuCount,         // Returns cpu_count.
+  // As kOfferDeviation, for a fault. Unless it is 0, `object` is an ID for the step's next change.
+  kOfferFault,
+  // `object` is the text of a FaultNote on the last fault, and `value` the ID of a change or 0.
+  kDescribeFault,
+  kSetStepHook,        // From now on, each step ends with a call of the guest function at `value`.
+  kEndStepHook,        // That function has finished.
+  kReportFailedCheck,  // A test framework has printed its first failed check.
+  kNoteException,      // The thread has allocated the exception `object`.
+  kReportException,    // A test framework's first failure is the exception `object`.
+  kReportPathQuery,    // Adds `value` to Record::queried_name_mask.
+  kReportAbsentPath,   // The `value` bytes at `object` are a path for Record::absent_paths.
+  kReadCpuCount,       // Returns cpu_count.
   kHasFailedSpuriously,  // Returns whether the step's weak compare-exchange has.
   kSystemCall,           // `object` points to a SystemCall.
 
@@ -70,6 +76,7 @@ enum class Service : uint8_t {
   kHang,         // `object` is the message, `value` an instruction address and `operand` a Limit.
   kRefuse,       // `object` names what is not modelled. `value` is 0 or kMemoryLimit.
   kNeedsReplay,  // `object` names what the memoizing executor cannot do.
+  kEndByFault,   // The `value` bytes at `object` are a CrashState::image, and `operand` its count.
 };
 
 enum class PageProtection : uint8_t {
@@ -89,6 +96,9 @@ enum class ReadingSource : uint8_t {
 // The current step cannot have deviations. The guest must make a kFileOperation with this `value`,
 // which counts as no system call, and repeat its request.
 inline constexpr Word kNeedsStepReply = Word{1} << 64;
+
+// As the `operand` of a kProcessExit: the step goes on, until a silent kProcessExit ends it.
+inline constexpr Word kDeferredExit = 1;
 
 enum class Interruption : uint8_t {
   kNone,  // The host has changed nothing.

@@ -27,8 +27,8 @@ inline Word call_service(Service service, const volatile void* object = nullptr,
   __builtin_trap();
 }
 
-// As DeviationOffers::offer. The host offers ChoiceKind::kShortTransfer and the higher kinds only
-// at the first call of each thread and call stack.
+// As DeviationOffers::offer. Not for faults. The host offers ChoiceKind::kShortTransfer and the
+// higher kinds only at the first call of each thread and call stack.
 inline std::optional<uint32_t> offer_deviation(ChoiceKind kind, uint32_t count = 1) {
   const auto reply = static_cast<uint32_t>(
       call_service(Service::kOfferDeviation, nullptr, static_cast<Word>(kind), count));

@@ -1,3 +1,3 @@
 heddle_add_component(schedule
-  SOURCES best_examples.cpp key_range.cpp prefix.cpp signature.cpp tree.cpp
+  SOURCES best_examples.cpp fault_names.cpp key_range.cpp prefix.cpp signature.cpp tree.cpp
   LIBRARIES fmt::fmt)

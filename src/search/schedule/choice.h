@@ -19,20 +19,36 @@ enum class ChoiceKind : uint8_t {
   kDelayedStore = 4,  // Index 0 is the latest of the earlier positions.
   kSpuriousEvent = 5,
   kOtherReuse = 6,
-  // The remaining kinds are offered only at the first eligible call of each thread and call stack.
-  // The index numbers the offers of the step.
+  // From here on, the index numbers the offers of the step. The next three kinds are offered only
+  // at the first eligible call of each thread and call stack.
   kShortTransfer = 7,
   kLateReading = 8,   // The thread is delayed before it reads the clock.
   kEqualReading = 9,  // The reading is 1 ns after the previous one.
+  // The faults. Those in ScheduleSettings::faults are offered at every eligible call.
+  kWriteFault = 10,
+  kSyncFault = 11,
+  kReadFault = 12,
+  kMetadataFault = 13,
+  kConnectionFault = 14,
+  kReordering = 15,
+  kLoss = 16,
+  // The steps after one of these two are those of the recovery run.
+  kCrash = 17,
+  kPowerLoss = 18,
 };
 
+inline constexpr ChoiceKind kFirstFaultKind = ChoiceKind::kWriteFault;
+
+constexpr bool is_fault_kind(ChoiceKind kind) { return kind >= kFirstFaultKind; }
+constexpr bool is_crash_kind(ChoiceKind kind) { return kind >= ChoiceKind::kCrash; }
+
 struct ChoiceKindName {
-  std::string_view keyword;  // Precedes the index in the text of a prefix.
+  std::string_view keyword;  // Precedes the index in the text of a prefix, and names a fault.
   std::string_view description;
 };
 
 // By ChoiceKind.
-inline constexpr std::array<ChoiceKindName, 10> kChoiceKindNames = {{
+inline constexpr std::array<ChoiceKindName, 19> kChoiceKindNames = {{
     {"", "thread"},
     {"stall", "stall"},
     {"yields", "ineffective yields"},
@@ -43,6 +59,15 @@ inline constexpr std::array<ChoiceKindName, 10> kChoiceKindNames = {{
     {"short", "short transfer"},
     {"late", "late clock reading"},
     {"equal", "equal clock reading"},
+    {"write", "write fault"},
+    {"sync", "sync fault"},
+    {"read", "read fault"},
+    {"metadata", "metadata fault"},
+    {"connection", "connection fault"},
+    {"reordering", "reordering"},
+    {"loss", "datagram loss"},
+    {"crash", "crash"},
+    {"power_loss", "power loss"},
 }};
 
 constexpr const ChoiceKindName& get_choice_kind_name(ChoiceKind kind) {

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "search/schedule/choice.h"
+
 namespace heddle {
 
 // The version of the scheduling rules in docs/users/semantics.md. A release executes only its own.
@@ -25,6 +27,21 @@ constexpr std::string_view get_memory_model_name(MemoryModel model) {
   return kMemoryModelNames[model == MemoryModel::kCpp20 ? 1 : 0];
 }
 
+// What a power loss may undo; see docs/users/faults.md. The values are stored.
+enum class FileSystemModel : uint8_t { kOrdered = 0, kPosix = 1 };
+
+// By FileSystemModel.
+inline constexpr std::array<std::string_view, 2> kFileSystemNames = {"ordered", "posix"};
+
+constexpr std::string_view get_file_system_name(FileSystemModel model) {
+  return kFileSystemNames[model == FileSystemModel::kPosix ? 1 : 0];
+}
+
+// The bit of `kind` in ScheduleSettings::faults. The values are stored.
+constexpr uint32_t get_fault_bit(ChoiceKind kind) {
+  return 1U << (static_cast<int>(kind) - static_cast<int>(kFirstFaultKind));
+}
+
 // The ScheduleSettings::max_stall_ms for max_stall = "unlimited".
 inline constexpr uint64_t kUnlimitedStall = 0;
 
@@ -44,8 +61,10 @@ struct ScheduleSettings {
   uint32_t max_loop_iterations = 3;  // Of an endless or polling loop, with switch points.
   uint32_t max_switch_step = 0;      // If not 0, only lower steps are switch points.
   uint32_t cpu_count = kDefaultCpuCount;
+  uint32_t faults = 0;     // A mask of get_fault_bit.
   bool race_check = true;  // Detect data races and use after free.
   MemoryModel memory_model = MemoryModel::kCpp20;
+  FileSystemModel file_system = FileSystemModel::kOrdered;
   bool expects_failure = false;  // Exit code 0 fails, and all others pass.
   uint32_t skip_exit_code = 0;   // If not 0, this exit code passes.
 
@@ -54,6 +73,10 @@ struct ScheduleSettings {
     return !expects_failure && exit_code != skip_exit_code;
   }
 
+  bool has_fault(ChoiceKind kind) const { return (faults & get_fault_bit(kind)) != 0; }
+  bool has_crash_faults() const {
+    return has_fault(ChoiceKind::kCrash) || has_fault(ChoiceKind::kPowerLoss);
+  }
   // Returns UINT64_MAX if there is no limit.
   uint64_t get_max_stall_ns() const {
     constexpr uint64_t kNanosecondsPerMillisecond = 1'000'000;

@@ -36,13 +36,16 @@ ThreadId get_cpu_clock_thread(clockid_t clock) {
 
 int64_t get_start_time_ns(clockid_t clock) {
   if (is_cpu_clock(clock)) return 0;
+  // No clock runs backward across a crash.
+  constexpr int64_t kDayNs = 86'400 * kSecondNs;
+  const int64_t downtime_ns = guest_configuration.crash_count * kDayNs;
   switch (clock) {
     case CLOCK_REALTIME:
     case CLOCK_REALTIME_COARSE:
     case CLOCK_TAI:
-      return 1'800'000'000 * kSecondNs;  // Tests compare it with recent dates.
+      return kStartUnixSeconds * kSecondNs + downtime_ns;
     default:
-      return 100'000 * kSecondNs;
+      return 100'000 * kSecondNs + downtime_ns;
   }
 }
 

@@ -7,6 +7,9 @@
 
 namespace heddle::runtime {
 
+// The real time at which a schedule starts. Tests compare it with recent dates.
+inline constexpr int64_t kStartUnixSeconds = 1'800'000'000;
+
 // A deadline this far ahead (73 years), such as time_point::max(), never expires.
 inline constexpr uint64_t kNeverNs = uint64_t{1} << 61;
 

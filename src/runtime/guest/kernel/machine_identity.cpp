@@ -163,9 +163,10 @@ std::optional<int64_t> emulate_machine_query(const SystemCall& call) {
 void fill_random_bytes(uint8_t* destination, size_t size) {
   note_hidden_change();
   uint64_t& counter = get_guest_thread().random_counter;
+  const uint64_t seed = uint64_t{guest_configuration.crash_count} << 32 | current_thread_id;
   uint64_t bits = 0;
   for (size_t index = 0; index < size; ++index, bits >>= 8) {
-    if (index % 8 == 0) bits = hash_bytes(&++counter, sizeof counter, current_thread_id);
+    if (index % 8 == 0) bits = hash_bytes(&++counter, sizeof counter, seed);
     destination[index] = static_cast<uint8_t>(bits);
   }
 }

@@ -19,6 +19,7 @@
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
 #include "runtime/guest/kernel/core/scheduling.h"
+#include "runtime/guest/kernel/faults/crash_points.h"
 #include "runtime/guest/kernel/machine_identity.h"
 #include "runtime/guest/kernel/modelled_calls.h"
 #include "runtime/guest/sync/stack_limit.h"
@@ -98,6 +99,7 @@ CallResult emulate_scheduling_call(const SystemCall& call) {
       return sched_yield();
     case SYS_exit_group:
       if ((first & 0xff) == 0) check_unjoined_stack_guards();
+      if (has_crash_faults()) offer_crash_at_exit(first & 0xff);
       return call_operation(OperationKind::kProcessExit, nullptr, 0, first & 0xff);
     case SYS_nanosleep:
       return -clock_nanosleep(CLOCK_MONOTONIC, 0, get_pointer<timespec>(call, 0),

@@ -14,6 +14,7 @@
 
 #include "runtime/abi/scope_table.h"
 #include "runtime/guest/kernel/core/kernel_thread.h"
+#include "runtime/guest/kernel/faults/crash_points.h"
 #include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/kernel/thread_attributes.h"
 #include "runtime/guest/libc/glibc_internals.h"
@@ -102,6 +103,7 @@ void run_routine(GuestThread& thread) {
 [[noreturn]] void finish_thread() {
   destroy_key_values();
   check_stack_guard(current_thread_id);
+  if (has_crash_faults()) offer_crash_after_stores();
   call_service(Service::kEndThread);
   std::exit(0);
 }

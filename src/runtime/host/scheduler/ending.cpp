@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "runtime/guest/state.h"
+#include "runtime/host/support/program_objects.h"
 
 namespace heddle::runtime {
 namespace {
@@ -192,6 +193,12 @@ void describe_final_request(const Scheduler& scheduler, runtime_api::ScheduleRes
   const auto operand = static_cast<uint64_t>(request.operand);
   if (request.header.service == Service::kNone &&
       !scheduler.get_settings().is_failing_exit_code(value)) {
+    return;
+  }
+  if (request.header.service == Service::kEndByFault) {
+    const AddressRange image{request.object, request.object + value};
+    machine.load_memory(image);
+    result.crash_state = {static_cast<uint32_t>(operand), std::string(to_text(image))};
     return;
   }
 

@@ -11,7 +11,7 @@ namespace heddle::runtime {
 // that loops do not multiply them. This class records where they have been offered.
 class FirstCalls {
  public:
-  // The rule applies to this kind and all higher ones.
+  // The rule applies to this kind and the higher ones that are no faults.
   static constexpr ChoiceKind kFirstKind = ChoiceKind::kShortTransfer;
 
   explicit FirstCalls(UndoLog& undo_log) : undo_log_(undo_log) {}
@@ -20,7 +20,7 @@ class FirstCalls {
   // StackTable::get_group.
   bool record_call(ThreadId thread, uint32_t stack_group, ChoiceKind kind) {
     constexpr auto kFirstNumber = static_cast<size_t>(kFirstKind);
-    const size_t index = stack_group * (kChoiceKindNames.size() - kFirstNumber) +
+    const size_t index = stack_group * (static_cast<size_t>(kFirstFaultKind) - kFirstNumber) +
                          static_cast<size_t>(kind) - kFirstNumber;
     if (index >= callers_.size()) callers_.resize(index + 1);
     if (callers_[index].contains(thread)) return false;

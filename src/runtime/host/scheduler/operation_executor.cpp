@@ -34,7 +34,7 @@ Word OperationExecutor::execute_operation(ThreadId thread, runtime_api::Step* st
     step->memory_order = request.header.order;
   }
   if (kind == OperationKind::kProcessExit) {
-    state_.ending = Ending::kRequest;
+    if (request.operand != kDeferredExit) state_.ending = Ending::kRequest;
     return request.value;
   }
   if (kind == OperationKind::kThreadCreate &&

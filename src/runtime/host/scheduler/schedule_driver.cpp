@@ -295,6 +295,9 @@ void finish_schedule(Scheduler& scheduler, const Prefix& prefix,
   result.absent_paths = scheduler.get_absent_paths().list_lookups();
   summary.has_read_cpu_count = progress.has_read_cpu_count;
   result.extended_step_count = polling_loops.get_extended_step_count();
+  if (request.trace_detail == TraceDetail::kStepsAndStacks) {
+    result.fault_notes = scheduler.get_faults().get_notes();
+  }
   if (scheduler.has_ended()) describe_ending(scheduler, result);
   if (next_entry != prefix.end() && summary.status == runtime_api::ScheduleStatus::kExecuted) {
     if (result.detail.empty()) {

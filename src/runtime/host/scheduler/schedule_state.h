@@ -97,6 +97,7 @@ struct ScheduleState {
 
   ScheduleProgress progress{};
   uint64_t approached_limits = 0;  // A mask of runtime_api::Limit values.
+  uint64_t step_hook_address = 0;  // From Service::kSetStepHook.
   SuspendedThreads threads{};
 
   // An unfinished thread is enabled unless it spins, or is blocked and not due.

@@ -82,6 +82,7 @@ class Scheduler {
   const StackTable& get_call_stacks() const { return state_.call_stacks; }
   const ThrowSites& get_throw_sites() const { return services_.get_throw_sites(); }
   const AbsentPaths& get_absent_paths() const { return services_.get_absent_paths(); }
+  const FaultOffers& get_faults() const { return services_.get_faults(); }
   bool has_ended() const { return state_.ending.has_value(); }
   Ending get_ending() const { return *state_.ending; }
   const ScheduleProgress& get_progress() const { return state_.progress; }

@@ -64,6 +64,14 @@ std::optional<Word> ServiceExecutor::execute_service(ThreadId thread) {
       if (index) state_.heap_reuse.resume_step(thread);
       return index ? *index + 1 : 0;
     }
+    case Service::kOfferFault:
+      return faults_.offer_fault(thread);
+    case Service::kDescribeFault:
+      faults_.add_note(thread);
+      return 0;
+    case Service::kSetStepHook:
+      state_.undo_log.modify(state_.step_hook_address) = static_cast<uint64_t>(request.value);
+      return 0;
     case Service::kHasFailedSpuriously:
       return state_.sync.deviations.is_taken(ChoiceKind::kSpuriousEvent);
     case Service::kAcquire:

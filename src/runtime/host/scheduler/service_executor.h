@@ -2,6 +2,7 @@
 #pragma once
 
 #include "runtime/host/scheduler/absent_paths.h"
+#include "runtime/host/scheduler/fault_offers.h"
 #include "runtime/host/scheduler/throw_sites.h"
 #include "runtime/host/scheduler/time_policy.h"
 
@@ -17,6 +18,7 @@ class ServiceExecutor {
 
   const ThrowSites& get_throw_sites() const { return throw_sites_; }
   const AbsentPaths& get_absent_paths() const { return absent_paths_; }
+  const FaultOffers& get_faults() const { return faults_; }
 
  private:
   // In service_executor_signals.cpp.
@@ -32,6 +34,7 @@ class ServiceExecutor {
   TimePolicy& time_;
   ThrowSites throw_sites_{state_.undo_log};
   AbsentPaths absent_paths_{state_.undo_log};
+  FaultOffers faults_{state_};
 };
 
 }  // namespace heddle::runtime

@@ -13,7 +13,9 @@ constexpr uint64_t kMaxServiceLoopLength = 256;
 }  // namespace
 
 void ThreadRunner::run_thread(ThreadId thread, Word reply) {
-  const bool is_suspended = run_segments(thread, reply);
+  bool is_suspended = run_segments(thread, reply);
+  if (state_.step_hook_address != 0 && is_suspended) [[unlikely]]
+    is_suspended = run_step_hook(thread);
   state_.is_first_creation = false;
   state_.blocked.finish_step(thread);
   if (!is_suspended) return;
@@ -61,6 +63,26 @@ bool ThreadRunner::run_segments(ThreadId thread, Word reply) {
     suspended.object = &state_.sync.get_object(suspended.request.object);
     if (!header.is_silent || !state_.blocked.is_ready(thread)) return true;
     reply = operations_.execute_operation(thread, nullptr);
+  }
+  return false;
+}
+
+// Runs the hook below the suspended thread's stack frames. It is code of the kernel model, which
+// makes no checked access, so neither the detector nor a policy sees its segments. Returns false if
+// it has ended the schedule.
+bool ThreadRunner::run_step_hook(ThreadId thread) {
+  constexpr uint64_t kRedZoneBytes = 128;
+  SuspendedThread& suspended = state_.threads[thread];
+  const Request pending_request = suspended.request;
+  Context context = suspended.context;
+  context.rsp = ((context.rsp - kRedZoneBytes) & -uint64_t{16}) - sizeof(uint64_t);
+  context.rip = state_.step_hook_address;
+  for (std::optional<Word> reply = 0; reply; reply = services_.execute_service(thread)) {
+    const SegmentResult& segment = state_.sync.machine.run_segment(thread, context, *reply);
+    context = segment.context;
+    const bool has_finished = segment.request.header.service == Service::kEndStepHook;
+    suspended.request = has_finished ? pending_request : segment.request;
+    if (has_finished) return true;
   }
   return false;
 }

@@ -20,6 +20,7 @@ class ThreadRunner {
 
  private:
   bool run_segments(ThreadId thread, Word reply);
+  bool run_step_hook(ThreadId thread);
   const SegmentResult& join_parts(ThreadId thread, const SegmentResult& first_part);
   void check_service_loop(ThreadId thread, uint64_t service_count, bool has_shared_write);
 

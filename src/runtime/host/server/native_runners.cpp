@@ -8,6 +8,7 @@
 #include <csignal>
 #include <utility>
 
+#include "runtime/guest/kernel/faults/crash_points.h"
 #include "runtime/guest/state.h"
 #include "runtime/host/detect/conflict_monitor.h"
 #include "runtime/host/machine/native/debug_machine.h"
@@ -42,6 +43,8 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
   // has ended.
   bool run_first_steps(const Prefix& prefix, const runtime_api::BatchRequest& request,
                        runtime_api::ScheduleResult& result) {
+    const bool is_recovery = request.initial_state.crash_count != 0;
+    if (is_recovery) restore_crash_state(request.initial_state);
     attach_helpers(scheduler_, result.output);
     intercept_system_calls();
     scheduler_.get_time_policy().set_control(request.time_control);
@@ -49,7 +52,7 @@ class SingleScheduleRunner : public ScheduleRunner, public StepObserver {
     if (request.tracks_control_plan ||
         !run_sequential_steps(scheduler_, request.trace_detail, result, prefix))
       return false;
-    if (prefix.empty())
+    if (prefix.empty() && !is_recovery)
       result.initial_state_hash = hash_guest_state(scheduler_.get_thread(0).context);
     return true;
   }

@@ -113,10 +113,14 @@ class SessionServer {
 
   void run_batch(const runtime_api::BatchRequest& request, runtime_api::BatchResponse& response) {
     const uint64_t deadline_us = get_monotonic_time_us() + uint64_t{1000} * request.time_budget_ms;
+    constexpr size_t kMaxTotalImageBytes = 16 << 20;
+    size_t image_bytes = 0;
     for (const Prefix& prefix : request.prefixes) {
       runtime_api::ScheduleResult& result = response.results.emplace_back();
       runner_->run_schedule(prefix, request, result);
-      if (get_monotonic_time_us() >= deadline_us || runtime_api::is_snapshot_mismatch(result))
+      image_bytes += result.crash_state.image.size();
+      if (get_monotonic_time_us() >= deadline_us || image_bytes > kMaxTotalImageBytes ||
+          runtime_api::is_snapshot_mismatch(result))
         break;
     }
     response.counters.assign(runner_->get_counters().begin(), runner_->get_counters().end());

@@ -11,6 +11,7 @@
 #include "runtime/host/machine/native/signals.h"
 #include "runtime/host/machine/native/virtual_cpu.h"
 #include "runtime/host/machine/native/watched_accesses.h"
+#include "runtime/host/scheduler/fault_offers.h"
 #include "runtime/host/server/guest_state.h"
 #include "runtime/host/server/schedule_runner.h"
 #include "runtime/host/server/sessions.h"
@@ -86,6 +87,7 @@ void receive_monitored_code(runtime_api::Mode mode) {
   replace_machine_dependent_instructions();
   redirect_libc_imports();
   redirect_accepted_code(configuration.accepted_code);
+  set_fault_free_code(configuration.fault_free_code);
   install_library_hooks();
   install_operand_checks();
   if (guest_configuration.failure_formats != 0) read_framework_symbols();

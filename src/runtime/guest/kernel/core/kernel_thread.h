@@ -63,6 +63,7 @@ struct KernelThread {
   uint64_t remaining_sleep_ns;   // Of the last sleep that a signal has interrupted.
   AddressRange alternate_stack;  // From sigaltstack, or empty.
   uint32_t used_port_count;
+  uint32_t change_count;          // See create_change_id in faults/durability.h.
   bool is_interrupted;            // Its next step runs its signal handlers.
   bool is_in_cancellation_point;  // See libc/cancellation_points.h.
   bool is_direct_call;            // The current read, write or close is not one of libc's streams.

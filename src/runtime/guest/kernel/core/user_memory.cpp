@@ -40,6 +40,7 @@ int Transfer::set_buffers(const iovec* parts, size_t part_count) {
 
 bool Transfer::apply_flags(int read_write_flags) {
   is_append = (read_write_flags & RWF_APPEND) != 0;
+  is_synchronous = (read_write_flags & (RWF_SYNC | RWF_DSYNC)) != 0;
   flags = (read_write_flags & RWF_NOWAIT) != 0 ? MSG_DONTWAIT : 0;
   return (read_write_flags & ~(RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND)) == 0;
 }

@@ -41,6 +41,8 @@ class Transfer {
   uint64_t get_remaining_size() const { return remaining_size_; }
   uint64_t get_completed_size() const { return completed_size_; }
   void limit_remaining_size(uint64_t size) { remaining_size_ = std::min(remaining_size_, size); }
+  // The call fails although it has moved bytes.
+  void discard_progress() { completed_size_ = 0; }
   // Whether the address and the size of each buffer are multiples of `alignment`. The transfer
   // must not have started.
   bool is_aligned(uint64_t alignment) const;
@@ -53,6 +55,8 @@ class Transfer {
   int64_t offset = -1;  // In the file. -1 stands for the current offset.
   int flags = 0;        // MSG_*
   bool is_append = false;
+  bool is_synchronous = false;      // RWF_SYNC or RWF_DSYNC.
+  bool is_standard_stream = false;  // The descriptor is 0, 1 or 2, which get no fault.
   // False for the buffers of libc's streams, which invisible locks protect.
   bool is_checked = true;
   bool is_truncated = false;               // A datagram did not fit.

@@ -6,6 +6,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <unistd.h>
 #include <algorithm>
 
 #include "runtime/abi/transitions.h"
@@ -279,6 +280,11 @@ int close_descriptor(int descriptor) {
   if (find_file_or_path(descriptor) == nullptr) return -EBADF;
   close_entry(descriptor);
   return has_modelled_files() ? 0 : forward_call(SYS_close, {static_cast<uint64_t>(descriptor)});
+}
+
+void replace_standard_input(OpenFile& file) {
+  ++file.reference_count;
+  table.files[STDIN_FILENO] = &file;
 }
 
 void check_descriptor_use(int descriptor, bool is_stream_write) {

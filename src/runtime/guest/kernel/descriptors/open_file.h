@@ -98,6 +98,8 @@ OpenFile* find_file_or_path(int descriptor);
 // O_CLOEXEC matters. Calls on the descriptor are steps if `is_scheduled`.
 int install_file(OpenFile* file, int flags, bool is_scheduled = true);
 int close_descriptor(int descriptor);
+// For the host, before the program starts.
+void replace_standard_input(OpenFile& file);
 // Installs two files and stores their descriptors in the program's array. Returns 0 or an error.
 int install_file_pair(OpenFile* first, OpenFile* second, int flags, int* descriptors);
 

@@ -41,6 +41,13 @@ const SocketAddress* PacketQueue::remove_first_packet() {
   return std::exchange(head_, head_->next)->source;
 }
 
+void PacketQueue::take_first_packet(PacketQueue& other) {
+  head_ = tail_ = other.head_;
+  other.head_ = std::exchange(head_->next, nullptr);
+  other.removed_charge_ += head_->charge;
+  added_charge_ += head_->charge;
+}
+
 void PacketQueue::read_stream(Transfer& transfer) {
   const bool is_peek = (transfer.flags & MSG_PEEK) != 0;
   for (Packet* packet = head_; packet != nullptr && transfer.get_remaining_size() != 0;

@@ -30,6 +30,8 @@ class PacketQueue {
   // Orders the thread after the reads, if the queue would have reached `capacity` without them.
   void acquire_space(uint64_t capacity) const;
 
+  // Moves the first packet of `other`, which must have one, to this queue, which must be empty.
+  void take_first_packet(PacketQueue& other);
   // Returns the source of the packet.
   const SocketAddress* remove_first_packet();
   void discard_packets();

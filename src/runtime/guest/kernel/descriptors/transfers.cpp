@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <unistd.h>
 #include <algorithm>
 
 #include "runtime/guest/kernel/core/call_table.h"
@@ -145,6 +146,7 @@ int check_direction(const OpenFile* file, int64_t offset, bool is_write) {
 }
 
 int64_t run_transfer(int descriptor, OpenFile& file, Transfer& transfer, bool is_write) {
+  transfer.is_standard_stream = descriptor <= STDERR_FILENO;
   const auto continue_transfer = [&] {
     return is_write ? file.write_bytes(transfer) : file.read_bytes(transfer);
   };

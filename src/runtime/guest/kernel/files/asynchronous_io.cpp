@@ -10,6 +10,8 @@
 #include "runtime/guest/kernel/core/linked_queue.h"
 #include "runtime/guest/kernel/descriptors/open_file.h"
 #include "runtime/guest/kernel/descriptors/polling.h"
+#include "runtime/guest/kernel/faults/crash_points.h"
+#include "runtime/guest/kernel/files/inode.h"
 #include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/state.h"
 
@@ -59,7 +61,9 @@ IoContext* find_io_context(uint64_t id) {
 
 void execute_io_request(IoJob& job) {
   auto& request = static_cast<IoRequest&>(job);
-  if (!request.is_sync && request.transfer.get_remaining_size() != 0) {
+  if (request.is_sync) {
+    request.event.res = synchronize_inode(*request.file->inode, FileContent::kAllOffsets);
+  } else if (request.transfer.get_remaining_size() != 0) {
     request.event.res =
         run_transfer(request.descriptor, *request.file, request.transfer, request.is_write);
   }

@@ -20,6 +20,7 @@ int create_entry(int base, const char* path, uint32_t mode, std::string_view lin
   if (const int error = load_path(path, text)) return error;
   ResolvedPath resolved;
   if (const int error = resolve_new_entry(base, text, S_ISDIR(mode), resolved)) return error;
+  if (const int error = resolved.begin_creation()) return error;
   Inode* inode = create_file_inode(mode);
   if (inode->is_link()) inode->text = duplicate_text(link_target);
   resolved.set_entry(inode);
@@ -47,6 +48,7 @@ int create_hard_link(int old_base, const char* old_path, int new_base, const cha
   ResolvedPath resolved;
   if (const int error = resolve_new_entry(new_base, text, false, resolved)) return error;
   if (inode->is_directory()) return -EPERM;
+  if (const int error = resolved.begin_creation()) return error;
   resolved.set_entry(inode);
   return 0;
 }
@@ -82,6 +84,7 @@ int remove_entry(int base, const char* path, int flags) {
     return resolved.inode->is_directory() ? -EISDIR : -ENOTDIR;
   if (const int error = check_removal(resolved, is_directory)) return error;
   if (resolved.inode->find_next_entry(0) != nullptr) return -ENOTEMPTY;
+  if (const int error = resolved.begin_removal()) return error;
   resolved.set_entry(nullptr);
   return 0;
 }
@@ -136,6 +139,7 @@ int rename_entry(int old_base, const char* old_path, int new_base, const char* n
   if (!is_movable(*source.inode) || (is_exchange && !is_movable(*target.inode))) return -EACCES;
   if (!is_exchange && target.inode != nullptr && target.inode->find_next_entry(0) != nullptr)
     return -ENOTEMPTY;
+  if (const int error = target.begin_creation()) return error;
 
   if (is_exchange) ++target.inode->open_count;  // It has no entry between the two changes.
   target.set_entry(source.inode);

@@ -20,14 +20,14 @@ AddressRange get_enclosing_pages(AddressRange range) {
   return {range.begin & -kPageSize, align_up(range.end, kPageSize)};
 }
 
-bool is_in_zero_page(const uint8_t* byte) {
-  const auto* words = to_pointer<uint64_t>(to_address(byte) & -kPageSize);
+}  // namespace
+
+bool is_zero_page(const uint8_t* bytes) {
+  const auto* words = to_pointer<uint64_t>(to_address(bytes));
   uint64_t bits = 0;
   for (size_t index = 0; index < kPageSize / sizeof bits; ++index) bits |= words[index];
   return bits == 0;
 }
-
-}  // namespace
 
 void FileContent::set_input(std::span<uint8_t> bytes, bool has_views) {
   input_ = bytes.data();
@@ -135,7 +135,7 @@ void FileContent::copy_to_memory(AddressRange range, uint8_t* destination, bool 
 void FileContent::copy_from_memory(AddressRange range, const uint8_t* source) {
   for (uint64_t offset = range.begin, end = std::min(range.end, size_); offset < end;) {
     const uint64_t size = std::min(end, align_up(offset + 1, kPageSize)) - offset;
-    if (!holes_.contains(offset) || !is_in_zero_page(source)) {
+    if (!holes_.contains(offset) || !is_zero_page(to_pointer(to_address(source) & -kPageSize))) {
       add_data_range({offset, offset + size});
       copy_bytes(create_extent(offset, size).bytes, source, size);
     }

@@ -8,9 +8,13 @@
 
 namespace heddle::runtime {
 
+// Whether the kPageSize bytes at `bytes` are all 0.
+bool is_zero_page(const uint8_t* bytes);
+
 class FileContent {
  public:
   static constexpr uint64_t kMaxSize = uint64_t{1} << 44;
+  static constexpr AddressRange kAllOffsets{0, kMaxSize};
 
   // A view is a further real mapping of an input file, which the program can get without a copy.
   // The views follow the input's own bytes, at multiples of the stride.

@@ -10,19 +10,6 @@ FileMapping*& get_mapping_list(uint64_t address) {
   return get_kernel_thread(thread < kMaxThreadCount ? thread : 0).mappings;
 }
 
-bool has_file_content(const FileMapping& mapping, AddressRange page) {
-  uint8_t difference = 0;
-  while (page.size() != 0) {
-    const auto [expected, size] = mapping.get_inode().content.find_extent(page.begin, page.size());
-    const uint8_t* bytes = mapping.get_bytes(page.begin);
-    for (uint64_t index = 0; index < size; ++index) {
-      difference |= bytes[index] ^ (expected != nullptr ? expected[index] : 0);
-    }
-    page.begin += size;
-  }
-  return difference == 0;
-}
-
 void outdate_page(FileMapping& mapping, AddressRange page) {
   if (mapping.outdated_offsets != nullptr && mapping.outdated_offsets->contains(page.begin)) return;
   if (mapping.protection != PageProtection::kNoAccess && !has_file_content(mapping, page)) return;
@@ -46,6 +33,19 @@ void protect_outdated_pages(FileMapping& mapping) {
 }
 
 }  // namespace
+
+bool has_file_content(const FileMapping& mapping, AddressRange page) {
+  uint8_t difference = 0;
+  while (page.size() != 0) {
+    const auto [expected, size] = mapping.get_inode().content.find_extent(page.begin, page.size());
+    const uint8_t* bytes = mapping.get_bytes(page.begin);
+    for (uint64_t index = 0; index < size; ++index) {
+      difference |= bytes[index] ^ (expected != nullptr ? expected[index] : 0);
+    }
+    page.begin += size;
+  }
+  return difference == 0;
+}
 
 FileMapping* find_mapping(AddressRange addresses) {
   FileMapping* result = nullptr;

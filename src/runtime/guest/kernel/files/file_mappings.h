@@ -35,6 +35,9 @@ FileMapping* find_mapping(AddressRange addresses);
 FileMapping& add_mapping(const FileMapping& value);
 void remove_mapping(FileMapping& mapping);
 
+// Whether the mapped bytes at the offsets `page` equal the file's content.
+bool has_file_content(const FileMapping& mapping, AddressRange page);
+
 // The remaining functions ignore the part of `offsets` that is not mapped.
 
 void set_page_protection(const FileMapping& mapping, AddressRange offsets,

@@ -3,6 +3,8 @@
 #include <sys/single_threaded.h>
 
 #include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/faults/durability.h"
+#include "runtime/guest/kernel/faults/fault_policy.h"
 #include "runtime/guest/kernel/files/file_mappings.h"
 
 namespace heddle::runtime {
@@ -42,6 +44,7 @@ void publish_content_change(Inode& inode, FileAccess change) {
 }
 
 void publish_attribute_change(Inode& inode) {
+  if (has_crash_faults()) mark_changed_inode(inode);
   publish_change(inode, {.properties = kAttributeProperty});
 }
 

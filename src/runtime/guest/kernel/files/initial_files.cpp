@@ -148,6 +148,7 @@ bool import_content(const std::string& path, FileContent& content, bool may_have
 void import_binaries(const std::string& path) {
   const int64_t descriptor = call_kernel(SYS_open, path.c_str(), O_RDONLY | O_DIRECTORY);
   Inode& inode = add_inode(path, descriptor < 0 ? S_IFREG | 0644 : S_IFDIR | 0755);
+  inode.storage = Storage::kSystem;
   if (descriptor < 0) {
     import_content(path, inode.content, false);
     return;
@@ -228,6 +229,7 @@ void add_input_tree(const runtime_api::InputTree& inputs) {
   for (const auto& [path, mode, source] : inputs.entries) {
     Inode& inode = path.starts_with('/') ? add_absolute_input(path, mode)
                                          : add_inode(make_absolute_path(path, depth), mode);
+    if (has_unscheduled_prefix(path)) inode.storage = Storage::kSystem;
     if (inode.is_link()) inode.text = duplicate_text(source);
     if (inode.is_regular() &&
         import_content(source, inode.content, file_count_with_views < kMaxFileCountWithViews)) {
@@ -240,8 +242,9 @@ void add_input_tree(const runtime_api::InputTree& inputs) {
 
 // `text` must last as long as the program.
 void add_system_file(std::string_view path, std::string_view text) {
-  FileContent& content = add_inode(path, S_IFREG | 0444).content;
-  content.set_input({to_pointer(to_address(text.data())), text.size()}, false);
+  Inode& inode = add_inode(path, S_IFREG | 0444);
+  inode.storage = Storage::kSystem;
+  inode.content.set_input({to_pointer(to_address(text.data())), text.size()}, false);
 }
 
 void add_cpu_files() {
@@ -259,6 +262,7 @@ void add_system_files() {
   for (const auto& [path, target] : kLinks) add_inode(path, S_IFLNK | 0777).text = target;
   for (const auto& [path, device] : kDevices) add_inode(path, S_IFCHR | 0666).device = device;
   for (const char* path : {"/dev/shm", "/var/tmp"}) create_directories(path).mode |= 01777;
+  create_directories("/dev/shm").storage = Storage::kMemory;
   add_inode("/proc/self/exe", S_IFLNK | 0777).text = to_pointer<char>(getauxval(AT_EXECFN));
 }
 
@@ -297,7 +301,10 @@ void create_initial_files(const runtime_api::InputTree& inputs) {
   open_standard_streams();
   import_binaries("/proc/self/fd/201");
   add_input_tree(inputs);
+  file_system.initial_inodes_end = to_address(allocate_memory(0));
 }
+
+uint8_t* allocate_input_memory(uint64_t size) { return map_input_memory(size, -1); }
 
 bool is_unscheduled_path(const char* path) {
   return is_user_address(path) && *path == '/' && has_unscheduled_prefix(path);

@@ -2,6 +2,8 @@
 // few devices and system files that are the same on every machine.
 #pragma once
 
+#include <cstdint>
+
 namespace heddle::runtime_api {
 struct InputTree;
 }
@@ -11,6 +13,9 @@ namespace heddle::runtime {
 // The host calls this once, before the program starts. The bytes of input files are mapped, not
 // copied.
 void create_initial_files(const runtime_api::InputTree& inputs);
+
+// For the host. Returns `size` zeroed bytes for FileContent::set_input.
+uint8_t* allocate_input_memory(uint64_t size);
 
 // Whether `path` names a constant system file or a random device. Calls on those are not steps,
 // because libc makes them on its own.

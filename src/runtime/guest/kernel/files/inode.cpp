@@ -42,7 +42,7 @@ Inode* create_file_inode(uint32_t mode) {
 }
 
 void Inode::discard_if_unused() {
-  if (link_count == 0 && open_count == 0) content.set_size(0);
+  if (is_unused()) content.set_size(0);
 }
 
 const DirectoryEntry* Inode::find_entry(std::string_view child_name) const {
@@ -60,24 +60,29 @@ const DirectoryEntry* Inode::find_next_entry(uint64_t hash) const {
   return find_first_entry(entries, hash);
 }
 
-void Inode::set_child(std::string_view child_name, Inode* child) {
+DirectoryEntry& Inode::get_entry(std::string_view child_name) {
   const uint64_t hash = hash_name(child_name);
   DirectoryEntry*& entry = *find_entry_link(&entries, child_name, hash);
   if (entry == nullptr) entry = create_object<DirectoryEntry>(hash, duplicate_text(child_name));
+  return *entry;
+}
+
+void Inode::set_child(std::string_view child_name, Inode* child) {
+  DirectoryEntry& entry = get_entry(child_name);
   if (child != nullptr) {
     ++child->link_count;
     if (child->is_directory()) ++subdirectory_count;
     if (!child->is_link()) {
       child->parent = this;
-      child->text = entry->name;
+      child->text = entry.name;
     }
   }
-  if (Inode* previous = std::exchange(entry->inode, child)) {
+  if (Inode* previous = std::exchange(entry.inode, child)) {
     --previous->link_count;
     if (previous->is_directory()) --subdirectory_count;
     previous->discard_if_unused();
   }
-  entry->clock.release();
+  entry.clock.release();
 }
 
 }  // namespace heddle::runtime

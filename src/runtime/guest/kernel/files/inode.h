@@ -8,6 +8,7 @@
 
 namespace heddle::runtime {
 
+struct ChangedFile;
 struct FileLock;
 struct Inode;
 struct Socket;
@@ -24,6 +25,13 @@ struct DirectoryEntry {
 
 enum class Device : uint8_t { kNone, kNull, kZero, kFull, kRandom, kOutput, kErrorOutput };
 
+// Only what is on the disk gets faults.
+enum class Storage : uint8_t {
+  kDisk,
+  kMemory,  // As in tmpfs. It outlasts a crash, but no power loss.
+  kSystem,  // A constant file, such as a library or one that libc reads.
+};
+
 struct Inode {
   bool is_directory() const { return S_ISDIR(mode); }
   bool is_regular() const { return S_ISREG(mode); }
@@ -34,6 +42,10 @@ struct Inode {
 
   // Sets the change time and the modification time. Unlike file_order.h, it orders nothing.
   void update_times() { modification_time = change_time = read_file_time(); }
+  void inherit_storage(const Inode& directory) {
+    if (directory.storage == Storage::kMemory) storage = Storage::kMemory;
+  }
+  bool is_unused() const { return link_count == 0 && open_count == 0; }
   // Frees the content of a file that nothing refers to.
   void discard_if_unused();
 
@@ -44,6 +56,17 @@ struct Inode {
   const DirectoryEntry* find_next_entry(uint64_t hash) const;
   // Also finds a removed entry, and orders nothing.
   const DirectoryEntry* find_entry(std::string_view child_name) const;
+  // Adds the entry as a removed one if it is missing, and orders nothing.
+  DirectoryEntry& get_entry(std::string_view child_name);
+  // Calls visit(const DirectoryEntry&) in the order of the hashes, also for removed entries, and
+  // orders nothing.
+  void visit_entries(const auto& visit) const { visit_subtree(entries, visit); }
+  static void visit_subtree(const DirectoryEntry* entry, const auto& visit) {
+    for (; entry != nullptr; entry = entry->children[1]) {
+      visit_subtree(entry->children[0], visit);
+      visit(*entry);
+    }
+  }
   // Adds, replaces or, if `child` is null, removes an entry, and updates the link counts.
   void set_child(std::string_view child_name, Inode* child);
 
@@ -57,6 +80,11 @@ struct Inode {
   bool is_system_directory = false;  // A real machine would have more entries in it.
   bool may_have_undeclared_entries = false;
   bool has_listed_undeclared_entry = false;
+  Storage storage = Storage::kDisk;
+  // These three are set only with the faults crash or power_loss; see faults/durability.h.
+  bool is_changed = false;    // It, its name or something below it differs from the initial state.
+  uint32_t image_number = 0;  // From 1 up, once it is in the crash image.
+  ChangedFile* changed_file = nullptr;
   timespec access_time{};
   timespec modification_time{};
   timespec change_time{};
@@ -93,6 +121,7 @@ struct alignas(kPageSize) FileSystem {
   std::span<const UndeclaredEntry> undeclared_entries;  // Sorted by key.
   bool has_undeclared_standard_input;
   uint32_t umask;
+  uint64_t initial_inodes_end;  // Those below this address are the same in every start.
 };
 
 extern FileSystem file_system;

@@ -6,6 +6,8 @@
 #include "runtime/guest/heap/mappings.h"
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/faults/crash_points.h"
+#include "runtime/guest/kernel/faults/durability.h"
 #include "runtime/guest/kernel/files/file_mappings.h"
 #include "runtime/guest/kernel/files/file_order.h"
 #include "runtime/guest/kernel/files/stored_file.h"
@@ -16,7 +18,7 @@ namespace {
 
 constexpr uint64_t kReadWriteFlags = PROT_READ | PROT_WRITE;
 constexpr uint64_t kAnonymousFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
-constexpr AddressRange kAllOffsets{0, FileContent::kMaxSize};
+constexpr AddressRange kAllOffsets = FileContent::kAllOffsets;
 
 PageProtection to_page_protection(int flags) {
   if ((flags & PROT_WRITE) != 0) return PageProtection::kReadWrite;
@@ -238,6 +240,7 @@ int64_t create_mapping(FileMapping mapping, uint64_t flags,
                        std::span<const uint8_t> private_bytes = {}) {
   Inode& inode = mapping.get_inode();
   observe_file(inode, kMappedStoreProperty, mapping.offsets);
+  if (mapping.can_change_file()) watch_mapped_stores(inode);
   copy_from_mappings(inode, mapping.offsets);
   if (const int64_t error = allocate_pages(mapping, flags)) return error;
   copy_bytes(to_pointer(mapping.address), private_bytes.data(), private_bytes.size());
@@ -324,6 +327,7 @@ int64_t protect_mapping(FileMapping& mapping, PageProtection protection) {
   mapping.get_inode().content.discard_views();
   mapping.is_copy = !mapping.is_shared;
   if (mapping.is_shared) {
+    watch_mapped_stores(mapping.get_inode());
     share_aliased_pages(mapping);
   } else if (mapping.is_aliased) {
     copy_from_mappings(mapping.get_inode(), mapping.offsets);
@@ -407,6 +411,10 @@ int64_t advise_mapping(const FileMapping& mapping, int advice) {
   if (advice == MADV_FREE) return -EINVAL;
   if (advice == MADV_REMOVE) {
     if (!mapping.is_shared || !mapping.file->is_writable()) return -EACCES;
+    if (has_crash_faults()) {
+      offer_crash_before_call({&mapping.get_inode()});
+      track_file(mapping.get_inode());
+    }
     punch_hole(mapping.get_inode(), mapping.offsets);
   } else if (mapping.is_copy) {
     observe_file(mapping.get_inode(), kMappedStoreProperty, mapping.offsets);
@@ -434,10 +442,22 @@ int64_t advise_memory(uint64_t address, uint64_t size, int advice) {
   });
 }
 
-int synchronize_memory(uint64_t address, uint64_t /*size*/, int flags) {
+int synchronize_memory(uint64_t address, uint64_t size, int flags) {
   const int mode = flags & ~MS_INVALIDATE;
-  return address % kPageSize == 0 && (mode == 0 || mode == MS_SYNC || mode == MS_ASYNC) ? 0
-                                                                                        : -EINVAL;
+  if (address % kPageSize != 0 || (mode != 0 && mode != MS_SYNC && mode != MS_ASYNC))
+    return -EINVAL;
+  AddressRange addresses{address, address + align_up(size, kPageSize)};
+  // Without faults the call has no effect, and so no step.
+  if (mode != MS_SYNC || !has_faults() || !begin_mapping_call(addresses)) return 0;
+  while (const FileMapping* mapping = find_mapping(addresses)) {
+    const AddressRange part = intersect_ranges(mapping->get_addresses(), addresses);
+    const uint64_t offset = mapping->offsets.begin + (part.begin - mapping->address);
+    addresses.begin = part.end;
+    if (!mapping->is_shared || !mapping->file->is_writable()) continue;
+    if (const int error = synchronize_inode(mapping->get_inode(), {offset, offset + part.size()}))
+      return error;
+  }
+  return 0;
 }
 
 constexpr ModelledCall kMappingTable[] = {

@@ -7,6 +7,8 @@
 #include <cstring>
 
 #include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/faults/crash_points.h"
+#include "runtime/guest/kernel/faults/durability.h"
 #include "runtime/guest/kernel/files/descriptor_directory.h"
 #include "runtime/guest/kernel/files/missing_files.h"
 
@@ -96,7 +98,17 @@ int ResolvedPath::check_modification() const {
   return directory->permits_access(W_OK | X_OK) ? 0 : -EACCES;
 }
 
+int ResolvedPath::begin_creation() const {
+  return begin_file_change(FaultPoint::kCreation, {directory, name}).error;
+}
+
+int ResolvedPath::begin_removal() const {
+  return begin_file_change(FaultPoint::kRemoval, {directory, name}).error;
+}
+
 void ResolvedPath::set_entry(Inode* child) const {
+  if (child != nullptr && child->link_count == 0) child->inherit_storage(*directory);
+  if (has_crash_faults()) record_entry_change(*directory, name, child);
   directory->set_child(name, child);
   directory->update_times();
   for (Inode* changed : {inode, child}) {

@@ -17,6 +17,9 @@ struct ResolvedPath {
   bool has_entry_name() const { return !name.empty() && name != "." && name != ".."; }
   // Returns 0 if the program may add or remove the entry.
   int check_modification() const;
+  // Offers the faults of a call that is about to add or remove it. Returns 0 or the call's error.
+  int begin_creation() const;
+  int begin_removal() const;
   // Sets the entry to `child`, which may be null, and updates the directory's times.
   void set_entry(Inode* child) const;
 

@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/faults/crash_points.h"
+#include "runtime/guest/kernel/faults/durability.h"
 #include "runtime/guest/kernel/files/file_mappings.h"
 #include "runtime/guest/kernel/files/file_order.h"
 #include "runtime/guest/kernel/files/initial_files.h"
@@ -31,6 +33,9 @@ struct RegularFile final : OpenFile {
     const AddressRange offsets =
         intersect_ranges({begin, begin + size}, {0, inode->content.get_size()});
     if (offsets.size() != 0 && !is_aligned(transfer, begin)) return -EINVAL;
+    if (offsets.size() != 0 && !transfer.is_standard_stream) {
+      if (const Fault fault = offer_fault(FaultPoint::kRead, {inode})) return fault.error;
+    }
     const std::optional<UnwrittenPart> unwritten_part = observe_read(
         *inode, kMappedStoreProperty | (offsets.size() < size ? kSizeProperty : 0), offsets);
     read_from_mappings(*inode, offsets);
@@ -58,9 +63,10 @@ struct RegularFile final : OpenFile {
     FileContent& content = inode->content;
     uint64_t begin = transfer.offset < 0 ? offset : transfer.offset;
     if (transfer.is_append || (flags & O_APPEND) != 0) begin = content.get_size();
-    const uint64_t end = begin + transfer.get_remaining_size();
-    if (end > FileContent::kMaxSize) return -EFBIG;
+    if (begin + transfer.get_remaining_size() > FileContent::kMaxSize) return -EFBIG;
     if (!is_aligned(transfer, begin)) return -EINVAL;
+    if (const int error = has_faults() ? begin_write(transfer) : 0) return error;
+    const uint64_t end = begin + transfer.get_remaining_size();
     const FileAccess write = prepare_write(*inode, {begin, end});
     outdate_private_pages(*inode, write.offsets);
     content.add_data_range(write.offsets);
@@ -69,10 +75,37 @@ struct RegularFile final : OpenFile {
       transfer.load_bytes(extent.bytes, extent.size);
       position += extent.size;
     }
-    if (transfer.offset < 0) offset = end;
     update_mappings(*inode, write.offsets, write.old_size);
     publish_content_change(*inode, write);
+    if (const int error = has_faults() ? finish_write(transfer, write) : 0) return error;
+    if (transfer.offset < 0) offset = end;
     return 0;
+  }
+
+  // These two offer the faults of a write, and return 0 or its error.
+  int begin_write(Transfer& transfer) {
+    if (has_crash_faults()) {
+      offer_crash_before_call({inode});
+      track_file(*inode);
+    }
+    if (transfer.is_standard_stream) return 0;
+    const uint64_t unit = (flags & O_DIRECT) != 0 ? S_BLKSIZE : 1;
+    const uint64_t short_size = transfer.get_remaining_size() / 2 / unit * unit;
+    const Fault fault =
+        offer_fault(short_size != 0 ? FaultPoint::kWrite : FaultPoint::kAtomicWrite, {inode});
+    if (fault.action == FaultAction::kShorten) transfer.limit_remaining_size(short_size);
+    return fault.error;
+  }
+
+  int finish_write(Transfer& transfer, const FileAccess& write) {
+    if (has_crash_faults()) {
+      record_resize(*inode, write.old_size);
+      record_page_changes(*inode, write.offsets);
+    }
+    if (!transfer.is_synchronous && (flags & O_DSYNC) == 0) return 0;
+    const int error = synchronize_written_pages(*inode, write.offsets);
+    if (error != 0) transfer.discard_progress();
+    return error;
   }
 
   // O_DIRECT requires multiples of the logical block size, which is at least 512 on every device.
@@ -117,6 +150,9 @@ struct DeviceFile final : OpenFile {
     while (const uint64_t size = std::min(transfer.get_remaining_size(), buffer.size())) {
       transfer.load_bytes(buffer.data(), size);
       write_program_output({buffer.data(), size}, inode->device == Device::kErrorOutput);
+      if (inode->device == Device::kOutput && has_crash_faults()) {
+        save_standard_output({buffer.data(), size});
+      }
     }
     return 0;
   }
@@ -131,8 +167,8 @@ struct DeviceFile final : OpenFile {
   }
 };
 
-int truncate_inode(Inode& inode, uint64_t size) {
-  if (size > FileContent::kMaxSize) return -EFBIG;
+void resize_inode(Inode& inode, uint64_t size) {
+  if (has_crash_faults()) track_file(inode);
   const uint64_t old_size = inode.content.get_size();
   if (size < old_size) outdate_private_pages(inode, {size, align_up(size, kPageSize)});
   inode.content.set_size(size);
@@ -140,6 +176,13 @@ int truncate_inode(Inode& inode, uint64_t size) {
   update_mappings(inode, {size, size < old_size ? align_up(old_size, kPageSize) : size}, old_size);
   publish_content_change(inode,
                          {.old_size = old_size, .offsets = {old_size, std::max(old_size, size)}});
+  if (has_crash_faults()) record_resize(inode, old_size);
+}
+
+int truncate_inode(Inode& inode, uint64_t size) {
+  if (size > FileContent::kMaxSize) return -EFBIG;
+  if (const Fault fault = begin_file_change(FaultPoint::kRemoval, {&inode})) return fault.error;
+  resize_inode(inode, size);
   return 0;
 }
 
@@ -186,10 +229,11 @@ int open_file(int base, const char* path, int flags, uint32_t mode) {
           inode != nullptr ? check_existing_file(*inode, flags) : resolved.check_modification())
     return error;
   if (inode == nullptr || is_temporary) {
+    if (const int error = resolved.begin_creation()) return error;
     inode = create_file_inode(S_IFREG | (mode & ALLPERMS));
     if (!is_temporary) resolved.set_entry(inode);
   } else if ((flags & O_TRUNC) != 0 && inode->is_regular()) {
-    truncate_inode(*inode, 0);
+    if (const int error = truncate_inode(*inode, 0)) return error;
   }
   const int status_flags = flags & ~(O_CREAT | O_EXCL | O_NOCTTY | O_TRUNC | O_CLOEXEC);
   return install_file(create_stored_file(*inode, status_flags), flags, !is_unscheduled_path(path));
@@ -198,6 +242,7 @@ int open_file(int base, const char* path, int flags, uint32_t mode) {
 int create_memory_file(const char* /*name*/, uint32_t flags) {
   Inode* inode = create_file_inode(S_IFREG);
   inode->mode |= ACCESSPERMS;
+  inode->storage = Storage::kMemory;
   return install_file(create_stored_file(*inode, O_RDWR | kLargeFileFlag),
                       (flags & MFD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
 }
@@ -260,11 +305,14 @@ int allocate_range(int descriptor, int mode, int64_t offset, int64_t size) {
   if (!inode.is_regular()) return S_ISFIFO(inode.mode) ? -ESPIPE : -ENODEV;
   const AddressRange range{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset) + size};
   if (range.end > FileContent::kMaxSize) return -EFBIG;
+  if (const Fault fault = begin_file_change(FaultPoint::kAtomicWrite, {&inode})) return fault.error;
+  if (has_crash_faults()) track_file(inode);
   if (operation != 0) punch_hole(inode, range);
   if (operation == FALLOC_FL_PUNCH_HOLE) return 0;
   inode.content.reserve_range(range);
   if (mode == operation && range.end > inode.content.get_size()) {
-    return truncate_inode(inode, range.end);
+    resize_inode(inode, range.end);
+    return 0;
   }
   publish_content_change(inode,
                          {.properties = kAttributeProperty, .old_size = inode.content.get_size()});
@@ -274,13 +322,27 @@ int allocate_range(int descriptor, int mode, int64_t offset, int64_t size) {
 int synchronize_file(int descriptor) {
   const OpenFile* file = find_file(descriptor);
   if (file == nullptr) return -EBADF;
-  return file->can_synchronize() ? 0 : -EINVAL;
+  if (!file->can_synchronize()) return -EINVAL;
+  return synchronize_inode(*file->inode, FileContent::kAllOffsets);
+}
+
+// The call has an effect, and so a step, only if the process can crash.
+int synchronize_all_files() {
+  if (has_crash_faults()) begin_step(nullptr);
+  synchronize_all_inodes();
+  return 0;
 }
 
 int accept_hint(int descriptor) {
   const OpenFile* file = find_file(descriptor);
   if (file == nullptr) return -EBADF;
   return S_ISFIFO(file->inode->mode) ? -ESPIPE : 0;
+}
+
+int synchronize_file_system(int descriptor) {
+  const int error = accept_hint(descriptor);
+  if (error == 0) synchronize_all_inodes();
+  return error;
 }
 
 constexpr ModelledCall kOpenTable[] = {
@@ -300,8 +362,8 @@ constexpr ModelledCall kOpenTable[] = {
     HEDDLE_CALL(fallocate, kDescriptor, allocate_range),
     HEDDLE_CALL(fsync, kDescriptor, synchronize_file),
     HEDDLE_CALL(fdatasync, kDescriptor, synchronize_file),
-    HEDDLE_CALL(sync, kThread, [] { return 0; }),
-    HEDDLE_CALL(syncfs, kDescriptor, accept_hint),
+    HEDDLE_CALL(sync, kThread, synchronize_all_files),
+    HEDDLE_CALL(syncfs, kDescriptor, synchronize_file_system),
     HEDDLE_CALL(sync_file_range, kDescriptor, accept_hint),
     HEDDLE_CALL(fadvise64, kDescriptor, accept_hint),
     HEDDLE_CALL(readahead, kDescriptor, accept_hint),
@@ -319,6 +381,7 @@ void punch_hole(Inode& inode, AddressRange offsets) {
   update_mappings(inode, offsets, size);
   publish_content_change(inode,
                          {.properties = kAttributeProperty, .old_size = size, .offsets = offsets});
+  if (has_crash_faults() && offsets.size() != 0) record_page_changes(inode, offsets);
 }
 
 OpenFile* create_stored_file(Inode& inode, int flags) {

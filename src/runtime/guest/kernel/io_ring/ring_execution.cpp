@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include "runtime/guest/kernel/faults/crash_points.h"
+#include "runtime/guest/kernel/files/inode.h"
 #include "runtime/guest/kernel/io_ring/ring_state.h"
 #include "runtime/guest/kernel/sockets/socket.h"
 
@@ -160,10 +162,12 @@ class RingExecutor {
  private:
   static void run_file_job(IoJob& job) {
     auto& request = static_cast<RingRequest&>(job);
-    int64_t result = request.file->can_synchronize() ? 0 : -EINVAL;
+    int64_t result = -EINVAL;
     if (request.entry.opcode != IORING_OP_FSYNC) {
       result =
           run_transfer(request.entry.fd, *request.file, request.transfer, is_ring_write(request));
+    } else if (request.file->can_synchronize()) {
+      result = synchronize_inode(*request.file->inode, FileContent::kAllOffsets);
     }
     RingExecutor(*request.ring).finish_and_continue(request, result);
   }

@@ -93,6 +93,7 @@ int bind_path(Socket& socket, std::string_view path) {
   if (const int error = resolve_new_entry(AT_FDCWD, path, false, resolved))
     return error == -EEXIST ? -EADDRINUSE : error;
   if (socket.is_bound()) return -EINVAL;
+  if (const int error = resolved.begin_creation()) return error;
   Inode* inode = create_file_inode(S_IFSOCK | ACCESSPERMS);
   inode->socket = &socket;
   socket.local_address.name = duplicate_text(path);

@@ -140,14 +140,16 @@ int append_unix_datagram(Socket& sender, Socket& destination, Transfer& transfer
   return 0;
 }
 
-void append_udp_datagram(const SocketAddress& source, Socket& destination, Transfer& transfer) {
+void append_udp_datagram(const SocketAddress& source, Socket& destination, Transfer& transfer,
+                         bool is_delayed) {
   const uint64_t size = transfer.get_remaining_size();
   const uint64_t charge = compute_udp_charge(size);
   const uint64_t capacity = destination.get_option(SOL_SOCKET, SO_RCVBUF);
-  if (!destination.queue.is_empty() && destination.queue.get_charge() + charge > capacity) {
+  PacketQueue& queue = is_delayed ? destination.delayed_queue : destination.queue;
+  if (!queue.is_empty() && queue.get_charge() + charge > capacity) {
     return transfer.load_bytes(nullptr, size);
   }
-  destination.queue.append_packet(transfer, size, charge, create_object<SocketAddress>(source));
+  queue.append_packet(transfer, size, charge, create_object<SocketAddress>(source));
   destination.notify_waiters(kInputEvents);
 }
 

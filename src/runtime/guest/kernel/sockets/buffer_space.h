@@ -13,7 +13,8 @@ int append_stream_data(Socket& sender, Transfer& transfer);
 int append_unix_datagram(Socket& sender, Socket& destination, Transfer& transfer);
 
 // Drops the datagram if the receive buffer of `destination` is full.
-void append_udp_datagram(const SocketAddress& source, Socket& destination, Transfer& transfer);
+void append_udp_datagram(const SocketAddress& source, Socket& destination, Transfer& transfer,
+                         bool is_delayed);
 
 // Whether a connected stream socket can send at least one byte.
 bool has_stream_space(const Socket& sender);

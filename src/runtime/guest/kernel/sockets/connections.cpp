@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/faults/fault_policy.h"
 #include "runtime/guest/kernel/files/inode.h"
 #include "runtime/guest/kernel/sockets/buffer_space.h"
 
@@ -146,7 +147,7 @@ int connect_tcp(Socket& socket, SocketAddress& address) {
     find_destination(socket, address, listener);
     socket.remote_address = address;
     socket.error = 0;
-    if (listener != nullptr) {
+    if (listener != nullptr && !offer_fault(FaultPoint::kConnect)) {
       socket.local_address = get_source_address(socket, address);
       // An earlier shutdown stays in effect, but sends no FIN.
       add_connection(socket, *listener);

@@ -8,6 +8,7 @@
 
 #include "runtime/guest/host_calls.h"
 #include "runtime/guest/kernel/core/call_table.h"
+#include "runtime/guest/kernel/faults/fault_policy.h"
 #include "runtime/guest/kernel/signals.h"
 #include "runtime/guest/kernel/sockets/buffer_space.h"
 
@@ -96,6 +97,40 @@ void receive_stream(Socket& socket, Transfer& transfer) {
   if ((transfer.flags & MSG_PEEK) == 0) socket.reported_size -= size;
 }
 
+// A reset that is taken has arrived just before the call.
+void offer_reset(Socket& socket) {
+  if (!socket.is_tcp() || socket.state != State::kConnected ||
+      !offer_fault(FaultPoint::kStreamTransfer)) {
+    return;
+  }
+  for (Socket* endpoint : {&socket, socket.peer}) {
+    // Bytes of which the program knows have been delivered. No FIN overtakes the lost ones.
+    if (endpoint->reported_size == 0 && !endpoint->queue.is_empty()) {
+      discard_queued_data(*endpoint);
+      endpoint->has_received_end = false;
+    }
+    endpoint->reset_connection();
+  }
+}
+
+void deliver_udp_datagram(const SocketAddress& source, Socket& destination, Transfer& transfer) {
+  if (offer_fault(FaultPoint::kDatagramDelivery)) {
+    return transfer.load_bytes(nullptr, transfer.get_remaining_size());
+  }
+  const FaultAction action = offer_fault(FaultPoint::kDatagramOrder).action;
+  if (action == FaultAction::kDuplicate) {
+    Transfer duplicate = transfer;
+    append_udp_datagram(source, destination, duplicate, false);
+  }
+  append_udp_datagram(source, destination, transfer, action == FaultAction::kDelay);
+}
+
+void release_delayed_datagram(Socket& socket) {
+  if (socket.queue.is_empty() && !socket.delayed_queue.is_empty()) {
+    socket.queue.take_first_packet(socket.delayed_queue);
+  }
+}
+
 int64_t send_udp(Socket& socket, Transfer& transfer) {
   if (!socket.is_bound()) bind_address(socket, socket.local_address);
   if (transfer.get_remaining_size() > kMaxUdpSize) return -EMSGSIZE;
@@ -110,7 +145,7 @@ int64_t send_udp(Socket& socket, Transfer& transfer) {
   const SocketAddress source = get_source_address(socket, address);
   if (destination != nullptr &&
       (destination->state != State::kConnected || destination->remote_address == source)) {
-    append_udp_datagram(source, *destination, transfer);
+    deliver_udp_datagram(source, *destination, transfer);
     return 0;
   }
   transfer.load_bytes(nullptr, transfer.get_remaining_size());
@@ -265,11 +300,14 @@ constexpr ModelledCall kMessageTable[] = {
 constinit const CallList kMessageCalls = kMessageTable;
 
 int64_t Socket::write_bytes(Transfer& transfer) {
+  offer_reset(*this);
   if (type == SOCK_STREAM) return send_stream(*this, transfer);
   return is_unix() ? send_unix_datagram(*this, transfer) : send_udp(*this, transfer);
 }
 
 int64_t Socket::read_bytes(Transfer& transfer) {
+  offer_reset(*this);
+  release_delayed_datagram(*this);
   if (is_unix() && type != SOCK_DGRAM && state != State::kConnected)
     return type == SOCK_STREAM ? -EINVAL : -ENOTCONN;
   if (state == State::kListening) return -ENOTCONN;
@@ -289,12 +327,14 @@ int64_t Socket::count_readable_bytes() {
     reported_size = std::max(reported_size, size);
     return size;
   }
+  release_delayed_datagram(*this);
   queue.acquire_data();
   return queue.get_first_packet_size();
 }
 
 uint32_t Socket::get_events() {
-  uint32_t events = queue.is_empty() && pending_count == 0 ? 0 : kInputEvents;
+  uint32_t events =
+      queue.is_empty() && delayed_queue.is_empty() && pending_count == 0 ? 0 : kInputEvents;
   if (is_tcp() && state == State::kListening) return events;
   if (error != 0) events |= EPOLLERR;
   if (is_receive_shut_down) events |= kInputEvents | EPOLLRDHUP;
@@ -310,6 +350,7 @@ uint32_t Socket::get_events() {
 void Socket::acquire_events(uint32_t events) {
   if ((events & kInputEvents) != 0) {
     queue.acquire_data();
+    if (queue.is_empty()) delayed_queue.acquire_data();
     if (pending_count != 0) next_pending->state_clock.acquire();
   }
   if ((events & kOutputEvents) != 0) acquire_send_space(*this);

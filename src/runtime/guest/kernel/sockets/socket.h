@@ -64,6 +64,8 @@ struct Socket final : OpenFile {
   SocketAddress local_address;
   SocketAddress remote_address;  // Not for Unix sockets, whose peer may bind later.
   PacketQueue queue;
+  // The UDP datagrams that a fault has delayed. Each arrives when a read finds `queue` empty.
+  PacketQueue delayed_queue;
   // The bytes of `queue` that the program knows to have arrived. No short transfer omits them.
   uint64_t reported_size = 0;
   const SocketOption* options = nullptr;

@@ -1,0 +1,117 @@
+#include "runtime/guest/kernel/faults/crash_points.h"
+
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "runtime/guest/host_calls.h"
+#include "runtime/guest/kernel/descriptors/open_file.h"
+#include "runtime/guest/kernel/faults/crash_image.h"
+#include "runtime_api/faults.h"
+
+namespace heddle::runtime {
+namespace {
+
+struct alignas(kPageSize) SavedOutput {
+  FileContent content;  // Of all starts of the schedule.
+};
+
+constinit SavedOutput saved_output{};
+
+[[noreturn]] void end_process(const LostChanges* lost) {
+  const OpenFile* file = find_file(STDOUT_FILENO);
+  if (file != nullptr && file->inode->device == Device::kOutput &&
+      stdout->_IO_write_ptr > stdout->_IO_write_base) {
+    save_standard_output({stdout->_IO_write_base, stdout->_IO_write_ptr});
+  }
+  const std::string_view image = write_crash_image(saved_output.content, lost);
+  end_schedule(Service::kEndByFault, image.data(), image.size(),
+               guest_configuration.crash_count + 1);
+}
+
+// Returns unless the schedule takes one. `append_position` completes a phrase that says when.
+void offer_crashes(uint64_t change_id, auto append_position) {
+  const ScheduleSettings& settings = guest_configuration.settings;
+  if (settings.has_fault(ChoiceKind::kCrash) &&
+      offer_fault_indexes(ChoiceKind::kCrash, 1, change_id)) {
+    describe_fault(append_position(begin_message("the process ends ")));
+    end_process(nullptr);
+  }
+  if (!settings.has_fault(ChoiceKind::kPowerLoss)) return;
+  if (const std::optional<uint32_t> index =
+          offer_fault_indexes(ChoiceKind::kPowerLoss, enumerate_power_loss_states(), change_id)) {
+    describe_fault(append_position(begin_message("the power fails ")));
+    const LostChanges& lost = get_power_loss_state(*index);
+    apply_power_loss(lost);
+    end_process(&lost);
+  }
+}
+
+[[noreturn]] void run_step_hook() {
+  offer_crash_after_stores();
+  end_schedule(Service::kEndStepHook, nullptr);
+}
+
+}  // namespace
+
+void offer_crash_before_call(FaultSubject subject) {
+  offer_crashes(create_change_id(), [&](Message& text) -> Message& {
+    return append_call(text.append_text("before "), subject);
+  });
+}
+
+void offer_crash_at_exit(int exit_code) {
+  heddle_call_host({.operation = OperationKind::kProcessExit}, 0, exit_code, kDeferredExit);
+  offer_crashes(0, [](Message& text) -> Message& { return text.append_text("at exit"); });
+  heddle_call_host({.operation = OperationKind::kProcessExit, .is_silent = true}, 0, exit_code, 0);
+  __builtin_trap();
+}
+
+void offer_crash_after_stores() {
+  if (!record_mapped_stores()) return;
+  offer_crashes(get_change_id(), [](Message& text) -> Message& {
+    return text.append_text("after the step's stores to a mapping");
+  });
+}
+
+void watch_mapped_stores(Inode& inode) {
+  if (!has_crash_faults()) return;
+  track_file(inode);
+  call_service(Service::kSetStepHook, nullptr, to_address(run_step_hook));
+}
+
+int synchronize_inode(Inode& inode, AddressRange offsets) {
+  if (has_crash_faults()) offer_crash_before_call({&inode});
+  return synchronize_written_pages(inode, offsets);
+}
+
+int synchronize_written_pages(Inode& inode, AddressRange offsets) {
+  const Fault fault = offer_fault(FaultPoint::kSync, {&inode});
+  if (has_crash_faults()) fault ? mark_pages_clean(inode, offsets) : commit_changes(inode, offsets);
+  return fault.error;
+}
+
+void synchronize_all_inodes() {
+  if (!has_crash_faults()) return;
+  offer_crash_before_call({});
+  commit_all_changes();
+}
+
+void save_standard_output(std::string_view text) {
+  FileContent& content = saved_output.content;
+  uint64_t offset = content.get_size();
+  content.add_data_range({offset, offset + text.size()});
+  while (!text.empty()) {
+    const FileContent::Extent extent = content.create_extent(offset, text.size());
+    copy_bytes(extent.bytes, text.data(), extent.size);
+    text.remove_prefix(extent.size);
+    offset += extent.size;
+  }
+}
+
+void restore_crash_state(const runtime_api::CrashState& state) {
+  guest_configuration.crash_count = state.crash_count;
+  restore_crash_image(state.image, saved_output.content);
+}
+
+}  // namespace heddle::runtime
