@@ -17,5 +17,5 @@ def replace_responses(browser, route, replacement):
         "window.fetch = async (url) => {"
         "  const response = await original(url);"
         f" if (!url.startsWith('api/{route}?')) return response;"
-        f" return new Response(({replacement})(await response.text())); }}"
+        f" return new Response(await ({replacement})(await response.text())); }}"
     )

@@ -2,8 +2,10 @@
 // cluster of 1,000 workers. TEXT goes into every field that a user or a test program controls.
 //
 //   synthetic_reports TEXT serve
-//   synthetic_reports TEXT text|json|junit|html complete|incomplete|running|sampled
+//   synthetic_reports TEXT text|json|junit|html complete|incomplete|running|sampled|suite-COUNT
 //   synthetic_reports TEXT estimate exact|lower_bound
+#include <fmt/core.h>
+
 #include <iostream>
 #include <map>
 
@@ -19,13 +21,14 @@ constexpr int kProgramCount = 50;
 constexpr int kWorkerCount = 1000;
 constexpr int64_t kStartTimeMs = 1'800'000'000'000;
 
-std::string make_trace_json(const std::string& text) {
+std::string make_trace_json(const std::string& text, size_t leading_step_count = 0) {
   Trace trace;
   trace.record.findings = {{Outcome::kAssertion, text, text}};
   for (const ThreadId thread : {0, 0, 1, 2, 2, 1}) {
     trace.steps.push_back({thread, "store", text, text, "release", text, text});
   }
   trace.steps[3].is_forced = trace.steps[3].is_preemption = true;
+  trace.steps.insert(trace.steps.begin(), leading_step_count, trace.steps.front());
   trace.findings = {{trace.record.findings[0], {{1, text, text, {{.function = text}}}}}};
   return format_trace_json(trace);
 }
@@ -64,7 +67,71 @@ RunReport make_complete_report(const std::string& text) {
   return report;
 }
 
+BugGroup make_bug(const std::string& location) {
+  return {Outcome::kAssertion,         location, 3, parse_prefix("7:2"), 1, 0,
+          "assertion failed: is_valid"};
+}
+
+// A night with a baseline. The index of a program modulo 20 selects its result.
+RunReport make_suite_report(const std::string& text, int program_count) {
+  RunReport report = make_complete_report(text);
+  report.run.seal.is_complete = false;
+  report.run.stop_reason = StopReason::kDeadline;
+  report.run.options.deadline_ms = 90'000;
+  report.run.options.baseline_run_id = "previous";
+  report.run.programs.assign(program_count, {});
+  report.result.programs = std::vector(program_count, report.result.programs.back());
+  report.progress.programs.resize(program_count);
+  const auto baseline = std::make_shared<RunReport>(RunReport{{.phase = RunPhase::kSealed}});
+  for (int index = 0; index < program_count; ++index) {
+    ProgramSpec& program = report.run.programs[index];
+    ProgramResult& result = report.result.programs[index];
+    program.name = fmt::format("case_{:06}{}", index, index == 19 ? text : "");
+    const auto add_old_bug = [&](const std::string& location) {
+      baseline->run.programs.push_back(program);
+      baseline->result.programs.push_back(
+          {.is_complete = true, .schedule_count = 9, .bugs = {make_bug(location)}});
+    };
+    const int type = index % 20;
+    if (type < 7) {
+      result = {.completed_switches = type < 2 ? 1 : 2,
+                .next_length_unexplored_count = 1000,
+                .schedule_count = 100,
+                .schedule_counts_by_preemptions = {10, 90, 0},
+                .unexplored_prefix_count = 1000,
+                .has_switch_points = true,
+                .statistics = {.busy_time_us = 100'000},
+                .has_read_cpu_count = type == 0};
+      if (type == 0) add_old_bug("unverified.c:1");
+    } else if (type < 10) {
+      const std::string cause =
+          type == 7 ? text : fmt::format("not supported: fork at test_{}.c:9", index);
+      result = {.schedule_counts_by_preemptions = {0, 0, 0},
+                .unexplored_prefix_count = 1,
+                .blocked_groups = {{cause, 1}}};
+    } else if (type == 10) {
+      program.reused_from = "previous";
+    } else if (type == 11) {
+      add_old_bug("fixed.c:1");
+    } else if (type == 12) {
+      add_old_bug("known.c:1");
+      result.bugs = {make_bug("known.c:1")};
+    } else if (type == 18) {
+      result.bugs = {make_bug(fmt::format("rare_{}.c:1", index))};
+    } else if (type == 19) {
+      result.bugs = {make_bug("common.c:1")};
+    }
+  }
+  report.baseline = baseline;
+  return report;
+}
+
 RunReport make_report(const std::string& text, const std::string& run_id) {
+  if (run_id.starts_with("suite-")) {
+    RunReport report = make_suite_report(text, std::stoi(run_id.substr(run_id.find('-') + 1)));
+    report.run.run_id = run_id;
+    return report;
+  }
   RunReport report = make_complete_report(text);
   report.run.run_id = run_id;
   if (run_id == "complete") return report;
@@ -119,10 +186,19 @@ void serve_synthetic_dashboard(const std::string& text) {
   for (const char* run_id : {"running", "incomplete", "sampled", "complete"}) {
     runs.push_back(make_report(text, run_id).run);
   }
+  // Only a suite has a version. The other runs are polled, so that a test can change their views.
+  const auto get_run_record = [&](const std::string& run_id) {
+    return RunInfo{.phase =
+                       run_id.starts_with("suite-") ? RunPhase::kSealed : RunPhase::kExploring};
+  };
   DashboardServer server({.list_runs = [&] { return runs; },
+                          .get_run_record = get_run_record,
                           .get_status = std::bind_front(make_report, text),
                           .get_cluster_status = std::bind_front(make_cluster_status, text),
-                          .get_trace_json = [&](const auto&...) { return make_trace_json(text); }},
+                          .get_trace_json =
+                              [&](const std::string& run_id, const auto&...) {
+                                return make_trace_json(text, run_id == "long_prefix" ? 500 : 0);
+                              }},
                          {.listen_address = "127.0.0.1:0"});
   std::cout << server.get_url() << std::endl;
   server.serve_requests();

@@ -117,8 +117,8 @@ def test_dashboard_shows_1000_workers_with_unhealthy_ones_first(browser, dashboa
 
 def test_dashboard_shows_a_failed_request(browser, dashboard_url):
     browser.get(dashboard_url + "#runs/unknown")
+    assert read_texts(browser, "#placeholder p") == ["no run has the ID unknown"]
     assert read_texts(browser, "#error:not(:empty)") == ["Cannot update: no run has the ID unknown"]
-    assert read_texts(browser, "main p") == ["no run has the ID unknown"]
 
 
 def test_real_bug_has_a_timeline(browser, client, start_dashboard, tmp_path):
@@ -144,7 +144,7 @@ def test_update_keeps_the_selection_and_the_scroll_position(browser, dashboard_u
         "getSelection().selectAllChildren(arguments[0].querySelectorAll('.name')[1])",
         table,
     )
-    replace_responses(browser, "run", "text => text.replaceAll('program_49', 'renamed')")
+    replace_responses(browser, "view", "text => text.replaceAll('program_49', 'renamed')")
     browser.find_element(By.CSS_SELECTOR, ".name[title=renamed]")
     assert browser.execute_script("return getSelection().toString()") == "program_1"
     assert table.get_property("scrollLeft") == 50
@@ -152,6 +152,7 @@ def test_update_keeps_the_selection_and_the_scroll_position(browser, dashboard_u
 
 def test_run_list_has_the_totals_of_a_running_run(browser, dashboard_url):
     browser.get(dashboard_url)
+    browser.find_element(By.CSS_SELECTOR, "tbody tr:first-child .failure")
     assert read_texts(browser, "tbody tr:first-child td")[2:6] == [
         "running",
         "1 bug",
@@ -161,12 +162,13 @@ def test_run_list_has_the_totals_of_a_running_run(browser, dashboard_url):
 
 
 def test_failed_timeline_is_retried(browser, dashboard_url):
-    browser.get(dashboard_url + "#runs/complete")
+    browser.get(dashboard_url)
     replace_responses(
         browser,
         "trace",
         "text => { if (window.isUp) return text; window.isUp = true; throw Error('outage'); }",
     )
+    browser.find_element(By.LINK_TEXT, "complete").click()
     check_bug_view(browser)
     assert browser.execute_script("return window.isUp")
 
@@ -177,7 +179,7 @@ def test_chart_has_no_throughput_while_a_run_was_stopped(browser, dashboard_url)
     samples = [{"unix_time_ms": 1000 * time, "schedule_count": count} for time, count in points]
     changes = {"throughput": samples, "start_unix_time_ms": 8900}
     replace_responses(
-        browser, "run", f"text => JSON.stringify({{...JSON.parse(text), ...{changes}}})"
+        browser, "view", f"text => JSON.stringify({{...JSON.parse(text), ...{changes}}})"
     )
     browser.find_element(By.LINK_TEXT, "complete").click()
     path = browser.find_element(By.CSS_SELECTOR, ".chart .line").get_attribute("d")
@@ -185,11 +187,10 @@ def test_chart_has_no_throughput_while_a_run_was_stopped(browser, dashboard_url)
     assert [point.split()[1] for point in path.split("L")[1:]] == ["59", "110", "110", "8", "8"]
 
 
-def test_program_table_precedes_the_bugs_and_shows_each_verdict(browser, dashboard_url):
+def test_program_table_shows_each_verdict(browser, dashboard_url):
     browser.get(dashboard_url + "#runs/incomplete")
     badge = browser.find_element(By.CSS_SELECTOR, "#programs .badge.failure").rect
     assert badge["x"] + badge["width"] < 640
-    assert badge["y"] < browser.find_element(By.CSS_SELECTOR, ".bug").rect["y"]
     name = browser.find_element(By.CSS_SELECTOR, "#programs .name")
     assert name.get_property("scrollWidth") <= name.get_property("clientWidth")
     assert read_texts(browser, ".cause.warning")[:2] == ["stopped: deadline", "nondeterministic"]
@@ -242,6 +243,7 @@ def test_timeline_marks_the_threads_of_a_finding(
         client.run_command("run", "--format=html", "--max-switches=0", "--", program).stdout
     )
     browser.get(path.as_uri())
+    show_first_bug(browser)
     sites = sorted(read_texts(browser, ".trace .site"))
     for site, expected in zip(sites, expected_sites, strict=True):
         assert site.startswith(f"{kind}: {expected}")

@@ -13,7 +13,14 @@ from support.client import run_heddle
 from support.local_cluster import start_cluster
 from web.synthetic import SYNTHETIC_REPORTS
 
-ROUTES = ("/?", "/api/runs?", "/api/nodes?", "/api/run?run=complete&", "/api/trace?prefix=root&")
+ROUTES = (
+    "/?",
+    "/api/runs?",
+    "/api/nodes?",
+    "/api/run?run=complete&",
+    "/api/trace?prefix=root&",
+    *(f"/api/{name}?run=complete&" for name in ("view", "totals", "version")),
+)
 
 
 def send_request(connection, path):

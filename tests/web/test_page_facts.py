@@ -25,7 +25,7 @@ def show_changed_run(browser, start_dashboard, statements):
     browser.get(start_dashboard(SYNTHETIC_REPORTS, "text", "serve"))
     replace_responses(
         browser,
-        "run",
+        "view",
         f"text => {{ const report = JSON.parse(text); {statements};"
         "return JSON.stringify(report); }",
     )
@@ -43,7 +43,9 @@ def test_card_has_only_the_evidence_of_its_bug(browser, client, tmp_path):
         }""")
     show_report(browser, client.explore_program(binary, options=["--max-switches=0"]), tmp_path)
     for number, variable in ((2, "alpha"), (3, "beta")):
-        sites = read_texts(browser, f".bug:nth-child({number}) .site")
+        card = browser.find_element(By.CSS_SELECTOR, f".bug:nth-of-type({number})")
+        browser.execute_script("arguments[0].scrollIntoView()", card)
+        sites = read_texts(browser, f".bug:nth-of-type({number}) .site")
         assert [variable in site for site in sites] == [True, True]
     assert len(read_texts(browser, ".site")) == 4
     assert len(read_texts(browser, "circle.failure")) == 1
@@ -104,8 +106,7 @@ def test_timeline_of_a_diverged_replay_has_a_warning(browser, client, tmp_path):
 def test_bug_with_a_long_prefix_has_a_timeline(browser, start_dashboard):
     browser.get(start_dashboard(SYNTHETIC_REPORTS, "text", "serve") + "#runs/long_prefix")
     assert "hash:" in read_texts(browser, ".command")[0]
-    browser.execute_script("document.querySelector('.bug').scrollIntoView(false)")
-    assert read_texts(browser, ".bug:first-child .timeline")
+    assert read_texts(browser, ".bug .timeline")
 
 
 def test_diff_names_a_sampling_run(client, lost_update_program):
@@ -152,15 +153,17 @@ def test_run_names_the_loop_limit_that_was_reached(client, counter_program, tmp_
 
 
 def test_blocked_program_is_not_stopped_by_the_deadline(browser, start_dashboard):
-    show_changed_run(browser, start_dashboard, "report.programs[1].unexplored_prefix_count = 9")
-    assert read_texts(browser, ".cause") == ["nondeterministic", "blocked: text"]
+    browser.get(
+        start_dashboard(SYNTHETIC_REPORTS, "text", "serve") + "#runs/suite-20?filter=blocked"
+    )
+    assert [cause.split(":")[0] for cause in read_texts(browser, ".cause")] == ["blocked"] * 3
 
 
 def test_timing_assumption_keeps_its_deviations_and_is_no_bug(browser, start_dashboard):
-    change = json.dumps({"kind": "timing_assumption", "deviations": ["a stall"]})
-    show_changed_run(
-        browser, start_dashboard, f"Object.assign(report.programs[0].bugs[0], {change})"
+    change = json.dumps(
+        {"kind": "timing_assumption", "status": "timing_assumption", "deviations": ["a stall"]}
     )
+    show_changed_run(browser, start_dashboard, f"Object.assign(report.bugs[0][0], {change})")
     (card,) = read_texts(browser, ".bug")
     assert "(no bug)" in card
     assert "a stall" in card
@@ -172,32 +175,30 @@ def test_chart_names_its_missing_history(browser, start_dashboard):
 
 
 def test_large_counts_are_not_clipped(browser, start_dashboard):
+    # The keys are indexes in the program's row.
     change = {
-        "name": "replicated_log_with_snapshots_and_compaction_40",
-        "reached_loop_limit": True,
-        "completed_switches": 2,
-        "schedule_count": 241_464_726,
-        "unexplored_prefix_count": 1_241_464_726,
-        "schedule_counts_by_preemptions": [1_000_000, 40_464_726, 200_000_000],
+        0: "replicated_log_with_snapshots_and_compaction_40",
+        8: 2,
+        9: [1_000_000, 40_464_726, 200_000_000],
+        10: 241_464_726,
+        11: 1_241_464_726,
     }
-    show_changed_run(
-        browser, start_dashboard, f"Object.assign(report.programs[1], {json.dumps(change)})"
-    )
+    statements = f"""Object.assign(report.programs[1], {json.dumps(change)});
+        report.texts[report.programs[1][2]] += ', max_loop_iterations 3'"""
+    show_changed_run(browser, start_dashboard, statements)
     table = browser.find_element(By.CSS_SELECTOR, "#programs .scroll")
     assert table.get_property("scrollWidth") <= table.get_property("clientWidth")
 
 
 def test_slow_replay_takes_one_connection(browser, start_dashboard):
-    statements = """const [program] = report.programs;
-        report.programs = [program];
-        program.bugs = ['1:1', '2:1', '3:1'].map(prefix => ({ ...program.bugs[0], prefix }));
+    statements = """report.bugs = ['1', '2', '3'].map(id => [{ ...report.bugs[0][0], id }]);
         window.routes = [];
         window.fetch = url => new Promise(() => window.routes.push(url.split('?')[0]))"""
     show_changed_run(browser, start_dashboard, statements)
     browser.find_element(By.CSS_SELECTOR, ".bug")
     # The next poll follows the requests of all visible cards.
     routes = browser.execute_async_script(
-        "setInterval(() => window.routes.includes('api/run') && arguments[0](window.routes), 50)"
+        "setInterval(() => window.routes.includes('api/view') && arguments[0](window.routes), 50)"
     )
     assert routes.count("api/trace") == 1
 

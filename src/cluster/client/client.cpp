@@ -58,6 +58,10 @@ void Client::get_run(const std::string& run_id, Callback<RunInfo> on_run) {
                          }));
 }
 
+void Client::get_run_record(const std::string& run_id, Callback<RunInfo> on_run) {
+  connection_->query_run_record(run_id, std::move(on_run));
+}
+
 // The query avoids a catalog write for a run that has stopped, as after every local `heddle run`.
 void Client::cancel_run(const std::string& run_id, Callback<> on_done) {
   connection_->query_run_record(

@@ -47,6 +47,9 @@ struct ResumeOptions {
   std::optional<uint32_t> max_switches;  // For the programs that have this limit.
 };
 
+// Throws kInvalidInput if `run` has no such program, or if this release cannot execute it.
+const ProgramSpec& find_executable_program(const RunInfo& run, const std::string& name);
+
 class ClusterConnection;
 
 // Call the methods on `loop`. Callbacks run on it, and never after the client is destroyed. An
@@ -63,6 +66,8 @@ class Client {
 
   // The run without its results.
   void get_run(const std::string& run_id, Callback<RunInfo> on_run);
+  // The same without a long list of programs, so its cost does not depend on their number.
+  void get_run_record(const std::string& run_id, Callback<RunInfo> on_run);
   // The sealed report, or the live counts, bugs and estimates of a running run.
   void get_status(const std::string& run_id, Callback<RunReport> on_report);
   // As get_status, but for a running run it reads all stored chunks, so every count is exact.

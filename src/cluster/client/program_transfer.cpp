@@ -114,6 +114,11 @@ void download_files(ClusterConnection& connection, const std::shared_ptr<const P
 
 }  // namespace
 
+const ProgramSpec& find_executable_program(const RunInfo& run, const std::string& name) {
+  check_semantics_version(run);
+  return run.programs[find_program_index(run, name)];
+}
+
 void Client::submit_run(Submission submission, Callback<std::string> on_run_id) {
   EventLoop& loop = connection_->scope.get_loop();
   RunInfo run{make_run_id(loop.get_unix_time_ms(), loop.generate_random_number()),
@@ -182,11 +187,8 @@ void Client::fetch_program(const std::string& run_id, const std::string& program
                            const std::filesystem::path& artifact_directory,
                            Callback<Program> on_program) {
   connection_->query_run(run_id, 0, false, [=, this](Result<RunReport> report) {
-    auto spec = capture_result<ProgramSpec>([&] {
-      const RunInfo& run = report.get_value().run;
-      check_semantics_version(run);
-      return run.programs[find_program_index(run, program_name)];
-    });
+    auto spec = capture_result<ProgramSpec>(
+        [&] { return find_executable_program(report.get_value().run, program_name); });
     if (!spec.is_ok()) return on_program(spec.get_error());
     fetch_program_files(spec.get_value(), artifact_directory, on_program);
   });

@@ -323,11 +323,16 @@ Exit codes: 0 complete with no bug, or done; 1 a bug was found; 2 bad usage or i
   void add_run_commands() {
     add_run_command("status", execute_status, false, "Show a run's progress and bugs so far",
                     "RUN_ID --cluster cluster.toml");
-    add_run_command("report", execute_report, true, "Print a run's exact report",
-                    "RUN_ID --format html > report.html")
+    CLI::App& report = add_run_command("report", execute_report, true, "Print a run's exact report",
+                                       "RUN_ID --format html > report.html");
+    add_list_option(report, "--program", "PATTERN",
+                    "As text, print only the programs with such a name; repeatable",
+                    arguments_.program_patterns);
+    report
         .add_flag(
             "--timing", arguments_.prints_timing,
-            "As text, print where the run's time went; the JSON and HTML reports always have that");
+            "As text, print where the run's time went; the JSON and HTML reports always have that")
+        ->excludes("--program");
     add_waiting_options(add_run_command("wait", execute_wait, true,
                                         "Wait for a run, print its report and exit as run does",
                                         "RUN_ID --format junit > report.xml"));

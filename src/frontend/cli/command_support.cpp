@@ -2,6 +2,7 @@
 
 #include <elf.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <fstream>
@@ -121,6 +122,7 @@ void print_report(Connection& connection, const Arguments& arguments, const RunR
                                                        {"html", ReportFormat::kHtml}};
   ReportOptions options =
       arguments.format == "html" ? make_page_options(arguments) : make_report_options(arguments);
+  options.is_for_terminal = isatty(STDOUT_FILENO) != 0;
   options.provide_trace =
       make_trace_provider(connection.get_loop(), connection.get_client(), report);
   print_output(format_report(report, formats.at(arguments.format), options));

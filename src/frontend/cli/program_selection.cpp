@@ -18,6 +18,14 @@ bool matches_program(const std::string& pattern, const std::string& name,
          fnmatch(pattern.c_str(), name.c_str(), flags) == 0;
 }
 
+[[noreturn]] void reject_pattern(const std::string& pattern, const std::string& suite_name) {
+  throw Error(
+      ErrorCode::kInvalidInput,
+      fmt::format(
+          "--program {} matches no program of {}; give a name, NAME/CASE or a pattern with *",
+          quote_text(pattern), suite_name));
+}
+
 // The test cases of an entry are named ENTRY/CASE, and are known only once it is loaded. `pattern`
 // can match one only if a leading part of it matches "ENTRY/".
 bool may_match_entry(const std::string& pattern, const SuiteProgram& entry) {
@@ -101,13 +109,24 @@ Submission load_matching_programs(Suite suite, const std::vector<std::string>& p
     if (std::ranges::any_of(submission.programs, is_match) ||
         std::ranges::any_of(submission.programs, is_unloadable))
       continue;
-    throw Error(
-        ErrorCode::kInvalidInput,
-        fmt::format(
-            "--program {} matches no program of {}; give a name, NAME/CASE or a pattern with *",
-            quote_text(pattern), suite.label));
+    reject_pattern(pattern, suite.label);
   }
   return submission;
+}
+
+std::set<size_t> find_matching_programs(const RunInfo& run,
+                                        const std::vector<std::string>& patterns) {
+  std::set<size_t> indexes;
+  for (const std::string& pattern : patterns) {
+    bool has_match = false;
+    for (size_t index = 0; index < run.programs.size(); ++index) {
+      if (!matches_program(pattern, run.programs[index].name)) continue;
+      indexes.insert(index);
+      has_match = true;
+    }
+    if (!has_match) reject_pattern(pattern, "run " + run.run_id);
+  }
+  return indexes;
 }
 
 std::shared_ptr<const RunReport> fetch_baseline(Connection& connection, const std::string& name,

@@ -1,6 +1,8 @@
 // The options --program and --baseline of the commands that start a run.
 #pragma once
 
+#include <set>
+
 #include <memory>
 #include <string>
 #include <vector>
@@ -18,5 +20,10 @@ Submission load_matching_programs(Suite suite, const std::vector<std::string>& p
 // of `submission`. Returns null if "latest" finds none.
 std::shared_ptr<const RunReport> fetch_baseline(Connection& connection, const std::string& name,
                                                 const Submission& submission);
+
+// Returns the indexes of the programs of `run` that match. Throws kInvalidInput if a pattern has no
+// match.
+std::set<size_t> find_matching_programs(const RunInfo& run,
+                                        const std::vector<std::string>& patterns);
 
 }  // namespace heddle

@@ -15,6 +15,7 @@ namespace heddle {
 namespace {
 
 constexpr size_t kBarWidth = 16;
+constexpr size_t kMaxOversizedNoticeCount = 10;
 constexpr int64_t kMaxLineIntervalMs = 60'000;
 
 bool supports_line_editing() {
@@ -88,14 +89,15 @@ void ProgressDisplay::show_new_notices(const RunReport& report, size_t program_i
   const ProgramResult& result = report.result.programs[program_index];
   for (const auto* bugs : {&result.bugs, &result.sampled_bugs}) {
     for (const BugGroup& bug : *bugs) {
-      const std::string subject = name + ": found " + describe_bug(bug);
-      if (announced_subjects_.insert(subject).second) {
-        show_notice(subject + " with prefix " + format_prefix(bug.prefix));
+      if (const auto [entry, is_new] = announced_bugs_.insert(describe_bug(bug)); is_new) {
+        show_notice(
+            fmt::format("{}: found {} with prefix {}", name, *entry, format_prefix(bug.prefix)));
       }
     }
   }
   const ProgramProgress& progress = report.progress.programs[program_index];
-  if (progress.is_oversized && announced_subjects_.insert(name).second) {
+  if (progress.is_oversized && oversized_names_.size() < kMaxOversizedNoticeCount &&
+      oversized_names_.insert(name).second) {
     show_notice(name + ": " + describe_oversized_tree(progress.fitting_limits));
   }
 }

@@ -8,7 +8,7 @@
 namespace heddle {
 
 // Shows a run's progress on standard error: on a terminal as a bar that is redrawn in place,
-// otherwise as occasional lines. Each new bug and each oversized tree gets a line of its own.
+// otherwise as occasional lines. Each distinct bug and the first oversized trees get a line each.
 class ProgressDisplay {
  public:
   explicit ProgressDisplay(const EventLoop& loop);
@@ -29,7 +29,8 @@ class ProgressDisplay {
   int64_t next_line_elapsed_ms_ = 2'000;
   bool is_bar_visible_ = false;
   bool is_stalled_ = false;
-  std::set<std::string> announced_subjects_;
+  std::set<std::string> announced_bugs_;
+  std::set<std::string> oversized_names_;
 };
 
 }  // namespace heddle

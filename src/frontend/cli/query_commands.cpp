@@ -4,6 +4,7 @@
 #include "cluster/node/credentials.h"
 #include "frontend/cli/command_support.h"
 #include "frontend/cli/commands.h"
+#include "frontend/cli/program_selection.h"
 #include "frontend/report/cluster_json.h"
 #include "frontend/report/cluster_text.h"
 #include "frontend/report/diff_report.h"
@@ -41,10 +42,21 @@ ExitCode execute_status(const Arguments& arguments) {
 }
 
 ExitCode execute_report(const Arguments& arguments) {
+  if (!arguments.program_patterns.empty() && arguments.format != "text") {
+    throw Error(ErrorCode::kInvalidInput,
+                "--program applies only to --format text; the other formats have all programs");
+  }
   Connection connection = open_connection(arguments);
   const auto report = connection.call_client<RunReport>(&Client::get_report, arguments.run_id);
   if (arguments.prints_timing && arguments.format == "text") {
     print_output(format_timing_text(report));
+  } else if (!arguments.program_patterns.empty()) {
+    const ReportOptions options = make_report_options(arguments);
+    std::string text;
+    for (const size_t index : find_matching_programs(report.run, arguments.program_patterns)) {
+      text += (text.empty() ? "" : "\n") + format_program_text(report, index, options);
+    }
+    print_output(text);
   } else {
     print_report(connection, arguments, report);
   }

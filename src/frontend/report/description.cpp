@@ -21,15 +21,6 @@ namespace {
 
 constexpr size_t kMaxDescribedDivergences = 3;
 
-std::string format_run_command(std::string_view subcommand, const RunInfo& run,
-                               const ReportOptions& options) {
-  std::string command = fmt::format("{} {}", quote_shell_argument(options.executable), subcommand);
-  for (const std::string& argument : options.target_arguments) {
-    command += " " + quote_shell_argument(argument);
-  }
-  return command + " " + quote_shell_argument(run.run_id);
-}
-
 std::string format_bug_count(uint64_t bug_count) {
   return bug_count == 0 ? "no bugs" : format_quantity(bug_count, "bug");
 }
@@ -205,7 +196,7 @@ std::string describe_bug(const BugGroup& bug) {
                      bug.location);
 }
 
-std::vector<std::string> list_run_notes(const RunReport& report, const ReportOptions& options) {
+std::vector<std::string> list_status_notes(const RunReport& report) {
   const RunInfo& run = report.run;
   const RunProgress& progress = report.progress;
   std::vector<std::string> notes;
@@ -213,7 +204,6 @@ std::vector<std::string> list_run_notes(const RunReport& report, const ReportOpt
     notes.push_back(fmt::format("Random samples (depth {}, seed {}) do not count as coverage.",
                                 sample->depth, convert_to_user_seed(sample->first_seed)));
   }
-  if (report.baseline) notes.push_back(describe_baseline(report));
   const std::string_view stop_reason = get_stop_reason_name(run);
   if (!stop_reason.empty()) notes.push_back(fmt::format("Stop reason: {}.", stop_reason));
   if (!progress.stall_cause.empty()) {
@@ -230,18 +220,25 @@ std::vector<std::string> list_run_notes(const RunReport& report, const ReportOpt
                                                       : format_duration(*progress.remaining_ms));
     }
   }
-  if (run.get_status() == RunStatus::kIncomplete && !run.options.sample) {
-    notes.push_back("List what remains: " + format_run_command("unexplored", run, options) +
-                    (run.programs.size() > 1 ? " --program NAME" : ""));
-    if (!stop_reason.empty() && run.semantics_version == kSemanticsVersion) {
-      notes.push_back("Continue: " + format_run_command("resume", run, options));
-    }
-  }
   if (run.semantics_version != kSemanticsVersion) {
     notes.push_back(fmt::format(
         "The run has other scheduling rules than this release. To continue or replay it, export a "
         "program and run it with {}.",
         describe_release(run.semantics_version)));
+  }
+  return notes;
+}
+
+std::vector<std::string> list_run_notes(const RunReport& report, const ReportOptions& options) {
+  const RunInfo& run = report.run;
+  std::vector<std::string> notes = list_status_notes(report);
+  if (report.baseline) notes.insert(notes.begin(), describe_baseline(report));
+  if (run.get_status() == RunStatus::kIncomplete && !run.options.sample) {
+    notes.push_back("List what remains: " + format_run_command("unexplored", run, options) +
+                    (run.programs.size() > 1 ? " --program NAME" : ""));
+    if (!get_stop_reason_name(run).empty() && run.semantics_version == kSemanticsVersion) {
+      notes.push_back("Continue: " + format_run_command("resume", run, options));
+    }
   }
   return notes;
 }
@@ -311,14 +308,25 @@ Prefix find_hashed_prefix(const std::string& argument, const std::vector<BugGrou
                   " names no bug of the run; copy the command from its current report");
 }
 
+std::string format_run_command(std::string_view subcommand, const RunInfo& run,
+                               const ReportOptions& options) {
+  std::string command = fmt::format("{} {}", quote_shell_argument(options.executable), subcommand);
+  for (const std::string& argument : options.target_arguments) {
+    command += " " + quote_shell_argument(argument);
+  }
+  return command + " " + quote_shell_argument(run.run_id);
+}
+
+std::string format_program_option(const RunInfo& run, size_t program_index) {
+  if (run.programs.size() == 1) return "";
+  const std::string& name = run.programs[program_index].name;
+  return (name.starts_with('-') ? " --program=" : " --program ") + quote_shell_argument(name);
+}
+
 std::string format_replay_command(const RunReport& report, size_t program_index,
                                   const Prefix& prefix, const ReportOptions& options) {
   const RunInfo& run = report.run;
-  const std::string& name = run.programs[program_index].name;
-  const std::string selection =
-      run.programs.size() == 1
-          ? ""
-          : (name.starts_with('-') ? " --program=" : " --program ") + quote_shell_argument(name);
+  const std::string selection = format_program_option(run, program_index);
   if (run.semantics_version != kSemanticsVersion) {
     return fmt::format("{}{} {}  # then replay that program with {}",
                        format_run_command("export", run, options), selection,

@@ -37,11 +37,19 @@ inline constexpr const char* kSampledBugNote = ", found only by random schedules
 // Returns "assertion at log.h:88".
 std::string describe_bug(const BugGroup& bug);
 
-// Sentences about progress and the next command to run.
+// Sentences about the progress of a run, or why it has stopped.
+std::vector<std::string> list_status_notes(const RunReport& report);
+// The same, with the changes since the baseline and the next command to run.
 std::vector<std::string> list_run_notes(const RunReport& report, const ReportOptions& options);
 
 // Sentences about everything that qualifies a program's coverage.
 std::vector<std::string> list_program_notes(const RunReport& report, size_t program_index);
+
+// Returns the shell command "heddle SUBCOMMAND RUN_ID", with the arguments that find the run.
+std::string format_run_command(std::string_view subcommand, const RunInfo& run,
+                               const ReportOptions& options);
+// Returns " --program NAME" for a shell, or nothing for a run of one program.
+std::string format_program_option(const RunInfo& run, size_t program_index);
 
 // Returns a shell command. For a run of other scheduling rules, it exports the program.
 std::string format_replay_command(const RunReport& report, size_t program_index,

@@ -25,6 +25,7 @@ struct ReportOptions {
   std::string executable = "heddle";
   // Supplies the timelines of an HTML report. If empty, the report has none.
   TraceProvider provide_trace;
+  bool is_for_terminal = false;  // Then the text report of a large suite is only its summary.
 };
 
 // The result ends with a newline.

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/hash.h"
-#include "frontend/report/json_report.h"
+#include "frontend/report/run_view_json.h"
 #include "view_script.h"
 #include "view_style.h"
 
@@ -37,9 +37,11 @@ const pageData = {2};
 // In JSON, "<" occurs only inside strings. Without it, no text can end a script element.
 std::string escape_json_for_script(std::string_view json) {
   std::string escaped;
-  for (const char character : json) {
-    escaped += character == '<' ? "\\u003c" : std::string_view(&character, 1);
+  for (size_t index = json.find('<'); index != std::string_view::npos; index = json.find('<')) {
+    escaped.append(json.substr(0, index)).append("\\u003c");
+    json.remove_prefix(index + 1);
   }
+  escaped += json;
   return escaped;
 }
 
@@ -52,8 +54,7 @@ std::string format_html_page(std::string_view script, std::string_view data_json
 }
 
 std::string format_html_report(const RunReport& report, const ReportOptions& options) {
-  return format_html_page("new RunView().showReport(pageData);",
-                          format_run_view_json(report, options));
+  return format_html_page("showStoredReport(pageData);", format_run_view_json(report, options));
 }
 
 }  // namespace heddle

@@ -16,26 +16,6 @@
 namespace heddle {
 namespace {
 
-// Each trace takes several fresh replays.
-constexpr size_t kMaxTraceCount = 50;
-
-Json build_bug_json(bool has_baseline, const IdentifiedBug& identified) {
-  const BugGroup& bug = *identified.group;
-  const Json baseline_status = identified.is_in_other_run ? "known" : "new";
-  const ExampleOutput output = ExampleOutput::decode_output(bug.output);
-  return {{"id", identified.id},
-          {"baseline_status", has_baseline ? baseline_status : Json()},
-          {"kind", get_outcome_name(bug.kind)},
-          {"prefix", format_prefix(bug.prefix)},
-          {"preemption_count", bug.preemption_count},
-          {"deviation_count", count_deviations(bug.prefix)},
-          {"schedule_count", bug.schedule_count},
-          {"message", bug.message},
-          {"location", bug.location},
-          {"deviations", output.deviations},
-          {"output", output.program_output}};
-}
-
 Json build_divergence_json(const DivergedPrefix& diverged) {
   return {{"prefix", format_prefix(diverged.prefix)},
           {"step", convert_optional(diverged.divergence.step)},
@@ -177,12 +157,8 @@ Json build_run_statistics(const RunReport& report) {
 }
 
 // Everything that may differ between two complete runs is under run_id or a statistics key.
-Json build_report_json(const RunReport& report) {
+Json build_run_json(const RunReport& report, Json programs) {
   const RunInfo& run = report.run;
-  Json programs = Json::array();
-  for (size_t index = 0; index < run.programs.size(); ++index) {
-    programs.push_back(build_program_json(report, index));
-  }
   Json sample_json;
   if (const auto& sample = run.options.sample) {
     sample_json = {{"count", sample->sample_count},
@@ -196,57 +172,70 @@ Json build_report_json(const RunReport& report) {
           {"stop_reason", stop_reason.empty() ? Json() : Json(stop_reason)},
           {"sample", sample_json},
           {"baseline", report.baseline ? Json(run.options.baseline_run_id) : Json()},
-          {"programs", programs},
+          {"programs", std::move(programs)},
           {"statistics", build_run_statistics(report)}};
 }
 
-// A report is still useful on a machine that cannot replay its programs.
-Json build_trace_json(const TraceProvider& provide_trace, const std::string& program_name,
-                      const Prefix& prefix) {
-  try {
-    return Json::parse(provide_trace(program_name, prefix));
-  } catch (const std::exception& error) {
-    return {{"error", error.what()}};
+Json build_programs_json(const RunReport& report) {
+  Json programs = Json::array();
+  for (size_t index = 0; index < report.run.programs.size(); ++index) {
+    programs.push_back(build_program_json(report, index));
   }
+  return programs;
 }
 
 }  // namespace
 
-std::string format_json_report(const RunReport& report) {
-  return serialize_json(build_report_json(report), 2);
+Json build_bug_json(bool has_baseline, const IdentifiedBug& identified) {
+  const BugGroup& bug = *identified.group;
+  const Json baseline_status = identified.is_in_other_run ? "known" : "new";
+  const ExampleOutput output = ExampleOutput::decode_output(bug.output);
+  return {{"id", identified.id},
+          {"baseline_status", has_baseline ? baseline_status : Json()},
+          {"kind", get_outcome_name(bug.kind)},
+          {"prefix", format_prefix(bug.prefix)},
+          {"preemption_count", bug.preemption_count},
+          {"deviation_count", count_deviations(bug.prefix)},
+          {"schedule_count", bug.schedule_count},
+          {"message", bug.message},
+          {"location", bug.location},
+          {"deviations", output.deviations},
+          {"output", output.program_output}};
 }
 
-std::string format_run_view_json(const RunReport& report, const ReportOptions& options) {
-  Json view = build_report_json(report);
-  view["summary"] = summarize_run(report);
-  view["notes"] = list_run_notes(report, options);
-  view["start_unix_time_ms"] = report.run.start_unix_time_ms;
-  view["deadline_ms"] = convert_optional(report.run.options.deadline_ms);
-  view["timing_chart"] = build_timing_chart_json(report);
-  view["throughput"] = build_json_array(report.run.throughput, build_throughput_json);
-  for (size_t index = 0; index < report.run.programs.size(); ++index) {
-    view["programs"][index]["model"] = describe_model(report.run.programs[index].settings);
+Json build_page_json(const RunReport& report, const ReportOptions& options) {
+  Json json = build_run_json(report, nullptr);
+  json["summary"] = summarize_run(report);
+  json["notes"] = list_run_notes(report, options);
+  json["start_unix_time_ms"] = report.run.start_unix_time_ms;
+  json["deadline_ms"] = convert_optional(report.run.options.deadline_ms);
+  json["timing_chart"] = build_timing_chart_json(report);
+  json["throughput"] = build_json_array(report.run.throughput, build_throughput_json);
+  return json;
+}
+
+std::string format_json_report(const RunReport& report) {
+  return serialize_json(build_run_json(report, build_programs_json(report)), 2);
+}
+
+std::string format_annotated_json_report(const RunReport& report, const ReportOptions& options) {
+  Json json = build_page_json(report, options);
+  json["programs"] = build_programs_json(report);
+  for (size_t index = 0; Json & program : json["programs"]) {
+    program["model"] = describe_model(report.run.programs[index].settings);
     for (const std::string& note : list_fallback_notes(report.result.programs[index])) {
-      view["programs"][index]["notes"].push_back(note);
+      program["notes"].push_back(note);
     }
-  }
-  size_t trace_count = 0;
-  for (const char* group_key : {"bugs", "sampled_bugs", "timing_assumptions"}) {
-    for (size_t index = 0; index < report.run.programs.size(); ++index) {
-      for (Json& group : view["programs"][index][group_key]) {
+    for (const char* group_key : {"bugs", "sampled_bugs", "timing_assumptions"}) {
+      for (Json& group : program[group_key]) {
         const Prefix prefix = parse_prefix(group["prefix"].get<std::string>());
         group["prefix_argument"] = format_prefix_argument(prefix);
         group["replay_command"] = format_replay_command(report, index, prefix, options);
-        if (!options.provide_trace) continue;
-        group["trace"] =
-            ++trace_count <= kMaxTraceCount
-                ? build_trace_json(options.provide_trace, report.run.programs[index].name, prefix)
-                : Json{{"error",
-                        "a report has at most " + format_quantity(kMaxTraceCount, "timeline")}};
       }
     }
+    ++index;
   }
-  return serialize_json(view, -1);
+  return serialize_json(json, -1);
 }
 
 }  // namespace heddle

@@ -8,6 +8,7 @@
 #include "cluster/run/bug_comparison.h"
 #include "frontend/report/coverage_notes.h"
 #include "frontend/report/description.h"
+#include "frontend/report/summary_text.h"
 #include "frontend/report/text_table.h"
 #include "search/schedule/example_output.h"
 #include "search/schedule/outcome.h"
@@ -16,6 +17,8 @@ namespace heddle {
 namespace {
 
 constexpr size_t kMaxOutputLineCount = 10;
+// With more, the lines of the programs would push the summary out of a terminal's view.
+constexpr size_t kMaxBrieflyListedProgramCount = 50;
 
 std::vector<std::string> split_lines(const std::string& text) {
   std::vector<std::string> lines;
@@ -71,6 +74,12 @@ std::string format_run_text(const RunReport& report, const ReportOptions& option
   return text;
 }
 
+std::string format_summary_only(const RunReport& report, const ReportOptions& options) {
+  return format_summary_text(report, options).opening + "\n" +
+         format_line("All bugs and programs: ",
+                     format_run_command("report", report.run, options) + " | less");
+}
+
 }  // namespace
 
 std::string format_program_text(const RunReport& report, size_t program_index,
@@ -103,7 +112,14 @@ std::string format_program_text(const RunReport& report, size_t program_index,
 }
 
 std::string format_text_report(const RunReport& report, const ReportOptions& options) {
+  if (options.is_for_terminal && report.run.programs.size() > kMaxBrieflyListedProgramCount) {
+    return format_summary_only(report, options);
+  }
   std::string text;
+  if (report.run.programs.size() > 1) {
+    const SummaryText summary = format_summary_text(report, options);
+    text = summary.opening + summary.remainder + "\n";
+  }
   for (size_t index = 0; index < report.run.programs.size(); ++index) {
     text += format_program_text(report, index, options) + "\n";
   }
@@ -111,6 +127,8 @@ std::string format_text_report(const RunReport& report, const ReportOptions& opt
 }
 
 std::string format_status_text(const RunReport& report, const ReportOptions& options) {
+  if (report.run.programs.size() > kMaxBrieflyListedProgramCount)
+    return format_summary_only(report, options);
   TextTable rows;
   std::string details;
   for (size_t index = 0; index < report.run.programs.size(); ++index) {

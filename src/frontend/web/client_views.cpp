@@ -50,9 +50,10 @@ class BlockingClient {
     if (const auto entry = traces_.find(key); entry != traces_.end()) return entry->second;
     if (traces_.size() == kMaxCachedTraceCount) traces_.clear();
     const TemporaryDirectory directory;
-    const auto program =
-        call_method<Program>(&Client::fetch_program, run_id, program_name, directory.get_path());
     const auto report = call_method<RunReport>(&Client::get_status, run_id);
+    const auto program = call_method<Program>(&Client::fetch_program_files,
+                                              find_executable_program(report.run, program_name),
+                                              directory.get_path());
     return traces_
         .emplace(key, capture_trace_json(program, prefix, report.list_bug_groups(program_name)))
         .first->second;
@@ -69,6 +70,10 @@ DashboardBackend make_backend(const std::shared_ptr<BlockingClient>& client,
                               const ClusterStatusQuery& query_cluster_status) {
   return {
       .list_runs = [=] { return client->call_method<std::vector<RunInfo>>(&Client::list_runs); },
+      .get_run_record =
+          [=](const std::string& run_id) {
+            return client->call_method<RunInfo>(&Client::get_run_record, run_id);
+          },
       .get_status =
           [=](const std::string& run_id) {
             return client->call_method<RunReport>(&Client::get_status, run_id);
@@ -80,7 +85,7 @@ DashboardBackend make_backend(const std::shared_ptr<BlockingClient>& client,
 }  // namespace
 
 TraceProvider make_trace_provider(SystemEventLoop& loop, Client& client, const RunReport& report) {
-  // A report asks for all bugs of one program in a row, so only the last program is kept.
+  // A report often asks for several bugs of one program in a row, so the last program is kept.
   struct FetchedProgram {
     std::string name;
     std::optional<TemporaryDirectory> directory;
@@ -91,7 +96,8 @@ TraceProvider make_trace_provider(SystemEventLoop& loop, Client& client, const R
     if (std::exchange(last->name, program_name) != program_name) last->program.reset();
     if (!last->program) {
       last->program = await_result<Program>(
-          loop, std::bind_front(&Client::fetch_program, &client, report.run.run_id, program_name,
+          loop, std::bind_front(&Client::fetch_program_files, &client,
+                                find_executable_program(report.run, program_name),
                                 last->directory.emplace().get_path()));
     }
     return capture_trace_json(*last->program, prefix, report.list_bug_groups(program_name));

@@ -8,6 +8,7 @@
 #include "frontend/report/description.h"
 #include "frontend/report/html_report.h"
 #include "frontend/report/json_report.h"
+#include "frontend/report/run_view_json.h"
 
 namespace heddle {
 namespace {
@@ -101,7 +102,17 @@ void add_routes(httplib::Server& server, const DashboardBackend& backend,
     return format_cluster_status_json(backend.get_cluster_status());
   });
   add_json_route(server, "/api/run", [=](const Request& request) {
+    return format_annotated_json_report(backend.get_status(request.get_param_value("run")),
+                                        report_options);
+  });
+  add_json_route(server, "/api/view", [=](const Request& request) {
     return format_run_view_json(backend.get_status(request.get_param_value("run")), report_options);
+  });
+  add_json_route(server, "/api/totals", [=](const Request& request) {
+    return format_run_totals_json(backend.get_status(request.get_param_value("run")));
+  });
+  add_json_route(server, "/api/version", [=](const Request& request) {
+    return format_run_version_json(backend.get_run_record(request.get_param_value("run")));
   });
   add_json_route(server, "/api/trace", [=](const Request& request) {
     const std::string run_id = request.get_param_value("run");

@@ -37,6 +37,7 @@ struct DashboardOptions {
 // The server's threads call these concurrently. They block, and throw Error.
 struct DashboardBackend {
   std::function<std::vector<RunInfo>()> list_runs;
+  std::function<RunInfo(const std::string& run_id)> get_run_record;  // Possibly without programs.
   std::function<RunReport(const std::string& run_id)> get_status;
   std::function<ClusterStatus()> get_cluster_status;
   std::function<std::string(const std::string& run_id, const std::string& program_name,

@@ -16,26 +16,43 @@ function createSvgElement(tag, attributes, ...children) {
   return populateElement(element, attributes, children);
 }
 
-// Makes the children of `parent` equal to `nodes`. Nodes of the same type stay in the document, so
-// selected text, scroll positions and open details survive an update.
-function updateChildren(parent, ...nodes) {
-  nodes.forEach((node, index) => {
-    const current = parent.childNodes[index];
-    if (!current) {
-      parent.append(node);
-    } else if (current.nodeName !== node.nodeName) {
-      current.replaceWith(node);
-    } else if (current instanceof Text) {
-      if (current.data !== node.data) current.data = node.data;
-    } else {
-      for (const name of current.getAttributeNames()) {
-        if (name !== "open" && !node.hasAttribute(name)) current.removeAttribute(name);
-      }
-      for (const { name, value } of node.attributes) current.setAttribute(name, value);
-      updateChildren(current, ...node.childNodes);
+// Returns the nodes by key: the type, the attribute data-key, and the index among equal ones.
+function indexNodes(nodes) {
+  const counts = new Map();
+  return new Map([...nodes].map((node) => {
+    const key = `${node.nodeName} ${node.dataset?.key ?? ""}`;
+    counts.set(key, (counts.get(key) ?? 0) + 1);
+    return [`${counts.get(key)} ${key}`, node];
+  }));
+}
+
+// An element with the attribute data-static keeps its content, and a details element its state.
+function updateNode(current, node) {
+  if (current instanceof Text) {
+    if (current.data !== node.data) current.data = node.data;
+  } else if (!current.hasAttribute("data-static")) {
+    for (const name of current.getAttributeNames()) {
+      if (name !== "open" && !node.hasAttribute(name)) current.removeAttribute(name);
     }
-  });
-  while (parent.childNodes.length > nodes.length) parent.lastChild.remove();
+    for (const { name, value } of node.attributes) if (name !== "open") current.setAttribute(name, value);
+    updateChildren(current, ...node.childNodes);
+  }
+}
+
+// Makes the children of `parent` equal to `nodes`, without the falsy ones. Nodes with the same key
+// stay in the document, so selected text, scroll positions and open details survive an update.
+function updateChildren(parent, ...nodes) {
+  const currentNodes = indexNodes(parent.childNodes);
+  const newNodes = indexNodes(nodes.filter(Boolean));
+  for (const [key, current] of currentNodes) if (!newNodes.has(key)) current.remove();
+  let next = parent.firstChild;
+  for (const [key, node] of newNodes) {
+    const current = currentNodes.get(key);
+    if (current) updateNode(current, node);
+    // Moving a node would end a selection in it, so the others move around that node.
+    if (current && (current === next || current.contains(getSelection().anchorNode))) next = current.nextSibling;
+    else parent.insertBefore(current ?? node, next);
+  }
 }
 
 function createCard(title, ...children) {
@@ -58,13 +75,18 @@ function createDetails(title, ...children) {
   return createElement("details", {}, createElement("summary", {}, title), children);
 }
 
-function createTable(headings, rows) {
-  const createRow = (tag, cells) =>
-    createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
+// `keys` identify the rows across updates.
+function createTable(headings, rows, keys = []) {
+  const createRow = (tag, cells, key = "") =>
+    createElement("tr", { "data-key": key }, cells.map((cell) => createElement(tag, {}, cell)));
   return createElement("div", { class: "scroll" },
     createElement("table", {},
       createElement("thead", {}, createRow("th", headings)),
-      createElement("tbody", {}, rows.map((cells) => createRow("td", cells)))));
+      createElement("tbody", {}, rows.map((cells, index) => createRow("td", cells, keys[index])))));
+}
+
+function sumValues(values) {
+  return values.reduce((sum, value) => sum + value, 0);
 }
 
 const countFormat = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });

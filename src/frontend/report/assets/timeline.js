@@ -1,9 +1,11 @@
 // Draws a trace (the JSON of `heddle replay`) with a row per thread and a column per step.
 
-const TIMELINE_LABEL_WIDTH = 76;
+const TIMELINE_LABEL_WIDTH = 64;
+const TIMELINE_MARGIN = 60;
 const TIMELINE_ROW_HEIGHT = 24;
-const TIMELINE_WIDTH = 980;
+const TIMELINE_WIDTH = 920;
 const MIN_LABELED_COLUMN_WIDTH = 18;
+const STEP_NUMBER_DIGIT_WIDTH = 7;
 const BLOCKING_KINDS = ["deadlock", "hang"];
 const ENDING_KINDS = ["assertion", "crash", "exit_code", "timing_assumption"];
 const MEMORY_KINDS = ["data_race", "use_after_free", "buffer_overflow"];
@@ -23,15 +25,26 @@ function describeSite(kind, site) {
   return `${kind}: thread ${site.thread}: ${parts.filter(Boolean).join(" ")}`;
 }
 
+// The runtime does not record the step of a plain access, so the column of a memory finding is the
+// first by which all of its threads have taken their last step. Other findings end the schedule.
+function findFailureColumn({ steps, findings }) {
+  if (!MEMORY_KINDS.includes(findings[0]?.kind)) return steps.length - 1;
+  const columns = findings[0].sites.map((site) => steps.findLastIndex((step) => step.thread === site.thread));
+  // The main thread's last step is usually far behind its access.
+  const otherColumns = columns.filter((column) => steps[column]?.thread > 0);
+  return Math.max(0, ...(otherColumns.length > 0 ? otherColumns : columns));
+}
+
 function createTimeline(trace) {
   const { steps } = trace;
   const threads = [...new Set([...steps, ...listMarkedSites(trace).map(({ site }) => site)].map(({ thread }) => thread))]
     .sort((left, right) => left - right);
   const columnWidth = Math.min(56, Math.max(10, TIMELINE_WIDTH / steps.length));
   const hasLabels = columnWidth >= MIN_LABELED_COLUMN_WIDTH;
-  const getX = (column) => TIMELINE_LABEL_WIDTH + (column + 0.5) * columnWidth;
+  const getX = (column) => TIMELINE_MARGIN + (column + 0.5) * columnWidth;
   const getY = (thread) => 28 + threads.indexOf(thread) * TIMELINE_ROW_HEIGHT;
-  const labelY = 24 + threads.length * TIMELINE_ROW_HEIGHT;
+  const numberY = 26 + threads.length * TIMELINE_ROW_HEIGHT;
+  const labelY = numberY + 14;
   const width = getX(steps.length) + 20;
   // Other findings do not arise in the last step. The runtime does not record the step of a plain
   // access, so a memory finding marks the whole rows of its threads.
@@ -47,10 +60,11 @@ function createTimeline(trace) {
     ];
   });
 
-  const rows = threads.map((thread) => [
-    createSvgElement("text", { x: 0, y: getY(thread) + 4 }, thread ? `thread ${thread}` : "main"),
-    createSvgElement("path", { class: "grid", d: `M${TIMELINE_LABEL_WIDTH} ${getY(thread)}H${width}` }),
-  ]);
+  const rows = threads.map((thread) => createSvgElement("path", { class: "grid", d: `M0 ${getY(thread)}H${width}` }));
+  // As many columns as fit have a number, the last one among them.
+  const numberStride = Math.ceil((String(steps.at(-1).index).length + 1) * STEP_NUMBER_DIGIT_WIDTH / columnWidth);
+  const numbers = steps.map((step, column) => (steps.length - 1 - column) % numberStride === 0 &&
+    createSvgElement("text", { class: "step-number", x: getX(column), y: numberY, "text-anchor": "middle" }, String(step.index)));
   const edges = steps.slice(1).map((step, column) => {
     const previous = steps[column];
     const middleX = getX(column + 0.5);
@@ -78,7 +92,12 @@ function createTimeline(trace) {
   const labelHeight = 4.5 * steps.reduce((length, step) => Math.max(length, step.operation.length), 0);
   const height = labelY + (hasLabels ? labelHeight : 0);
   const attributes = { class: "timeline", width, height, role: "img", "aria-label": "Interleaving" };
-  return createElement("div", { class: "scroll" }, createSvgElement("svg", attributes, rows, bands, edges, markers));
+  return createElement("div", { class: "timeline-frame" },
+    createSvgElement("svg", { width: TIMELINE_LABEL_WIDTH, height },
+      threads.map((thread) => createSvgElement("text", { x: 0, y: getY(thread) + 4 }, thread ? `thread ${thread}` : "main")),
+      createSvgElement("text", { x: 0, y: numberY }, "step")),
+    createElement("div", { class: "scroll", "data-failure-x": getX(findFailureColumn(trace)) },
+      createSvgElement("svg", attributes, rows, bands, edges, markers, numbers)));
 }
 
 function createStepTable(steps) {
@@ -122,4 +141,16 @@ function createTraceView(fullTrace, bug) {
       createDetails("Steps", createStepTable(trace.steps)),
     ],
     sites.length > 0 && createDetails("Stacks", createElement("pre", {}, sites.map(formatSite).join("\n\n"))));
+}
+
+// Shows the trace in `slot`, scrolled to its failure. The details with `openTitles` are open.
+function showTrace(slot, trace, bug, openTitles) {
+  slot.replaceChildren(createTraceView(trace, bug));
+  for (const details of slot.querySelectorAll("details")) {
+    const table = details.querySelector(".scroll");
+    details.addEventListener("toggle", () => table?.scrollTo(0, table.scrollHeight), { once: true });
+    details.open = openTitles.includes(details.firstChild.textContent);
+  }
+  const timeline = slot.querySelector("[data-failure-x]");
+  timeline?.scrollTo(timeline.dataset.failureX - 0.8 * timeline.clientWidth, 0);
 }

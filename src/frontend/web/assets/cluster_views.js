@@ -26,7 +26,7 @@ function createRunList({ runs }) {
       formatTime(run.submit_unix_time_ms),
       run.wall_seconds !== null && formatDuration(run.wall_seconds),
       !run.is_sample && createElement("span", { class: "muted message" }, run.limits),
-    ])));
+    ]), runs.map((run) => run.run_id)));
 }
 
 function createNodeTable(nodes, headings, getCells) {
@@ -35,7 +35,7 @@ function createNodeTable(nodes, headings, getCells) {
     // Only a worker has last known figures.
     ...getCells(node).map((cell) => (!["unreachable", "unknown"].includes(node.health) || node.core_count > 0) && cell),
     createName(node.error),
-  ]));
+  ]), nodes.map((node) => node.name));
 }
 
 function createWorkerCard(workers) {
