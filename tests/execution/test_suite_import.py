@@ -17,6 +17,7 @@ LISTING_SOURCE = r"""
 int main(int count, char** arguments) {
   if (count > 1 && strcmp(arguments[1], "--list") == 0) {
     if (count == 2) printf("Unit tests:\n  good\n\n  bad one \n  good\n");
+    if (count == 3 && atoi(arguments[2]) == 0) printf("Unit tests:\n");
     for (int index = 0; count == 3 && index < atoi(arguments[2]); ++index) printf("%d\n", index);
     return 0;
   }
@@ -77,6 +78,10 @@ def test_many_cases_share_a_manifest_and_keep_their_commands(client, tmp_path, l
         (["--list-argument=--list", "--case-argument={case}", "--gtest"], "more than one"),
         (["--list-argument=--unknown", "--case-argument={case}"], "--unknown failed"),
         (["--list-argument=--run=good", "--case-argument={case}"], "lists no enabled test case"),
+        (
+            ["--list-argument=--list", "--list-argument=0", "--case-argument={case}"],
+            "lists no enabled test case",
+        ),
         (
             ["--list-argument=--list", "--list-argument=100001", "--case-argument={case}"],
             "has 100001 programs",
@@ -150,6 +155,11 @@ def test_ctest_tests_become_programs(client, tmp_path, listing_program, google_t
           ENVIRONMENT MODE=b
           ENVIRONMENT_MODIFICATION "MODE=set:c;MODE=reset:;MODE=path_list_prepend:a"
           WORKING_DIRECTORY "{tmp_path}/data directory" REQUIRED_FILES input)
+        add_test(NAME launched
+          COMMAND ${{CMAKE_COMMAND}} -E env MODE=b --modify MODE=path_list_prepend:a
+                  {listing_program} --check
+          WORKING_DIRECTORY "{tmp_path}/data directory")
+        set_tests_properties(launched PROPERTIES ENVIRONMENT MODE=c REQUIRED_FILES input)
         add_test(NAME disabled COMMAND {listing_program})
         set_tests_properties(disabled PROPERTIES DISABLED ON)
         add_test(NAME unbuilt COMMAND no_such_test)
@@ -164,6 +174,7 @@ def test_ctest_tests_become_programs(client, tmp_path, listing_program, google_t
         "split/Counter.FetchAdd": ("complete", []),
         "selected": ("complete", []),
         "properties": ("complete", []),
+        "launched": ("complete", []),
         "unbuilt": ("incomplete", []),
     }
     assert "CTestTestfile" in client.run_command("run", "--ctest", tmp_path, exit_codes=(2,)).stderr

@@ -64,7 +64,35 @@ bool modify_environment(const std::string& modification, const Environment& init
   return operation == "set" || operation == "reset" || operation == "unset";
 }
 
-void import_environment(const Json& properties, SuiteProgram& program) {
+// Removes a leading `cmake -E env` or `env` from `command`, and returns its changes as values of
+// ENVIRONMENT_MODIFICATION.
+Strings remove_environment_launcher(Strings& command) {
+  const std::string name = fs::path(command.front()).filename();
+  const bool is_cmake =
+      name == "cmake" && command.size() > 3 && command[1] == "-E" && command[2] == "env";
+  if (!is_cmake && name != "env") return {};
+  Strings modifications;
+  auto argument = command.begin() + (is_cmake ? 3 : 1);
+  for (; argument != command.end(); ++argument) {
+    const size_t separator = argument->find('=');
+    if (argument->starts_with("--unset=")) {
+      modifications.push_back(argument->substr(separator + 1) + "=unset:");
+    } else if (*argument == "--modify" && argument + 1 != command.end()) {
+      modifications.push_back(*++argument);
+    } else if (separator != std::string::npos && !argument->starts_with('-')) {
+      modifications.push_back(std::string(*argument).insert(separator + 1, "set:"));
+    } else {
+      break;
+    }
+  }
+  if (argument != command.end() && *argument == "--") ++argument;
+  if (argument == command.end() || argument->starts_with('-')) return {};
+  command.erase(command.begin(), argument);
+  return modifications;
+}
+
+void import_environment(const Json& properties, const Strings& launcher_modifications,
+                        SuiteProgram& program) {
   Environment initial_environment;
   for (const std::string& text : properties.value("ENVIRONMENT", Strings{})) {
     const size_t separator = text.find('=');
@@ -72,7 +100,9 @@ void import_environment(const Json& properties, SuiteProgram& program) {
       initial_environment[text.substr(0, separator)] = text.substr(separator + 1);
   }
   Environment environment = initial_environment;
-  for (const std::string& text : properties.value("ENVIRONMENT_MODIFICATION", Strings{})) {
+  Strings modifications = properties.value("ENVIRONMENT_MODIFICATION", Strings{});
+  std::ranges::copy(launcher_modifications, std::back_inserter(modifications));
+  for (const std::string& text : modifications) {
     if (modify_environment(text, initial_environment, environment)) continue;
     program.import_error = fmt::format(
         "ENVIRONMENT_MODIFICATION {} is invalid; write NAME=OPERATION:VALUE", quote_text(text));
@@ -114,7 +144,8 @@ void refuse_unsupported_properties(const Json& properties, const std::set<std::s
 
 SuiteProgram import_test(const Json& test, const Json& properties,
                          const std::set<std::string>& fixtures, const SuiteOptions& overrides) {
-  const Strings command = test.value("command", Strings{""});
+  Strings command = test.value("command", Strings{""});
+  const Strings launcher_modifications = remove_environment_launcher(command);
   SuiteProgram program = make_command_suite(command, overrides).programs.front();
   program.name = escape_terminal_text(test.at("name").get<std::string>());
   program.location = "CTest";
@@ -128,7 +159,7 @@ SuiteProgram import_test(const Json& test, const Json& properties,
     options.skip_exit_code = code;
   }
   program.skip_expressions = properties.value("SKIP_REGULAR_EXPRESSION", Strings{});
-  import_environment(properties, program);
+  import_environment(properties, launcher_modifications, program);
   import_required_files(properties, program);
   refuse_unsupported_properties(properties, fixtures, program);
   if (!test.contains("command"))

@@ -6,7 +6,7 @@ namespace heddle {
 namespace {
 
 // Ignores blank lines, indentation, repetitions, and a heading: a line that ends in a colon and
-// precedes a more indented one.
+// precedes a more indented one, or that is the only line.
 Lines parse_case_listing(const Lines& lines) {
   constexpr const char* kSpaces = " \t\r";
   Lines names;
@@ -15,8 +15,9 @@ Lines parse_case_listing(const Lines& lines) {
     const size_t begin = line->find_first_not_of(kSpaces);
     if (begin == std::string::npos) continue;
     std::string name = line->substr(begin, line->find_last_not_of(kSpaces) + 1 - begin);
-    const bool is_heading = name.ends_with(':') && line + 1 != lines.end() &&
-                            line[1].find_first_not_of(kSpaces) > begin;
+    const bool is_heading =
+        name.ends_with(':') &&
+        (line + 1 != lines.end() ? line[1].find_first_not_of(kSpaces) > begin : lines.size() == 1);
     if (!is_heading && known_names.insert(name).second) names.push_back(std::move(name));
   }
   return names;

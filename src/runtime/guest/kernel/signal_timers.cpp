@@ -8,12 +8,15 @@
 #include "runtime/guest/kernel/core/interval_timer.h"
 #include "runtime/guest/kernel/core/user_memory.h"
 #include "runtime/guest/kernel/signals.h"
+#include "runtime/guest/libc/libc_wrapper.h"
 #include "runtime/guest/sync/threads.h"
 
 namespace heddle::runtime {
 namespace {
 
 constexpr int kRealTimerId = -1;  // Of alarm and ITIMER_REAL.
+// Replaces SIGEV_THREAD, for which glibc would create threads without pthread_create.
+constexpr int kNotifyInNewThread = 0x4000;
 
 struct SignalTimer : IntervalTimer {
   bool has_pending_signal() const { return is_signal_pending(pending_set, signal); }
@@ -23,7 +26,8 @@ struct SignalTimer : IntervalTimer {
   int signal = SIGALRM;  // 0 for SIGEV_NONE.
   std::optional<ThreadId> receiver;
   sigval value{};
-  const uint64_t* pending_set = nullptr;  // From send_timer_signal, until the signal is taken.
+  void (*notify_function)(sigval) = nullptr;  // If set, it runs in place of the signal.
+  const uint64_t* pending_set = nullptr;      // From send_timer_signal, until the signal is taken.
   uint64_t pending_overrun_count = 0;
   int overrun_count = 0;  // Of the last signal that was taken.
   OrderingClock setting_clock;
@@ -53,6 +57,20 @@ SignalTimer& add_signal_timer(const SignalTimer& initial) {
   return *timer;
 }
 
+// The thread inherits the mask of the timer thread, which blocks all signals, as in glibc.
+void start_notification_thread(SignalTimer& timer) {
+  const auto run_function = [](void* argument) -> void* {
+    const auto& expired = *static_cast<const SignalTimer*>(argument);
+    expired.notify_function(expired.value);
+    return nullptr;
+  };
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
+  pthread_t handle{};
+  pthread_create(&handle, &attributes, run_function, &timer);
+}
+
 void expire_timer(SignalTimer& timer, uint64_t now_ns) {
   const uint64_t count = timer.take_expirations(now_ns);
   if (count == 0) return;
@@ -62,6 +80,7 @@ void expire_timer(SignalTimer& timer, uint64_t now_ns) {
   }
   timer.pending_overrun_count = count - 1;
   timer.setting_clock.acquire();
+  if (timer.notify_function != nullptr) return start_notification_thread(timer);
   timer.pending_set = send_timer_signal(timer.signal, timer.receiver);
 }
 
@@ -154,7 +173,10 @@ bool apply_event(SignalTimer& timer, const sigevent& event) {
   timer.value = event.sigev_value;
   timer.signal = event.sigev_notify == SIGEV_NONE ? 0 : event.sigev_signo;
   if (event.sigev_notify == SIGEV_NONE) return true;
-  if (event.sigev_notify == SIGEV_THREAD_ID) {
+  if (event.sigev_notify == kNotifyInNewThread) {
+    timer.notify_function = event.sigev_notify_function;
+    timer.signal = SIGALRM;
+  } else if (event.sigev_notify == SIGEV_THREAD_ID) {
     const ThreadId thread = event._sigev_un._tid - kVirtualProcessId;
     if (thread >= kMaxThreadCount || find_unfinished_thread(thread) != thread) return false;
     timer.receiver = thread;
@@ -232,6 +254,16 @@ constexpr ModelledCall kTimerTable[] = {
 }  // namespace
 
 constinit const CallList kTimerCalls = kTimerTable;
+
+HEDDLE_WRAPPER(int, timer_create, clockid_t clock_id, sigevent* event, timer_t* timer) {
+  sigevent copy{};
+  if (event != nullptr && check_array_read(event)->sigev_notify == SIGEV_THREAD) {
+    copy = *event;
+    copy.sigev_notify = kNotifyInNewThread;
+    event = &copy;
+  }
+  return HEDDLE_LIBC(timer_create)(clock_id, event, check_array_write(timer));
+}
 
 bool take_timer_signal(const uint64_t* pending_set, siginfo_t& information) {
   bool is_taken = false;

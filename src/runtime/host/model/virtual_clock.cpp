@@ -65,7 +65,10 @@ uint64_t VirtualClock::grow_reading_duration_ns(const Reading& reading) {
   if (state_.idle_step_count != 0 && reading.is_repeated) {
     ++repeated_reading_count_;
   } else {
-    ++state_.idle_step_count;
+    if (++state_.idle_step_count == 1) ++state_.idle_series_number;
+    IdleSteps& steps = undo_log_.modify(idle_steps_[reading.thread]);
+    steps = {state_.idle_series_number,
+             steps.series_number == state_.idle_series_number ? steps.count + 1 : 1};
     repeated_reading_count_ = 0;
     series_begin_ns_ = state_.time_ns;
   }
@@ -86,7 +89,7 @@ uint64_t VirtualClock::get_reading_duration_ns(ThreadId thread) const {
   const int64_t busy_exponent =
       std::clamp<int64_t>((reading_weights_[thread] - exact_weight) / kWeightPerDoubling, 0, 10);
   const int64_t idle_exponent = std::min<int64_t>(
-      state_.idle_step_count + repeated_reading_count_ / kReadingsPerDoubling - idle_threshold_,
+      idle_steps_[thread].count + repeated_reading_count_ / kReadingsPerDoubling - idle_threshold_,
       26);
   return kMinReadingDurationNs << std::max(busy_exponent, idle_exponent);
 }

@@ -1,7 +1,7 @@
 // Virtual time advances by the ends of sleeps and timeouts, and by readings. A reading takes 1 us
 // at first. So that loops that wait for a deadline end, it grows to 1 ms after max_steps / 1,000
-// readings of its thread, and it doubles while nothing else changes: with each step that reads it,
-// and with each 64 readings of that step. CPU time advances by readings only.
+// readings of its thread, and it doubles while nothing else changes: with each step in which
+// that thread reads it, and with each 64 readings of that step. CPU time advances by readings only.
 //
 // A step that does little but read the clock may be a bounded loop, such as one that measures the
 // clock's overhead. Only running it shows that. So once such readings have taken 128 ms, the next
@@ -77,9 +77,17 @@ class VirtualClock {
   struct State {
     uint64_t time_ns;
     uint64_t cpu_time_ns;
-    int64_t idle_sleep_count;  // The sleeps and timeouts since the last change.
-    int64_t idle_step_count;   // The steps with a reading since the last change or sleep.
+    int64_t idle_sleep_count;     // The sleeps and timeouts since the last change.
+    int64_t idle_step_count;      // The steps with a reading since the last change or sleep.
+    uint64_t idle_series_number;  // Changes when idle_step_count starts anew.
     uint64_t recent_access_budget;
+  };
+
+  // One thread's part of idle_step_count. With a common count, a few readings in each of many
+  // threads would take seconds.
+  struct IdleSteps {
+    uint64_t series_number;
+    int64_t count;
   };
 
   bool may_be_in_bounded_loop(const Reading& reading);
@@ -93,6 +101,7 @@ class VirtualClock {
   State state_{};
   std::array<uint64_t, kMaxThreadCount> thread_cpu_times_ns_{};
   std::array<int64_t, kMaxThreadCount> reading_weights_{};  // Of all readings of each thread.
+  std::array<IdleSteps, kMaxThreadCount> idle_steps_{};
   ThreadSet with_waiting_loop_;  // The threads that have outlasted the short readings of a step.
 
   // These last for one step.

@@ -44,7 +44,9 @@ struct RefusedCall {
 
 constexpr RefusedCall kRefusedCalls[] = {
     {SYS_clone, "fork or clone"},
-    {SYS_clone3, "a new process (fork, posix_spawn, system or popen)"},
+    {SYS_clone3,
+     "a new process (fork, posix_spawn, system or popen), or a thread that glibc creates for "
+     "aio_read, mq_notify or getaddrinfo_a"},
     {SYS_fork, "fork"},
     {SYS_vfork, "vfork"},
     {SYS_execve, "execve"},
