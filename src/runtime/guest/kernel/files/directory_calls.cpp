@@ -195,7 +195,8 @@ int64_t list_entries(int descriptor, char* buffer, uint32_t capacity) {
   if (!directory.is_directory()) return -ENOTDIR;
   if (directory.link_count == 0) return -ENOENT;
   if (!is_user_address(buffer)) return -EFAULT;
-  if (directory.is_system_directory && (directory.mode & S_ISVTX) == 0) {
+  if (directory.is_system_directory && !directory.has_useful_listing &&
+      (directory.mode & S_ISVTX) == 0) {
     refuse_feature(
         "listing a directory outside the sandbox (name it in `files` and use a relative path)");
   }

@@ -51,6 +51,10 @@ constexpr NamedText kSystemFiles[] = {
      "passwd: files\ngroup: files\nhosts: files\nservices: files\nprotocols: files\n"},
     {"/etc/passwd", "root:x:0:0::/root:/bin/sh\nheddle:x:1000:1000::/tmp:/bin/sh\n"},
     {"/etc/resolv.conf", ""},
+    {"/etc/services",
+     "echo 7/tcp\necho 7/udp\nftp 21/tcp\nssh 22/tcp\ntelnet 23/tcp\nsmtp 25/tcp mail\n"
+     "domain 53/tcp\ndomain 53/udp\ntftp 69/udp\nhttp 80/tcp www\npop3 110/tcp\nntp 123/udp\n"
+     "imap2 143/tcp imap\nhttps 443/tcp\nhttps 443/udp\n"},
     {"/proc/self/cgroup", "0::/\n"},
     {"/proc/self/status", "Name:\theddle\nPid:\t1000\nTracerPid:\t0\n"},
     {"/proc/sys/vm/overcommit_memory", "0\n"},
@@ -254,6 +258,9 @@ void add_cpu_files() {
   for (const char* name : {"online", "possible", "present"}) {
     add_system_file(std::string("/sys/devices/system/cpu/") + name, list);
   }
+  for (uint32_t number = 0; number < count; ++number)
+    create_directories("/sys/devices/system/cpu/cpu" + std::to_string(number));
+  create_directories("/sys/devices/system/cpu").has_useful_listing = true;
 }
 
 void add_system_files() {

@@ -78,6 +78,7 @@ struct Inode {
   OrderingClock lock_clock{};
   Device device = Device::kNone;
   bool is_system_directory = false;  // A real machine would have more entries in it.
+  bool has_useful_listing = false;   // Of such a directory: it has the entries that programs seek.
   bool may_have_undeclared_entries = false;
   bool has_listed_undeclared_entry = false;
   Storage storage = Storage::kDisk;

@@ -35,7 +35,8 @@ bool is_optional_kernel_file(const Inode& directory, std::string_view path) {
   for (; top->parent != file_system.root; top = top->parent) {
     if (top == file_system.descriptor_directory) return false;
   }
-  if (top == file_system.root || (top->text != "sys" && top->text != "proc")) return false;
+  if (top == file_system.root || (top->text != "sys" && top->text != "proc" && top->text != "dev"))
+    return false;
   for (size_t begin = 0, end = 0; top->text == "proc" && begin < path.size(); begin = end + 1) {
     end = std::min(path.find('/', begin), path.size());
     const std::string_view name = path.substr(begin, end - begin);
