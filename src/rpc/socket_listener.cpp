@@ -19,6 +19,7 @@
 #include "base/address.h"
 #include "base/error.h"
 #include "base/log.h"
+#include "rpc/accept_pacer.h"
 
 namespace heddle {
 namespace {
@@ -30,6 +31,7 @@ constexpr rlim_t kMaxReservedDescriptorCount = 384;
 // gRPC's default: a connection ends if sent data stays unacknowledged this long.
 constexpr int kUnacknowledgedDataTimeoutMs = 20'000;
 constexpr std::chrono::milliseconds kAcceptRetryDelay(100);
+constexpr std::chrono::milliseconds kSaturationPollInterval(1);
 constexpr std::chrono::seconds kAcceptWarningInterval(10);
 
 Error make_listen_error(const std::string& address, std::string_view cause) {
@@ -148,12 +150,19 @@ void SocketListener::accept_connections(const ConnectionHandler& on_connection) 
     next_warning_time = std::chrono::steady_clock::now() + kAcceptWarningInterval;
     log_warning("cannot accept a connection", {{"cause", cause}});
   };
+  AcceptPacer pacer;
   while (events.front().revents == 0) {
+    while (pacer.is_saturated(std::chrono::steady_clock::now())) {
+      std::this_thread::sleep_for(kSaturationPollInterval);
+    }
     if (poll(events.data(), events.size(), -1) < 0) std::this_thread::sleep_for(kAcceptRetryDelay);
     for (const FileDescriptor& listener : sockets_) {
       const int descriptor =
           accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-      if (descriptor >= 0 && !is_reserved_descriptor(descriptor)) {
+      if (descriptor >= 0 && is_abandoned_connection(descriptor)) {
+        close(descriptor);
+      } else if (descriptor >= 0 && !is_reserved_descriptor(descriptor)) {
+        pacer.add_connection(descriptor, std::chrono::steady_clock::now());
         on_connection(listener.get(), descriptor);
       } else if (descriptor >= 0) {
         close(descriptor);

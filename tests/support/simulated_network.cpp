@@ -108,7 +108,8 @@ bool Simulation::is_link_open(const std::string& source, const std::string& dest
 void Simulation::transmit_message(const std::string& source, const std::string& destination,
                                   EventLoop::Task deliver) {
   if (!is_link_open(source, destination) || draw_boolean(conditions.loss_probability)) return;
-  schedule_event(draw_integer(conditions.min_delay_us, conditions.max_delay_us),
+  schedule_event(draw_integer(conditions.min_delay_us, conditions.max_delay_us) +
+                     (draw_delay_us ? draw_delay_us(source, destination) : 0),
                  std::move(deliver));
 }
 

@@ -76,6 +76,8 @@ class Simulation {
   std::function<bool(const std::string& source, const std::string& destination,
                      const std::string& path)>
       drops_request;
+  // If set, it returns a further delay for each message.
+  std::function<int64_t(const std::string& source, const std::string& destination)> draw_delay_us;
   // Called just before each response callback.
   std::function<void(const ObservedCall&)> observe_call;
 
